@@ -1,0 +1,70 @@
+// Reads acknowledged versions and the ledger from a hub, without training.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "headwater/result.h"
+#include "headwater/types.h"
+
+namespace headwater {
+
+struct Judgement {
+  DeltaId delta;
+  Verdict verdict = Verdict::kPending;
+  std::uint64_t base = 0;
+  std::uint64_t tokens = 0;
+  float share = 0;  // What the delta was multiplied by in its version's step.
+};
+
+// Opens a region's next incarnation. Deltas of the previous one that aren't judged yet are refused.
+struct IncarnationGrant {
+  RegionId region = 0;
+  std::uint64_t incarnation = 0;
+};
+
+// One chosen manifest. An entry without a step leaves the version as it was.
+struct LedgerEntry {
+  std::uint64_t index = 0;  // From 1.
+  Digest digest;
+  Digest parent;
+  std::optional<std::uint64_t> version;  // The version that this entry made, if it made one.
+  std::uint64_t step_bytes = 0;
+  float outer_rate = 0;
+  float outer_momentum = 0;
+  std::vector<Judgement> judgements;
+  std::vector<IncarnationGrant> grants;
+};
+
+struct Model {
+  Version version;
+  std::vector<TensorSpec> tensors;
+  std::vector<std::vector<float>> values;  // One for each tensor.
+};
+
+// One connection, for one thread. A hub that has not recovered answers kUnavailable to all but
+// StatusJson. After any kUnavailable, the next call connects again.
+class Reader {
+ public:
+  // `timeout` bounds each silence of the hub, not a whole transfer.
+  static Result<std::unique_ptr<Reader>> Open(HubAddress hub, std::chrono::milliseconds timeout);
+
+  virtual ~Reader() = default;
+
+  // The newest version that the hub has applied.
+  virtual Result<Version> Newest() = 0;
+  // That version's values, checked against its digest.
+  virtual Result<Model> ReadNewest() = 0;
+  // Up to `most` entries, from `first_index` on.
+  virtual Result<std::vector<LedgerEntry>> Entries(std::uint64_t first_index,
+                                                   std::uint32_t most) = 0;
+  virtual Result<Verdict> Lookup(const DeltaId& delta) = 0;
+  // What `headwater status --json` prints.
+  virtual Result<std::string> StatusJson() = 0;
+};
+
+}  // namespace headwater

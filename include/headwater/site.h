@@ -1,0 +1,99 @@
+// The site library: joins a training loop to its region's hub.
+//
+//   auto site = headwater::Site::Join({.hub = hub, .tensors = tensors});
+//   while (training) {
+//     ...forward, backward, optimizer...
+//     if (auto status = (*site)->Step(tokens); !status.ok()) return Fail(status.error());
+//   }
+//   (*site)->Leave(std::chrono::minutes(1));
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "headwater/result.h"
+#include "headwater/types.h"
+
+namespace headwater {
+
+// The part of one tensor that this process holds, flattened. The memory must outlive the Site.
+struct Tensor {
+  TensorSpec spec;
+  void* data = nullptr;  // `count` values of spec.dtype.
+  std::uint64_t first = 0;
+  std::uint64_t count = 0;
+};
+
+// The hub's word on updates `first_update` to `last_update` of this Site, which count from 1.
+struct Receipt {
+  std::uint64_t first_update = 0;
+  std::uint64_t last_update = 0;
+  std::optional<DeltaId> delta;  // The delta that carries them whole. Empty if they were refused.
+  std::string refusal;           // Why.
+};
+
+// What a Site tells its owner. Each is optional, may run on any thread, and must return quickly.
+struct SiteEvents {
+  // An update left, holding the work of this Site's steps `first_step` to `last_step`, from 1.
+  std::function<void(std::uint64_t update, std::uint64_t first_step, std::uint64_t last_step,
+                     std::uint64_t tokens)>
+      on_update;
+  std::function<void(const Receipt&)> on_receipt;
+  // A regional model arrived. `members` names the sites that were in its round.
+  std::function<void(const Version&, std::uint64_t hub_nonce, std::uint64_t round,
+                     const std::vector<std::string>& members)>
+      on_model;
+  std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_transfer;
+  std::function<void(bool warning, const std::string& line)> on_log;
+  // Asked about ten times a second while Join or Leave waits. True ends the wait with kCancelled.
+  std::function<bool()> interrupted;
+};
+
+struct SiteOptions {
+  HubAddress hub;
+  std::string name;  // Unique in the region, and the same for all ranks of a site.
+  std::vector<Tensor> tensors;
+  // A site of several processes. Together, the ranks hold every value exactly once.
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 1;
+  // The newest version that this site saw before a restart. It will take no older one.
+  std::optional<Version> newest_seen;
+  // True promises that the loop calls BeforeUpdate() before it writes to the weights. The library
+  // then reads them during the forward and backward passes, off the training thread.
+  bool overlap = false;
+  SiteEvents events;
+};
+
+class Site {
+ public:
+  // Waits for the hub, then overwrites the weights with the region's current model. The first site
+  // of a run gives its weights as version 0 instead. Fails if the hub refuses this site.
+  static Result<std::unique_ptr<Site>> Join(SiteOptions options);
+
+  virtual ~Site() = default;
+
+  // Call after each optimizer step, with the tokens that the whole site trained on. It may change
+  // the weights. It never waits for the network, and fails only if the hub refuses this site for
+  // good.
+  virtual Status Step(std::uint64_t tokens) = 0;
+
+  // With `overlap`, call before each optimizer step.
+  virtual void BeforeUpdate() = 0;
+
+  // Hands in the last work and leaves the region. Waits up to `durable_within` for that work to be
+  // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt.
+  virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
+
+  // The newest version seen. It never goes back. These three may be called from any thread.
+  [[nodiscard]] virtual Version version() const = 0;
+  [[nodiscard]] virtual Progress progress() const = 0;
+  // The share of the time since Join that the training thread spent outside this library.
+  [[nodiscard]] virtual double busy_share() const = 0;
+};
+
+}  // namespace headwater

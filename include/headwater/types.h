@@ -1,0 +1,71 @@
+// The names that sites, readers and hubs share.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace headwater {
+
+// 128 bits that name some bytes. It guards against accidents; TLS guards against attackers.
+struct Digest {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+
+  [[nodiscard]] std::string Hex() const;
+  friend auto operator<=>(const Digest&, const Digest&) = default;
+};
+
+// An acknowledged state of the global model. One number means one digest everywhere.
+struct Version {
+  std::uint64_t number = 0;
+  Digest digest;
+
+  friend bool operator==(const Version&, const Version&) = default;
+};
+
+// A region's position in the cluster file, from 0.
+using RegionId = std::uint32_t;
+
+// Names a region's delta. Incarnations and sequences count from 1. Written "2/1/57".
+struct DeltaId {
+  RegionId region = 0;
+  std::uint64_t incarnation = 0;
+  std::uint64_t sequence = 0;
+
+  [[nodiscard]] std::string Text() const;
+  friend auto operator<=>(const DeltaId&, const DeltaId&) = default;
+};
+
+enum class Verdict {
+  kPending,        // Not judged yet.
+  kApplied,        // In exactly one version.
+  kRefusedStale,   // Its base was more than S versions behind.
+  kRefusedClosed,  // Its hub restarted before it was judged.
+};
+
+// How far the run has come, counting only work in acknowledged versions.
+struct Progress {
+  double steps = 0;  // Optimizer steps of a typical site.
+  std::uint64_t tokens = 0;
+};
+
+enum class DType { kFloat32, kBFloat16, kFloat16, kInt64 };
+
+// One tensor of the model. Every site of a run lists the same tensors in the same order.
+struct TensorSpec {
+  std::string name;
+  std::vector<std::uint64_t> shape;
+  DType dtype = DType::kFloat32;     // How it is exported. Hubs hold every value as fp32.
+  bool buffer = false;               // A running statistic: averaged, with no outer momentum.
+  std::vector<std::string> aliases;  // The other names of a tied tensor.
+};
+
+// How a client reaches its region's hub.
+struct HubAddress {
+  std::string address;      // "host:port".
+  std::string credentials;  // A PEM file from `headwater init` or `headwater issue`.
+};
+
+}  // namespace headwater

@@ -1,0 +1,60 @@
+// The cluster file, validated. docs/configuration.md describes its keys.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "headwater/result.h"
+#include "headwater/types.h"
+
+namespace headwater {
+
+struct RegionConfig {
+  std::string name;
+  std::string hub_address;   // "host:port" that other hubs dial.
+  std::string site_address;  // "host:port" that this region's sites and readers dial.
+  bool replica = true;
+  double budget_mbit_s = 0;  // Wire bytes that the hub may put on its WAN link, each way.
+};
+
+enum class BeatKind { kAdaptive, kFastest, kFixed };
+
+struct ClusterConfig {
+  std::string run;  // Names the run, in its credentials and on its disks.
+  std::vector<RegionConfig> regions;
+
+  std::uint64_t max_staleness = 4;             // S.
+  Duration silence = std::chrono::seconds(5);  // T.
+
+  // Bits a value. 32 is lossless.
+  double wan_bits = 4;
+  int lan_bits = 8;
+
+  BeatKind beat = BeatKind::kAdaptive;
+  Duration beat_period{};  // For kFixed.
+  std::uint32_t round_steps = 4;
+
+  // Empty follows the number of steps in a version.
+  std::optional<float> outer_rate;      // eta.
+  std::optional<float> outer_momentum;  // mu.
+  float own_share = 0.7F;               // beta.
+
+  std::uint64_t checkpoint_every = 32;  // In versions.
+
+  [[nodiscard]] std::vector<RegionId> replicas() const {
+    std::vector<RegionId> out;
+    for (RegionId region = 0; region < regions.size(); ++region) {
+      if (regions[region].replica) out.push_back(region);
+    }
+    return out;
+  }
+};
+
+// An error names the file, the line, the key and the fix.
+Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& file);
+
+}  // namespace headwater

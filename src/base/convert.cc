@@ -1,0 +1,73 @@
+#include "base/convert.h"
+
+namespace headwater {
+
+proto::Digest ToProto(const Digest& digest) {
+  proto::Digest out;
+  out.set_high(digest.high);
+  out.set_low(digest.low);
+  return out;
+}
+
+proto::Version ToProto(const Version& version) {
+  proto::Version out;
+  out.set_number(version.number);
+  *out.mutable_digest() = ToProto(version.digest);
+  return out;
+}
+
+proto::DeltaId ToProto(const DeltaId& delta) {
+  proto::DeltaId out;
+  out.set_region(delta.region);
+  out.set_incarnation(delta.incarnation);
+  out.set_sequence(delta.sequence);
+  return out;
+}
+
+proto::Progress ToProto(const Progress& progress) {
+  proto::Progress out;
+  out.set_steps(progress.steps);
+  out.set_tokens(progress.tokens);
+  return out;
+}
+
+proto::ModelSpec ToProto(const std::vector<TensorSpec>& tensors) {
+  proto::ModelSpec out;
+  for (const TensorSpec& tensor : tensors) {
+    proto::TensorSpec& added = *out.add_tensors();
+    added.set_name(tensor.name);
+    added.mutable_shape()->Add(tensor.shape.begin(), tensor.shape.end());
+    added.set_dtype(static_cast<std::uint32_t>(tensor.dtype));
+    added.set_buffer(tensor.buffer);
+    added.mutable_aliases()->Add(tensor.aliases.begin(), tensor.aliases.end());
+  }
+  return out;
+}
+
+Digest FromProto(const proto::Digest& digest) { return {digest.high(), digest.low()}; }
+
+Version FromProto(const proto::Version& version) {
+  return {version.number(), FromProto(version.digest())};
+}
+
+DeltaId FromProto(const proto::DeltaId& delta) {
+  return {delta.region(), delta.incarnation(), delta.sequence()};
+}
+
+Progress FromProto(const proto::Progress& progress) {
+  return {progress.steps(), progress.tokens()};
+}
+
+std::vector<TensorSpec> FromProto(const proto::ModelSpec& model) {
+  std::vector<TensorSpec> out;
+  for (const proto::TensorSpec& tensor : model.tensors()) {
+    out.push_back({.name = tensor.name(),
+                   .shape = {tensor.shape().begin(), tensor.shape().end()},
+                   .dtype = static_cast<DType>(tensor.dtype()),
+                   .buffer = tensor.buffer(),
+                   .aliases = {tensor.aliases().begin(), tensor.aliases().end()}});
+  }
+  return out;
+}
+
+}  // namespace headwater

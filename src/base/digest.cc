@@ -1,0 +1,32 @@
+#include "base/digest.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <random>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace headwater {
+
+static_assert(std::endian::native == std::endian::little,
+              "stored and sent values are little-endian");
+
+std::string Digest::Hex() const { return fmt::format("{:016x}{:016x}", high, low); }
+
+std::string DeltaId::Text() const { return fmt::format("{}/{}/{}", region, incarnation, sequence); }
+
+Digest DigestOf(ByteView bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {.high = hash.high64, .low = hash.low64};
+}
+
+Digest DigestOfParts(std::span<const Digest> parts) { return DigestOf(std::as_bytes(parts)); }
+
+std::uint64_t RandomNonce() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<std::uint64_t>(1)(entropy);
+}
+
+}  // namespace headwater

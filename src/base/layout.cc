@@ -1,0 +1,102 @@
+#include "base/layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/digest.h"
+
+namespace headwater {
+namespace {
+
+// Enough shards to deal out finely among 32 regions, but none so small that its header matters.
+constexpr std::uint64_t kShards = 256;
+constexpr std::uint64_t kMinShardValues = 8 * kBlockValues;
+
+std::uint64_t WholeBlocks(std::uint64_t values) {
+  return (values + kBlockValues - 1) / kBlockValues * kBlockValues;
+}
+
+// Saturates just past the limit.
+std::uint64_t CountValues(const TensorSpec& tensor) {
+  std::uint64_t count = 1;
+  for (const std::uint64_t extent : tensor.shape) {
+    if (__builtin_mul_overflow(count, extent, &count) || count > Layout::kMaxValues) {
+      return Layout::kMaxValues + 1;
+    }
+  }
+  return count;
+}
+
+std::string Describe(const std::vector<TensorSpec>& tensors, std::size_t index) {
+  if (index >= tensors.size()) return "no such tensor";
+  const TensorSpec& tensor = tensors[index];
+  return fmt::format("{} \"{}\" of shape [{}]", tensor.buffer ? "buffer" : "parameter", tensor.name,
+                     fmt::join(tensor.shape, ", "));
+}
+
+Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
+
+}  // namespace
+
+Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
+  if (tensors.size() > kMaxTensors) {
+    return Invalid(
+        fmt::format("the model has {} tensors; the limit is {}", tensors.size(), kMaxTensors));
+  }
+  std::set<std::string_view> names;
+  for (const TensorSpec& tensor : tensors) {
+    if (!names.insert(tensor.name).second) {
+      return Invalid(fmt::format("the model has two tensors named \"{}\"", tensor.name));
+    }
+    if (tensor.dtype < DType::kFloat32 || tensor.dtype > DType::kInt64) {
+      return Invalid(fmt::format("tensor \"{}\" has an unknown type", tensor.name));
+    }
+  }
+
+  Layout layout;
+  layout.ranges_.resize(tensors.size());
+  std::uint64_t values = 0;
+  for (const bool buffers : {false, true}) {
+    for (std::size_t index = 0; index < tensors.size(); ++index) {
+      if (tensors[index].buffer != buffers) continue;
+      layout.ranges_[index] = {values, CountValues(tensors[index])};
+      values = layout.ranges_[index].end();
+    }
+    values = WholeBlocks(values);
+    if (!buffers) layout.parameter_values_ = values;
+  }
+  if (values == 0) return Invalid("the model has no values");
+  if (values > kMaxValues) return Invalid(fmt::format("the model has over {} values", kMaxValues));
+
+  const std::uint64_t size =
+      std::max(kMinShardValues, WholeBlocks((values + kShards - 1) / kShards));
+  for (std::uint64_t first = 0; first < values; first = layout.shards_.back().end()) {
+    const std::uint64_t end = first < layout.parameter_values_ ? layout.parameter_values_ : values;
+    layout.shards_.push_back({first, std::min(size, end - first)});
+  }
+  layout.tensors_ = std::move(tensors);
+  return layout;
+}
+
+Digest Layout::DigestOfModel(std::span<const float> weights) const {
+  std::vector<Digest> parts;
+  parts.reserve(shards_.size());
+  for (const Range& range : shards_) parts.push_back(DigestOf(std::as_bytes(range.Of(weights))));
+  return DigestOfParts(parts);
+}
+
+Status Layout::Matches(const std::vector<TensorSpec>& other) const {
+  const auto same = [](const TensorSpec& left, const TensorSpec& right) {
+    return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer;
+  };
+  const auto [ours, theirs] = std::ranges::mismatch(tensors_, other, same);
+  if (ours == tensors_.end() && theirs == other.end()) return {};
+  const auto index = static_cast<std::size_t>(ours - tensors_.begin());
+  return Error{ErrorCode::kRefused,
+               fmt::format("the model differs at tensor {}: the run has {}, and this site has {}",
+                           index, Describe(tensors_, index), Describe(other, index))};
+}
+
+}  // namespace headwater

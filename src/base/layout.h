@@ -1,0 +1,64 @@
+// Where a model's tensors lie in the flat vector, and how that vector is cut into shards.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "headwater/result.h"
+#include "headwater/types.h"
+
+namespace headwater {
+
+// The codec's unit. The vector's length and every shard's are multiples of it.
+inline constexpr std::uint64_t kBlockValues = 128;
+
+struct Range {
+  std::uint64_t first = 0;
+  std::uint64_t count = 0;
+
+  [[nodiscard]] std::uint64_t end() const { return first + count; }
+  template <typename Vector>
+  [[nodiscard]] auto Of(Vector&& vector) const {
+    return std::span(vector).subspan(first, count);
+  }
+};
+
+// Parameters come first, in order, and buffers after them. Each part is padded with zeros to whole
+// blocks, and no shard holds some of both. Stored runs depend on these rules.
+class Layout {
+ public:
+  static constexpr std::uint64_t kMaxValues = std::uint64_t{1} << 40;
+  static constexpr std::size_t kMaxTensors = 100'000;
+
+  // Refuses a model with no values, a repeated name or an unknown type, or one past the limits.
+  static Result<Layout> Of(std::vector<TensorSpec> tensors);
+
+  [[nodiscard]] const std::vector<TensorSpec>& tensors() const { return tensors_; }
+  [[nodiscard]] Range tensor(std::size_t index) const { return ranges_[index]; }
+  [[nodiscard]] std::uint64_t values() const { return shards_.back().end(); }
+  // Where the buffers begin.
+  [[nodiscard]] std::uint64_t parameter_values() const { return parameter_values_; }
+
+  [[nodiscard]] std::uint32_t shards() const { return static_cast<std::uint32_t>(shards_.size()); }
+  [[nodiscard]] Range shard(std::uint32_t index) const { return shards_[index]; }
+  [[nodiscard]] bool holds_buffers(std::uint32_t index) const {
+    return shards_[index].first >= parameter_values_;
+  }
+
+  // A version's digest.
+  [[nodiscard]] Digest DigestOfModel(std::span<const float> weights) const;
+
+  // Fails with the first tensor of `other` whose name, shape or role differs. Types may differ.
+  [[nodiscard]] Status Matches(const std::vector<TensorSpec>& other) const;
+
+ private:
+  Layout() = default;
+
+  std::vector<TensorSpec> tensors_;
+  std::vector<Range> ranges_;
+  std::vector<Range> shards_;
+  std::uint64_t parameter_values_ = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,68 @@
+// Multi-Paxos over manifests, one open at a time, with recovery from old and empty disks.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "global/ledger.h"
+#include "proto/agreement.pb.h"
+#include "store/storage.h"
+
+namespace headwater {
+
+// What agreement asks of the rest of the hub. No method calls back into Agreement.
+class AgreementHost {
+ public:
+  virtual ~AgreementHost() = default;
+
+  virtual void Send(RegionId to, const proto::AgreementMessage& message) = 0;
+  // Whether this hub holds, fsynced, all that rebuilds the ledger's newest version and, if `next`
+  // is given, its payload too. `next` follows the ledger's head. If the answer is no, the hub sets
+  // about fetching what it lacks, and calls OnTick when it has more.
+  virtual bool Holds(const proto::Manifest* next) = 0;
+  // `manifest` was chosen, and is now the last one in the ledger and the journal.
+  virtual void OnChosen(const proto::Manifest& manifest) = 0;
+};
+
+struct AgreementConfig {
+  RegionId self = 0;
+  std::uint32_t regions = 1;
+  std::vector<RegionId> replicas;  // The others only follow the ledger.
+  std::uint64_t seed = 0;          // Different for each process.
+};
+
+// A deterministic state machine: it has no clock, thread or socket of its own.
+class Agreement {
+ public:
+  // Loads `contents` into the ledger, without calling OnChosen.
+  Agreement(AgreementConfig config, JournalContents contents, Journal& journal, AgreementHost& host,
+            Instant now);
+
+  void OnMessage(RegionId from, const proto::AgreementMessage& message, Instant now);
+  // Call about every 50 ms.
+  void OnTick(Instant now);
+
+  // Requires can_propose(). Fills in the index and the parent. The manifest is then either chosen,
+  // or this hub stops leading under this ballot.
+  void Propose(proto::Manifest manifest, Instant now);
+
+  [[nodiscard]] const Ledger& ledger() const;
+  // Whether the ledger holds every manifest that this hub can have shown to anyone before it
+  // started.
+  [[nodiscard]] bool recovered() const;
+  // Whether this hub is a recovered replica.
+  [[nodiscard]] bool voting() const;
+  // The leader that this hub has heard lately, which may be itself, and its ballot. Ballots rise.
+  [[nodiscard]] std::optional<RegionId> leader() const;
+  [[nodiscard]] std::uint64_t ballot() const;
+  // Whether this hub leads, and has settled whatever it inherited.
+  [[nodiscard]] bool leading() const;
+  // Whether it is leading with no manifest open.
+  [[nodiscard]] bool can_propose() const;
+  // The payload of the manifest that this hub has accepted and not seen decided. It must be kept.
+  [[nodiscard]] std::optional<Digest> pinned_payload() const;
+};
+
+}  // namespace headwater

@@ -1,0 +1,52 @@
+// What readers may ask of a running hub.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/floats.h"
+#include "base/layout.h"
+#include "headwater/result.h"
+#include "proto/manifest.pb.h"
+#include "region/site_service.h"
+
+namespace headwater {
+
+struct ModelSnapshot {
+  Version version;
+  std::shared_ptr<const Layout> layout;
+  Floats weights;
+};
+
+struct HubStatus {
+  RegionId self = 0;
+  bool recovered = false;
+  bool voting = false;
+  std::optional<RegionId> leader;
+  std::uint64_t ledger_size = 0;
+  std::optional<std::uint64_t> chosen_version;
+  std::optional<Version> applied;
+  double version_age_s = 0;
+  double link_mbit_s = 0;
+  std::string waiting_for;  // Why this hub isn't advancing, in a sentence. Empty if it is.
+  RegionStatus region;
+};
+
+// Each call may come from any thread, and waits for the hub's own threads. All but status() fail
+// with kUnavailable until the hub has recovered.
+class HubView {
+ public:
+  virtual ~HubView() = default;
+
+  virtual HubStatus status() = 0;
+  virtual Result<Version> Newest() = 0;
+  // Readers of one version share one snapshot.
+  virtual Result<std::shared_ptr<const ModelSnapshot>> Snapshot() = 0;
+  virtual Result<std::vector<proto::Manifest>> Manifests(std::uint64_t first_index,
+                                                         std::uint32_t most) = 0;
+  virtual Result<Verdict> Lookup(const DeltaId& delta) = 0;
+};
+
+}  // namespace headwater

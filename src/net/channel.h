@@ -1,0 +1,62 @@
+// A connection that carries frames over mutual TLS. A frame is a protobuf header and a raw body.
+#pragma once
+
+// clang-format off
+#include <utility>  // Asio 1.22 uses std::exchange without including this.
+#include <asio.hpp>
+// clang-format on
+#include <google/protobuf/message_lite.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "headwater/result.h"
+#include "net/tls.h"
+
+namespace headwater {
+
+// A frame that claims more is refused before anything is allocated for it.
+inline constexpr std::size_t kMaxHeaderBytes = std::size_t{16} << 20;
+inline constexpr std::size_t kMaxBodyBytes = std::size_t{4} << 20;
+
+// Use a Channel only on its executor, with at most one Read and one Write under way. After any
+// failure it is closed, and every later call fails.
+class Channel {
+ public:
+  // Connects to "host:port". Fails with kRefused if either side rejects the other's credential or
+  // protocol version, and with kUnavailable if trying again may work. The peer must be a hub.
+  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(TlsContext tls, std::string address,
+                                                                Duration timeout);
+
+  virtual ~Channel() = default;
+
+  // Parses the next frame's header into `header`, and resizes `body` to hold its body.
+  virtual asio::awaitable<Status> Read(google::protobuf::MessageLite& header, Bytes& body) = 0;
+  virtual asio::awaitable<Status> Write(const google::protobuf::MessageLite& header,
+                                        ByteView body) = 0;
+  virtual void Close() = 0;
+
+  [[nodiscard]] virtual const Identity& peer() const = 0;
+  [[nodiscard]] virtual asio::any_io_executor executor() = 0;
+  [[nodiscard]] virtual asio::ip::tcp::socket& socket() = 0;
+};
+
+// Accepts connections until it is destroyed. A peer that doesn't finish its handshake in time, or
+// has no credential of this run, never reaches `on_channel`.
+class Listener {
+ public:
+  // Each channel gets a strand of `io` as its executor, and `on_channel` runs on that strand. Port
+  // 0 takes any free port.
+  static Result<std::unique_ptr<Listener>> Open(
+      asio::io_context& io, TlsContext tls, const std::string& address,
+      std::function<void(std::shared_ptr<Channel>)> on_channel);
+
+  virtual ~Listener() = default;
+
+  [[nodiscard]] virtual std::uint16_t port() const = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,50 @@
+// What the global tier asks of the links between hubs. Mesh provides it over real sockets.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+#include "headwater/types.h"
+
+namespace headwater {
+
+enum class Lane {
+  kLive,     // Pieces and slices of the versions being made.
+  kCatchUp,  // Gets a reserved share of the budget, and whatever kLive leaves.
+};
+
+// Bulk data of any size, with a small header that says what it is.
+struct Parcel {
+  std::string header;
+  Blob body;
+  Lane lane = Lane::kLive;
+  std::uint64_t order = 0;  // In a lane, the lowest goes first, across all peers that have room.
+  std::uint64_t group = 0;  // For Cancel.
+};
+
+struct LinkState {
+  // Payload that this hub's link carries in a second, in its worse direction. It starts at what the
+  // budget allows, falls when the link delivers less, and climbs back when it can.
+  double bytes_per_s = 0;
+  std::uint64_t live_backlog_bytes = 0;  // Queued in kLive for peers that can be reached.
+};
+
+// Sends never block, and never address this hub itself. A message or parcel arrives whole, at most
+// once, and in any order. It is lost only if a connection breaks or the peer can't be reached, and
+// then nobody is told. Traffic to a peer with no working direct path goes through one other hub.
+class Wan {
+ public:
+  virtual ~Wan() = default;
+
+  // Goes ahead of all parcels.
+  virtual void Send(RegionId to, std::string message) = 0;
+  // Does nothing if a parcel with the same header is still on its way to that peer.
+  virtual void Send(RegionId to, Parcel parcel) = 0;
+  // Forgets the group's parcels that haven't left yet.
+  virtual void Cancel(std::uint64_t group) = 0;
+
+  [[nodiscard]] virtual LinkState link() const = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,39 @@
+// Turns runs of values into few bits, and back. Every result has the same bits on every CPU.
+//
+// A run's length is a multiple of kBlockValues. An encoded run says which codec made it, so a
+// receiver needs no setting. Work through a long vector in runs that fit the cache: calls on the
+// same run then cost one trip to memory between them.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "base/bytes.h"
+#include "headwater/result.h"
+
+namespace headwater {
+
+struct Codec {
+  // 2, 3, 4 or 8 bits a value with a bf16 scale for each block, or 32 for lossless. At 8 and 32
+  // bits, a zero decodes to exactly zero. So does a block of zeros at any width.
+  double bits = 32;
+};
+
+inline constexpr Codec kLossless{32};
+
+// The most that Encode writes for `count` values. For 8 and 32 bits, exactly what it writes.
+std::size_t MaxEncodedBytes(Codec codec, std::size_t count);
+
+// Encodes `values` into `out`, and leaves in them what the encoding missed: the error feedback.
+// Returns the bytes written. Values that aren't finite give a run that Inspect refuses.
+std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out);
+Bytes Encode(Codec codec, std::span<float> values);
+
+// Checks bytes from a peer: they must decode to exactly `count` finite values. Returns the sum of
+// their squares.
+Result<double> Inspect(ByteView encoded, std::size_t count);
+
+// sum += weight * decoded. The run must come from Encode or have passed Inspect.
+void AddDecoded(ByteView encoded, float weight, std::span<float> sum);
+
+}  // namespace headwater

@@ -1,0 +1,82 @@
+// What the global tier asks of a disk. Store provides it over a folder.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "headwater/result.h"
+#include "headwater/types.h"
+
+namespace headwater {
+
+// The small records of agreement. A write returns only once it is durable. If the disk is full or
+// failing it keeps trying, so that the hub pauses rather than makes a false promise.
+class Journal {
+ public:
+  virtual ~Journal() = default;
+
+  virtual void AppendManifests(std::span<const std::string> manifests) = 0;
+  // Replaces the acceptor's record. From the first call with `recovered` on, each call also
+  // advances the counter that proves this disk current after a restart on the same boot.
+  virtual void SaveAcceptor(const std::string& record, bool recovered) = 0;
+};
+
+enum class DiskTrust {
+  kNone,       // Empty or damaged. It counts as no reply in recovery.
+  kFormatted,  // Explicitly formatted for a new run, and its acceptor was never saved.
+  kMaybeOld,   // Valid, but it may be an old copy.
+  kCurrent,    // Proven by the counter to be as the last recovered process left it.
+};
+
+// What a Journal held at the start, fsynced again.
+struct JournalContents {
+  DiskTrust trust = DiskTrust::kNone;
+  std::vector<std::string> manifests;  // The longest valid prefix.
+  std::string acceptor;                // Empty if there is none.
+};
+
+enum class PayloadKind : std::uint8_t {
+  kStep = 1,        // Makes `version` from the one before. For version 0, the raw weights.
+  kCheckpoint = 2,  // Each shard holds that range's raw weights, then its raw momentum.
+};
+
+struct PayloadId {
+  Digest name;  // Unique.
+  PayloadKind kind = PayloadKind::kStep;
+  std::uint64_t version = 0;
+  std::uint32_t shards = 0;
+};
+
+struct SealedPayload {
+  Digest digest;  // DigestOfParts of each shard's DigestOf.
+  std::uint64_t bytes = 0;
+};
+
+struct StoredPayload {
+  PayloadId id;
+  std::vector<bool> present;  // For each shard.
+  std::optional<SealedPayload> sealed;
+};
+
+// Steps and checkpoints, which arrive shard by shard in any order. Safe to call from any thread.
+class PayloadStore {
+ public:
+  virtual ~PayloadStore() = default;
+
+  // What was found at the start. Each listed shard passed its checksum, and each sealed payload
+  // was fsynced again.
+  virtual std::vector<StoredPayload> List() = 0;
+  // Adds a shard, not yet durably. Does nothing if it is there already.
+  virtual Status Put(const PayloadId& id, std::uint32_t shard, ByteView bytes) = 0;
+  // Makes a payload that has all its shards durable. After a failure, Remove it.
+  virtual Result<SealedPayload> Seal(const Digest& name) = 0;
+  // Works before Seal too. Fails with kNotFound, or with kCorrupt if the checksum is wrong.
+  virtual Result<Bytes> Get(const Digest& name, std::uint32_t shard) = 0;
+  virtual void Remove(const Digest& name) = 0;
+};
+
+}  // namespace headwater
