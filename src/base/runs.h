@@ -1,0 +1,47 @@
+// How a vector is cut up on its way between a site and its hub.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "base/layout.h"
+
+namespace headwater {
+
+// A run is encoded as one. A few of them fit in a core's cache.
+inline constexpr std::uint64_t kRunValues = 16'384;
+// A chunk is one frame of runs.
+inline constexpr std::uint64_t kChunkValues = 16 * kRunValues;
+
+// Where a run that starts at `first` must end at the latest.
+inline std::uint64_t RunLimit(const Layout& layout, std::uint64_t first) {
+  const std::uint64_t part_end =
+      first < layout.parameter_values() ? layout.parameter_values() : layout.values();
+  return std::min(part_end, (first / kRunValues + 1) * kRunValues);
+}
+
+// The fewest runs that make up the blocks which intersect `held`. Its ranges ascend.
+inline std::vector<Range> RunsOf(const Layout& layout, const std::vector<Range>& held) {
+  std::vector<Range> runs;
+  for (const Range& range : held) {
+    if (range.count == 0) continue;
+    const std::uint64_t end = (range.end() + kBlockValues - 1) / kBlockValues * kBlockValues;
+    std::uint64_t first = range.first / kBlockValues * kBlockValues;
+    if (!runs.empty() && runs.back().end() >= first) {
+      first = runs.back().first;
+      runs.pop_back();
+    }
+    for (; first < end; first = runs.back().end()) {
+      runs.push_back({first, std::min(end, RunLimit(layout, first)) - first});
+    }
+  }
+  return runs;
+}
+
+// The runs of the whole vector.
+inline std::vector<Range> RunsOf(const Layout& layout) {
+  return RunsOf(layout, {{0, layout.values()}});
+}
+
+}  // namespace headwater
