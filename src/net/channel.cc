@@ -1,0 +1,216 @@
+#include "net/channel.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+#include <list>
+#include <mutex>
+
+#include "net/tls_channel.h"
+
+namespace headwater {
+namespace {
+
+using Tcp = asio::ip::tcp;
+using namespace std::chrono_literals;
+
+constexpr Duration kHandshakeTimeout = 10s;
+// Past this the oldest is dropped, so idle connections can't keep a real peer out.
+constexpr std::size_t kMaxPendingHandshakes = 512;
+constexpr Duration kAcceptRetry = 100ms;
+constexpr Duration kWarningGap = 5s;
+
+struct HostPort {
+  std::string host;
+  std::string port;
+};
+
+Result<HostPort> Split(const std::string& address) {
+  const std::size_t colon = address.rfind(':');
+  if (colon != std::string::npos && colon > 0) {
+    HostPort parts{address.substr(0, colon), address.substr(colon + 1)};
+    if (parts.host.starts_with('[') && parts.host.ends_with(']')) {
+      parts.host = parts.host.substr(1, parts.host.size() - 2);
+    }
+    std::uint16_t port = 0;
+    const char* end = parts.port.data() + parts.port.size();
+    const auto parsed = std::from_chars(parts.port.data(), end, port);
+    if (parsed.ec == std::errc() && parsed.ptr == end) return parts;
+  }
+  return Error{ErrorCode::kInvalid, "'" + address + "' is not an address: write it as host:port"};
+}
+
+// Asio opens sockets without this, and a child process would keep them alive.
+void CloseOnExec(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+asio::awaitable<Status> Connect(TlsChannel& channel, const HostPort& to) {
+  std::error_code error;
+  auto token = asio::redirect_error(asio::use_awaitable, error);
+  Tcp::resolver resolver(channel.executor());
+  const auto found = co_await resolver.async_resolve(to.host, to.port, token);
+  for (const auto& entry : found) {
+    if (channel.closed()) break;
+    const Tcp::endpoint endpoint = entry.endpoint();
+    channel.socket().close(error);
+    if (channel.socket().open(endpoint.protocol(), error)) continue;
+    CloseOnExec(channel.socket().native_handle());
+    co_await channel.socket().async_connect(endpoint, token);
+    if (!error) co_return Status();
+  }
+  co_return channel.Fail({ErrorCode::kUnavailable, error.message()});
+}
+
+// Shared by a Listener and its coroutines, which may outlive it.
+class Door : public std::enable_shared_from_this<Door> {
+ public:
+  using OnChannel = std::function<void(std::shared_ptr<Channel>)>;
+
+  Door(asio::io_context& io, TlsContext tls, Tcp::acceptor acceptor, OnChannel on_channel)
+      : io_(io),
+        tls_(std::move(tls)),
+        acceptor_(std::move(acceptor)),
+        on_channel_(std::move(on_channel)) {}
+
+  void Open() {
+    asio::co_spawn(acceptor_.get_executor(), Accept(shared_from_this()), asio::detached);
+  }
+
+  // When this returns the port is free, and `on_channel` is not running and won't be called again.
+  void Shut() {
+    const std::scoped_lock lock(mutex_);
+    open_ = false;
+    std::error_code ignored;
+    acceptor_.close(ignored);
+    while (!pending_.empty()) DropOldest();
+  }
+
+ private:
+  asio::awaitable<void> Accept(std::shared_ptr<Door> /*self*/) {
+    asio::steady_timer pause(co_await asio::this_coro::executor);
+    for (;;) {
+      Tcp::socket socket(asio::make_strand(io_));
+      std::error_code error;
+      auto token = asio::redirect_error(asio::use_awaitable, error);
+      auto accept = [&](auto handler) {
+        const std::scoped_lock lock(mutex_);  // Shut may close the acceptor from another thread.
+        acceptor_.async_accept(socket, std::move(handler));
+      };
+      co_await asio::async_initiate<decltype(token), void(std::error_code)>(accept, token);
+      if (!Admit(std::move(socket), error)) co_return;
+      if (error) {  // Out of descriptors, say.
+        pause.expires_after(kAcceptRetry);
+        co_await pause.async_wait(token);
+      }
+    }
+  }
+
+  // Returns whether the door is still open.
+  bool Admit(Tcp::socket socket, std::error_code error) {
+    const std::scoped_lock lock(mutex_);
+    if (!open_) return false;
+    if (error) {
+      Warn("can't accept a connection: " + error.message());
+      return true;
+    }
+    CloseOnExec(socket.native_handle());
+    if (pending_.size() >= kMaxPendingHandshakes) DropOldest();
+    const auto channel = std::make_shared<TlsChannel>(tls_, std::move(socket));
+    pending_.push_back(channel);
+    asio::co_spawn(channel->executor(), Greet(shared_from_this(), channel), asio::detached);
+    return true;
+  }
+
+  asio::awaitable<void> Greet(std::shared_ptr<Door> /*self*/, std::shared_ptr<TlsChannel> channel) {
+    std::error_code ignored;
+    const Tcp::endpoint from = channel->socket().remote_endpoint(ignored);
+    channel->LimitHandshake(kHandshakeTimeout);
+    const Status status = co_await channel->Handshake(TlsChannel::Side::kListener);
+    const std::scoped_lock lock(mutex_);
+    const auto dropped =
+        std::erase_if(pending_, [&](const auto& held) { return held.lock() == channel; }) == 0;
+    if (dropped) co_return;
+    if (status.ok()) {
+      on_channel_(channel);
+    } else if (status.error().code == ErrorCode::kRefused) {
+      Warn("refused a connection from " + from.address().to_string() + ": " +
+           status.error().message);
+    }
+  }
+
+  void DropOldest() {
+    if (const auto channel = pending_.front().lock()) {
+      asio::post(channel->executor(), [channel] { channel->Close(); });
+    }
+    pending_.pop_front();
+  }
+
+  void Warn(const std::string& text) {
+    if (Clock::now() < next_warning_) return;
+    next_warning_ = Clock::now() + kWarningGap;
+    spdlog::warn("{}", text);
+  }
+
+  asio::io_context& io_;
+  TlsContext tls_;
+  std::recursive_mutex mutex_;  // `on_channel` may destroy its Listener.
+  Tcp::acceptor acceptor_;
+  OnChannel on_channel_;
+  std::list<std::weak_ptr<TlsChannel>> pending_;
+  bool open_ = true;
+  Instant next_warning_;
+};
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(std::shared_ptr<Door> door, std::uint16_t port)
+      : door_(std::move(door)), port_(port) {
+    door_->Open();
+  }
+  ~TlsListener() override { door_->Shut(); }
+
+  [[nodiscard]] std::uint16_t port() const override { return port_; }
+
+ private:
+  std::shared_ptr<Door> door_;
+  std::uint16_t port_;
+};
+
+}  // namespace
+
+asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(TlsContext tls, std::string address,
+                                                                Duration timeout) {
+  const auto to = Split(address);
+  if (!to.ok()) co_return to.error();
+  const auto executor = co_await asio::this_coro::executor;
+  const auto channel = std::make_shared<TlsChannel>(tls, Tcp::socket(executor));
+  channel->LimitHandshake(timeout);
+  Status status = co_await Connect(*channel, *to);
+  if (status.ok()) status = co_await channel->Handshake(TlsChannel::Side::kDialer);
+  if (status.ok() && channel->peer().role != Role::kHub) {
+    status = Error{ErrorCode::kRefused, "it has a site's credential, not a hub's"};
+  }
+  if (status.ok()) co_return std::shared_ptr<Channel>(channel);
+  co_return Error{status.error().code,
+                  "can't connect to " + address + ": " + status.error().message};
+}
+
+Result<std::unique_ptr<Listener>> Listener::Open(
+    asio::io_context& io, TlsContext tls, const std::string& address,
+    std::function<void(std::shared_ptr<Channel>)> on_channel) {
+  const auto at = Split(address);
+  if (!at.ok()) return at.error();
+  try {
+    const auto found = Tcp::resolver(io).resolve(at->host, at->port);
+    // This constructor sets SO_REUSEADDR, so a restarted hub gets its port back at once.
+    Tcp::acceptor acceptor(asio::make_strand(io), found.begin()->endpoint());
+    CloseOnExec(acceptor.native_handle());
+    const std::uint16_t port = acceptor.local_endpoint().port();
+    return std::unique_ptr<Listener>(std::make_unique<TlsListener>(
+        std::make_shared<Door>(io, std::move(tls), std::move(acceptor), std::move(on_channel)),
+        port));
+  } catch (const std::system_error& failure) {
+    return Error{ErrorCode::kIo, "can't listen on " + address + ": " + failure.code().message()};
+  }
+}
+
+}  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_test(net LINK hw_net)

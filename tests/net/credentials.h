@@ -1,0 +1,26 @@
+// Credentials for tests.
+#pragma once
+
+#include <string>
+
+#include "net/tls.h"
+
+namespace headwater {
+
+class TestAuthority {
+ public:
+  explicit TestAuthority(std::string run = "run")
+      : run_(std::move(run)), pem_(*MakeAuthority(run_)) {}
+
+  [[nodiscard]] TlsContext Issue(Role role, const std::string& region,
+                                 const std::string& name = "") const {
+    return *TlsContext::FromPem(*IssueCredential(pem_, {run_, role, region, name}));
+  }
+  [[nodiscard]] const std::string& pem() const { return pem_; }
+
+ private:
+  std::string run_;
+  std::string pem_;
+};
+
+}  // namespace headwater
