@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/time.h"
@@ -63,6 +64,9 @@ class Agreement {
   [[nodiscard]] bool can_propose() const;
   // The payload of the manifest that this hub has accepted and not seen decided. It must be kept.
   [[nodiscard]] std::optional<Digest> pinned_payload() const;
+  // A sentence for status: what keeps this hub from taking part, or from agreeing. Empty if
+  // nothing.
+  [[nodiscard]] std::string waiting_for() const;
 };
 
 }  // namespace headwater

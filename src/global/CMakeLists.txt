@@ -1,0 +1,1 @@
+headwater_library(global LINK hw_base)
