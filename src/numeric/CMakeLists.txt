@@ -1,0 +1,2 @@
+find_package(hwy REQUIRED)
+headwater_library(numeric LINK hw_base hwy::hwy)

@@ -1,0 +1,22 @@
+// The fixed-width codecs: 2, 3, 4 or 8 bits a value, and a bf16 step for each block.
+// These functions see a run's body, after the header that codec.cc writes.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+
+namespace headwater {
+
+std::size_t BlockBodyBytes(int bits, std::size_t count);
+
+void EncodeBlocks(int bits, std::span<float> values, std::byte* body);
+
+// The sum of squares, or nothing if the size or a step is out of range.
+std::optional<double> InspectBlocks(int bits, ByteView body, std::size_t count);
+
+void AddBlocks(int bits, const std::byte* body, float weight, std::span<float> sum);
+
+}  // namespace headwater

@@ -1,0 +1,110 @@
+#include "numeric/codec.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <optional>
+#include <string>
+
+#include "base/check.h"
+#include "base/layout.h"
+#include "numeric/block_codec.h"
+#include "numeric/kernels.h"
+
+namespace headwater {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "encoded runs are little-endian");
+
+// A run starts with its format in one byte: the bits a value, for the fixed widths.
+constexpr std::size_t kHeaderBytes = 1;
+constexpr int kRawFormat = 32;
+
+bool IsBlockWidth(double bits) { return bits == 2 || bits == 3 || bits == 4 || bits == 8; }
+
+int FormatOf(Codec codec) {
+  HW_CHECK(IsBlockWidth(codec.bits) || codec.bits == kRawFormat);
+  return static_cast<int>(codec.bits);
+}
+
+// Calls visit(index, values) on aligned copies of raw values, which may lie at any address.
+template <typename Visit>
+void ForEachRawTile(ByteView body, const Visit& visit) {
+  alignas(64) std::array<float, 1024> tile;
+  const std::size_t count = body.size() / sizeof(float);
+  for (std::size_t at = 0; at < count; at += tile.size()) {
+    const std::span<float> values(tile.data(), std::min(tile.size(), count - at));
+    std::memcpy(values.data(), &body[at * sizeof(float)], values.size_bytes());
+    visit(at, values);
+  }
+}
+
+std::optional<double> InspectRaw(ByteView body, std::size_t count) {
+  if (body.size() != count * sizeof(float)) return std::nullopt;
+  double total = 0;
+  ForEachRawTile(body, [&](std::size_t /*at*/, auto values) { total += SumOfSquares(values); });
+  return std::isfinite(total) ? std::optional(total) : std::nullopt;
+}
+
+std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
+  if (encoded.size() < kHeaderBytes || count % kBlockValues != 0) return std::nullopt;
+  const int format = std::to_integer<int>(encoded[0]);
+  const ByteView body = encoded.subspan(kHeaderBytes);
+  if (format == kRawFormat) return InspectRaw(body, count);
+  if (IsBlockWidth(format)) return InspectBlocks(format, body, count);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::size_t MaxEncodedBytes(Codec codec, std::size_t count) {
+  const int format = FormatOf(codec);
+  if (format == kRawFormat) return kHeaderBytes + count * sizeof(float);
+  return kHeaderBytes + BlockBodyBytes(format, count);
+}
+
+std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out) {
+  const std::size_t size = MaxEncodedBytes(codec, values.size());
+  HW_CHECK(values.size() % kBlockValues == 0 && out.size() >= size);
+  const int format = FormatOf(codec);
+  out[0] = static_cast<std::byte>(format);
+  std::byte* body = out.data() + kHeaderBytes;
+  if (format == kRawFormat) {
+    std::ranges::copy(std::as_bytes(values), body);
+    std::ranges::fill(values, 0.0F);
+  } else {
+    EncodeBlocks(format, values, body);
+  }
+  return size;
+}
+
+Bytes Encode(Codec codec, std::span<float> values) {
+  Bytes encoded(MaxEncodedBytes(codec, values.size()));
+  encoded.resize(Encode(codec, values, encoded));
+  return encoded;
+}
+
+Result<double> Inspect(ByteView encoded, std::size_t count) {
+  if (const auto squares = InspectRun(encoded, count)) return *squares;
+  return Error{ErrorCode::kInvalid, std::to_string(encoded.size()) + " bytes don't decode to " +
+                                        std::to_string(count) +
+                                        " finite values: they hold NaN or Inf, or are malformed"};
+}
+
+void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
+  HW_CHECK(!encoded.empty());
+  const int format = std::to_integer<int>(encoded[0]);
+  const ByteView body = encoded.subspan(kHeaderBytes);
+  HW_CHECK(encoded.size() == MaxEncodedBytes(Codec{static_cast<double>(format)}, sum.size()));
+  if (format == kRawFormat) {
+    ForEachRawTile(body, [&](std::size_t at, auto values) {
+      AddScaled(values, weight, sum.subspan(at, values.size()));
+    });
+  } else {
+    AddBlocks(format, body.data(), weight, sum);
+  }
+}
+
+}  // namespace headwater
