@@ -21,6 +21,7 @@ static_assert(std::endian::native == std::endian::little, "encoded runs are litt
 // A run starts with its format in one byte: the bits a value, for the fixed widths.
 constexpr std::size_t kHeaderBytes = 1;
 constexpr int kRawFormat = 32;
+constexpr std::size_t kRunValuesMax = std::size_t{1} << 48;  // Keeps sizes from overflowing.
 
 bool IsBlockWidth(double bits) { return bits == 2 || bits == 3 || bits == 4 || bits == 8; }
 
@@ -49,7 +50,8 @@ std::optional<double> InspectRaw(ByteView body, std::size_t count) {
 }
 
 std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
-  if (encoded.size() < kHeaderBytes || count % kBlockValues != 0) return std::nullopt;
+  if (encoded.size() < kHeaderBytes || count % kBlockValues != 0 || count > kRunValuesMax)
+    return std::nullopt;
   const int format = std::to_integer<int>(encoded[0]);
   const ByteView body = encoded.subspan(kHeaderBytes);
   if (format == kRawFormat) return InspectRaw(body, count);
