@@ -1,0 +1,15 @@
+find_package(Eigen3 REQUIRED NO_MODULE)
+find_package(hwy REQUIRED)
+
+headwater_library(model LINK Eigen3::Eigen hwy::hwy Threads::Threads)
+target_include_directories(hw_model PUBLIC ${PROJECT_SOURCE_DIR}/lab)
+
+set(corpus ${PROJECT_BINARY_DIR}/share/corpus.txt)
+add_custom_command(OUTPUT ${corpus}
+                   COMMAND bash ${CMAKE_CURRENT_SOURCE_DIR}/make-corpus.sh ${corpus}
+                   DEPENDS make-corpus.sh)
+add_custom_target(corpus DEPENDS ${corpus})
+add_dependencies(hw_model corpus)
+
+add_executable(headwater-eval main.cc)
+target_link_libraries(headwater-eval PRIVATE hw_model CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -1,0 +1,25 @@
+// Spreads independent pieces of work over threads.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+#include <functional>
+#include <thread>
+#include <vector>
+
+namespace headwater::lab {
+
+// Calls work(0) to work(count - 1), on this thread and up to `threads` - 1 others.
+inline void ParallelFor(std::size_t threads, std::size_t count,
+                        const std::function<void(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  const auto take = [&] {
+    for (std::size_t index = next++; index < count; index = next++) work(index);
+  };
+  std::vector<std::jthread> helpers;
+  while (helpers.size() + 1 < std::min(threads, count)) helpers.emplace_back(take);
+  take();
+}
+
+}  // namespace headwater::lab

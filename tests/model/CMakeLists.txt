@@ -1,0 +1,1 @@
+headwater_test(model LINK hw_model)
