@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/time.h"
@@ -54,7 +55,13 @@ struct ClusterConfig {
   }
 };
 
+// Names of runs, regions and sites go into file names and certificates.
+inline constexpr std::string_view kNameRule =
+    "1 to 63 letters, digits, '.', '_' and '-' that starts with a letter or a digit";
+bool IsName(const std::string& text);
+
 // An error names the file, the line, the key and the fix.
 Result<ClusterConfig> LoadClusterConfig(const std::filesystem::path& file);
+Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::string& file);
 
 }  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_library(store LINK hw_base)

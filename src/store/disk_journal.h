@@ -1,0 +1,46 @@
+// The Journal on a folder.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "store/journal_files.h"
+#include "store/storage.h"
+
+namespace headwater {
+
+DiskTrust TrustOf(const DiskHead& head, std::optional<std::uint64_t> counter);
+
+// A write goes to the ledger, then to the acceptor file, then to the counter, and returns only
+// after all three. For one thread at a time.
+class DiskJournal final : public Journal {
+ public:
+  DiskJournal(FileSystem& files, Path folder, DiskOwner owner, Path counter);
+
+  // Makes the folder a new run's.
+  Status Format();
+  // Judges what `scan` found, repairs the folder to hold just that, and goes on from there.
+  Result<JournalContents> Resume(JournalScan scan);
+
+  void AppendManifests(std::span<const std::string> manifests) override;
+  void SaveAcceptor(const std::string& record, bool recovered) override;
+
+ private:
+  Status RewriteLedger(std::span<const std::string> manifests);
+  Status ExtendLedger(ByteView entries);
+  void Restamp();
+  Status WriteHead();
+  void Persist(const std::function<Status()>& write);
+
+  FileSystem& files_;
+  Path folder_;
+  DiskOwner owner_;
+  Path counter_;
+
+  DiskHead head_;
+  std::string acceptor_;
+  std::uint64_t ledger_bytes_ = 0;
+  bool counting_ = false;  // Whether the counter vouches for this disk.
+};
+
+}  // namespace headwater

@@ -1,0 +1,156 @@
+#include "store/file_system.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/try.h"
+
+namespace headwater {
+namespace {
+
+Error Failure(std::string_view action, const Path& path, int number = errno) {
+  return {number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
+          fmt::format("can't {} {}: {}", action, path.string(),
+                      std::generic_category().message(number))};
+}
+
+Status Check(int result, std::string_view action, const Path& path) {
+  return result < 0 ? Failure(action, path) : Status();
+}
+
+class RealFile final : public File {
+ public:
+  RealFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  RealFile(const RealFile&) = delete;
+  RealFile& operator=(const RealFile&) = delete;
+  ~RealFile() override { ::close(descriptor_); }
+
+  Result<std::uint64_t> Size() override {
+    struct stat facts {};
+    HW_TRY(Check(::fstat(descriptor_, &facts), "examine", path_));
+    return static_cast<std::uint64_t>(facts.st_size);
+  }
+  Status Read(std::uint64_t offset, std::span<std::byte> out) override {
+    return Move(::pread, "read", offset, out);
+  }
+  Status Write(std::uint64_t offset, ByteView bytes) override {
+    return Move(::pwrite, "write", offset, bytes);
+  }
+  Status Truncate(std::uint64_t size) override {
+    return Check(::ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
+  }
+  Status Sync() override { return Check(::fsync(descriptor_), "fsync", path_); }
+
+ private:
+  template <typename Call, typename Span>
+  Status Move(Call call, std::string_view action, std::uint64_t offset, Span bytes) {
+    while (!bytes.empty()) {
+      const ssize_t moved = TEMP_FAILURE_RETRY(
+          call(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      if (moved <= 0) return Failure(action, path_, moved < 0 ? errno : ENODATA);
+      offset += moved;
+      bytes = bytes.subspan(moved);
+    }
+    return {};
+  }
+
+  int descriptor_;
+  Path path_;
+};
+
+class RealFileSystem final : public FileSystem {
+ public:
+  Result<std::unique_ptr<File>> Open(const Path& path, OpenMode mode) override {
+    const int flags = (mode == OpenMode::kRead ? O_RDONLY : O_WRONLY) |
+                      (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC | O_NOFOLLOW : 0);
+    const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (descriptor < 0) return Failure("open", path);
+    return std::unique_ptr<File>(std::make_unique<RealFile>(descriptor, path));
+  }
+  Status Rename(const Path& from, const Path& to) override {
+    return Check(::rename(from.c_str(), to.c_str()), "rename", from);
+  }
+  Status Remove(const Path& path) override {
+    if (::unlink(path.c_str()) < 0 && errno != ENOENT) return Failure("remove", path);
+    return {};
+  }
+  Status MakeFolder(const Path& folder) override {
+    if (::mkdir(folder.c_str(), 0755) < 0 && errno != EEXIST) return Failure("make", folder);
+    return {};
+  }
+  Status SyncFolder(const Path& folder) override {
+    auto file = Open(folder, OpenMode::kRead);
+    HW_TRY(file);
+    return (*file)->Sync();
+  }
+  Result<std::vector<std::string>> List(const Path& folder) override {
+    std::vector<std::string> names;
+    std::error_code failure;
+    for (std::filesystem::directory_iterator entry(folder, failure);
+         !failure && entry != end(entry); entry.increment(failure)) {
+      names.push_back(entry->path().filename());
+    }
+    if (failure) return Failure("list", folder, failure.value());
+    return names;
+  }
+  Result<std::unique_ptr<File>> Lock(const Path& folder, bool shared) override {
+    const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return Failure("open", folder);
+    std::unique_ptr<File> file = std::make_unique<RealFile>(descriptor, folder);
+    if (::flock(descriptor, (shared ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return file;
+    if (errno != EWOULDBLOCK) return Failure("lock", folder);
+    return Error{ErrorCode::kRefused,
+                 fmt::format("another process is using {}; stop it first", folder.string())};
+  }
+  void Pause(Duration duration) override { std::this_thread::sleep_for(duration); }
+};
+
+Path FolderOf(const Path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
+
+}  // namespace
+
+FileSystem& FileSystem::Real() {
+  static RealFileSystem files;
+  return files;
+}
+
+Status MakeFolders(FileSystem& files, const Path& folder) {
+  if (folder.empty()) return Error{ErrorCode::kInvalid, "a folder's name is empty"};
+  if (folder.filename().empty() && folder.has_relative_path()) {
+    return MakeFolders(files, folder.parent_path());
+  }
+  Status made = files.MakeFolder(folder);
+  if (!made.ok() && made.error().code == ErrorCode::kNotFound && folder.has_parent_path()) {
+    HW_TRY(MakeFolders(files, folder.parent_path()));
+    made = files.MakeFolder(folder);
+  }
+  HW_TRY(made);
+  return files.SyncFolder(FolderOf(folder));
+}
+
+Result<Bytes> ReadFile(FileSystem& files, const Path& path) {
+  const auto file = files.Open(path, OpenMode::kRead);
+  HW_TRY(file);
+  const auto size = (*file)->Size();
+  HW_TRY(size);
+  Bytes bytes(*size);
+  HW_TRY((*file)->Read(0, bytes));
+  return bytes;
+}
+
+Status ReplaceFile(FileSystem& files, const Path& path, ByteView bytes) {
+  const Path draft = Path(path) += ".new";
+  const auto file = files.Open(draft, OpenMode::kCreate);
+  HW_TRY(file);
+  HW_TRY((*file)->Write(0, bytes));
+  HW_TRY((*file)->Sync());
+  HW_TRY(files.Rename(draft, path));
+  return files.SyncFolder(FolderOf(path));
+}
+
+}  // namespace headwater

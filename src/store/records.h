@@ -1,0 +1,81 @@
+// The framing of every stored file: a preamble, then checksummed records. See docs/formats.md.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+
+#include "base/bytes.h"
+#include "headwater/types.h"
+#include "store/file_system.h"
+
+namespace headwater {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+
+// Eight characters each.
+inline constexpr std::string_view kLedgerMagic = "HWLEDGER";
+inline constexpr std::string_view kAcceptorMagic = "HWACCEPT";
+inline constexpr std::string_view kPayloadMagic = "HWPAYLOD";
+inline constexpr std::string_view kCounterMagic = "HWCOUNTR";
+
+// Comes before each record's body.
+struct RecordHeader {
+  std::uint64_t tag = 0;  // What the body is. Each kind of file has its own tags.
+  std::uint64_t bytes = 0;
+  Digest digest;            // Of the body.
+  std::uint64_t check = 0;  // Of the fields above, so that a wrong length is never followed.
+
+  static RecordHeader For(std::uint64_t tag, ByteView body);
+};
+
+template <typename T>
+requires std::has_unique_object_representations_v<T> ByteView ViewOf(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+template <typename T>
+requires std::has_unique_object_representations_v<T> std::optional<T> ValueOf(ByteView bytes) {
+  if (bytes.size() != sizeof(T)) return std::nullopt;
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof(T));
+  return value;
+}
+
+inline std::string TextOf(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+Bytes Preamble(std::string_view magic, std::uint32_t version = kFormatVersion);
+void AppendRecord(std::uint64_t tag, ByteView body, Bytes& out);
+
+struct Record {
+  RecordHeader header;
+  std::uint64_t body_offset = 0;
+  std::optional<Bytes> body;  // Empty if it is unreadable or fails its checksum.
+};
+
+// Reads a file's records in order. A missing file, or one with a damaged preamble, has none.
+class RecordReader {
+ public:
+  // Fails if the file can't be opened, or is of another format version.
+  static Result<RecordReader> Open(FileSystem& files, const Path& path, std::string_view magic);
+
+  // Gives nothing at the end, or at a damaged header.
+  std::optional<Record> Next();
+  // The next record's body, if it is whole and has this tag.
+  std::optional<Bytes> Expect(std::uint64_t tag);
+
+  [[nodiscard]] bool exists() const { return file_ != nullptr; }
+  [[nodiscard]] std::uint64_t offset() const { return offset_; }
+
+ private:
+  std::unique_ptr<File> file_;
+  std::uint64_t size_ = 0;
+  std::uint64_t offset_ = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,104 @@
+#include "store/store.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/try.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::string_view kPayloadFolder = "payloads";
+
+struct ClaimedFolder {
+  std::unique_ptr<File> lock;
+  JournalScan scan;
+};
+
+Result<ClaimedFolder> Claim(FileSystem& files, const Path& folder, const DiskOwner& owner) {
+  HW_TRY(MakeFolders(files, folder));
+  auto lock = files.Lock(folder, /*shared=*/false);
+  HW_TRY(lock);
+  auto scan = ScanJournal(files, folder);
+  HW_TRY(scan);
+  if (const DiskOwner found = scan->owner.value_or(owner); found != owner) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} is the disk of region {:?} in run {:?}, not of region {:?} in run "
+                             "{:?}; give this hub another folder with --data",
+                             folder.string(), found.region, found.run, owner.region, owner.run)};
+  }
+  HW_TRY(MakeFolders(files, folder / kPayloadFolder));
+  return ClaimedFolder{*std::move(lock), *std::move(scan)};
+}
+
+}  // namespace
+
+Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir, DiskOwner owner,
+             const Path& runtime_dir)
+    : lock_(std::move(lock)),
+      journal_(files, data_dir, std::move(owner), runtime_dir / kCounterFile),
+      payloads_(files, data_dir / kPayloadFolder, DiskPayloads::Access::kReadWrite) {}
+
+Status Store::Format(const Path& data_dir, const std::string& run, const std::string& region,
+                     FileSystem& files) {
+  auto claimed = Claim(files, data_dir, {run, region});
+  HW_TRY(claimed);
+  // A hub that was served before it was formatted has left files, but nothing of a run.
+  const JournalScan& scan = claimed->scan;
+  if (scan.head.standing != DiskStanding::kUntrusted || !scan.manifests.empty() ||
+      !scan.damage.empty()) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} already holds run {:?}; use `headwater serve` to go on with it",
+                             data_dir.string(), run)};
+  }
+  Store store(files, std::move(claimed->lock), data_dir, {run, region}, {});
+  HW_TRY(store.payloads_.Clear());
+  return store.journal_.Format();
+}
+
+Result<std::unique_ptr<Store>> Store::Open(const Path& data_dir, const Path& runtime_dir,
+                                           const std::string& run, const std::string& region,
+                                           FileSystem& files) {
+  auto claimed = Claim(files, data_dir, {run, region});
+  HW_TRY(claimed);
+  HW_TRY(MakeFolders(files, runtime_dir));
+  std::unique_ptr<Store> store(
+      new Store(files, std::move(claimed->lock), data_dir, {run, region}, runtime_dir));
+
+  // Payloads with no owner on record may be another run's.
+  HW_TRY(claimed->scan.owner ? store->payloads_.Load() : store->payloads_.Clear());
+  for (const auto& damage : {claimed->scan.damage, store->payloads_.damage()}) {
+    for (const std::string& what : damage)
+      spdlog::warn("damage in {}: {}", data_dir.string(), what);
+  }
+  auto contents = store->journal_.Resume(std::move(claimed->scan));
+  HW_TRY(contents);
+  store->contents_ = *std::move(contents);
+  return store;
+}
+
+Result<StoppedDisk> Store::Inspect(const Path& data_dir, FileSystem& files) {
+  auto lock = files.Lock(data_dir, /*shared=*/true);
+  HW_TRY(lock);
+  auto scanned = ScanJournal(files, data_dir);
+  HW_TRY(scanned);
+  JournalScan& scan = *scanned;
+  if (!scan.owner) {
+    return Error{scan.damage.empty() ? ErrorCode::kNotFound : ErrorCode::kCorrupt,
+                 fmt::format("{} has no readable {}; name a hub's data folder, such as "
+                             "DIR/data/REGION",
+                             data_dir.string(), kLedgerFile)};
+  }
+  auto payloads = std::make_unique<DiskPayloads>(files, data_dir / kPayloadFolder,
+                                                 DiskPayloads::Access::kReadOnly);
+  HW_TRY(payloads->Load());
+  scan.damage.insert(scan.damage.end(), payloads->damage().begin(), payloads->damage().end());
+  return StoppedDisk{.lock = *std::move(lock),
+                     .owner = *scan.owner,
+                     .contents = {TrustOf(scan.head, std::nullopt), std::move(scan.manifests),
+                                  std::move(scan.acceptor)},
+                     .payloads = std::move(payloads),
+                     .damage = std::move(scan.damage)};
+}
+
+}  // namespace headwater

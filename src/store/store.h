@@ -1,0 +1,54 @@
+// A hub's disk: one folder with its journal and its payloads.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/disk_journal.h"
+#include "store/disk_payloads.h"
+#include "store/file_system.h"
+#include "store/storage.h"
+
+namespace headwater {
+
+// A stopped hub's disk, as it lies. No hub can start on the folder while this exists.
+struct StoppedDisk {
+  std::unique_ptr<File> lock;
+  DiskOwner owner;
+  JournalContents contents;  // Never kCurrent.
+  std::unique_ptr<PayloadStore> payloads;
+  std::vector<std::string> damage;  // A sentence for each fsynced file that fails its checks.
+};
+
+// Holds the folder's lock until it is destroyed.
+class Store {
+ public:
+  // The first boot of a run. Refuses a folder that holds one.
+  static Status Format(const Path& data_dir, const std::string& run, const std::string& region,
+                       FileSystem& files = FileSystem::Real());
+
+  // Makes both folders if they are missing. Refuses another run's or region's disk.
+  static Result<std::unique_ptr<Store>> Open(const Path& data_dir, const Path& runtime_dir,
+                                             const std::string& run, const std::string& region,
+                                             FileSystem& files = FileSystem::Real());
+
+  // Writes nothing.
+  static Result<StoppedDisk> Inspect(const Path& data_dir, FileSystem& files = FileSystem::Real());
+
+  Journal& journal() { return journal_; }
+  PayloadStore& payloads() { return payloads_; }
+  // Gives its contents once.
+  JournalContents TakeContents() { return std::move(contents_); }
+
+ private:
+  Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir, DiskOwner owner,
+        const Path& runtime_dir);
+
+  std::unique_ptr<File> lock_;
+  DiskJournal journal_;
+  DiskPayloads payloads_;
+  JournalContents contents_;
+};
+
+}  // namespace headwater
