@@ -128,7 +128,13 @@ TEST(AdamWTest, FollowsAReferenceInDoubles) {
     }
     optimizer.Step(kRate, weights)(0, gradient.data());
   }
-  for (std::size_t at = 0; at < kTileValues; ++at) ASSERT_NEAR(weights[at], expected[at], 0.005);
+  // Each weight travels about 0.4. Random rounding may scatter that a little, but not shift it.
+  double shift = 0;
+  for (std::size_t at = 0; at < kTileValues; ++at) {
+    ASSERT_NEAR(weights[at], expected[at], 0.012);
+    shift += (weights[at] - expected[at]) / kTileValues;
+  }
+  EXPECT_NEAR(shift, 0, 0.002);
 }
 
 TEST(ScheduleTest, WarmsUpThenHoldsOrDecays) {
