@@ -1,0 +1,1 @@
+"""Runs whole Headwater clusters from scenario files, and checks them from outside."""

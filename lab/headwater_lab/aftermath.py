@@ -1,0 +1,65 @@
+"""Adds to the record what can be learned only once everything has stopped."""
+
+import json
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from headwater_lab.errors import RunError
+from headwater_lab.folder import RunFolder
+from headwater_lab.lines import append_line
+from headwater_lab.process import Argument, Programs, call, flags
+from headwater_lab.scenario import Scenario
+from headwater_lab.schedule import Say
+
+
+def examine(scenario: Scenario, folder: RunFolder, programs: Programs, say: Say) -> None:
+    _open_disks(scenario, folder, programs)
+    snapshots = _snapshots(scenario, folder)
+    if snapshots and scenario.model.kind == "synthetic":
+        shutil.copy(snapshots[max(snapshots)], folder.marks)
+        append_line(folder.actions, "marks", version=max(snapshots))
+    elif snapshots and scenario.model.has_loss:
+        say(f"Evaluating {len(snapshots)} versions.")
+        losses = _losses(scenario, programs, list(snapshots.values()))
+        for version, loss in zip(snapshots, losses, strict=True):
+            append_line(folder.actions, "loss", version=version, loss=loss)
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def _open_disks(scenario: Scenario, folder: RunFolder, programs: Programs) -> None:
+    commands: list[list[Argument]] = [
+        [programs["headwater"], "verify", folder.disk(region), "--json"]
+        for region in scenario.replicas
+    ]
+    with ThreadPoolExecutor(_cores()) as pool:
+        for region, result in zip(scenario.replicas, pool.map(call, commands), strict=True):
+            found = json.loads(result.stdout or "{}")
+            append_line(folder.actions, "disk", name=region.hub, found=found, error=result.stderr)
+
+
+def _snapshots(scenario: Scenario, folder: RunFolder) -> dict[int, Path]:
+    files = (file for region in scenario.regions for file in folder.snapshots(region).glob("*.f32"))
+    return dict(sorted((int(file.stem), file) for file in files))
+
+
+def _losses(scenario: Scenario, programs: Programs, files: list[Path]) -> list[float | None]:
+    model = scenario.model
+    command: list[Argument] = [*model.evaluate]
+    if model.kind == "lm":
+        command = [programs["headwater-eval"], *flags(values=model.values, threads=_cores())]
+    result = call([*command, *files])
+    try:
+        losses = [json.loads(line)["loss"] for line in result.stdout.splitlines()]
+    except (ValueError, KeyError, TypeError):
+        losses = []
+    if result.returncode or len(losses) != len(files):
+        raise RunError(
+            f'{command[0]} must print one line {{"loss": ...}} for each of {len(files)} files, '
+            f"but exited with {result.returncode}: {(result.stderr or result.stdout)[-500:]}"
+        )
+    return losses

@@ -1,0 +1,164 @@
+"""A run's processes and disks. Everything that is done to them goes to the record."""
+
+import json
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from headwater_lab.commands import Commands
+from headwater_lab.faults import DOWN, PAUSED, RUNNING, Conditions
+from headwater_lab.lines import append_line
+from headwater_lab.network import Emulator
+from headwater_lab.process import last_words
+from headwater_lab.usage import HubUsage
+
+RESTART_AFTER_S = 1.0
+LAST_SNAPSHOT_S = 20.0
+
+
+class Cluster:
+    def __init__(self, commands: Commands, emulator: Emulator | None) -> None:
+        scenario = commands.scenario
+        self._commands = commands
+        self._emulator = emulator
+        self._hubs = {region.hub: region for region in scenario.regions}
+        self._sites = {site.name: site for site in scenario.sites}
+        self._processes = {name: commands.hub(region) for name, region in self._hubs.items()}
+        self._processes |= {name: commands.site(site) for name, site in self._sites.items()}
+        self._observers = [commands.observer(region) for region in scenario.regions]
+        self._usage = {name: HubUsage(commands.folder.disk(r)) for name, r in self._hubs.items()}
+        self._now = Conditions(dict.fromkeys(self._processes, DOWN), links=[])
+        self._restart_at: dict[str, float] = {}
+
+    def state(self, name: str) -> str:
+        return self._now.states[name]
+
+    def start_observers(self) -> None:
+        for observer in self._observers:
+            observer.start()
+
+    def apply(self, wanted: Conditions) -> None:
+        self._apply_network(wanted)
+        self._apply_controls(wanted)
+        now = time.monotonic()
+        resting = {name: DOWN for name, until in self._restart_at.items() if now < until}
+        self.set_states(wanted.states | resting)
+
+    def set_states(self, states: dict[str, str]) -> None:
+        """Signals all before it waits for any, so that they fail at one moment."""
+        changes = {name: state for name, state in states.items() if state != self.state(name)}
+        for name, state in changes.items():
+            if self.state(name) == DOWN:
+                self._processes[name].start()
+            self._processes[name].send(signal.SIGCONT if state == RUNNING else signal.SIGSTOP)
+            self._now.states[name] = state
+            self._note("process", name=name, state=state)
+        dying = [name for name, state in changes.items() if state == DOWN]
+        for name in dying:
+            self._sample(name)
+            self._processes[name].send(signal.SIGKILL)
+        for name in dying:
+            self._processes[name].kill()
+
+    def reap(self) -> list[str]:
+        """Describes the processes that ended by themselves. `apply` restarts them in a while."""
+        if self._emulator:
+            self._emulator.check_running()
+        endings = []
+        for name, process in self._processes.items():
+            if (code := process.exit_code()) is not None:
+                endings.append(f"{name} exited with {code}: {last_words(process.log)}")
+                self._note("exit", name=name, code=code, detail=endings[-1])
+                self.set_states({name: DOWN})
+                self._restart_at[name] = time.monotonic() + RESTART_AFTER_S
+        return endings
+
+    def failed_observers(self) -> list[str]:
+        return [last_words(o.log) for o in self._observers if o.exit_code() is not None]
+
+    def copy_disk(self, name: str, copy: Path) -> None:
+        """Holds the process still meanwhile, so that the copy is of one moment."""
+        state = self.state(name)
+        self.set_states({name: PAUSED if state == RUNNING else state})
+        _copy(self._disk(name), copy)
+        self.set_states({name: state})
+
+    def replace_disk(self, name: str, copy: Path | None) -> None:
+        """Kills the process and reboots its machine, on `copy` or else on an empty disk."""
+        self.set_states({name: DOWN})
+        _remove(self._disk(name))
+        if name in self._hubs:
+            _remove(self._commands.runtime(self._hubs[name]))
+        if copy:
+            _copy(copy, self._disk(name))
+        self._note("disk_lost", name=name)
+
+    def sample_usage(self) -> None:
+        for name in self._hubs:
+            self._sample(name)
+
+    def stop_observers(self) -> None:
+        for observer in self._observers:
+            observer.send(signal.SIGTERM)
+        deadline = time.monotonic() + LAST_SNAPSHOT_S
+        for observer in self._observers:
+            observer.wait(max(0, deadline - time.monotonic()))
+
+    def close(self) -> None:
+        self.set_states(dict.fromkeys(self._processes, DOWN))
+        for observer in self._observers:
+            observer.kill()
+        for name, usage in self._usage.items():
+            self._note("usage", name=name, **usage.totals())
+
+    def _apply_network(self, wanted: Conditions) -> None:
+        if (wanted.links, wanted.cuts) == (self._now.links, self._now.cuts):
+            return
+        self._now.links, self._now.cuts = wanted.links, wanted.cuts
+        if self._emulator:
+            for region, link in enumerate(wanted.links):
+                self._emulator.set_link(region, link)
+            self._emulator.set_cuts(sorted(wanted.cuts))
+        self._note("network", links=[vars(link) for link in wanted.links], cuts=sorted(wanted.cuts))
+
+    def _apply_controls(self, wanted: Conditions) -> None:
+        for name in {*wanted.slow, *wanted.poison, *self._now.slow, *self._now.poison}:
+            control = _control(wanted, name)
+            if control != _control(self._now, name):
+                file = self._commands.site_control(self._sites[name])
+                file.with_suffix(".new").write_text(json.dumps(control))
+                file.with_suffix(".new").replace(file)
+                self._note("control", name=name, **control)
+        self._now.slow, self._now.poison = wanted.slow, wanted.poison
+
+    def _disk(self, name: str) -> Path:
+        if name in self._hubs:
+            return self._commands.folder.disk(self._hubs[name])
+        return self._commands.site_state(self._sites[name])
+
+    def _sample(self, name: str) -> None:
+        if name in self._usage and (pid := self._processes[name].pid):
+            self._usage[name].sample(pid)
+
+    def _note(self, event: str, **fields: object) -> None:
+        append_line(self._commands.folder.actions, event, **fields)
+
+
+def _control(conditions: Conditions, site: str) -> dict[str, object]:
+    control = {"slow": conditions.slow.get(site), "poison": conditions.poison.get(site)}
+    return {key: value for key, value in control.items() if value is not None}
+
+
+def _copy(source: Path, target: Path) -> None:
+    if source.is_dir():
+        shutil.copytree(source, target)
+    elif source.exists():
+        shutil.copy(source, target)
+
+
+def _remove(path: Path) -> None:
+    if path.is_dir():
+        shutil.rmtree(path)
+    else:
+        path.unlink(missing_ok=True)

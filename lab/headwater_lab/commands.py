@@ -1,0 +1,161 @@
+"""The cluster file and the command line of each process of a run."""
+
+import json
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from headwater_lab.errors import RunError, UsageError
+from headwater_lab.folder import RunFolder
+from headwater_lab.network import Place
+from headwater_lab.process import URGENT, Argument, Process, Programs, call, command_line, flags
+from headwater_lab.scenario import BLOCK_VALUES, Region, Scenario, Site
+
+MOST_SNAPSHOTS = 60
+SMALL_MODEL_VALUES = 2_000_000
+
+
+@dataclass(frozen=True)
+class Commands:
+    scenario: Scenario
+    folder: RunFolder
+    programs: Programs
+    places: list[Place]
+    runtime_root: Path  # In memory.
+
+    def runtime(self, region: Region) -> Path:
+        return self.runtime_root / region.name
+
+    def site_state(self, site: Site) -> Path:
+        return self.folder.scratch / f"state-{site.slot}"
+
+    def site_control(self, site: Site) -> Path:
+        return self.folder.scratch / f"control-{site.slot}"
+
+    def set_up(self) -> None:
+        """Writes the cluster file, makes the credentials and formats each hub's disk."""
+        headwater, cluster = self.programs["headwater"], self.folder.cluster
+        (cluster / "cluster.toml").write_text(self._cluster_file())
+        result = call([headwater, "init", cluster])
+        if result.returncode:
+            raise UsageError(f"the hubs refuse this scenario: {result.stderr.strip()}")
+        for region in self.scenario.regions:
+            options = flags(region=region.name, data=self.folder.disk(region))
+            result = call([headwater, "format", cluster, *options])
+            if result.returncode:
+                raise RunError(f"could not format {region.name}'s disk: {result.stderr.strip()}")
+
+    def hub(self, region: Region) -> Process:
+        disk, runtime = self.folder.disk(region), self.runtime(region)
+        options = flags(region=region.name, data=disk, runtime=runtime)
+        command: list[Argument] = [self.programs["headwater"], "serve", self.folder.cluster]
+        return self._process(region.hub, region, [*command, *options], urgent=True)
+
+    def observer(self, region: Region) -> Process:
+        options = flags(record=self.folder.observer_record(region), poll_ms=40)
+        command = [*self._client("headwater-observer", region), *options, *self._snapshots(region)]
+        return self._process(f"observer:{region.name}", region, command, urgent=True)
+
+    def lookup(self, region: Region, deltas: Path) -> Process:
+        options = flags(record=self.folder.lookups, lookup=deltas)
+        command = [*self._client("headwater-observer", region), *options]
+        return self._process(f"observer:{region.name}", region, command)
+
+    def site(self, site: Site) -> Process:
+        scenario, model = self.scenario, self.scenario.model
+        settings: dict[str, Argument] = {
+            "name": site.member,
+            "record": self.folder.site_record(site),
+            "state": self.site_state(site),
+            "control": self.site_control(site),
+            "seed": scenario.seed,
+            "index": site.slot,
+            "sites": len(scenario.sites),
+            "region_index": site.region.index,
+            "regions": len(scenario.regions),
+            "data_skew": site.region.data_skew,
+            "step_ms": site.step_ms,
+        }
+        if model.lr_decay:
+            typical_ms = sorted(s.step_ms for s in scenario.sites)[len(scenario.sites) // 2]
+            settings["decay_steps"] = math.ceil(scenario.duration_s * 1000 / typical_ms)
+        if model.kind == "script":
+            return self._script(site, settings)
+        settings |= {"kind": model.kind, "values": model.values}
+        if model.kind == "synthetic":
+            settings["marks"] = self._marks_per_site()
+        command = [*self._client("headwater-site", site.region), *flags(**settings | model.options)]
+        return self._process(site.name, site.region, command)
+
+    def _script(self, site: Site, settings: Mapping[str, Argument]) -> Process:
+        model = self.scenario.model
+        environment = {f"HEADWATER_LAB_{key.upper()}": str(v) for key, v in settings.items()}
+        environment["HEADWATER_HUB"] = self.places[site.region.index].site_address
+        environment["HEADWATER_CREDENTIALS"] = str(self.folder.credentials("site", site.region))
+        command: list[Argument] = [*model.command, *flags(**model.options)]
+        return self._process(site.name, site.region, command, environment=environment)
+
+    def _marks_per_site(self) -> int:
+        """Enough for every step of the run if the model has room, in whole blocks."""
+        scenario = self.scenario
+        steps = (scenario.duration_s + 20) * 1000 / min(site.step_ms for site in scenario.sites)
+        room = scenario.model.values * 0.9 / len(scenario.sites)
+        return BLOCK_VALUES * min(math.ceil(steps / BLOCK_VALUES), int(room / BLOCK_VALUES))
+
+    def _snapshots(self, region: Region) -> list[str]:
+        model = self.scenario.model
+        options = flags(snapshots=self.folder.snapshots(region))
+        if model.kind == "synthetic":
+            options += flags(snapshot_tensor="marks")
+            if model.values <= SMALL_MODEL_VALUES:
+                return options
+        if region not in _calmest_regions(self.scenario):
+            return []
+        return options + flags(snapshot_every_s=self.scenario.duration_s / MOST_SNAPSHOTS)
+
+    def _client(self, program: str, region: Region) -> list[Argument]:
+        address = self.places[region.index].site_address
+        credentials = self.folder.credentials("site", region)
+        return [self.programs[program], *flags(hub=address, credentials=credentials)]
+
+    def _process(
+        self,
+        name: str,
+        region: Region,
+        command: list[Argument],
+        urgent: bool = False,
+        environment: Mapping[str, str] | None = None,
+    ) -> Process:
+        enter = (*(URGENT if urgent else ()), *self.places[region.index].enter)
+        return Process(command_line(command, enter), self.folder.log(name), environment or {})
+
+    def _cluster_file(self) -> str:
+        scenario = self.scenario
+        promises = {"max_staleness": scenario.max_staleness, "silence_s": scenario.silence_s}
+        parts = [_toml("", {"run": f"lab-{scenario.seed}"}), _toml("[promises]", promises)]
+        parts.append(_toml("[hub]", scenario.hub))
+        for region, place in zip(scenario.regions, self.places, strict=True):
+            keys = {
+                "name": region.name,
+                "hub_address": place.hub_address,
+                "site_address": place.site_address,
+                "replica": region.replica,
+                "budget_mbit_s": region.budget_mbit_s,
+            }
+            parts.append(_toml("[[region]]", keys))
+        return "\n".join(parts).lstrip()
+
+
+def _toml(header: str, values: Mapping[str, object]) -> str:
+    """JSON and TOML write scalars alike."""
+    lines = [f"{json.dumps(key)} = {json.dumps(value)}\n" for key, value in values.items()]
+    return header + "\n" + "".join(lines)
+
+
+def _calmest_regions(scenario: Scenario) -> list[Region]:
+    """Where to take large snapshots: one region, or two if an event could take any hub away."""
+    targets = [target for event in scenario.events for target in event.targets]
+    hit = [target.partition(":")[2] for target in targets]
+    calmest = sorted(reversed(scenario.regions), key=lambda region: hit.count(region.name))
+    return calmest[: 2 if "leader" in targets or calmest[0].name in hit else 1]

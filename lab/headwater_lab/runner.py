@@ -1,0 +1,163 @@
+"""Runs a scenario from start to end, and leaves its record."""
+
+import json
+import shutil
+import tempfile
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from headwater_lab import aftermath
+from headwater_lab.cluster import Cluster
+from headwater_lab.commands import Commands
+from headwater_lab.errors import RunError, UsageError
+from headwater_lab.faults import DOWN, RUNNING, conditions_under
+from headwater_lab.folder import RunFolder
+from headwater_lab.lines import append_line
+from headwater_lab.network import Emulator, NoNamespacesError, loopback_places
+from headwater_lab.process import Programs
+from headwater_lab.scenario import Scenario
+from headwater_lab.scenario_file import NETWORK_EVENTS
+from headwater_lab.schedule import Say, Schedule
+from headwater_lab.watch import Watch
+
+TICK_S = 0.05
+START_S = 90.0
+LOOKUP_S = 5.0
+LAST_VERSION_S = 15.0
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    programs: Programs
+    say: Say
+    progress_every_s: float = 30
+    keep_disks: bool = False
+    loopback: bool = False
+
+
+def run_scenario(scenario: Scenario, folder: RunFolder, options: RunOptions) -> None:
+    folder.prepare()
+    folder.scenario.write_text(json.dumps(scenario.source, indent=1))
+    try:
+        with ExitStack() as stack:
+            runtime = tempfile.TemporaryDirectory(prefix="headwater-lab-", dir="/dev/shm")
+            runtime_root = Path(stack.enter_context(runtime))
+            if emulator := _start_emulator(scenario, folder, options):
+                stack.callback(emulator.close)
+            places = emulator.places if emulator else loopback_places(len(scenario.regions))
+            commands = Commands(scenario, folder, options.programs, places, runtime_root)
+            commands.set_up()
+            cluster = Cluster(commands, emulator)
+            stack.callback(cluster.close)
+            _Run(commands, cluster, options).play(emulated=emulator is not None)
+        aftermath.examine(scenario, folder, options.programs, options.say)
+    finally:
+        if not options.keep_disks:
+            shutil.rmtree(folder.scratch)
+
+
+def _start_emulator(scenario: Scenario, folder: RunFolder, options: RunOptions) -> Emulator | None:
+    try:
+        if not options.loopback:
+            return Emulator(scenario, folder, options.programs)
+        reason = "--loopback was given"
+    except NoNamespacesError as error:
+        reason = f"no network namespaces: {error}"
+    for index, event in enumerate(scenario.events):
+        if event.do in NETWORK_EVENTS:
+            raise UsageError(
+                f'event.{index}.do is "{event.do}", which needs the WAN emulator ({reason}); '
+                "run where user namespaces are allowed, or remove the event"
+            )
+    options.say(f"Running on loopback, with no delay, loss or link counters ({reason}).")
+    return None
+
+
+class _Run:
+    def __init__(self, commands: Commands, cluster: Cluster, options: RunOptions) -> None:
+        self._commands, self._cluster, self._options = commands, cluster, options
+        self._scenario, self._folder = commands.scenario, commands.folder
+        self._watch = Watch(self._scenario, self._folder)
+        self._schedule = Schedule(self._scenario, self._folder, cluster, self._watch, options.say)
+
+    def play(self, emulated: bool) -> None:
+        self._start()
+        append_line(self._folder.actions, "begin", emulated=emulated)
+        self._train()
+        append_line(self._folder.actions, "end")
+        self._look_up_deltas()
+        if self._scenario.model.kind == "synthetic":
+            self._await_next_version()
+        else:
+            self._cluster.stop_observers()
+        self._cluster.set_states({region.hub: DOWN for region in self._scenario.regions})
+
+    def _start(self) -> None:
+        scenario, began = self._scenario, time.monotonic()
+        self._options.say(f"Starting {len(scenario.regions)} hubs and {len(scenario.sites)} sites.")
+        self._cluster.apply(conditions_under(scenario, []))
+        self._cluster.start_observers()
+        thinnest = min(min(r.budget_mbit_s, r.link.mbit_s) for r in scenario.regions)
+        limit_s = START_S + 3 * scenario.model.values * 32 / (thinnest * 1e6)
+        while missing := [s.name for s in scenario.sites if s.name not in self._watch.joined]:
+            if endings := self._cluster.reap() + self._cluster.failed_observers():
+                raise RunError(f"the run did not start: {endings[0]}")
+            if time.monotonic() - began > limit_s:
+                raise RunError(
+                    f"{len(missing)} sites, {missing[0]} among them, had no model after "
+                    f"{limit_s:.0f} s; see {self._folder.logs}"
+                )
+            time.sleep(TICK_S)
+            self._watch.read_sites()
+        self._options.say(f"Every site has its model after {time.monotonic() - began:.1f} s.")
+
+    def _train(self) -> None:
+        began = time.monotonic()
+        sample_at_s, progress_at_s = 0.0, self._options.progress_every_s
+        while (elapsed_s := time.monotonic() - began) < self._scenario.duration_s:
+            self._watch.read_observers()
+            for ending in self._cluster.reap():
+                self._options.say(f"{elapsed_s:5.0f} s  {ending}")
+            if failures := self._cluster.failed_observers():
+                raise RunError(f"an observer stopped: {failures[0]}")
+            self._schedule.advance(elapsed_s)
+            if elapsed_s >= sample_at_s:
+                sample_at_s += 1
+                self._cluster.sample_usage()
+            if elapsed_s >= progress_at_s:
+                progress_at_s += self._options.progress_every_s
+                self._options.say(f"{elapsed_s:5.0f} s  {self._progress()}")
+            time.sleep(TICK_S)
+
+    def _progress(self) -> str:
+        watch = self._watch
+        watch.read_sites()
+        text = f"version {watch.newest}, leader {self._schedule.leader().name}, {watch.steps} steps"
+        loss = watch.training_loss()
+        return text if loss is None else f"{text}, training loss {loss:.3f}"
+
+    def _look_up_deltas(self) -> None:
+        """Asks the hub that is furthest ahead for the verdict on every delta that a site knows."""
+        self._watch.read_sites()
+        versions = self._watch.versions
+        if answering := [r for r in versions if self._cluster.state(r.hub) == RUNNING]:
+            deltas = self._folder.scratch / "deltas"
+            deltas.write_text("".join(f"{delta}\n" for delta in sorted(self._watch.deltas)))
+            region = max(answering, key=lambda region: versions[region])
+            append_line(self._folder.actions, "lookup", version=versions[region])
+            lookup = self._commands.lookup(region, deltas)
+            lookup.start()
+            lookup.wait(LOOKUP_S)
+            lookup.kill()
+
+    def _await_next_version(self) -> None:
+        """The hubs are killed just after an acknowledgement, when an early one would show."""
+        self._watch.read_observers()
+        newest = self._watch.newest
+        period_s = self._scenario.duration_s / max(newest, 1)
+        deadline = time.monotonic() + min(LAST_VERSION_S, 2 * period_s)
+        while self._watch.newest == newest and time.monotonic() < deadline:
+            time.sleep(0.002)
+            self._watch.read_observers()

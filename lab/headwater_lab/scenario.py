@@ -1,0 +1,118 @@
+"""A scenario, as the rest of the lab sees it. scenario_file.py makes one from TOML."""
+
+import itertools
+import random
+from dataclasses import dataclass
+from typing import Any
+
+BLOCK_VALUES = 128  # The codec shares one scale among this many.
+
+
+@dataclass(frozen=True)
+class Link:
+    mbit_s: float
+    loss_percent: float
+
+
+@dataclass(frozen=True)
+class Region:
+    index: int
+    name: str
+    link: Link
+    budget_mbit_s: float
+    data_skew: float
+    replica: bool
+
+    @property
+    def hub(self) -> str:
+        """The name of its hub's process."""
+        return f"hub:{self.name}"
+
+
+@dataclass(frozen=True)
+class Site:
+    slot: int  # Among all sites of the run.
+    region: Region
+    number: int  # Within its region.
+    step_ms: float  # With its slowdown.
+
+    @property
+    def name(self) -> str:
+        """The name of its process, and its target in events."""
+        return f"site:{self.region.name}/{self.number}"
+
+    @property
+    def member(self) -> str:
+        """The name under which it joins its hub."""
+        return f"{self.region.name}-{self.number}"
+
+
+@dataclass(frozen=True)
+class Event:
+    at_s: float
+    do: str
+    targets: tuple[str, ...]
+    for_s: float | None = None
+    age_s: float = 0
+    one_way: bool = False
+    mbit_s: float | None = None
+    loss_percent: float | None = None
+    factor: float = 1
+    value: str = "nan"
+
+
+@dataclass(frozen=True)
+class Model:
+    kind: str
+    values: int
+    lr_decay: bool
+    command: tuple[str, ...]  # For "script": what each site runs.
+    evaluate: tuple[str, ...]  # For "script": what prints a version's loss. May be empty.
+    options: dict[str, str | float | bool]  # More flags for the sites' program.
+
+    @property
+    def has_loss(self) -> bool:
+        return self.kind == "lm" or bool(self.evaluate)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    source: dict[str, Any]  # The file's contents after --set, from which all else follows.
+    seed: int
+    duration_s: float
+    model: Model
+    max_staleness: int
+    silence_s: float
+    rtt_ms: tuple[float, float]
+    mtu: int
+    hub: dict[str, str | float | bool]
+    regions: tuple[Region, ...]
+    sites: tuple[Site, ...]
+    events: tuple[Event, ...]
+    expect: dict[str, float]
+
+    @property
+    def replicas(self) -> list[Region]:
+        return [region for region in self.regions if region.replica]
+
+    @property
+    def majority(self) -> int:
+        return len(self.replicas) // 2 + 1
+
+    @property
+    def disks_at_risk(self) -> int:
+        """r: how many disks may be lost or rolled back at once."""
+        count = len(self.replicas)
+        return 2 if count >= 5 else 1 if count >= 2 else 0
+
+    def sites_of(self, region: Region) -> list[Site]:
+        return [site for site in self.sites if site.region == region]
+
+    def round_trips_ms(self) -> dict[tuple[int, int], float]:
+        """Spreads the range evenly over the pairs of regions, in an order that the seed picks."""
+        pairs = list(itertools.combinations(range(len(self.regions)), 2))
+        random.Random(self.seed).shuffle(pairs)
+        low, high = self.rtt_ms
+        if len(pairs) == 1:
+            return {pairs[0]: (low + high) / 2}
+        return {pair: low + (high - low) * i / (len(pairs) - 1) for i, pair in enumerate(pairs)}

@@ -1,0 +1,247 @@
+"""Reads and validates scenario files. docs/lab.md describes the keys."""
+
+import re
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from headwater_lab.errors import UsageError
+from headwater_lab.scenario import (
+    BLOCK_VALUES,
+    Event,
+    Link,
+    Model,
+    Region,
+    Scenario,
+    Site,
+)
+from headwater_lab.table import Table, shown
+
+MAX_FILE_BYTES = 1 << 20
+MAX_REGIONS = 32
+MAX_SITES = 1000
+MAX_SECONDS = 30 * 86400
+DEFAULT_REPLICAS = 8
+
+TOP_KEYS = ("seed", "duration_s", "model", "promises", "wan", "hub", "region", "event", "expect")
+MODEL_KEYS = ("kind", "values", "lr_decay", "command", "evaluate", "options")
+LINK_KEYS = ("mbit_s", "budget_mbit_s", "loss_percent")
+REGION_KEYS = ("name", "sites", "step_ms", "slowdown", "data_skew", "replica", *LINK_KEYS)
+EXPECT_KEYS = ("min_busy", "min_goodput", "max_version_gap_s", "min_versions", "max_final_loss")
+EVENT_KEYS = {
+    "kill": (),
+    "pause": (),
+    "wipe": (),
+    "old_disk": ("age_s",),
+    "partition": ("one_way",),
+    "cut": ("one_way",),
+    "link": ("mbit_s", "loss_percent"),
+    "slow": ("factor",),
+    "poison": ("value",),
+}
+EVENT_OPTIONS = sorted({key for keys in EVENT_KEYS.values() for key in keys})
+NETWORK_EVENTS = ("partition", "cut", "link")
+SITE_EVENTS = ("slow", "poison")
+
+
+def load_scenario(file: Path, overrides: Sequence[str] = ()) -> Scenario:
+    try:
+        source = read_toml(file)
+        for override in overrides:
+            apply_override(source, override)
+        return parse_scenario(source)
+    except UsageError as error:
+        raise UsageError(f"{file}: {error}") from None
+
+
+def read_toml(file: Path) -> dict[str, Any]:
+    try:
+        with file.open("rb") as stream:
+            data = stream.read(MAX_FILE_BYTES + 1)
+        if len(data) > MAX_FILE_BYTES:
+            raise UsageError("it is over 1 MiB; give a scenario file")
+        return tomllib.loads(data.decode("utf-8-sig"))
+    except OSError as error:
+        raise UsageError(f"{error.strerror}; give the path of a scenario file") from None
+    except UnicodeDecodeError:
+        raise UsageError("it is not UTF-8; save it in that encoding") from None
+    except (ValueError, RecursionError) as error:
+        raise UsageError(f"it is not valid TOML: {error}") from None
+
+
+def apply_override(source: dict[str, Any], override: str) -> None:
+    """Applies KEY=VALUE. In a list, a part of KEY is a position, a region's name or `*`."""
+    key, equals, text = override.partition("=")
+    if not equals or not key.strip():
+        raise UsageError(f"--set {override}: write it as KEY=VALUE, such as hub.beat=fastest")
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except (ValueError, RecursionError):
+        value = text
+    *path, last = key.strip().split(".")
+    places: list[Any] = [source]
+    for part in path:
+        places = [child for place in places for child in _children(place, part)]
+    if not places or not all(isinstance(place, dict) for place in places):
+        raise UsageError(
+            f"--set {key}: the scenario has no such table; write keys like model.values, "
+            "region.NAME.sites, region.*.step_ms or event.0.at_s"
+        )
+    for place in places:
+        place[last] = value
+
+
+def _children(place: Any, part: str) -> list[Any]:
+    if isinstance(place, dict):
+        return [place.setdefault(part, {})]
+    if not isinstance(place, list):
+        return []
+    tables = [item for item in place if isinstance(item, dict)]
+    return [t for index, t in enumerate(tables) if part in ("*", str(index), t.get("name"))]
+
+
+def parse_scenario(source: dict[str, Any]) -> Scenario:
+    if "lan" in source:
+        raise UsageError("[lan] is not supported: traffic inside a region is not shaped; remove it")
+    top = Table(source, "", TOP_KEYS)
+    promises = top.table("promises", ("max_staleness", "silence_s"))
+    wan = top.table("wan", (*LINK_KEYS, "rtt_ms", "mtu"))
+    expect = top.table("expect", EXPECT_KEYS)
+    regions, sites = _regions(top, wan)
+    model = _model(top.table("model", MODEL_KEYS), len(sites))
+    if "max_final_loss" in expect and not model.has_loss:
+        expect.refuse("max_final_loss", "this model has no loss; remove it")
+    duration_s = top.number("duration_s", 1, MAX_SECONDS)
+    rtt_ms = wan.numbers("rtt_ms", 0, 10_000, (80, 200))
+    if len(rtt_ms) not in (1, 2) or rtt_ms[0] > rtt_ms[-1]:
+        wan.refuse("rtt_ms", "give the shortest and the longest round trip, such as [80, 200]")
+    events = top.tables("event", ("at_s", "do", "target", "for_s", *EVENT_OPTIONS))
+    return Scenario(
+        source=source,
+        seed=top.integer("seed", 0, 2**32 - 1, 1),
+        duration_s=duration_s,
+        model=model,
+        max_staleness=promises.integer("max_staleness", 0, 10**6, 4),
+        silence_s=promises.number("silence_s", 0.01, 86400, 5),
+        rtt_ms=(rtt_ms[0], rtt_ms[-1]),
+        mtu=wan.integer("mtu", 576, 9000, 1500),
+        hub=top.scalars("hub"),
+        regions=regions,
+        sites=sites,
+        events=tuple(_event(table, regions, sites, model) for table in events),
+        expect={key: expect.number(key, 0, 1e9) for key in EXPECT_KEYS if key in expect},
+    )
+
+
+def _model(table: Table, sites: int) -> Model:
+    kind = table.choice("kind", ("lm", "synthetic", "script"))
+    for key in ("command", "evaluate"):
+        if key in table and kind != "script":
+            table.refuse(key, 'it goes only with kind = "script"')
+    values = table.integer("values", 1, 2**40, 1 if kind == "script" else None)
+    least = 2 * sites * BLOCK_VALUES
+    if kind == "synthetic" and values < least:
+        table.refuse("values", f"the marks of {sites} sites need at least {least}")
+    return Model(
+        kind=kind,
+        values=values,
+        lr_decay=table.flag("lr_decay", False),
+        command=table.texts("command", '["python", "train.py"]') if kind == "script" else (),
+        evaluate=table.texts("evaluate", '["python", "loss.py"]') if "evaluate" in table else (),
+        options=table.scalars("options"),
+    )
+
+
+def _regions(top: Table, wan: Table) -> tuple[tuple[Region, ...], tuple[Site, ...]]:
+    tables = top.tables("region", REGION_KEYS)
+    if not 1 <= len(tables) <= MAX_REGIONS:
+        raise UsageError(f"there are {len(tables)} [[region]] tables; give 1 to {MAX_REGIONS}")
+    regions: list[Region] = []
+    sites: list[Site] = []
+    for table in tables:
+        region = _region(table, wan, regions)
+        regions.append(region)
+        count = table.integer("sites", 0, MAX_SITES)
+        step_ms = table.number("step_ms", 1, 3_600_000, 400)
+        slowdown = table.numbers("slowdown", 0.01, 1000, ())
+        for number in range(count):
+            factor = slowdown[number] if number < len(slowdown) else 1
+            sites.append(Site(len(sites), region, number, step_ms * factor))
+    if not 1 <= len(sites) <= MAX_SITES:
+        raise UsageError(f"region.sites add up to {len(sites)}; give 1 to {MAX_SITES} in all")
+    if not any(region.replica for region in regions):
+        raise UsageError("region.replica is false everywhere; let at least one hub vote")
+    return tuple(regions), tuple(sites)
+
+
+def _region(table: Table, wan: Table, earlier: list[Region]) -> Region:
+    name = table.text("name")
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_-]{0,31}", name):
+        table.refuse("name", "use up to 32 ASCII letters, digits, - and _")
+    if any(region.name == name for region in earlier):
+        table.refuse("name", "another region has that name; give each its own")
+
+    def holder(key: str) -> Table:
+        return table if key in table else wan
+
+    mbit_s = holder("mbit_s").number("mbit_s", 0.01, 1e6)
+    loss_percent = holder("loss_percent").number("loss_percent", 0, 100, 0)
+    return Region(
+        index=len(earlier),
+        name=name,
+        link=Link(mbit_s, loss_percent),
+        budget_mbit_s=holder("budget_mbit_s").number("budget_mbit_s", 0.01, 1e6, mbit_s),
+        data_skew=table.number("data_skew", 0, 1, 0),
+        replica=table.flag("replica", sum(r.replica for r in earlier) < DEFAULT_REPLICAS),
+    )
+
+
+def _event(table: Table, regions: Sequence[Region], sites: Sequence[Site], model: Model) -> Event:
+    do = table.choice("do", tuple(EVENT_KEYS))
+    for key in EVENT_OPTIONS:
+        if key in table and key not in EVENT_KEYS[do]:
+            table.refuse(key, f'it does not go with do = "{do}"; remove it')
+    if do == "link" and "mbit_s" not in table and "loss_percent" not in table:
+        table.refuse("mbit_s", "give the link's new mbit_s, loss_percent or both")
+    if do == "poison" and model.kind == "script":
+        table.refuse("do", 'the lab can poison only its own sites; use kind = "lm" or "synthetic"')
+    targets = table.texts("target", '["site:oslo/3"]')
+    for target in targets:
+        if problem := _target_problem(do, target, regions, sites):
+            table.refuse("target", problem)
+    if do == "cut" and len(set(targets)) < 2 and "all" not in targets:
+        table.refuse("target", "name at least two regions to cut from each other")
+    return Event(
+        at_s=table.number("at_s", 0, MAX_SECONDS),
+        do=do,
+        targets=targets,
+        for_s=table.optional_number("for_s", 0, MAX_SECONDS),
+        age_s=table.number("age_s", 0, MAX_SECONDS, None if do == "old_disk" else 0),
+        one_way=table.flag("one_way", False),
+        mbit_s=table.optional_number("mbit_s", 0.001, 1e6),
+        loss_percent=table.optional_number("loss_percent", 0, 100),
+        factor=table.number("factor", 0.01, 1000, None if do == "slow" else 1),
+        value=table.choice("value", ("nan", "huge"), "nan"),
+    )
+
+
+def _target_problem(do: str, target: str, regions: Sequence[Region], sites: Sequence[Site]) -> str:
+    kind, _, place = target.partition(":")
+    if target not in ("leader", "all"):
+        if kind not in ("site", "aggregator", "replica", "region"):
+            return "use site:REGION/N, aggregator:REGION, replica:REGION, region:REGION, leader or all"
+        name = place.partition("/")[0] if kind == "site" else place
+        names = [region.name for region in regions]
+        if name not in names:
+            return f"no region is named {shown(name)}; use one of {', '.join(names)}"
+        if kind == "site" and target not in (site.name for site in sites):
+            count = sum(site.region.name == name for site in sites)
+            return f"{name} has {count} sites; write site:{name}/N, with N counted from 0"
+    if do in NETWORK_EVENTS and kind == "site":
+        return f"{do} acts on regions; use region:REGION or leader"
+    if do in SITE_EVENTS and kind not in ("site", "region", "all"):
+        return f"{do} acts on sites; use site:REGION/N, region:REGION or all"
+    if do == "partition" and target == "all":
+        return 'that leaves no rest to be cut from; use do = "cut" to part all regions'
+    return ""
