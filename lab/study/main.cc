@@ -1,0 +1,60 @@
+// headwater-study: tries an update rule on the stand-in, in virtual time.
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "model/program.h"
+#include "study/study.h"
+
+namespace headwater::lab {
+namespace {
+
+void DeclareRule(CLI::App& app, RuleSettings& rule) {
+  app.add_option("--bits", rule.bits, "Between regions");
+  app.add_option("--version-steps", rule.version_steps)->check(CLI::Range(1.0, 1e6));
+  app.add_option("--delay-steps", rule.delay_steps, "From a seal to its version")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--fragments", rule.fragments, "Sealed in turn")->check(CLI::Range(1, 64));
+  app.add_option("--eta", rule.outer_rate, "The outer rate");
+  app.add_option("--mu", rule.outer_momentum, "The outer momentum");
+  app.add_option("--beta", rule.own_share, "What a region keeps of its work in flight");
+  app.add_option("--look-ahead", rule.look_ahead, "In units of eta mu^2");
+  app.add_option("--round-rate", rule.round_rate, "As --eta, for regional rounds");
+  app.add_option("--round-momentum", rule.round_momentum, "As --mu, for regional rounds");
+}
+
+void Declare(CLI::App& app, StudySettings& settings) {
+  app.description("Trains the stand-in in virtual time, and prints [step, validation loss] pairs.");
+  app.add_option("--values", settings.values);
+  app.add_option("--seed", settings.seed);
+  app.add_option("--sites", settings.sites, "Of each region, such as 12,12,4")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--slowdown", settings.slowdown, "Of each region's first site")
+      ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--data-skew", settings.data_skew)->check(CLI::Range(0.0, 1.0));
+  app.add_option("--rate-factor", settings.rate_factor, "On the stand-in's learning rate");
+  app.add_option("--decay-steps", settings.decay_steps, "When that rate reaches zero");
+  app.add_option("--steps", settings.steps)->check(CLI::PositiveNumber);
+  app.add_option("--round-steps", settings.round_steps)->check(CLI::PositiveNumber);
+  app.add_option("--loss-every", settings.loss_every, "In steps")->check(CLI::PositiveNumber);
+  app.add_flag("--synchronous", settings.synchronous, "Average gradients, at no cost in time");
+  app.add_option("--threads", settings.threads)->check(CLI::Range(1, 1024));
+  DeclareRule(app, settings.rule);
+}
+
+Status Run(const StudySettings& settings) {
+  const auto curve = RunStudy(settings);
+  if (!curve.ok()) return curve.error();
+  auto points = nlohmann::json::array();
+  for (const LossPoint& point : *curve) points.push_back({point.step, point.loss});
+  std::cout << points << '\n';
+  return {};
+}
+
+}  // namespace
+}  // namespace headwater::lab
+
+int main(int argc, char** argv) {
+  using namespace headwater::lab;
+  return RunProgram(argc, argv, Declare, Run);
+}

@@ -1,0 +1,172 @@
+#include "study/study.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+
+#include "model/adamw.h"
+#include "model/parallel.h"
+#include "model/validation.h"
+#include "numeric/kernels.h"
+#include "study/update_rule.h"
+
+namespace headwater::lab {
+namespace {
+
+constexpr double kDivergedLoss = 8;
+
+class Study {
+ public:
+  Study(const StudySettings& settings, const Architecture& architecture, const Corpus& corpus)
+      : settings_(settings),
+        architecture_(architecture),
+        corpus_(corpus),
+        schedule_{settings.rate_factor * PeakRate(architecture), settings.decay_steps},
+        initial_(architecture.InitialWeights(settings.seed)) {
+    for (std::size_t region = 0; region < settings.sites.size(); ++region) {
+      for (std::size_t index = 0; index < settings.sites[region]; ++index) {
+        Random random(settings.seed, sites_.size() + 1);
+        sites_.push_back({.data = {region, settings.sites.size(), settings.data_skew},
+                          .slowdown = index == 0 ? settings.slowdown : 1,
+                          .optimizer = AdamW(initial_.size(), Random(random.Next())),
+                          .random = random,
+                          .values = initial_});
+      }
+    }
+  }
+
+  std::vector<LossPoint> RunRule() {
+    UpdateRule rule(settings_.rule, initial_, RegionShares(), settings_.threads);
+    for (int now = settings_.round_steps; now <= settings_.steps; now += settings_.round_steps) {
+      ForEachSite([&](Site& site) { TrainUntil(now, rule.regional(site.data.part), site); });
+      rule.ForEachRun([&](Range run) {
+        for (std::size_t region = 0; region < settings_.sites.size(); ++region) {
+          std::vector<float> step = MeanStep(region, rule.regional(region), run);
+          rule.Fold(region, run, step);
+        }
+      });
+      rule.AdvanceTo(now);
+      if (!Record(now, rule.acknowledged_at(), rule.global())) break;
+    }
+    return curve_;
+  }
+
+  // One optimizer on the mean gradient of all the batches that the sites finish in each step.
+  std::vector<LossPoint> RunSynchronous() {
+    Floats weights = initial_;
+    AdamW optimizer(weights.size(), Random(settings_.seed));
+    for (int now = 1; now <= settings_.steps; ++now) {
+      ForEachSite([&](Site& site) { StoreGradient(now, weights, site); });
+      ApplyMeanGradient(optimizer.Step(schedule_.RateAt(now - 1), weights));
+      if (!Record(now, now, weights)) break;
+    }
+    return curve_;
+  }
+
+ private:
+  struct Site {
+    DataShare data;
+    double slowdown = 1;
+    AdamW optimizer;
+    Random random;
+    Floats values;  // Its weights, or its gradient in a synchronous run.
+    int steps = 0;
+    int fresh_steps = 0;  // Those of the current round.
+
+    // Counts the steps that end by `now`, and returns how many are new.
+    int AdvanceTo(int now) {
+      fresh_steps = static_cast<int>(now / slowdown) - steps;
+      steps += fresh_steps;
+      return fresh_steps;
+    }
+  };
+
+  void ForEachSite(const std::function<void(Site&)>& work) {
+    ParallelFor(settings_.threads, sites_.size(), [&](std::size_t index) { work(sites_[index]); });
+  }
+
+  [[nodiscard]] std::vector<float> RegionShares() const {
+    std::vector<float> shares(settings_.sites.size());
+    for (const Site& site : sites_) shares[site.data.part] += static_cast<float>(1 / site.slowdown);
+    Scale(1 / std::accumulate(shares.begin(), shares.end(), 0.0F), shares);
+    return shares;
+  }
+
+  void TrainUntil(int now, const Floats& regional, Site& site) const {
+    Network network(architecture_);
+    site.values = regional;
+    for (int left = site.AdvanceTo(now); left > 0; --left) {
+      network.Forward(site.values, corpus_.TrainingBatch(site.data, site.random));
+      network.Backward(site.values,
+                       site.optimizer.Step(schedule_.RateAt(site.steps - left), site.values));
+    }
+  }
+
+  [[nodiscard]] std::vector<float> MeanStep(std::size_t region, const Floats& regional,
+                                            Range run) const {
+    std::vector<float> mean(run.count);
+    std::vector<float> step(run.count);
+    float total = 0;
+    for (const Site& site : sites_) {
+      if (site.data.part != region) continue;
+      Subtract(run.Of(site.values), run.Of(regional), step);
+      AddScaled(step, static_cast<float>(site.fresh_steps), mean);
+      total += static_cast<float>(site.fresh_steps);
+    }
+    Scale(1 / std::max(total, 1.0F), mean);
+    return mean;
+  }
+
+  void StoreGradient(int now, const Floats& weights, Site& site) const {
+    if (site.AdvanceTo(now) == 0) return;
+    Network network(architecture_);
+    network.Forward(weights, corpus_.TrainingBatch(site.data, site.random));
+    network.Backward(weights, [&](std::size_t first, const float* gradient) {
+      std::copy_n(gradient, kTileValues, &site.values[first]);
+    });
+  }
+
+  void ApplyMeanGradient(const GradientSink& sink) const {
+    const auto batches = static_cast<float>(
+        std::ranges::count_if(sites_, [](const Site& site) { return site.fresh_steps > 0; }));
+    for (Range tile{0, kTileValues}; tile.first < initial_.size(); tile.first = tile.end()) {
+      std::vector<float> mean(kTileValues);
+      for (const Site& site : sites_) {
+        if (site.fresh_steps > 0) AddScaled(tile.Of(site.values), 1 / batches, mean);
+      }
+      sink(tile.first, mean.data());
+    }
+  }
+
+  // False once the model has diverged.
+  bool Record(int now, double acknowledged_at, const Floats& weights) {
+    if (now < next_loss_at_ && now < settings_.steps) return true;
+    next_loss_at_ = now + settings_.loss_every;
+    const double loss = ValidationLoss(architecture_, corpus_, weights, settings_.threads);
+    curve_.push_back({acknowledged_at, loss});
+    return loss < kDivergedLoss;
+  }
+
+  const StudySettings& settings_;
+  const Architecture& architecture_;
+  const Corpus& corpus_;
+  Schedule schedule_;
+  Floats initial_;
+  std::vector<Site> sites_;
+  std::vector<LossPoint> curve_;
+  int next_loss_at_ = settings_.loss_every;
+};
+
+}  // namespace
+
+Result<std::vector<LossPoint>> RunStudy(const StudySettings& settings) {
+  const auto architecture = Architecture::Sized(settings.values);
+  if (!architecture.ok()) return architecture.error();
+  const auto corpus = Corpus::Open();
+  if (!corpus.ok()) return corpus.error();
+  Study study(settings, *architecture, *corpus);
+  return settings.synchronous ? study.RunSynchronous() : study.RunRule();
+}
+
+}  // namespace headwater::lab

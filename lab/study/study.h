@@ -1,0 +1,21 @@
+// Trains the stand-in on many sites in one process, in virtual time.
+#pragma once
+
+#include <vector>
+
+#include "headwater/result.h"
+#include "study/settings.h"
+
+namespace headwater::lab {
+
+struct LossPoint {
+  double step = 0;
+  double loss = 0;
+  friend bool operator==(const LossPoint&, const LossPoint&) = default;
+};
+
+// The validation loss of acknowledged versions. It ends early if the model diverges. The number of
+// threads doesn't change the result.
+Result<std::vector<LossPoint>> RunStudy(const StudySettings& settings);
+
+}  // namespace headwater::lab
