@@ -75,7 +75,7 @@ std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> ou
   std::byte* body = out.data() + kHeaderBytes;
   if (format == kRawFormat) {
     std::ranges::copy(std::as_bytes(values), body);
-    std::ranges::fill(values, 0.0F);
+    std::ranges::fill(std::as_writable_bytes(values), std::byte{0});
   } else {
     EncodeBlocks(format, values, body);
   }

@@ -1,0 +1,7 @@
+headwater_test(numeric LINK hw_numeric)
+
+# Lets test_reference.py run the kernels.
+add_executable(numeric_probe probe.cc)
+target_include_directories(numeric_probe PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(numeric_probe PRIVATE hw_numeric)
+set_target_properties(numeric_probe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

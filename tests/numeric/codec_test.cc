@@ -1,0 +1,152 @@
+#include "numeric/codec.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <limits>
+
+#include "base/layout.h"
+#include "numeric/kernels.h"
+#include "numeric/samples.h"
+
+namespace headwater {
+namespace {
+
+using testing::Each;
+
+constexpr std::size_t kCount = 64 * kBlockValues;
+
+bool IsFinite(float value) { return std::isfinite(value); }
+
+class EveryCodec : public testing::TestWithParam<double> {
+ protected:
+  [[nodiscard]] static Codec codec() { return Codec{GetParam()}; }
+
+  // The contract, for any finite values: nothing is lost, and the error is no larger than they are.
+  static bool RoundTrips(const std::vector<float>& values) {
+    std::vector<float> residual = values;
+    const Bytes encoded = Encode(codec(), residual);
+    const Result<double> squares = Inspect(encoded, values.size());
+    if (!squares.ok() || encoded.size() > MaxEncodedBytes(codec(), values.size())) return false;
+    const std::vector<float> decoded = Decode(encoded, values.size());
+    std::vector<float> missed(values.size());
+    Subtract(values, decoded, missed);
+    return missed == residual && std::ranges::all_of(residual, IsFinite) &&
+           std::abs(*squares - SumOfSquares(decoded)) <= 1e-6 * *squares;
+  }
+};
+
+TEST_P(EveryCodec, LeavesExactlyWhatItMissed) {
+  for (const auto sample : {Gaussian, HeavyTailed, UnevenRows, EveryMagnitude}) {
+    for (const std::size_t blocks : {0, 1, 2, 7, 305, 1025}) {
+      EXPECT_TRUE(RoundTrips(sample(blocks * kBlockValues, 1))) << blocks << " blocks";
+    }
+  }
+}
+
+TEST_P(EveryCodec, TakesAnyFiniteBitPatterns) {
+  ::setenv("RC_PARAMS", "seed=1 max_success=300", /*replace=*/0);
+  const auto property = [](const std::vector<std::uint32_t>& patterns, std::uint8_t stride) {
+    std::vector<float> values(4 * kBlockValues);
+    for (std::size_t at = 0; at < patterns.size(); ++at) {
+      const auto value = std::bit_cast<float>(std::rotr(patterns[at], stride));
+      if (IsFinite(value)) values[at * stride % values.size()] = value;
+    }
+    RC_ASSERT(RoundTrips(values));
+  };
+  EXPECT_TRUE(rc::check(property));
+}
+
+TEST_P(EveryCodec, TakesConstantRunsOfExtremeValues) {
+  using Limits = std::numeric_limits<float>;
+  for (const float value :
+       {Limits::max(), Limits::lowest(), Limits::min(), Limits::denorm_min(), 1.0F}) {
+    EXPECT_TRUE(RoundTrips(std::vector<float>(kCount, value))) << value;
+  }
+}
+
+TEST_P(EveryCodec, KeepsABlockOfZerosAtZero) {
+  std::vector<float> values = Gaussian(kCount, 2);
+  std::fill_n(&values[kBlockValues], kBlockValues, 0.0F);
+  const std::vector<float> decoded = Decode(Encode(codec(), values), kCount);
+  EXPECT_THAT(std::vector(&decoded[kBlockValues], &decoded[2 * kBlockValues]), Each(0.0F));
+}
+
+TEST_P(EveryCodec, ErrorFeedbackStaysBounded) {
+  std::vector<float> residual(kCount);
+  const std::vector<float> drift = UnevenRows(kCount, 3);
+  for (int round = 0; round < 300; ++round) {
+    AddScaled(drift, 1, residual);
+    Encode(codec(), residual);
+  }
+  // Without feedback it would have grown with the square of the rounds.
+  EXPECT_LT(SumOfSquares(residual), 10 * SumOfSquares(drift));
+}
+
+TEST_P(EveryCodec, ValuesThatAreNotFiniteAreRefusedAndLeaveNoTrace) {
+  using Limits = std::numeric_limits<float>;
+  for (const float bad : {Limits::quiet_NaN(), Limits::infinity(), -Limits::infinity()}) {
+    for (const std::size_t at : {std::size_t{0}, std::size_t{777}, kCount - 1}) {
+      std::vector<float> values = Gaussian(kCount, 4);
+      values[at] = bad;
+      EXPECT_FALSE(Inspect(Encode(codec(), values), kCount).ok());
+      EXPECT_TRUE(std::ranges::all_of(values, IsFinite));
+    }
+  }
+}
+
+TEST_P(EveryCodec, RefusesAnotherLength) {
+  std::vector<float> values = Gaussian(1024, 5);
+  Bytes encoded = Encode(codec(), values);
+  for (const std::size_t count :
+       {0UL, 896UL, 1025UL, 1152UL, 1024 + (1UL << 62), 1024 + (1UL << 63)}) {
+    EXPECT_FALSE(Inspect(encoded, count).ok()) << count;
+  }
+  for (std::size_t size = 0; size < encoded.size(); ++size) {
+    EXPECT_FALSE(Inspect(CopyBytes(ByteView(encoded).first(size)), 1024).ok()) << size;
+  }
+  encoded.push_back(std::byte{0});
+  EXPECT_FALSE(Inspect(encoded, 1024).ok());
+}
+
+TEST_P(EveryCodec, DamagedBytesThatPassInspectionDecodeAsPromised) {
+  constexpr std::size_t kSmall = 4 * kBlockValues;
+  std::mt19937 random(6);
+  int refused = 0;
+  for (unsigned trial = 0; trial < 4000; ++trial) {
+    std::vector<float> values = HeavyTailed(kSmall, trial % 16);
+    Bytes encoded = Encode(codec(), values);
+    const std::size_t reach = trial % 2 == 0 ? encoded.size() : std::min(encoded.size(), 24UL);
+    for (unsigned hit = 0; hit <= trial % 3; ++hit) {
+      encoded[random() % reach] = static_cast<std::byte>(random());
+    }
+    const Result<double> squares = Inspect(encoded, kSmall);
+    refused += squares.ok() ? 0 : 1;
+    if (!squares.ok()) continue;
+    ASSERT_TRUE(std::isfinite(*squares));
+    ASSERT_NEAR(SumOfSquares(Decode(encoded, kSmall)), *squares, 1e-6 * *squares);
+  }
+  EXPECT_GT(refused, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Bits, EveryCodec, testing::Values(2, 3, 4, 8, 32));
+
+TEST(Codec, EightBitsKeepsEachZero) {
+  std::vector<float> values = Gaussian(kCount, 7);
+  for (std::size_t at = 0; at < kCount; at += 3) values[at] = 0;
+  const std::vector<float> decoded = Decode(Encode(Codec{8}, values), kCount);
+  for (std::size_t at = 0; at < kCount; at += 3) ASSERT_EQ(decoded[at], 0);
+}
+
+TEST(Codec, LosslessLosesNothing) {
+  const std::vector<float> values = EveryMagnitude(kCount, 8);
+  std::vector<float> residual = values;
+  EXPECT_EQ(Decode(Encode(kLossless, residual), kCount), values);
+  EXPECT_THAT(residual, Each(0.0F));
+}
+
+}  // namespace
+}  // namespace headwater
