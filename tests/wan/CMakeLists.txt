@@ -1,0 +1,1 @@
+headwater_test(wan LINK hw_wan)

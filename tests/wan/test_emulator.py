@@ -1,0 +1,109 @@
+"""Real sockets through headwater-wan. Only bounds that a loaded machine can't break are asserted."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+PROGRAM = Path(__file__).parents[2] / "build/bin/headwater-wan"
+SINK = """
+import socket
+with socket.create_server(("", 7000)) as server:
+    print(flush=True)
+    while True:
+        with server.accept()[0] as peer:
+            peer.sendall(b"%d" % len(peer.makefile("rb").read()))
+"""
+SOURCE = """
+import socket, sys, time
+start = time.monotonic()
+with socket.create_connection((sys.argv[1], 7000), timeout=float(sys.argv[3])) as peer:
+    peer.sendall(bytes(int(sys.argv[2])))
+    peer.shutdown(socket.SHUT_WR)
+    assert peer.recv(99).decode() == sys.argv[2]
+print(time.monotonic() - start)
+"""
+
+
+def start(command):
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+
+class Wan:
+    def __init__(self, process):
+        self.process = process
+        ready = json.loads(process.stdout.readline())
+        if not ready["ready"]:
+            pytest.skip(ready["error"])
+        self.regions = ready["regions"]
+
+    def tell(self, **command):
+        print(json.dumps(command), file=self.process.stdin, flush=True)
+
+    def python(self, region, *words):
+        return [*self.regions[region]["enter"], sys.executable, "-c", *map(str, words)]
+
+    def upload(self, size, timeout_s=60):
+        """Returns the seconds that it took to reach the last region and be confirmed."""
+        command = self.python(0, SOURCE, self.regions[-1]["address"], size, timeout_s)
+        return float(subprocess.run(command, capture_output=True, check=True).stdout)
+
+    def reports_until(self, done):
+        reports = []
+        while not reports or not done(reports[-1]):
+            reports.append(json.loads(self.process.stdout.readline())["regions"])
+            assert len(reports) < 900
+        return reports
+
+
+@pytest.fixture
+def wan():
+    with start([PROGRAM, "--regions", "3", "--seed", "1"]) as process:
+        wan = Wan(process)
+        with start(wan.python(2, SINK)) as sink:
+            sink.stdout.readline()
+            yield wan
+            sink.kill()
+
+
+def test_a_connection_waits_for_its_round_trips(wan):
+    wan.tell(rtt={"a": 0, "b": 2, "ms": 200})
+    assert wan.upload(1) >= 0.4
+
+
+def test_tcp_is_capped_survives_loss_and_is_counted_in_small_packets(wan):
+    wan.tell(link={"region": 0, "mbit_s": 8, "loss_percent": 2})
+    assert wan.upload(1_000_000) >= 1
+    reports = wan.reports_until(lambda regions: regions[2]["bytes_in"] >= 1_000_000)
+    assert reports[-1][0]["bytes_out"] > reports[-1][2]["bytes_in"]
+    assert reports[-1][1]["offered_in"] == 0
+    assert sum(sum(regions[2]["queue_hist"].values()) for regions in reports) > 1_000_000 / 1500
+
+
+def test_a_cut_blocks_until_it_is_lifted(wan):
+    wan.tell(cuts=[[2, 0]])
+    with pytest.raises(subprocess.CalledProcessError):
+        wan.upload(1, timeout_s=0.5)
+    wan.tell(cuts=[])
+    wan.upload(1)
+
+
+def test_a_bad_command_ends_it(wan):
+    wan.tell(delay=5)
+    assert wan.process.wait(60) == 2
+
+
+@pytest.mark.parametrize("stop", [lambda wan: wan.stdin.close(), subprocess.Popen.terminate])
+def test_32_regions_are_private_and_it_stops_cleanly(stop):
+    with start([PROGRAM, "--regions", "32"]) as process:
+        own = "/proc/self/ns/net"
+        seen = {
+            subprocess.check_output([*region["enter"], "readlink", own], text=True).strip()
+            for region in Wan(process).regions
+        }
+        assert len(seen - {os.readlink(own)}) == 32
+        stop(process)
+        assert process.wait(60) == 0
