@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,6 +41,7 @@ class Agreement {
   // Loads `contents` into the ledger, without calling OnChosen.
   Agreement(AgreementConfig config, JournalContents contents, Journal& journal, AgreementHost& host,
             Instant now);
+  ~Agreement();
 
   void OnMessage(RegionId from, const proto::AgreementMessage& message, Instant now);
   // Call about every 50 ms.
@@ -67,6 +69,10 @@ class Agreement {
   // A sentence for status: what keeps this hub from taking part, or from agreeing. Empty if
   // nothing.
   [[nodiscard]] std::string waiting_for() const;
+
+ private:
+  class Roles;
+  std::unique_ptr<Roles> roles_;
 };
 
 }  // namespace headwater

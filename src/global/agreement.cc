@@ -1,0 +1,192 @@
+#include "global/agreement.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/convert.h"
+#include "global/paxos/acceptor.h"
+#include "global/paxos/campaign.h"
+#include "global/paxos/follower.h"
+#include "global/paxos/ledger_sync.h"
+#include "global/paxos/proposer.h"
+#include "global/paxos/recovery.h"
+
+namespace headwater {
+namespace {
+
+using paxos::Message;
+
+// No counter gets near this, and none that stays below it can overflow.
+constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62U;
+
+// The ballot that the sender claims as its own, if the message makes such a claim.
+std::optional<std::uint64_t> ClaimedBallot(const Message& message) {
+  if (message.has_heartbeat()) return message.heartbeat().ballot();
+  if (message.has_proposal()) return message.proposal().ballot();
+  if (message.has_prepare()) return message.prepare().ballot();
+  return std::nullopt;
+}
+
+bool WellFormed(const paxos::Acceptor& acceptor, RegionId from, const Message& message) {
+  const paxos::Quorum& quorum = acceptor.quorum();
+  if (from >= acceptor.regions() || from == acceptor.self()) return false;
+  if (message.crash_vector_size() != static_cast<int>(quorum.size())) return false;
+  if (std::max({message.ledger_size(), message.promised(), message.incarnation(),
+                std::ranges::max(message.crash_vector())}) > kMaxCounter) {
+    return false;
+  }
+  const std::optional<std::uint64_t> ballot = ClaimedBallot(message);
+  return !ballot || (*ballot != 0 && *ballot == message.promised() &&
+                     quorum.RankOf(from) == quorum.OwnerOf(*ballot));
+}
+
+}  // namespace
+
+// Hands each message to the role that it is for, then lets every role act on what has changed.
+class Agreement::Roles {
+ public:
+  Roles(const AgreementConfig& config, const JournalContents& contents, Journal& journal,
+        AgreementHost& host, Instant now)
+      : acceptor(config, contents, journal, host),
+        recovery(acceptor, contents.trust),
+        follower(acceptor, now),
+        campaign(acceptor, follower),
+        sync(acceptor) {
+    CheckRecovered();
+  }
+
+  void Deliver(RegionId from, const Message& message, Instant now) {
+    const std::optional<paxos::Rank> rank = acceptor.quorum().RankOf(from);
+    acceptor.Observe(message);
+    recovery.NoticeOwnPast();
+    sync.OnMessage(from, message);
+    campaign.OnMessage(rank, message);
+    if (message.has_ack() && proposer) proposer->OnAck(from, message, now);
+    if (rank) DeliverFromReplica(from, *rank, message, now);
+  }
+
+  void Advance(Instant now) {
+    recovery.Advance(now);
+    follower.Advance(now);
+    if (proposer && (follower.ballot() > proposer->ballot() || !proposer->Advance(now))) {
+      proposer.reset();
+    }
+    if (!proposer && acceptor.voter()) {
+      if (const std::optional<std::uint64_t> won = campaign.Advance(now)) {
+        if (!proposer.emplace(acceptor, *won, now).Advance(now)) proposer.reset();
+      }
+    }
+    if (elected()) ballot = std::max(ballot, proposer->ballot());
+    ballot = std::max(ballot, follower.ballot());
+    sync.Advance(!elected() && !follower.leader(), now);
+    CheckRecovered();
+  }
+
+  [[nodiscard]] bool elected() const { return proposer && proposer->elected(); }
+  [[nodiscard]] bool leading() const { return proposer && proposer->leading(); }
+
+  paxos::Acceptor acceptor;
+  paxos::Recovery recovery;
+  paxos::Follower follower;
+  paxos::Campaign campaign;
+  paxos::LedgerSync sync;
+  std::optional<paxos::Proposer> proposer;
+  std::uint64_t ballot = 0;
+  bool recovered = false;
+
+ private:
+  void DeliverFromReplica(RegionId from, paxos::Rank rank, const Message& message, Instant now) {
+    switch (message.body_case()) {
+      case Message::kHeartbeat:
+        return follower.OnHeartbeat(from, message, now);
+      case Message::kProposal:
+        return follower.OnProposal(from, message.proposal(), now);
+      case Message::kPrepare:
+        return follower.OnPrepare(from, message.prepare().ballot(), now);
+      case Message::kCanvass:
+        if (!proposer) follower.OnCanvass(rank, message.canvass(), now);
+        return;
+      case Message::kPromise:
+        if (proposer) proposer->OnPromise(rank, message, now);
+        return;
+      case Message::kReject:
+        if (proposer && message.promised() > proposer->ballot()) proposer.reset();
+        return;
+      case Message::kRecover:
+        return recovery.OnRecover(from, message.recover());
+      case Message::kTestimony:
+        return recovery.OnTestimony(rank, message);
+      default:
+        return;
+    }
+  }
+
+  // A manifest that recovery found only accepted may have been chosen and shown. So a replica can
+  // vote before it knows that its ledger is whole, and its vote may be what settles that.
+  void CheckRecovered() {
+    if (recovered) return;
+    const proto::AcceptorRecord& record = acceptor.record();
+    const bool whole = record.recovered() && acceptor.ledger().size() >= record.doubtful_index();
+    recovered = whole || leading() || follower.confirmed();
+    if (!recovered || whole) return;
+    acceptor.Edit().clear_doubtful_index();
+    if (!acceptor.replica()) acceptor.Edit().set_recovered(true);
+    acceptor.Save();
+  }
+};
+
+Agreement::Agreement(AgreementConfig config, JournalContents contents, Journal& journal,
+                     AgreementHost& host, Instant now)
+    : roles_(std::make_unique<Roles>(std::move(config), std::move(contents), journal, host, now)) {}
+
+Agreement::~Agreement() = default;
+
+void Agreement::OnMessage(RegionId from, const proto::AgreementMessage& message, Instant now) {
+  if (!WellFormed(roles_->acceptor, from, message)) return;
+  roles_->Deliver(from, message, now);
+  roles_->Advance(now);
+}
+
+void Agreement::OnTick(Instant now) { roles_->Advance(now); }
+
+void Agreement::Propose(proto::Manifest manifest, Instant now) {
+  HW_CHECK(roles_->proposer.has_value());
+  manifest.set_index(ledger().size() + 1);
+  *manifest.mutable_parent() = ToProto(ledger().head());
+  roles_->proposer->Propose(std::move(manifest), now);
+  roles_->Advance(now);
+}
+
+const Ledger& Agreement::ledger() const { return roles_->acceptor.ledger(); }
+
+bool Agreement::recovered() const { return roles_->recovered; }
+
+bool Agreement::voting() const { return recovered() && roles_->acceptor.voter(); }
+
+std::optional<RegionId> Agreement::leader() const {
+  return roles_->elected() ? roles_->acceptor.self() : roles_->follower.leader();
+}
+
+std::uint64_t Agreement::ballot() const { return roles_->ballot; }
+
+bool Agreement::leading() const { return roles_->leading(); }
+
+bool Agreement::can_propose() const { return roles_->proposer && roles_->proposer->can_propose(); }
+
+std::optional<Digest> Agreement::pinned_payload() const {
+  const proto::Proposal* vote = roles_->acceptor.open_vote();
+  if (vote == nullptr || !vote->manifest().has_payload()) return std::nullopt;
+  return FromProto(vote->manifest().payload().name());
+}
+
+std::string Agreement::waiting_for() const {
+  if (std::string reason = roles_->recovery.waiting_for(); !reason.empty()) return reason;
+  if (!leader()) {
+    const paxos::Quorum& quorum = roles_->acceptor.quorum();
+    return "there is no leader: an election needs " + std::to_string(quorum.majority()) +
+           " recovered replicas of " + std::to_string(quorum.size());
+  }
+  return recovered() ? "" : "the ledger is catching up with the leader's";
+}
+
+}  // namespace headwater

@@ -1,0 +1,86 @@
+// What a hub stores for agreement: its ledger, its promise, its vote and its crash vector.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "global/agreement.h"
+#include "global/paxos/quorum.h"
+
+namespace headwater::paxos {
+
+using Message = proto::AgreementMessage;
+using Manifests = google::protobuf::RepeatedPtrField<proto::Manifest>;
+
+// What one replica said of itself in a promise or in recovery.
+struct Report {
+  Rank rank = 0;
+  std::uint64_t incarnation = 0;
+  std::uint64_t ledger_size = 0;
+  proto::Proposal accepted;  // Its ballot is zero if there is none.
+};
+
+// The state that every role shares. Changes are durable only after Save.
+class Acceptor {
+ public:
+  Acceptor(const AgreementConfig& config, const JournalContents& contents, Journal& journal,
+           AgreementHost& host);
+
+  [[nodiscard]] RegionId self() const { return self_; }
+  [[nodiscard]] std::uint32_t regions() const { return regions_; }
+  [[nodiscard]] const Quorum& quorum() const { return quorum_; }
+  [[nodiscard]] bool replica() const { return rank_.has_value(); }
+  [[nodiscard]] Rank rank() const;  // Requires replica().
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] const proto::AcceptorRecord& record() const { return record_; }
+  // Whether its promises and votes count.
+  [[nodiscard]] bool voter() const { return replica() && record_.recovered(); }
+
+  // Never zero.
+  std::uint64_t Random() { return random_() | 1U; }
+  bool Holds(const proto::Manifest* next) { return host_.Holds(next); }
+  // Each adds this hub's state to the message.
+  void Send(RegionId to, Message& message);
+  void SendToReplicas(Message& message);
+
+  // Takes in the sender's crash vector.
+  void Observe(const Message& message);
+  [[nodiscard]] std::uint64_t newest_incarnation(Rank rank) const;
+  // Whether that replica has restarted since, and so may have forgotten what it said.
+  [[nodiscard]] bool Superseded(Rank rank, std::uint64_t incarnation) const;
+
+  // The proposal accepted for the index after the ledger's head, if there is one.
+  [[nodiscard]] const proto::Proposal* open_vote() const;
+  [[nodiscard]] Report OwnReport() const;
+  // Drops the reports that are superseded or know a longer ledger, and the proposals for decided
+  // indexes, and puts the rest in order of ballot. Any quorum among them is as good as any other,
+  // so the shortest prefix that is one inherits the least: its last report's proposal.
+  [[nodiscard]] std::vector<Report> Usable(std::vector<Report> reports) const;
+
+  proto::AcceptorRecord& Edit();
+  void Promise(std::uint64_t ballot);
+  void Accept(const proto::Proposal& proposal);
+  // Does nothing if nothing has changed.
+  void Save();
+  // Durably appends those of the chosen `manifests` that continue the ledger.
+  void Learn(const Manifests& manifests);
+
+ private:
+  void Load(const JournalContents& contents);
+  void Stamp(Message& message) const;
+
+  RegionId self_;
+  std::uint32_t regions_;
+  Quorum quorum_;
+  std::optional<Rank> rank_;
+  Journal& journal_;
+  AgreementHost& host_;
+  std::mt19937_64 random_;
+  Ledger ledger_;
+  proto::AcceptorRecord record_;
+  bool unsaved_ = false;
+};
+
+}  // namespace headwater::paxos

@@ -1,0 +1,58 @@
+#include "global/paxos/campaign.h"
+
+#include <algorithm>
+
+#include "global/paxos/timing.h"
+
+namespace headwater::paxos {
+
+Campaign::Campaign(Acceptor& acceptor, const Follower& follower)
+    : acceptor_(acceptor), follower_(follower) {}
+
+void Campaign::OnMessage(std::optional<Rank> from, const Message& message) {
+  highest_promise_ = std::max(highest_promise_, message.promised());
+  if (from && id_ != 0 && message.support().campaign() == id_) supporters_.insert(*from);
+}
+
+bool Campaign::Due(Instant now) {
+  const Quorum& quorum = acceptor_.quorum();
+  const std::uint64_t last = std::max(follower_.ballot(), acceptor_.record().promised());
+  const auto turn =
+      static_cast<Duration::rep>(quorum.BallotAbove(last, acceptor_.rank()) - last - 1);
+  if (quorum.size() > 1 && now < follower_.quiet_since() + kLeaderSilence + turn * kTurn) {
+    Stop();
+    return false;
+  }
+  if (!due_since_) due_since_ = now;
+  // One that lacks the newest version lets every other replica have its turn first.
+  return id_ != 0 || now >= *due_since_ + (quorum.size() - 1) * kTurn || acceptor_.Holds(nullptr);
+}
+
+void Campaign::Stop() {
+  due_since_.reset();
+  id_ = 0;
+}
+
+std::optional<std::uint64_t> Campaign::Advance(Instant now) {
+  if (!Due(now)) return std::nullopt;
+  if (id_ == 0 || now >= began_at_ + kMajoritySilence) {
+    id_ = acceptor_.Random();
+    began_at_ = canvass_at_ = now;
+    supporters_ = {acceptor_.rank()};
+  }
+  if (supporters_.size() >= acceptor_.quorum().majority()) {
+    Stop();
+    return acceptor_.quorum().BallotAbove(
+        std::max({highest_promise_, follower_.ballot(), acceptor_.record().promised()}),
+        acceptor_.rank());
+  }
+  if (now >= canvass_at_) {
+    canvass_at_ = now + kHeartbeat;
+    Message message;
+    message.mutable_canvass()->set_campaign(id_);
+    acceptor_.SendToReplicas(message);
+  }
+  return std::nullopt;
+}
+
+}  // namespace headwater::paxos

@@ -1,0 +1,52 @@
+// A hub's side of its dealings with leaders and candidates: it promises, votes and answers beats.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "global/paxos/acceptor.h"
+
+namespace headwater::paxos {
+
+class Follower {
+ public:
+  Follower(Acceptor& acceptor, Instant now);
+
+  void OnCanvass(Rank from, const Message::Canvass& canvass, Instant now);
+  void OnPrepare(RegionId from, std::uint64_t ballot, Instant now);
+  void OnHeartbeat(RegionId from, const Message& message, Instant now);
+  void OnProposal(RegionId from, const proto::Proposal& proposal, Instant now);
+  void Advance(Instant now);
+
+  // Another hub that has led lately, and the highest ballot that any has been heard to lead under.
+  [[nodiscard]] std::optional<RegionId> leader() const { return leader_; }
+  [[nodiscard]] std::uint64_t ballot() const { return ballot_; }
+  // When a leader, or a candidate that this hub promised, was last heard.
+  [[nodiscard]] Instant quiet_since() const { return quiet_since_; }
+  // Whether the ledger has caught up with a leader that was current after this process started.
+  [[nodiscard]] bool confirmed() const;
+
+ private:
+  // The newest proposal of the leader that is followed. It waits here until it can be held.
+  struct Offer {
+    proto::Proposal proposal;
+    bool voted = false;
+  };
+
+  // Whether `ballot` is still worth following. If not, its owner is told.
+  bool Follow(RegionId from, std::uint64_t ballot, Instant now);
+  bool TryToVote();
+  void Acknowledge();
+  void Reject(RegionId to);
+
+  Acceptor& acceptor_;
+  std::uint64_t process_;
+  std::optional<RegionId> leader_;
+  std::uint64_t ballot_ = 0;
+  std::uint64_t beat_ = 0;
+  Instant quiet_since_;
+  std::optional<Offer> offer_;
+  std::optional<std::uint64_t> confirmed_size_;
+};
+
+}  // namespace headwater::paxos

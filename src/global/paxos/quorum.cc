@@ -1,0 +1,45 @@
+#include "global/paxos/quorum.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace headwater::paxos {
+
+Quorum::Quorum(std::vector<RegionId> replicas) : replicas_(std::move(replicas)) {
+  HW_CHECK(!replicas_.empty());
+}
+
+std::optional<Rank> Quorum::RankOf(RegionId region) const {
+  const auto found = std::ranges::find(replicas_, region);
+  if (found == replicas_.end()) return std::nullopt;
+  return static_cast<Rank>(found - replicas_.begin());
+}
+
+std::uint32_t Quorum::rollbacks() const {
+  if (size() >= 5) return 2;
+  return size() >= 2 ? 1 : 0;
+}
+
+std::uint32_t Quorum::Shortfall(const DiskCount& replies) const {
+  std::uint32_t suspects = rollbacks();
+  // With every replica heard there is nobody left to wait for, so the disks known to be lost are
+  // set against the allowance. Otherwise a power cut that destroyed one of three would end the run.
+  if (replies.intact + replies.restarted + replies.blank == size() && replies.blank <= suspects) {
+    suspects -= replies.blank;
+  }
+  const std::uint32_t trusted =
+      replies.intact + replies.restarted - std::min(replies.restarted, suspects);
+  const std::uint32_t needed = size() - majority() + 1;
+  return needed - std::min(needed, trusted);
+}
+
+Rank Quorum::OwnerOf(std::uint64_t ballot) const {
+  return static_cast<Rank>((ballot + size() - 1) % size());
+}
+
+std::uint64_t Quorum::BallotAbove(std::uint64_t ballot, Rank owner) const {
+  return ballot + 1 + (owner + size() - OwnerOf(ballot + 1)) % size();
+}
+
+}  // namespace headwater::paxos

@@ -1,0 +1,45 @@
+// Who the replicas are, and how many of them are enough.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "headwater/types.h"
+
+namespace headwater::paxos {
+
+// A replica's place in the list of replicas.
+using Rank = std::uint32_t;
+
+// Replies to a round of recovery, by the state of the disk behind each.
+struct DiskCount {
+  std::uint32_t intact = 0;
+  std::uint32_t restarted = 0;
+  std::uint32_t blank = 0;
+};
+
+class Quorum {
+ public:
+  explicit Quorum(std::vector<RegionId> replicas);
+
+  [[nodiscard]] const std::vector<RegionId>& replicas() const { return replicas_; }
+  [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(replicas_.size()); }
+  [[nodiscard]] std::optional<Rank> RankOf(RegionId region) const;
+
+  [[nodiscard]] std::uint32_t majority() const { return size() / 2 + 1; }
+  // How many disks may be lost or rolled back at once.
+  [[nodiscard]] std::uint32_t rollbacks() const;
+  // How many more intact replies recovery needs, so that every majority has a member among those
+  // that remember it.
+  [[nodiscard]] std::uint32_t Shortfall(const DiskCount& replies) const;
+
+  // Each ballot belongs to one replica. Zero is no ballot.
+  [[nodiscard]] Rank OwnerOf(std::uint64_t ballot) const;
+  [[nodiscard]] std::uint64_t BallotAbove(std::uint64_t ballot, Rank owner) const;
+
+ private:
+  std::vector<RegionId> replicas_;
+};
+
+}  // namespace headwater::paxos

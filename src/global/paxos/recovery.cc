@@ -1,0 +1,171 @@
+#include "global/paxos/recovery.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "global/paxos/timing.h"
+
+namespace headwater::paxos {
+namespace {
+
+// A formatted replica takes it without announcing it, so no recovery may pick it.
+constexpr std::uint64_t kFirstIncarnation = 1;
+
+std::string MoreReplicas(std::size_t count) {
+  return std::to_string(count) + (count == 1 ? " more replica" : " more replicas");
+}
+
+}  // namespace
+
+Recovery::Recovery(Acceptor& acceptor, DiskTrust trust)
+    : acceptor_(acceptor), process_(acceptor.Random()), intact_(acceptor.voter()) {
+  if (!acceptor.replica() || intact_) return;
+  Begin(trust == DiskTrust::kFormatted ? Stage::kIntroducing : Stage::kLearning);
+}
+
+void Recovery::Begin(Stage stage) {
+  stage_ = stage;
+  round_ = acceptor_.Random();
+  poll_at_ = {};
+  witnesses_.clear();
+}
+
+void Recovery::TakeIncarnation(std::uint64_t incarnation) {
+  proto::AcceptorRecord& record = acceptor_.Edit();
+  record.set_incarnation(incarnation);
+  record.set_crash_vector(static_cast<int>(acceptor_.rank()), incarnation);
+}
+
+void Recovery::Announce() {
+  TakeIncarnation(std::max(acceptor_.newest_incarnation(acceptor_.rank()), kFirstIncarnation) + 1);
+  acceptor_.Edit().set_recovered(false);
+  acceptor_.Save();
+  Begin(Stage::kAnnouncing);
+}
+
+void Recovery::NoticeOwnPast() {
+  if (!acceptor_.replica()) return;
+  if (!acceptor_.Superseded(acceptor_.rank(), acceptor_.record().incarnation())) return;
+  if (stage_ == Stage::kIntroducing) {
+    // Formatted by mistake, in a run that it has been part of.
+    acceptor_.Edit().set_blank(true);
+    Begin(Stage::kLearning);
+  }
+  if (stage_ == Stage::kLearning) {
+    TakeIncarnation(acceptor_.newest_incarnation(acceptor_.rank()));
+  } else {
+    // An earlier life announced a higher one to a few replicas, who would never count this one.
+    Announce();
+  }
+}
+
+void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
+  if (!acceptor_.replica()) return;
+  acceptor_.Save();
+  Message reply;
+  Message::Testimony& testimony = *reply.mutable_testimony();
+  testimony.set_round(request.round());
+  testimony.set_process(process_);
+  testimony.set_disk(DiskOf(acceptor_.rank()));
+  if (const proto::Proposal* vote = acceptor_.open_vote()) *testimony.mutable_accepted() = *vote;
+  acceptor_.Send(from, reply);
+}
+
+void Recovery::OnTestimony(Rank from, const Message& message) {
+  const Message::Testimony& testimony = message.testimony();
+  if (stage_ == Stage::kDone || testimony.round() != round_) return;
+  const bool known = std::exchange(processes_[from], testimony.process()) == testimony.process();
+  // The limit on bad disks holds at one instant, and replies come at many. So a doubtful disk
+  // counts only if its process was already running when the round began.
+  if (!known && testimony.disk() != Message::Testimony::INTACT && stage_ != Stage::kIntroducing) {
+    Begin(stage_);
+    return;
+  }
+  if (stage_ == Stage::kAnnouncing) acceptor_.Promise(message.promised());
+  witnesses_[from] = {{from, message.incarnation(), message.ledger_size(), testimony.accepted()},
+                      testimony.disk()};
+}
+
+void Recovery::Advance(Instant now) {
+  if (stage_ == Stage::kIntroducing && reports().size() >= acceptor_.quorum().majority()) {
+    TakeIncarnation(kFirstIncarnation);
+    Finish();
+  }
+  if (stage_ == Stage::kLearning && Shortfall(reports()) == 0) Announce();
+  if (stage_ == Stage::kAnnouncing) TryToAdopt();
+  if (stage_ == Stage::kDone || now < poll_at_) return;
+  // Those that have answered are asked again, since what they hold may stop being worth waiting
+  // for.
+  poll_at_ = now + kRecoveryPoll;
+  Message request;
+  request.mutable_recover()->set_round(round_);
+  acceptor_.SendToReplicas(request);
+}
+
+void Recovery::TryToAdopt() {
+  const std::vector<Report> usable = acceptor_.Usable(reports());
+  for (std::size_t count = 1; count <= usable.size(); ++count) {
+    if (Shortfall(std::span(usable).first(count)) > 0) continue;
+    const proto::Proposal& inherited = usable[count - 1].accepted;
+    // Others will count on this replica for the bytes behind whatever it says it has.
+    if (!acceptor_.Holds(inherited.ballot() == 0 ? nullptr : &inherited.manifest())) return;
+    *acceptor_.Edit().mutable_accepted() = inherited;
+    acceptor_.Edit().set_doubtful_index(inherited.manifest().index());
+    Finish();
+    return;
+  }
+}
+
+void Recovery::Finish() {
+  acceptor_.Edit().set_blank(false);
+  acceptor_.Edit().set_recovered(true);
+  acceptor_.Save();
+  intact_ = true;
+  Begin(Stage::kDone);
+}
+
+Recovery::Disk Recovery::DiskOf(Rank rank) const {
+  if (rank != acceptor_.rank()) return witnesses_.at(rank).disk;
+  if (intact_) return Message::Testimony::INTACT;
+  return acceptor_.record().blank() ? Message::Testimony::BLANK : Message::Testimony::RESTARTED;
+}
+
+std::vector<Report> Recovery::reports() const {
+  std::vector<Report> out = {acceptor_.OwnReport()};
+  for (const auto& [rank, witness] : witnesses_) out.push_back(witness.report);
+  return out;
+}
+
+std::uint32_t Recovery::Shortfall(std::span<const Report> reports) const {
+  DiskCount count;
+  for (const Report& report : reports) {
+    const Disk disk = DiskOf(report.rank);
+    count.intact += disk == Message::Testimony::INTACT ? 1 : 0;
+    count.restarted += disk == Message::Testimony::RESTARTED ? 1 : 0;
+    count.blank += disk == Message::Testimony::BLANK ? 1 : 0;
+  }
+  return acceptor_.quorum().Shortfall(count);
+}
+
+std::string Recovery::waiting_for() const {
+  if (stage_ == Stage::kDone) return {};
+  const Quorum& quorum = acceptor_.quorum();
+  const std::vector<Report> heard = reports();
+  if (stage_ == Stage::kIntroducing) {
+    const std::size_t missing =
+        quorum.majority() - std::min<std::size_t>(heard.size(), quorum.majority());
+    return "the first start needs to hear from " + MoreReplicas(missing);
+  }
+  const std::size_t missing = std::min<std::size_t>(Shortfall(heard), quorum.size() - heard.size());
+  if (missing > 0) {
+    return "recovery needs to hear from at least " + MoreReplicas(missing) +
+           ", since a restarted disk may be an old copy";
+  }
+  if (Shortfall(heard) > 0) {
+    return "recovery can't finish: too many replicas have empty or damaged disks. Restore their "
+           "data folders, or format all of them to begin a new run";
+  }
+  return "recovery is fetching the ledger and the newest version";
+}
+
+}  // namespace headwater::paxos

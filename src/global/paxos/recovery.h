@@ -1,0 +1,61 @@
+// Makes a replica fit to vote again, when its disk may be old or empty.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "global/paxos/acceptor.h"
+
+namespace headwater::paxos {
+
+class Recovery {
+ public:
+  Recovery(Acceptor& acceptor, DiskTrust trust);
+
+  // Takes in every message's news of this replica's own earlier lives.
+  void NoticeOwnPast();
+  void OnRecover(RegionId from, const Message::Recover& request);
+  void OnTestimony(Rank from, const Message& message);
+  void Advance(Instant now);
+
+  // Empty once this replica votes.
+  [[nodiscard]] std::string waiting_for() const;
+
+ private:
+  using Disk = Message::Testimony::Disk;
+
+  enum class Stage {
+    kIntroducing,  // Newly formatted: asks a majority whether this replica has run before.
+    kLearning,     // Asks for its highest incarnation.
+    kAnnouncing,   // Has the next one recorded, and gathers promises and votes.
+    kDone,
+  };
+  struct Witness {
+    Report report;
+    Disk disk = Message::Testimony::BLANK;
+  };
+
+  void Begin(Stage stage);
+  void TakeIncarnation(std::uint64_t incarnation);
+  void Announce();
+  void TryToAdopt();
+  void Finish();
+
+  [[nodiscard]] Disk DiskOf(Rank rank) const;
+  [[nodiscard]] std::vector<Report> reports() const;
+  [[nodiscard]] std::uint32_t Shortfall(std::span<const Report> reports) const;
+
+  Acceptor& acceptor_;
+  std::uint64_t process_;
+  Stage stage_ = Stage::kDone;
+  bool intact_;  // Whether this process has voted, or proved its disk.
+  std::uint64_t round_ = 0;
+  Instant poll_at_;
+  std::map<Rank, Witness> witnesses_;        // In this round.
+  std::map<Rank, std::uint64_t> processes_;  // The last that was heard of each replica.
+};
+
+}  // namespace headwater::paxos
