@@ -35,6 +35,7 @@ struct Receipt {
   std::uint64_t last_update = 0;
   std::optional<DeltaId> delta;  // The delta that carries them whole. Empty if they were refused.
   std::string refusal;           // Why.
+  float share = 0;  // What the delta holds them multiplied by. Zero if they were several.
 };
 
 // What a Site tells its owner. Each is optional, may run on any thread, and must return quickly.
@@ -56,7 +57,9 @@ struct SiteEvents {
 
 struct SiteOptions {
   HubAddress hub;
-  std::string name;  // Unique in the region, and the same for all ranks of a site.
+  // Unique in the region, and the same for all ranks of a site. If empty, it is the name in the
+  // credential, or else this host and process.
+  std::string name;
   std::vector<Tensor> tensors;
   // A site of several processes. Together, the ranks hold every value exactly once.
   std::uint32_t rank = 0;
@@ -67,6 +70,15 @@ struct SiteOptions {
   // then reads them during the forward and backward passes, off the training thread.
   bool overlap = false;
   SiteEvents events;
+};
+
+// What a Step does. The ranks of a site must do the same at each step: each asks for its own Plan,
+// and all pass to Step the AND of the flags and the maximum of the number.
+struct StepPlan {
+  bool merge = false;  // Add the regional models that have arrived to the weights.
+  bool seal = false;   // Read the weights, and send an update.
+  // Not zero: the hub refused this update, so overwrite the weights with the regional model.
+  std::uint64_t refused_update = 0;
 };
 
 class Site {
@@ -80,13 +92,19 @@ class Site {
   // Call after each optimizer step, with the tokens that the whole site trained on. It may change
   // the weights. It never waits for the network, and fails only if the hub refuses this site for
   // good.
-  virtual Status Step(std::uint64_t tokens) = 0;
+  Status Step(std::uint64_t tokens) { return Step(tokens, Plan()); }
+
+  // The two halves of Step, for a site of several ranks or with its weights on a device. With an
+  // empty plan, Step doesn't touch the weights.
+  [[nodiscard]] virtual StepPlan Plan() = 0;
+  virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
 
   // With `overlap`, call before each optimizer step.
   virtual void BeforeUpdate() = 0;
 
   // Hands in the last work and leaves the region. Waits up to `durable_within` for that work to be
-  // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt.
+  // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt,
+  // for up to a minute. It doesn't change the weights.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
 
   // The newest version seen. It never goes back. These three may be called from any thread.

@@ -1,0 +1,79 @@
+#include "client/coded_vector.h"
+
+#include <algorithm>
+
+#include "base/runs.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::size_t kMaxSpares = 2;
+
+}  // namespace
+
+CodedVector::CodedVector(std::span<const Range> runs, Codec codec)
+    : runs_(runs), codec_(codec), offsets_{0} {
+  for (const Range& run : runs) {
+    offsets_.push_back(offsets_.back() + MaxEncodedBytes(codec, run.count));
+  }
+  bytes_.resize(offsets_.back());
+}
+
+ByteView CodedVector::run(std::size_t index) const {
+  return ByteView(bytes_).subspan(offsets_[index], offsets_[index + 1] - offsets_[index]);
+}
+
+void CodedVector::Set(std::size_t index, std::span<float> values) {
+  Encode(codec_, values, std::span(bytes_).subspan(offsets_[index], run(index).size()));
+}
+
+ByteView CodedVector::TakeChunk(std::size_t first, proto::Chunk& chunk) const {
+  std::size_t end = first;
+  for (std::uint64_t values = 0; end < runs_.size(); ++end) {
+    values += runs_[end].count;
+    if (values > kChunkValues) break;
+    proto::ValueRange* range = chunk.add_runs();
+    range->set_first(runs_[end].first);
+    range->set_count(runs_[end].count);
+  }
+  chunk.set_last(end == runs_.size());
+  return ByteView(bytes_).subspan(offsets_[first], offsets_[end] - offsets_[first]);
+}
+
+Status CodedVector::PutChunk(std::size_t first, const proto::Chunk& chunk, ByteView body) {
+  const std::size_t end = first + static_cast<std::size_t>(chunk.runs_size());
+  const auto same = [](const proto::ValueRange& theirs, const Range& ours) {
+    return theirs.first() == ours.first && theirs.count() == ours.count;
+  };
+  if (end > runs_.size() || (chunk.last() && end != runs_.size()) ||
+      body.size() != offsets_[end] - offsets_[first] ||
+      !std::ranges::equal(chunk.runs(), runs_.subspan(first, end - first), same)) {
+    return Error{ErrorCode::kCorrupt, "a chunk doesn't hold the runs that were due"};
+  }
+  std::ranges::copy(body, bytes_.data() + offsets_[first]);
+  for (std::size_t index = first; index < end; ++index) {
+    if (const auto size = Inspect(run(index), runs_[index].count); !size.ok()) return size.error();
+  }
+  return {};
+}
+
+std::shared_ptr<CodedVector> CodedVectorPool::Get(Codec codec) {
+  std::unique_ptr<CodedVector> vector;
+  if (const std::scoped_lock lock(mutex_);
+      !spares_.empty() && spares_.back()->codec().bits == codec.bits) {
+    vector = std::move(spares_.back());
+    spares_.pop_back();
+  }
+  if (!vector) vector = std::make_unique<CodedVector>(runs_, codec);
+  return {vector.release(),
+          [this](CodedVector* used) { Return(std::unique_ptr<CodedVector>(used)); }};
+}
+
+void CodedVectorPool::Return(std::unique_ptr<CodedVector> vector) {
+  // A lossless vector is a whole copy of the range, which is too much to keep idle.
+  if (vector->lossless()) return;
+  const std::scoped_lock lock(mutex_);
+  if (spares_.size() < kMaxSpares) spares_.push_back(std::move(vector));
+}
+
+}  // namespace headwater

@@ -1,0 +1,60 @@
+// An update or a model, as the encoded runs that go on the wire.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/layout.h"
+#include "numeric/codec.h"
+#include "proto/site.pb.h"
+
+namespace headwater {
+
+class CodedVector {
+ public:
+  // The bytes start undefined. `runs` must outlive the vector.
+  CodedVector(std::span<const Range> runs, Codec codec);
+
+  [[nodiscard]] Codec codec() const { return codec_; }
+  [[nodiscard]] bool lossless() const { return codec_.bits == kLossless.bits; }
+  [[nodiscard]] std::size_t runs() const { return runs_.size(); }
+  [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
+  [[nodiscard]] std::size_t bytes_before(std::size_t run) const { return offsets_[run]; }
+  [[nodiscard]] ByteView run(std::size_t index) const;
+
+  // Uses up `values`.
+  void Set(std::size_t index, std::span<float> values);
+
+  // Describes the chunk that starts at run `first`, and returns its body.
+  ByteView TakeChunk(std::size_t first, proto::Chunk& chunk) const;
+  // Stores a peer's chunk, if it holds the finite values of the runs from `first` on.
+  Status PutChunk(std::size_t first, const proto::Chunk& chunk, ByteView body);
+
+ private:
+  std::span<const Range> runs_;
+  Codec codec_;
+  std::vector<std::size_t> offsets_;  // Of each run, and of the end.
+  Bytes bytes_;
+};
+
+// Reuses the memory of vectors, since fresh pages cost more than the pass that fills them.
+// Safe to share between threads. It must outlive its vectors.
+class CodedVectorPool {
+ public:
+  explicit CodedVectorPool(std::vector<Range> runs) : runs_(std::move(runs)) {}
+
+  [[nodiscard]] const std::vector<Range>& runs() const { return runs_; }
+  std::shared_ptr<CodedVector> Get(Codec codec);
+
+ private:
+  void Return(std::unique_ptr<CodedVector> vector);
+
+  const std::vector<Range> runs_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<CodedVector>> spares_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,255 @@
+#include "client/exchange.h"
+
+#include <fmt/format.h>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+// With more than this waiting for the worker, dialing again and skipping ahead is cheaper.
+constexpr int kMaxModelsQueued = 4;
+
+Error OutOfTurn() { return {ErrorCode::kCorrupt, "the hub sent a frame out of turn"}; }
+
+Codec CodecOf(const Session& session) { return {static_cast<double>(session.bits())}; }
+
+}  // namespace
+
+Exchange::Exchange(TlsContext tls, std::string address, Session session, Weights& weights,
+                   const SiteEvents& events)
+    : weights_(weights),
+      events_(events),
+      address_(std::move(address)),
+      session_(std::move(session)),
+      link_(std::move(tls), address_, *this) {
+  link_.Start();
+}
+
+void Exchange::Stop() {
+  link_.Stop();
+  worker_.stop();
+  worker_.join();
+}
+
+void Exchange::WaitForNews() {
+  std::unique_lock lock(mutex_);
+  news_.wait_for(lock, std::chrono::milliseconds(100), [this] { return fresh_news_; });
+  fresh_news_ = false;
+}
+
+std::future<void> Exchange::Seal(const Work& work, std::uint64_t epoch, bool hurry) {
+  // Queued under the lock, so that any model that settles this update is queued behind it.
+  return Update([&](Session& session) {
+    const std::uint64_t update = session.BeginSeal(work, epoch);
+    std::packaged_task<void()> task([this, work, hurry, update, codec = CodecOf(session)] {
+      link_.Post([this, work, update, codes = weights_.Seal(update, codec, hurry)] {
+        newest_update_ = codes;
+        if (events_.on_update) {
+          events_.on_update(update, work.first_step, work.first_step + work.steps - 1, work.tokens);
+        }
+        Update([update](Session& sealed) { sealed.OnSealed(update); });
+        OfferIfDue();
+      });
+    });
+    return asio::post(worker_, std::move(task));
+  });
+}
+
+void Exchange::AnnounceLeaving() {
+  link_.Post([this] {
+    leaving_ = true;
+    if (welcomed_) SayLeaving();
+  });
+}
+
+void Exchange::OnLastWorkSealed() {
+  Update([](Session& session) { session.OnLastWorkSealed(); });
+  link_.Post([this] { OfferIfDue(); });
+}
+
+proto::Hello Exchange::Hello() {
+  return With([](const View& view) { return view.session.Hello(); });
+}
+
+proto::Heartbeat Exchange::Heartbeat() {
+  proto::Heartbeat heartbeat;
+  heartbeat.set_step_s(step_s_);
+  return heartbeat;
+}
+
+Status Exchange::OnFrame(const proto::ToSite& frame, ByteView body) {
+  if (!welcomed_ && !frame.has_welcome() && !frame.has_heartbeat()) return OutOfTurn();
+  switch (frame.kind_case()) {
+    case proto::ToSite::kWelcome:
+      return OnWelcome(frame.welcome());
+    case proto::ToSite::kAsk:
+      return OnAsk(frame.ask());
+    case proto::ToSite::kModel:
+      return OnModel(frame.model());
+    case proto::ToSite::kChunk:
+      return OnChunk(frame.chunk(), body);
+    case proto::ToSite::kCredit:
+      return OnCredit(frame.credit());
+    case proto::ToSite::kReceipt:
+      return OnReceipt(frame.receipt());
+    case proto::ToSite::kCall:
+      Update([&](Session& session) { session.OnCall(frame.call()); });
+      OfferIfDue();
+      return {};
+    case proto::ToSite::kJudged:
+      Update([&](Session& session) { session.OnJudged(frame.judged()); });
+      return {};
+    default:
+      return {};
+  }
+}
+
+void Exchange::OnSent(std::uint64_t done_bytes, std::uint64_t total_bytes) {
+  if (!giving_) return;
+  if (events_.on_transfer) events_.on_transfer(done_bytes, total_bytes);
+  giving_ = done_bytes < total_bytes;
+}
+
+void Exchange::OnDisconnect(const Error& error, bool for_good) {
+  download_.reset();
+  giving_ = false;
+  Update([&](Session& session) {
+    session.OnDisconnect();
+    if (for_good) refusal_ = error;
+  });
+  const bool was_welcomed = std::exchange(welcomed_, false);
+  if (for_good || std::exchange(last_complaint_, error.message) == error.message) return;
+  Log(true, fmt::format("{} the hub at {}, and will keep dialing: {}",
+                        was_welcomed ? "lost" : "can't reach", address_, error.message));
+}
+
+Status Exchange::OnWelcome(const proto::Welcome& welcome) {
+  Status status = Update([&](Session& session) { return session.OnWelcome(welcome); });
+  if (!status.ok()) return status;
+  welcomed_ = true;
+  if (leaving_) SayLeaving();
+  Log(false, "connected to the hub at " + address_);
+  return {};
+}
+
+Status Exchange::OnAsk(const proto::Ask& ask) {
+  Result<proto::Gift> gift = With([&](const View& view) { return view.session.Gift(ask); });
+  if (!gift.ok()) return gift.error();
+  if (std::exchange(giving_, true)) return OutOfTurn();
+  Log(false, ask.first_weights() ? "giving this site's weights to the hub, to start the run"
+                                 : "giving the regional model back to the restarted hub");
+  proto::FromSite frame;
+  *frame.mutable_gift() = std::move(*gift);
+  asio::post(worker_, [this, frame, connection = link_.connections()] {
+    link_.Post([this, frame, connection, codes = weights_.CopyOfModel()] {
+      if (connection != link_.connections()) return;
+      link_.Send(frame);
+      link_.SendChunks(codes);
+    });
+  });
+  return {};
+}
+
+Status Exchange::OnModel(const proto::Model& model) {
+  if (download_) return OutOfTurn();
+  if (models_queued_ >= kMaxModelsQueued) {
+    return Error{ErrorCode::kUnavailable, "models arrive faster than this site can take them"};
+  }
+  Status status = With([&](const View& view) { return view.session.CheckModel(model); });
+  if (!status.ok()) return status;
+  download_ = {.header = model};
+  if (model.kind() == proto::Model::OWN) {
+    FinishDownload();
+  } else if (model.kind() == proto::Model::WHOLE) {
+    download_->codes = weights_.RoomForModel(kLossless);
+  } else {
+    download_->codes =
+        weights_.RoomForModel(With([](const View& view) { return CodecOf(view.session); }));
+  }
+  return {};
+}
+
+Status Exchange::OnChunk(const proto::Chunk& chunk, ByteView body) {
+  if (!download_) return OutOfTurn();
+  CodedVector& codes = *download_->codes;
+  if (Status status = codes.PutChunk(download_->next_run, chunk, body); !status.ok()) return status;
+  download_->next_run += static_cast<std::size_t>(chunk.runs_size());
+  if (download_->header.kind() == proto::Model::WHOLE && events_.on_transfer) {
+    events_.on_transfer(codes.bytes_before(download_->next_run), codes.bytes());
+  }
+  if (chunk.last()) FinishDownload();
+  return {};
+}
+
+void Exchange::FinishDownload() {
+  Download download = *std::exchange(download_, std::nullopt);
+  const proto::Model& model = download.header;
+  const Version version = FromProto(model.label().version());
+  const std::uint64_t settled = Update([&](Session& session) { return session.OnModel(model); });
+  last_complaint_.clear();
+  if (events_.on_model) {
+    events_.on_model(version, model.label().hub_nonce(), model.label().round(),
+                     {model.members().begin(), model.members().end()});
+  }
+  ++models_queued_;
+  asio::post(worker_, [this, kind = model.kind(), codes = std::move(download.codes), settled,
+                       version]() mutable {
+    if (kind == proto::Model::WHOLE)
+      weights_.TakeWhole(std::move(codes), settled);
+    else if (kind == proto::Model::DIFFERENCE)
+      weights_.TakeDifference(std::move(codes), settled);
+    --models_queued_;
+    Update([&](Session& /*session*/) {
+      applied_version_ = version.number;
+      applied_any_ = true;
+    });
+  });
+}
+
+Status Exchange::OnCredit(const proto::Credit& credit) {
+  const Result<bool> send = Update([&](Session& session) { return session.OnCredit(credit); });
+  if (!send.ok()) return send.error();
+  if (*send) link_.SendChunks(newest_update_);
+  return {};
+}
+
+Status Exchange::OnReceipt(const proto::Receipt& receipt) {
+  const Result<bool> fresh = Update([&](Session& session) { return session.OnReceipt(receipt); });
+  if (!fresh.ok()) return fresh.error();
+  if (!*fresh) return {};
+  Receipt event{.first_update = receipt.first_update(),
+                .last_update = receipt.last_update(),
+                .refusal = receipt.refusal(),
+                .share = receipt.share()};
+  if (receipt.has_delta()) {
+    event.delta = FromProto(receipt.delta());
+  } else {
+    Log(true,
+        fmt::format("the hub refused update {}, so this site takes the regional model again: {}",
+                    receipt.last_update(), receipt.refusal()));
+  }
+  if (events_.on_receipt) events_.on_receipt(event);
+  return {};
+}
+
+void Exchange::OfferIfDue() {
+  std::optional<proto::Offer> offer = Update([](Session& session) { return session.TakeOffer(); });
+  if (!offer) return;
+  offer->set_step_s(step_s_);
+  proto::FromSite frame;
+  *frame.mutable_offer() = std::move(*offer);
+  link_.Send(std::move(frame));
+}
+
+void Exchange::SayLeaving() {
+  proto::FromSite frame;
+  frame.mutable_leaving();
+  link_.Send(std::move(frame));
+}
+
+void Exchange::Log(bool warning, const std::string& line) const {
+  if (events_.on_log) events_.on_log(warning, line);
+}
+
+}  // namespace headwater

@@ -1,0 +1,109 @@
+// Everything that a site does off the training thread. The link's thread moves frames and asks the
+// Session what they mean. A worker makes the passes over the weights, in the order of those frames.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <future>
+#include <mutex>
+
+#include "client/hub_link.h"
+#include "client/session.h"
+#include "client/weights.h"
+#include "headwater/site.h"
+
+namespace headwater {
+
+// The public calls are for the training thread, and none waits for a socket.
+class Exchange final : private HubLink::Handler {
+ public:
+  // What the training thread may know, as of one moment.
+  struct View {
+    const Session& session;
+    const std::optional<Error>& refusal;  // For good.
+    std::uint64_t applied_version;        // Of the newest model that Weights has taken.
+    bool applied_any;
+  };
+
+  // Starts dialing. `weights` and `events` must outlive it.
+  Exchange(TlsContext tls, std::string address, Session session, Weights& weights,
+           const SiteEvents& events);
+  ~Exchange() override { Stop(); }
+
+  // No event comes after it, and the weights aren't read again.
+  void Stop();
+
+  template <typename Look>
+  auto With(Look look) const {
+    const std::scoped_lock lock(mutex_);
+    return look(View{session_, refusal_, applied_version_, applied_any_});
+  }
+  // Returns when the view may have changed, or after a tenth of a second.
+  void WaitForNews();
+
+  // Reads the weights on the worker. They must not change until the result is ready.
+  std::future<void> Seal(const Work& work, std::uint64_t epoch, bool hurry);
+  void set_step_s(double step_s) { step_s_ = step_s; }
+  void AnnounceLeaving();
+  void OnLastWorkSealed();
+
+ private:
+  struct Download {
+    proto::Model header;
+    std::shared_ptr<CodedVector> codes;
+    std::size_t next_run = 0;
+  };
+
+  proto::Hello Hello() override;
+  proto::Heartbeat Heartbeat() override;
+  Status OnFrame(const proto::ToSite& frame, ByteView body) override;
+  void OnSent(std::uint64_t done_bytes, std::uint64_t total_bytes) override;
+  void OnDisconnect(const Error& error, bool for_good) override;
+
+  Status OnWelcome(const proto::Welcome& welcome);
+  Status OnAsk(const proto::Ask& ask);
+  Status OnModel(const proto::Model& model);
+  Status OnChunk(const proto::Chunk& chunk, ByteView body);
+  void FinishDownload();
+  Status OnCredit(const proto::Credit& credit);
+  Status OnReceipt(const proto::Receipt& receipt);
+  void OfferIfDue();
+  void SayLeaving();
+  void Log(bool warning, const std::string& line) const;
+
+  // Changes the session, and wakes whoever waits for news.
+  template <typename Change>
+  auto Update(Change change) {
+    const std::scoped_lock lock(mutex_);
+    fresh_news_ = true;
+    news_.notify_all();
+    return change(session_);
+  }
+
+  Weights& weights_;
+  const SiteEvents& events_;
+  const std::string address_;
+  std::atomic<double> step_s_ = 0;
+  std::atomic<int> models_queued_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable news_;
+  bool fresh_news_ = false;
+  Session session_;
+  std::optional<Error> refusal_;
+  std::uint64_t applied_version_ = 0;
+  bool applied_any_ = false;
+
+  // The link's thread alone uses these.
+  std::optional<Download> download_;
+  std::shared_ptr<const CodedVector> newest_update_;
+  bool welcomed_ = false;
+  bool giving_ = false;
+  bool leaving_ = false;
+  std::string last_complaint_;
+
+  HubLink link_;
+  asio::thread_pool worker_{1};
+};
+
+}  // namespace headwater

@@ -1,0 +1,189 @@
+#include "client/local_tensors.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "numeric/kernels.h"
+
+namespace headwater {
+namespace {
+
+std::size_t BytesPerValue(DType dtype) {
+  if (dtype == DType::kInt64) return sizeof(std::int64_t);
+  return dtype == DType::kFloat32 ? sizeof(float) : sizeof(std::uint16_t);
+}
+
+std::span<float> AsFloats(std::byte* data, std::size_t count) {
+  return {reinterpret_cast<float*>(data), count};
+}
+
+// Stores `values` in a narrow type, and what that loses in `remainder`. They may not overlap.
+void Split(std::span<const float> values, DType dtype, std::byte* data,
+           std::span<float> remainder) {
+  Narrow(values, dtype, data);
+  Widen(dtype, data, remainder);
+  Subtract(values, remainder, remainder);
+}
+
+// Integers don't pass through fp32 unless they must, since it rounds those above 2^24.
+void WriteIntegers(std::span<const float> values, std::byte* data, std::span<float> remainder) {
+  auto* integers = reinterpret_cast<std::int64_t*>(data);
+  for (std::size_t at = 0; at < values.size(); ++at) {
+    if (static_cast<float>(integers[at]) != values[at]) integers[at] = std::llrint(values[at]);
+    remainder[at] = values[at] - static_cast<float>(integers[at]);
+  }
+}
+
+void AddToIntegers(std::span<const float> change, std::byte* data, std::span<float> remainder) {
+  auto* integers = reinterpret_cast<std::uint64_t*>(data);  // Unsigned, so that overflow wraps.
+  for (std::size_t at = 0; at < change.size(); ++at) {
+    const float total = change[at] + remainder[at];
+    integers[at] += static_cast<std::uint64_t>(std::llrint(total));
+    remainder[at] = total - std::rint(total);
+  }
+}
+
+}  // namespace
+
+Result<LocalTensors> LocalTensors::Of(const Layout& layout, const std::vector<Tensor>& tensors) {
+  LocalTensors local;
+  for (std::size_t index = 0; index < tensors.size(); ++index) {
+    const Tensor& tensor = tensors[index];
+    const Range whole = layout.tensor(index);
+    if (tensor.first > whole.count || tensor.count > whole.count - tensor.first) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("tensor \"{}\" has {} values, so it has no {} values from {} on",
+                               tensor.spec.name, whole.count, tensor.count, tensor.first)};
+    }
+    if (tensor.count == 0) continue;
+    if (tensor.data == nullptr) {
+      return Error{ErrorCode::kInvalid, fmt::format("tensor \"{}\" has no data", tensor.spec.name)};
+    }
+    Part& part = local.parts_.emplace_back();
+    part.range = {whole.first + tensor.first, tensor.count};
+    part.dtype = tensor.spec.dtype;
+    part.data = static_cast<std::byte*>(tensor.data);
+    if (part.dtype != DType::kFloat32) part.remainder.resize(tensor.count);
+    if (tensor.spec.buffer) {
+      part.copy.resize(tensor.count * BytesPerValue(part.dtype));
+      part.original = std::exchange(part.data, part.copy.data());
+    }
+  }
+  std::ranges::sort(local.parts_, {}, [](const Part& part) { return part.range.first; });
+  local.CopyBuffersIn();
+  return local;
+}
+
+std::vector<Range> LocalTensors::ranges() const {
+  std::vector<Range> ranges;
+  for (const Part& part : parts_) {
+    if (!ranges.empty() && ranges.back().end() == part.range.first) {
+      ranges.back().count += part.range.count;
+    } else {
+      ranges.push_back(part.range);
+    }
+  }
+  return ranges;
+}
+
+void LocalTensors::CopyBuffersIn() {
+  for (Part& part : parts_) {
+    if (part.original != nullptr) std::memcpy(part.data, part.original, part.copy.size());
+  }
+}
+
+void LocalTensors::CopyBuffersOut() {
+  for (Part& part : parts_) {
+    if (part.original != nullptr) std::memcpy(part.original, part.data, part.copy.size());
+  }
+}
+
+template <typename Visit>
+void LocalTensors::ForEachOverlap(Range run, Visit visit) const {
+  auto part = std::ranges::upper_bound(parts_, run.first, {},
+                                       [](const Part& each) { return each.range.end(); });
+  for (; part != parts_.end() && part->range.first < run.end(); ++part) {
+    const std::uint64_t first = std::max(run.first, part->range.first);
+    const Range in_part{first - part->range.first, std::min(run.end(), part->range.end()) - first};
+    visit(Overlap{
+        .dtype = part->dtype,
+        .data = part->data + in_part.first * BytesPerValue(part->dtype),
+        .remainder = part->remainder.empty() ? std::span<float>() : in_part.Of(part->remainder),
+        .in_run = {first - run.first, in_part.count}});
+  }
+}
+
+std::span<float> LocalTensors::InPlace(Range run) const {
+  std::span<float> memory;
+  ForEachOverlap(run, [&](const Overlap& overlap) {
+    if (overlap.dtype == DType::kFloat32 && overlap.in_run.count == run.count) {
+      memory = AsFloats(overlap.data, run.count);
+    }
+  });
+  return memory;
+}
+
+void LocalTensors::Read(Range run, std::span<float> values) const {
+  ForEachOverlap(run, [&](const Overlap& overlap) {
+    const std::span<float> out = overlap.in_run.Of(values);
+    Widen(overlap.dtype, overlap.data, out);
+    if (overlap.dtype != DType::kFloat32) AddScaled(overlap.remainder, 1, out);
+  });
+}
+
+void LocalTensors::ReadMinus(Range run, std::span<const float> base,
+                             std::span<float> values) const {
+  ForEachOverlap(run, [&](const Overlap& overlap) {
+    const std::span<float> out = overlap.in_run.Of(values);
+    if (overlap.dtype == DType::kFloat32) {
+      Subtract(AsFloats(overlap.data, out.size()), overlap.in_run.Of(base), out);
+      return;
+    }
+    Widen(overlap.dtype, overlap.data, out);
+    Subtract(out, overlap.in_run.Of(base), out);
+    AddScaled(overlap.remainder, 1, out);
+  });
+}
+
+void LocalTensors::ZeroOthers(Range run, std::span<float> values) const {
+  std::uint64_t done = 0;
+  ForEachOverlap(run, [&](const Overlap& overlap) {
+    std::ranges::fill(values.subspan(done, overlap.in_run.first - done), 0.0F);
+    done = overlap.in_run.end();
+  });
+  std::ranges::fill(values.subspan(done), 0.0F);
+}
+
+void LocalTensors::Write(Range run, std::span<const float> values) {
+  ForEachOverlap(run, [&](const Overlap& overlap) {
+    const std::span<const float> from = overlap.in_run.Of(values);
+    if (overlap.dtype == DType::kFloat32) {
+      std::memcpy(overlap.data, from.data(), from.size_bytes());
+    } else if (overlap.dtype == DType::kInt64) {
+      WriteIntegers(from, overlap.data, overlap.remainder);
+    } else {
+      Split(from, overlap.dtype, overlap.data, overlap.remainder);
+    }
+  });
+}
+
+void LocalTensors::Add(Range run, std::span<float> change) {
+  ForEachOverlap(run, [&](const Overlap& overlap) {
+    const std::span<float> sum = overlap.in_run.Of(change);
+    if (overlap.dtype == DType::kFloat32) {
+      AddScaled(sum, 1, AsFloats(overlap.data, sum.size()));
+    } else if (overlap.dtype == DType::kInt64) {
+      AddToIntegers(sum, overlap.data, overlap.remainder);
+    } else {
+      AddScaled(overlap.remainder, 1, sum);
+      Widen(overlap.dtype, overlap.data, overlap.remainder);
+      AddScaled(overlap.remainder, 1, sum);
+      Split(sum, overlap.dtype, overlap.data, overlap.remainder);
+    }
+  });
+}
+
+}  // namespace headwater

@@ -1,0 +1,104 @@
+// A rank's decisions in the protocol of proto/site.proto. It sees no socket, clock or vector.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+
+#include "headwater/result.h"
+#include "headwater/site.h"
+#include "proto/site.pb.h"
+
+namespace headwater {
+
+// Steps that no update holds yet.
+struct Work {
+  std::uint64_t first_step = 1;
+  std::uint64_t steps = 0;
+  std::uint64_t tokens = 0;
+  std::uint64_t base_version = 0;
+};
+
+// A call that fails means that the hub broke the protocol, and the connection must end.
+class Session {
+ public:
+  // More unsettled updates than this would only fill memory while models are late.
+  static constexpr std::uint64_t kMaxUnsettled = 3;
+
+  // `hello` holds the fields that never change.
+  Session(proto::Hello hello, std::optional<Version> newest_seen);
+
+  [[nodiscard]] proto::Hello Hello() const;
+  Status OnWelcome(const proto::Welcome& welcome);
+  void OnDisconnect();
+
+  // Judges a model by its header, before any of it is taken.
+  [[nodiscard]] Status CheckModel(const proto::Model& model) const;
+  // All of the model is in. Returns the last update that it settles.
+  std::uint64_t OnModel(const proto::Model& model);
+  // What to answer an Ask with.
+  [[nodiscard]] Result<proto::Gift> Gift(const proto::Ask& ask) const;
+
+  void OnCall(const proto::Call& call);
+  // Numbers an update. `epoch` is what epoch() was when the seal was planned.
+  std::uint64_t BeginSeal(const Work& work, std::uint64_t epoch);
+  void OnSealed(std::uint64_t update);
+  // The loop has ended, and has no work left to seal.
+  void OnLastWorkSealed() { out_of_work_ = true; }
+  // The answer to the open Call, once there is one.
+  std::optional<proto::Offer> TakeOffer();
+  // Whether to send the newest update's chunks.
+  Result<bool> OnCredit(const proto::Credit& credit);
+
+  // False if this receipt came before.
+  Result<bool> OnReceipt(const proto::Receipt& receipt);
+  void OnJudged(const proto::Judged& judged);
+
+  // Whether the hub is waiting for a new update.
+  [[nodiscard]] bool called() const { return called_ && !untaken_; }
+  [[nodiscard]] bool wants_seal() const { return called() && updates_ - settled_ < kMaxUnsettled; }
+  // How the newest update ended, once that is known: its receipt, or if `durable` its verdict.
+  [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
+
+  [[nodiscard]] bool connected() const { return connected_; }
+  [[nodiscard]] bool dismissed() const { return last_call_ && !called_; }
+  [[nodiscard]] bool has_model() const { return held_.has_value(); }
+  // Grows each time that a hub doesn't know this session.
+  [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
+  [[nodiscard]] std::uint32_t bits() const { return bits_; }
+  [[nodiscard]] std::uint64_t last_refused() const { return last_refused_; }
+  [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
+  [[nodiscard]] Progress progress() const;
+
+ private:
+  void AbandonUpdates();
+
+  proto::Hello hello_;
+  std::optional<Version> newest_;
+  std::optional<proto::ModelLabel> held_;
+
+  bool connected_ = false;
+  std::uint64_t hub_nonce_ = 0;
+  std::uint64_t epoch_ = 0;
+  std::uint32_t bits_ = 0;
+  bool called_ = false;
+  bool last_call_ = false;
+  bool out_of_work_ = false;
+
+  std::uint64_t updates_ = 0;
+  // The newest update, until the hub is known to have it. No other is sealed meanwhile.
+  std::optional<proto::Offer> untaken_;
+  std::optional<proto::Offer> newest_offer_;
+  bool sealing_ = false;
+  bool awaits_credit_ = false;
+  std::uint64_t settled_ = 0;
+  std::uint64_t abandoned_ = 0;  // Updates up to this one belong to a hub that is gone.
+
+  std::uint64_t receipted_ = 0;            // No receipt is due for this update or an earlier one.
+  std::set<std::uint64_t> refused_early_;  // Refusals that overtook other receipts.
+  std::uint64_t last_refused_ = 0;
+  std::optional<proto::Receipt> newest_receipt_;  // For the newest update.
+  Verdict verdict_ = Verdict::kPending;           // On the delta that it names.
+};
+
+}  // namespace headwater

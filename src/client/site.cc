@@ -1,0 +1,256 @@
+// The training thread's side of a site.
+#include "headwater/site.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cmath>
+
+#include "base/convert.h"
+#include "base/digest.h"
+#include "client/exchange.h"
+
+namespace headwater {
+namespace {
+
+using View = Exchange::View;
+
+// How long Leave waits for a receipt when it is given no time of its own.
+constexpr Duration kReceiptWithin = std::chrono::minutes(1);
+// How much of the step time that the hub is told comes from the newest step.
+constexpr double kStepTimeWeight = 0.25;
+
+proto::Hello MakeHello(const SiteOptions& options, const Layout& layout,
+                       const std::vector<Range>& holds) {
+  proto::Hello hello;
+  hello.set_name(options.name);
+  hello.set_rank(options.rank);
+  hello.set_ranks(options.ranks);
+  hello.set_session(RandomNonce() | 1U);
+  *hello.mutable_model() = ToProto(layout.tensors());
+  for (const Range& range : holds) {
+    proto::ValueRange* held = hello.add_holds();
+    held->set_first(range.first);
+    held->set_count(range.count);
+  }
+  return hello;
+}
+
+class TrainingSite final : public Site {
+ public:
+  TrainingSite(SiteOptions options, TlsContext tls, const Layout& layout, LocalTensors tensors)
+      : events_(std::move(options.events)), overlap_(options.overlap) {
+    proto::Hello hello = MakeHello(options, layout, tensors.ranges());
+    weights_.emplace(layout, std::move(tensors));
+    if (options.ranks == 1 && weights_->model().size() == layout.values()) {
+      *hello.mutable_weights() = ToProto(layout.DigestOfModel(weights_->model()));
+    }
+    exchange_.emplace(std::move(tls), options.hub.address,
+                      Session(std::move(hello), options.newest_seen), *weights_, events_);
+  }
+
+  Status TakeFirstModel() {
+    Status status = WaitUntil(Instant::max(), [this] {
+      return exchange_->With([](const View& view) { return view.applied_any; });
+    });
+    if (!status.ok()) return status;
+    Reset();
+    joined_at_ = stepped_at_ = Clock::now();
+    return {};
+  }
+
+  StepPlan Plan() override {
+    return exchange_->With([this](const View& view) {
+      planned_epoch_ = view.session.epoch();
+      const std::uint64_t refused = view.session.last_refused();
+      return StepPlan{.merge = weights_->can_merge(),
+                      .seal = view.session.wants_seal(),
+                      .refused_update = refused > recovered_from_ ? refused : 0};
+    });
+  }
+
+  Status Step(std::uint64_t tokens, const StepPlan& plan) override {
+    if (left_) return Error{ErrorCode::kInvalid, "this site has left; join again to train on"};
+    if (std::optional<Error> refusal = Refusal()) return *refusal;
+    const Stopwatch stopwatch(inside_);
+    TimeStep(stopwatch.started);
+    FinishSeal();
+    ++work_.steps;
+    work_.tokens += tokens;
+    if (plan.refused_update != 0) {
+      recovered_from_ = plan.refused_update;
+      Reset();
+      return {};
+    }
+    if (plan.merge) {
+      merged_version_ = AppliedVersion();
+      weights_->Merge();
+    }
+    if (plan.seal && work_.tokens > 0) Seal(overlap_);
+    return {};
+  }
+
+  void BeforeUpdate() override {
+    const Stopwatch stopwatch(inside_);
+    FinishSeal();
+  }
+
+  Status Leave(std::chrono::milliseconds durable_within) override {
+    if (left_) return {};
+    FinishSeal();
+    Status status = HandIn(durable_within);
+    exchange_->Stop();
+    left_ = true;
+    return status;
+  }
+
+  [[nodiscard]] Version version() const override {
+    return exchange_->With([](const View& view) { return view.session.version(); });
+  }
+
+  [[nodiscard]] Progress progress() const override {
+    return exchange_->With([](const View& view) { return view.session.progress(); });
+  }
+
+  [[nodiscard]] double busy_share() const override {
+    const double inside_s = ToSeconds(Duration(inside_.load()));
+    return inside_s == 0 ? 1 : 1 - inside_s / ToSeconds(Clock::now() - joined_at_);
+  }
+
+ private:
+  // Adds its lifetime to a total.
+  struct Stopwatch {
+    explicit Stopwatch(std::atomic<Duration::rep>& sum) : total(sum) {}
+    ~Stopwatch() { total += (Clock::now() - started).count(); }
+    std::atomic<Duration::rep>& total;
+    Instant started = Clock::now();
+  };
+
+  [[nodiscard]] std::optional<Error> Refusal() const {
+    return exchange_->With([](const View& view) { return view.refusal; });
+  }
+
+  [[nodiscard]] std::uint64_t AppliedVersion() const {
+    return exchange_->With([](const View& view) { return view.applied_version; });
+  }
+
+  void TimeStep(Instant now) {
+    const double took_s = ToSeconds(now - std::exchange(stepped_at_, now));
+    // The cap keeps one long pause, such as an evaluation, from passing for the pace.
+    step_s_ =
+        step_s_ == 0 ? took_s : std::lerp(step_s_, std::min(took_s, 4 * step_s_), kStepTimeWeight);
+    exchange_->set_step_s(step_s_);
+  }
+
+  void StartNewWork() {
+    work_ = {.first_step = work_.first_step + work_.steps, .base_version = merged_version_};
+  }
+
+  void Reset() {
+    merged_version_ = AppliedVersion();
+    weights_->Reset();
+    StartNewWork();
+  }
+
+  void Seal(bool overlap) {
+    weights_->CaptureBuffers();
+    seal_ = exchange_->Seal(work_, planned_epoch_, /*hurry=*/!overlap);
+    StartNewWork();
+    if (!overlap) FinishSeal();
+  }
+
+  void FinishSeal() {
+    if (seal_.valid()) seal_.get();
+  }
+
+  Status HandIn(std::chrono::milliseconds durable_within) {
+    const bool durable = durable_within.count() > 0;
+    const Duration limit =
+        std::min<std::chrono::milliseconds>(durable_within, std::chrono::years(1));
+    const Instant deadline = Clock::now() + (durable ? limit : kReceiptWithin);
+    exchange_->AnnounceLeaving();
+    Status status = WaitUntil(deadline, [this] {
+      if (Plan().refused_update != 0) StartNewWork();  // It was built on refused weights.
+      if (work_.tokens > 0 &&
+          exchange_->With([](const View& view) { return view.session.called(); })) {
+        Seal(/*overlap=*/false);
+      }
+      return work_.tokens == 0;
+    });
+    if (!status.ok()) return status;
+    exchange_->OnLastWorkSealed();
+    std::optional<Status> outcome;
+    status = WaitUntil(deadline, [&] {
+      return exchange_->With([&](const View& view) {
+        outcome = view.session.Outcome(durable);
+        return outcome && (view.session.dismissed() || !view.session.connected());
+      });
+    });
+    return outcome.value_or(status);
+  }
+
+  Status WaitUntil(Instant deadline, const std::function<bool()>& done) {
+    while (!done()) {
+      if (std::optional<Error> refusal = Refusal()) return *refusal;
+      if (events_.interrupted && events_.interrupted()) {
+        return Error{ErrorCode::kCancelled, "interrupted while waiting for the hub"};
+      }
+      if (Clock::now() >= deadline) {
+        return Error{ErrorCode::kUnavailable,
+                     "the last work wasn't confirmed in time, though it may still count; check "
+                     "`headwater status`, or wait longer"};
+      }
+      exchange_->WaitForNews();
+    }
+    return {};
+  }
+
+  const SiteEvents events_;
+  const bool overlap_;
+  std::optional<Weights> weights_;
+  std::optional<Exchange> exchange_;
+  bool left_ = false;
+
+  Work work_;
+  std::future<void> seal_;
+  std::uint64_t merged_version_ = 0;
+  std::uint64_t planned_epoch_ = 0;
+  std::uint64_t recovered_from_ = 0;  // The last refused update that led to a reset.
+
+  Instant joined_at_;
+  Instant stepped_at_;
+  double step_s_ = 0;
+  std::atomic<Duration::rep> inside_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
+  if (options.rank >= options.ranks) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("rank is {}, but must be less than ranks, which is {}", options.rank,
+                             options.ranks)};
+  }
+  std::vector<TensorSpec> specs;
+  specs.reserve(options.tensors.size());
+  for (const Tensor& tensor : options.tensors) specs.push_back(tensor.spec);
+  const Result<Layout> layout = Layout::Of(std::move(specs));
+  if (!layout.ok()) return layout.error();
+  Result<LocalTensors> tensors = LocalTensors::Of(*layout, options.tensors);
+  if (!tensors.ok()) return tensors.error();
+  Result<TlsContext> tls = TlsContext::Load(options.hub.credentials);
+  if (!tls.ok()) return tls.error();
+
+  if (options.name.empty()) options.name = tls->identity().name;
+  if (options.name.empty() && options.ranks > 1) {
+    return Error{ErrorCode::kInvalid, "a site of several ranks needs a name, the same for all"};
+  }
+  if (options.name.empty()) options.name = fmt::format("{}-{}", asio::ip::host_name(), ::getpid());
+
+  auto site = std::make_unique<TrainingSite>(std::move(options), std::move(*tls), *layout,
+                                             std::move(*tensors));
+  if (Status status = site->TakeFirstModel(); !status.ok()) return status.error();
+  return std::unique_ptr<Site>(std::move(site));
+}
+
+}  // namespace headwater

@@ -1,0 +1,88 @@
+// The site's side of the update rule: every pass over the weights.
+//
+// With x the loop's weights and P the last regional model,
+//   x = P - (changes that aren't merged yet) + (unsettled updates) + (work not sent yet).
+// Only P is stored as fp32. The other terms stay in the codes that they travel in.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/floats.h"
+#include "client/coded_vector.h"
+#include "client/crew.h"
+#include "client/local_tensors.h"
+
+namespace headwater {
+
+// Two threads use it. The training thread never calls it while a Seal is under way.
+class Weights {
+ public:
+  // P starts as the loop's own weights.
+  Weights(const Layout& layout, LocalTensors tensors);
+
+  // From any thread.
+  std::shared_ptr<CodedVector> RoomForModel(Codec codec) { return models_.Get(codec); }
+  [[nodiscard]] bool can_merge() const { return can_merge_; }
+
+  // For the background thread. A model settles the updates up to `settled`.
+  void TakeDifference(std::shared_ptr<CodedVector> difference, std::uint64_t settled);
+  void TakeWhole(std::shared_ptr<CodedVector> model, std::uint64_t settled);
+  // Encodes the work not sent yet. `hurry` spends more threads on it.
+  std::shared_ptr<const CodedVector> Seal(std::uint64_t update, Codec codec, bool hurry);
+  // P, lossless.
+  std::shared_ptr<const CodedVector> CopyOfModel();
+
+  // For the training thread. Merge reads only x and codes, and never waits for the other thread.
+  void Merge();
+  // x = P, which drops all work that P doesn't hold.
+  void Reset();
+  // Comes before a Seal.
+  void CaptureBuffers() { tensors_.CopyBuffersIn(); }
+  // P, for a site that holds the whole vector, before the background thread starts.
+  [[nodiscard]] std::span<const float> model() const { return model_; }
+
+ private:
+  // A run that the hub sends. Updates cover only the blocks of it that are held here.
+  struct Run {
+    Range range;
+    Range in_model;
+    std::size_t first_piece = 0;
+    std::size_t end_piece = 0;
+  };
+  // What x lacks: the sum of `models`, less the sum of `updates`.
+  struct Changes {
+    std::vector<std::shared_ptr<CodedVector>> models;
+    std::vector<std::shared_ptr<const CodedVector>> updates;
+  };
+  struct Unsettled {
+    std::uint64_t update;
+    std::shared_ptr<const CodedVector> codes;
+  };
+
+  [[nodiscard]] Range PieceInRun(std::size_t piece, const Run& run) const;
+  void AddChanges(const Changes& changes, std::size_t index, std::span<float> sum) const;
+  void Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled);
+  Changes TakeUnmerged();
+  void Compact(Changes& changes);
+
+  LocalTensors tensors_;
+  CodedVectorPool updates_;
+  CodedVectorPool models_;
+  std::vector<Run> runs_;
+
+  std::mutex model_mutex_;  // Held through each pass over P. Comes before unmerged_mutex_.
+  Floats model_;
+  std::deque<Unsettled> unsettled_;
+
+  std::mutex unmerged_mutex_;  // Never held through a pass.
+  Changes unmerged_;
+  std::atomic<bool> can_merge_ = false;
+
+  Crew crew_;
+};
+
+}  // namespace headwater
