@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/convert.h"
+#include "base/try.h"
 
 namespace headwater {
 namespace {
@@ -74,7 +75,7 @@ proto::Hello Exchange::Hello() {
 
 proto::Heartbeat Exchange::Heartbeat() {
   proto::Heartbeat heartbeat;
-  heartbeat.set_step_s(step_s_);
+  heartbeat.set_step_seconds(step_s_);
   return heartbeat;
 }
 
@@ -125,8 +126,7 @@ void Exchange::OnDisconnect(const Error& error, bool for_good) {
 }
 
 Status Exchange::OnWelcome(const proto::Welcome& welcome) {
-  Status status = Update([&](Session& session) { return session.OnWelcome(welcome); });
-  if (!status.ok()) return status;
+  HW_TRY(Update([&](Session& session) { return session.OnWelcome(welcome); }));
   welcomed_ = true;
   if (leaving_) SayLeaving();
   Log(false, "connected to the hub at " + address_);
@@ -156,8 +156,7 @@ Status Exchange::OnModel(const proto::Model& model) {
   if (models_queued_ >= kMaxModelsQueued) {
     return Error{ErrorCode::kUnavailable, "models arrive faster than this site can take them"};
   }
-  Status status = With([&](const View& view) { return view.session.CheckModel(model); });
-  if (!status.ok()) return status;
+  HW_TRY(With([&](const View& view) { return view.session.CheckModel(model); }));
   download_ = {.header = model};
   if (model.kind() == proto::Model::OWN) {
     FinishDownload();
@@ -173,7 +172,7 @@ Status Exchange::OnModel(const proto::Model& model) {
 Status Exchange::OnChunk(const proto::Chunk& chunk, ByteView body) {
   if (!download_) return OutOfTurn();
   CodedVector& codes = *download_->codes;
-  if (Status status = codes.PutChunk(download_->next_run, chunk, body); !status.ok()) return status;
+  HW_TRY(codes.PutChunk(download_->next_run, chunk, body));
   download_->next_run += static_cast<std::size_t>(chunk.runs_size());
   if (download_->header.kind() == proto::Model::WHOLE && events_.on_transfer) {
     events_.on_transfer(codes.bytes_before(download_->next_run), codes.bytes());
@@ -236,7 +235,7 @@ Status Exchange::OnReceipt(const proto::Receipt& receipt) {
 void Exchange::OfferIfDue() {
   std::optional<proto::Offer> offer = Update([](Session& session) { return session.TakeOffer(); });
   if (!offer) return;
-  offer->set_step_s(step_s_);
+  offer->set_step_seconds(step_s_);
   proto::FromSite frame;
   *frame.mutable_offer() = std::move(*offer);
   link_.Send(std::move(frame));

@@ -8,6 +8,7 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "base/try.h"
 #include "client/exchange.h"
 
 namespace headwater {
@@ -50,10 +51,9 @@ class TrainingSite final : public Site {
   }
 
   Status TakeFirstModel() {
-    Status status = WaitUntil(Instant::max(), [this] {
+    HW_TRY(WaitUntil(Instant::max(), [this] {
       return exchange_->With([](const View& view) { return view.applied_any; });
-    });
-    if (!status.ok()) return status;
+    }));
     Reset();
     joined_at_ = stepped_at_ = Clock::now();
     return {};
@@ -169,18 +169,17 @@ class TrainingSite final : public Site {
         std::min<std::chrono::milliseconds>(durable_within, std::chrono::years(1));
     const Instant deadline = Clock::now() + (durable ? limit : kReceiptWithin);
     exchange_->AnnounceLeaving();
-    Status status = WaitUntil(deadline, [this] {
+    HW_TRY(WaitUntil(deadline, [this] {
       if (Plan().refused_update != 0) StartNewWork();  // It was built on refused weights.
       if (work_.tokens > 0 &&
           exchange_->With([](const View& view) { return view.session.called(); })) {
         Seal(/*overlap=*/false);
       }
       return work_.tokens == 0;
-    });
-    if (!status.ok()) return status;
+    }));
     exchange_->OnLastWorkSealed();
     std::optional<Status> outcome;
-    status = WaitUntil(deadline, [&] {
+    const Status status = WaitUntil(deadline, [&] {
       return exchange_->With([&](const View& view) {
         outcome = view.session.Outcome(durable);
         return outcome && (view.session.dismissed() || !view.session.connected());
@@ -249,7 +248,7 @@ Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
 
   auto site = std::make_unique<TrainingSite>(std::move(options), std::move(*tls), *layout,
                                              std::move(*tensors));
-  if (Status status = site->TakeFirstModel(); !status.ok()) return status.error();
+  HW_TRY(site->TakeFirstModel());
   return std::unique_ptr<Site>(std::move(site));
 }
 

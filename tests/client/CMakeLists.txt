@@ -1,0 +1,1 @@
+headwater_test(client LINK hw_client)

@@ -1,0 +1,134 @@
+#include "client/session.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+namespace headwater {
+namespace {
+
+// Converts to whichever message a call takes.
+struct Text {
+  template <typename Message>
+  operator Message() const {  // NOLINT(google-explicit-constructor)
+    Message message;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message)) << text;
+    return message;
+  }
+  std::string text;
+};
+
+class SessionTest : public testing::Test {
+ protected:
+  SessionTest() {
+    Connect("hub_nonce: 1");
+    session_.OnModel(Text{"kind: WHOLE label { hub_nonce: 1 round: 7 version { number: 3 } }"});
+  }
+
+  void Connect(const std::string& welcome) {
+    session_.OnDisconnect();
+    ASSERT_TRUE(session_.OnWelcome(Text{"bits: 8 " + welcome}).ok());
+  }
+
+  // Answers a call with a new update.
+  std::uint64_t Offer() {
+    session_.OnCall({});
+    EXPECT_TRUE(session_.called());
+    const std::uint64_t update = session_.BeginSeal({.steps = 4, .tokens = 40}, session_.epoch());
+    EXPECT_FALSE(session_.TakeOffer());
+    session_.OnSealed(update);
+    return session_.TakeOffer().value().update();
+  }
+
+  bool Accepts(const std::string& model) { return session_.CheckModel(Text{model}).ok(); }
+  bool IsNews(const std::string& receipt) { return *session_.OnReceipt(Text{receipt}); }
+
+  Session session_{{}, std::nullopt};
+};
+
+TEST_F(SessionTest, SealsOnlyWhenCalled) {
+  EXPECT_FALSE(session_.wants_seal());
+  EXPECT_EQ(Offer(), 1);
+  EXPECT_FALSE(session_.wants_seal());
+  EXPECT_TRUE(*session_.OnCredit(Text{"update: 1"}));
+  EXPECT_FALSE(session_.OnCredit(Text{"update: 1"}).ok());
+}
+
+TEST_F(SessionTest, OffersALostUpdateAgainToTheSameHub) {
+  Offer();
+  Connect("hub_nonce: 1 remembers: true last_taken: 0");
+  session_.OnCall({});
+  EXPECT_FALSE(session_.wants_seal());
+  EXPECT_EQ(session_.TakeOffer().value().update(), 1);
+
+  Connect("hub_nonce: 1 remembers: true last_taken: 1");
+  EXPECT_EQ(Offer(), 2);
+}
+
+TEST_F(SessionTest, NeverOffersAnOldUpdateToANewHub) {
+  Offer();
+  Connect("hub_nonce: 2");
+  Connect("hub_nonce: 2 remembers: true last_taken: 0");
+  EXPECT_EQ(session_.Outcome(false).value().error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(session_.OnModel(Text{"kind: WHOLE label { hub_nonce: 2 }"}), 1);
+  EXPECT_EQ(Offer(), 2);
+}
+
+TEST_F(SessionTest, DropsAnUpdateThatWasPlannedForTheOldHub) {
+  session_.OnCall({});
+  const std::uint64_t planned_in = session_.epoch();
+  Connect("hub_nonce: 2");
+  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}, planned_in));
+  EXPECT_EQ(Offer(), 2);
+}
+
+TEST_F(SessionTest, StopsSealingWhileModelsAreLate) {
+  for (std::uint64_t update = 0; update < Session::kMaxUnsettled; ++update) Offer();
+  session_.OnCall({});
+  EXPECT_FALSE(session_.wants_seal());
+  session_.OnModel(Text{"settled_update: 1"});
+  EXPECT_TRUE(session_.wants_seal());
+}
+
+TEST_F(SessionTest, TakesNoOlderVersionAndNoSecondDigest) {
+  EXPECT_TRUE(Accepts("kind: WHOLE label { hub_nonce: 1 version { number: 3 } }"));
+  EXPECT_TRUE(Accepts("kind: WHOLE label { hub_nonce: 1 version { number: 4 } }"));
+  EXPECT_FALSE(Accepts("kind: WHOLE label { hub_nonce: 1 version { number: 2 } }"));
+  EXPECT_FALSE(
+      Accepts("kind: WHOLE label { hub_nonce: 1 version { number: 3 digest { low: 9 } } }"));
+  EXPECT_EQ(Session({}, Version{5, {}}).Hello().newest_seen().number(), 5);
+}
+
+TEST_F(SessionTest, TakesADifferenceOnlyFromTheModelThatItHolds) {
+  EXPECT_TRUE(Accepts("base_round: 7 label { hub_nonce: 1 version { number: 3 } }"));
+  EXPECT_FALSE(Accepts("base_round: 6 label { hub_nonce: 1 version { number: 3 } }"));
+  EXPECT_FALSE(Accepts("kind: OWN label { hub_nonce: 1 version { number: 3 } }"));
+}
+
+TEST_F(SessionTest, ReportsEachReceiptOnceEvenIfARefusalOvertakes) {
+  Offer();
+  Offer();
+  const std::string first = "first_update: 1 last_update: 1 delta { sequence: 1 }";
+  const std::string second = "first_update: 2 last_update: 2 refusal: 'NaN'";
+  EXPECT_TRUE(IsNews(second));
+  EXPECT_EQ(session_.Hello().last_receipt(), 0);
+  EXPECT_FALSE(IsNews(second));
+  EXPECT_TRUE(IsNews(first));
+  EXPECT_FALSE(IsNews(first));
+  EXPECT_EQ(session_.Hello().last_receipt(), 2);
+  EXPECT_EQ(session_.last_refused(), 2);
+}
+
+TEST_F(SessionTest, WorkIsDurableOnlyOnceItsOwnDeltaIsApplied) {
+  Offer();
+  EXPECT_FALSE(session_.Outcome(false));
+  IsNews("first_update: 1 last_update: 1 delta { incarnation: 1 sequence: 2 }");
+  EXPECT_TRUE(session_.Outcome(false).value().ok());
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 1"});
+  EXPECT_FALSE(session_.Outcome(true));
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 2 } verdict: 1"});
+  EXPECT_TRUE(session_.Outcome(true).value().ok());
+}
+
+}  // namespace
+}  // namespace headwater

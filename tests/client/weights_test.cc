@@ -1,0 +1,218 @@
+#include "client/weights.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "base/runs.h"
+#include "numeric/kernels.h"
+
+namespace headwater {
+namespace {
+
+using testing::Each;
+using testing::FloatNear;
+using testing::Pointwise;
+
+constexpr Codec kEightBits{8};
+
+std::vector<float> Noise(std::size_t count, float size, unsigned seed) {
+  std::mt19937 random(seed);
+  std::uniform_real_distribution<float> draw(-size, size);
+  std::vector<float> values(count);
+  for (float& value : values) value = draw(random);
+  return values;
+}
+
+// One rank's weights, and the hub's side of their encoding.
+struct Rank {
+  explicit Rank(const std::vector<Tensor>& tensors)
+      : layout(LayoutOf(tensors)),
+        pieces(RunsOf(layout, LocalTensors::Of(layout, tensors)->ranges())),
+        weights(layout, *LocalTensors::Of(layout, tensors)) {}
+
+  static Layout LayoutOf(const std::vector<Tensor>& tensors) {
+    std::vector<TensorSpec> specs;
+    specs.reserve(tensors.size());
+    for (const Tensor& tensor : tensors) specs.push_back(tensor.spec);
+    return *Layout::Of(specs);
+  }
+
+  [[nodiscard]] std::vector<float> Decode(const CodedVector& codes) const {
+    std::vector<float> values(layout.values());
+    for (std::size_t run = 0; run < pieces.size(); ++run) {
+      AddDecoded(codes.run(run), 1, pieces[run].Of(values));
+    }
+    return values;
+  }
+
+  std::vector<float> Seal(Codec codec = kLossless) {
+    weights.CaptureBuffers();
+    return Decode(*weights.Seal(++updates, codec, false));
+  }
+
+  std::shared_ptr<CodedVector> Model(std::vector<float> values, Codec codec = kLossless) {
+    values.resize(layout.values());
+    auto codes = weights.RoomForModel(codec);
+    std::size_t index = 0;
+    for (const Range& run : RunsOf(layout)) {
+      const auto inside = [&](Range piece) {
+        return run.first <= piece.first && piece.first < run.end();
+      };
+      if (std::ranges::any_of(pieces, inside)) codes->Set(index++, run.Of(values));
+    }
+    return codes;
+  }
+
+  Layout layout;
+  std::vector<Range> pieces;
+  Weights weights;
+  std::uint64_t updates = 0;
+};
+
+template <typename T>
+Tensor Whole(std::string name, std::vector<T>& values, DType dtype = DType::kFloat32,
+             bool buffer = false) {
+  return {{std::move(name), {values.size()}, dtype, buffer}, values.data(), 0, values.size()};
+}
+
+TEST(Weights, FollowsTheUpdateRuleWhateverTheOrderOfEvents) {
+  constexpr std::size_t kValues = 40'064;
+  std::vector<float> x = Noise(kValues, 1, 1);
+  Rank rank({{{"a", {77}}, x.data(), 0, 77}, {{"b", {kValues - 77}}, &x[77], 0, kValues - 77}});
+  std::vector<float> model = x;
+  std::vector<float> unsent(kValues);
+  std::deque<std::vector<float>> unsettled;
+  std::mt19937 random(2);
+  for (unsigned event = 0; event < 400; ++event) {
+    const std::vector<float> noise = Noise(kValues, 0.01F, event);
+    if (const auto kind = random() % 5; kind == 0) {
+      AddScaled(noise, 1, x);
+      AddScaled(noise, 1, unsent);
+    } else if (kind == 1) {
+      AddScaled(unsettled.emplace_back(rank.Seal(kEightBits)), -1, unsent);
+      ASSERT_THAT(unsent, Each(FloatNear(0, 1e-3F)));
+    } else if (kind == 2) {
+      rank.weights.Merge();
+      std::vector<float> expected = model;
+      AddScaled(unsent, 1, expected);
+      for (const auto& update : unsettled) AddScaled(update, 1, expected);
+      ASSERT_THAT(x, Pointwise(FloatNear(2e-5F), expected));
+    } else {
+      if (!unsettled.empty() && random() % 4 != 0) unsettled.pop_front();
+      const std::uint64_t settled = rank.updates - unsettled.size();
+      const auto difference = rank.Model(noise, kEightBits);
+      AddScaled(rank.Decode(*difference), 1, model);
+      if (kind == 3) {
+        rank.weights.TakeDifference(difference, settled);
+      } else {
+        rank.weights.TakeWhole(rank.Model(model), settled);
+      }
+    }
+  }
+  EXPECT_EQ(rank.Decode(*rank.weights.CopyOfModel()), model);
+}
+
+TEST(Weights, ARankTouchesAndSendsOnlyWhatItHolds) {
+  constexpr std::uint64_t kFirst = 20'001;
+  std::vector<float> x(300, 1);
+  Rank rank({{{"w", {60'000}}, x.data(), kFirst, x.size()}});
+  rank.weights.TakeWhole(rank.Model(std::vector<float>(60'000, 5)), 0);
+  for (float& value : x) value += 2;
+
+  std::vector<float> expected(rank.layout.values());
+  std::fill_n(&expected[kFirst], x.size(), 2);
+  EXPECT_EQ(rank.Seal(), expected);
+  std::fill_n(&expected[kFirst], x.size(), 5);
+  EXPECT_EQ(rank.Decode(*rank.weights.CopyOfModel()), expected);
+  rank.weights.Merge();
+  EXPECT_THAT(x, Each(7));
+}
+
+TEST(Weights, ChangesBelowOneStepOfANarrowTypeAddUpAndRoundingIsNotSent) {
+  for (const DType dtype : {DType::kBFloat16, DType::kFloat16}) {
+    std::vector<std::uint16_t> x(128);
+    std::vector<float> values(128, 1);
+    Narrow(values, dtype, x.data());
+    Rank rank({Whole("w", x, dtype)});
+    for (int round = 0; round < 2048; ++round) {
+      rank.weights.TakeDifference(rank.Model(std::vector<float>(128, 0x1p-13F)), rank.updates);
+      rank.weights.Merge();
+      ASSERT_THAT(rank.Seal(), Each(0));
+    }
+    Widen(dtype, x.data(), values);
+    EXPECT_THAT(values, Each(1.25F));
+  }
+}
+
+TEST(Weights, IntegersKeepTheirFractionsAndTheirLowBits) {
+  constexpr std::int64_t kLarge = (std::int64_t{1} << 40) + 1;
+  std::vector<std::int64_t> x{0, kLarge};
+  Rank rank({Whole("count", x, DType::kInt64, true)});
+  rank.weights.Reset();
+  for (int round = 0; round < 8; ++round) {
+    rank.weights.TakeDifference(rank.Model({0.25F}), 0);
+    rank.weights.Merge();
+  }
+  EXPECT_THAT(x, testing::ElementsAre(2, kLarge));
+  EXPECT_THAT(rank.Seal(), Each(0));
+}
+
+TEST(Weights, ABufferMayChangeWhileItsSealRuns) {
+  std::vector<float> mean{1};
+  Rank rank({Whole("mean", mean, DType::kFloat32, true)});
+  mean[0] = 2;
+  rank.weights.CaptureBuffers();
+  mean[0] = 10;
+  EXPECT_EQ(rank.Decode(*rank.weights.Seal(++rank.updates, kLossless, false))[0], 1);
+  EXPECT_EQ(rank.Seal()[0], 8);
+}
+
+TEST(Weights, ResetForgetsWeightsThatWereNotFinite) {
+  std::vector<float> x(256, 1);
+  Rank rank({Whole("w", x)});
+  x[3] = NAN;
+  rank.weights.Seal(++rank.updates, kEightBits, false);
+  rank.weights.Reset();
+  rank.weights.TakeDifference(rank.Model(std::vector<float>(256, 1)), rank.updates);
+  rank.weights.Merge();
+  EXPECT_THAT(x, Each(2));
+  EXPECT_THAT(rank.Seal(), Each(0));
+}
+
+TEST(Weights, SeveralThreadsMergeEveryValueOnce) {
+  std::vector<float> x(9'000'000, 1);
+  Rank rank({Whole("w", x)});
+  rank.weights.TakeDifference(rank.Model(x), 0);
+  rank.weights.Merge();
+  EXPECT_EQ(std::ranges::count(x, 2), x.size());
+}
+
+TEST(CodedVector, RefusesAChunkThatIsMisplacedShortOrNotFinite) {
+  const std::vector<Range> runs{{0, 128}, {256, 128}};
+  CodedVector sent(runs, kEightBits);
+  CodedVector received(runs, kEightBits);
+  std::vector<float> values(128, 1);
+  sent.Set(0, values);
+  sent.Set(1, values);
+  proto::Chunk chunk;
+  const ByteView body = sent.TakeChunk(0, chunk);
+  EXPECT_TRUE(received.PutChunk(0, chunk, body).ok());
+  EXPECT_FALSE(received.PutChunk(1, chunk, body).ok());
+  EXPECT_FALSE(received.PutChunk(0, chunk, body.first(body.size() - 1)).ok());
+  values[0] = INFINITY;
+  sent.Set(1, values);
+  EXPECT_FALSE(received.PutChunk(0, chunk, body).ok());
+}
+
+TEST(LocalTensors, RefusesAPartOutsideItsTensor) {
+  std::vector<float> x(8);
+  const std::vector<Tensor> tensors{{{"w", {8}}, x.data(), 4, 8}};
+  EXPECT_THAT(LocalTensors::Of(Rank::LayoutOf(tensors), tensors).error().message,
+              testing::HasSubstr("\"w\" has 8 values"));
+}
+
+}  // namespace
+}  // namespace headwater
