@@ -1,0 +1,42 @@
+#include "reader/public_forms.h"
+
+#include "base/convert.h"
+#include "base/digest.h"
+#include "proto/manifest.pb.h"
+
+namespace headwater {
+
+Result<LedgerEntry> EntryOf(const std::string& manifest) {
+  proto::Manifest parsed;
+  if (!parsed.ParseFromString(manifest)) return Error{ErrorCode::kCorrupt, "a malformed manifest"};
+  LedgerEntry entry{.index = parsed.index(),
+                    .digest = DigestOf(AsBytes(manifest)),
+                    .parent = FromProto(parsed.parent()),
+                    .step_bytes = parsed.payload().bytes(),
+                    .outer_rate = parsed.rule().rate(),
+                    .outer_momentum = parsed.rule().momentum()};
+  if (parsed.has_payload()) entry.version = parsed.version();
+  for (const proto::Judgement& judgement : parsed.judgements()) {
+    entry.judgements.push_back(
+        {.delta = FromProto(judgement.delta()),
+         .verdict = judgement.applied() ? Verdict::kApplied : Verdict::kRefusedStale,
+         .base = judgement.base(),
+         .tokens = judgement.tokens(),
+         .share = judgement.share()});
+  }
+  for (const proto::Grant& grant : parsed.grants()) {
+    entry.grants.push_back({grant.region(), grant.incarnation()});
+  }
+  return entry;
+}
+
+Model ModelOf(const Version& version, const Layout& layout, std::span<const float> weights) {
+  Model model{.version = version, .tensors = layout.tensors()};
+  for (std::size_t index = 0; index < model.tensors.size(); ++index) {
+    const std::span<const float> values = layout.tensor(index).Of(weights);
+    model.values.emplace_back(values.begin(), values.end());
+  }
+  return model;
+}
+
+}  // namespace headwater

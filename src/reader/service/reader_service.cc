@@ -1,0 +1,191 @@
+#include "reader/service/reader_service.h"
+
+#include <algorithm>
+#include <future>
+
+#include "base/convert.h"
+#include "base/try.h"
+#include "proto/reader.pb.h"
+#include "reader/service/status_json.h"
+
+namespace headwater {
+namespace {
+
+// A reader that sends or takes nothing for this long loses its place.
+constexpr Duration kPatience = std::chrono::seconds(30);
+constexpr std::size_t kValueFrameBytes = std::size_t{256} << 10;
+constexpr std::uint32_t kMaxEntries = 1024;
+constexpr std::size_t kMaxEntryBytes = std::size_t{1} << 20;
+
+void CloseSoon(const std::shared_ptr<Channel>& channel) {
+  asio::post(channel->executor(), [channel] { channel->Close(); });
+}
+
+proto::Answer FailureOf(const Error& error) {
+  proto::Answer answer;
+  answer.mutable_failure()->set_lasting(error.code != ErrorCode::kUnavailable);
+  answer.mutable_failure()->set_message(error.message);
+  return answer;
+}
+
+// One reader's questions and answers, as blocking calls on a thread of its own.
+class Conversation {
+ public:
+  Conversation(std::shared_ptr<Channel> channel, HubView& hub, const ClusterConfig& config,
+               std::atomic<int>& model_reads)
+      : channel_(std::move(channel)), hub_(hub), config_(config), model_reads_(model_reads) {}
+
+  void Run() {
+    proto::Question question;
+    Bytes body;
+    while (Await([&] { return channel_->Read(question, body); }).ok() && body.empty() &&
+           Reply(question).ok()) {
+    }
+    CloseSoon(channel_);
+  }
+
+ private:
+  template <typename Operation>
+  Status Await(Operation operation) {
+    std::future<Status> done = asio::co_spawn(channel_->executor(), operation, asio::use_future);
+    if (done.wait_for(kPatience) != std::future_status::ready) CloseSoon(channel_);
+    return done.get();
+  }
+
+  Status Send(const proto::Answer& answer, ByteView body = {}) {
+    return Await([&] { return channel_->Write(answer, body); });
+  }
+
+  Status Send(const Result<proto::Answer>& answer) {
+    return Send(answer.ok() ? *answer : FailureOf(answer.error()));
+  }
+
+  Status Reply(const proto::Question& question) {
+    switch (question.kind_case()) {
+      case proto::Question::kNewest:
+        return Send(Newest());
+      case proto::Question::kModel:
+        return AdmitModelRead();
+      case proto::Question::kEntries:
+        return Send(Entries(question.entries()));
+      case proto::Question::kLookup:
+        return Send(Lookup(FromProto(question.lookup())));
+      case proto::Question::kStatus:
+        return Send(State());
+      default:
+        return Error{ErrorCode::kInvalid, "an unknown question"};
+    }
+  }
+
+  Result<proto::Answer> Newest() {
+    const auto version = hub_.Newest();
+    HW_TRY(version);
+    proto::Answer answer;
+    *answer.mutable_newest() = ToProto(*version);
+    return answer;
+  }
+
+  Result<proto::Answer> Entries(const proto::Question::Entries& wanted) {
+    const auto manifests = hub_.Manifests(std::max<std::uint64_t>(wanted.first_index(), 1),
+                                          std::min(wanted.most(), kMaxEntries));
+    HW_TRY(manifests);
+    proto::Answer answer;
+    proto::Answer::Entries& entries = *answer.mutable_entries();
+    std::size_t bytes = 0;
+    for (const proto::Manifest& manifest : *manifests) {
+      bytes += manifest.ByteSizeLong();
+      if (bytes > kMaxEntryBytes && entries.manifests_size() > 0) break;
+      entries.add_manifests(manifest.SerializeAsString());
+    }
+    entries.set_more(bytes > kMaxEntryBytes || manifests->size() == kMaxEntries);
+    return answer;
+  }
+
+  Result<proto::Answer> Lookup(const DeltaId& delta) {
+    if (delta.region >= config_.regions.size() || delta.incarnation == 0 || delta.sequence == 0) {
+      return Error{ErrorCode::kInvalid, "no delta can have the id " + delta.Text() +
+                                            ": this run's regions are 0 to " +
+                                            std::to_string(config_.regions.size() - 1) +
+                                            ", and incarnations and sequences count from 1"};
+    }
+    const auto verdict = hub_.Lookup(delta);
+    HW_TRY(verdict);
+    proto::Answer answer;
+    answer.set_verdict(static_cast<std::uint32_t>(*verdict));
+    return answer;
+  }
+
+  proto::Answer State() {
+    proto::Answer answer;
+    answer.set_status_json(StatusJson(hub_.status(), config_));
+    return answer;
+  }
+
+  Status AdmitModelRead() {
+    Status status = ++model_reads_ <= ReaderService::kMaxModelReads
+                        ? SendModel()
+                        : Send(FailureOf({ErrorCode::kUnavailable,
+                                          "the hub is sending its model to other readers; try "
+                                          "again shortly"}));
+    --model_reads_;
+    return status;
+  }
+
+  Status SendModel() {
+    const auto taken = hub_.Snapshot();
+    if (!taken.ok()) return Send(FailureOf(taken.error()));
+    const ModelSnapshot& snapshot = **taken;
+    proto::Answer answer;
+    *answer.mutable_model()->mutable_version() = ToProto(snapshot.version);
+    *answer.mutable_model()->mutable_spec() = ToProto(snapshot.layout->tensors());
+    HW_TRY(Send(answer));
+    answer.mutable_values();
+    for (ByteView rest = std::as_bytes(std::span(snapshot.weights)); !rest.empty();) {
+      const std::size_t size = std::min(rest.size(), kValueFrameBytes);
+      HW_TRY(Send(answer, rest.first(size)));
+      rest = rest.subspan(size);
+    }
+    return {};
+  }
+
+  std::shared_ptr<Channel> channel_;
+  HubView& hub_;
+  const ClusterConfig& config_;
+  std::atomic<int>& model_reads_;
+};
+
+}  // namespace
+
+ReaderService::ReaderService(HubView& hub, ClusterConfig config)
+    : hub_(hub), config_(std::move(config)) {}
+
+ReaderService::~ReaderService() { Stop(); }
+
+void ReaderService::Serve(std::shared_ptr<Channel> channel) {
+  const std::lock_guard lock(mutex_);
+  sessions_.remove_if([](const Session& session) { return session.finished.load(); });
+  if (stopped_ || sessions_.size() >= kMaxReaders) {
+    channel->Close();
+    return;
+  }
+  Session& session = sessions_.emplace_back();
+  session.channel = channel;
+  session.thread = std::jthread([this, &session, channel = std::move(channel)]() mutable {
+    Conversation(std::move(channel), hub_, config_, model_reads_).Run();
+    session.finished = true;
+  });
+}
+
+void ReaderService::Stop() {
+  std::list<Session> closing;
+  {
+    const std::lock_guard lock(mutex_);
+    stopped_ = true;
+    closing.swap(sessions_);
+  }
+  for (const Session& session : closing) {
+    if (const auto channel = session.channel.lock()) CloseSoon(channel);
+  }
+}
+
+}  // namespace headwater

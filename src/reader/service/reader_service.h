@@ -1,0 +1,50 @@
+// The hub's side of the readers' protocol.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/config.h"
+#include "hub/hub_view.h"
+#include "net/channel.h"
+
+namespace headwater {
+
+// Each reader gets a thread, since HubView's calls block and the channels' threads serve sites.
+class ReaderService {
+ public:
+  static constexpr std::size_t kMaxReaders = 128;
+  // Each may keep a different copy of the model alive.
+  static constexpr int kMaxModelReads = 4;
+
+  ReaderService(HubView& hub, ClusterConfig config);
+  ReaderService(const ReaderService&) = delete;
+  ReaderService& operator=(const ReaderService&) = delete;
+  ~ReaderService();
+
+  // Call on the channel's executor, once its Hello has been read.
+  void Serve(std::shared_ptr<Channel> channel);
+  // Closes every reader and waits for its thread, so the HubView and the channels' executors must
+  // still work. Later channels are closed at once.
+  void Stop();
+
+ private:
+  struct Session {
+    std::weak_ptr<Channel> channel;
+    std::atomic<bool> finished = false;
+    std::jthread thread;
+  };
+
+  HubView& hub_;
+  const ClusterConfig config_;
+  std::atomic<int> model_reads_ = 0;
+
+  std::mutex mutex_;
+  std::list<Session> sessions_;
+  bool stopped_ = false;
+};
+
+}  // namespace headwater
