@@ -26,7 +26,8 @@ Result<Corpus> Corpus::Open() {
   std::error_code error;
   const std::size_t bytes = std::filesystem::file_size(file, error);
   if (error || bytes < kGroupBytes) {
-    return Error{ErrorCode::kNotFound, file.string() + " is missing or cut short: run `make build`"};
+    return Error{ErrorCode::kNotFound,
+                 file.string() + " is missing or cut short: run `make build`"};
   }
   const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
   void* text = ::mmap(nullptr, bytes, PROT_READ, MAP_SHARED, descriptor, 0);

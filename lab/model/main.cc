@@ -7,8 +7,8 @@
 #include <thread>
 #include <vector>
 
-#include "model/program.h"
 #include "model/validation.h"
+#include "record/program.h"
 
 namespace headwater::lab {
 namespace {

@@ -8,8 +8,7 @@ namespace headwater::lab {
 // SplitMix64. Streams of one seed are independent of each other.
 class Random {
  public:
-  explicit Random(std::uint64_t seed, std::uint64_t stream = 0)
-      : state_(Mix(Mix(seed) + stream)) {}
+  explicit Random(std::uint64_t seed, std::uint64_t stream = 0) : state_(Mix(Mix(seed) + stream)) {}
 
   std::uint64_t Next() { return Mix(state_ += 0x9E3779B97F4A7C15); }
   std::uint64_t Below(std::uint64_t bound) { return Next() % bound; }

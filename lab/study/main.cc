@@ -2,7 +2,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "model/program.h"
+#include "record/program.h"
 #include "study/study.h"
 
 namespace headwater::lab {

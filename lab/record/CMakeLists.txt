@@ -1,0 +1,2 @@
+headwater_library(record LINK hw_base CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_include_directories(hw_record PUBLIC ${PROJECT_SOURCE_DIR}/lab)

@@ -1,0 +1,24 @@
+// The faults that the runner can order a site to have.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "headwater/result.h"
+
+namespace headwater::lab {
+
+enum class Poison { kNone, kNan, kHuge };
+
+struct Control {
+  double slow = 1;
+  Poison poison = Poison::kNone;
+};
+
+// A missing file orders nothing.
+Result<Control> ReadControl(const std::string& file);
+
+// Spoils a few of the last values, so that a hub has to look at all of an update to notice.
+void Spoil(Poison poison, std::span<float> weights);
+
+}  // namespace headwater::lab

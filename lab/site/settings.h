@@ -1,0 +1,31 @@
+// The flags of headwater-site. docs/lab-programs.md describes them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "headwater/types.h"
+#include "model/corpus.h"
+
+namespace headwater::lab {
+
+struct SiteSettings {
+  HubAddress hub;
+  std::string name;
+  std::string kind = "lm";
+  std::uint64_t values = 10'000'000;
+  std::uint64_t seed = 1;
+  std::uint64_t index = 0;
+  std::uint64_t sites = 1;
+  DataShare data;
+  double step_ms = 400;
+  double slowdown = 1;
+  double decay_steps = 0;
+  std::uint64_t marks = 2048;
+  double leave_wait_s = 0;
+  std::string record_file;
+  std::string state_file;
+  std::string control_file;
+};
+
+}  // namespace headwater::lab

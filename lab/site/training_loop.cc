@@ -1,0 +1,170 @@
+#include "site/training_loop.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+#include <thread>
+
+#include "base/try.h"
+#include "site/control.h"
+#include "site/state_file.h"
+#include "site/workload.h"
+
+namespace headwater::lab {
+namespace {
+
+// The part of a step that stands for the passes which only read the weights. The stand-in fuses its
+// backward pass with the optimizer, so it needs the rest as slack on a crowded machine.
+constexpr double kReadOnlyShare = 0.5;
+
+std::vector<Tensor> TensorsOf(Workload& workload) {
+  std::vector<Tensor> tensors;
+  float* next = workload.weights().data();
+  for (const TensorSpec& spec : workload.tensors()) {
+    const std::uint64_t count =
+        std::accumulate(spec.shape.begin(), spec.shape.end(), std::uint64_t{1}, std::multiplies());
+    tensors.push_back({.spec = spec, .data = next, .first = 0, .count = count});
+    next += count;
+  }
+  return tensors;
+}
+
+SiteEvents RecordedEvents(const Record& record, StateFile& state) {
+  SiteEvents events;
+  events.on_update = [&](auto update, auto first_step, auto last_step, auto tokens) {
+    record.Write("update", {{"update", update},
+                            {"first_step", first_step},
+                            {"last_step", last_step},
+                            {"tokens", tokens}});
+  };
+  events.on_receipt = [&](const Receipt& receipt) {
+    record.Write("receipt", {{"first_update", receipt.first_update},
+                             {"last_update", receipt.last_update},
+                             {"delta", receipt.delta ? Json(receipt.delta->Text()) : Json()},
+                             {"refusal", receipt.refusal}});
+  };
+  events.on_model = [&](const Version& version, auto hub_nonce, auto round, const auto& members) {
+    state.See(version);
+    record.Write("model", WithVersion(version, {{"hub_nonce", std::to_string(hub_nonce)},
+                                                {"round", round},
+                                                {"members", members}}));
+  };
+  events.on_log = [&](bool warning, const std::string& line) {
+    record.Write("log", {{"warning", warning}, {"line", line}});
+  };
+  return events;
+}
+
+class TrainingLoop {
+ public:
+  TrainingLoop(const SiteSettings& settings, const Record& record, StateFile& state,
+               Workload& workload, Site& site)
+      : settings_(settings), record_(record), state_(state), workload_(workload), site_(site) {}
+
+  Status Step() {
+    const Instant began = Clock::now();
+    const auto control = ReadControl(settings_.control_file);
+    HW_TRY(control);
+    const bool poisoned = control->poison != Poison::kNone;
+    const double nominal_s = settings_.step_ms / 1000 * settings_.slowdown * control->slow;
+
+    workload_.Prepare();
+    std::this_thread::sleep_until(began + FromSeconds(nominal_s * kReadOnlyShare));
+    const Instant asked = Clock::now();
+    site_.BeforeUpdate();
+    const Duration waited = Clock::now() - asked;
+
+    run_step_ = std::max(run_step_, site_.progress().steps);
+    Json line = workload_.Update({run_step_++, state_.CountStep(), poisoned});
+    Spoil(control->poison, workload_.weights());
+    std::this_thread::sleep_until(began + waited + FromSeconds(nominal_s));
+
+    line.update({{"step", ++steps_},
+                 {"began", Stamp(began)},
+                 {"nominal_s", nominal_s},
+                 {"client_s", ToSeconds(last_step_call_ + waited)},
+                 {"tokens", kBatchTokens},
+                 {"poisoned", poisoned},
+                 {"version", site_.version().number}});
+    record_.Write("step", line);
+
+    const Instant called = Clock::now();
+    Status status = site_.Step(kBatchTokens);
+    last_step_call_ = Clock::now() - called;
+    return status;
+  }
+
+ private:
+  const SiteSettings& settings_;
+  const Record& record_;
+  StateFile& state_;
+  Workload& workload_;
+  Site& site_;
+  std::uint64_t steps_ = 0;
+  double run_step_ = 0;
+  Duration last_step_call_{};
+};
+
+Status Train(const SiteSettings& settings, const Record& record, const JoinFunction& join,
+             const std::function<bool()>& stopped) {
+  StateFile state;
+  HW_TRY(state.Open(settings.state_file));
+  const auto made = settings.kind == "lm" ? MakeLanguageModel(settings, state.steps())
+                                          : MakeSynthetic(settings, state.steps());
+  HW_TRY(made);
+  Workload& workload = **made;
+  const std::optional<Version> seen = state.newest_seen();
+  record.Write("start", {{"name", settings.name},
+                         {"index", settings.index},
+                         {"pid", ::getpid()},
+                         {"values", workload.weights().size()},
+                         {"marks", workload.marks()},
+                         {"newest_seen", seen ? Json(seen->number) : Json()}});
+
+  // The signal that ends the training must not cut the leaving short.
+  std::atomic<bool> joining = true;
+  SiteOptions options{.hub = settings.hub,
+                      .name = settings.name,
+                      .tensors = TensorsOf(workload),
+                      .newest_seen = seen,
+                      .overlap = true,
+                      .events = RecordedEvents(record, state)};
+  options.events.interrupted = [&] { return joining && stopped(); };
+  const auto joined = join(std::move(options));
+  if (!joined.ok()) return stopped() ? Status() : joined.error();
+  joining = false;
+  Site& site = **joined;
+  const Version first = site.version();
+  state.See(first);
+  record.Write("join", WithVersion(first, {{"progress_steps", site.progress().steps}}));
+
+  TrainingLoop loop(settings, record, state, workload, site);
+  while (!stopped()) HW_TRY(loop.Step());
+
+  const double busy_share = site.busy_share();
+  const Status left = site.Leave(
+      std::chrono::duration_cast<std::chrono::milliseconds>(FromSeconds(settings.leave_wait_s)));
+  record.Write("leave", {{"ok", left.ok()},
+                         {"error", left.ok() ? "" : left.error().message},
+                         {"busy_share", busy_share}});
+  return {};
+}
+
+}  // namespace
+
+Status RunSite(const SiteSettings& settings, const JoinFunction& join,
+               const std::function<bool()>& stopped) {
+  if (settings.index >= settings.sites || settings.data.part >= settings.data.parts) {
+    return Error{ErrorCode::kInvalid,
+                 "--index must be below --sites, and --region-index below --regions"};
+  }
+  const auto record = Record::Open(settings.record_file);
+  HW_TRY(record);
+  Status status = Train(settings, *record, join, stopped);
+  if (!status.ok()) record->Write("error", {{"message", status.error().message}});
+  return status;
+}
+
+}  // namespace headwater::lab

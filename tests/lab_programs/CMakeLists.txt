@@ -1,0 +1,1 @@
+headwater_test(lab_programs LINK hw_site hw_observer)
