@@ -1,6 +1,4 @@
 headwater_library(site LINK hw_model hw_numeric hw_record)
 
-if(TARGET hw_client)
 add_executable(headwater-site main.cc)
 target_link_libraries(headwater-site PRIVATE hw_site hw_client)
-endif()

@@ -43,6 +43,7 @@ SiteEvents RecordedEvents(const Record& record, StateFile& state) {
     record.Write("receipt", {{"first_update", receipt.first_update},
                              {"last_update", receipt.last_update},
                              {"delta", receipt.delta ? Json(receipt.delta->Text()) : Json()},
+                             {"share", receipt.share},
                              {"refusal", receipt.refusal}});
   };
   events.on_model = [&](const Version& version, auto hub_nonce, auto round, const auto& members) {
