@@ -1,6 +1,5 @@
 """The cluster file and the command line of each process of a run."""
 
-import json
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -11,6 +10,7 @@ from headwater_lab.folder import RunFolder
 from headwater_lab.network import Place
 from headwater_lab.process import URGENT, Argument, Process, Programs, call, command_line, flags
 from headwater_lab.scenario import BLOCK_VALUES, Region, Scenario, Site
+from headwater_lab.toml_text import toml_of
 
 MOST_SNAPSHOTS = 60
 SMALL_MODEL_VALUES = 2_000_000
@@ -133,24 +133,18 @@ class Commands:
     def _cluster_file(self) -> str:
         scenario = self.scenario
         promises = {"max_staleness": scenario.max_staleness, "silence_s": scenario.silence_s}
-        parts = [_toml("", {"run": f"lab-{scenario.seed}"}), _toml("[promises]", promises)]
-        parts.append(_toml("[hub]", scenario.hub))
-        for region, place in zip(scenario.regions, self.places, strict=True):
-            keys = {
+        regions = [
+            {
                 "name": region.name,
                 "hub_address": place.hub_address,
                 "site_address": place.site_address,
                 "replica": region.replica,
                 "budget_mbit_s": region.budget_mbit_s,
             }
-            parts.append(_toml("[[region]]", keys))
-        return "\n".join(parts).lstrip()
-
-
-def _toml(header: str, values: Mapping[str, object]) -> str:
-    """JSON and TOML write scalars alike."""
-    lines = [f"{json.dumps(key)} = {json.dumps(value)}\n" for key, value in values.items()]
-    return header + "\n" + "".join(lines)
+            for region, place in zip(scenario.regions, self.places, strict=True)
+        ]
+        run = f"lab-{scenario.seed}"
+        return toml_of({"run": run, "promises": promises, "hub": scenario.hub, "region": regions})
 
 
 def _calmest_regions(scenario: Scenario) -> list[Region]:

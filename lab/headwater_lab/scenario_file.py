@@ -230,7 +230,9 @@ def _target_problem(do: str, target: str, regions: Sequence[Region], sites: Sequ
     kind, _, place = target.partition(":")
     if target not in ("leader", "all"):
         if kind not in ("site", "aggregator", "replica", "region"):
-            return "use site:REGION/N, aggregator:REGION, replica:REGION, region:REGION, leader or all"
+            return (
+                "use site:REGION/N, aggregator:REGION, replica:REGION, region:REGION, leader or all"
+            )
         name = place.partition("/")[0] if kind == "site" else place
         names = [region.name for region in regions]
         if name not in names:

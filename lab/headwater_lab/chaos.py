@@ -1,0 +1,114 @@
+"""Draws an uneven cluster and overlapping faults from a seed."""
+
+import random
+from typing import Any
+
+from headwater_lab.scenario import Scenario
+from headwater_lab.scenario_file import parse_scenario
+
+DURATION_S = 60
+FAULTS_FROM_S, FAULTS_UNTIL_S = 3, 32  # The calm that follows shows whether everything heals.
+LONGEST_FAULT_S = 14
+VALUES_PER_SITE = 1536
+NAMES = ("oslo", "tokyo", "lima", "cairo", "perth", "quebec", "delhi", "lagos", "dublin")
+KINDS = {"kill": 5, "pause": 3, "partition": 3, "cut": 2, "link": 2, "slow": 1, "poison": 1}
+
+Table = dict[str, Any]
+
+
+def draw_scenario(seed: int) -> Table:
+    """The contents of a scenario file."""
+    dice = random.Random(seed)
+    regions = _regions(dice)
+    hub: Table = {"beat": dice.choice(["adaptive", "fastest", "fastest", 1.5])}
+    hub["checkpoint_every"] = dice.choice([4, 8, 32])
+    if dice.random() < 0.5:
+        hub |= {"wan_bits": 32, "lan_bits": 32}
+    values = VALUES_PER_SITE * sum(region["sites"] for region in regions) + dice.randrange(5000)
+    source = {
+        "seed": seed,
+        "duration_s": DURATION_S,
+        "model": {"kind": "synthetic", "values": values},
+        "promises": {"max_staleness": dice.randint(2, 5), "silence_s": dice.choice([2.0, 3.0])},
+        "wan": {"rtt_ms": [20, dice.choice([60, 200])], "loss_percent": dice.choice([0, 0.1, 0.5])},
+        "hub": hub,
+        "region": regions,
+    }
+    cluster = parse_scenario(source)
+    events = [event for _ in range(dice.randint(5, 11)) for event in _fault(dice, cluster)]
+    events += _disk_losses(dice, cluster)
+    return source | {"event": sorted(events, key=lambda event: event["at_s"])}
+
+
+def _regions(dice: random.Random) -> list[Table]:
+    count = dice.randint(3, 9)
+    replicas = dice.sample(range(count), dice.randint(3, min(count, 8)))
+    without_sites = dice.randrange(3 * count)
+    regions = []
+    for index, name in enumerate(NAMES[:count]):
+        sites = 0 if index == without_sites else dice.randint(1, 4)
+        budget_mbit_s = dice.choice([2.0, 4.0, 8.0, 20.0])
+        region = {
+            "name": name,
+            "sites": sites,
+            "step_ms": dice.choice([60, 80, 100, 150]),
+            "slowdown": [dice.choice([1, 1, 1.5, 2]) for _ in range(sites)],
+            "budget_mbit_s": budget_mbit_s,
+            "mbit_s": budget_mbit_s * dice.choice([1, 1, 10]),
+            "replica": index in replicas,
+        }
+        regions.append(region)
+    return regions
+
+
+def _seconds(dice: random.Random, low: float, high: float) -> float:
+    return round(dice.uniform(low, high), 1)
+
+
+def _fault(dice: random.Random, cluster: Scenario) -> list[Table]:
+    do = dice.choices(list(KINDS), list(KINDS.values()))[0]
+    event: Table = {"at_s": _seconds(dice, FAULTS_FROM_S, FAULTS_UNTIL_S), "do": do}
+    event["for_s"] = _seconds(dice, 0.2, dice.choice([3, LONGEST_FAULT_S]))
+    site = dice.choice(cluster.sites).name
+    names = [region.name for region in dice.sample(cluster.regions, len(cluster.regions))]
+    regions = [f"region:{name}" for name in names]
+    if do in ("kill", "pause"):
+        choices = {site: 4, f"aggregator:{names[0]}": 4, "leader": 4, regions[0]: 1, "all": 0.5}
+        event["target"] = dice.choices(list(choices), list(choices.values()))
+    elif do == "partition":
+        event["target"] = dice.choice([["leader"], regions[: dice.randint(1, len(names) // 2)]])
+        event["one_way"] = dice.random() < 0.3
+    elif do == "cut":
+        event["target"] = [dice.choice(["leader", regions[0]]), regions[1]]
+        event["one_way"] = dice.random() < 0.3
+    elif do == "link":
+        event["target"] = regions[:1]
+        event |= dice.choice([{"mbit_s": 1.0}, {"mbit_s": 0.5}, {"loss_percent": 3}])
+    else:
+        event["target"] = [site]
+        event |= (
+            {"factor": dice.choice([3, 10])}
+            if do == "slow"
+            else {"value": dice.choice(["nan", "huge"])}
+        )
+    if do == "partition" and dice.random() < 0.25:
+        flaps = [round(event["at_s"] + 2.5 * i, 1) for i in range(4)]
+        return [event | {"at_s": at_s, "for_s": 1.2} for at_s in flaps]
+    return [event]
+
+
+def _disk_losses(dice: random.Random, cluster: Scenario) -> list[Table]:
+    """A disk counts as lost until its hub has recovered, which other faults can put off for the
+    whole run. So at most r replicas lose theirs at all, and with `leader` only that one does."""
+    if dice.random() < 0.25:
+        targets = ["leader"]
+    else:
+        losers = dice.sample(cluster.replicas, dice.randint(0, cluster.disks_at_risk))
+        losers += [r for r in cluster.regions if not r.replica and dice.random() < 0.3]
+        targets = [f"replica:{region.name}" for region in losers]
+    events = []
+    for target in targets:
+        event = {"at_s": _seconds(dice, 8, FAULTS_UNTIL_S), "target": [target]}
+        kind = dice.choice([{"do": "wipe"}, {"do": "old_disk", "age_s": _seconds(dice, 1, 8)}])
+        events.append(event | kind | {"for_s": _seconds(dice, 0.2, 6)})
+    return events

@@ -1,0 +1,55 @@
+"""The outside checker. It shares no code with the hubs, and reads only a run's record.
+
+Each check yields a sentence for each violation that it finds.
+"""
+
+import itertools
+from collections.abc import Callable, Iterator
+
+from headwater_lab.checks import budget, deltas, durability, marks, members, order, progress
+from headwater_lab.record import Record, only
+
+MOST_PER_CHECK = 10
+
+CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
+    ("P1", durability.one_chain),
+    ("P1", durability.never_rolled_back),
+    ("P1", durability.on_a_majority_of_disks),
+    ("P2", deltas.judged_once_in_order),
+    ("P2", deltas.receipts_hold),
+    ("P2", deltas.lookups_agree),
+    ("P2", marks.applied_exactly_once),
+    ("P3", deltas.not_stale),
+    ("P3", deltas.bases_match_sites),
+    ("P4", order.one_digest_per_version),
+    ("P4", order.sites_never_go_back),
+    ("P5", members.silent_sites_removed),
+    ("P5", members.slow_sites_kept),
+    ("P6", members.sites_keep_running),
+    ("P6", progress.rounds_go_on),
+    ("P6", progress.regions_rejoin),
+    ("P6", progress.no_loss_spike),
+    ("P7", progress.hubs_keep_running),
+    ("P7", progress.versions_go_on),
+    ("P8", budget.within_budget),
+    ("P8", budget.queues_bounded),
+)
+
+
+def violations_in(record: Record) -> list[dict[str, str]]:
+    return [
+        {"promise": promise, "detail": detail, "check": check.__name__}
+        for promise, check in CHECKS
+        for detail in itertools.islice(check(record), MOST_PER_CHECK)
+    ]
+
+
+def unchecked_in(record: Record) -> list[str]:
+    """What this record can't show, so that its silence isn't taken for a pass."""
+    notes = {
+        "P2 from the model's bytes, which needs synthetic sites and a snapshot": record.marks,
+        "P2's look-ups by id, since no hub answered at the end": only(record.lookups, "lookup"),
+        "P6's loss spike, since this model has no loss": record.losses,
+        "P8, since the run was on loopback": record.wan,
+    }
+    return [note for note, evidence in notes.items() if not evidence]

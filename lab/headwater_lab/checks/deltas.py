@@ -1,0 +1,109 @@
+"""P2 and P3, from the ledger and the sites' receipts."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from headwater_lab.record import Record, delta_parts, only
+
+
+def judged_once_in_order(record: Record) -> Iterator[str]:
+    """Each region's verdicts run 1, 2, 3 within its open incarnation: none twice, none skipped."""
+    standing: dict[int, tuple[int, int]] = defaultdict(lambda: (0, 0))
+    for entry in record.ledger:
+        for line in entry["judgements"]:
+            region, incarnation, sequence = delta_parts(line["delta"])
+            open_incarnation, judged = standing[region]
+            if (incarnation, sequence) != (open_incarnation, judged + 1):
+                yield (
+                    f"entry {entry['index']} judges delta {line['delta']}, but the next one due "
+                    f"is {region}/{open_incarnation}/{judged + 1}"
+                )
+            if line["verdict"] == "applied" and entry["version"] is None:
+                yield f"entry {entry['index']} applies delta {line['delta']} but makes no version"
+            standing[region] = max(standing[region], (incarnation, sequence))
+        for grant in entry["grants"]:
+            if grant["incarnation"] != standing[grant["region"]][0] + 1:
+                yield f"entry {entry['index']} grants an incarnation out of order: {grant}"
+            standing[grant["region"]] = (grant["incarnation"], 0)
+
+
+def receipts_hold(record: Record) -> Iterator[str]:
+    for update in record.updates:
+        if not update.receipts:
+            continue
+        whose = f"{update.site.name}'s update answered at {record.at(update.receipts[0]['t'])}"
+        answers = {receipt["delta"] for receipt in update.receipts}
+        if len(answers) > 1:
+            yield f"{whose} has receipts for {' and '.join(sorted(map(str, answers)))}"
+        elif update.delta and delta_parts(update.delta)[0] != update.site.region.index:
+            yield f"{whose} went into another region's delta, {update.delta}"
+    yield from _left_without_verdict(record)
+
+
+def _left_without_verdict(record: Record) -> Iterator[str]:
+    """A hub has one delta in flight and one filling, so only its last two can be open."""
+    unjudged = defaultdict(list)
+    for delta in sorted(record.carried, key=delta_parts):
+        if verdict_by_rule(record, delta) == "pending":
+            unjudged[delta_parts(delta)[:2]].append(delta)
+    for deltas in unjudged.values():
+        for delta, successor in zip(deltas, deltas[2:], strict=False):
+            # The record of the ledger ends a little before the sites' records do.
+            if min(u.receipts[0]["t"] for u in record.carried[successor]) < record.end - 1:
+                yield f"delta {delta} has no verdict, though its hub went on to {successor}"
+
+
+def verdict_by_rule(record: Record, delta: str) -> str:
+    if delta in record.judgements:
+        return str(record.judgements[delta].line["verdict"])
+    region, incarnation, _ = delta_parts(delta)
+    grants = (grant for entry in record.ledger for grant in entry["grants"])
+    closed = any(g["region"] == region and g["incarnation"] > incarnation for g in grants)
+    return "refused_closed" if closed else "pending"
+
+
+def lookups_agree(record: Record) -> Iterator[str]:
+    for asked in only(record.actions, "lookup"):
+        for line in only(record.lookups, "lookup"):
+            delta, answer = line["delta"], line["verdict"]
+            expected = verdict_by_rule(record, delta)
+            judgement = record.judgements.get(delta)
+            must_know = judgement is not None and judgement.parent < asked["version"]
+            may_be_newer = expected == "pending"
+            if answer != expected and not may_be_newer and (answer != "pending" or must_know):
+                yield f"a look-up of delta {delta} gave {answer}, but the ledger says {expected}"
+
+
+def not_stale(record: Record) -> Iterator[str]:
+    most = record.scenario.max_staleness
+    for judgement in record.each_judgement():
+        delta, base = judgement.line["delta"], judgement.line["base"]
+        if judgement.applied and not 0 <= judgement.parent - base <= most:
+            yield (
+                f"delta {delta} with base {base} was applied on version {judgement.parent}, "
+                f"and S is {most}"
+            )
+
+
+def bases_match_sites(record: Record) -> Iterator[str]:
+    """The base on a delta's header is the hub's word. Its sites know what they trained on.
+
+    The model that follows a delta's first receipt shows a version that the region held no earlier
+    than when that delta began. If that is too old, the delta must have been rebased, which
+    discards tokens: a new label on the same work is not a rebase.
+    """
+    models = {site: only(lines, "model") for site, lines in record.sites.items()}
+    for delta, kept in record.kept.items():
+        first = min(record.carried[delta], key=lambda update: update.receipts[0]["t"])
+        after = (m["version"] for m in models[first.site] if m["t"] >= first.receipts[0]["t"])
+        held, judgement = next(after, None), record.judgements[delta]
+        if (
+            held is not None
+            and judgement.parent - held > record.scenario.max_staleness
+            and kept == 1
+        ):
+            yield (
+                f"delta {delta} claims base {judgement.line['base']} and was applied whole on "
+                f"version {judgement.parent}, but {first.site.name} was shown version {held} "
+                "after it began"
+            )

@@ -1,0 +1,86 @@
+"""P5: who was in each round, by the lists that the region's sites were sent."""
+
+from collections.abc import Iterator
+
+from headwater_lab import spans
+from headwater_lab.lines import Line
+from headwater_lab.record import Record, only
+from headwater_lab.scenario import Region, Site
+
+# A list is seen only once its model has reached a site.
+DELIVERY_S = 1.0
+
+
+def rounds_of(record: Record, region: Region) -> list[Line]:
+    """The first arrival of each regional model."""
+    sites = record.scenario.sites_of(region)
+    models = sorted(
+        (line for site in sites for line in only(record.sites[site], "model")),
+        key=lambda line: line["t"],
+    )
+    first: dict[tuple[str, int], Line] = {}
+    for line in models:
+        first.setdefault((line["hub_nonce"], line["round"]), line)
+    return list(first.values())
+
+
+def joined(record: Record, site: Site) -> list[spans.Span]:
+    """When the site was running and had a model."""
+    starts = [line["t"] for line in only(record.sites[site], "start")]
+    with_model = [
+        (line["t"], min((t for t in starts if t > line["t"]), default=record.end))
+        for line in only(record.sites[site], "join")
+    ]
+    alive = record.history.when(lambda phase: phase.conditions.states[site.name] != "down")
+    until_killed = [
+        (start, min(end, span[1])) for start, end in with_model for span in alive
+        if span[0] <= max(start, record.begin) < span[1]
+    ]  # fmt: skip
+    return spans.common(until_killed, record.history.running(site.name))
+
+
+def silent_sites_removed(record: Record) -> Iterator[str]:
+    limit_s = record.scenario.silence_s
+    for region in record.scenario.regions:
+        rounds, hub_ran = rounds_of(record, region), record.history.running(region.hub)
+        for site in record.scenario.sites_of(region):
+            states = [record.history.in_state(site.name, state) for state in ("down", "paused")]
+            for start, end in spans.common(spans.merged(states[0] + states[1]), hub_ran):
+                late = [
+                    line["t"]
+                    for line in rounds
+                    if start + limit_s + DELIVERY_S < line["t"] < end
+                    and site.member in line["members"]
+                ]
+                if late:
+                    yield (
+                        f"{site.name} was silent from {record.at(start)}, but was still in a "
+                        f"round at {record.at(late[-1])}, and T is {limit_s:g} s"
+                    )
+
+
+def slow_sites_kept(record: Record) -> Iterator[str]:
+    """A site that stays up beside its hub is in every round, once it has been in one."""
+    for region in record.scenario.regions:
+        rounds, hub_ran = rounds_of(record, region), record.history.running(region.hub)
+        for site in record.scenario.sites_of(region):
+            healthy = spans.common(joined(record, site), record.history.training(site))
+            for start, end in spans.common(healthy, hub_ran):
+                settled = start + record.scenario.silence_s + DELIVERY_S
+                later = [line for line in rounds if settled < line["t"] < end]
+                present = [site.member in line["members"] for line in later]
+                if True in present and False in present[present.index(True) :]:
+                    missed = later[present.index(False, present.index(True))]
+                    yield (
+                        f"{site.name} was running, but was not in round {missed['round']} at "
+                        f"{record.at(missed['t'])}"
+                    )
+
+
+def sites_keep_running(record: Record) -> Iterator[str]:
+    """A hub may turn a poisoned site away for good."""
+    for line in only(record.actions, "exit"):
+        phases = record.history.during(line["t"] - record.scenario.silence_s, line["t"])
+        poisoned = any(line["name"] in phase.conditions.poison for phase in phases)
+        if line["name"].startswith("site:") and not poisoned:
+            yield f"at {record.at(line['t'])}, {line['detail']}"
