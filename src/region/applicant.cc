@@ -1,0 +1,92 @@
+#include "region/applicant.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+template <typename... Args>
+Error Refuse(fmt::format_string<Args...> format, Args&&... args) {
+  return {ErrorCode::kRefused, fmt::format(format, std::forward<Args>(args)...)};
+}
+
+Status CheckIdentity(const proto::Hello& hello, const Identity& credential,
+                     const std::string& region) {
+  if (!IsSiteName(hello.name())) {
+    return Refuse("a site's name must have 1 to {} bytes and no control characters",
+                  kMaxSiteNameBytes);
+  }
+  if (credential.role != Role::kSite) {
+    return Refuse("this credential is a hub's; get a site's with `headwater issue`");
+  }
+  if (credential.region != region) {
+    return Refuse(R"(this credential is for region "{}", and this is the hub of "{}")",
+                  credential.region, region);
+  }
+  if (!credential.name.empty() && credential.name != hello.name()) {
+    return Refuse(R"(this credential is for site "{}", not "{}")", credential.name, hello.name());
+  }
+  if (hello.ranks() > kMaxRanks || hello.rank() >= hello.ranks()) {
+    return Refuse("rank {} of {} is not valid: ranks count from 0, and a site has 1 to {}",
+                  hello.rank(), hello.ranks(), kMaxRanks);
+  }
+  if (hello.session() == 0) return Refuse("the hello has no session");
+  return {};
+}
+
+Result<std::vector<Range>> ReadHolds(const proto::Hello& hello, std::uint64_t values) {
+  std::vector<Range> holds;
+  std::uint64_t end = 0;
+  for (const proto::ValueRange& range : hello.holds()) {
+    if (range.count() == 0) continue;
+    if (range.first() < end || range.first() > values || range.count() > values - range.first()) {
+      return Refuse("the ranges that rank {} holds must ascend and lie in the model", hello.rank());
+    }
+    holds.push_back({range.first(), range.count()});
+    end = holds.back().end();
+  }
+  return holds;
+}
+
+}  // namespace
+
+bool IsSiteName(const std::string& name) {
+  return !name.empty() && name.size() <= kMaxSiteNameBytes &&
+         std::ranges::none_of(name, [](unsigned char letter) { return letter < ' '; });
+}
+
+Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credential,
+                            const std::string& region) {
+  if (Status status = CheckIdentity(hello, credential, region); !status.ok()) return status.error();
+  Result<Layout> layout = Layout::Of(FromProto(hello.model()));
+  if (!layout.ok()) return layout.error();
+  Result<std::vector<Range>> holds = ReadHolds(hello, layout->values());
+  if (!holds.ok()) return holds.error();
+
+  Applicant applicant{.name = hello.name(),
+                      .rank = hello.rank(),
+                      .ranks = hello.ranks(),
+                      .session = hello.session(),
+                      .layout = std::make_shared<const Layout>(*std::move(layout)),
+                      .holds = *std::move(holds),
+                      .last_receipt = hello.last_receipt()};
+  if (hello.has_newest_seen()) applicant.newest_seen = FromProto(hello.newest_seen());
+  if (hello.has_weights() && hello.ranks() == 1) applicant.weights = FromProto(hello.weights());
+  if (hello.has_held()) {
+    const proto::ModelLabel& held = hello.held();
+    if (!std::isfinite(held.progress().steps())) return Refuse("the hello's progress isn't finite");
+    applicant.held = {FromProto(held.version()), held.hub_nonce(), held.round(),
+                      FromProto(held.progress())};
+    if (!applicant.newest_seen || applicant.newest_seen->number < held.version().number()) {
+      applicant.newest_seen = applicant.held->version;
+    }
+  }
+  return applicant;
+}
+
+}  // namespace headwater

@@ -1,0 +1,40 @@
+// A rank's hello, validated.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/layout.h"
+#include "headwater/result.h"
+#include "net/tls.h"
+#include "proto/site.pb.h"
+#include "region/update.h"
+
+namespace headwater {
+
+inline constexpr std::size_t kMaxSiteNameBytes = 200;
+inline constexpr std::uint32_t kMaxRanks = 4096;
+
+struct Applicant {
+  std::string name;
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 1;
+  std::uint64_t session = 0;
+  std::shared_ptr<const Layout> layout;
+  std::vector<Range> holds;
+  std::optional<Version> newest_seen;  // No older than held's version.
+  std::optional<RegionalLabel> held;
+  std::optional<Digest> weights;
+  std::uint64_t last_receipt = 0;
+};
+
+// Whether it has 1 to kMaxSiteNameBytes bytes and no control characters.
+bool IsSiteName(const std::string& name);
+
+// Refuses a hello that is malformed, or that `credential` doesn't allow in `region`.
+Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credential,
+                            const std::string& region);
+
+}  // namespace headwater

@@ -1,0 +1,41 @@
+#include "region/exchange.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace headwater {
+
+Exchange::Exchange(const SiteEntry& site, std::shared_ptr<const Layout> layout, bool last)
+    : last_(last), update_{.site = site.name, .layout = std::move(layout)} {
+  for (const auto& [index, rank] : site.ranks) unanswered_.insert(index);
+}
+
+bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
+  if (!Pass(rank.rank)) return false;
+  due_[rank.rank] = offer.update();
+  update_.base_version =
+      counted_rank_ ? std::min(update_.base_version, offer.base_version()) : offer.base_version();
+  update_.sources.push_back({rank.session, offer.update()});
+  // Ranks may seal at different steps. Always going by the lowest counts each step once.
+  if (!counted_rank_ || rank.rank < *counted_rank_) {
+    counted_rank_ = rank.rank;
+    update_.tokens = offer.tokens();
+    update_.steps = offer.steps();
+  }
+  return true;
+}
+
+void Exchange::Stage(std::uint32_t rank, StagedPart part) {
+  HW_CHECK(due_.erase(rank) == 1);
+  parts_[rank] = std::move(part);
+}
+
+SiteUpdate Exchange::Take() {
+  HW_CHECK(answered() && due_.empty());
+  for (auto& [rank, part] : parts_) update_.parts.push_back(std::move(part));
+  return std::move(update_);
+}
+
+}  // namespace headwater

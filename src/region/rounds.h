@@ -1,0 +1,111 @@
+// When sites are called, when they may upload and when a round closes. A pure state machine.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "region/update.h"
+
+namespace headwater {
+
+// A round has a deadline, about `round_steps` typical steps after the last one's. Each site is
+// called one of its own steps ahead of it, so that slow and fast sites all seal just in time. The
+// round closes when the sites that could make it have delivered, or a grace after the deadline.
+//
+// A site goes through Call, Offered, credit, Delivered and a close, and is not called again before
+// Folded. Call Advance after any other change, and at next_wake.
+class Rounds {
+ public:
+  struct Delivery {
+    SiteId site = 0;
+    std::uint64_t rounds_covered = 1;
+  };
+  struct Closing {
+    std::vector<Delivery> deliveries;
+    double seconds = 0;  // Since the last close, while the region had sites.
+  };
+  struct Effects {
+    std::vector<SiteId> calls;
+    std::vector<SiteId> credits;
+    // To be summed ahead of the close, which frees their credit. Answer with Gathered.
+    std::vector<Delivery> gather;
+    std::optional<Closing> close;  // Answer with Folded.
+  };
+
+  explicit Rounds(std::uint32_t round_steps) : round_steps_(round_steps) {}
+
+  // At most this many updates are on their way in or staged.
+  void SetCredit(std::size_t updates) { credit_ = updates; }
+
+  void Enter(SiteId site, Instant now);
+  // An update that it has delivered stays in the round.
+  void Exit(SiteId site) { seats_.erase(site); }
+  void Pace(SiteId site, Duration step);
+  // From now on the site is called as soon as it can be.
+  void Hurry(SiteId site);
+
+  // A called site answers with one of these two.
+  void Offered(SiteId site, Instant now);
+  void Passed(SiteId site);
+  void Delivered(SiteId site, Instant now);
+
+  void Gathered() { in_work_ = 0; }
+  void Folded(Instant now);
+
+  // Moves the open round's deadline, or the next one's during a fold.
+  void EndRoundAt(Instant deadline) { ordered_deadline_ = deadline; }
+  // Makes the open round close in time even if nothing is delivered, so that a model is published.
+  void WantModel() { model_wanted_ = true; }
+
+  Effects Advance(Instant now);
+  [[nodiscard]] std::optional<Instant> next_wake(Instant now) const;
+
+  [[nodiscard]] bool seated(SiteId site) const { return seats_.contains(site); }
+  [[nodiscard]] bool slow(SiteId site) const;
+
+ private:
+  enum class Stage { kIdle, kCalled, kQueued, kUploading, kDelivered, kFolding };
+  struct Seat {
+    Stage stage = Stage::kIdle;
+    std::optional<Duration> step;
+    bool hurried = false;
+    std::uint64_t called_in = 0;  // The round of its last call.
+    std::uint64_t rounds_covered = 1;
+    Instant offered_at;
+  };
+
+  [[nodiscard]] Duration length() const;
+  [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] Instant end_of_grace() const;
+  [[nodiscard]] std::optional<Instant> call_time(const Seat& seat) const;
+  [[nodiscard]] bool awaited(const Seat& seat) const;
+  [[nodiscard]] bool ready_to_close(Instant now) const;
+  void UpdateTypicalStep();
+  void GrantCredit(Effects& effects);
+  Closing Close(Instant now);
+
+  std::uint32_t round_steps_;
+  std::size_t credit_ = 1;
+  std::map<SiteId, Seat> seats_;
+  std::deque<SiteId> queue_;      // For credit. May name sites that have gone.
+  std::vector<Delivery> staged_;  // Delivered, and not yet handed on.
+  std::size_t in_work_ = 0;       // Handed on, and still in memory.
+  bool has_work_ = false;         // Something was delivered in the open round.
+  bool folding_ = false;
+  bool model_wanted_ = false;
+
+  std::uint64_t round_ = 1;
+  Instant last_deadline_;
+  Instant last_close_;
+  Instant opened_;
+  std::optional<Instant> ordered_deadline_;
+  Duration typical_step_{};
+  Duration typical_transfer_{};
+  std::vector<Duration> transfers_;  // Of the open round.
+};
+
+}  // namespace headwater

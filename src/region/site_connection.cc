@@ -1,0 +1,220 @@
+#include "region/site_connection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "region/roster.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::size_t kMostQueuedMessages = 4096;
+// In units of T. A peer whose heartbeats go on while its transfer doesn't would hold credit for
+// ever.
+constexpr int kStallSilences = 6;
+
+bool Intersects(const std::vector<Range>& holds, const Range& run) {
+  const auto held = std::ranges::partition_point(
+      holds, [&](const Range& range) { return range.end() <= run.first; });
+  return held != holds.end() && held->first < run.end();
+}
+
+asio::awaitable<void> Wait(asio::steady_timer& timer) {
+  asio::error_code cancelled;
+  co_await timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+}
+
+void Rethrow(const std::exception_ptr& exception) {
+  if (exception) std::rethrow_exception(exception);
+}
+
+}  // namespace
+
+SiteConnection::SiteConnection(ConnectionId id, std::shared_ptr<Channel> channel, Duration silence,
+                               BufferPool& pool, Owner& owner)
+    : id_(id),
+      channel_(std::move(channel)),
+      executor_(channel_->executor()),
+      silence_(silence),
+      pool_(pool),
+      owner_(owner),
+      wake_writer_(executor_, Instant::max()),
+      watch_(executor_),
+      read_by_(Clock::now() + kStallSilences * silence) {}
+
+void SiteConnection::Start() {
+  asio::co_spawn(executor_, ReadLoop(shared_from_this()), Rethrow);
+  asio::co_spawn(executor_, WriteLoop(shared_from_this()), Rethrow);
+  asio::co_spawn(executor_, WatchLoop(shared_from_this()), Rethrow);
+}
+
+template <typename Change>
+void SiteConnection::Post(Change change) {
+  asio::post(executor_, [self = shared_from_this(), change = std::move(change)]() mutable {
+    if (self->closed_ || self->finishing_) return;
+    change();
+    self->wake_writer_.cancel();
+  });
+}
+
+void SiteConnection::Send(proto::ToSite message) {
+  Post([this, message = std::move(message)]() mutable { Queue(std::move(message)); });
+}
+
+void SiteConnection::Stream(ModelFeed::Transfer transfer, std::vector<Range> holds) {
+  Post([this, transfer = std::move(transfer), holds = std::move(holds)]() mutable {
+    proto::ToSite message;
+    *message.mutable_model() = std::move(transfer.header);
+    Queue(std::move(message));
+    outgoing_ = Outgoing{std::move(transfer.model), std::move(holds)};
+  });
+}
+
+void SiteConnection::Expect(Upload upload) {
+  Post([this, upload = std::move(upload)]() mutable {
+    upload_ = std::move(upload);
+    read_by_ = Clock::now() + kStallSilences * silence_;
+  });
+}
+
+void SiteConnection::Finish() {
+  Post([this] {
+    finishing_ = true;
+    upload_.reset();
+    read_by_ = Clock::now() + silence_;
+    // A peer that isn't reading would pin the model that is on its way.
+    if (outgoing_ && (messages_.empty() || !messages_.back().has_refusal()))
+      Close("it was removed");
+  });
+}
+
+void SiteConnection::Queue(proto::ToSite message) {
+  greeted_ = true;
+  messages_.push_back(std::move(message));
+  if (messages_.size() > kMostQueuedMessages) Close("it doesn't read what it is sent");
+}
+
+void SiteConnection::Close(const std::string& reason) {
+  if (std::exchange(closed_, true)) return;
+  channel_->Close();
+  wake_writer_.cancel();
+  watch_.cancel();
+  owner_.OnClosed(id_, reason);
+}
+
+asio::awaitable<void> SiteConnection::ReadLoop(
+    [[maybe_unused]] std::shared_ptr<SiteConnection> self) {
+  proto::FromSite message;
+  Bytes body;
+  Status status = co_await channel_->Read(message, body);
+  if (closed_) co_return;
+  if (!status.ok() || !message.has_hello()) {
+    Close("it sent no hello");
+    co_return;
+  }
+  if (message.hello().reader()) {
+    closed_ = true;
+    wake_writer_.cancel();
+    watch_.cancel();
+    owner_.OnReader(id_, std::move(channel_));
+    co_return;
+  }
+  read_by_ = Instant::max();
+  owner_.OnHello(id_, message.hello(), channel_->peer());
+  while (status.ok() && !closed_) {
+    status = co_await channel_->Read(message, body);
+    if (status.ok() && !finishing_ && !closed_) status = Take(message, body);
+  }
+  if (!status.ok()) Close("its connection ended: " + status.error().message);
+}
+
+Status SiteConnection::Take(const proto::FromSite& message, Bytes& body) {
+  owner_.OnHeard(id_);
+  if (!message.has_chunk()) {
+    if (!body.empty()) return Error{ErrorCode::kInvalid, "only a chunk may have a body"};
+    owner_.OnMessage(id_, message);
+    return {};
+  }
+  if (!upload_) return Error{ErrorCode::kInvalid, "a chunk came without credit"};
+  const bool last = message.chunk().last();
+  Status status = upload_->Add(message.chunk(), std::exchange(body, last ? Bytes() : pool_.Take()));
+  if (!status.ok()) return status;
+  read_by_ = last ? Instant::max() : Clock::now() + kStallSilences * silence_;
+  if (last) {
+    StagedPart part = upload_->Take();
+    upload_.reset();
+    owner_.OnUploaded(id_, std::move(part));
+  }
+  return {};
+}
+
+asio::awaitable<void> SiteConnection::WriteLoop(
+    [[maybe_unused]] std::shared_ptr<SiteConnection> self) {
+  while (!closed_) {
+    write_by_ = Clock::now() + kStallSilences * silence_;
+    Status status;
+    if (!messages_.empty()) {
+      const proto::ToSite message = std::move(messages_.front());
+      messages_.pop_front();
+      refused_ = refused_ || message.has_refusal();
+      status = co_await channel_->Write(message, {});
+    } else if (finishing_) {
+      // Closing with unread frames resets the connection, which could take a refusal with it.
+      if (!refused_) Close("it was removed");
+      co_return;
+    } else if (outgoing_) {
+      status = co_await WriteChunk();
+    } else {
+      write_by_ = Instant::max();
+      co_await Wait(wake_writer_);
+    }
+    if (!status.ok()) Close("its connection ended: " + status.error().message);
+  }
+}
+
+asio::awaitable<Status> SiteConnection::WriteChunk() {
+  Outgoing& outgoing = outgoing_.value();
+  if (!outgoing.model || outgoing.next_chunk == outgoing.model->chunks.size()) {
+    outgoing_.reset();
+    owner_.OnModelSent(id_);
+    co_return Status();
+  }
+  const EncodedChunk& chunk = outgoing.model->chunks[outgoing.next_chunk++];
+  proto::ToSite message;
+  proto::Chunk& header = *message.mutable_chunk();
+  header.set_last(outgoing.next_chunk == outgoing.model->chunks.size());
+  std::vector<Range> wanted;
+  for (const EncodedChunk::Run& run : chunk.runs) {
+    if (!Intersects(outgoing.holds, run.range)) continue;
+    proto::ValueRange& range = *header.add_runs();
+    range.set_first(run.range.first);
+    range.set_count(run.range.count);
+    wanted.push_back(run.bytes);
+  }
+  if (wanted.empty() && !header.last()) co_return Status();
+  if (wanted.size() == chunk.runs.size()) co_return co_await channel_->Write(message, chunk.body);
+  Bytes body;
+  for (const Range& bytes : wanted) {
+    const ByteView run = bytes.Of(chunk.body);
+    body.insert(body.end(), run.begin(), run.end());
+  }
+  co_return co_await channel_->Write(message, body);
+}
+
+asio::awaitable<void> SiteConnection::WatchLoop(
+    [[maybe_unused]] std::shared_ptr<SiteConnection> self) {
+  while (!closed_) {
+    if (Clock::now() > std::min(read_by_, write_by_)) {
+      Close("its transfer stalled");
+      co_return;
+    }
+    if (greeted_ && !finishing_ && messages_.empty()) {
+      messages_.emplace_back().mutable_heartbeat();
+      wake_writer_.cancel();
+    }
+    watch_.expires_after(HeartbeatPeriod(silence_));
+    co_await Wait(watch_);
+  }
+}
+
+}  // namespace headwater

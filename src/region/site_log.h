@@ -1,0 +1,30 @@
+// What the hub says about its sites: a line in the log for each event, and their state for
+// `status`.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "region/roster.h"
+#include "region/rounds.h"
+#include "region/site_service.h"
+
+namespace headwater {
+
+class SiteLog {
+ public:
+  void Arrived(const std::string& name);
+  // `state` is "removed" or "refused". The site stays in the report until many others have gone.
+  void Gone(const std::string& name, const std::string& state, const std::string& reason);
+  void Settled(const UpdateOutcome& outcome);
+
+  [[nodiscard]] std::vector<SiteStatus> Report(const Roster& roster, const Rounds& rounds) const;
+
+ private:
+  std::map<std::string, SiteStatus> sites_;
+  std::deque<std::string> gone_;
+};
+
+}  // namespace headwater

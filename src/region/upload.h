@@ -1,0 +1,46 @@
+// Checks and stages the chunks of one vector from one rank.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "headwater/result.h"
+#include "numeric/codec.h"
+#include "proto/site.pb.h"
+#include "region/update.h"
+
+namespace headwater {
+
+class Upload {
+ public:
+  // `holds` is what the rank holds.
+  Upload(const Layout& layout, const std::vector<Range>& holds, Codec codec);
+
+  // Fails if the chunk isn't what had to come next. Values that aren't finite only mark the part.
+  Status Add(const proto::Chunk& chunk, Bytes body);
+
+  StagedPart Take() { return std::move(part_); }
+
+ private:
+  bool Advance(const Range& run);
+
+  Codec codec_;
+  std::uint64_t parameter_values_;
+  std::vector<Range> expected_;  // Those before next_ are in, and that one is cut to what isn't.
+  std::size_t next_ = 0;
+  StagedPart part_;
+};
+
+// Spent chunk bodies, for the next round's. Fresh memory would cost a page fault every 4 KiB. It
+// never holds more than was staged at once. Safe to share between threads.
+class BufferPool {
+ public:
+  Bytes Take();
+  void Recycle(std::vector<SiteUpdate> updates);
+
+ private:
+  std::mutex mutex_;
+  std::vector<Bytes> free_;
+};
+
+}  // namespace headwater
