@@ -1,0 +1,192 @@
+// Agreement on a host that only moves payloads' names about, and is as careless as it may be.
+#include <algorithm>
+#include <array>
+
+#include "base/convert.h"
+#include "sim/cluster.h"
+#include "sim/ledger_checker.h"
+
+namespace headwater::sim {
+namespace {
+
+void Store(Disk& disk, const PayloadId& id) {
+  disk.payloads[id.name] = {.id = id, .sealed = SealedPayload{}};
+}
+
+// The payloads of a ledger's versions.
+class PayloadChain {
+ public:
+  void Follow(const Ledger& ledger) {
+    while (ledger.version() >= names_.size()) {
+      names_.push_back(FromProto(ledger.at(ledger.IndexOf(names_.size())).payload().name()));
+    }
+  }
+  [[nodiscard]] const std::vector<Digest>& names() const { return names_; }
+
+ private:
+  std::vector<Digest> names_;
+};
+
+class BareHub : public Process, private AgreementHost {
+ public:
+  BareHub(World& world, LedgerChecker& checker, RegionId self, double propose_chance)
+      : world_(world),
+        checker_(checker),
+        self_(self),
+        propose_chance_(propose_chance),
+        journal_(world, self),
+        agreement_({self, world.regions(), world.quorum().replicas(), world.random().Next()},
+                   disk().journal, journal_, *this, world.now()) {
+    chain_.Follow(agreement_.ledger());
+  }
+
+  void OnTick() override {
+    Holds(nullptr);
+    agreement_.OnTick(world_.now());
+    if (agreement_.can_propose() && world_.random().Chance(propose_chance_)) Propose();
+  }
+
+  [[nodiscard]] const Agreement& agreement() const override { return agreement_; }
+
+ private:
+  Disk& disk() { return world_.machine(self_).disk; }
+
+  void Send(RegionId to, const proto::AgreementMessage& message) override {
+    if (world_.tracing()) {
+      world_.Trace(self_, "-> " + std::to_string(to) + " " + message.ShortDebugString());
+    }
+    world_.Transmit(self_, to, [from = self_, message](Process& process) {
+      auto& hub = static_cast<BareHub&>(process);
+      hub.agreement_.OnMessage(from, message, hub.world_.now());
+    });
+  }
+
+  bool Holds(const proto::Manifest* next) override {
+    const std::vector<Digest>& names = chain_.names();
+    while (held_ < names.size() && disk().HoldsSealed(names[held_])) ++held_;
+    std::vector<Digest> missing;
+    std::copy_if(names.begin() + static_cast<std::ptrdiff_t>(held_), names.end(),
+                 std::back_inserter(missing),
+                 [&](const Digest& name) { return !disk().HoldsSealed(name); });
+    if (next != nullptr && next->has_payload()) {
+      const Digest name = FromProto(next->payload().name());
+      if (!disk().HoldsSealed(name)) missing.push_back(name);
+    }
+    if (missing.empty()) return true;
+    Instant& fetch_at = fetch_at_[next == nullptr ? 0 : 1];
+    if (world_.now() >= fetch_at) {
+      fetch_at = world_.now() + std::chrono::milliseconds(300);
+      Fetch(world_.random().Below(world_.regions()), missing);
+    }
+    return false;
+  }
+
+  void Fetch(RegionId peer, const std::vector<Digest>& names) {
+    World& world = world_;
+    world.Transmit(self_, peer, [&world, self = self_, peer, names](Process& /*process*/) {
+      std::vector<PayloadId> found;
+      const Disk& disk = world.machine(peer).disk;
+      for (const Digest& name : names) {
+        if (disk.HoldsSealed(name)) found.push_back(disk.payloads.at(name).id);
+      }
+      world.Transmit(peer, self, [&world, self, found](Process& /*process*/) {
+        for (const PayloadId& id : found) Store(world.machine(self).disk, id);
+      });
+    });
+  }
+
+  void OnChosen(const proto::Manifest& manifest) override {
+    chain_.Follow(agreement_.ledger());
+    if (world_.alive(self_)) checker_.Learn(agreement_.ledger());
+    if (!manifest.has_payload()) return;
+    std::erase_if(disk().payloads, [&](const auto& entry) {
+      const PayloadId& id = entry.second.id;
+      return id.version <= manifest.version() && id.name != chain_.names()[id.version] &&
+             id.name != agreement_.pinned_payload();
+    });
+  }
+
+  void Propose() {
+    Random& random = world_.random();
+    proto::Manifest manifest;
+    proto::Grant& grant = *manifest.add_grants();
+    grant.set_region(self_);
+    grant.set_incarnation(agreement_.ledger().standing(self_).incarnation + 1);
+    grant.set_nonce(random.Next());
+    if (random.Chance(0.8)) AddPayload(manifest);
+    agreement_.Propose(manifest, world_.now());
+  }
+
+  // Puts it on some disks, which need include neither a majority nor this one.
+  void AddPayload(proto::Manifest& manifest) {
+    Random& random = world_.random();
+    const PayloadId id{.name = {random.Next(), 0}, .version = chain_.names().size()};
+    *manifest.mutable_payload()->mutable_name() = ToProto(id.name);
+    manifest.set_version(id.version);
+    if (id.version == 0) *manifest.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {128}}});
+    Store(world_.machine(random.Below(world_.regions())).disk, id);
+    for (RegionId region = 0; region < world_.regions(); ++region) {
+      if (random.Chance(0.7)) Store(world_.machine(region).disk, id);
+    }
+  }
+
+  World& world_;
+  LedgerChecker& checker_;
+  RegionId self_;
+  double propose_chance_;
+  SimJournal journal_;
+  Agreement agreement_;
+  PayloadChain chain_;
+  std::size_t held_ = 0;  // The disk has the payloads of this many versions, from the first.
+  std::array<Instant, 2> fetch_at_;  // For the ledger's payloads, and for a proposal's.
+};
+
+class AgreementCluster : public Cluster {
+ public:
+  explicit AgreementCluster(World& world)
+      : world_(world),
+        propose_chance_(world.random().OneOf({0.05, 0.2, 1.0})),
+        checker_(world, [this](const Disk& disk) { return Rebuilds(disk); }) {}
+
+  std::unique_ptr<Process> Boot(RegionId region) override {
+    return std::make_unique<BareHub>(world_, checker_, region, propose_chance_);
+  }
+
+  void Check(RegionId region) override { checker_.Check(region); }
+
+  void Mark() override { marked_size_ = checker_.chosen().size(); }
+
+  bool Progressed() override {
+    for (RegionId region = 0; region < world_.regions(); ++region) {
+      const Process* process = world_.machine(region).process.get();
+      if (process == nullptr) continue;
+      const Agreement& agreement = process->agreement();
+      if (!agreement.waiting_for().empty() || agreement.ledger().size() < marked_size_ + 3 ||
+          agreement.voting() != world_.quorum().RankOf(region).has_value()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+ private:
+  bool Rebuilds(const Disk& disk) {
+    chain_.Follow(checker_.chosen());
+    return std::ranges::all_of(chain_.names(),
+                               [&](const Digest& name) { return disk.HoldsSealed(name); });
+  }
+
+  World& world_;
+  double propose_chance_;
+  LedgerChecker checker_;
+  PayloadChain chain_;
+  std::uint64_t marked_size_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Cluster> MakeAgreementCluster(World& world) {
+  return std::make_unique<AgreementCluster>(world);
+}
+
+}  // namespace headwater::sim

@@ -1,0 +1,28 @@
+// What is simulated: the hubs' processes, and the checks that go with them.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "sim/world.h"
+
+namespace headwater::sim {
+
+class Cluster {
+ public:
+  virtual ~Cluster() = default;
+
+  // A process for the region, from what its disk holds.
+  virtual std::unique_ptr<Process> Boot(RegionId region) = 0;
+  // Throws a Violation if the step that the region just took broke a promise.
+  virtual void Check(RegionId region) = 0;
+  // Starts counting progress afresh.
+  virtual void Mark() = 0;
+  // Whether every running hub has since taken part in new versions.
+  virtual bool Progressed() = 0;
+};
+
+// Agreement alone. Its payloads are bare names.
+std::unique_ptr<Cluster> MakeAgreementCluster(World& world);
+
+}  // namespace headwater::sim

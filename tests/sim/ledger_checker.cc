@@ -1,0 +1,66 @@
+#include "sim/ledger_checker.h"
+
+#include <algorithm>
+
+namespace headwater::sim {
+
+LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
+    : world_(world), rebuilds_(std::move(rebuilds)), seen_(world.regions()) {}
+
+void LedgerChecker::Learn(const Ledger& ledger) {
+  while (chosen_.size() < ledger.size()) {
+    const proto::Manifest manifest = ledger.at(chosen_.size() + 1);
+    World::Require(chosen_.Admits(manifest).ok(), "two ledgers have forked");
+    chosen_.Append(manifest);
+    heads_.push_back(chosen_.head());
+    durable_at_ = {};
+  }
+  World::Require(heads_[ledger.size()] == ledger.head(), "two manifests were chosen for one index");
+}
+
+void LedgerChecker::Check(RegionId region) {
+  const Machine& machine = world_.machine(region);
+  const Agreement& agreement = machine.process->agreement();
+  const std::uint64_t size = agreement.ledger().size();
+  Learn(agreement.ledger());
+  World::Require(machine.disk.journal.manifests.size() == size,
+                 "a ledger differs from its journal");
+
+  Seen& seen = seen_[region];
+  if (seen.life != machine.life) seen = {.life = machine.life, .shown = seen.shown};
+  if (size > seen.size) world_.Trace(region, "ledger " + std::to_string(size));
+  World::Require(agreement.ballot() >= seen.ballot, "a hub's ballot fell");
+  seen.size = size;
+  seen.ballot = agreement.ballot();
+  if (agreement.recovered()) {
+    World::Require(size >= seen.shown, "a recovered hub lacks a manifest that it had shown");
+    seen.shown = size;
+  }
+  if (agreement.leading()) {
+    const std::pair leader(region, machine.life);
+    World::Require(leaders_.try_emplace(agreement.ballot(), leader).first->second == leader,
+                   "two processes led under one ballot");
+  }
+  if (world_.now() >= durable_at_) CheckDurable();
+}
+
+// A disk that was lost and isn't recovered yet is one of those that the majority may lose.
+void LedgerChecker::CheckDurable() {
+  durable_at_ = world_.now() + std::chrono::milliseconds(500);
+  const auto holders = std::ranges::count_if(world_.quorum().replicas(), [&](RegionId replica) {
+    const Machine& machine = world_.machine(replica);
+    return machine.bad_disk || (HasNewestManifest(machine.disk) && rebuilds_(machine.disk));
+  });
+  World::Require(holders >= world_.quorum().majority(),
+                 "the newest version can't be rebuilt on a majority of the replicas");
+}
+
+bool LedgerChecker::HasNewestManifest(const Disk& disk) const {
+  const std::size_t size = disk.journal.manifests.size();
+  if (size >= chosen_.size()) return true;
+  proto::AcceptorRecord record;
+  return size + 1 == chosen_.size() && record.ParseFromString(disk.journal.acceptor) &&
+         DigestOf(record.accepted().manifest()) == chosen_.head();
+}
+
+}  // namespace headwater::sim

@@ -1,0 +1,131 @@
+// headwater-sim: runs seeded clusters through faults. docs/simulator.md describes it.
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <charconv>
+#include <csignal>
+#include <cstdio>
+#include <map>
+#include <thread>
+
+#include "sim/cluster.h"
+#include "sim/nemesis.h"
+
+namespace headwater::sim {
+namespace {
+
+constexpr Duration kFaultTime = std::chrono::seconds(30);
+// Late messages and pauses outlast the faults by up to 20 s.
+constexpr Duration kTimeToProgress = std::chrono::seconds(90);
+constexpr std::uint64_t kMostFailures = 10;  // Then it stops.
+
+using ClusterMaker = std::unique_ptr<Cluster> (*)(World&);
+
+struct Options {
+  std::string kind = "agreement";
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  unsigned jobs = 1;
+  bool trace = false;
+};
+
+// The command that replays the seed that this thread is running.
+thread_local std::string replay;
+
+// A broken invariant in the product aborts, and its seed must still be known.
+void NameSeed(int signal_number) {
+  const ssize_t written = write(STDERR_FILENO, replay.data(), replay.size());
+  _exit(written < 0 ? 1 : 128 + signal_number);
+}
+
+void RequireProgress(World& world, Cluster& cluster, const char* otherwise) {
+  cluster.Mark();
+  if (world.RunUntil(kTimeToProgress, [&] { return cluster.Progressed(); })) return;
+  for (RegionId region = 0; region < world.regions(); ++region) {
+    const Process* process = world.machine(region).process.get();
+    if (process != nullptr) world.Trace(region, "waits: " + process->agreement().waiting_for());
+  }
+  throw Violation{otherwise};
+}
+
+void RunSeed(ClusterMaker make, std::uint64_t seed, bool trace) {
+  World world(seed, trace);
+  const std::unique_ptr<Cluster> cluster = make(world);
+  world.set_on_step([&](RegionId region) { cluster->Check(region); });
+  for (const RegionId replica : world.quorum().replicas()) world.Trace(replica, "== is a replica");
+
+  Nemesis nemesis(world, *cluster);
+  world.RunUntil(kFaultTime, [] { return false; });
+  nemesis.Relent();
+  RequireProgress(world, *cluster, "no progress after the faults ended");
+  if (nemesis.KillMinority()) RequireProgress(world, *cluster, "no progress with a bare majority");
+}
+
+int Run(const Options& options, ClusterMaker make) {
+  std::atomic<std::uint64_t> started = 0;
+  std::atomic<std::uint64_t> ran = 0;
+  std::atomic<std::uint64_t> failures = 0;
+  const auto work = [&] {
+    while (failures < kMostFailures) {
+      const std::uint64_t index = started++;
+      if (index > options.last - options.first) return;
+      ++ran;
+      const std::uint64_t seed = options.first + index;
+      replay = "headwater-sim --kind " + options.kind + " --seeds " + std::to_string(seed) +
+               " --trace\n";
+      try {
+        RunSeed(make, seed, options.trace);
+      } catch (const Violation& violation) {
+        ++failures;
+        std::printf("FAILED: %s. Replay: %s", violation.what.c_str(), replay.c_str());
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  threads.reserve(options.jobs);
+  for (unsigned job = 0; job < options.jobs; ++job) threads.emplace_back(work);
+  threads.clear();
+  std::printf("%s: %lu seeds, %lu failed\n", options.kind.c_str(), ran.load(), failures.load());
+  return failures == 0 ? 0 : 1;
+}
+
+bool ParseSeed(std::string_view text, std::uint64_t& seed) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
+  return error == std::errc{} && end == text.end();
+}
+
+void ParseSeeds(std::string_view text, Options& options) {
+  const std::size_t dots = text.find("..");
+  const std::string_view last = dots == std::string_view::npos ? text : text.substr(dots + 2);
+  if (!ParseSeed(text.substr(0, dots), options.first) || !ParseSeed(last, options.last) ||
+      options.last < options.first) {
+    throw CLI::ValidationError("--seeds", "write one number, or FIRST..LAST such as 1..1000");
+  }
+}
+
+int Main(int argc, char** argv) {
+  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster}};
+  Options options;
+  CLI::App app("Runs seeded clusters of hubs through faults, and checks the promises.");
+  app.add_option_function<std::string>(
+         "--seeds", [&](const std::string& text) { ParseSeeds(text, options); }, "N or FIRST..LAST")
+      ->required();
+  app.add_option("--kind", options.kind, "Agreement alone, or whole hubs")
+      ->check(CLI::IsMember(kinds))
+      ->capture_default_str();
+  CLI::Option* jobs = app.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
+  app.add_flag("--trace", options.trace, "Print every fault and message")->excludes(jobs);
+  CLI11_PARSE(app, argc, argv);
+
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  spdlog::set_level(options.trace ? spdlog::level::debug : spdlog::level::off);
+  for (const int signal_number : {SIGABRT, SIGSEGV}) std::signal(signal_number, NameSeed);
+  return Run(options, kinds.at(options.kind));
+}
+
+}  // namespace
+}  // namespace headwater::sim
+
+int main(int argc, char** argv) { return headwater::sim::Main(argc, argv); }

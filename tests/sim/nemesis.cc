@@ -1,0 +1,214 @@
+#include "sim/nemesis.h"
+
+#include <algorithm>
+#include <array>
+
+namespace headwater::sim {
+namespace {
+
+constexpr std::size_t kOldDisksKept = 3;
+
+std::string For(Duration duration) { return " for " + std::to_string(ToSeconds(duration)) + " s"; }
+
+}  // namespace
+
+Nemesis::Nemesis(World& world, Cluster& cluster)
+    : world_(world),
+      cluster_(cluster),
+      random_(world.random()),
+      mean_gap_s_(random_.OneOf({0.3, 0.7, 1.5, 4.0})),
+      old_disks_(world.regions()) {
+  world.weather() = {.loss = random_.OneOf({0.0, 0.0, 0.02, 0.15}),
+                     .doubling = random_.OneOf({0.0, 0.02, 0.2}),
+                     .lateness = random_.OneOf({0.0, 0.02, 0.15}),
+                     .store_errors = random_.OneOf({0.0, 0.0, 0.02})};
+  for (const Fault fault :
+       {&Nemesis::CutOneWay, &Nemesis::CutSomeLinks, &Nemesis::Isolate, &Nemesis::Partition,
+        &Nemesis::StallLinks, &Nemesis::Pause, &Nemesis::CrashProcess, &Nemesis::CutPower,
+        &Nemesis::WipeDisk, &Nemesis::RestoreOldDisk}) {
+    faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 0, 2, 6}), fault);
+  }
+  if (faults_.empty() || random_.Chance(0.3)) faults_.push_back(&Nemesis::RestartEverything);
+  for (RegionId region = 0; region < world.regions(); ++region) {
+    world.After(random_.Seconds(0, random_.Chance(0.1) ? 20 : 1), [this, region] {
+      if (active_) Boot(region);
+    });
+  }
+  world.After(random_.Seconds(0, 8), [this] { Strike(); });
+}
+
+void Nemesis::Relent() {
+  world_.Trace(0, "== faults end");
+  active_ = false;
+  world_.weather() = {};
+  for (RegionId region = 0; region < world_.regions(); ++region) {
+    for (RegionId to = 0; to < world_.regions(); ++to) {
+      world_.link(region, to) = {.delay = world_.link(region, to).delay};
+    }
+    world_.machine(region).fuse.reset();
+    Boot(region);
+  }
+}
+
+bool Nemesis::KillMinority() {
+  const paxos::Quorum& quorum = world_.quorum();
+  std::vector<RegionId> victims = quorum.replicas();
+  random_.Shuffle(victims);
+  std::ranges::stable_partition(victims, [&](RegionId region) {
+    return world_.machine(region).process->agreement().leading();
+  });
+  victims.resize(quorum.size() - quorum.majority());
+  for (const RegionId region : victims) {
+    world_.Trace(region, "== killed for good");
+    world_.Kill(region);
+  }
+  return !victims.empty();
+}
+
+void Nemesis::Strike() {
+  if (!active_) return;
+  CopyDisk(random_.Below(world_.regions()));
+  (this->*faults_[random_.Below(faults_.size())])();
+  world_.After(random_.Seconds(0, 2 * mean_gap_s_), [this] { Strike(); });
+}
+
+RegionId Nemesis::Victim() {
+  const RegionId region = random_.Below(world_.regions());
+  const Process* process = world_.machine(region).process.get();
+  return process != nullptr && random_.Chance(0.3) ? process->agreement().leader().value_or(region)
+                                                   : region;
+}
+
+Duration Nemesis::Outage() { return random_.Seconds(0, random_.OneOf({0.2, 2.0, 5.0, 12.0})); }
+
+void Nemesis::Cut(RegionId from, RegionId to, Duration duration) {
+  if (from == to) return;
+  world_.Trace(from, "== can't reach " + std::to_string(to) + For(duration));
+  Instant& until = world_.link(from, to).cut_until;
+  until = std::max(until, world_.now() + duration);
+}
+
+void Nemesis::CutOneWay() {
+  const RegionId region = Victim();
+  const Duration duration = Outage();
+  const bool deaf = random_.Chance(0.5);
+  for (RegionId peer = 0; peer < world_.regions(); ++peer) {
+    Cut(deaf ? peer : region, deaf ? region : peer, duration);
+  }
+}
+
+void Nemesis::CutSomeLinks() {
+  const Duration duration = Outage();
+  for (RegionId from = 0; from < world_.regions(); ++from) {
+    for (RegionId to = 0; to < world_.regions(); ++to) {
+      if (random_.Chance(0.25)) Cut(from, to, duration);
+    }
+  }
+}
+
+void Nemesis::Isolate() {
+  const RegionId region = Victim();
+  const Duration duration = Outage();
+  for (RegionId peer = 0; peer < world_.regions(); ++peer) {
+    Cut(region, peer, duration);
+    Cut(peer, region, duration);
+  }
+}
+
+void Nemesis::Partition() {
+  const std::uint64_t sides = random_.Next();
+  const Duration duration = Outage();
+  for (RegionId from = 0; from < world_.regions(); ++from) {
+    for (RegionId to = 0; to < world_.regions(); ++to) {
+      if ((((sides >> from) ^ (sides >> to)) & 1U) != 0) Cut(from, to, duration);
+    }
+  }
+}
+
+void Nemesis::StallLinks() {
+  const RegionId region = Victim();
+  const Duration duration = Outage();
+  for (RegionId peer = 0; peer < world_.regions(); ++peer) {
+    for (const auto& [from, to] : {std::pair(region, peer), std::pair(peer, region)}) {
+      if (from == to || random_.Chance(0.5)) continue;
+      world_.Trace(from, "== stalls toward " + std::to_string(to) + For(duration));
+      world_.link(from, to).stalled_until = world_.now() + duration;
+    }
+  }
+}
+
+void Nemesis::Pause() {
+  const RegionId region = Victim();
+  const Duration duration = Outage();
+  Machine& machine = world_.machine(region);
+  if (!machine.process || world_.now() < machine.paused_until) return;
+  world_.Trace(region, "== pauses" + For(duration));
+  machine.paused_until = world_.now() + duration;
+}
+
+void Nemesis::CrashProcess() { Crash(Victim(), Loss::kProcess); }
+void Nemesis::CutPower() { Crash(Victim(), Loss::kPower); }
+void Nemesis::WipeDisk() { Crash(Victim(), Loss::kDisk); }
+void Nemesis::RestoreOldDisk() { Crash(Victim(), Loss::kRecentWrites); }
+
+void Nemesis::RestartEverything() {
+  for (RegionId region = 0; region < world_.regions(); ++region) {
+    Crash(region, random_.OneOf({Loss::kProcess, Loss::kPower, Loss::kPower, Loss::kPower,
+                                 Loss::kDisk, Loss::kRecentWrites}));
+  }
+}
+
+void Nemesis::Crash(RegionId region, Loss loss) {
+  Machine& machine = world_.machine(region);
+  if (!machine.process) return;
+  if (random_.Chance(0.5)) {
+    machine.fuse = random_.Below(12);
+    machine.on_blown = [this, region, loss] { Damage(region, loss); };
+    return;
+  }
+  world_.Kill(region);
+  Damage(region, loss);
+}
+
+void Nemesis::Damage(RegionId region, Loss loss) {
+  Machine& machine = world_.machine(region);
+  const std::vector<Disk>& old = old_disks_[region];
+  if (loss == Loss::kRecentWrites && old.empty()) loss = Loss::kDisk;
+  if (loss >= Loss::kDisk && !MayLoseDisk(region)) loss = Loss::kPower;
+
+  if (loss == Loss::kDisk) machine.disk = {.journal = {.trust = DiskTrust::kNone}};
+  if (loss == Loss::kRecentWrites) machine.disk = old[random_.Below(old.size())];
+  if (loss >= Loss::kDisk) machine.bad_disk = true;
+  if (loss >= Loss::kPower) machine.disk.LosePower();
+  constexpr std::array kNames = {"crashes", "loses power", "loses its disk", "gets an old disk"};
+  world_.Trace(region, std::string("== ") + kNames.at(static_cast<std::size_t>(loss)));
+
+  world_.After(random_.Chance(0.5) ? Outage() : Duration{}, [this, region] {
+    if (active_) Boot(region);
+  });
+}
+
+bool Nemesis::MayLoseDisk(RegionId region) {
+  const paxos::Quorum& quorum = world_.quorum();
+  const auto others = std::ranges::count_if(quorum.replicas(), [&](RegionId replica) {
+    return replica != region && world_.machine(replica).bad_disk;
+  });
+  return !quorum.RankOf(region) || others < quorum.rollbacks();
+}
+
+void Nemesis::Boot(RegionId region) {
+  if (world_.machine(region).process) return;
+  world_.Trace(region, "== starts");
+  world_.Start(region, cluster_.Boot(region));
+}
+
+// A copy of a disk that was only formatted is another format, which is the operator's to avoid.
+void Nemesis::CopyDisk(RegionId region) {
+  const Disk& disk = world_.machine(region).disk;
+  if (disk.journal.trust == DiskTrust::kFormatted) return;
+  std::vector<Disk>& old = old_disks_[region];
+  if (old.size() == kOldDisksKept) old.erase(old.begin() + random_.Below(old.size()));
+  old.push_back(disk);
+}
+
+}  // namespace headwater::sim

@@ -1,0 +1,57 @@
+// Draws faults. Each seed has its own mix, since a kind that is left out makes room for the others.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "sim/cluster.h"
+#include "sim/world.h"
+
+namespace headwater::sim {
+
+class Nemesis {
+ public:
+  // Starts the hubs, in any order and some of them late, and then the faults.
+  Nemesis(World& world, Cluster& cluster);
+
+  // Ends all faults, and starts every hub that is down.
+  void Relent();
+  // Kills the leader and other hubs for good, leaving a bare majority. Returns false if it can't.
+  bool KillMinority();
+
+ private:
+  enum class Loss { kProcess, kPower, kDisk, kRecentWrites };
+  using Fault = void (Nemesis::*)();
+
+  void Strike();
+  void CutOneWay();
+  void CutSomeLinks();
+  void Isolate();
+  void Partition();
+  void StallLinks();
+  void Pause();
+  void CrashProcess();
+  void CutPower();
+  void WipeDisk();
+  void RestoreOldDisk();
+  void RestartEverything();
+
+  void Crash(RegionId region, Loss loss);
+  void Damage(RegionId region, Loss loss);
+  void Boot(RegionId region);
+  void CopyDisk(RegionId region);
+  void Cut(RegionId from, RegionId to, Duration duration);
+  [[nodiscard]] bool MayLoseDisk(RegionId region);
+  RegionId Victim();
+  Duration Outage();
+
+  World& world_;
+  Cluster& cluster_;
+  Random& random_;
+  bool active_ = true;
+  double mean_gap_s_;
+  std::vector<Fault> faults_;
+  std::vector<std::vector<Disk>> old_disks_;  // For each region.
+};
+
+}  // namespace headwater::sim

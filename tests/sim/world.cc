@@ -1,0 +1,145 @@
+#include "sim/world.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <numeric>
+#include <tuple>
+
+namespace headwater::sim {
+namespace {
+
+constexpr Instant kEpoch{std::chrono::hours(1)};
+constexpr std::size_t kMostReplicas = 8;
+
+// Small clusters come up most, since their quorums have the least slack.
+std::size_t DrawRegions(Random& random) {
+  return random.OneOf<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9});
+}
+
+std::vector<RegionId> DrawReplicas(Random& random, std::size_t regions) {
+  std::vector<RegionId> replicas(regions);
+  std::iota(replicas.begin(), replicas.end(), 0);
+  random.Shuffle(replicas);
+  replicas.resize(
+      std::min(kMostReplicas, random.Chance(0.3) ? 1 + random.Below(regions) : regions));
+  std::ranges::sort(replicas);
+  return replicas;
+}
+
+constexpr auto kLater = [](const auto& left, const auto& right) {
+  return std::tie(left.at, left.order) > std::tie(right.at, right.order);
+};
+
+}  // namespace
+
+World::World(std::uint64_t seed, bool trace)
+    : random_(seed),
+      trace_(trace),
+      machines_(DrawRegions(random_)),
+      quorum_(DrawReplicas(random_, machines_.size())),
+      links_(machines_.size() * machines_.size()),
+      now_(kEpoch) {
+  const double longest_s = random_.OneOf({0.05, 0.1, 0.2});
+  for (Link& link : links_) link.delay = random_.Seconds(0.04, longest_s);
+}
+
+void World::After(Duration delay, std::function<void()> event) {
+  events_.push_back({now_ + delay, next_order_++, std::move(event)});
+  std::ranges::push_heap(events_, kLater);
+}
+
+void World::AfterOn(RegionId region, Duration delay, Action action) {
+  After(delay, [this, region, life = machines_[region].life, action = std::move(action)] {
+    Step(region, life, action);
+  });
+}
+
+bool World::RunUntil(Duration limit, const std::function<bool()>& done) {
+  for (const Instant end = now_ + limit; now_ < end;) {
+    const Instant pause = now_ + std::chrono::milliseconds(500);
+    while (!events_.empty() && events_.front().at <= pause) {
+      std::ranges::pop_heap(events_, kLater);
+      const Event event = std::move(events_.back());
+      events_.pop_back();
+      now_ = event.at;
+      event.run();
+    }
+    now_ = pause;
+    if (done()) return true;
+  }
+  return false;
+}
+
+void World::Step(RegionId region, std::optional<std::uint64_t> life, const Action& action) {
+  Machine& machine = machines_[region];
+  if (!machine.process || life.value_or(machine.life) != machine.life) return;
+  if (now_ < machine.paused_until) return AfterOn(region, machine.paused_until - now_, action);
+  action(*machine.process);
+  if (alive(region)) return on_step_(region);
+  const std::function<void()> on_blown = std::move(machine.on_blown);
+  Kill(region);
+  on_blown();
+}
+
+void World::Start(RegionId region, std::unique_ptr<Process> process) {
+  machines_[region].process = std::move(process);
+  KeepTicking(region);
+}
+
+void World::KeepTicking(RegionId region) {
+  AfterOn(region, random_.Seconds(0.04, 0.07), [this, region](Process& process) {
+    process.OnTick();
+    KeepTicking(region);
+  });
+}
+
+void World::Kill(RegionId region) {
+  Machine& machine = machines_[region];
+  machine.process.reset();
+  ++machine.life;
+  machine.paused_until = {};
+  machine.fuse.reset();
+  if (machine.last_disk) machine.disk = *std::move(machine.last_disk);
+  machine.last_disk.reset();
+}
+
+void World::Transmit(RegionId from, RegionId to, Action arrival, Duration extra_delay) {
+  const Link& path = link(from, to);
+  if (!Effect(from) || now_ < path.cut_until || random_.Chance(weather_.loss)) return;
+  const auto delay = [&] {
+    const Duration jitter = random_.Seconds(0, random_.Chance(weather_.lateness) ? 8 : 0.01);
+    return std::max(path.stalled_until - now_, Duration{}) + path.delay + extra_delay + jitter;
+  };
+  if (random_.Chance(weather_.doubling)) {
+    After(delay(), [this, to, arrival] { Step(to, std::nullopt, arrival); });
+  }
+  After(delay(), [this, to, arrival = std::move(arrival)] { Step(to, std::nullopt, arrival); });
+}
+
+bool World::Effect(RegionId region) {
+  Machine& machine = machines_[region];
+  if (machine.fuse && alive(region) && (*machine.fuse)-- == 0) machine.last_disk = machine.disk;
+  return alive(region);
+}
+
+void World::Trace(RegionId region, const std::string& text) const {
+  if (trace_) std::printf("%8.3f  %u  %s\n", ToSeconds(now_ - kEpoch), region, text.c_str());
+}
+
+void World::Require(bool condition, const char* what) {
+  if (!condition) throw Violation{what};
+}
+
+void SimJournal::AppendManifests(std::span<const std::string> manifests) {
+  world_.Effect(region_);
+  std::vector<std::string>& stored = world_.machine(region_).disk.journal.manifests;
+  stored.insert(stored.end(), manifests.begin(), manifests.end());
+}
+
+void SimJournal::SaveAcceptor(const std::string& record, bool recovered) {
+  Machine& machine = world_.machine(region_);
+  if (world_.Effect(region_) && recovered) machine.bad_disk = false;
+  machine.disk.SaveAcceptor(record, recovered);
+}
+
+}  // namespace headwater::sim
