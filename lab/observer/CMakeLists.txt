@@ -1,6 +1,4 @@
 headwater_library(observer LINK hw_record)
 
-if(TARGET hw_reader)
 add_executable(headwater-observer main.cc)
 target_link_libraries(headwater-observer PRIVATE hw_observer hw_reader)
-endif()

@@ -24,7 +24,8 @@ class FakeSite : public Site {
     version_ = options_.newest_seen.value_or(Version{});
   }
 
-  Status Step(std::uint64_t /*tokens*/) override {
+  StepPlan Plan() override { return {}; }
+  Status Step(std::uint64_t /*tokens*/, const StepPlan& /*plan*/) override {
     seen_.weights = Weights();
     ++seen_.steps;
     version_ = {version_.number + 1, {7, version_.number}};
