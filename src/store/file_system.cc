@@ -144,12 +144,20 @@ Result<Bytes> ReadFile(FileSystem& files, const Path& path) {
 }
 
 Status ReplaceFile(FileSystem& files, const Path& path, ByteView bytes) {
+  return ReplaceFile(files, path, [&](File& file) { return file.Write(0, bytes); });
+}
+
+Status ReplaceFile(FileSystem& files, const Path& path, const std::function<Status(File&)>& fill) {
   const Path draft = Path(path) += ".new";
   const auto file = files.Open(draft, OpenMode::kCreate);
   HW_TRY(file);
-  HW_TRY((*file)->Write(0, bytes));
-  HW_TRY((*file)->Sync());
-  HW_TRY(files.Rename(draft, path));
+  Status status = fill(**file);
+  if (status.ok()) status = (*file)->Sync();
+  if (status.ok()) status = files.Rename(draft, path);
+  if (!status.ok()) {
+    std::ignore = files.Remove(draft);
+    return status;
+  }
   return files.SyncFolder(FolderOf(path));
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -62,5 +63,6 @@ Result<Bytes> ReadFile(FileSystem& files, const Path& path);
 
 // Durable on success. After a crash, the file has all its old bytes or all the new ones.
 Status ReplaceFile(FileSystem& files, const Path& path, ByteView bytes);
+Status ReplaceFile(FileSystem& files, const Path& path, const std::function<Status(File&)>& fill);
 
 }  // namespace headwater

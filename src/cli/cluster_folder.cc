@@ -1,0 +1,77 @@
+#include "cli/cluster_folder.h"
+
+#include <fmt/format.h>
+
+#include "base/try.h"
+
+namespace headwater {
+
+bool Exists(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::exists(path, ignored);
+}
+
+Result<ClusterFolder> ClusterFolder::Load(const Path& dir) {
+  auto config = LoadClusterConfig(dir / kClusterFile);
+  HW_TRY(config);
+  return ClusterFolder{dir, *std::move(config)};
+}
+
+Result<RegionId> ClusterFolder::Find(const std::string& region) const {
+  std::vector<std::string> names;
+  for (const RegionConfig& known : config.regions) {
+    if (known.name == region) return static_cast<RegionId>(names.size());
+    names.push_back(known.name);
+  }
+  return Error{ErrorCode::kInvalid,
+               fmt::format("{} has no region {:?}; its regions are {}",
+                           (dir / kClusterFile).string(), region, fmt::join(names, ", "))};
+}
+
+Result<std::vector<RegionId>> ClusterFolder::Select(const std::string& region) const {
+  if (!region.empty()) HW_TRY(Find(region));
+  std::vector<RegionId> selected;
+  for (RegionId id = 0; id < config.regions.size(); ++id) {
+    if (region.empty() || config.regions[id].name == region) selected.push_back(id);
+  }
+  return selected;
+}
+
+Path ClusterFolder::credential(Role role, RegionId region) const {
+  return authority().replace_filename(
+      fmt::format("{}-{}.pem", role == Role::kHub ? "hub" : "site", config.regions[region].name));
+}
+
+Path ClusterFolder::data(RegionId region, const std::string& chosen) const {
+  return chosen.empty() ? dir / "data" / config.regions[region].name : Path(chosen);
+}
+
+Path ClusterFolder::format_mark(RegionId region) const {
+  return dir / "formatted" / config.regions[region].name;
+}
+
+Result<std::unique_ptr<Reader>> ClusterFolder::Connect(RegionId region, double timeout_s) const {
+  // A hub's machine may have been given only the hub's credential.
+  const Role role =
+      Exists(credential(Role::kSite, region)) || !Exists(credential(Role::kHub, region))
+          ? Role::kSite
+          : Role::kHub;
+  return Reader::Open({config.regions[region].site_address, credential(role, region)},
+                      std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(timeout_s)));
+}
+
+Result<std::unique_ptr<Reader>> ClusterFolder::ConnectToAny(const std::string& region,
+                                                            double timeout_s) const {
+  const auto selected = Select(region);
+  HW_TRY(selected);
+  Error failures{ErrorCode::kUnavailable, "no hub can answer; check `headwater status`"};
+  for (const RegionId id : *selected) {
+    auto reader = Connect(id, timeout_s);
+    const auto probe = reader.ok() ? (*reader)->Entries(1, 1) : reader.error();
+    if (probe.ok()) return reader;
+    failures.message += fmt::format("\n  {}: {}", config.regions[id].name, probe.error().message);
+  }
+  return failures;
+}
+
+}  // namespace headwater

@@ -1,0 +1,45 @@
+// The folder that `headwater init` makes, and what lies where in it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/config.h"
+#include "headwater/reader.h"
+#include "net/tls.h"
+#include "store/file_system.h"
+
+namespace headwater {
+
+inline constexpr std::string_view kClusterFile = "cluster.toml";
+inline constexpr std::string_view kFirstWeightsFile = "first-weights.safetensors";
+
+struct ClusterFolder {
+  static Result<ClusterFolder> Load(const Path& dir);
+
+  // The error lists the regions that there are.
+  [[nodiscard]] Result<RegionId> Find(const std::string& region) const;
+  // That region, or all of them if `region` is empty.
+  [[nodiscard]] Result<std::vector<RegionId>> Select(const std::string& region) const;
+
+  [[nodiscard]] Path authority() const { return dir / "credentials" / "authority.pem"; }
+  [[nodiscard]] Path credential(Role role, RegionId region) const;
+  // `chosen`, unless it is empty.
+  [[nodiscard]] Path data(RegionId region, const std::string& chosen = "") const;
+  // Lies outside the data folder, so that losing that disk doesn't make formatting look safe.
+  [[nodiscard]] Path format_mark(RegionId region) const;
+
+  [[nodiscard]] Result<std::unique_ptr<Reader>> Connect(RegionId region, double timeout_s) const;
+  // To that region's hub, or if `region` is empty, to the first hub that has recovered.
+  [[nodiscard]] Result<std::unique_ptr<Reader>> ConnectToAny(const std::string& region,
+                                                             double timeout_s) const;
+
+  Path dir;
+  ClusterConfig config;
+};
+
+// False also if the path can't be examined, which its first use then reports.
+bool Exists(const Path& path);
+
+}  // namespace headwater

@@ -1,0 +1,46 @@
+// The commands of `headwater`. docs/commands.md describes them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "headwater/result.h"
+
+namespace headwater {
+
+// Every command's options. main.cc says which command takes which. Empty means not given.
+struct Arguments {
+  std::string dir;
+  std::string region;
+  std::string data;
+  std::string runtime;
+  bool again = false;
+
+  std::vector<std::string> regions;  // Each NAME or NAME=HOST.
+  std::string run;
+  double budget_mbit_s = 1000;
+  int base_port = 7400;
+  bool describes_cluster = false;  // Whether any of the four above was given.
+  std::string weights;
+  std::string site;
+
+  bool json = false;
+  bool follow = false;
+  std::uint64_t first_index = 1;
+  std::string delta;
+  std::string out;
+  double timeout_s = 10;
+};
+
+Status RunInit(const Arguments& arguments);
+Status RunIssue(const Arguments& arguments);
+Status RunFormat(const Arguments& arguments);
+Status RunServe(const Arguments& arguments);
+Status RunUp(const Arguments& arguments);
+Status RunStatus(const Arguments& arguments);
+Status RunLedger(const Arguments& arguments);
+Status RunExport(const Arguments& arguments);
+Status RunVerify(const Arguments& arguments);
+
+}  // namespace headwater

@@ -1,0 +1,24 @@
+// `headwater export`.
+#include <fmt/format.h>
+
+#include "base/try.h"
+#include "cli/cluster_folder.h"
+#include "cli/commands.h"
+#include "cli/safetensors.h"
+
+namespace headwater {
+
+Status RunExport(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  const auto reader = cluster->ConnectToAny(arguments.region, arguments.timeout_s);
+  HW_TRY(reader);
+  const auto model = (*reader)->ReadNewest();
+  HW_TRY(model);
+  HW_TRY(WriteSafetensors(*model, cluster->config.run, arguments.out));
+  fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
+             arguments.out);
+  return {};
+}
+
+}  // namespace headwater

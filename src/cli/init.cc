@@ -1,0 +1,165 @@
+// `headwater init` and `headwater issue`.
+#include <fmt/format.h>
+
+#include "base/digest.h"
+#include "base/try.h"
+#include "cli/cluster_folder.h"
+#include "cli/commands.h"
+#include "cli/safetensors.h"
+#include "store/records.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::string_view kSettings =
+    R"(# A Headwater cluster. Every hub must run with the same file.
+# A key that is commented out shows its default. docs/configuration.md has the details.
+run = {run:?}
+
+[promises]
+# max_staleness = {staleness}  # S: a delta whose base is more versions behind is refused.
+# silence_s = {silence}  # T: a site that is silent for this long leaves its region's round.
+
+[hub]
+# wan_bits = {wan_bits}  # Bits a value between regions: up to 4, or 8, or 32 for lossless.
+# lan_bits = {lan_bits}  # Bits a value inside a region: 8, or 32 for lossless.
+# beat = "adaptive"  # How often versions are made: "adaptive", "fastest" or seconds.
+# round_steps = {round_steps}  # Optimizer steps in a regional round.
+# checkpoint_every = {checkpoint_every}  # In versions.
+
+# Other hubs dial hub_address. The region's sites and readers dial site_address.
+# budget_mbit_s is what the hub may use of its wide-area link, each way.
+# The first 8 regions vote, unless `replica = false` or `replica = true` says otherwise.
+# Once the run has started, keep the regions' order and the set of replicas as they are.
+)";
+
+constexpr std::string_view kRegion = R"(
+[[region]]
+name = {0:?}
+hub_address = {1:?}
+site_address = {2:?}
+budget_mbit_s = {3}
+)";
+
+std::string ClusterText(const Arguments& arguments) {
+  const ClusterConfig defaults;
+  // Distinct by default, so that a disk or a credential of another run is told by its name.
+  const std::string run =
+      arguments.run.empty() ? fmt::format("run-{:08x}", RandomNonce() >> 32) : arguments.run;
+  std::string text = fmt::format(
+      kSettings, fmt::arg("run", run), fmt::arg("staleness", defaults.max_staleness),
+      fmt::arg("silence", ToSeconds(defaults.silence)), fmt::arg("wan_bits", defaults.wan_bits),
+      fmt::arg("lan_bits", defaults.lan_bits), fmt::arg("round_steps", defaults.round_steps),
+      fmt::arg("checkpoint_every", defaults.checkpoint_every));
+  int port = arguments.base_port;
+  for (const std::string& region : arguments.regions) {
+    const std::size_t equals = region.find('=');
+    const std::string host = equals == std::string::npos ? "127.0.0.1" : region.substr(equals + 1);
+    text += fmt::format(kRegion, region.substr(0, equals), fmt::format("{}:{}", host, port),
+                        fmt::format("{}:{}", host, port + 1), arguments.budget_mbit_s);
+    port += 2;
+  }
+  return text;
+}
+
+Status WriteNew(const Path& path, const Result<std::string>& text) {
+  HW_TRY(text);
+  HW_TRY(MakeFolders(FileSystem::Real(), path.parent_path()));
+  HW_TRY(ReplaceFile(FileSystem::Real(), path, AsBytes(*text)));
+  fmt::print("wrote {}\n", path.string());
+  return {};
+}
+
+// Nothing is written unless all of it is right.
+Result<ClusterFolder> Plan(const Arguments& arguments, const std::string& text) {
+  const Path file = Path(arguments.dir) / kClusterFile;
+  if (!arguments.describes_cluster && Exists(file)) return ClusterFolder::Load(arguments.dir);
+  if (!Exists(file) && text.empty()) {
+    return Error{ErrorCode::kInvalid,
+                 "name the regions, as in `headwater init DIR --region "
+                 "north=10.0.0.1 --region south=10.1.0.1`"};
+  }
+  if (Exists(file)) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} exists already; to change the cluster, edit that file and "
+                             "leave out --region, --run, --budget-mbit-s and --base-port",
+                             file.string())};
+  }
+  auto config = ParseClusterConfig(text, "the cluster file that these options give");
+  HW_TRY(config);
+  return ClusterFolder{arguments.dir, *std::move(config)};
+}
+
+Status Issue(const ClusterFolder& cluster, const Identity& holder, const Path& path) {
+  const auto authority = ReadFile(FileSystem::Real(), cluster.authority());
+  if (!authority.ok()) {
+    return Error{authority.error().code,
+                 fmt::format("{}; credentials can be made only where the run's authority is kept",
+                             authority.error().message)};
+  }
+  return WriteNew(path, IssueCredential(TextOf(*authority), holder));
+}
+
+Status MakeMissingCredentials(const ClusterFolder& cluster) {
+  std::vector<std::pair<Identity, Path>> missing;
+  for (RegionId region = 0; region < cluster.config.regions.size(); ++region) {
+    for (const Role role : {Role::kHub, Role::kSite}) {
+      const Identity holder{cluster.config.run, role, cluster.config.regions[region].name};
+      const Path path = cluster.credential(role, region);
+      if (!Exists(path)) missing.emplace_back(holder, path);
+    }
+  }
+  // A second authority's credentials would not work with those of the first.
+  if (missing.size() == 2 * cluster.config.regions.size() && !Exists(cluster.authority())) {
+    HW_TRY(WriteNew(cluster.authority(), MakeAuthority(cluster.config.run)));
+  }
+  for (const auto& [holder, path] : missing) HW_TRY(Issue(cluster, holder, path));
+  return {};
+}
+
+Status KeepFirstWeights(const ClusterFolder& cluster, const Path& from) {
+  for (RegionId region = 0; region < cluster.config.regions.size(); ++region) {
+    if (!Exists(cluster.format_mark(region))) continue;
+    return Error{ErrorCode::kRefused,
+                 "--from comes too late, as this run has been formatted; "
+                 "start a new run in another folder"};
+  }
+  HW_TRY(ReadSafetensors(from));
+  const auto bytes = ReadFile(FileSystem::Real(), from);
+  HW_TRY(bytes);
+  HW_TRY(MakeFolders(FileSystem::Real(), cluster.dir));
+  return ReplaceFile(FileSystem::Real(), cluster.dir / kFirstWeightsFile, *bytes);
+}
+
+}  // namespace
+
+Status RunInit(const Arguments& arguments) {
+  const std::string text = arguments.regions.empty() ? "" : ClusterText(arguments);
+  const auto cluster = Plan(arguments, text);
+  HW_TRY(cluster);
+  if (!arguments.weights.empty()) HW_TRY(KeepFirstWeights(*cluster, arguments.weights));
+  if (!text.empty()) {
+    const Path file = cluster->dir / kClusterFile;
+    HW_TRY(WriteNew(file, text));
+    // It holds no secret.
+    using std::filesystem::perms;
+    std::filesystem::permissions(file, perms::group_read | perms::others_read,
+                                 std::filesystem::perm_options::add);
+  }
+  return MakeMissingCredentials(*cluster);
+}
+
+Status RunIssue(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  HW_TRY(cluster->Find(arguments.region));
+  if (!IsName(arguments.site)) {
+    return Error{ErrorCode::kInvalid, fmt::format("--site must be a name of {}", kNameRule)};
+  }
+  const Path path =
+      cluster->authority().replace_filename("sites") / arguments.region / (arguments.site + ".pem");
+  return Issue(*cluster, {cluster->config.run, Role::kSite, arguments.region, arguments.site},
+               path);
+}
+
+}  // namespace headwater

@@ -1,0 +1,162 @@
+// The `headwater` command.
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "cli/commands.h"
+
+namespace headwater {
+namespace {
+
+using Run = Status (*)(const Arguments&);
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", HEADWATER_VERSION);
+    app_.footer("Example, a cluster on this machine:\n  headwater up my-run");
+    AddSetUp();
+    AddServing();
+    AddReading();
+  }
+
+  int Main(int count, char** words) {
+    try {
+      app_.require_subcommand(0, 1);
+      app_.parse(count, words);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kUsageError;
+    }
+    if (app_.get_subcommands().empty()) {
+      fmt::print(stderr, "{}", app_.help());
+      return kUsageError;
+    }
+    const Status status = runs_.at(app_.get_subcommands().front())(arguments_);
+    if (!status.ok()) fmt::print(stderr, "headwater: {}\n", status.error().message);
+    return status.ok() ? 0 : 1;
+  }
+
+ private:
+  static constexpr int kUsageError = 2;
+
+  CLI::App& Add(const std::string& name, Run run, const std::string& summary,
+                const std::string& example) {
+    CLI::App& command = *app_.add_subcommand(name, summary);
+    command.footer(fmt::format("Example:\n  headwater {} {}", name, example));
+    runs_[&command] = run;
+    if (run != RunVerify) command.add_option("DIR", arguments_.dir, "The run's folder")->required();
+    return command;
+  }
+
+  void AddClusterOptions(CLI::App& command) {
+    command
+        .add_option("--region", arguments_.regions,
+                    "A region, once for each. The host defaults to 127.0.0.1")
+        ->type_name("NAME[=HOST]")
+        ->allow_extra_args(false);
+    command.add_option("--run", arguments_.run, "The run's name. The default is random");
+    command.add_option("--budget-mbit-s", arguments_.budget_mbit_s, "Each hub's WAN budget")
+        ->capture_default_str();
+    command
+        .add_option("--base-port", arguments_.base_port, "Each region takes two ports from here")
+        ->check(CLI::Range(1, 65534))
+        ->capture_default_str();
+    command.add_option("--from", arguments_.weights, "Start from a file of `headwater export`")
+        ->type_name("FILE");
+    command.callback([this, &command] {
+      for (const char* name : {"--region", "--run", "--budget-mbit-s", "--base-port"}) {
+        if (command.count(name) > 0) arguments_.describes_cluster = true;
+      }
+    });
+  }
+
+  void AddHubOptions(CLI::App& command) {
+    command.add_option("--region", arguments_.region, "The hub's region")->required();
+    command.add_option("--data", arguments_.data, "The hub's disk. The default is DIR/data/REGION");
+  }
+
+  void AddReaderOptions(CLI::App& command) {
+    command.add_option("--region", arguments_.region, "Ask only this region's hub");
+    command.add_option("--timeout-s", arguments_.timeout_s, "How long a hub may be silent")
+        ->check(CLI::Range(0.01, 86'400.0))
+        ->capture_default_str();
+  }
+
+  void AddSetUp() {
+    AddClusterOptions(Add("init", RunInit, "Write a cluster file and any missing credentials",
+                          "my-run --region north=10.0.0.1 --region south=10.1.0.1"));
+
+    CLI::App& issue = Add("issue", RunIssue, "Make a credential that only one site can use",
+                          "my-run --region north --site oslo-1");
+    issue.add_option("--region", arguments_.region, "The site's region")->required();
+    issue.add_option("--site", arguments_.site, "The site's name")->required();
+
+    CLI::App& format = Add("format", RunFormat, "Prepare a hub's disk, once, for a new run",
+                           "my-run --region north");
+    AddHubOptions(format);
+    format.add_flag("--again", arguments_.again,
+                    "Start over after every hub's disk was deleted. Not for one lost disk");
+  }
+
+  void AddServing() {
+    CLI::App& serve =
+        Add("serve", RunServe, "Run one region's hub until it is stopped", "my-run --region north");
+    AddHubOptions(serve);
+    serve.add_option("--runtime", arguments_.runtime,
+                     "A folder that a reboot empties. The default is under /dev/shm");
+
+    AddClusterOptions(
+        Add("up", RunUp, "Run a whole cluster on this machine, making it if need be", "my-run"));
+  }
+
+  void AddReading() {
+    CLI::App& status = Add("status", RunStatus, "Show each hub, its sites and what it waits for",
+                           "my-run --watch");
+    AddReaderOptions(status);
+    status.add_flag("--json", arguments_.json, "One object a line, for each hub");
+    status.add_flag("--watch", arguments_.follow, "Again every second");
+
+    CLI::App& ledger =
+        Add("ledger", RunLedger, "Show the versions and the deltas' verdicts", "my-run --follow");
+    AddReaderOptions(ledger);
+    ledger.add_flag("--json", arguments_.json, "One object a line, for each entry");
+    ledger.add_option("--from", arguments_.first_index, "The first entry to show")
+        ->check(CLI::Range(1.0, 1e18).description("from 1"));
+    ledger.add_flag("--follow", arguments_.follow, "Go on with new entries as they come");
+    ledger
+        .add_option("--delta", arguments_.delta, "Show only this delta's verdict, such as 2/1/57")
+        ->excludes("--from", "--follow");
+
+    CLI::App& save = Add("export", RunExport, "Save the newest version as a safetensors file",
+                         "my-run model.safetensors");
+    save.add_option("OUT", arguments_.out, "The file to write")->required();
+    AddReaderOptions(save);
+
+    CLI::App& verify = Add("verify", RunVerify, "Check a stopped hub's disk, and rebuild its model",
+                           "my-run/data/north --export model.safetensors");
+    verify.add_option("DATA_DIR", arguments_.data, "The hub's disk. It is only read")->required();
+    verify.add_flag("--json", arguments_.json, "One object");
+    verify.add_option("--export", arguments_.out, "Save the newest acknowledged version there");
+  }
+
+  CLI::App app_{"Headwater trains one model across many data centers.", "headwater"};
+  Arguments arguments_;
+  std::map<const CLI::App*, Run> runs_;
+};
+
+}  // namespace
+}  // namespace headwater
+
+int main(int count, char** words) {
+  try {
+    std::setvbuf(stdout, nullptr, _IOLBF, 0);
+    spdlog::set_default_logger(spdlog::stderr_color_mt("headwater"));
+    return headwater::CommandLine().Main(count, words);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "headwater: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,29 @@
+// What the commands share in printing.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace headwater {
+
+using Json = nlohmann::ordered_json;
+
+inline std::string OneLine(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// Escapes what a terminal would act on, since sites choose their own names.
+inline std::string Printable(const std::string& text) {
+  std::string out;
+  for (std::size_t start = 0; start <= text.size();) {
+    const std::size_t end = std::min(text.find('"', start), text.size());
+    const std::string quoted = fmt::format("{:?}", text.substr(start, end - start));
+    out += quoted.substr(1, quoted.size() - (end < text.size() ? 1 : 2));
+    start = end + 1;
+  }
+  return out;
+}
+
+}  // namespace headwater

@@ -1,0 +1,179 @@
+#include "cli/safetensors.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "base/try.h"
+#include "cli/output.h"
+#include "numeric/kernels.h"
+#include "store/records.h"
+
+namespace headwater {
+namespace {
+
+// The ordered kind would search every key of a large header for each new one.
+using Header = nlohmann::json;
+
+constexpr std::uint64_t kMaxHeaderBytes = 100'000'000;  // The format's own limit.
+constexpr const char* kMetadata = "__metadata__";
+constexpr const char* kTensorList = "headwater.tensors";
+
+struct StoredType {
+  std::string_view name;
+  std::uint64_t bytes;
+};
+// In the order of DType.
+constexpr std::array<StoredType, 4> kTypes{{{"F32", 4}, {"BF16", 2}, {"F16", 2}, {"I64", 8}}};
+
+StoredType TypeOf(const TensorSpec& tensor) {
+  return kTypes.at(static_cast<std::size_t>(tensor.dtype));
+}
+
+Header MetadataOf(const Model& model, const std::string& run) {
+  Header tensors = Header::array();
+  for (const TensorSpec& tensor : model.tensors) {
+    tensors.push_back(
+        {{"name", tensor.name}, {"buffer", tensor.buffer}, {"aliases", tensor.aliases}});
+  }
+  return {{"format", "pt"},
+          {"headwater.run", run},
+          {"headwater.version", std::to_string(model.version.number)},
+          {"headwater.digest", model.version.digest.Hex()},
+          {kTensorList, tensors.dump()}};
+}
+
+// One name's place in the file's data.
+struct Slot {
+  std::string name;
+  std::size_t tensor = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
+// Wider types come first, which keeps every tensor aligned with no gaps.
+std::vector<Slot> SlotsOf(const Model& model) {
+  std::vector<Slot> slots;
+  for (std::size_t index = 0; index < model.tensors.size(); ++index) {
+    slots.push_back({model.tensors[index].name, index});
+    for (const std::string& alias : model.tensors[index].aliases) slots.push_back({alias, index});
+  }
+  const auto width = [&](const Slot& slot) { return TypeOf(model.tensors[slot.tensor]).bytes; };
+  std::ranges::stable_sort(slots, std::greater(), width);
+  std::uint64_t offset = 0;
+  for (Slot& slot : slots) {
+    slot.bytes = model.values[slot.tensor].size() * width(slot);
+    slot.offset = std::exchange(offset, offset + slot.bytes);
+  }
+  return slots;
+}
+
+Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
+
+Result<Layout> LayoutOf(const Header& header) {
+  const Header::json_pointer list = Header::json_pointer() / kMetadata / kTensorList;
+  if (!header.contains(list)) {
+    return Invalid(
+        "it wasn't written by `headwater export`, so it doesn't say how the sites order their "
+        "tensors, or which are buffers or tied. Load it in your training script instead: the first "
+        "site's weights become version 0");
+  }
+  std::vector<TensorSpec> tensors;
+  for (const Header& listed : Header::parse(header.at(list).get<std::string>())) {
+    TensorSpec& tensor = tensors.emplace_back();
+    listed.at("name").get_to(tensor.name);
+    listed.at("buffer").get_to(tensor.buffer);
+    listed.at("aliases").get_to(tensor.aliases);
+    header.at(tensor.name).at("shape").get_to(tensor.shape);
+    const auto type = header.at(tensor.name).at("dtype").get<std::string>();
+    // Layout refuses the index of a type that isn't found.
+    tensor.dtype =
+        static_cast<DType>(std::ranges::find(kTypes, type, &StoredType::name) - kTypes.begin());
+  }
+  return Layout::Of(std::move(tensors));
+}
+
+Result<FirstWeights> ReadTensors(const Header& header, File& file, Range data) {
+  auto found = LayoutOf(header);
+  HW_TRY(found);
+  const auto layout = std::make_shared<const Layout>(*std::move(found));
+  // Checked before the vector is allocated. No type is narrower than two bytes.
+  if (layout->values() > data.count / 2 + 2 * kBlockValues) return Invalid("it is cut short");
+  const auto weights = std::make_shared<Floats>(layout->values(), 0.0F);
+  for (std::size_t index = 0; index < layout->tensors().size(); ++index) {
+    const TensorSpec& tensor = layout->tensors()[index];
+    const std::span<float> values = layout->tensor(index).Of(*weights);
+    const auto [first, end] =
+        header.at(tensor.name).at("data_offsets").get<std::array<std::uint64_t, 2>>();
+    Bytes stored(values.size() * TypeOf(tensor).bytes);
+    if (first > end || end > data.count || end - first != stored.size()) {
+      return Invalid(
+          fmt::format("tensor {:?} is cut short, or doesn't fit its shape", tensor.name));
+    }
+    HW_TRY(file.Read(data.first + first, stored));
+    Widen(tensor.dtype, stored.data(), values);
+    if (!std::ranges::all_of(values, [](float value) { return std::isfinite(value); })) {
+      return Invalid(fmt::format("tensor {:?} has values that aren't finite", tensor.name));
+    }
+  }
+  return FirstWeights{layout, weights};
+}
+
+Result<FirstWeights> Read(File& file) {
+  const auto size = file.Size();
+  HW_TRY(size);
+  std::uint64_t header_bytes = 0;
+  if (!file.Read(0, std::as_writable_bytes(std::span(&header_bytes, 1))).ok() ||
+      header_bytes > std::min(kMaxHeaderBytes, *size - sizeof(header_bytes))) {
+    return Invalid("it isn't a safetensors file");
+  }
+  Bytes text(header_bytes);
+  HW_TRY(file.Read(sizeof(header_bytes), text));
+  const std::uint64_t data_offset = sizeof(header_bytes) + header_bytes;
+  try {
+    return ReadTensors(Header::parse(TextOf(text)), file, {data_offset, *size - data_offset});
+  } catch (const Header::exception& error) {
+    return Invalid(fmt::format("its header is malformed: {}", Printable(error.what())));
+  }
+}
+
+}  // namespace
+
+Status WriteSafetensors(const Model& model, const std::string& run, const Path& path) {
+  const std::vector<Slot> slots = SlotsOf(model);
+  Header header = {{kMetadata, MetadataOf(model, run)}};
+  for (const Slot& slot : slots) {
+    if (header.contains(slot.name)) {
+      return Invalid(fmt::format("the name {:?} would be in the file twice", slot.name));
+    }
+    const TensorSpec& tensor = model.tensors[slot.tensor];
+    header[slot.name] = {{"dtype", TypeOf(tensor).name},
+                         {"shape", tensor.shape},
+                         {"data_offsets", {slot.offset, slot.offset + slot.bytes}}};
+  }
+  std::string text = header.dump();
+  text.resize((text.size() + 7) / 8 * 8, ' ');
+
+  return ReplaceFile(FileSystem::Real(), path, [&](File& file) -> Status {
+    const std::uint64_t header_bytes = text.size();
+    HW_TRY(file.Write(0, ViewOf(header_bytes)));
+    HW_TRY(file.Write(sizeof(header_bytes), AsBytes(text)));
+    for (const Slot& slot : slots) {
+      Bytes stored(slot.bytes);
+      Narrow(model.values[slot.tensor], model.tensors[slot.tensor].dtype, stored.data());
+      HW_TRY(file.Write(sizeof(header_bytes) + header_bytes + slot.offset, stored));
+    }
+    return {};
+  });
+}
+
+Result<FirstWeights> ReadSafetensors(const Path& path) {
+  const auto file = FileSystem::Real().Open(path, OpenMode::kRead);
+  HW_TRY(file);
+  auto weights = Read(**file);
+  if (weights.ok()) return weights;
+  return Error{weights.error().code, fmt::format("can't start a run from {}: {}", path.string(),
+                                                 weights.error().message)};
+}
+
+}  // namespace headwater

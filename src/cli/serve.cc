@@ -1,0 +1,137 @@
+// `headwater format` and `headwater serve`.
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <mutex>
+
+#include "base/digest.h"
+#include "base/try.h"
+#include "cli/cluster_folder.h"
+#include "cli/commands.h"
+#include "cli/safetensors.h"
+#include "cli/signals.h"
+#include "hub/hub.h"
+#include "store/store.h"
+
+namespace headwater {
+namespace {
+
+// A hub that waits for a full disk never finishes stopping. A kill at any moment is safe.
+constexpr unsigned kStopLimitS = 10;
+
+// Whoever can write the counter can make an old disk look current, so the folder is private.
+Result<Path> DefaultRuntimeFolder(const std::string& run, const Path& data) {
+  const Path parent = fmt::format("/dev/shm/headwater-{}", ::geteuid());
+  ::mkdir(parent.c_str(), S_IRWXU);
+  struct stat facts {};
+  if (::lstat(parent.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode) ||
+      facts.st_uid != ::geteuid()) {
+    return Error{ErrorCode::kIo,
+                 fmt::format("can't make {} this user's folder; name one in memory with --runtime",
+                             parent.string())};
+  }
+  const Path disk = std::filesystem::weakly_canonical(std::filesystem::absolute(data) / "");
+  return parent / fmt::format("{}-{:016x}", run, DigestOf(AsBytes((disk / "").string())).low);
+}
+
+Result<TlsContext> LoadHubCredential(const ClusterFolder& cluster, RegionId self) {
+  const Path path = cluster.credential(Role::kHub, self);
+  auto tls = TlsContext::Load(path);
+  HW_TRY(tls);
+  const Identity& holder = tls->identity();
+  if (holder.run == cluster.config.run && holder.role == Role::kHub &&
+      holder.region == cluster.config.regions[self].name) {
+    return tls;
+  }
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} is for a {} of region {:?} in run {:?}, not for the hub of {:?} in "
+                           "{:?}; copy that hub's file from where `headwater init` ran",
+                           path.string(), holder.role == Role::kHub ? "hub" : "site", holder.region,
+                           holder.run, cluster.config.regions[self].name, cluster.config.run)};
+}
+
+Result<HubOptions> OptionsFor(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  const auto self = cluster->Find(arguments.region);
+  HW_TRY(self);
+  const auto tls = LoadHubCredential(*cluster, *self);
+  HW_TRY(tls);
+  const Path data = cluster->data(*self, arguments.data);
+  const auto runtime = arguments.runtime.empty() ? DefaultRuntimeFolder(cluster->config.run, data)
+                                                 : Path(arguments.runtime);
+  HW_TRY(runtime);
+  HubOptions options{.config = cluster->config,
+                     .self = *self,
+                     .tls = *tls,
+                     .data_dir = data,
+                     .runtime_dir = *runtime};
+  if (const Path file = cluster->dir / kFirstWeightsFile; Exists(file)) {
+    auto weights = ReadSafetensors(file);
+    HW_TRY(weights);
+    options.first_weights = *std::move(weights);
+  }
+  return options;
+}
+
+// Each site's rank and each reader takes a descriptor, and the usual soft limit is 1,024.
+void AllowManyConnections() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+Status RunFormat(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  const auto self = cluster->Find(arguments.region);
+  HW_TRY(self);
+  const Path mark = cluster->format_mark(*self);
+  if (Exists(mark) && !arguments.again) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("region {:?} was formatted before. After a lost disk, just run "
+                             "`headwater serve`: the hub recovers from the others. Pass --again "
+                             "only if every hub's disk is gone and the run starts over",
+                             arguments.region)};
+  }
+  const Path data = cluster->data(*self, arguments.data);
+  HW_TRY(MakeFolders(FileSystem::Real(), mark.parent_path()));
+  HW_TRY(Store::Format(data, cluster->config.run, arguments.region));
+  HW_TRY(ReplaceFile(FileSystem::Real(), mark, AsBytes(data.string() + "\n")));
+  fmt::print("formatted {}\n", data.string());
+  return {};
+}
+
+Status RunServe(const Arguments& arguments) {
+  const Signals stop{SIGTERM, SIGINT};
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  AllowManyConnections();
+  auto options = OptionsFor(arguments);
+  HW_TRY(options);
+  spdlog::set_pattern(fmt::format("%Y-%m-%d %T.%e {} %^%l%$: %v", arguments.region));
+
+  std::once_flag once;
+  Status outcome;
+  options->on_fatal = [&](const Error& error) {
+    std::call_once(once, [&] { outcome = error; });
+    ::kill(::getpid(), SIGTERM);
+  };
+  {
+    const auto hub = Hub::Start(*std::move(options));
+    HW_TRY(hub);
+    while (stop.Wait(std::chrono::hours(1)) == 0) {
+    }
+    spdlog::info("stopping");
+    ::alarm(kStopLimitS);
+  }
+  return outcome;
+}
+
+}  // namespace headwater
