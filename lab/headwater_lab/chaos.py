@@ -109,6 +109,6 @@ def _disk_losses(dice: random.Random, cluster: Scenario) -> list[Table]:
     events = []
     for target in targets:
         event = {"at_s": _seconds(dice, 8, FAULTS_UNTIL_S), "target": [target]}
-        kind = dice.choice([{"do": "wipe"}, {"do": "old_disk", "age_s": _seconds(dice, 1, 8)}])
-        events.append(event | kind | {"for_s": _seconds(dice, 0.2, 6)})
+        kinds: list[Table] = [{"do": "wipe"}, {"do": "old_disk", "age_s": _seconds(dice, 1, 8)}]
+        events.append(event | dice.choice(kinds) | {"for_s": _seconds(dice, 0.2, 6)})
     return events

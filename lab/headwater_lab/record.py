@@ -171,7 +171,7 @@ class Record:
 def first_seen(lines: Iterable[Line]) -> dict[int, float]:
     out: dict[int, float] = {}
     for line in lines:
-        out |= dict.fromkeys(range(len(out), line["version"] + 1), line["t"])
+        out |= dict.fromkeys(range(len(out), line["version"] + 1), float(line["t"]))
     return out
 
 

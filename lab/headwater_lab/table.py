@@ -36,7 +36,7 @@ class Table:
         raise UsageError(f"{self._prefix}{key} is {found}; {fix}")
 
     def number(self, key: str, low: float, high: float, default: float | None = None) -> float:
-        value = self._values.get(key, default)
+        value: Any = self._values.get(key, default)
         if not _is_number(value, low, high):
             self.refuse(key, f"give a number from {low:g} to {high:g}")
         return float(value)
@@ -45,7 +45,7 @@ class Table:
         return self.number(key, low, high) if key in self else None
 
     def integer(self, key: str, low: int, high: int, default: int | None = None) -> int:
-        value = self._values.get(key, default)
+        value: Any = self._values.get(key, default)
         if not _is_number(value, low, high) or value != int(value):
             self.refuse(key, f"give a whole number from {low} to {high}")
         return int(value)
@@ -53,14 +53,14 @@ class Table:
     def numbers(
         self, key: str, low: float, high: float, default: Sequence[float]
     ) -> tuple[float, ...]:
-        value = self._values.get(key, default)
+        value: Any = self._values.get(key, default)
         values = value if isinstance(value, list | tuple) else [value]
         if not all(_is_number(item, low, high) for item in values):
             self.refuse(key, f"give a list of numbers from {low:g} to {high:g}")
         return tuple(float(item) for item in values)
 
     def flag(self, key: str, default: bool) -> bool:
-        value = self._values.get(key, default)
+        value: Any = self._values.get(key, default)
         if not isinstance(value, bool):
             self.refuse(key, "write true or false, without quotes")
         return value
@@ -79,7 +79,7 @@ class Table:
         return tuple(values)
 
     def choice(self, key: str, choices: Sequence[str], default: str | None = None) -> str:
-        value = self._values.get(key, default)
+        value: Any = self._values.get(key, default)
         if value not in choices:
             self.refuse(key, f"use one of {', '.join(shown(choice) for choice in choices)}")
         return str(value)

@@ -42,7 +42,7 @@ class Watch:
                 elif line["event"] == "step":
                     self.steps += 1
                     if line.get("loss") is not None:
-                        smooth = self._losses.get(name, line["loss"])
+                        smooth = self._losses.get(name, float(line["loss"]))
                         self._losses[name] = 0.9 * smooth + 0.1 * line["loss"]
 
     def training_loss(self) -> float | None:

@@ -1,0 +1,295 @@
+"""The checker passes a real record, and fails it once it is falsified in any one way."""
+
+import dataclasses
+import json
+from pathlib import Path
+
+import pytest
+from headwater_lab.checks import CHECKS, violations_in
+from headwater_lab.figures import figures_of
+from headwater_lab.folder import RunFolder
+from headwater_lab.page import page_of
+from headwater_lab.record import Record, only
+from headwater_lab.report import report_of
+from lab_testing import lab, passing_report
+
+FORGERIES = []
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    out = tmp_path_factory.mktemp("checked")
+    passing_report(out, "run", Path(__file__).with_name("checked.toml"))
+    return RunFolder(out)
+
+
+def caught_by(check):
+    def register(forge):
+        FORGERIES.append(pytest.param(forge, check, id=forge.__name__))
+        return forge
+
+    return register
+
+
+def site(record, name):
+    return next(lines for site, lines in record.sites.items() if site.name == f"site:{name}")
+
+
+def region(record, name):
+    return [lines for site, lines in record.sites.items() if site.region.name == name]
+
+
+def observer(record):
+    return record.observers[record.scenario.regions[0]]
+
+
+def entries(record):
+    return [entry for lines in record.observers.values() for entry in only(lines, "entry")]
+
+
+def late_delta(record):
+    """One of oslo's, applied whole when the faults were over and well before the last snapshot."""
+    whole = [delta for delta, kept in record.kept.items() if kept == 1 and delta.startswith("0/")]
+    return sorted(whole, key=record.applied_in)[-4]
+
+
+def judgements_of(record, delta):
+    return [j for entry in entries(record) for j in entry["judgements"] if j["delta"] == delta]
+
+
+def scale_marks(record, updates, factor):
+    for update in updates:
+        for step in update.steps:
+            record.marks[step["mark"]] *= factor
+
+
+def drop(record, lines, event, after_s):
+    lines[:] = [x for x in lines if x["event"] != event or x["t"] < record.begin + after_s]
+
+
+def act(record, event, **fields):
+    record.actions.append({"t": record.begin + 20, "event": event, **fields})
+
+
+@caught_by("one_chain")
+def two_hubs_show_different_entries(record):
+    only(observer(record), "entry")[5]["digest"] = "0" * 32
+
+
+@caught_by("one_chain")
+def an_entry_has_another_parent(record):
+    for entry in entries(record):
+        entry["parent"] = "0" * 32 if entry["index"] == 5 else entry["parent"]
+
+
+@caught_by("never_rolled_back")
+def a_hub_rolls_back(record):
+    versions = only(observer(record), "version")
+    observer(record).append(versions[-3] | {"t": versions[-1]["t"]})
+
+
+@caught_by("on_a_majority_of_disks")
+def a_version_is_acknowledged_early(record):
+    for disk in only(record.actions, "disk")[:2]:
+        disk["found"]["version"] = max(record.acknowledged) - 1
+
+
+@caught_by("judged_once_in_order")
+def a_delta_is_judged_twice(record):
+    again = judgements_of(record, late_delta(record))[0]
+    for entry in entries(record):
+        entry["judgements"] += [again] * (entry["index"] == record.ledger[-1]["index"])
+
+
+@caught_by("receipts_hold")
+def a_delta_gets_no_verdict(record):
+    for entry in entries(record):
+        entry["judgements"] = [j for j in entry["judgements"] if j["delta"][0] != "2"]
+
+
+@caught_by("receipts_hold")
+def an_update_goes_into_two_deltas(record):
+    lines = site(record, "lima/0")
+    lines.append(only(lines, "receipt")[0] | {"delta": only(lines, "receipt")[-1]["delta"]})
+
+
+@caught_by("lookups_agree")
+def a_look_up_forgets_a_verdict(record):
+    next(line for line in record.lookups if line.get("delta") == late_delta(record))["verdict"] = (
+        "pending"
+    )
+
+
+@caught_by("applied_exactly_once")
+def a_delta_is_applied_twice(record):
+    scale_marks(record, record.carried[late_delta(record)], 2)
+
+
+@caught_by("applied_exactly_once")
+def a_delta_is_dropped(record):
+    scale_marks(record, record.carried[late_delta(record)], 0)
+
+
+@caught_by("applied_exactly_once")
+def one_update_is_dropped(record):
+    scale_marks(record, record.carried[late_delta(record)][:1], 0)
+
+
+@caught_by("applied_exactly_once")
+def a_delta_is_applied_twice_by_a_lossy_codec(record):
+    record.scenario = dataclasses.replace(record.scenario, hub={"beat": "fastest"})
+    a_delta_is_applied_twice(record)
+
+
+@caught_by("applied_exactly_once")
+def a_delta_is_dropped_by_a_lossy_codec(record):
+    record.scenario = dataclasses.replace(record.scenario, hub={"beat": "fastest"})
+    a_delta_is_dropped(record)
+
+
+@caught_by("applied_exactly_once")
+def a_refused_delta_is_applied(record):
+    for judgement in judgements_of(record, late_delta(record)):
+        judgement["verdict"] = "refused_stale"
+
+
+@caught_by("applied_exactly_once")
+def poison_reaches_the_model(record):
+    record.marks[-1] = float("nan")
+
+
+@caught_by("not_stale")
+def a_stale_delta_is_applied(record):
+    delta = late_delta(record)
+    for judgement in judgements_of(record, delta):
+        judgement["base"] = record.judgements[delta].parent - record.scenario.max_staleness - 1
+
+
+@caught_by("bases_match_sites")
+def stale_work_gets_a_new_label(record):
+    for lines in region(record, "lima"):
+        for model in only(lines, "model"):
+            model.update(version=0, digest=only(lines, "join")[0]["digest"])
+
+
+@caught_by("one_digest_per_version")
+def a_site_gets_another_digest(record):
+    only(site(record, "lima/0"), "model")[-1]["digest"] = "0" * 32
+
+
+@caught_by("sites_never_go_back")
+def a_restarted_site_gets_an_older_version(record):
+    first, second = only(site(record, "oslo/2"), "join")
+    second.update(version=first["version"], digest=first["digest"])
+
+
+@caught_by("silent_sites_removed")
+def a_paused_site_stays_a_member(record):
+    for lines in region(record, "oslo"):
+        for model in only(lines, "model"):
+            model["members"].append("oslo-1")
+
+
+@caught_by("slow_sites_kept")
+def the_slow_site_is_removed(record):
+    for lines in region(record, "oslo"):
+        for model in only(lines, "model"):
+            if model["t"] > record.begin + 30:
+                model["members"].remove("oslo-0")
+
+
+@caught_by("sites_keep_running")
+def a_site_fails(record):
+    act(record, "exit", name="site:oslo/0", code=1, detail="it failed")
+
+
+@caught_by("rounds_go_on")
+def a_cut_off_region_stops_its_rounds(record):
+    for lines in region(record, "tokyo"):
+        drop(record, lines, "model", after_s=4)
+
+
+@caught_by("regions_rejoin")
+def a_hub_never_catches_up(record):
+    drop(record, record.observers[record.scenario.regions[1]], "version", after_s=4)
+
+
+@caught_by("no_loss_spike")
+def the_loss_jumps_at_the_rejoin(record):
+    healed = record.begin + 12
+    back = min(
+        version
+        for delta in record.kept
+        if delta[0] == "1" and record.acknowledged[version := record.applied_in(delta)] > healed
+    )
+    for version in record.acknowledged:
+        act(record, "loss", version=version, loss=2.5 if version >= back else 2.0)
+
+
+@caught_by("hubs_keep_running")
+def a_hub_crashes(record):
+    act(record, "exit", name="hub:oslo", code=-6, detail="it crashed")
+
+
+@caught_by("versions_go_on")
+def versions_carry_no_new_work(record):
+    for entry in entries(record):
+        for judgement in entry["judgements"] if entry["t"] > record.begin + 4 else []:
+            judgement["tokens"] = 0
+
+
+@caught_by("within_budget")
+def a_hub_overspends(record):
+    for sample in record.wan[len(record.wan) // 2 :]:
+        sample["regions"][2]["offered_in"] += 5.2e6
+
+
+@caught_by("queues_bounded")
+def a_queue_grows(record):
+    record.wan[-1]["regions"][0]["queue_hist"]["4000"] = 10**6
+
+
+@pytest.mark.parametrize(("forge", "check"), FORGERIES)
+def test_a_falsified_record_is_caught(folder, forge, check):
+    record = Record.load(folder)
+    forge(record)
+    without_cached_facts = dataclasses.replace(record)
+    assert check in {violation["check"] for violation in violations_in(without_cached_facts)}
+
+
+def test_every_check_has_a_forgery():
+    assert {forgery.values[1] for forgery in FORGERIES} == {check.__name__ for _, check in CHECKS}
+
+
+def test_check_makes_the_same_report_again(folder):
+    before = json.loads(folder.report_json.read_text())
+    folder.report_json.unlink()
+    assert lab("check", folder.root).returncode == 0
+    assert json.loads(folder.report_json.read_text()) == before
+    assert (before["violations"], before["unchecked"]) == (
+        [],
+        ["P6's loss spike, since this model has no loss"],
+    )
+
+
+def test_missing_steps_lower_busy_and_refusals_lower_goodput(folder):
+    record = Record.load(folder)
+    real = figures_of(record, None)
+    for lines in record.sites.values():
+        lines[:] = [line for line in lines if line["event"] != "step" or line["step"] % 2]
+    for entry in entries(record):
+        for judgement in entry["judgements"]:
+            judgement["verdict"] = (
+                "refused_stale" if judgement["delta"][0] == "2" else judgement["verdict"]
+            )
+    forged = figures_of(dataclasses.replace(record), None)
+    assert forged["busy"] == pytest.approx(real["busy"] / 2, rel=0.05)
+    assert (real["worst_region_goodput"] > 0, forged["worst_region_goodput"]) == (True, 0)
+
+
+def test_the_page_escapes_what_processes_said(folder):
+    record = Record.load(folder)
+    act(record, "exit", name="hub:oslo", code=1, detail="<script>alert(1)</script>")
+    page = page_of(record, report_of(record, None))
+    assert "&lt;script&gt;alert(1)" in page
+    assert "<script" not in page

@@ -1,0 +1,82 @@
+"""Whole clusters of the real programs."""
+
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from lab_testing import LAB, SCENARIOS, SMOKE, lab, passing_report
+
+
+def processes_under(out):
+    found = []
+    for file in Path("/proc").glob("[0-9]*/cmdline"):
+        try:
+            found += [file.parent.name] * (str(out).encode() in file.read_bytes())
+        except OSError:
+            continue
+    return found
+
+
+def test_every_kind_of_event_keeps_the_promises(tmp_path):
+    report = passing_report(tmp_path, "run", SCENARIOS / "every-event.toml")
+    assert all(link["bytes_out"] > 0 for link in report["wan"].values())
+    assert not (tmp_path / "scratch").exists()
+    assert not processes_under(tmp_path)
+
+
+def test_chaos_seeds_keep_the_promises(tmp_path):
+    result = lab("chaos", "--seed", "1-2", "--jobs", 2, "--out", tmp_path)
+    if "needs the WAN emulator" in result.stdout:
+        pytest.skip(result.stdout)
+    assert (result.returncode, "2 of 2 seeds passed" in result.stdout) == (0, True), result.stdout
+
+
+def test_the_language_model_learns_on_loopback_and_an_unmet_expectation_fails(tmp_path):
+    overrides = [
+        "model.kind=lm",
+        "model.values=100_000",
+        "duration_s=8",
+        "expect.max_final_loss=0.1",
+    ]
+    result = lab("run", SMOKE, "--out", tmp_path, "--loopback", *(f"--set={o}" for o in overrides))
+    assert (result.returncode, "Running on loopback" in result.stdout) == (1, True), result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert (report["violations"], report["unmet"]) == ([], ["max_final_loss"])
+    assert report["final_loss"] < report["loss"][0][1]
+    assert "P8, since the run was on loopback" in report["unchecked"]
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_nothing_outlives_the_lab(tmp_path, number):
+    command = [*LAB, "run", SMOKE, "--out", tmp_path, "--set", "duration_s=200"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as child:
+        assert any("Every site has its model" in line for line in child.stdout)
+        assert len(processes_under(tmp_path)) >= 11
+        child.send_signal(number)
+    deadline = time.monotonic() + 30
+    while processes_under(tmp_path) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    assert not processes_under(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ([SMOKE, "--set", "hub.wan_bitz=4"], "wan_bitz"),
+        ([SMOKE, "--bin", "/nonexistent"], "run `make build`"),
+        ([SCENARIOS / "every-event.toml", "--loopback"], "needs the WAN emulator"),
+    ],
+)
+def test_what_cannot_run_is_refused(tmp_path, arguments, message):
+    result = lab("run", *arguments, "--out", tmp_path)
+    assert (result.returncode, message in result.stderr) == (2, True), result.stderr
+
+
+def test_a_folder_with_other_files_is_left_alone(tmp_path):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs/mine").write_text("mine")
+    assert lab("run", SMOKE, "--out", tmp_path).returncode == 2
+    assert (tmp_path / "logs/mine").read_text() == "mine"
