@@ -88,6 +88,9 @@ void TlsChannel::LimitHandshake(Duration timeout) {
   deadline_.async_wait([weak = weak_from_this()](std::error_code cancelled) {
     const auto self = weak.lock();
     if (!cancelled && self && !self->established_) {
+      // A reset, so that a paused listener doesn't answer every attempt when it wakes.
+      std::error_code ignored;
+      self->socket_.set_option(asio::socket_base::linger(true, 0), ignored);
       self->Fail({ErrorCode::kUnavailable, "no answer in time"});
     }
   });

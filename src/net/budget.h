@@ -1,0 +1,49 @@
+// One direction of a link's budget.
+#pragma once
+
+#include <deque>
+
+#include "base/time.h"
+
+namespace headwater {
+
+// The budget is promised over every span of this length.
+inline constexpr Duration kBudgetSpan = std::chrono::seconds(5);
+
+// A token bucket keeps traffic smooth, at what the link carries now. A sliding sum keeps the
+// promise: bytes seen in the last span, plus bytes allowed but not seen yet, fit the budget.
+class Budget {
+ public:
+  Budget(double budget_bytes_per_s, Instant now);
+
+  // `link_bytes_per_s` is at most the budget. Bytes allowed now reach the link after `lead` at the
+  // earliest.
+  void Advance(Instant now, double link_bytes_per_s, Duration lead = {});
+
+  // Whether more may go, when `unseen_bytes` were allowed earlier and may come at any moment.
+  [[nodiscard]] bool Allows(double unseen_bytes) const;
+  // The same for small messages, which may run a little ahead.
+  [[nodiscard]] bool AllowsUrgent() const;
+
+  void Allow(double bytes) { tokens_ -= bytes; }
+  void See(double bytes);
+  void Spend(double bytes) {
+    Allow(bytes);
+    See(bytes);
+  }
+
+ private:
+  struct Bin {
+    Instant end;
+    double bytes = 0;
+  };
+
+  double span_bytes_;
+  double depth_bytes_ = 0;
+  double tokens_ = 0;
+  Instant now_;
+  std::deque<Bin> bins_;
+  double seen_bytes_ = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,115 @@
+#include "net/mesh.h"
+
+#include <atomic>
+#include <thread>
+
+#include "base/check.h"
+#include "net/sessions.h"
+
+namespace headwater {
+namespace {
+
+class SocketMesh final : public Mesh {
+ public:
+  SocketMesh(const ClusterConfig& config, RegionId self, const TlsContext& tls, Receivers receivers)
+      : self_(self),
+        regions_(config.regions.size()),
+        receivers_(std::move(receivers)),
+        sessions_(io_, config, self, tls,
+                  {.on_item = [this](Item item) { Deliver(std::move(item)); },
+                   .on_link =
+                       [this](const LinkState& link) {
+                         bytes_per_s_ = link.bytes_per_s;
+                         live_backlog_bytes_ = link.live_backlog_bytes;
+                       }}) {}
+
+  ~SocketMesh() override {
+    io_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  Status Run(const TlsContext& tls, const std::string& address) {
+    auto listener = Listener::Open(io_, tls, address, [this](std::shared_ptr<Channel> channel) {
+      sessions_.Accept(std::move(channel));
+    });
+    if (!listener.ok()) return listener.error();
+    listener_ = *std::move(listener);
+    thread_ = std::thread([this] { io_.run(); });
+    return {};
+  }
+
+  void Send(RegionId to, std::string message) override {
+    const bool small = message.size() <= kSmallMessageBytes;
+    Post({.origin = self_,
+          .target = to,
+          .priority = small ? wire::SMALL_MESSAGE : wire::LARGE_MESSAGE,
+          .body = MakeBlob(CopyBytes(AsBytes(message)))});
+  }
+
+  void Send(RegionId to, Parcel parcel) override {
+    HW_CHECK(parcel.header.size() <= kMaxParcelHeaderBytes);
+    Post({.origin = self_,
+          .target = to,
+          .priority = parcel.lane == Lane::kLive ? wire::LIVE : wire::CATCH_UP,
+          .order = parcel.order,
+          .group = parcel.group,
+          .header = std::move(parcel.header),
+          .body = parcel.body ? std::move(parcel.body) : MakeBlob({})});
+  }
+
+  void Cancel(std::uint64_t group) override {
+    asio::post(io_, [this, group] { sessions_.Cancel(group); });
+  }
+
+  [[nodiscard]] LinkState link() const override { return {bytes_per_s_, live_backlog_bytes_}; }
+
+ private:
+  void Post(Item item) {
+    HW_CHECK(item.target < regions_ && item.target != self_);
+    asio::post(io_, [this, item = std::move(item)]() mutable { sessions_.Add(std::move(item)); });
+  }
+
+  void Deliver(Item item) const {
+    if (!item.is_message()) {
+      receivers_.on_parcel(item.origin, std::move(item.header), std::move(item.body));
+      return;
+    }
+    const auto* text = reinterpret_cast<const char*>(item.body->data());
+    receivers_.on_message(item.origin, std::string(text, text + item.body->size()));
+  }
+
+  RegionId self_;
+  std::size_t regions_;
+  Receivers receivers_;
+  std::atomic<double> bytes_per_s_;
+  std::atomic<std::uint64_t> live_backlog_bytes_;
+  asio::io_context io_{1};
+  Sessions sessions_;
+  std::unique_ptr<Listener> listener_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Mesh>> Mesh::Start(const ClusterConfig& config, RegionId self,
+                                          TlsContext tls, Receivers receivers) {
+  HW_CHECK(self < config.regions.size());
+  const RegionConfig& region = config.regions[self];
+  const Identity& identity = tls.identity();
+  if (identity.role != Role::kHub || identity.region != region.name || identity.run != config.run) {
+    return Error{ErrorCode::kInvalid, std::string("the credential is for a ") +
+                                          (identity.role == Role::kHub ? "hub" : "site") + " of '" +
+                                          identity.region + "' in run '" + identity.run +
+                                          "': use the hub's of '" + region.name + "' in run '" +
+                                          config.run + "'"};
+  }
+  for (const RegionConfig& any : config.regions) {
+    if (any.budget_mbit_s > 0) continue;
+    return Error{ErrorCode::kInvalid, "region '" + any.name + "' needs a budget_mbit_s above 0"};
+  }
+  auto mesh = std::make_unique<SocketMesh>(config, self, tls, std::move(receivers));
+  if (const Status status = mesh->Run(tls, region.hub_address); !status.ok()) return status.error();
+  return std::unique_ptr<Mesh>(std::move(mesh));
+}
+
+}  // namespace headwater

@@ -1,0 +1,41 @@
+// Joins the chunks of one session, which arrive on several connections in any order.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "headwater/result.h"
+#include "net/item.h"
+
+namespace headwater {
+
+// It holds only bytes that have arrived, whatever size a chunk claims for its item.
+class Reassembly {
+ public:
+  Reassembly(RegionId self, RegionId peer, std::size_t regions, std::uint64_t max_bytes)
+      : self_(self), peer_(peer), regions_(regions), max_bytes_(max_bytes) {}
+
+  // Returns the item that this chunk completes, if any. After an error, end the session.
+  Result<std::optional<Item>> Add(const wire::Chunk& chunk, Bytes body);
+
+ private:
+  struct Partial {
+    std::uint64_t item_bytes = 0;
+    std::uint64_t missing_bytes = 0;
+    std::uint64_t held_bytes = 0;
+    Item item;
+    std::map<std::uint64_t, Bytes> parts;  // By offset.
+  };
+
+  [[nodiscard]] Result<Item> Describe(const wire::Chunk& first) const;
+  static Result<std::optional<Item>> Join(Partial partial);
+
+  RegionId self_;
+  RegionId peer_;
+  std::size_t regions_;
+  std::uint64_t max_bytes_;
+  std::uint64_t held_bytes_ = 0;
+  std::map<std::uint64_t, Partial> partials_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,25 @@
+#include "net/routes.h"
+
+#include <algorithm>
+
+namespace headwater {
+
+std::set<RegionId> Routes::Cuts() const {
+  std::set<RegionId> cuts;
+  for (RegionId peer = 0; peer < neighbours_.size(); ++peer) {
+    if (peer != self_ && !direct(peer)) cuts.insert(peer);
+  }
+  return cuts;
+}
+
+std::vector<RegionId> Routes::Relays(RegionId target) const {
+  std::vector<RegionId> relays;
+  for (RegionId peer = 0; peer < neighbours_.size(); ++peer) {
+    const auto& cuts = neighbours_[peer].cuts;
+    if (peer != target && direct(peer) && cuts && !cuts->contains(target)) relays.push_back(peer);
+  }
+  std::ranges::sort(relays, {}, [&](RegionId peer) { return round_trip(peer); });
+  return relays;
+}
+
+}  // namespace headwater

@@ -1,0 +1,43 @@
+// Which neighbour carries traffic for which region.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/time.h"
+#include "headwater/types.h"
+
+namespace headwater {
+
+class Routes {
+ public:
+  Routes(RegionId self, std::size_t regions) : self_(self), neighbours_(regions) {}
+
+  // Empty when this hub's session to `peer` is down.
+  void SetDirect(RegionId peer, std::optional<Duration> round_trip) {
+    neighbours_[peer].round_trip = round_trip;
+  }
+  // The regions that `peer` says it can't reach directly.
+  void SetCuts(RegionId peer, std::set<RegionId> cuts) { neighbours_[peer].cuts = std::move(cuts); }
+
+  [[nodiscard]] bool direct(RegionId peer) const { return round_trip(peer).has_value(); }
+  [[nodiscard]] std::optional<Duration> round_trip(RegionId peer) const {
+    return neighbours_[peer].round_trip;
+  }
+  // The peers that this hub can't reach directly.
+  [[nodiscard]] std::set<RegionId> Cuts() const;
+  // The neighbours that reach `target`, nearest first.
+  [[nodiscard]] std::vector<RegionId> Relays(RegionId target) const;
+
+ private:
+  struct Neighbour {
+    std::optional<Duration> round_trip;
+    std::optional<std::set<RegionId>> cuts;  // Empty until it has said.
+  };
+
+  RegionId self_;
+  std::vector<Neighbour> neighbours_;
+};
+
+}  // namespace headwater

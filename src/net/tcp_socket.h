@@ -1,0 +1,45 @@
+// Linux's TCP options and counters.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace headwater {
+
+// What crossed the wire in some span of time.
+struct WireUse {
+  // Of TCP and IP, pure acknowledgements included.
+  std::uint64_t header_bytes_out = 0;
+  std::uint64_t header_bytes_in = 0;
+  std::uint64_t retransmitted_bytes = 0;
+  std::uint64_t acknowledged_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t unsent_bytes = 0;  // Left in the kernel at the end.
+
+  WireUse& operator+=(const WireUse& other);
+};
+
+// Asks for BBR, makes the socket writable only while less than `unsent_bytes` wait in it, and makes
+// closing it discard them. Returns whether the kernel agreed to BBR.
+bool TuneForWan(int socket, std::uint64_t unsent_bytes);
+
+Duration MinRoundTrip(int socket);
+
+class WireMeter {
+ public:
+  explicit WireMeter(bool ipv6);
+
+  // Since the last call, or since the socket connected.
+  WireUse Take(int socket);
+
+ private:
+  std::uint64_t header_bytes_;
+  std::uint32_t segments_out_ = 0;  // These two wrap around.
+  std::uint32_t segments_in_ = 0;
+  std::uint64_t retransmitted_bytes_ = 0;
+  std::uint64_t acknowledged_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,157 @@
+// Every decision about a hub's WAN traffic, with no sockets and no clock.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/config.h"
+#include "headwater/result.h"
+#include "net/budget.h"
+#include "net/credit.h"
+#include "net/link_estimator.h"
+#include "net/outbox.h"
+#include "net/reassembly.h"
+#include "net/routes.h"
+#include "net/tcp_socket.h"
+#include "net/wan.h"
+#include "net/watchdog.h"
+
+namespace headwater {
+
+// A frame's bytes in the TCP stream.
+std::uint64_t StreamBytes(const wire::Frame& frame, std::size_t body_bytes);
+
+// Which of a peer's connections a frame goes on.
+enum class Path {
+  kControl,
+  kBulk,   // Any bulk connection that has room.
+  kReply,  // The connection of the peer's own session that it last used.
+};
+
+// What Traffic asks of the sockets. None of these may call it back.
+class Carrier {
+ public:
+  virtual ~Carrier() = default;
+
+  [[nodiscard]] virtual bool HasRoom(RegionId peer, Path path) const = 0;
+  // Requires room. `owner` keeps `body` alive.
+  virtual void Carry(RegionId peer, Path path, wire::Frame frame, Blob owner, ByteView body) = 0;
+  virtual void Deliver(Item item) = 0;
+};
+
+// An outbound session carries this hub's data to a peer, and an inbound one the peer's to this hub.
+// Call Advance before the other methods, and Pump after them.
+class Traffic {
+ public:
+  Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, Instant now);
+
+  void Advance(Instant now);
+  // Sends what may go now.
+  void Pump();
+
+  // Returns false if the item was dropped for lack of space.
+  bool Add(Item item) { return outbox_.Add(std::move(item), now_); }
+  void Cancel(std::uint64_t group) { outbox_.Cancel(group); }
+
+  void OpenOutbound(RegionId peer, std::uint32_t session, Duration round_trip);
+  void CloseOutbound(RegionId peer);
+  void OpenInbound(RegionId peer, std::uint32_t session);
+  void CloseInbound(RegionId peer);
+
+  // A frame on the inbound session. After an error, close that session.
+  Status OnFrame(RegionId peer, const wire::Frame& frame, Bytes body);
+  // A frame on the outbound session.
+  void OnReply(RegionId peer, const wire::Frame& frame, Path path);
+
+  // Takes the kernel's counters for each peer's two sessions, every kPollGap. Returns the peers
+  // that have stopped answering: close both of their sessions.
+  struct PeerUse {
+    WireUse outbound;
+    WireUse inbound;
+  };
+  std::vector<RegionId> Poll(std::span<const PeerUse> uses);
+
+  // Bytes of handshakes, which no frame accounts for.
+  void Charge(double out_bytes, double in_bytes);
+  [[nodiscard]] bool MayDial() const { return egress_.AllowsUrgent(); }
+
+  // Whether Pump has work that only time holds back.
+  [[nodiscard]] bool waiting() const;
+  [[nodiscard]] LinkState link() const;
+  [[nodiscard]] std::uint64_t chunk_bytes(RegionId peer) const;
+  // How many bulk connections the open outbound session should have.
+  [[nodiscard]] std::size_t bulk_connections(RegionId peer) const;
+
+  static constexpr Duration kPollGap = std::chrono::milliseconds(40);
+
+ private:
+  struct Outbound {
+    std::uint32_t session = 0;
+    std::uint64_t spent_bytes = 0;
+    std::uint64_t granted_bytes = 0;
+    std::uint64_t wanted_bytes = 0;
+    std::uint64_t told_limit_bytes = 0;  // The last spent + wanted that was sent.
+    std::uint64_t spent_at_poll_bytes = 0;
+    double recent_bytes_per_s = 0;
+    Instant sent_at;
+    RoundTripFloor round_trip;
+    Watchdog watchdog;
+    std::optional<std::set<RegionId>> told_cuts;
+  };
+  struct Inbound {
+    std::uint32_t session;
+    Reassembly reassembly;
+    std::uint64_t frames = 0;
+    std::uint64_t told_frames = 0;
+    std::uint64_t told_granted_bytes = 0;
+    std::optional<Instant> feedback_due;
+  };
+  struct Peer {
+    double budget_bytes_per_s = 0;
+    double ingress_bytes_per_s = 0;  // As it last said.
+    std::optional<Outbound> out;
+    std::optional<Inbound> in;
+  };
+
+  // traffic.cc
+  void Meter(std::span<const PeerUse> uses, Duration elapsed);
+
+  // traffic_sending.cc
+  void SendChunks();
+  [[nodiscard]] std::uint64_t Room(RegionId peer, bool small_message) const;
+  void UpdateAsks();
+  void SendAsks();
+  void SendPing(RegionId peer, Path path);
+  void Probe();
+  void AdvertiseCuts();
+  void Emit(RegionId peer, Path path, wire::Frame frame, Blob owner = nullptr, ByteView body = {});
+  void OnFeedback(RegionId peer, const wire::Feedback& feedback);
+
+  // traffic_receiving.cc
+  Status OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body);
+  void SendFeedback();
+  void Reply(RegionId peer, wire::Frame frame);
+  void AttachFeedback(RegionId peer, wire::Frame& frame);
+
+  RegionId self_;
+  Carrier& carrier_;
+  Instant start_;
+  Instant now_;
+  std::vector<Peer> peers_;  // By region, so one is unused.
+  std::uint64_t max_queue_bytes_;
+  Budget egress_;
+  Budget ingress_;
+  LinkEstimator estimator_;
+  Granter granter_;
+  Routes routes_;
+  Outbox outbox_;
+  std::uint64_t unsent_bytes_ = 0;  // In the kernel, at the last poll.
+  Instant polled_at_;
+  Instant held_up_at_;  // When this process last ran late.
+  Instant probe_at_;
+  RegionId probed_ = 0;
+  Instant advertise_at_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,81 @@
+// Traffic's work for its inbound sessions.
+#include <algorithm>
+
+#include "net/traffic.h"
+
+namespace headwater {
+
+Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
+  ++peers_[peer].in.value().frames;
+  granter_.Report(peer, frame.spent_bytes(), frame.wanted_bytes(), ingress_);
+  if (frame.has_feedback()) OnFeedback(peer, frame.feedback());
+  if (frame.has_reach()) {
+    const auto& cuts = frame.reach().unreachable();
+    if (static_cast<std::size_t>(cuts.size()) > peers_.size()) {
+      return Error{ErrorCode::kInvalid, "malformed frame: it lists too many regions"};
+    }
+    routes_.SetCuts(peer, {cuts.begin(), cuts.end()});
+    outbox_.Reroute(now_);
+  }
+  if (frame.ping_us() != 0) {
+    wire::Frame pong;
+    pong.set_pong_us(frame.ping_us());
+    Reply(peer, std::move(pong));
+  }
+  return frame.has_chunk() ? OnChunk(peer, frame.chunk(), std::move(body)) : Status();
+}
+
+Status Traffic::OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body) {
+  auto added = peers_[peer].in.value().reassembly.Add(chunk, std::move(body));
+  if (!added.ok()) return added.error();
+  std::optional<Item>& item = *added;
+  if (item && item->target == self_) {
+    carrier_.Deliver(*std::move(item));
+  } else if (item) {
+    outbox_.Add(*std::move(item), now_);
+  }
+  return {};
+}
+
+// Feedback rides on chunks going the other way. It goes alone only when none came in time.
+void Traffic::SendFeedback() {
+  const double link_bytes_per_s = estimator_.capacity_bytes_per_s();
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    auto& in = peers_[peer].in;
+    if (!in) continue;
+    const auto due_within = [&](Duration delay) {
+      in->feedback_due = std::min(in->feedback_due.value_or(Instant::max()), now_ + delay);
+    };
+    const std::uint64_t untold_bytes = granter_.granted_bytes(peer) - in->told_granted_bytes;
+    if (in->frames != in->told_frames || untold_bytes > 0) due_within(kAcknowledgeDelay);
+    if (untold_bytes >= chunk_bytes(peer) / 2) {
+      // With nothing queued for the peer, no chunk is coming.
+      const std::size_t round = outbox_.backlog_bytes(peer) > 0 ? 2 * (peers_.size() - 1) : 1;
+      due_within(ChunkRound(link_bytes_per_s, round));
+    }
+    if (in->feedback_due && *in->feedback_due <= now_) Reply(peer, {});
+  }
+}
+
+void Traffic::Reply(RegionId peer, wire::Frame frame) {
+  if (!carrier_.HasRoom(peer, Path::kReply)) return;
+  AttachFeedback(peer, frame);
+  egress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
+  carrier_.Carry(peer, Path::kReply, std::move(frame), nullptr, {});
+}
+
+void Traffic::AttachFeedback(RegionId peer, wire::Frame& frame) {
+  auto& in = peers_[peer].in;
+  if (!in) return;
+  in->told_frames = in->frames;
+  in->told_granted_bytes = granter_.granted_bytes(peer);
+  in->feedback_due.reset();
+  wire::Feedback& feedback = *frame.mutable_feedback();
+  feedback.set_session(in->session);
+  feedback.set_granted_bytes(in->told_granted_bytes);
+  feedback.set_frames_received(in->frames);
+  feedback.set_ingress_kbyte_s(
+      static_cast<std::uint64_t>(estimator_.capacity_bytes_per_s() / 1000));
+}
+
+}  // namespace headwater

@@ -1,0 +1,58 @@
+// Notices that a session's peer has stopped answering. An idle session costs nothing.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace headwater {
+
+// A receiver acknowledges every frame within this time.
+inline constexpr Duration kAcknowledgeDelay = std::chrono::milliseconds(200);
+
+// It counts what the peer's process acknowledges, since a paused peer's kernel goes on answering.
+class Watchdog {
+ public:
+  enum class Advice {
+    kNothing,
+    kPoke,  // Ping on another connection, so that a few lost packets don't end the session.
+    kGiveUp,
+  };
+
+  void OnSent(Instant now) {
+    if (sent_++ == acknowledged_) progress_at_ = now;
+    sent_at_ = now;
+  }
+
+  void OnAcknowledged(Instant now, std::uint64_t frames) {
+    if (frames <= acknowledged_ || frames > sent_) return;
+    acknowledged_ = frames;
+    progress_at_ = now;
+  }
+
+  // This process was itself held up, so the silence says nothing about the peer.
+  void Excuse(Instant now) { progress_at_ = now; }
+
+  // `backlog`: the session has more to send, and may be waiting for credit.
+  [[nodiscard]] Advice Check(Instant now, Duration round_trip, bool backlog) const {
+    const bool may_poke = now - sent_at_ >= kPokeGap;
+    if (sent_ == acknowledged_) return backlog && may_poke ? Advice::kPoke : Advice::kNothing;
+    const Duration silence = now - progress_at_;
+    if (silence >= std::max(kPatience, kPatientRoundTrips * round_trip)) return Advice::kGiveUp;
+    const bool overdue = silence >= round_trip + 2 * kAcknowledgeDelay;
+    return overdue && may_poke ? Advice::kPoke : Advice::kNothing;
+  }
+
+ private:
+  static constexpr Duration kPatience = std::chrono::seconds(2);
+  static constexpr int kPatientRoundTrips = 6;
+  static constexpr Duration kPokeGap = std::chrono::milliseconds(300);
+
+  std::uint64_t sent_ = 0;
+  std::uint64_t acknowledged_ = 0;
+  Instant sent_at_;
+  Instant progress_at_;
+};
+
+}  // namespace headwater
