@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <future>
-
 namespace headwater {
 namespace {
 
@@ -36,13 +34,18 @@ void BlockingChannel::Close() {
 }
 
 Status BlockingChannel::Finish(asio::awaitable<Status> operation) {
-  std::future<Status> done = asio::co_spawn(io_, std::move(operation), asio::use_future);
+  Status status;
+  bool finished = false;
+  asio::co_spawn(io_, std::move(operation), [&](const std::exception_ptr& thrown, Status result) {
+    if (thrown) std::rethrow_exception(thrown);
+    status = std::move(result);
+    finished = true;
+  });
   io_.restart();
   io_.run_for(timeout_);
-  timed_out_ = done.wait_for(Duration::zero()) != std::future_status::ready;
+  timed_out_ = !finished;
   if (timed_out_ && channel_) channel_->Close();
   io_.run();
-  Status status = done.get();
   if (timed_out_ && channel_) {
     status = Error{ErrorCode::kUnavailable, fmt::format("no answer in {} s", ToSeconds(timeout_))};
   }

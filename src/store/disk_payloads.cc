@@ -111,7 +111,7 @@ Status DiskPayloads::Clear() {
 }
 
 Status DiskPayloads::LoadFile(const Path& path) {
-  auto reader = RecordReader::Open(files_, path, kPayloadMagic);
+  auto reader = RecordReader::Open(files_, path, PayloadFileKind(path));
   HW_TRY(reader);
   const bool named_sealed = path.extension() == kSealed;
   const auto id = ValueOf<StoredId>(reader->Expect(kIdTag).value_or(Bytes()));
@@ -170,7 +170,8 @@ Status DiskPayloads::Put(const PayloadId& id, std::uint32_t shard, ByteView byte
   if (shard >= id.shards || id.shards > kMaxShards) {
     return Refusal(ErrorCode::kInvalid, id.name, fmt::format("has no shard {}", shard));
   }
-  const RecordHeader header = RecordHeader::For(shard, bytes);
+  const RecordHeader header =
+      RecordHeader::For(PayloadFileKind(PathOf(id.name, false)), shard, bytes);
   const std::shared_ptr<Payload> payload = FindOrAdd(id);
   const std::lock_guard writing(payload->writing);
   if (ToStored(payload->id) != ToStored(id)) {
@@ -190,8 +191,9 @@ Status DiskPayloads::Put(const PayloadId& id, std::uint32_t shard, ByteView byte
 }
 
 Status DiskPayloads::Create(Payload& payload) {
-  Bytes start = Preamble(kPayloadMagic);
-  AppendRecord(kIdTag, ViewOf(ToStored(payload.id)), start);
+  const FileKind kind = PayloadFileKind(payload.path);
+  Bytes start = Preamble(kind);
+  AppendRecord(kind, kIdTag, ViewOf(ToStored(payload.id)), start);
   auto file = files_.Open(payload.path, OpenMode::kCreate);
   HW_TRY(file);
   HW_TRY((*file)->Write(0, start));

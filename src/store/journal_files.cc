@@ -16,10 +16,10 @@ constexpr std::uint64_t kRegionTag = kRunTag - 1;
 constexpr std::uint64_t kHeadTag = kRunTag - 2;
 constexpr std::uint64_t kAcceptorTag = kRunTag - 3;
 
-Bytes Start(std::string_view magic, const DiskOwner& owner) {
-  Bytes out = Preamble(magic);
-  AppendRecord(kRunTag, AsBytes(owner.run), out);
-  AppendRecord(kRegionTag, AsBytes(owner.region), out);
+Bytes Start(const FileKind& kind, const DiskOwner& owner) {
+  Bytes out = Preamble(kind);
+  AppendRecord(kind, kRunTag, AsBytes(owner.run), out);
+  AppendRecord(kind, kRegionTag, AsBytes(owner.region), out);
   return out;
 }
 
@@ -69,9 +69,9 @@ const std::string& BootId() {
 }  // namespace
 
 Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder) {
-  auto acceptor = RecordReader::Open(files, folder / kAcceptorFile, kAcceptorMagic);
+  auto acceptor = RecordReader::Open(files, folder / kAcceptorFile, kAcceptorKind);
   HW_TRY(acceptor);
-  auto ledger = RecordReader::Open(files, folder / kLedgerFile, kLedgerMagic);
+  auto ledger = RecordReader::Open(files, folder / kLedgerFile, kLedgerKind);
   HW_TRY(ledger);
 
   JournalScan scan;
@@ -91,21 +91,22 @@ Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder) {
   return scan;
 }
 
-Bytes LedgerStart(const DiskOwner& owner) { return Start(kLedgerMagic, owner); }
+Bytes LedgerStart(const DiskOwner& owner) { return Start(kLedgerKind, owner); }
 
 void AppendEntries(std::uint64_t first_index, std::span<const std::string> manifests, Bytes& out) {
-  for (const std::string& manifest : manifests) AppendRecord(first_index++, AsBytes(manifest), out);
+  for (const std::string& manifest : manifests)
+    AppendRecord(kLedgerKind, first_index++, AsBytes(manifest), out);
 }
 
 Bytes AcceptorFile(const DiskOwner& owner, const DiskHead& head, const std::string& acceptor) {
-  Bytes out = Start(kAcceptorMagic, owner);
-  AppendRecord(kHeadTag, ViewOf(head), out);
-  AppendRecord(kAcceptorTag, AsBytes(acceptor), out);
+  Bytes out = Start(kAcceptorKind, owner);
+  AppendRecord(kAcceptorKind, kHeadTag, ViewOf(head), out);
+  AppendRecord(kAcceptorKind, kAcceptorTag, AsBytes(acceptor), out);
   return out;
 }
 
 std::optional<std::uint64_t> ReadCounter(FileSystem& files, const Path& path) {
-  auto reader = RecordReader::Open(files, path, kCounterMagic);
+  auto reader = RecordReader::Open(files, path, kCounterKind);
   if (!reader.ok()) return std::nullopt;
   const std::optional<Record> record = reader->Next();
   if (!record || !record->body || TextOf(*record->body) != BootId()) return std::nullopt;
@@ -113,8 +114,8 @@ std::optional<std::uint64_t> ReadCounter(FileSystem& files, const Path& path) {
 }
 
 Status WriteCounter(FileSystem& files, const Path& path, std::uint64_t stamp) {
-  Bytes out = Preamble(kCounterMagic);
-  AppendRecord(stamp, AsBytes(BootId()), out);
+  Bytes out = Preamble(kCounterKind);
+  AppendRecord(kCounterKind, stamp, AsBytes(BootId()), out);
   return ReplaceFile(files, path, out);
 }
 

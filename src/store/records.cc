@@ -17,8 +17,9 @@ struct StoredPreamble {
   std::uint32_t check = 0;  // Tells a damaged version from a later one.
 };
 
-std::uint64_t CheckOf(const RecordHeader& header) {
-  return DigestOf(ViewOf(header).first(offsetof(RecordHeader, check))).low;
+std::uint64_t CheckOf(const FileKind& kind, const RecordHeader& header) {
+  return DigestOf(ViewOf(header).first(offsetof(RecordHeader, check))).low ^
+         DigestOf(AsBytes(kind.magic)).low ^ DigestOf(AsBytes(kind.name)).low;
 }
 
 template <typename T>
@@ -28,29 +29,29 @@ bool ReadValue(File& file, std::uint64_t offset, T& value) {
 
 }  // namespace
 
-RecordHeader RecordHeader::For(std::uint64_t tag, ByteView body) {
+RecordHeader RecordHeader::For(const FileKind& kind, std::uint64_t tag, ByteView body) {
   RecordHeader header{.tag = tag, .bytes = body.size(), .digest = DigestOf(body)};
-  header.check = CheckOf(header);
+  header.check = CheckOf(kind, header);
   return header;
 }
 
-Bytes Preamble(std::string_view magic, std::uint32_t version) {
+Bytes Preamble(const FileKind& kind, std::uint32_t version) {
   StoredPreamble preamble{.version = version};
-  magic.copy(preamble.magic.data(), preamble.magic.size());
+  kind.magic.copy(preamble.magic.data(), preamble.magic.size());
   preamble.check = static_cast<std::uint32_t>(
       DigestOf(ViewOf(preamble).first(offsetof(StoredPreamble, check))).low);
   return CopyBytes(ViewOf(preamble));
 }
 
-void AppendRecord(std::uint64_t tag, ByteView body, Bytes& out) {
-  const RecordHeader header = RecordHeader::For(tag, body);
+void AppendRecord(const FileKind& kind, std::uint64_t tag, ByteView body, Bytes& out) {
+  const RecordHeader header = RecordHeader::For(kind, tag, body);
   for (const ByteView part : {ViewOf(header), body})
     out.insert(out.end(), part.begin(), part.end());
 }
 
-Result<RecordReader> RecordReader::Open(FileSystem& files, const Path& path,
-                                        std::string_view magic) {
+Result<RecordReader> RecordReader::Open(FileSystem& files, const Path& path, const FileKind& kind) {
   RecordReader reader;
+  reader.kind_ = kind;
   auto file = files.Open(path, OpenMode::kRead);
   if (!file.ok() && file.error().code == ErrorCode::kNotFound) return reader;
   HW_TRY(file);
@@ -60,7 +61,7 @@ Result<RecordReader> RecordReader::Open(FileSystem& files, const Path& path,
 
   StoredPreamble preamble;
   if (!ReadValue(*reader.file_, 0, preamble) ||
-      !std::ranges::equal(ViewOf(preamble), Preamble(magic, preamble.version))) {
+      !std::ranges::equal(ViewOf(preamble), Preamble(kind, preamble.version))) {
     return reader;
   }
   if (preamble.version != kFormatVersion) {
@@ -77,7 +78,7 @@ Result<RecordReader> RecordReader::Open(FileSystem& files, const Path& path,
 std::optional<Record> RecordReader::Next() {
   Record record{.body_offset = offset_ + sizeof(RecordHeader)};
   if (record.body_offset > size_ || !ReadValue(*file_, offset_, record.header) ||
-      record.header.check != CheckOf(record.header) ||
+      record.header.check != CheckOf(kind_, record.header) ||
       record.header.bytes > size_ - record.body_offset) {
     return std::nullopt;
   }

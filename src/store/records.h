@@ -16,11 +16,16 @@ namespace headwater {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
 
-// Eight characters each.
-inline constexpr std::string_view kLedgerMagic = "HWLEDGER";
-inline constexpr std::string_view kAcceptorMagic = "HWACCEPT";
-inline constexpr std::string_view kPayloadMagic = "HWPAYLOD";
-inline constexpr std::string_view kCounterMagic = "HWCOUNTR";
+// It enters each record's check, so that a record which strays into another file is invalid there.
+struct FileKind {
+  std::string_view magic;  // Eight characters.
+  std::string name;        // Tells apart files with the same magic.
+};
+
+inline const FileKind kLedgerKind{"HWLEDGER"};
+inline const FileKind kAcceptorKind{"HWACCEPT"};
+inline const FileKind kCounterKind{"HWCOUNTR"};
+inline FileKind PayloadFileKind(const Path& path) { return {"HWPAYLOD", path.stem()}; }
 
 // Comes before each record's body.
 struct RecordHeader {
@@ -29,7 +34,7 @@ struct RecordHeader {
   Digest digest;            // Of the body.
   std::uint64_t check = 0;  // Of the fields above, so that a wrong length is never followed.
 
-  static RecordHeader For(std::uint64_t tag, ByteView body);
+  static RecordHeader For(const FileKind& kind, std::uint64_t tag, ByteView body);
 };
 
 template <typename T>
@@ -49,8 +54,8 @@ inline std::string TextOf(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-Bytes Preamble(std::string_view magic, std::uint32_t version = kFormatVersion);
-void AppendRecord(std::uint64_t tag, ByteView body, Bytes& out);
+Bytes Preamble(const FileKind& kind, std::uint32_t version = kFormatVersion);
+void AppendRecord(const FileKind& kind, std::uint64_t tag, ByteView body, Bytes& out);
 
 struct Record {
   RecordHeader header;
@@ -62,7 +67,7 @@ struct Record {
 class RecordReader {
  public:
   // Fails if the file can't be opened, or is of another format version.
-  static Result<RecordReader> Open(FileSystem& files, const Path& path, std::string_view magic);
+  static Result<RecordReader> Open(FileSystem& files, const Path& path, const FileKind& kind);
 
   // Gives nothing at the end, or at a damaged header.
   std::optional<Record> Next();
@@ -73,6 +78,7 @@ class RecordReader {
   [[nodiscard]] std::uint64_t offset() const { return offset_; }
 
  private:
+  FileKind kind_;
   std::unique_ptr<File> file_;
   std::uint64_t size_ = 0;
   std::uint64_t offset_ = 0;

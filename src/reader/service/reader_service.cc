@@ -47,7 +47,14 @@ class Conversation {
  private:
   template <typename Operation>
   Status Await(Operation operation) {
-    std::future<Status> done = asio::co_spawn(channel_->executor(), operation, asio::use_future);
+    // asio::use_future would start a thread pool of its own.
+    std::promise<Status> promise;
+    std::future<Status> done = promise.get_future();
+    asio::co_spawn(
+        channel_->executor(), operation,
+        [promise = std::move(promise)](const std::exception_ptr& thrown, Status status) mutable {
+          promise.set_value(thrown ? Error{ErrorCode::kIo, "out of memory"} : std::move(status));
+        });
     if (done.wait_for(kPatience) != std::future_status::ready) CloseSoon(channel_);
     return done.get();
   }

@@ -1,0 +1,1 @@
+headwater_test(config LINK hw_base)

@@ -1,0 +1,1 @@
+headwater_test(store LINK hw_store)

@@ -1,0 +1,199 @@
+// The store on a disk that fails, loses power and rots.
+#include <set>
+
+#include "store/fixture.h"
+
+namespace headwater {
+namespace {
+
+// A hub that writes at random, and remembers what it was told is durable.
+class Workload {
+ public:
+  explicit Workload(std::uint64_t seed) : random_(seed), disk_(seed) {
+    EXPECT_TRUE(Store::Format(kData, "run", "north", disk_).ok());
+    (*Store::Open(kData, kRuntime, "run", "north", disk_))->journal().SaveAcceptor("0", true);
+    disk_.fails = [this](std::string_view) {
+      if (random_() % 60 == 0) throw Crash();
+      return random_() % 12 == 0;
+    };
+  }
+
+  // From a start to a crash, which is a loss of power half of the time.
+  void Live() {
+    try {
+      const auto store = Store::Open(kData, kRuntime, "run", "north", disk_);
+      if (!store.ok()) return;
+      Check(**store);
+      while (true) Write(**store);
+    } catch (const Crash&) {
+      if (random_() % 2 == 0) return;
+      disk_.LosePower();
+      disk_.Restore(kRuntime, {});
+      may_be_current_ = false;
+    }
+  }
+
+  [[nodiscard]] std::size_t entries() const { return entries_; }
+
+ private:
+  // What a start shows counts as durable from then on.
+  void Check(Store& store) {
+    const JournalContents contents = store.TakeContents();
+    ASSERT_TRUE(contents.trust == DiskTrust::kMaybeOld ||
+                (contents.trust == DiskTrust::kCurrent && may_be_current_));
+    ASSERT_GE(contents.manifests.size(), entries_);
+    entries_ = contents.manifests.size();
+    ASSERT_EQ(contents.manifests, Manifests(entries_));
+    ASSERT_THAT(std::stoi(contents.acceptor), testing::AnyOf(vote_, vote_ + 1));
+    vote_ = std::stoi(contents.acceptor);
+    const std::vector<std::uint64_t> sealed = CheckPayloads(store.payloads());
+    ASSERT_THAT(sealed, testing::IsSupersetOf(sealed_));
+    sealed_.insert(sealed.begin(), sealed.end());
+  }
+
+  void Write(Store& store) {
+    const std::uint64_t version = random_() % 6;
+    switch (random_() % 4) {
+      case 0:
+        may_be_current_ = true;
+        store.journal().SaveAcceptor(std::to_string(vote_ + 1), true);
+        ++vote_;
+        return;
+      case 1: {
+        const std::vector<std::string> all = Manifests(entries_ + 1 + random_() % 3);
+        store.journal().AppendManifests(std::span(all).subspan(entries_));
+        entries_ = all.size();
+        return;
+      }
+      case 2:
+        if (PutAndSeal(store.payloads(), version).ok()) sealed_.insert(version);
+        return;
+      default:
+        sealed_.erase(version);
+        store.payloads().Remove(StepId(version).name);
+    }
+  }
+
+  std::mt19937_64 random_;
+  FakeDisk disk_;
+  std::size_t entries_ = 0;
+  int vote_ = 0;
+  std::set<std::uint64_t> sealed_;
+  bool may_be_current_ = true;
+};
+
+TEST_F(StoreTest, WhatWasAcknowledgedSurvivesFailedCallsCrashesAndPowerLoss) {
+  std::size_t entries = 0;
+  for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Workload workload(seed);
+    for (int life = 0; life < 30 && !HasFailure(); ++life) workload.Live();
+    entries += workload.entries();
+  }
+  EXPECT_GT(entries, 10'000);
+}
+
+TEST_F(StoreTest, ACrashAtAnyCallLeavesTheDiskCurrent) {
+  Populate();
+  for (int calls = 0; calls < 40; ++calls) {
+    disk_.fails = [left = calls](std::string_view) mutable {
+      return left-- == 0 ? throw Crash() : false;
+    };
+    EXPECT_THROW(for (Restart();;) store_->journal().AppendManifests(Manifests(1)), Crash);
+    disk_.fails = [](std::string_view) { return false; };
+    EXPECT_EQ(Restart().trust, DiskTrust::kCurrent) << calls;
+  }
+}
+
+TEST_F(StoreTest, APayloadWhoseFsyncFailedIsWrittenAgainBeforeItIsSealed) {
+  Populate();
+  disk_.fails = [](std::string_view call) { return call == "sync"; };
+  EXPECT_FALSE(PutAndSeal(store_->payloads(), 2).ok());
+  disk_.fails = [](std::string_view) { return false; };
+  EXPECT_FALSE(store_->payloads().Seal(StepId(2).name).ok());
+  Restart();
+  ASSERT_TRUE(store_->payloads().Seal(StepId(2).name).ok());
+  Reboot();
+  EXPECT_THAT(CheckPayloads(store_->payloads()), testing::ElementsAre(1, 2));
+}
+
+class DamageTest : public StoreTest {
+ protected:
+  // Opens `files`, in which only `path` differs from what Populate wrote.
+  void ExpectNoticed(const std::map<Path, Bytes>& files, const Path& path) {
+    disk_.Restore(kData, files);
+    const auto stopped = Store::Inspect(kData, disk_);
+    ASSERT_TRUE(stopped.ok());
+    ASSERT_FALSE(stopped->damage.empty());
+    ASSERT_EQ(disk_.Copy(kData), files);
+
+    const JournalContents contents = Restart();
+    const bool in_journal = path.parent_path() == kData;
+    ASSERT_EQ(contents.trust == DiskTrust::kNone, in_journal);
+    ASSERT_EQ(contents.manifests, Manifests(contents.manifests.size()));
+    ASSERT_EQ(CheckPayloads(store_->payloads()).size(), in_journal ? 1 : 0);
+    ASSERT_TRUE(PutAndSeal(store_->payloads(), 1).ok());
+  }
+};
+
+TEST_F(DamageTest, EveryFlippedBitIsNoticed) {
+  Populate();
+  const auto whole = disk_.Copy(kData);
+  ASSERT_EQ(whole.size(), 3);
+  for (const auto& [path, bytes] : whole) {
+    for (std::size_t bit = 0; bit < bytes.size() * 8; ++bit) {
+      auto files = whole;
+      files[path][bit / 8] ^= std::byte{1} << (bit % 8);
+      ASSERT_NO_FATAL_FAILURE(ExpectNoticed(files, path)) << path << " bit " << bit;
+    }
+  }
+}
+
+TEST_F(DamageTest, EveryTruncationIsNoticed) {
+  Populate();
+  const auto whole = disk_.Copy(kData);
+  for (const auto& [path, bytes] : whole) {
+    for (std::size_t size = 0; size < bytes.size(); ++size) {
+      auto files = whole;
+      files[path].resize(size);
+      ASSERT_NO_FATAL_FAILURE(ExpectNoticed(files, path)) << path << " cut at " << size;
+    }
+  }
+}
+
+TEST_F(DamageTest, MisdirectedWritesNeverYieldWrongBytes) {
+  Populate();
+  const auto whole = disk_.Copy(kData);
+  std::mt19937_64 random(1);
+  const auto pick = [&](auto& files) -> auto& {
+    return std::next(files.begin(), static_cast<int>(random() % files.size()))->second;
+  };
+  for (int trial = 0; trial < 20'000 && !HasFailure(); ++trial) {
+    SCOPED_TRACE(trial);
+    auto files = whole;
+    for (std::uint64_t left = 1 + random() % 3; left > 0; --left) {
+      const Bytes& from = pick(whole);
+      Bytes& to = pick(files);
+      const ByteView run = ByteView(from).subspan(random() % from.size());
+      const std::size_t at = random() % (to.size() + 1);
+      const std::size_t size = random() % (run.size() + 1);
+      to.resize(std::max(to.size(), at + size));
+      std::ranges::copy(run.first(size), to.data() + at);
+    }
+    disk_.Restore(kData, files);
+    const JournalContents contents = Restart();
+    const bool trusted = contents.trust != DiskTrust::kNone;
+    EXPECT_EQ(contents.manifests, Manifests(trusted ? 3 : contents.manifests.size()));
+    EXPECT_EQ(contents.acceptor, trusted ? "vote" : "");
+    CheckPayloads(store_->payloads());
+  }
+}
+
+TEST_F(DamageTest, RotAfterTheStartFailsTheRead) {
+  Populate();
+  disk_.bytes(kData / "payloads" / (StepId(1).name.Hex() + ".sealed")).back() ^= std::byte{1};
+  EXPECT_EQ(store_->payloads().Get(StepId(1).name, 1).error().code, ErrorCode::kCorrupt);
+}
+
+}  // namespace
+}  // namespace headwater

@@ -1,0 +1,125 @@
+// How far a disk is trusted at the start.
+#include "store/fixture.h"
+#include "store/records.h"
+
+namespace headwater {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_F(StoreTest, AnEmptyDiskStaysUntrustedUntilAProcessRecoversOnIt) {
+  EXPECT_EQ(Restart().trust, DiskTrust::kNone);
+  store_->journal().SaveAcceptor("early", false);
+  store_->journal().AppendManifests(Manifests(2));
+  const JournalContents contents = Restart();
+  EXPECT_EQ(contents.trust, DiskTrust::kNone);
+  EXPECT_EQ(contents.manifests, Manifests(2));
+  store_->journal().SaveAcceptor("recovered", true);
+  EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
+}
+
+TEST_F(StoreTest, ADiskIsFormattedUntilItsAcceptorIsSaved) {
+  Restart();  // Serving too early doesn't stand in the way.
+  ASSERT_TRUE(Store::Format(kData, "run", "north", disk_).ok());
+  EXPECT_EQ(Reboot().trust, DiskTrust::kFormatted);
+  EXPECT_EQ(Restart().trust, DiskTrust::kFormatted);
+  store_->journal().SaveAcceptor("early", false);
+  EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
+  EXPECT_THAT(Store::Format(kData, "run", "north", disk_).error().message,
+              HasSubstr("already holds"));
+}
+
+TEST_F(StoreTest, TheCounterVouchesOnlyOnTheSameBoot) {
+  Populate();
+  EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
+  EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
+  const JournalContents contents = Reboot();
+  EXPECT_EQ(contents.trust, DiskTrust::kMaybeOld);
+  EXPECT_EQ(contents.acceptor, "vote");
+  EXPECT_EQ(contents.manifests, Manifests(3));
+  store_->journal().SaveAcceptor("still recovering", false);
+  EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
+}
+
+TEST_F(StoreTest, ACopyFromBeforeAnAppendIsNotCurrent) {
+  Populate();
+  const auto old = disk_.Copy(kData);
+  store_->journal().AppendManifests(Manifests(1));
+  disk_.Restore(kData, old);
+  EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
+}
+
+TEST_F(StoreTest, ACounterThatFailedToMatchNeverMatchesAgain) {
+  Populate();
+  const auto newest = disk_.Copy(kData);
+  disk_.Restore(kData, {});
+  EXPECT_EQ(Restart().trust, DiskTrust::kNone);
+  disk_.Restore(kData, newest);
+  EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
+}
+
+TEST_F(StoreTest, AWriteAheadOfTheCounterIsCurrentAndThenItsPredecessorIsNot) {
+  Populate();
+  const auto old = disk_.Copy(kData);
+  const auto counter = disk_.Copy(kRuntime);
+  store_->journal().SaveAcceptor("next", true);
+  disk_.Restore(kRuntime, counter);
+  EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
+  disk_.Restore(kData, old);
+  EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
+}
+
+TEST_F(StoreTest, ACounterThatCannotBeWrittenDoesNotVouchForAnOldDisk) {
+  Populate();
+  const auto old = disk_.Copy(kData);
+  int creates = 0;
+  disk_.fails = [&](std::string_view call) { return call == "create" && ++creates == 2; };
+  store_->journal().SaveAcceptor("next", true);
+  disk_.Restore(kData, old);
+  EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
+}
+
+TEST_F(StoreTest, ATornTailIsCutButALostEntryIsDamage) {
+  Populate();
+  auto files = disk_.Copy(kData);
+  Bytes& ledger = files[kData / kLedgerFile];
+  const std::size_t whole = ledger.size();
+  ledger.resize(whole + 50, std::byte{0xAB});
+  disk_.Restore(kData, files);
+  EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
+  store_->journal().AppendManifests(std::span<const std::string>(Manifests(4)).last(1));
+  EXPECT_EQ(Restart().manifests, Manifests(4));
+
+  ledger.resize(whole - 1);
+  disk_.Restore(kData, files);
+  for (int start = 0; start < 2; ++start) {
+    const JournalContents contents = Restart();
+    EXPECT_EQ(contents.trust, DiskTrust::kNone);
+    EXPECT_EQ(contents.manifests, Manifests(2));
+  }
+}
+
+TEST_F(StoreTest, AnotherOwnersDiskIsRefusedByNameEvenIfOneFileIsGone) {
+  Populate();
+  for (const std::string_view lost : {std::string_view("none"), kLedgerFile, kAcceptorFile}) {
+    const auto whole = disk_.Copy(kData);
+    ASSERT_TRUE(disk_.Remove(kData / lost).ok());
+    EXPECT_THAT(Store::Open(kData, kRuntime, "other", "north", disk_).error().message,
+                HasSubstr(R"(region "north" in run "run", not of region "north" in run "other")"));
+    EXPECT_EQ(Store::Format(kData, "run", "south", disk_).error().code, ErrorCode::kRefused);
+    disk_.Restore(kData, whole);
+  }
+}
+
+TEST_F(StoreTest, ALaterFormatIsRefusedAndLeftAlone) {
+  Populate();
+  std::ranges::copy(Preamble(kLedgerKind, kFormatVersion + 1),
+                    disk_.bytes(kData / kLedgerFile).begin());
+  const auto before = disk_.Copy(kData);
+  EXPECT_THAT(Store::Open(kData, kRuntime, "run", "north", disk_).error().message,
+              HasSubstr("format version 2"));
+  EXPECT_EQ(disk_.Copy(kData), before);
+}
+
+}  // namespace
+}  // namespace headwater
