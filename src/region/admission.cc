@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kRecentDigests = 4096;
@@ -97,4 +97,4 @@ Status CheckRanks(const SiteEntry& site) {
                "the site's ranks must together hold every value of every tensor exactly once"};
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -10,7 +10,7 @@
 #include "base/time.h"
 #include "region/roster.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 class Admission {
  public:
@@ -54,4 +54,4 @@ class Admission {
 // Fails unless all ranks have the same model and hold each of its values exactly once.
 Status CheckRanks(const SiteEntry& site);
 
-}  // namespace headwater
+}  // namespace headwater::regional

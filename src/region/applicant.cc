@@ -7,7 +7,7 @@
 
 #include "base/convert.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 template <typename... Args>
@@ -89,4 +89,4 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
   return applicant;
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -12,7 +12,7 @@
 #include "proto/site.pb.h"
 #include "region/update.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 inline constexpr std::size_t kMaxSiteNameBytes = 200;
 inline constexpr std::uint32_t kMaxRanks = 4096;
@@ -37,4 +37,4 @@ bool IsSiteName(const std::string& name);
 Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credential,
                             const std::string& region);
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 Exchange::Exchange(const SiteEntry& site, std::shared_ptr<const Layout> layout, bool last)
     : last_(last), update_{.site = site.name, .layout = std::move(layout)} {
@@ -38,4 +38,4 @@ SiteUpdate Exchange::Take() {
   return std::move(update_);
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -10,7 +10,7 @@
 #include "proto/site.pb.h"
 #include "region/roster.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 class Exchange {
  public:
@@ -40,4 +40,4 @@ class Exchange {
   SiteUpdate update_;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

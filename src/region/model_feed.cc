@@ -6,7 +6,7 @@
 
 #include "base/convert.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 proto::Model HeaderOf(proto::Model::Kind kind, const RegionalLabel& label,
@@ -126,4 +126,4 @@ std::optional<ModelFeed::Transfer> ModelFeed::Next(const Follower& follower,
   return std::nullopt;
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

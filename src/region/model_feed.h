@@ -12,7 +12,7 @@
 #include "region/applicant.h"
 #include "region/regional_model.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // Keeps a few differences. A rank further behind gets a copy of P, which all such ranks share, and
 // then the differences since. Memory is bounded however many join at once.
@@ -74,4 +74,4 @@ class ModelFeed {
   bool copying_ = false;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -5,7 +5,7 @@
 
 #include "base/convert.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kDepartedSessions = 4096;
@@ -102,4 +102,4 @@ proto::DeltaId ReceiptBook::IdOf(std::uint64_t sequence) const {
   return ToProto(DeltaId{region_, incarnation_, sequence});
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

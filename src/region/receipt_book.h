@@ -12,7 +12,7 @@
 #include "proto/site.pb.h"
 #include "region/update.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 class ReceiptBook {
  public:
@@ -64,4 +64,4 @@ class ReceiptBook {
   std::deque<proto::Judged> verdicts_;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -7,7 +7,7 @@
 #include <functional>
 #include <utility>
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 // Sites dial again every quarter of a second at most.
@@ -208,8 +208,10 @@ void Region::RunRounds(Instant now) {
   if (effects.close) driver_.Fold(Collect(effects.close->deliveries), effects.close->seconds);
 }
 
-void Region::Call(const SiteEntry& site) {
-  const bool last = AllRanks(site, std::mem_fn(&RankEntry::leaving));
+void Region::Call(SiteEntry& site) {
+  // The first call may be spent on an update that an earlier connection lost.
+  const bool last =
+      std::exchange(site.called, true) && AllRanks(site, std::mem_fn(&RankEntry::leaving));
   exchanges_.try_emplace(site.id, site, admission_.layout(), last);
   proto::ToSite message;
   message.mutable_call()->set_last(last);
@@ -255,4 +257,4 @@ void Region::SendVerdict(ConnectionId connection, const proto::Judged& verdict) 
   driver_.Send(connection, std::move(message));
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

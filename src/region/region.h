@@ -17,7 +17,7 @@
 #include "region/site_log.h"
 #include "region/upload.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // Carries out a Region's orders, in order. No call may wait, or call back before it returns.
 class RegionDriver {
@@ -95,7 +95,7 @@ class Region {
   void FeedModels();
   void SeatSites(Instant now);
   void RunRounds(Instant now);
-  void Call(const SiteEntry& site);
+  void Call(SiteEntry& site);
   void Credit(const SiteEntry& site);
   void EndExchange(SiteId site);
   std::vector<SiteUpdate> Collect(const std::vector<Rounds::Delivery>& deliveries);
@@ -122,4 +122,4 @@ class Region {
   std::map<SiteId, SiteUpdate> delivered_;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

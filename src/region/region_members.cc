@@ -7,7 +7,7 @@
 #include "region/region.h"
 #include "region/screen.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 void Region::OnHello(ConnectionId connection, Applicant applicant, Instant now) {
   const Roster::Clash clash = roster_.ClashOf(applicant);
@@ -189,4 +189,4 @@ void Region::Remove(SiteId site, const std::string& state, const std::string& re
   roster_.Remove(site);
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -10,7 +10,7 @@
 #include "numeric/kernels.h"
 #include "region/median.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 RegionalModel::RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonce)
     : codec_{static_cast<double>(config.lan_bits)},
@@ -183,4 +183,4 @@ Publication RegionalModel::Label(std::vector<EncodedChunk> difference) {
   return publication;
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

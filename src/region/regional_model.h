@@ -12,7 +12,7 @@
 #include "region/regional_vectors.h"
 #include "region/screen.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // A new P.
 struct Publication {
@@ -79,4 +79,4 @@ class RegionalModel {
   std::optional<ClosedDelta> open_;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

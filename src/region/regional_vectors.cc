@@ -8,7 +8,7 @@
 #include "base/runs.h"
 #include "numeric/kernels.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kRunsPerChunk = kChunkValues / kRunValues;
@@ -136,4 +136,4 @@ void RegionalVectors::ForEachChunk(
   drain();
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

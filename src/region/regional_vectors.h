@@ -10,7 +10,7 @@
 #include "numeric/codec.h"
 #include "region/update.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 struct WeightedUpdate {
   const SiteUpdate* update = nullptr;
@@ -63,4 +63,4 @@ class RegionalVectors {
   bool has_gathered_ = false;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

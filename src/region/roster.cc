@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 std::optional<RegionalLabel> SiteEntry::held() const {
   std::optional<RegionalLabel> newest;
@@ -89,4 +89,4 @@ std::optional<SiteId> Roster::Named(const std::string& name) const {
   return found->second;
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -9,7 +9,7 @@
 #include "base/time.h"
 #include "region/applicant.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // Both ways. A site is removed only when eight in a row are missing.
 constexpr Duration HeartbeatPeriod(Duration silence) { return silence / 10; }
@@ -28,6 +28,7 @@ struct SiteEntry {
   std::string name;
   std::map<std::uint32_t, RankEntry> ranks;  // Never empty.
   bool admitted = false;
+  bool called = false;      // At least once.
   std::string waiting_for;  // Until it is admitted.
 
   [[nodiscard]] const Applicant& first() const { return ranks.begin()->second.hello; }
@@ -79,4 +80,4 @@ class Roster {
   Instant deaf_until_;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "region/median.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 // Below this, a round is all overhead however small the model.
@@ -172,4 +172,4 @@ Rounds::Closing Rounds::Close(Instant now) {
   return closing;
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -10,7 +10,7 @@
 #include "base/time.h"
 #include "region/update.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // A round has a deadline, about `round_steps` typical steps after the last one's. Each site is
 // called one of its own steps ahead of it, so that slow and fast sites all seal just in time. The
@@ -108,4 +108,4 @@ class Rounds {
   std::vector<Duration> transfers_;  // Of the open round.
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

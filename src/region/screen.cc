@@ -8,7 +8,7 @@
 
 #include "region/median.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 // Learning rates of honest sites differ by far less than this.
@@ -98,4 +98,4 @@ double Screen::Usual(std::vector<double> peers) const {
   return peers_count ? std::max(past, LowerMedian(std::move(peers))) : past;
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -9,7 +9,7 @@
 
 #include "region/update.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // Sizes are root mean squares.
 struct UpdateSize {
@@ -40,4 +40,4 @@ class Screen {
   std::deque<double> history_;  // The typical size a step of recent updates that passed.
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

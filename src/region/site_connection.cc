@@ -5,7 +5,7 @@
 
 #include "region/roster.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kMostQueuedMessages = 4096;
@@ -217,4 +217,4 @@ asio::awaitable<void> SiteConnection::WatchLoop(
   }
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -12,7 +12,7 @@
 #include "region/model_feed.h"
 #include "region/upload.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // Its methods may be called from any thread. They take effect in order, and never wait.
 class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
@@ -83,4 +83,4 @@ class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
   Instant write_by_ = Instant::max();
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

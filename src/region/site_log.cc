@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kGoneSites = 256;
@@ -56,4 +56,4 @@ std::vector<SiteStatus> SiteLog::Report(const Roster& roster, const Rounds& roun
   return report;
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

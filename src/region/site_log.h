@@ -11,7 +11,7 @@
 #include "region/rounds.h"
 #include "region/site_service.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 class SiteLog {
  public:
@@ -27,4 +27,4 @@ class SiteLog {
   std::deque<std::string> gone_;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -15,7 +15,7 @@
 #include "region/regional_model.h"
 #include "region/site_connection.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kMostConnections = 16'384;
@@ -278,12 +278,16 @@ class Service final : public SiteService, RegionDriver, SiteConnection::Owner {
 };
 
 }  // namespace
+}  // namespace headwater::regional
+
+namespace headwater {
 
 Result<std::unique_ptr<SiteService>> SiteService::Start(
     const ClusterConfig& config, RegionId self,
     TlsContext tls,  // NOLINT(performance-unnecessary-value-param)
     std::function<void(std::shared_ptr<Channel>)> on_reader) {
-  auto service = std::make_unique<Service>(config, self, RandomNonce(), std::move(on_reader));
+  auto service =
+      std::make_unique<regional::Service>(config, self, RandomNonce(), std::move(on_reader));
   if (Status status = service->Listen(tls, config.regions[self].site_address); !status.ok()) {
     return status.error();
   }

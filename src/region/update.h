@@ -10,7 +10,7 @@
 #include "base/layout.h"
 #include "headwater/types.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 // Neither is ever used twice by a hub process: a site that dials again gets new ones.
 using ConnectionId = std::uint64_t;
@@ -76,4 +76,4 @@ struct EncodedModel {
   std::vector<EncodedChunk> chunks;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional

@@ -6,7 +6,7 @@
 
 #include "base/runs.h"
 
-namespace headwater {
+namespace headwater::regional {
 namespace {
 
 Error Malformed(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
@@ -85,4 +85,4 @@ void BufferPool::Recycle(std::vector<SiteUpdate> updates) {
   }
 }
 
-}  // namespace headwater
+}  // namespace headwater::regional

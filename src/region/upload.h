@@ -9,7 +9,7 @@
 #include "proto/site.pb.h"
 #include "region/update.h"
 
-namespace headwater {
+namespace headwater::regional {
 
 class Upload {
  public:
@@ -43,4 +43,4 @@ class BufferPool {
   std::vector<Bytes> free_;
 };
 
-}  // namespace headwater
+}  // namespace headwater::regional
