@@ -49,7 +49,7 @@ def _snapshots(scenario: Scenario, folder: RunFolder) -> dict[int, Path]:
 
 def _losses(scenario: Scenario, programs: Programs, files: list[Path]) -> list[float | None]:
     model = scenario.model
-    command: list[Argument] = [*model.evaluate]
+    command: list[Argument] = [model.python, *model.evaluate]
     if model.kind == "lm":
         command = [programs["headwater-eval"], *flags(values=model.values, threads=_cores())]
     result = call([*command, *files])
@@ -59,7 +59,7 @@ def _losses(scenario: Scenario, programs: Programs, files: list[Path]) -> list[f
         losses = []
     if result.returncode or len(losses) != len(files):
         raise RunError(
-            f'{command[0]} must print one line {{"loss": ...}} for each of {len(files)} files, '
+            f'the evaluation must print one line {{"loss": ...}} for each of {len(files)} files, '
             f"but exited with {result.returncode}: {(result.stderr or result.stdout)[-500:]}"
         )
     return losses

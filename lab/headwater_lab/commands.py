@@ -1,6 +1,8 @@
 """The cluster file and the command line of each process of a run."""
 
 import math
+import os
+import shutil
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -35,6 +37,14 @@ class Commands:
 
     def set_up(self) -> None:
         """Writes the cluster file, makes the credentials and formats each hub's disk."""
+        model = self.scenario.model
+        for key, words in (("script", model.script), ("evaluate", model.evaluate)):
+            if words and not Path(words[0]).is_file():
+                raise UsageError(
+                    f"model.{key}: no file {words[0]}; give its path from {Path.cwd()}"
+                )
+        if not shutil.which(model.python):
+            raise UsageError(f"model.python: no program {model.python}; give a Python's path")
         headwater, cluster = self.programs["headwater"], self.folder.cluster
         (cluster / "cluster.toml").write_text(self._cluster_file())
         result = call([headwater, "init", cluster])
@@ -93,7 +103,10 @@ class Commands:
         environment = {f"HEADWATER_LAB_{key.upper()}": str(v) for key, v in settings.items()}
         environment["HEADWATER_HUB"] = self.places[site.region.index].site_address
         environment["HEADWATER_CREDENTIALS"] = str(self.folder.credentials("site", site.region))
-        command: list[Argument] = [*model.command, *flags(**model.options)]
+        environment["HEADWATER_SITE"] = site.member
+        environment["OMP_NUM_THREADS"] = os.environ.get("OMP_NUM_THREADS", "1")
+        wrapper = Path(__file__).with_name("script_site.py")
+        command: list[Argument] = [model.python, wrapper, *model.script, *flags(**model.options)]
         return self._process(site.name, site.region, command, environment=environment)
 
     def _marks_per_site(self) -> int:
@@ -110,6 +123,8 @@ class Commands:
             options += flags(snapshot_tensor="marks")
             if model.values <= SMALL_MODEL_VALUES:
                 return options
+        elif not model.has_loss:
+            return []
         if region not in _calmest_regions(self.scenario):
             return []
         return options + flags(snapshot_every_s=self.scenario.duration_s / MOST_SNAPSHOTS)

@@ -1,6 +1,7 @@
 """Reads and validates scenario files. docs/lab.md describes the keys."""
 
 import re
+import sys
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -25,7 +26,7 @@ MAX_SECONDS = 30 * 86400
 DEFAULT_REPLICAS = 8
 
 TOP_KEYS = ("seed", "duration_s", "model", "promises", "wan", "hub", "region", "event", "expect")
-MODEL_KEYS = ("kind", "values", "lr_decay", "command", "evaluate", "options")
+MODEL_KEYS = ("kind", "values", "lr_decay", "python", "script", "evaluate", "options")
 LINK_KEYS = ("mbit_s", "budget_mbit_s", "loss_percent")
 REGION_KEYS = ("name", "sites", "step_ms", "slowdown", "data_skew", "replica", *LINK_KEYS)
 EXPECT_KEYS = ("min_busy", "min_goodput", "max_version_gap_s", "min_versions", "max_final_loss")
@@ -136,7 +137,7 @@ def parse_scenario(source: dict[str, Any]) -> Scenario:
 
 def _model(table: Table, sites: int) -> Model:
     kind = table.choice("kind", ("lm", "synthetic", "script"))
-    for key in ("command", "evaluate"):
+    for key in ("python", "script", "evaluate"):
         if key in table and kind != "script":
             table.refuse(key, 'it goes only with kind = "script"')
     values = table.integer("values", 1, 2**40, 1 if kind == "script" else None)
@@ -147,8 +148,9 @@ def _model(table: Table, sites: int) -> Model:
         kind=kind,
         values=values,
         lr_decay=table.flag("lr_decay", False),
-        command=table.texts("command", '["python", "train.py"]') if kind == "script" else (),
-        evaluate=table.texts("evaluate", '["python", "loss.py"]') if "evaluate" in table else (),
+        python=table.text("python") if "python" in table else sys.executable,
+        script=table.texts("script", '["train.py", "--small"]') if kind == "script" else (),
+        evaluate=table.texts("evaluate", '["loss.py"]') if "evaluate" in table else (),
         options=table.scalars("options"),
     )
 

@@ -18,12 +18,14 @@ def one_digest_per_version(record: Record) -> Iterator[str]:
 
 
 def sites_never_go_back(record: Record) -> Iterator[str]:
-    """Across restarts too, unless the lab took the site's own checkpoint away."""
+    """Across restarts too, unless the lab took the site's checkpoint away or a script has none."""
+    forgetful = record.scenario.model.kind == "script"
     for site, lines in record.sites.items():
         lost = [line for line in only(record.actions, "disk_lost") if line["name"] == site.name]
+        lost += only(lines, "start") if forgetful else []
         newest = 0
         for line in sorted(only(lines, "join", "model") + lost, key=lambda line: line["t"]):
-            if line["event"] == "disk_lost":
+            if line["event"] in ("disk_lost", "start"):
                 newest = 0
             elif line["version"] < newest:
                 yield (
