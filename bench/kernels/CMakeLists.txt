@@ -1,3 +1,7 @@
 add_executable(bench-kernels kernels.cc)
 target_include_directories(bench-kernels PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(bench-kernels PRIVATE hw_numeric benchmark::benchmark)
+
+add_executable(bench-codec-error codec_error.cc)
+target_include_directories(bench-codec-error PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(bench-codec-error PRIVATE hw_numeric)

@@ -111,7 +111,8 @@ void RegisterAll() {
     Register(
         "Widen" + suffix, 6, [=](Shard& s) { Widen(dtype, s.c.data(), s.b); }, narrow);
   }
-  for (const double bits : {2.0, 3.0, 4.0, 8.0, 32.0}) RegisterCodec(bits);
+  for (const double bits : {0.25, 0.5, 1.0, 1.5, 2.5, 2.0, 3.0, 4.0, 8.0, 32.0})
+    RegisterCodec(bits);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
-#include <type_traits>
 
 #include "base/check.h"
 #include "base/layout.h"
@@ -14,6 +13,8 @@
 #define HWY_TARGET_INCLUDE "numeric/block_codec.cc"
 #include <hwy/foreach_target.h>  // Must come before highway.h.
 #include <hwy/highway.h>
+
+#include "numeric/largest-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace headwater::HWY_NAMESPACE {
@@ -44,16 +45,6 @@ HWY_INLINE float LoadStep(const std::uint8_t* block) {
 HWY_INLINE void StoreStep(float step, std::uint8_t* block) {
   const auto stored = static_cast<std::uint16_t>(std::bit_cast<std::uint32_t>(step) >> 16);
   std::memcpy(block, &stored, kStepBytes);
-}
-
-// Compares bit patterns, so that infinity and NaN come out on top.
-HWY_INLINE float LargestMagnitude(const float* values) {
-  auto largest = hn::Zero(kInt);
-  HWY_UNROLL(8)
-  for (std::size_t at = 0; at < kBlockValues; at += hn::Lanes(kFloat)) {
-    largest = hn::Max(largest, hn::BitCast(kInt, hn::Abs(hn::LoadU(kFloat, values + at))));
-  }
-  return std::bit_cast<float>(hn::GetLane(hn::MaxOfLanes(kInt, largest)));
 }
 
 template <int kBits>
@@ -140,7 +131,7 @@ struct Blocks {
 
   static void Encode(std::span<float> values, std::uint8_t* block) {
     for (std::size_t at = 0; at < values.size(); at += kBlockValues, block += kBytes) {
-      const float largest = LargestMagnitude(&values[at]);
+      const float largest = LargestInBlocks(values.subspan(at, kBlockValues));
       if (HWY_LIKELY(largest <= std::numeric_limits<float>::max())) {
         const float step = StepFor(largest);
         StoreStep(step, block);

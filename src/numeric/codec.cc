@@ -5,12 +5,14 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <limits>
 #include <optional>
 #include <string>
 
 #include "base/check.h"
 #include "base/layout.h"
 #include "numeric/block_codec.h"
+#include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -20,14 +22,54 @@ static_assert(std::endian::native == std::endian::little, "encoded runs are litt
 
 // A run starts with its format in one byte: the bits a value, for the fixed widths.
 constexpr std::size_t kHeaderBytes = 1;
+constexpr int kEntropyFormat = 1;
 constexpr int kRawFormat = 32;
 constexpr std::size_t kRunValuesMax = std::size_t{1} << 48;  // Keeps sizes from overflowing.
 
 bool IsBlockWidth(double bits) { return bits == 2 || bits == 3 || bits == 4 || bits == 8; }
 
 int FormatOf(Codec codec) {
-  HW_CHECK(IsBlockWidth(codec.bits) || codec.bits == kRawFormat);
-  return static_cast<int>(codec.bits);
+  if (IsBlockWidth(codec.bits) || codec.bits == kRawFormat) return static_cast<int>(codec.bits);
+  HW_CHECK(codec.bits >= kEntropyBitsMin && codec.bits < 4);
+  return kEntropyFormat;
+}
+
+// Cuts a run into the fewest frames, of about equal length. Stops once visit(frame) is false.
+template <typename Visit>
+bool ForEachFrame(std::size_t count, const Visit& visit) {
+  std::size_t first = 0;
+  for (std::size_t left = (count + entropy::kFrameValuesMax - 1) / entropy::kFrameValuesMax;
+       left > 0; --left) {
+    const Range frame{first, (count - first) / kBlockValues / left * kBlockValues};
+    if (!visit(frame)) return false;
+    first = frame.end();
+  }
+  return true;
+}
+
+// Adds up size_of(frame, the sum so far).
+template <typename SizeOf>
+std::size_t SumOverFrames(std::size_t count, const SizeOf& size_of) {
+  std::size_t size = 0;
+  ForEachFrame(count, [&](Range frame) {
+    size += size_of(frame, size);
+    return true;
+  });
+  return size;
+}
+
+std::optional<double> InspectFrames(ByteView body, std::size_t count) {
+  double total = 0;
+  const bool valid = ForEachFrame(
+      count, [&](Range frame) { return entropy::InspectFrame(body, frame.count, total); });
+  return valid && body.empty() ? std::optional(total) : std::nullopt;
+}
+
+void AddFrames(ByteView body, float weight, std::span<float> sum) {
+  const bool valid = ForEachFrame(
+      sum.size(), [&](Range frame) { return entropy::AddFrame(body, weight, frame.Of(sum)); });
+  // Encode was given values that aren't finite.
+  if (!valid) std::ranges::fill(sum, std::numeric_limits<float>::quiet_NaN());
 }
 
 // Calls visit(index, values) on aligned copies of raw values, which may lie at any address.
@@ -55,6 +97,7 @@ std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
   const int format = std::to_integer<int>(encoded[0]);
   const ByteView body = encoded.subspan(kHeaderBytes);
   if (format == kRawFormat) return InspectRaw(body, count);
+  if (format == kEntropyFormat) return InspectFrames(body, count);
   if (IsBlockWidth(format)) return InspectBlocks(format, body, count);
   return std::nullopt;
 }
@@ -64,7 +107,10 @@ std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
 std::size_t MaxEncodedBytes(Codec codec, std::size_t count) {
   const int format = FormatOf(codec);
   if (format == kRawFormat) return kHeaderBytes + count * sizeof(float);
-  return kHeaderBytes + BlockBodyBytes(format, count);
+  if (format != kEntropyFormat) return kHeaderBytes + BlockBodyBytes(format, count);
+  return kHeaderBytes + SumOverFrames(count, [&](Range frame, std::size_t /*before*/) {
+           return entropy::MaxFrameBytes(codec.bits, frame.count);
+         });
 }
 
 std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out) {
@@ -73,6 +119,11 @@ std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> ou
   const int format = FormatOf(codec);
   out[0] = static_cast<std::byte>(format);
   std::byte* body = out.data() + kHeaderBytes;
+  if (format == kEntropyFormat) {
+    return kHeaderBytes + SumOverFrames(values.size(), [&](Range frame, std::size_t before) {
+             return entropy::EncodeFrame(codec.bits, frame.Of(values), body + before);
+           });
+  }
   if (format == kRawFormat) {
     std::ranges::copy(std::as_bytes(values), body);
     std::ranges::fill(std::as_writable_bytes(values), std::byte{0});
@@ -99,6 +150,7 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
   HW_CHECK(!encoded.empty());
   const int format = std::to_integer<int>(encoded[0]);
   const ByteView body = encoded.subspan(kHeaderBytes);
+  if (format == kEntropyFormat) return AddFrames(body, weight, sum);
   HW_CHECK(encoded.size() == MaxEncodedBytes(Codec{static_cast<double>(format)}, sum.size()));
   if (format == kRawFormat) {
     ForEachRawTile(body, [&](std::size_t at, auto values) {

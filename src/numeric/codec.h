@@ -16,12 +16,16 @@ namespace headwater {
 struct Codec {
   // 2, 3, 4 or 8 bits a value with a bf16 scale for each block, or 32 for lossless. At 8 and 32
   // bits, a zero decodes to exactly zero. So does a block of zeros at any width.
+  //
+  // Any other number from kEntropyBitsMin up to 4 is a target average for the entropy codec. Its
+  // runs vary in size, a zero decodes to zero, and only its decoding is the same on every CPU.
   double bits = 32;
 };
 
 inline constexpr Codec kLossless{32};
+inline constexpr double kEntropyBitsMin = 0.05;
 
-// The most that Encode writes for `count` values. For 8 and 32 bits, exactly what it writes.
+// The most that Encode writes for `count` values. At a fixed width, exactly what it writes.
 std::size_t MaxEncodedBytes(Codec codec, std::size_t count);
 
 // Encodes `values` into `out`, and leaves in them what the encoding missed: the error feedback.

@@ -78,12 +78,30 @@ TEST_P(EveryCodec, KeepsABlockOfZerosAtZero) {
 TEST_P(EveryCodec, ErrorFeedbackStaysBounded) {
   std::vector<float> residual(kCount);
   const std::vector<float> drift = UnevenRows(kCount, 3);
-  for (int round = 0; round < 300; ++round) {
-    AddScaled(drift, 1, residual);
-    Encode(codec(), residual);
+  const auto feed = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      AddScaled(drift, 1, residual);
+      Encode(codec(), residual);
+    }
+    return SumOfSquares(residual);
+  };
+  // Without feedback it would grow with the square of the rounds: 16 times.
+  const double early = feed(1000);
+  EXPECT_LE(feed(3000), 2 * early);
+}
+
+TEST_P(EveryCodec, EqualValuesAreAllSentInTime) {
+  for (const std::size_t count : {kBlockValues, kCount}) {
+    std::vector<float> residual(count, 1);
+    for (int round = 0; round < 100; ++round) Encode(codec(), residual);
+    EXPECT_LT(SumOfSquares(residual), 1e-4);
   }
-  // Without feedback it would have grown with the square of the rounds.
-  EXPECT_LT(SumOfSquares(residual), 10 * SumOfSquares(drift));
+}
+
+TEST_P(EveryCodec, AnOutlierIsNotClipped) {
+  std::vector<float> values = Gaussian(kCount, 9);
+  values[kCount - 5] = -1e5F;
+  EXPECT_NEAR(Decode(Encode(codec(), values), kCount)[kCount - 5], -1e5F, 1e3F);
 }
 
 TEST_P(EveryCodec, ValuesThatAreNotFiniteAreRefusedAndLeaveNoTrace) {
@@ -132,7 +150,8 @@ TEST_P(EveryCodec, DamagedBytesThatPassInspectionDecodeAsPromised) {
   EXPECT_GT(refused, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Bits, EveryCodec, testing::Values(2, 3, 4, 8, 32));
+INSTANTIATE_TEST_SUITE_P(Bits, EveryCodec,
+                         testing::Values(0.05, 0.25, 1, 2, 2.5, 3, 3.99, 4, 8, 32));
 
 TEST(Codec, EightBitsKeepsEachZero) {
   std::vector<float> values = Gaussian(kCount, 7);
