@@ -35,10 +35,13 @@ UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
 
 void UpdateRule::Fold(std::size_t region, Range run, std::span<float> step) {
   Region& hub = regions_[region];
-  std::vector<float> moved(run.count);
-  OuterStep(step, settings_.round_rate, settings_.round_momentum, run.Of(hub.velocity), moved);
-  AddScaled(moved, 1, run.Of(hub.weights));
-  AddScaled(moved, 1, run.Of(hub.unsealed));
+  const std::span<float> velocity = run.Of(hub.velocity);
+  Scale(settings_.round_momentum, velocity);
+  AddScaled(step, 1 - settings_.round_momentum, velocity);
+  Scale(settings_.round_rate, step);
+  AddScaled(velocity, settings_.round_boost, step);
+  AddScaled(step, 1, run.Of(hub.weights));
+  AddScaled(step, 1, run.Of(hub.unsealed));
 }
 
 void UpdateRule::AdvanceTo(double now) {

@@ -1,0 +1,1 @@
+headwater_test(study LINK hw_study)
