@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from headwater_lab.commands import Commands
-from headwater_lab.faults import DOWN, PAUSED, RUNNING, Conditions
+from headwater_lab.faults import DOWN, RUNNING, Conditions
 from headwater_lab.lines import append_line
 from headwater_lab.network import Emulator
 from headwater_lab.process import last_words
@@ -79,10 +79,10 @@ class Cluster:
 
     def copy_disk(self, name: str, copy: Path) -> None:
         """Holds the process still meanwhile, so that the copy is of one moment."""
-        state = self.state(name)
-        self.set_states({name: PAUSED if state == RUNNING else state})
+        self._processes[name].hold()
         _copy(self._disk(name), copy)
-        self.set_states({name: state})
+        if self.state(name) == RUNNING:
+            self._processes[name].send(signal.SIGCONT)
 
     def replace_disk(self, name: str, copy: Path | None) -> None:
         """Kills the process and reboots its machine, on `copy` or else on an empty disk."""

@@ -94,6 +94,12 @@ class Process:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self._child.pid, number)
 
+    def hold(self) -> None:
+        """Returns once all its threads have stopped, with none in the middle of a write."""
+        self.send(signal.SIGSTOP)
+        if self._child and self._child.returncode is None:
+            os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
     def exit_code(self) -> int | None:
         """Set once it has ended by itself."""
         return self._child.poll() if self._child else None

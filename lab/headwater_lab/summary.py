@@ -22,7 +22,8 @@ def key_figures(report: Report) -> dict[str, str]:
         return max(values, default=None)
 
     rows = {
-        "Versions": f"{report['versions']}, with {report['tokens']:,} tokens",
+        "Versions": number(report["versions"], 0),
+        "Tokens": number(report["tokens"], 0),
         "Busy": number(report["busy"], 3),
         "Goodput / worst region": " / ".join(
             number(report[field], 3) for field in ("goodput", "worst_region_goodput")

@@ -60,17 +60,17 @@ def silent_sites_removed(record: Record) -> Iterator[str]:
 
 
 def slow_sites_kept(record: Record) -> Iterator[str]:
-    """A site that stays up beside its hub is in every round, once it has been in one."""
+    """A site that stays up beside its hub is in every round, once it has had time to join."""
+    settle_s = record.scenario.silence_s + DELIVERY_S
     for region in record.scenario.regions:
         rounds, hub_ran = rounds_of(record, region), record.history.running(region.hub)
         for site in record.scenario.sites_of(region):
             healthy = spans.common(joined(record, site), record.history.training(site))
             for start, end in spans.common(healthy, hub_ran):
-                settled = start + record.scenario.silence_s + DELIVERY_S
-                later = [line for line in rounds if settled < line["t"] < end]
-                present = [site.member in line["members"] for line in later]
-                if True in present and False in present[present.index(True) :]:
-                    missed = later[present.index(False, present.index(True))]
+                answered = (line["t"] for line in only(record.sites[site], "receipt"))
+                back = min((t for t in answered if t > start), default=end)
+                later = (line for line in rounds if back + settle_s < line["t"] < end)
+                if missed := next((x for x in later if site.member not in x["members"]), None):
                     yield (
                         f"{site.name} was running, but was not in round {missed['round']} at "
                         f"{record.at(missed['t'])}"
