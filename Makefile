@@ -1,32 +1,61 @@
 # Each target first installs what it needs and doesn't find.
 
 JOBS ?= $(shell nproc)
+SANITIZERS ?= address,undefined thread
 PYTHON := .venv/bin/python
+CXX_FILES = $(shell find include src lab tests bench python -name '*.cc' -o -name '*.h')
 
-.PHONY: build test demo packages configure
+.PHONY: build test demo lint format sanitize packages with-python
 
 # Leaves build/bin/headwater and .venv/bin/headwater-lab.
-build: configure .venv/bin/headwater-lab
+build: packages .venv/bin/headwater-lab
+	cmake -S . -B build -G Ninja
 	cmake --build build -j $(JOBS)
-
-test: build
-	ctest --test-dir build -j $(JOBS) --output-on-failure
-	$(PYTHON) -m pytest tests
 
 demo: build
 	.venv/bin/headwater-lab demo
 
+test: with-python
+	ctest --test-dir build -j $(JOBS) --output-on-failure
+	$(PYTHON) -m pytest tests
+
+lint: with-python
+	@echo clang-format; clang-format --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m ruff format --check
+	$(PYTHON) -m ruff check
+	$(PYTHON) -m mypy lab python
+	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CXX_FILES)) \
+	  | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-fno-caret-diagnostics
+
+format: .venv/tools-installed
+	@clang-format -i $(CXX_FILES)
+	$(PYTHON) -m ruff check --select I --fix
+	$(PYTHON) -m ruff format
+
+# The C++ tests, once for each word of SANITIZERS.
+sanitize: packages
+	set -e; for kind in $(SANITIZERS); do \
+	  folder=build-$${kind%%,*}; \
+	  cmake -S . -B $$folder -G Ninja -DHEADWATER_SANITIZE=$$kind; \
+	  cmake --build $$folder -j $(JOBS); \
+	  ctest --test-dir $$folder -j $(JOBS) --output-on-failure; \
+	done
+
 packages:
 	@.ci/install-packages
 
-configure: packages
-	cmake -S . -B build -G Ninja
+with-python: packages .venv/tools-installed
+	cmake -S . -B build -G Ninja -DHEADWATER_PYTHON=ON -DPython_EXECUTABLE="$(CURDIR)/$(PYTHON)"
+	cmake --build build -j $(JOBS)
 
 # Points at the sources. Installing the wheel would compile the C++ a second time.
 .venv/bin/headwater-lab: | packages
-	/usr/bin/python3 -m venv --system-site-packages .venv
+	/usr/bin/python3 -m venv .venv
 	printf '%s\n' "$(CURDIR)/lab" "$(CURDIR)/python" \
 	  > "$$($(PYTHON) -c 'import site; print(site.getsitepackages()[0])')/headwater.pth"
-	printf '%s\n' '#!$(CURDIR)/$(PYTHON)' 'import sys' 'from headwater_lab.cli import main' \
-	  'sys.exit(main())' > $@
+	printf '%s\n' '#!/bin/sh' 'exec "$(CURDIR)/$(PYTHON)" -m headwater_lab "$$@"' > $@
 	chmod +x $@
+
+.venv/tools-installed: .ci/requirements.txt | .venv/bin/headwater-lab
+	$(PYTHON) -m pip install --quiet --disable-pip-version-check -r $<
+	touch $@
