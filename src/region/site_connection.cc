@@ -43,9 +43,12 @@ SiteConnection::SiteConnection(ConnectionId id, std::shared_ptr<Channel> channel
       read_by_(Clock::now() + kStallSilences * silence) {}
 
 void SiteConnection::Start() {
-  asio::co_spawn(executor_, ReadLoop(shared_from_this()), Rethrow);
-  asio::co_spawn(executor_, WriteLoop(shared_from_this()), Rethrow);
-  asio::co_spawn(executor_, WatchLoop(shared_from_this()), Rethrow);
+  // co_spawn may run a coroutine before it returns, and the caller may hold its owner's lock.
+  asio::post(executor_, [self = shared_from_this()] {
+    asio::co_spawn(self->executor_, self->ReadLoop(self), Rethrow);
+    asio::co_spawn(self->executor_, self->WriteLoop(self), Rethrow);
+    asio::co_spawn(self->executor_, self->WatchLoop(self), Rethrow);
+  });
 }
 
 template <typename Change>
