@@ -121,8 +121,9 @@ class Door : public std::enable_shared_from_this<Door> {
   }
 
   asio::awaitable<void> Greet(std::shared_ptr<Door> /*self*/, std::shared_ptr<TlsChannel> channel) {
-    std::error_code ignored;
-    const Tcp::endpoint from = channel->socket().remote_endpoint(ignored);
+    std::error_code gone;  // After a pause, most of the backlog has long given up.
+    const Tcp::endpoint from = channel->socket().remote_endpoint(gone);
+    if (gone) channel->Close();
     channel->LimitHandshake(kHandshakeTimeout);
     const Status status = co_await channel->Handshake(TlsChannel::Side::kListener);
     const std::scoped_lock lock(mutex_);

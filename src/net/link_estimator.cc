@@ -13,15 +13,17 @@ using namespace std::chrono_literals;
 constexpr Duration kFloorMemory = 15s;
 constexpr int kFloorSamples = 8;
 
-constexpr Duration kDeliverySpan = 800ms;
+constexpr Duration kDeliverySpan = 600ms;
 constexpr Duration kLateDelay = 30ms;
 constexpr double kLateChunks = 3;
-constexpr std::size_t kLateAnswers = 4;
+constexpr std::size_t kLateAnswers = 7;
 constexpr Duration kLateMemory = 3s;
 constexpr Duration kDrain = 500ms;
 constexpr Duration kSettle = 400ms;  // Until round trips show what draining did.
 constexpr double kMinDrainShare = 0.6;
 constexpr double kMaxFall = 0.5;
+// A link that delivers this much of its budget has not shrunk, and its queue comes from bursts.
+constexpr double kWholeShare = 0.87;
 constexpr double kMinBudgetShare = 0.01;
 constexpr double kLoadedShare = 0.15;
 constexpr double kFullShare = 0.7;
@@ -76,13 +78,14 @@ void LinkEstimator::OnDelay(Instant now, RegionId peer, Duration delay) {
 }
 
 void LinkEstimator::Fall(Instant now, Duration delay) {
+  late_.clear();
+  if (delivered_bytes_per_s() >= kWholeShare * budget_) return;
   const double lowest =
       std::min(capacity_, std::max(kMaxFall * capacity_, kMinBudgetShare * budget_));
   capacity_ = std::clamp(delivered_bytes_per_s(), lowest, capacity_);
   drain_share_ = std::max(kMinDrainShare, 1 - ToSeconds(delay) / ToSeconds(kDrain));
   drain_until_ = now + kDrain;
   calm_s_ = 0;
-  late_.clear();
 }
 
 double LinkEstimator::pace_bytes_per_s(Instant now) const {
