@@ -26,16 +26,17 @@ int Unavailable(const Error& error) {
 // Keeps packets on time while every core is busy. False where it isn't allowed.
 bool RunInRealTime() {
   const sched_param lowest{.sched_priority = 1};
-  return ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest) == 0;
+  return ::sched_setscheduler(0, SCHED_FIFO, &lowest) == 0;
 }
 
 int Serve(std::size_t region_count, std::size_t mtu, std::uint64_t seed) {
   const auto regions = MakeNamespaces(region_count, mtu);
   if (!regions.ok()) return Unavailable(regions.error());
+  const bool realtime = RunInRealTime();  // The switch's threads inherit it.
   Switch ports(*regions, mtu);
   if (const Status status = ports.Open(); !status.ok()) return Unavailable(status.error());
 
-  nlohmann::json ready = {{"ready", true}, {"realtime", RunInRealTime()}};
+  nlohmann::json ready = {{"ready", true}, {"realtime", realtime}};
   for (const RegionNamespace& region : *regions) {
     ready["regions"].push_back({{"address", region.address}, {"enter", region.enter}});
   }

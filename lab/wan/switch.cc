@@ -16,6 +16,7 @@ namespace {
 
 constexpr unsigned kRingBytes = 64 << 20;
 constexpr unsigned kRingBlockBytes = 128 << 10;
+constexpr std::size_t kRegionsPerCourier = 4;
 constexpr std::size_t kSlotHeaderBytes = 128;
 // The last byte of the IPv4 destination, which is the region's number plus one.
 constexpr std::size_t kDestinationHostAt = ETH_HLEN + 19;
@@ -28,6 +29,7 @@ Switch::Switch(const std::vector<RegionNamespace>& regions, std::size_t mtu)
 }
 
 Switch::~Switch() {
+  couriers_.clear();
   if (!ring_.empty()) ::munmap(ring_.data(), ring_.size());
   if (socket_ >= 0) ::close(socket_);
 }
@@ -47,6 +49,8 @@ Status Switch::Open() {
   void* ring = ::mmap(nullptr, kRingBytes, PROT_READ | PROT_WRITE, MAP_SHARED, socket_, 0);
   if (ring == MAP_FAILED) return SystemError("mapping the packet ring");
   ring_ = {static_cast<std::byte*>(ring), kRingBytes};
+  const std::size_t couriers = std::max<std::size_t>(2, ports_.size() / kRegionsPerCourier);
+  while (couriers_.size() < couriers) couriers_.emplace_back(socket_, ports_);
   return {};
 }
 
@@ -81,14 +85,11 @@ void Switch::Admit(ByteView frame, int port, Instant sent_at, Network& network) 
                sent_at);
 }
 
-void Switch::Deliver(const std::vector<Packet>& packets) {
-  for (const Packet& packet : packets) {
-    const sockaddr_ll port{
-        .sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP), .sll_ifindex = ports_[packet.to]};
-    if (::sendto(socket_, packet.frame.data(), packet.frame.size(), MSG_DONTWAIT,
-                 reinterpret_cast<const sockaddr*>(&port), sizeof port) < 0) {
-      ++overflowed_;
-    }
+void Switch::Deliver(std::vector<Packet> packets) {
+  std::vector<std::vector<Packet>> batches(couriers_.size());
+  for (Packet& packet : packets) batches[packet.to % batches.size()].push_back(std::move(packet));
+  for (std::size_t index = 0; index < batches.size(); ++index) {
+    couriers_[index].Deliver(std::move(batches[index]));
   }
 }
 
@@ -97,7 +98,9 @@ std::uint64_t Switch::Overflowed() {
   socklen_t size = sizeof since_last_call;
   ::getsockopt(socket_, SOL_PACKET, PACKET_STATISTICS, &since_last_call, &size);
   overflowed_ += since_last_call.tp_drops;
-  return overflowed_;
+  std::uint64_t total = overflowed_;
+  for (const Courier& courier : couriers_) total += courier.lost();
+  return total;
 }
 
 }  // namespace headwater::wan

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <span>
 #include <vector>
 
 #include "headwater/result.h"
+#include "wan/courier.h"
 #include "wan/namespaces.h"
 #include "wan/network.h"
 
@@ -22,7 +24,7 @@ class Switch {
 
   // Gives `network` what the regions have sent, at the times that the kernel saw it.
   void Collect(Network& network, Instant now);
-  void Deliver(const std::vector<Packet>& packets);
+  void Deliver(std::vector<Packet> packets);
 
   // Packets lost so far because this process fell behind. They are no part of the model.
   std::uint64_t Overflowed();
@@ -39,6 +41,7 @@ class Switch {
   std::size_t next_slot_at_ = 0;
   Instant collected_at_;
   std::uint64_t overflowed_ = 0;
+  std::deque<Courier> couriers_;
 };
 
 }  // namespace headwater::wan
