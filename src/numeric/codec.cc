@@ -72,6 +72,14 @@ void AddFrames(ByteView body, float weight, std::span<float> sum) {
   if (!valid) std::ranges::fill(sum, std::numeric_limits<float>::quiet_NaN());
 }
 
+// A block at a time, so that it is zeroed while it is in the cache.
+void EncodeRaw(std::span<float> values, std::byte* body) {
+  for (std::size_t at = 0; at < values.size(); at += kBlockValues) {
+    std::memcpy(body + at * sizeof(float), &values[at], kBlockValues * sizeof(float));
+    std::fill_n(&values[at], kBlockValues, 0.0F);
+  }
+}
+
 // Calls visit(index, values) on aligned copies of raw values, which may lie at any address.
 template <typename Visit>
 void ForEachRawTile(ByteView body, const Visit& visit) {
@@ -125,8 +133,7 @@ std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> ou
            });
   }
   if (format == kRawFormat) {
-    std::ranges::copy(std::as_bytes(values), body);
-    std::ranges::fill(std::as_writable_bytes(values), std::byte{0});
+    EncodeRaw(values, body);
   } else {
     EncodeBlocks(format, values, body);
   }

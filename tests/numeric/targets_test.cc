@@ -21,7 +21,7 @@ Bytes BitsOf(const std::vector<T>& values) {
 }
 
 void RunCodecs(const std::vector<float>& values, Outputs& outputs) {
-  for (const double bits : {2, 3, 4, 8, 32}) {
+  for (const double bits : {0.25, 1.0, 3.5, 2.0, 3.0, 4.0, 8.0, 32.0}) {
     const std::string name = std::to_string(bits) + " bits ";
     std::vector<float> residual = values;
     const Bytes encoded = Encode(Codec{bits}, residual);
