@@ -149,6 +149,7 @@ class AgreementCluster : public Cluster {
         checker_(world, [this](const Disk& disk) { return Rebuilds(disk); }) {}
 
   std::unique_ptr<Process> Boot(RegionId region) override {
+    checker_.OnBoot(region);
     return std::make_unique<BareHub>(world_, checker_, region, propose_chance_);
   }
 

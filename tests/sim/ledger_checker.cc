@@ -7,6 +7,12 @@ namespace headwater::sim {
 LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
     : world_(world), rebuilds_(std::move(rebuilds)), seen_(world.regions()) {}
 
+// A hub that doesn't vote can rely only on a leader, and that leader must be a current one.
+void LedgerChecker::OnBoot(RegionId region) {
+  const bool proven = world_.machine(region).disk.journal.trust == DiskTrust::kCurrent;
+  if (!proven && !world_.quorum().RankOf(region)) seen_[region].shown = chosen_.size();
+}
+
 void LedgerChecker::Learn(const Ledger& ledger) {
   while (chosen_.size() < ledger.size()) {
     const proto::Manifest manifest = ledger.at(chosen_.size() + 1);

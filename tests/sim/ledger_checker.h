@@ -17,6 +17,7 @@ class LedgerChecker {
 
   LedgerChecker(World& world, Rebuilds rebuilds);
 
+  void OnBoot(RegionId region);
   // Call after each step of the region's process.
   void Check(RegionId region);
   // Takes in what a hub has learned, even in the step in which it dies.

@@ -1,0 +1,1 @@
+headwater_test(global LINK hw_global)

@@ -1,0 +1,220 @@
+#include <gmock/gmock.h>
+
+#include "global/scripted_cluster.h"
+
+namespace headwater {
+namespace {
+
+using Message = ScriptedCluster::Message;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+auto Isolating(RegionId region) {
+  return [region](RegionId from, RegionId to, const Message& /*message*/) {
+    return from == region || to == region;
+  };
+}
+
+TEST(Agreement, AVersionTakesOneRoundTripAndTwoWritesAHub) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  cluster.loses = [](RegionId, RegionId, const Message& message) {
+    return message.has_heartbeat();
+  };
+  cluster.Run(0.2);
+  cluster.Propose(0, 7);
+  cluster.Run(0.3);
+  EXPECT_EQ(cluster.TakeTranscript(), R"(
+0 > 1 proposal
+0 > 2 proposal
+0 fsyncs its record
+1 fsyncs its record
+1 > 0 ack
+2 fsyncs its record
+2 > 0 ack
+0 > 1 entries
+0 > 2 entries
+0 > 3 entries
+0 fsyncs its ledger
+0 learns 7
+1 fsyncs its ledger
+1 learns 7
+2 fsyncs its ledger
+2 learns 7
+3 fsyncs its ledger
+3 learns 7
+)");
+}
+
+TEST(Agreement, TheNextReplicaInTurnSucceedsADeadLeader) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.Stop(0);
+  cluster.loses = [](RegionId, RegionId to, const Message& message) {
+    return to == 0 || message.has_fetch();
+  };
+  cluster.Run(2);
+  EXPECT_EQ(cluster.TakeTranscript(), R"(
+1 > 2 canvass
+2 > 1 support
+1 fsyncs its record
+1 > 2 prepare
+2 > 1 canvass
+2 fsyncs its record
+2 > 1 promise
+)");
+  EXPECT_TRUE(cluster[1].can_propose());
+  EXPECT_EQ(cluster[2].leader(), 1);
+}
+
+TEST(Agreement, EightReplicasFarApartElectOnce) {
+  ScriptedCluster cluster(8, 8);
+  cluster.delay = std::chrono::milliseconds(200);
+  cluster.Boot();
+  const RegionId first = cluster[0].leader().value_or(8);
+  ASSERT_LT(first, 8);
+  const std::uint64_t ballot = cluster[first].ballot();
+  cluster.Stop(first);
+  cluster.Run(2.3);
+  EXPECT_TRUE(cluster[(first + 1) % 8].can_propose());
+  cluster.Run(10);
+  EXPECT_EQ(cluster[(first + 1) % 8].ballot(), ballot + 1);
+}
+
+TEST(Agreement, AnIdleClusterTalksOnlyToAndFromItsLeader) {
+  ScriptedCluster cluster(12, 8);
+  cluster.Boot();
+  int messages = 0;
+  cluster.loses = [&](RegionId from, RegionId to, const Message& message) {
+    EXPECT_TRUE(from == 0 || to == 0);
+    EXPECT_LT(message.ByteSizeLong(), 40);
+    ++messages;
+    return false;
+  };
+  cluster.Run(10);
+  EXPECT_EQ(messages, 10 * (7 * 4 * 2 + 4));
+}
+
+TEST(Agreement, ADeafReplicaDisturbsNobodyNorDoesItsReturn) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  const std::uint64_t ballot = cluster[0].ballot();
+  cluster.loses = [](RegionId, RegionId to, const Message&) { return to == 1; };
+  cluster.Propose(0, 7);
+  cluster.Run(20);
+  cluster.loses = nullptr;
+  cluster.Run(2);
+  EXPECT_TRUE(cluster[0].leading());
+  EXPECT_EQ(cluster[1].ballot(), ballot);
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+}
+
+TEST(Agreement, ADeafLeaderResignsAndIsReplaced) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.loses = [](RegionId, RegionId to, const Message&) { return to == 0; };
+  cluster.Run(4.5);
+  EXPECT_FALSE(cluster[0].leading());
+  EXPECT_TRUE(cluster[1].leading());
+}
+
+TEST(Agreement, AReplicaThatHoldsTheNewestVersionLeadsFirstButAnyWillDo) {
+  ScriptedCluster cluster(5, 5);
+  cluster.Boot();
+  cluster.hub(1).holds_base = cluster.hub(2).holds_base = cluster.hub(3).holds_base = false;
+  cluster.Stop(0);
+  cluster.Run(4);
+  EXPECT_TRUE(cluster[4].leading());
+  cluster.Stop(4);
+  cluster.Run(4);
+  EXPECT_TRUE(cluster[1].leading());
+}
+
+TEST(Agreement, VotesWaitForThePayloadWhichTheLeaderMayLack) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.hub(0).lacks = cluster.hub(2).lacks = {7};
+  cluster.Propose(0, 7);
+  cluster.Run(3);
+  EXPECT_THAT(cluster.Names(0), IsEmpty());
+  EXPECT_EQ(cluster[1].pinned_payload(), (Digest{0, 7}));
+  EXPECT_EQ(cluster[2].pinned_payload(), std::nullopt);
+
+  cluster.hub(2).lacks = {};
+  cluster.Run(0.3);
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+  EXPECT_EQ(cluster[1].pinned_payload(), std::nullopt);
+}
+
+TEST(Agreement, ANewLeaderFinishesWhatTheOldOneChoseInSecret) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.loses = [](RegionId from, RegionId to, const Message& message) {
+    return from == 0 && (to == 1 || message.has_entries());
+  };
+  cluster.Propose(0, 7);
+  cluster.Run(0.3);
+  ASSERT_THAT(cluster.Names(0), ElementsAre(7));
+  cluster.Stop(0);
+  cluster.Run(4);
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+}
+
+TEST(Agreement, AManifestWhosePayloadIsLostIsGivenUp) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.hub(1).lacks = cluster.hub(2).lacks = {7};
+  cluster.Propose(0, 7);
+  cluster.hub(0).lacks = {7};
+  cluster.Run(13);
+  ASSERT_TRUE(cluster[0].can_propose());
+  cluster.Propose(0, 8);
+  cluster.Run(1);
+  EXPECT_THAT(cluster.Names(2), ElementsAre(8));
+}
+
+TEST(Agreement, ALongLedgerIsCopiedInBatchesWithNoLeader) {
+  ScriptedCluster cluster(3, 2);
+  cluster.Boot();
+  cluster.loses = Isolating(2);
+  for (std::uint64_t name = 1; name <= 5000; ++name) {
+    cluster.Propose(0, name);
+    cluster.Run(0.2);
+  }
+  cluster.Stop(0);
+  cluster.loses = [](RegionId, RegionId, const Message& message) {
+    EXPECT_LT(message.ByteSizeLong(), 80'000);
+    return false;
+  };
+  cluster.Run(8);
+  EXPECT_EQ(cluster[2].leader(), std::nullopt);
+  EXPECT_EQ(cluster[2].ledger().size(), 5000);
+}
+
+TEST(Agreement, IgnoresMessagesThatCannotBeRight) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  Message prepare;
+  prepare.mutable_crash_vector()->Resize(3, 1);
+  prepare.set_promised(30);
+  prepare.mutable_prepare()->set_ballot(30);  // Replica 2's.
+  for (const RegionId impostor : {0, 1, 3, 99})
+    cluster[1].OnMessage(impostor, prepare, cluster.now());
+
+  Message short_vector = prepare;
+  short_vector.mutable_crash_vector()->RemoveLast();
+  Message huge = prepare;
+  huge.set_crash_vector(1, ~std::uint64_t{0});
+  Message stray = prepare;
+  stray.mutable_entries()->add_manifests()->set_index(2);
+  for (const Message& message : {short_vector, huge, stray, Message{}}) {
+    cluster[1].OnMessage(2, message, cluster.now());
+  }
+  EXPECT_EQ(cluster.TakeTranscript(), "\n");
+
+  cluster[1].OnMessage(2, prepare, cluster.now());
+  EXPECT_THAT(cluster.TakeTranscript(), testing::HasSubstr("1 > 2 promise"));
+}
+
+}  // namespace
+}  // namespace headwater

@@ -1,0 +1,192 @@
+#include <gmock/gmock.h>
+
+#include "global/paxos/quorum.h"
+#include "global/scripted_cluster.h"
+
+namespace headwater {
+namespace {
+
+using Message = ScriptedCluster::Message;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Version 7 is chosen by hubs 0 and 1, while hub 2 is down. Returns hub 1's disk from before that.
+JournalContents ChooseWithoutTheThird(ScriptedCluster& cluster) {
+  cluster.Boot();
+  JournalContents before = cluster.hub(1).disk;
+  cluster.Stop(2);
+  cluster.Propose(0, 7);
+  cluster.Run(1);
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+  return before;
+}
+
+TEST(Recovery, TakesTwoRounds) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.loses = [](RegionId, RegionId, const Message& message) { return message.has_fetch(); };
+  cluster.Start(2, DiskTrust::kMaybeOld);
+  cluster.Run(0.5);
+  EXPECT_EQ(cluster.TakeTranscript(), R"(
+2 > 0 recover
+2 > 1 recover
+0 fsyncs its record
+0 > 2 testimony
+1 fsyncs its record
+1 > 2 testimony
+2 fsyncs its record
+2 > 0 recover
+2 > 1 recover
+0 fsyncs its record
+0 > 2 testimony
+1 fsyncs its record
+1 > 2 testimony
+2 fsyncs its record
+)");
+  EXPECT_TRUE(cluster[2].voting());
+}
+
+TEST(Recovery, AnOldDiskBesideAnIgnorantReplicaWaitsRatherThanForgets) {
+  ScriptedCluster cluster(3, 3);
+  cluster.hub(1).disk = ChooseWithoutTheThird(cluster);
+  cluster.Stop(0);
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Start(2, DiskTrust::kCurrent);
+  cluster.Run(30);
+  EXPECT_FALSE(cluster[1].recovered());
+  EXPECT_EQ(cluster[2].leader(), std::nullopt);
+  EXPECT_THAT(cluster[1].waiting_for(), HasSubstr("1 more replica,"));
+
+  cluster.Start(0, DiskTrust::kMaybeOld);
+  cluster.Run(5);
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+  EXPECT_EQ(cluster[1].waiting_for(), "");
+}
+
+TEST(Recovery, AProvenDiskNeedsNoQuorum) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  cluster.Stop(0);
+  cluster.Start(1, DiskTrust::kCurrent);
+  EXPECT_TRUE(cluster[1].voting());
+}
+
+TEST(Recovery, ALedgerShorterThanItsRecordSaysIsNoProof) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  cluster.Propose(0, 8);
+  cluster.Run(1);
+  cluster.hub(1).disk.manifests.clear();
+  cluster.Start(1, DiskTrust::kCurrent);
+  cluster.Run(5);
+  EXPECT_FALSE(cluster[1].voting());
+}
+
+TEST(Recovery, SurvivesAPowerCutThatDestroysOneDiskOfThree) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  cluster.Start(0, DiskTrust::kNone);
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Start(2, DiskTrust::kMaybeOld);
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[0].voting());
+  EXPECT_THAT(cluster.Names(0), ElementsAre(7));
+}
+
+TEST(Recovery, EmptyDisksNeverStartANewRun) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  cluster.Start(0, DiskTrust::kNone);
+  cluster.Start(1, DiskTrust::kNone);
+  cluster.Start(2, DiskTrust::kCurrent);
+  cluster.Run(30);
+  EXPECT_EQ(cluster[2].leader(), std::nullopt);
+  EXPECT_THAT(cluster[0].waiting_for(), HasSubstr("empty or damaged disks"));
+}
+
+TEST(Recovery, ASecondFormatCountsAsAnEmptyDisk) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  cluster.Start(1, DiskTrust::kFormatted);
+  cluster.Run(5);
+  EXPECT_FALSE(cluster[1].voting());
+  cluster.Start(2, DiskTrust::kCurrent);
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].voting());
+}
+
+TEST(Recovery, AMinorityMayMakeItsFirstStartLate) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Start(2, DiskTrust::kFormatted);
+  cluster.Run(5);
+  EXPECT_EQ(cluster[2].waiting_for(), "the first start needs to hear from 1 more replica");
+  cluster.Start(1, DiskTrust::kFormatted);
+  cluster.Run(3);
+  cluster.Propose(cluster[1].leader().value_or(1), 7);
+  cluster.Run(60);
+  cluster.Start(0, DiskTrust::kFormatted);
+  cluster.Run(1);
+  EXPECT_TRUE(cluster[0].voting());
+  EXPECT_THAT(cluster.Names(0), ElementsAre(7));
+}
+
+TEST(Recovery, WaitsForTheBytesBehindTheLedger) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.hub(2).holds_base = false;
+  cluster.Start(2, DiskTrust::kNone);
+  cluster.Run(10);
+  EXPECT_FALSE(cluster[2].voting());
+  cluster.hub(2).holds_base = true;
+  cluster.Run(0.05);
+  EXPECT_TRUE(cluster[2].voting());
+}
+
+TEST(Recovery, DropsItsOwnVoteForALostPayloadIfOthersProveItUnchosen) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.hub(0).lacks = cluster.hub(1).lacks = {7};
+  cluster.Propose(0, 7);
+  cluster.Run(1);
+  ASSERT_TRUE(cluster[2].pinned_payload());
+  cluster.hub(2).lacks = {7};
+  cluster.Start(2, DiskTrust::kMaybeOld);
+  cluster.Run(2);
+  EXPECT_TRUE(cluster[2].voting());
+  EXPECT_EQ(cluster[2].pinned_payload(), std::nullopt);
+}
+
+TEST(Recovery, AHubThatDoesNotVoteTrustsOnlyALeaderWithAMajority) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  cluster.loses = [](RegionId from, RegionId to, const Message&) {
+    return (from % 3 == 0) != (to % 3 == 0);  // Hubs 0 and 3 are cut off from the others.
+  };
+  cluster.Start(3, DiskTrust::kMaybeOld);
+  cluster.Run(1.8);
+  EXPECT_EQ(cluster[3].leader(), 0);
+  EXPECT_FALSE(cluster[3].recovered());
+  cluster.loses = nullptr;
+  cluster.Run(4);
+  EXPECT_TRUE(cluster[3].recovered());
+  EXPECT_FALSE(cluster[3].voting());
+}
+
+// The pigeonhole argument behind the replies rule, for every size and every mix of replies.
+TEST(Quorum, EnoughRepliesHoldOneThatRemembersEachMajority) {
+  for (std::uint32_t size = 1; size <= 8; ++size) {
+    const paxos::Quorum quorum{std::vector<RegionId>(size)};
+    EXPECT_EQ(
+        quorum.Shortfall({.restarted = size - quorum.rollbacks(), .blank = quorum.rollbacks()}), 0);
+    for (std::uint32_t mix = 0; mix < 9 * 9 * 9; ++mix) {
+      const paxos::DiskCount replies{mix % 9, mix / 9 % 9, mix / 81};
+      const std::uint32_t valid = replies.intact + replies.restarted;
+      if (valid + replies.blank > size || quorum.Shortfall(replies) > 0) continue;
+      const std::uint32_t old = quorum.rollbacks() - std::min(quorum.rollbacks(), replies.blank);
+      EXPECT_GT(valid - std::min(old, replies.restarted) + quorum.majority(), size);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace headwater

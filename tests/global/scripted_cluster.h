@@ -1,0 +1,155 @@
+// A cluster of Agreements that a test steers by hand, and a transcript of what they do.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <numeric>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/convert.h"
+#include "global/agreement.h"
+
+namespace headwater {
+
+class ScriptedCluster {
+ public:
+  using Message = proto::AgreementMessage;
+  static constexpr Duration kTick = std::chrono::milliseconds(50);
+
+  class Hub : public Journal, public AgreementHost {
+   public:
+    Hub(ScriptedCluster& cluster, RegionId self) : cluster_(cluster), self_(self) {}
+
+    void AppendManifests(std::span<const std::string> manifests) override {
+      disk.manifests.insert(disk.manifests.end(), manifests.begin(), manifests.end());
+      Note("fsyncs its ledger");
+    }
+    void SaveAcceptor(const std::string& record, bool /*recovered*/) override {
+      disk.acceptor = record;
+      Note("fsyncs its record");
+    }
+    void Send(RegionId to, const Message& message) override { cluster_.Post(self_, to, message); }
+    bool Holds(const proto::Manifest* next) override {
+      return holds_base && (next == nullptr || !lacks.contains(NameOf(*next)));
+    }
+    void OnChosen(const proto::Manifest& manifest) override {
+      Note("learns " + std::to_string(NameOf(manifest)));
+    }
+
+    JournalContents disk;
+    std::unique_ptr<Agreement> agreement;  // Null while it is down.
+    bool holds_base = true;
+    std::set<std::uint64_t> lacks;  // The manifests whose payloads it can't get.
+
+   private:
+    void Note(const std::string& text) {
+      cluster_.transcript_ += std::to_string(self_) + " " + text + "\n";
+    }
+
+    ScriptedCluster& cluster_;
+    RegionId self_;
+  };
+
+  // The first `replicas` of the regions vote. None is started yet.
+  ScriptedCluster(RegionId regions, RegionId replicas) : replicas_(replicas) {
+    std::iota(replicas_.begin(), replicas_.end(), 0);
+    for (RegionId region = 0; region < regions; ++region) hubs_.emplace_back(*this, region);
+  }
+
+  static std::uint64_t NameOf(const proto::Manifest& manifest) {
+    return manifest.payload().name().low();
+  }
+
+  Hub& hub(RegionId region) { return hubs_[region]; }
+  Agreement& operator[](RegionId region) { return *hubs_[region].agreement; }
+  [[nodiscard]] Instant now() const { return now_; }
+
+  void Start(RegionId region, DiskTrust trust) {
+    Hub& started = hub(region);
+    if (trust == DiskTrust::kNone || trust == DiskTrust::kFormatted) started.disk = {};
+    started.disk.trust = trust;
+    const AgreementConfig config{region, static_cast<RegionId>(hubs_.size()), replicas_, ++starts_};
+    started.agreement = std::make_unique<Agreement>(config, started.disk, started, started, now_);
+  }
+  void Stop(RegionId region) { hub(region).agreement.reset(); }
+
+  // Formats and starts every hub, and runs until hub 0 leads and all have recovered.
+  void Boot() {
+    for (RegionId region = 0; region < hubs_.size(); ++region) Start(region, DiskTrust::kFormatted);
+    Run(4);
+    TakeTranscript();
+  }
+
+  // Proposes the next version, with a payload of this name.
+  void Propose(RegionId leader, std::uint64_t name) {
+    const std::optional<std::uint64_t> version = (*this)[leader].ledger().version();
+    proto::Manifest manifest;
+    manifest.mutable_payload()->mutable_name()->set_low(name);
+    manifest.set_version(version ? *version + 1 : 0);
+    if (!version) *manifest.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {128}}});
+    (*this)[leader].Propose(manifest, now_);
+  }
+
+  // The names in a hub's ledger.
+  std::vector<std::uint64_t> Names(RegionId region) {
+    std::vector<std::uint64_t> names;
+    const Ledger& ledger = (*this)[region].ledger();
+    for (std::uint64_t index = 1; index <= ledger.size(); ++index) {
+      names.push_back(NameOf(ledger.at(index)));
+    }
+    return names;
+  }
+
+  void Run(double seconds) {
+    for (const Instant end = now_ + FromSeconds(seconds); now_ < end;) {
+      now_ += kTick;
+      while (!in_flight_.empty() && in_flight_.front().due <= now_) {
+        const Letter letter = std::move(in_flight_.front());
+        in_flight_.pop_front();
+        Agreement* receiver = hub(letter.to).agreement.get();
+        if (receiver != nullptr) receiver->OnMessage(letter.from, letter.message, now_);
+      }
+      for (Hub& each : hubs_) {
+        if (each.agreement) each.agreement->OnTick(now_);
+      }
+    }
+  }
+
+  // All that has happened since the last call, but for heartbeats and their plain answers.
+  std::string TakeTranscript() { return std::exchange(transcript_, "\n"); }
+
+  Duration delay = std::chrono::milliseconds(100);
+  // Sees every message, and returns whether it is lost.
+  std::function<bool(RegionId from, RegionId to, const Message&)> loses;
+
+ private:
+  struct Letter {
+    Instant due;
+    RegionId from;
+    RegionId to;
+    Message message;
+  };
+
+  void Post(RegionId from, RegionId to, const Message& message) {
+    if (loses && loses(from, to, message)) return;
+    in_flight_.push_back({now_ + delay, from, to, message});
+    const bool vote =
+        message.ack().voted() && message.ack().offered_index() > message.ledger_size();
+    if (message.has_heartbeat() || (message.has_ack() && !vote)) return;
+    const std::string kind = Message::descriptor()->FindFieldByNumber(message.body_case())->name();
+    transcript_ += std::to_string(from) + " > " + std::to_string(to) + " " + kind + "\n";
+  }
+
+  std::vector<RegionId> replicas_;
+  std::deque<Hub> hubs_;
+  std::deque<Letter> in_flight_;
+  Instant now_{std::chrono::hours(1)};
+  std::uint64_t starts_ = 0;
+  std::string transcript_ = "\n";
+};
+
+}  // namespace headwater

@@ -1,0 +1,14 @@
+# spec_test(NAME holds|fails [-DSWITCH...])
+function(spec_test name)
+  add_test(NAME spec.${name} COMMAND ${PROJECT_SOURCE_DIR}/spec/check.sh ${ARGN})
+  set_tests_properties(spec.${name} PROPERTIES TIMEOUT 300)
+endfunction()
+
+spec_test(two_leaders_and_a_restart holds -DBALLOTS=2 -DRESTARTS=1)
+spec_test(two_restarts holds -DBALLOTS=1 -DRESTARTS=2)
+
+foreach(switch TRUST_DISK NO_CRASH_VECTORS ONE_ROUND PLAIN_MAJORITY NO_PAYLOAD EARLY_COUNTER)
+  spec_test(fails_with_${switch} fails -DBALLOTS=1 -DRESTARTS=2 -D${switch})
+endforeach()
+spec_test(fails_with_COUNT_BLANK fails -DBALLOTS=1 -DRESTARTS=2 -DONLY_WIPES -DCOUNT_BLANK)
+spec_test(fails_with_KEEP_OLD_BALLOT fails -DBALLOTS=4 -DRESTARTS=0 -DKEEP_OLD_BALLOT)
