@@ -1,0 +1,3 @@
+if(TARGET hw_cli)
+  headwater_test(cli LINK hw_cli)
+endif()

@@ -1,0 +1,116 @@
+// Rebuilding from disks whose contents are known.
+#include "cli/rebuild.h"
+
+#include "base/convert.h"
+#include "global/ledger.h"
+#include "proto/agreement.pb.h"
+#include "store/fixture.h"
+#include "stripe/global_model.h"
+
+namespace headwater {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Version V's weights are all V, since each step is all ones, at rate 1 with no momentum.
+class RebuildTest : public StoreTest {
+ protected:
+  RebuildTest() { Restart(); }
+
+  static Digest StepName(std::uint64_t version) { return {1, version}; }
+
+  Digest Save(const PayloadId& id, ByteView shard) {
+    EXPECT_TRUE(store_->payloads().Put(id, 0, shard).ok());
+    return store_->payloads().Seal(id.name)->digest;
+  }
+
+  void SaveCheckpoint(std::uint64_t version, float weight) {
+    std::vector<float> values(2 * kBlockValues, 1);
+    std::fill_n(values.begin(), kBlockValues, weight);
+    Save({{2, version}, PayloadKind::kCheckpoint, version, 1}, std::as_bytes(std::span(values)));
+  }
+
+  // Stores the next version's payload, and returns its manifest.
+  proto::Manifest Prepare() {
+    const std::uint64_t version = ledger_.size();
+    proto::Manifest manifest;
+    manifest.set_index(version + 1);
+    manifest.set_version(version);
+    *manifest.mutable_parent() = ToProto(ledger_.head());
+    manifest.mutable_rule()->set_rate(1);
+    if (version == 0) *manifest.mutable_model() = ToProto({{.name = "w", .shape = {kBlockValues}}});
+    std::vector<float> values(kBlockValues, version == 0 ? 0 : 1);
+    const Bytes shard =
+        version == 0 ? CopyBytes(std::as_bytes(std::span(values))) : Encode(kLossless, values);
+    *manifest.mutable_payload()->mutable_name() = ToProto(StepName(version));
+    *manifest.mutable_payload()->mutable_digest() =
+        ToProto(Save({StepName(version), PayloadKind::kStep, version, 1}, shard));
+    return manifest;
+  }
+
+  void ChooseUpTo(std::uint64_t version) {
+    while (ledger_.size() <= version) {
+      const proto::Manifest manifest = Prepare();
+      ledger_.Append(manifest);
+      store_->journal().AppendManifests(std::vector{manifest.SerializeAsString()});
+    }
+  }
+
+  std::vector<std::uint64_t> Versions() {
+    rebuilt_ = Rebuild(*Store::Inspect(kData, disk_), /*with_model=*/true);
+    std::vector<std::uint64_t> numbers;
+    for (const Version& version : rebuilt_.versions) numbers.push_back(version.number);
+    return numbers;
+  }
+  [[nodiscard]] std::vector<float> Weights() const {
+    return rebuilt_.model.value_or(Model()).values.at(0);
+  }
+
+  Ledger ledger_;
+  Rebuilt rebuilt_;
+};
+
+TEST_F(RebuildTest, AStepCountsOnlyWithAVoteAndIsNotExportedUntilChosen) {
+  ChooseUpTo(2);
+  proto::AcceptorRecord record;
+  *record.mutable_accepted()->mutable_manifest() = Prepare();
+  EXPECT_THAT(Versions(), ElementsAre(0, 1, 2));
+  store_->journal().SaveAcceptor(record.SerializeAsString(), true);
+  EXPECT_THAT(Versions(), ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(rebuilt_.chosen_version, 2);
+  EXPECT_THAT(Weights(), Each(2));
+  EXPECT_THAT(rebuilt_.problems, testing::IsEmpty());
+}
+
+TEST_F(RebuildTest, AMissingStepEndsTheRebuildUnlessACheckpointIsPastIt) {
+  ChooseUpTo(5);
+  store_->payloads().Remove(StepName(2));
+  EXPECT_THAT(Versions(), ElementsAre(0, 1));
+  SaveCheckpoint(3, 3);
+  SaveCheckpoint(4, 4);
+  EXPECT_THAT(Versions(), ElementsAre(3, 4, 5));
+  EXPECT_THAT(Weights(), Each(5));
+  EXPECT_THAT(rebuilt_.problems, testing::IsEmpty());
+}
+
+TEST_F(RebuildTest, AWrongCheckpointIsFoundThoughItsChecksumsHold) {
+  ChooseUpTo(3);
+  SaveCheckpoint(2, 7);
+  EXPECT_THAT(Versions(), ElementsAre(0, 1));
+  EXPECT_THAT(rebuilt_.problems, ElementsAre(HasSubstr("checkpoint of version 2 differs")));
+}
+
+TEST_F(RebuildTest, AWrongStepAndABrokenChainAreFound) {
+  ChooseUpTo(2);
+  store_->payloads().Remove(StepName(2));
+  Save({StepName(2), PayloadKind::kStep, 2, 1}, AsBytes("other"));
+  store_->journal().AppendManifests(std::vector{ledger_.at(1).SerializeAsString()});
+  EXPECT_THAT(Versions(), ElementsAre(0, 1));
+  EXPECT_THAT(rebuilt_.problems,
+              ElementsAre(HasSubstr("breaks at entry 4"), HasSubstr("step of version 2 is not")));
+}
+
+}  // namespace
+}  // namespace headwater
