@@ -1,0 +1,166 @@
+// headwater._native: the site library for Python. _native.pyi gives its types.
+#include <nanobind/nanobind.h>
+#include <nanobind/ndarray.h>
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/tuple.h>
+#include <nanobind/stl/variant.h>
+#include <nanobind/stl/vector.h>
+
+#include "event_queue.h"
+#include "headwater/site.h"
+#include "net/tls.h"
+
+namespace headwater {
+namespace {
+
+namespace nb = nanobind;
+using namespace nb::literals;
+using Array = nb::ndarray<nb::c_contig, nb::device::cpu>;
+using PlanTuple = std::tuple<bool, bool, std::uint64_t>;
+using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
+
+// Needs the GIL.
+[[noreturn]] void Raise(const Error& error) {
+  // A cancelled wait has left the signal handler's exception set.
+  if (error.code != ErrorCode::kCancelled) {
+    const char* name = error.code == ErrorCode::kRefused       ? "RefusedError"
+                       : error.code == ErrorCode::kUnavailable ? "UnavailableError"
+                                                               : "HeadwaterError";
+    const nb::object type = nb::module_::import_("headwater.errors").attr(name);
+    PyErr_SetString(type.ptr(), error.message.c_str());
+  }
+  throw nb::python_error();
+}
+
+template <typename Call>
+auto WithoutGil(Call call) {
+  auto result = [&] {
+    const nb::gil_scoped_release release;
+    return call();
+  }();
+  if (!result.ok()) Raise(result.error());
+  return result;
+}
+
+DType TypeOf(const std::string& name, const Array& array) {
+  const auto is = [&](nb::dlpack::dtype_code code, int bits) {
+    return array.dtype().code == static_cast<std::uint8_t>(code) && array.dtype().bits == bits;
+  };
+  if (is(nb::dlpack::dtype_code::Float, 32)) return DType::kFloat32;
+  if (is(nb::dlpack::dtype_code::Float, 16)) return DType::kFloat16;
+  if (is(nb::dlpack::dtype_code::Bfloat, 16)) return DType::kBFloat16;
+  if (is(nb::dlpack::dtype_code::Int, 64)) return DType::kInt64;
+  Raise({ErrorCode::kInvalid,
+         "tensor \"" + name + "\" must be float32, bfloat16, float16 or int64; convert it"});
+}
+
+class PythonSite {
+ public:
+  void Add(const std::string& name, std::vector<std::uint64_t> shape, bool buffer,
+           std::vector<std::string> aliases, const Array& values, std::uint64_t first) {
+    tensors_.push_back({{name, std::move(shape), TypeOf(name, values), buffer, std::move(aliases)},
+                        values.data(),
+                        first,
+                        values.size()});
+    arrays_.push_back(values);
+  }
+
+  void Join(const std::string& hub, const std::string& credentials, const std::string& name,
+            std::uint32_t rank, std::uint32_t ranks, const std::optional<VersionTuple>& seen,
+            bool overlap) {
+    SiteOptions options{.hub = {hub, credentials},
+                        .name = name,
+                        .tensors = tensors_,
+                        .rank = rank,
+                        .ranks = ranks,
+                        .overlap = overlap,
+                        .events = events_.Callbacks()};
+    if (seen) options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
+    options.events.interrupted = [] {
+      const nb::gil_scoped_acquire acquire;
+      return PyErr_CheckSignals() != 0;
+    };
+    site_ = *WithoutGil([&] { return Site::Join(std::move(options)); });
+  }
+
+  [[nodiscard]] Site& site() const {
+    if (!site_) Raise({ErrorCode::kInvalid, "this site has left; join again to train on"});
+    return *site_;
+  }
+
+  EventQueue& events() { return events_; }
+
+  // Stops the library's threads, with no word to the hub.
+  void Close() {
+    std::unique_ptr<Site> site = std::move(site_);
+    const nb::gil_scoped_release release;
+    site.reset();
+    events_.Close();
+  }
+
+ private:
+  std::vector<Array> arrays_;  // Keeps the tensors' memory alive.
+  std::vector<Tensor> tensors_;
+  EventQueue events_;
+  std::unique_ptr<Site> site_;
+};
+
+void BindTraining(nb::class_<PythonSite>& site) {
+  site.def("plan", [](PythonSite& self) {
+    const StepPlan plan = self.site().Plan();
+    return PlanTuple(plan.merge, plan.seal, plan.refused_update);
+  });
+  site.def("step", [](PythonSite& self, std::uint64_t tokens, const PlanTuple& plan) {
+    const auto& [merge, seal, refused_update] = plan;
+    static_cast<void>(WithoutGil([&site = self.site(), tokens,
+                                  plan = StepPlan{merge, seal, refused_update}] {
+      return site.Step(tokens, plan);
+    }));
+  });
+  site.def("before_update", [](PythonSite& self) {
+    Site& site = self.site();
+    const nb::gil_scoped_release release;
+    site.BeforeUpdate();
+  });
+  site.def("leave", [](PythonSite& self, std::int64_t durable_within_ms) {
+    static_cast<void>(WithoutGil([&site = self.site(), durable_within_ms] {
+      return site.Leave(std::chrono::milliseconds(durable_within_ms));
+    }));
+  });
+}
+
+void BindState(nb::class_<PythonSite>& site) {
+  site.def("version", [](PythonSite& self) {
+    const Version version = self.site().version();
+    return std::tuple(version.number, version.digest.Hex());
+  });
+  site.def("progress", [](PythonSite& self) {
+    const Progress progress = self.site().progress();
+    return std::tuple(progress.steps, progress.tokens);
+  });
+  site.def("next_event", [](PythonSite& self) { return self.events().Next(); },
+           nb::call_guard<nb::gil_scoped_release>());
+}
+
+}  // namespace
+
+NB_MODULE(_native, module) {
+  // A site that the program never closed is still referenced when the interpreter ends.
+  nb::set_leak_warnings(false);
+  nb::class_<PythonSite> site(module, "Site");
+  site.def(nb::init<>());
+  site.def("add", &PythonSite::Add, "name"_a, "shape"_a, "buffer"_a, "aliases"_a,
+           "values"_a.noconvert(), "first"_a);
+  site.def("join", &PythonSite::Join, "hub"_a, "credentials"_a, "name"_a, "rank"_a, "ranks"_a,
+           "newest_seen"_a.none(), "overlap"_a);
+  site.def("close", &PythonSite::Close);
+  BindTraining(site);
+  BindState(site);
+  module.def("name_in", [](const std::string& credentials) {
+    return WithoutGil([&] { return TlsContext::Load(credentials); })->identity().name;
+  });
+}
+
+}  // namespace headwater

@@ -1,0 +1,37 @@
+"""Joins a training loop to a Headwater run.
+
+    import headwater
+    site = headwater.join(model, optimizer, "hub.example:7101")
+
+`join` is for PyTorch, and `ArraySite` for NumPy arrays. Only `join` imports torch.
+"""
+
+from typing import TYPE_CHECKING
+
+from headwater.arrays import ArraySite
+from headwater.errors import HeadwaterError, RefusedError, UnavailableError
+from headwater.records import Progress, Receipt, Version
+from headwater.site import Site
+
+if TYPE_CHECKING:
+    from headwater.pytorch import join as join
+else:
+
+    def __getattr__(name):
+        if name != "join":
+            raise AttributeError(f"module 'headwater' has no attribute {name!r}")
+        from headwater.pytorch import join
+
+        return join
+
+
+__all__ = [
+    "ArraySite",
+    "HeadwaterError",
+    "Progress",
+    "Receipt",
+    "RefusedError",
+    "Site",
+    "UnavailableError",
+    "Version",
+]

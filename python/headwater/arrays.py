@@ -1,0 +1,52 @@
+"""A site whose weights are NumPy arrays."""
+
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from headwater import _native
+from headwater.errors import HeadwaterError
+from headwater.settings import FilePath, find_settings
+from headwater.site import Site
+
+
+class ArraySite(Site):
+    """Waits for the hub, then overwrites `arrays` with the run's current model.
+
+    The first site of a run gives its arrays as version 0 instead. Update them in place, and call
+    `step` after each update. Those named in `buffers` are running statistics: they are averaged,
+    with no outer momentum. `hub`, `credentials`, `name` and `state` are as in `headwater.join`.
+    """
+
+    def __init__(
+        self,
+        arrays: Mapping[str, npt.NDArray[Any]],
+        hub: str | None = None,
+        *,
+        buffers: Collection[str] = (),
+        credentials: FilePath | None = None,
+        name: str | None = None,
+        state: Mapping[str, object] | None = None,
+    ) -> None:
+        if unknown := set(buffers) - set(arrays):
+            raise HeadwaterError(f"buffers= names {min(unknown)!r}, which is not among the arrays")
+        native = _native.Site()
+        for key, array in arrays.items():
+            _check(key, array)
+            native.add(key, array.shape, key in buffers, [], array, 0)
+        super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
+
+    def step(self, tokens: int = 1) -> None:
+        """May change the arrays. It never waits for the network."""
+        with self._timed():
+            self._count_step(tokens)
+            self._native.step(tokens, self._native.plan())
+
+
+def _check(name: str, array: object) -> None:
+    if not isinstance(array, np.ndarray) or array.dtype not in (np.float32, np.float16, np.int64):
+        raise HeadwaterError(f"{name!r} must be a NumPy array of float32, float16 or int64")
+    if not (array.flags.c_contiguous and array.flags.writeable and array.flags.aligned):
+        raise HeadwaterError(f"{name!r} must be contiguous and writable; use array.copy()")

@@ -1,0 +1,5 @@
+"""Joins a PyTorch model and its optimizer to a run."""
+
+from headwater.pytorch.site import TorchSite, join
+
+__all__ = ["TorchSite", "join"]

@@ -1,0 +1,53 @@
+"""Where a site finds its hub, its credential and its name. An argument always comes first."""
+
+import os
+import re
+import socket
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from headwater import _native
+from headwater.errors import HeadwaterError
+
+USUAL_CREDENTIALS = "~/.config/headwater/site.pem"
+
+FilePath = str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Settings:
+    hub: str
+    credentials: str
+    name: str
+    newest_seen: tuple[int, int, int] | None  # The number, and the digest's two halves.
+
+
+def find_settings(
+    hub: str | None,
+    credentials: FilePath | None,
+    name: str | None,
+    state: Mapping[str, object] | None,
+) -> Settings:
+    hub = hub or os.environ.get("HEADWATER_HUB")
+    if not hub:
+        raise HeadwaterError('no hub was given: pass hub="host:port", or set HEADWATER_HUB')
+    file = Path(credentials or os.environ.get("HEADWATER_CREDENTIALS") or USUAL_CREDENTIALS)
+    file = file.expanduser()
+    if not file.exists():
+        raise HeadwaterError(
+            f"there is no credential at {file}. `headwater init` and `headwater up` write one for "
+            "each region, as RUN/credentials/site-REGION.pem: pass it as credentials=, name it in "
+            f"HEADWATER_CREDENTIALS, or copy it to {USUAL_CREDENTIALS}"
+        )
+    name = name or os.environ.get("HEADWATER_SITE") or _native.name_in(str(file))
+    name = name or f"{socket.gethostname()}-{os.getpid()}"
+    return Settings(hub, str(file), name, None if state is None else _newest_seen(state))
+
+
+def _newest_seen(state: Mapping[str, object]) -> tuple[int, int, int]:
+    match state:
+        case {"version": int(number), "digest": str(digest)}:
+            if 0 <= number < 2**64 and re.fullmatch("[0-9a-f]{32}", digest):
+                return number, int(digest[:16], 16), int(digest[16:], 16)
+    raise HeadwaterError("state= must be what a site's state_dict() returned")
