@@ -14,7 +14,8 @@ if(NOT SKBUILD)
   return()
 endif()
 
+set(programs headwater headwater-eval headwater-observer headwater-site headwater-wan)
+add_custom_target(wheel DEPENDS _native ${programs})
 install(TARGETS _native DESTINATION headwater COMPONENT wheel)
-install(TARGETS headwater headwater-eval headwater-observer headwater-site headwater-wan
-        DESTINATION headwater/bin COMPONENT wheel)
+install(TARGETS ${programs} DESTINATION headwater/bin COMPONENT wheel)
 install(FILES ${PROJECT_BINARY_DIR}/share/corpus.txt DESTINATION headwater/share COMPONENT wheel)

@@ -18,8 +18,8 @@ namespace headwater {
 
 class EventQueue {
  public:
-  using Value =
-      std::variant<std::monostate, bool, std::uint64_t, double, std::string, std::vector<std::string>>;
+  using Value = std::variant<std::monostate, bool, std::uint64_t, double, std::string,
+                             std::vector<std::string>>;
   using Event = std::map<std::string, Value>;
 
   // Callbacks that fill this queue.

@@ -114,10 +114,10 @@ void BindTraining(nb::class_<PythonSite>& site) {
   });
   site.def("step", [](PythonSite& self, std::uint64_t tokens, const PlanTuple& plan) {
     const auto& [merge, seal, refused_update] = plan;
-    static_cast<void>(WithoutGil([&site = self.site(), tokens,
-                                  plan = StepPlan{merge, seal, refused_update}] {
-      return site.Step(tokens, plan);
-    }));
+    static_cast<void>(
+        WithoutGil([&site = self.site(), tokens, plan = StepPlan{merge, seal, refused_update}] {
+          return site.Step(tokens, plan);
+        }));
   });
   site.def("before_update", [](PythonSite& self) {
     Site& site = self.site();
@@ -140,8 +140,9 @@ void BindState(nb::class_<PythonSite>& site) {
     const Progress progress = self.site().progress();
     return std::tuple(progress.steps, progress.tokens);
   });
-  site.def("next_event", [](PythonSite& self) { return self.events().Next(); },
-           nb::call_guard<nb::gil_scoped_release>());
+  site.def(
+      "next_event", [](PythonSite& self) { return self.events().Next(); },
+      nb::call_guard<nb::gil_scoped_release>());
 }
 
 }  // namespace

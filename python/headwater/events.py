@@ -1,10 +1,8 @@
-"""Turns a site's events into log lines and receipts.
+"""Turns a site's events into log lines, receipts and a record."""
 
-The logger `headwater` gets lines for people. The logger `headwater.events` gets every event at
-level DEBUG, as a dict in the record's `event` attribute.
-"""
-
+import json
 import logging
+import os
 import sys
 import threading
 import time
@@ -12,13 +10,13 @@ from collections import deque
 from typing import Any
 
 from headwater import _native
+from headwater.errors import HeadwaterError
 from headwater.records import Receipt
 
 KEPT_RECEIPTS = 1000
 TRANSFER_LINE_EVERY_S = 2.0
 
 _logger = logging.getLogger("headwater")
-_event_logger = logging.getLogger("headwater.events")
 
 
 def say(level: int, line: str) -> None:
@@ -29,20 +27,35 @@ def say(level: int, line: str) -> None:
         print(f"headwater: {line}", file=sys.stderr, flush=True)
 
 
-def record(event: str, **fields: object) -> None:
-    if _event_logger.isEnabledFor(logging.DEBUG):
-        fields = {"event": event, "t": time.monotonic(), **fields}
-        _event_logger.debug("%s", fields, extra={"event": fields})
+class Record:
+    """Appends each event, as a line of JSON, to the file that $HEADWATER_RECORD names."""
+
+    def __init__(self, rank: int) -> None:
+        path = os.environ.get("HEADWATER_RECORD") if rank == 0 else None
+        try:
+            self._file = open(path, "ab", buffering=0) if path else None  # noqa: SIM115
+        except OSError as error:
+            raise HeadwaterError(f"HEADWATER_RECORD={path}: {error.strerror}") from None
+
+    def add(self, event: str, **fields: object) -> None:
+        if self._file:
+            line = json.dumps({"event": event, "t": time.monotonic(), **fields})
+            self._file.write(f"{line}\n".encode())
+
+    def close(self) -> None:
+        if self._file:
+            self._file.close()
 
 
 class EventPump(threading.Thread):
     """Runs until the native site is closed."""
 
-    def __init__(self, native: _native.Site, quiet: bool) -> None:
+    def __init__(self, native: _native.Site, record: Record, rank: int) -> None:
         super().__init__(name="headwater-events", daemon=True)
         self.receipts: deque[Receipt] = deque(maxlen=KEPT_RECEIPTS)
         self._native = native
-        self._news_level = logging.DEBUG if quiet else logging.INFO
+        self._record = record
+        self._news_level = logging.INFO if rank == 0 else logging.DEBUG
         self._transfer_line_at = 0.0
         self._transferred_bytes: int | None = None
 
@@ -51,7 +64,7 @@ class EventPump(threading.Thread):
             if event["event"] == "transfer":
                 self._on_transfer(event)
                 continue
-            record(**event)
+            self._record.add(**event)
             if event["event"] == "log":
                 say(logging.WARNING if event["warning"] else self._news_level, event["line"])
             elif event["event"] == "receipt":

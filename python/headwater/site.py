@@ -12,7 +12,7 @@ from typing import Self
 
 from headwater import _native
 from headwater.errors import HeadwaterError
-from headwater.events import EventPump, record, say
+from headwater.events import EventPump, Record, say
 from headwater.records import Progress, Receipt, Version
 from headwater.settings import Settings
 
@@ -30,23 +30,27 @@ class Site:
     ) -> None:
         self.name = settings.name
         self._native = native
-        self._pump = EventPump(native, quiet=rank != 0)
+        self._record = Record(rank)
+        self._pump = EventPump(native, self._record, rank)
         self._final: tuple[Version, Progress] | None = None
         self._pid = os.getpid()
         self._steps = 0
         self._inside_s = 0.0
+        seen = settings.newest_seen
+        self._record.add("start", name=self.name, pid=self._pid, newest_seen=seen and seen[0])
         self._pump.start()
         try:
-            hub, credentials, seen = settings.hub, settings.credentials, settings.newest_seen
-            native.join(hub, credentials, self.name, rank, ranks, seen, overlap)
+            native.join(settings.hub, settings.credentials, self.name, rank, ranks, seen, overlap)
         except BaseException:
-            native.close()
-            self._pump.join()
+            self._stop()
             raise
         self._joined_at = time.monotonic()
+        self._last_step = self._joined_at, self._inside_s
         atexit.register(self._at_exit)
         version, steps = self.version, self.progress.steps
-        record("join", version=version.number, digest=version.digest, progress_steps=steps)
+        self._record.add(
+            "join", version=version.number, digest=version.digest, progress_steps=steps
+        )
         if rank == 0:
             say(logging.INFO, f"{self.name} joined at version {version.number}, step {steps}")
 
@@ -98,8 +102,8 @@ class Site:
             error = str(failure)
             raise
         finally:
+            self._record.add("leave", ok=not error, error=error, busy_share=self.busy_share)
             self.close()
-            record("leave", ok=not error, error=error, busy_share=self.busy_share)
 
     def close(self) -> None:
         """Leaves at once, and drops the work that hasn't been sent."""
@@ -107,8 +111,7 @@ class Site:
             return
         atexit.unregister(self._at_exit)
         self._final = self.version, self.progress
-        self._native.close()
-        self._pump.join()
+        self._stop()
 
     def __enter__(self) -> Self:
         return self
@@ -124,6 +127,11 @@ class Site:
         else:
             self.close()
 
+    def _stop(self) -> None:
+        self._native.close()
+        self._pump.join()
+        self._record.close()
+
     def _before_leaving(self) -> None:
         """Brings the memory that the library reads up to date."""
 
@@ -131,7 +139,13 @@ class Site:
         if not isinstance(tokens, int) or not 0 <= tokens < 2**48:
             raise HeadwaterError(f"a step's tokens must be an int from 0 to 2**48, not {tokens!r}")
         self._steps += 1
-        record("step", step=self._steps, tokens=tokens, version=self.version.number)
+        (began, inside_before_s), now = self._last_step, time.monotonic()
+        self._last_step = now, self._inside_s
+        client_s = self._inside_s - inside_before_s
+        times = {"began": began, "nominal_s": now - began - client_s, "client_s": client_s}
+        self._record.add(
+            "step", step=self._steps, tokens=tokens, version=self.version.number, **times
+        )
 
     @contextmanager
     def _timed(self) -> Iterator[None]:

@@ -18,6 +18,7 @@ using View = Exchange::View;
 
 // How long Leave waits for a receipt when it is given no time of its own.
 constexpr Duration kReceiptWithin = std::chrono::minutes(1);
+constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
 // How much of the step time that the hub is told comes from the newest step.
 constexpr double kStepTimeWeight = 0.25;
 
@@ -51,8 +52,19 @@ class TrainingSite final : public Site {
   }
 
   Status TakeFirstModel() {
-    HW_TRY(WaitUntil(Instant::max(), [this] {
-      return exchange_->With([](const View& view) { return view.applied_any; });
+    Instant explain_at = Clock::now() + kExplainWaitAfter;
+    HW_TRY(WaitUntil(Instant::max(), [&] {
+      const auto [joined, connected] = exchange_->With(
+          [](const View& view) { return std::pair(view.applied_any, view.session.connected()); });
+      if (connected && Clock::now() > explain_at && events_.on_log) {
+        explain_at = Clock::now() + 6 * kExplainWaitAfter;
+        events_.on_log(
+            false,
+            "waiting for the first model. The hub sends it once a majority of hubs runs, "
+            "all of this site's ranks are there, and it has the newest version that this "
+            "site has seen; `headwater status` tells more");
+      }
+      return joined;
     }));
     Reset();
     joined_at_ = stepped_at_ = Clock::now();

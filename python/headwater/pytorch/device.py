@@ -18,7 +18,9 @@ class DeviceExchange:
         self._slots = memory.slots
         self._device = device
         self._stream = torch.cuda.Stream(device)  # type: ignore[no-untyped-call]
-        self._spares = [torch.empty_like(slot.host, device=slot.holding.local.device) for slot in self._slots]
+        self._spares = [
+            torch.empty_like(slot.host, device=slot.holding.local.device) for slot in self._slots
+        ]
         self._thread = ThreadPoolExecutor(1, "headwater-device")
         self._job: Future[None] | None = None
         self._writes = False

@@ -42,7 +42,9 @@ class Ranks:
         self._group = group if self.count > 1 else None
         # Plans are agreed on the CPU, so that no rank has to wait for its device.
         self._control = self._group and dist.new_group(
-            dist.get_process_group_ranks(self._group), backend="gloo", use_local_synchronization=True
+            dist.get_process_group_ranks(self._group),
+            backend="gloo",
+            use_local_synchronization=True,
         )
 
     def first_ranks(self, text: str) -> str:
@@ -78,7 +80,9 @@ class Ranks:
             for rank, part in enumerate(holding.dealt):
                 if part.start < part.stop:
                     group = holding.replicas
-                    sends.append(dist.broadcast(flat[part], group_src=rank, group=group, async_op=True))
+                    sends.append(
+                        dist.broadcast(flat[part], group_src=rank, group=group, async_op=True)
+                    )
             if not local.is_contiguous():
                 while sends:
                     sends.pop().wait()
@@ -97,7 +101,9 @@ class Ranks:
                 "ranks; only fully_shard's own placements over all of a site's ranks are supported"
             )
         last = mesh.ndim - 1
-        rows = min(whole.shape[0], math.ceil(whole.shape[0] / mesh.size(last)) * mesh.get_local_rank(last))
+        rows = min(
+            whole.shape[0], math.ceil(whole.shape[0] / mesh.size(last)) * mesh.get_local_rank(last)
+        )
         replicas = mesh.get_group(0) if mesh.ndim == 2 else None
         return Holding(tensor, rows * math.prod(whole.shape[1:]), replicas)
 

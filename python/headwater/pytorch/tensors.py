@@ -54,7 +54,9 @@ def shared_tensors(model: nn.Module) -> list[SharedTensor]:
 def _modules(module: nn.Module, prefix: str) -> list[tuple[str, nn.Module]]:
     """Leaves wrappers out of the names, so that sites may wrap one model differently."""
     if type(module).__name__ == "FullyShardedDataParallel":
-        raise HeadwaterError("FSDP1 is not supported; shard with torch.distributed.fsdp.fully_shard")
+        raise HeadwaterError(
+            "FSDP1 is not supported; shard with torch.distributed.fsdp.fully_shard"
+        )
     is_replicator = isinstance(module, nn.parallel.DistributedDataParallel | nn.DataParallel)
     found = [(prefix, module)]
     for name, child in module._modules.items():

@@ -1,0 +1,116 @@
+"""Real hubs on loopback, for the tests and benchmarks of the Python package."""
+
+import json
+import os
+import socket
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+HEADWATER = ROOT / "build/bin/headwater"
+REGIONS = ("north", "south")
+PATIENCE_S = 120
+
+
+def headwater_command(*words):
+    done = subprocess.run([HEADWATER, *words], capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def _free_addresses(count):
+    with ExitStack() as stack:
+        sockets = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
+        ]
+        return [f"127.0.0.1:{each.getsockname()[1]}" for each in sockets]
+
+
+class LocalRun:
+    """By default a version is the plain mean of its deltas, so tests can predict the weights."""
+
+    PLAIN = "outer_rate = 1.0\nouter_momentum = 0.0\nown_share = 1.0\nwan_bits = 8\nbeat = 0.1"
+
+    def __init__(self, folder, hub=PLAIN, start_from=None, regions=REGIONS, silence_s=5):
+        self.folder = folder
+        self._sites = []
+        self._process = None
+        addresses = iter(_free_addresses(2 * len(regions)))
+        self.addresses = {region: next(addresses) for region in regions}
+        text = f'run = "test"\n[promises]\nsilence_s = {silence_s}\n[hub]\n{hub}\n'
+        for region, address in self.addresses.items():
+            text += f'[[region]]\nname = "{region}"\nbudget_mbit_s = 10000\n'
+            text += f'hub_address = "{next(addresses)}"\nsite_address = "{address}"\n'
+        folder.mkdir(parents=True)
+        (folder / "cluster.toml").write_text(text)
+        headwater_command("init", folder, *(["--from", start_from] if start_from else []))
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        for site in self._sites:
+            site.close()
+        self.stop()
+
+    def start(self):
+        with open(self.folder / "up.log", "a") as log:
+            self._process = subprocess.Popen([HEADWATER, "up", self.folder], stdout=log, stderr=log)
+
+    def stop(self):
+        self._process.terminate()
+        self._process.wait()
+
+    def options(self, region="north"):
+        credentials = self.folder / f"credentials/site-{region}.pem"
+        return {"hub": self.addresses[region], "credentials": credentials}
+
+    def join(self, make, *arguments, region="north", **options):
+        """Calls `make`, which is `headwater.join` or `headwater.ArraySite`."""
+        name = f"site-{len(self._sites)}"
+        self._sites.append(make(*arguments, **{"name": name, **self.options(region), **options}))
+        return self._sites[-1]
+
+    def python(self, *words, region="north", **popen):
+        """Starts a script that finds its hub in the environment."""
+        options = self.options(region)
+        environment = os.environ | {
+            "HEADWATER_HUB": options["hub"],
+            "HEADWATER_CREDENTIALS": str(options["credentials"]),
+            "PYTHONPATH": str(ROOT / "python"),
+            "OMP_NUM_THREADS": "1",
+        }
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        return subprocess.Popen([sys.executable, *words], env=environment, **pipes | popen)
+
+    def export(self, region="north"):
+        file = self.folder / "model.safetensors"
+        headwater_command("export", self.folder, file, "--region", region)
+        return file
+
+    def exported_header(self):
+        data = self.export().read_bytes()
+        return json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])
+
+
+def output_of(process, timeout_s=2 * PATIENCE_S):
+    try:
+        output, errors = process.communicate(timeout=timeout_s)
+    finally:
+        process.terminate()
+    assert process.returncode == 0, errors
+    return output
+
+
+def step_until(done, *steps):
+    """Calls each of `steps` in turn, every few milliseconds, until `done()`."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not done():
+        assert time.monotonic() < deadline, "it never happened"
+        for step in steps:
+            step()
+        time.sleep(0.005)

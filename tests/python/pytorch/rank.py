@@ -1,0 +1,76 @@
+"""One rank of a site under torchrun: rank.py ddp|fsdp|hsdp train|follow|lose-a-rank."""
+
+import os
+import signal
+import sys
+import time
+
+import headwater
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+
+
+def make_model():
+    """No size divides evenly among ranks or into blocks."""
+    return nn.Sequential(nn.Linear(7, 131), nn.BatchNorm1d(131), nn.Linear(131, 7))
+
+
+def wrap(model, how):
+    if how == "ddp":
+        return nn.parallel.DistributedDataParallel(model)
+    shape, names = ((2, 2), ("copy", "part")) if how == "hsdp" else ((dist.get_world_size(),), None)
+    mesh = init_device_mesh("cpu", shape, mesh_dim_names=names)
+    fully_shard(model[0], mesh=mesh)
+    return fully_shard(model, mesh=mesh)
+
+
+def assert_replicas_are_identical(model, how):
+    whole = [each if how == "ddp" else each.full_tensor() for each in model.parameters()]
+    ours = torch.cat([each.detach().flatten() for each in whole])
+    theirs = ours.clone()
+    dist.broadcast(theirs, 0)
+    assert torch.equal(ours, theirs)
+
+
+def main(how, task):
+    dist.init_process_group("gloo")
+    torch.manual_seed(dist.get_rank())
+    model = wrap(make_model(), how)
+    optimizer = torch.optim.SGD(model.parameters(), 0.02 if task == "train" else 0.0)
+    site = headwater.join(model, optimizer, tokens_per_step=int(task != "follow"))
+    held = sum(slot.host.numel() for slot in site._memory.slots if not slot.is_buffer)
+    assert held < 1.2 * sum(each.numel() for each in model.parameters()) / dist.get_world_size()
+    if dist.get_rank() == 0:
+        print("joined", flush=True)
+
+    while True:
+        inputs = torch.randn(256, 7)
+        loss = (model(inputs) - inputs.flip(1)).square().mean()
+        loss.backward()
+        if task == "lose-a-rank":
+            break
+        optimizer.step()
+        optimizer.zero_grad()
+        assert_replicas_are_identical(model, how)
+        worst = loss.detach()
+        dist.all_reduce(worst, dist.ReduceOp.MAX)
+        if worst < (0.02 if task == "train" else 0.05):
+            break
+        time.sleep(0.01)
+
+    if task == "lose-a-rank":
+        for parameter in model.parameters():
+            parameter.data += 1
+        site._native.step(1, (False, False, 0))
+        if dist.get_rank() == 1:
+            time.sleep(1)  # Rank 0 offers its half meanwhile.
+            os.kill(os.getpid(), signal.SIGKILL)
+    site.leave(durable_within_s=120)
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,229 @@
+"""Kinds of model and loop, each against running hubs. CUDA cases run where there is a device."""
+
+import headwater
+import pytest
+import torch
+from local_run import PATIENCE_S, LocalRun, step_until
+from safetensors.torch import load_file
+from torch import nn
+
+DEVICES = ["cpu", "cuda"] if torch.cuda.is_available() else ["cpu"]
+
+
+@pytest.fixture(params=DEVICES)
+def device(request):
+    torch.manual_seed(1)
+    torch.set_num_threads(1)
+    return request.param
+
+
+class Loop:
+    """Fits `model` to a fixed linear map."""
+
+    def __init__(self, run, model, rate=0.02, kind=torch.optim.Adam, **options):
+        self.model = model
+        self.optimizer = kind(model.parameters(), rate)
+        self.site = run.join(headwater.join, model, self.optimizer, **options)
+
+    def loss(self):
+        weight = next(self.model.parameters())
+        inputs = torch.randn(32, 8, device=weight.device, dtype=weight.dtype)
+        return (self.model(inputs) - inputs.flip(1)).float().square().mean()
+
+    def step(self):
+        self.loss().backward()
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+
+    def idle(self):
+        """A step that takes the run's work and adds none."""
+        self.site.tokens_per_step = 0
+        self.optimizer.step()
+
+
+def assert_a_follower_learns(run, make, train, good=0.02):
+    """Only the leader trains, so a low loss in the other region must have come through the hubs."""
+    leader = Loop(run, make())
+    follower = Loop(run, make(), region="south")
+    assert follower.loss() > 0.5
+    step_until(lambda: follower.loss() < good, lambda: train(leader), follower.idle)
+    return leader, follower
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])
+def test_each_type_of_parameter_trains(run, device, dtype):
+    leader = Loop(run, nn.Linear(8, 8).to(device, dtype), rate=0.3, kind=torch.optim.SGD)
+    follower = Loop(run, nn.Linear(8, 8).to(device, dtype), region="south")
+    assert torch.equal(leader.model.weight, follower.model.weight)
+    step_until(lambda: follower.loss() < 0.02, leader.step, follower.idle)
+    assert load_file(run.export())["weight"].dtype == dtype
+
+
+def test_changes_below_one_bf16_step_add_up(run, device):
+    model = nn.ParameterList([torch.ones(200)])
+    leader = Loop(run, model)
+    follower = Loop(run, nn.ParameterList([torch.zeros(200)]).to(device, torch.bfloat16))
+    for _ in range(16):  # Each is a sixteenth of bf16's step at 1, and lands in a round of its own.
+        receipts = len(leader.site.receipts)
+        model[0].data += 2**-11
+        step_until(
+            lambda count=receipts: len(leader.site.receipts) > count + 1,
+            leader.optimizer.step,
+            follower.idle,
+        )
+    step_until(lambda: (follower.model[0] == 1 + 2**-7).all(), follower.idle)
+
+
+def test_autocast_with_skipped_steps(run, device):
+    scaler = torch.amp.GradScaler(device, init_scale=2.0**24, growth_interval=3)
+    skipped = []
+
+    def train(loop):
+        with torch.autocast(device, torch.float16):
+            loss = loop.loss()
+        scale = scaler.get_scale()
+        scaler.scale(loss).backward()
+        scaler.step(loop.optimizer)
+        scaler.update()
+        loop.optimizer.zero_grad()
+        skipped.append(scaler.get_scale() < scale)
+
+    leader, _ = assert_a_follower_learns(run, lambda: nn.Linear(8, 8).to(device), train)
+    assert any(skipped)
+    assert all(receipt.delta for receipt in leader.site.receipts)
+
+
+def test_gradient_accumulation_counts_optimizer_steps(run, device):
+    loop = Loop(run, nn.Linear(8, 8).to(device), tokens_per_step=96)
+    for _ in range(10):
+        loop.loss().backward()
+        loop.loss().backward()
+        loop.step()
+    loop.site.leave(PATIENCE_S)
+    late = Loop(run, nn.Linear(8, 8).to(device))
+    step_until(lambda: late.site.progress.tokens == 960, late.idle)
+    step_until(lambda: torch.allclose(late.model.weight, loop.model.weight, atol=0.01), late.idle)
+
+
+def test_a_compiled_model_joins_a_run_with_a_plain_one(run, device):
+    def make():
+        return nn.Sequential(nn.Linear(8, 32), nn.Tanh(), nn.Linear(32, 8)).to(device)
+
+    plain = Loop(run, make())
+    compiled = Loop(run, torch.compile(make(), fullgraph=True), region="south")
+    assert compiled.loss() > 0.5
+    step_until(lambda: compiled.loss() < 0.05, plain.step, compiled.idle)
+
+
+def test_tied_weights_stay_tied_and_frozen_ones_stay_home(run, device):
+    def make():
+        model = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8)).to(device)
+        model[1].weight = model[0].weight
+        model[0].bias.requires_grad = False
+        return model
+
+    first, second = make(), make()
+    frozen = second[0].bias.clone()
+    leader, follower = Loop(run, first), Loop(run, second, region="south")
+    assert [slot.host.numel() for slot in follower.site._memory.slots] == [64, 8]
+    before = second[0].weight.clone()
+    step_until(lambda: not torch.equal(second[1].weight, before), leader.step, follower.idle)
+    assert second[1].weight is second[0].weight
+    assert torch.equal(second[0].bias, frozen)
+    assert set(load_file(run.export())) == {"0.weight", "1.weight", "1.bias"}
+
+
+def test_buffers_are_averaged_with_no_outer_momentum(tmp_path, device):
+    hub = "outer_rate = 0.5\nouter_momentum = 0.9\nbeat = 0.1"
+    with LocalRun(tmp_path / "run", hub) as run:
+        norm, other = nn.BatchNorm1d(8, momentum=0.5).to(device), nn.BatchNorm1d(8).to(device)
+        leader, follower = Loop(run, norm), Loop(run, other, region="south")
+        for _ in range(12):
+            norm(torch.randn(4096, 8, device=device) * 2 + 3)
+            norm.bias.data += 0.01
+            leader.optimizer.step()
+        step_until(lambda: follower.site.version.number >= 8, leader.optimizer.step, follower.idle)
+        assert other.bias.min() > 0.2  # Momentum has carried the parameter past 0.12.
+        assert torch.allclose(other.running_mean, torch.tensor(3.0), atol=0.2)
+        assert torch.allclose(other.running_var, torch.tensor(4.0), atol=0.4)
+        assert other.num_batches_tracked == 12
+
+
+class Odd(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.convolve = nn.Conv2d(3, 5, 3).to(memory_format=torch.channels_last)
+        self.scalar = nn.Parameter(torch.randn(()))
+        self.empty = nn.Parameter(torch.zeros(0))
+        self.register_buffer("mask", torch.full((4, 4), -torch.inf).triu(1))
+        self.register_buffer("count", torch.zeros((), dtype=torch.int32))
+
+
+def test_channels_last_scalars_masks_and_replaced_buffers(run, device):
+    model = Odd().to(device)
+    loop = Loop(run, model)
+    model.convolve.weight.data += torch.randn(5, 3, 3, 3, device=device)
+    model.count = model.count + 5
+    loop.optimizer.step()
+    loop.site.leave(PATIENCE_S)
+    other = Odd().to(device, memory_format=torch.contiguous_format)
+    follower = Loop(run, other)
+    step_until(lambda: other.count == 5, follower.idle)
+    assert torch.allclose(other.convolve.weight, model.convolve.weight, atol=0.05)
+    assert torch.equal(other.mask, model.mask)
+
+
+def test_a_site_recovers_from_a_gradient_that_is_not_finite(run, device):
+    loop = Loop(run, nn.Linear(8, 8).to(device))
+    (loop.loss() * torch.nan).backward()
+    loop.step()
+    step_until(lambda: loop.loss() < 0.02, loop.step)
+    assert loop.site.receipts[0].delta is None
+
+
+def test_a_late_site_lines_up_its_schedule(run):
+    early = Loop(run, nn.Linear(8, 8))
+    step_until(lambda: early.site.progress.steps >= 20, early.step)
+    model = nn.Linear(8, 8)
+    optimizer = torch.optim.SGD(model.parameters(), 1.0)
+    scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: step)
+    site = run.join(headwater.join, model, optimizer, scheduler=scheduler)
+    assert optimizer.param_groups[0]["lr"] == site.first_step >= 20
+
+
+def test_an_export_loads_into_the_model_and_starts_a_new_run(run, tmp_path):
+    def make():
+        model = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Linear(8, 8))
+        model[2].weight = model[0].weight
+        return model
+
+    loop = Loop(run, make())
+    step_until(lambda: loop.site.version.number >= 3, loop.step)
+    loop.site.leave(PATIENCE_S)
+    file, loaded = run.export(), make()
+    loaded.load_state_dict(load_file(file))
+    assert torch.allclose(loaded[0].weight, loop.model[0].weight, atol=0.02)
+
+    with LocalRun(tmp_path / "second", start_from=file) as second:
+        started = Loop(second, make(), region="south")
+        torch.testing.assert_close(started.model.state_dict(), loaded.state_dict(), atol=0, rtol=0)
+
+
+def test_a_parameter_that_moves_after_joining_is_named(run):
+    loop = Loop(run, nn.Linear(8, 8))
+    loop.model.weight.data = loop.model.weight.data.clone()
+    with pytest.raises(headwater.HeadwaterError, match="'weight' was moved"):
+        step_until(lambda: False, loop.step)
+
+
+@pytest.mark.parametrize(
+    ("make", "complaint"),
+    [
+        (lambda: nn.Linear(8, 8).double(), "'weight' is torch.float64"),
+        (lambda: nn.Linear(8, 8, device="meta"), "no values yet"),
+        (lambda: nn.Linear(8, 8).requires_grad_(False), "no parameter with requires_grad"),
+    ],
+)
+def test_a_model_that_cannot_be_shared_is_named(tmp_path, make, complaint):
+    with pytest.raises(headwater.HeadwaterError, match=complaint):
+        Loop(LocalRun(tmp_path / "run"), make())

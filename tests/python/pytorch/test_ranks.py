@@ -1,0 +1,49 @@
+"""Sites of several processes."""
+
+from pathlib import Path
+
+import headwater
+import torch
+from local_run import PATIENCE_S, output_of, step_until
+from rank import make_model
+from safetensors.torch import load_file
+
+
+def torchrun(run, ranks, *words, region="north"):
+    launcher = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
+    script = Path(__file__).with_name("rank.py")
+    process = run.python(*launcher, f"--nproc-per-node={ranks}", script, *words, region=region)
+    assert "joined" in process.stdout.readline(), process.communicate()[1]
+    return process
+
+
+def exported_loss(run):
+    model = make_model()
+    model.load_state_dict(load_file(run.export()))
+    inputs = torch.randn(256, 7, generator=torch.Generator().manual_seed(1))
+    return (model.eval()(inputs) - inputs.flip(1)).square().mean()
+
+
+def test_fsdp_on_three_ranks_learns_from_ddp_on_two(run):
+    follower = torchrun(run, 3, "fsdp", "follow", region="south")
+    try:
+        output_of(torchrun(run, 2, "ddp", "train"))
+    finally:
+        output_of(follower)
+    assert exported_loss(run) < 0.05
+
+
+def test_hybrid_sharding_trains(run):
+    output_of(torchrun(run, 4, "hsdp", "train"))
+    assert exported_loss(run) < 0.05
+
+
+def test_a_site_that_loses_a_rank_contributes_nothing(run):
+    model = make_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.0)
+    site = run.join(headwater.join, model, optimizer)
+    before = model[0].weight.clone()
+    doomed = torchrun(run, 2, "ddp", "lose-a-rank")
+    assert "SIGKILL" in doomed.communicate(timeout=PATIENCE_S)[1]
+    step_until(lambda: site.version.number >= 3, optimizer.step)
+    assert torch.equal(model[0].weight, before)

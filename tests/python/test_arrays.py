@@ -1,0 +1,169 @@
+"""Joining, leaving and bad input, through the NumPy site."""
+
+import logging
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import headwater
+import numpy as np
+import pytest
+from headwater import ArraySite
+from local_run import PATIENCE_S, LocalRun, headwater_command, output_of, step_until
+
+ONE_STEP = """
+import sys, numpy, headwater
+weights = numpy.zeros(300, numpy.float32)
+site = headwater.ArraySite({"w": weights})
+weights += 1
+site.step(7)
+assert "torch" not in sys.modules
+"""
+
+
+def filled(value):
+    return np.full(300, value, np.float32)
+
+
+def near(weights, value):
+    return np.allclose(weights, value, atol=0.02)
+
+
+def test_work_reaches_another_region_once(run):
+    ours, theirs = filled(0), filled(0)
+    site = run.join(ArraySite, {"w": ours})
+    ours += 1
+    site.step(7)
+    site.leave(durable_within_s=PATIENCE_S)
+
+    (receipt,) = site.receipts
+    assert "applied" in headwater_command("ledger", run.folder, "--delta", receipt.delta)
+    other = run.join(ArraySite, {"w": theirs}, region="south")
+    step_until(lambda: other.version.number == 1 and near(theirs, 1), lambda: other.step(0))
+    assert other.progress == headwater.Progress(steps=1, tokens=7)
+    assert 0 < other.busy_share < 1
+
+
+def test_of_sites_that_start_together_one_gives_version_zero(run):
+    def first_model(index):
+        weights = filled(index)
+        run.join(ArraySite, {"w": weights}, region=("north", "south")[index % 2], name=str(index))
+        return weights
+
+    with ThreadPoolExecutor(6) as pool:
+        models = list(pool.map(first_model, range(6)))
+    assert len({model.tobytes() for model in models}) == 1
+    assert models[0][0] in range(6)
+
+
+def test_random_weights_never_replace_the_model_even_if_everything_restarts(run):
+    weights = filled(3)
+    site = run.join(ArraySite, {"w": weights})
+    weights += 1
+    site.step()
+    site.leave(PATIENCE_S)
+    run.stop()
+    run.start()
+
+    weights = filled(-9)
+    again = run.join(ArraySite, {"w": weights}, state=site.state_dict())
+    assert near(weights, 4)
+    assert again.version.number >= site.version.number
+
+
+def test_training_goes_on_through_a_restart_of_the_hubs(run, caplog):
+    weights = filled(0)
+    site = run.join(ArraySite, {"w": weights})
+    step_until(lambda: site.version.number >= 2, site.step)
+    run.stop()
+    step_until(lambda: "lost the hub" in caplog.text, site.step)
+    seen = site.version.number
+    run.start()
+    step_until(lambda: site.version.number >= seen + 2, site.step)
+
+
+def test_a_clean_exit_hands_in_the_last_work_and_a_crash_does_not(run):
+    crashed = run.python("-c", ONE_STEP.replace("site.step(7)", "weights += 50; 1 / 0"))
+    assert "ZeroDivisionError" in crashed.communicate(timeout=PATIENCE_S)[1]
+    output_of(run.python("-c", ONE_STEP))
+    weights = filled(0)
+    site = run.join(ArraySite, {"w": weights}, region="south")
+    step_until(lambda: near(weights, 1), lambda: site.step(0))
+
+
+def test_ctrl_c_ends_the_wait_for_a_hub(run):
+    run.stop()
+    process = run.python("-c", ONE_STEP, preexec_fn=lambda: signal.signal(2, signal.SIG_DFL))
+    assert "can't reach the hub" in process.stderr.readline()
+    process.send_signal(signal.SIGINT)
+    assert "KeyboardInterrupt" in process.communicate(timeout=PATIENCE_S)[1]
+
+
+def test_a_wait_for_the_hub_releases_the_gil_and_is_logged(tmp_path, caplog):
+    caplog.set_level(logging.INFO, "headwater")
+    run = LocalRun(tmp_path / "run")
+    joining = threading.Thread(target=run.join, args=(ArraySite, {"w": filled(0)}), daemon=True)
+    joining.start()
+    step_until(lambda: "can't reach the hub" in caplog.text)
+    with run:
+        joining.join(PATIENCE_S)
+        assert "joined at version 0" in caplog.text
+
+
+def test_a_long_pause_between_steps_neither_removes_the_site_nor_loses_work(tmp_path):
+    with LocalRun(tmp_path / "run", silence_s=2) as run:
+        paused, busy = filled(0), filled(0)
+        site, other = run.join(ArraySite, {"w": paused}), run.join(ArraySite, {"w": busy})
+        busy += 1
+        end = time.monotonic() + 3
+        step_until(lambda: time.monotonic() > end, other.step)
+        step_until(lambda: near(paused, 1), lambda: site.step(0))
+
+
+def test_weights_that_are_not_finite_are_refused_and_replaced(run):
+    weights = filled(2)
+    site = run.join(ArraySite, {"w": weights})
+    weights[5] = np.nan
+    step_until(lambda: site.receipts and site.receipts[-1].delta, site.step)
+    assert site.receipts[0].delta is None
+    assert near(weights, 2)
+
+
+def test_leaving_says_when_the_work_was_not_confirmed(run):
+    site = run.join(ArraySite, {"w": filled(0)})
+    run.stop()
+    site.step()
+    with pytest.raises(headwater.UnavailableError, match="wasn't confirmed"):
+        site.leave(durable_within_s=0.2)
+    with pytest.raises(headwater.HeadwaterError, match="has left"):
+        site.step()
+
+
+def test_another_model_is_refused_by_the_first_tensor_that_differs(run):
+    run.join(ArraySite, {"a": filled(0), "b": filled(0)})
+    with pytest.raises(headwater.RefusedError, match=r'"b" of shape \[300\].*"b" of shape \[7\]'):
+        run.join(ArraySite, {"a": filled(0), "b": np.zeros(7, np.float32)})
+
+
+def test_a_credential_of_another_run_is_refused(run, tmp_path):
+    credentials = LocalRun(tmp_path / "other").options()["credentials"]
+    with pytest.raises(headwater.RefusedError):
+        run.join(ArraySite, {"w": filled(0)}, credentials=credentials)
+
+
+@pytest.mark.parametrize(
+    ("arrays", "options", "complaint"),
+    [
+        ({"w": np.zeros(3)}, {}, "float32, float16 or int64"),
+        ({"w": filled(0)[::2]}, {}, "contiguous"),
+        ({}, {}, "no values"),
+        ({"w": filled(0)}, {"buffers": ["v"]}, "not among the arrays"),
+        ({"w": filled(0)}, {"credentials": "missing.pem"}, "no credential at missing.pem"),
+        ({"w": filled(0)}, {"hub": "127.0.0.1"}, "host:port"),
+        ({"w": filled(0)}, {"state": {"version": 1}}, "state_dict"),
+    ],
+)
+def test_bad_input_is_named_at_once(tmp_path, arrays, options, complaint):
+    with pytest.raises(headwater.HeadwaterError, match=complaint):
+        LocalRun(tmp_path / "run").join(ArraySite, arrays, **options)
