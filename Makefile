@@ -3,6 +3,7 @@
 JOBS ?= $(shell nproc)
 SANITIZERS ?= address,undefined thread
 PYTHON := .venv/bin/python
+TORCH_PYTHON := .venv/torch/bin/python
 CXX_FILES = $(shell find include src lab tests bench python -name '*.cc' -o -name '*.h')
 
 .PHONY: build test demo lint format sanitize packages with-python
@@ -15,15 +16,16 @@ build: packages .venv/bin/headwater-lab
 demo: build
 	.venv/bin/headwater-lab demo
 
-test: with-python
+test: with-python .venv/torch-installed
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	$(PYTHON) -m pytest tests
+	$(PYTHON) -m pytest tests --ignore tests/python/pytorch
+	$(TORCH_PYTHON) -m pytest tests/python/pytorch
 
-lint: with-python
+lint: with-python .venv/torch-installed
 	@echo clang-format; clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
-	$(PYTHON) -m mypy lab python
+	$(PYTHON) -m mypy --python-executable $(TORCH_PYTHON) lab python
 	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CXX_FILES)) \
 	  | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-fno-caret-diagnostics
 
@@ -58,4 +60,8 @@ with-python: packages .venv/tools-installed
 
 .venv/tools-installed: .ci/requirements.txt | .venv/bin/headwater-lab
 	$(PYTHON) -m pip install --quiet --disable-pip-version-check -r $<
+	touch $@
+
+.venv/torch-installed: .ci/install-torch | .venv/bin/headwater-lab
+	$< $(PYTHON) "$(CURDIR)/.venv/torch"
 	touch $@

@@ -2,7 +2,7 @@
 
 headwater up my-run
 export HEADWATER_CREDENTIALS=my-run/credentials/site-north.pem
-python examples/trainer.py --hub 127.0.0.1:7101
+python examples/trainer.py --hub 127.0.0.1:7401
 """
 
 import argparse

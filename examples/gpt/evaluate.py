@@ -1,4 +1,4 @@
-"""Prints the small GPT's validation loss for files of `headwater export` or snapshots of the lab."""
+"""Prints the small GPT's validation loss for exported files, or for the lab's snapshots."""
 
 import argparse
 import json

@@ -1,7 +1,7 @@
 """Joins a training loop to a Headwater run.
 
     import headwater
-    site = headwater.join(model, optimizer, "hub.example:7101")
+    site = headwater.join(model, optimizer, "hub.example:7401")
 
 `join` is for PyTorch, and `ArraySite` for NumPy arrays. Only `join` imports torch.
 """

@@ -26,7 +26,8 @@ class HeadwaterCallback(TrainerCallback, ExportableState):
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
     ) -> None:
-        saved = (state.stateful_callbacks or {}).get(type(self).__name__, {})  # type: ignore[union-attr]
+        callbacks: Any = state.stateful_callbacks or {}
+        saved = callbacks.get(type(self).__name__, {})
         samples = args.train_batch_size * args.gradient_accumulation_steps * args.world_size
         options = {"tokens_per_step": samples, "state": saved.get("site"), **self._options}
         scheduler = getattr(given["lr_scheduler"], "scheduler", given["lr_scheduler"])
