@@ -1,0 +1,41 @@
+#include "global/beat.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace headwater {
+namespace {
+
+constexpr double kSmoothing = 0.3;
+// Drift falls somewhat even at a constant learning rate, while frequent versions still pay. The
+// beat stretches only once it is below this share of its peak.
+constexpr double kStretchBelow = 0.5;
+constexpr double kMostStretch = 3;
+constexpr double kMostForThinLink = 2;
+constexpr double kThinLinkMargin = 1.1;
+
+double Stretch(const proto::Drift& drift) {
+  if (drift.recent() <= 0) return 1;
+  return std::clamp(kStretchBelow * drift.peak() / drift.recent(), 1.0, kMostStretch);
+}
+
+}  // namespace
+
+proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps) {
+  const double sample = drift / std::sqrt(std::max(steps, 1.0));
+  proto::Drift after;
+  after.set_recent(static_cast<float>(std::lerp(before.recent(), sample, kSmoothing)));
+  after.set_peak(std::max(before.peak(), after.recent()));
+  return after;
+}
+
+Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::Drift& drift) {
+  double period_s = std::min(kThinLinkMargin * pace.thinnest_s, kMostForThinLink * pace.fastest_s);
+  if (config.beat == BeatKind::kFixed) period_s = std::max(period_s, ToSeconds(config.beat_period));
+  if (config.beat == BeatKind::kAdaptive && Stretch(drift) > 1) {
+    period_s = std::max(period_s, Stretch(drift) * pace.fastest_s);
+  }
+  return FromSeconds(period_s);
+}
+
+}  // namespace headwater

@@ -1,0 +1,20 @@
+// How long the leader lets pass between versions.
+#pragma once
+
+#include "base/config.h"
+#include "proto/manifest.pb.h"
+
+namespace headwater {
+
+// Takes in a version whose deltas moved the model by `drift` of its size in `steps` steps.
+proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps);
+
+struct Pace {
+  double fastest_s = 0;   // What a version takes with no pause.
+  double thinnest_s = 0;  // What the thinnest link needs just to receive a step.
+};
+
+// The least time from one seal to the next. With zero, the links alone set the pace.
+Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::Drift& drift);
+
+}  // namespace headwater

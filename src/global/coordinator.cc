@@ -1,0 +1,304 @@
+#include "global/coordinator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/convert.h"
+#include "global/update_rule.h"
+
+namespace headwater {
+namespace {
+
+// One is being stored and chosen while the next one fills the links.
+constexpr std::size_t kMostOpenCuts = 2;
+constexpr Duration kResendAgenda = std::chrono::seconds(1);
+constexpr double kLeastGraceS = 1;
+
+}  // namespace
+
+Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, std::uint64_t ballot,
+                         Instant now)
+    : config_(config),
+      ledger_(ledger),
+      ballot_(ballot),
+      roster_(config, now),
+      seal_at_(now),
+      sent_(config.regions.size()) {
+  if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
+}
+
+void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant now) {
+  if (!roster_.Take(from, report, now)) return;
+  // A shard is combined at most once for a cut, so a new process never inherits one.
+  AbandonCutsThatNeed(from, "restarted");
+  sent_[from] = {};
+}
+
+Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
+  roster_.SetTime(now);
+  if (!ledger_.version()) {
+    if (can_propose && first_.Review(roster_, now)) ++revision_;
+  } else if (roster_.settled()) {
+    RetireChosenCuts(now);
+    WatchCuts(now);
+    Replan(/*only_if_broken=*/true);
+    CutIfDue(now);
+    ListLateDeltas();
+  }
+  if (can_propose) effects_.proposal = NextManifest();
+  SendAgendas(now);
+  return std::exchange(effects_, {});
+}
+
+std::uint64_t Coordinator::next_version() const {
+  return cuts_.empty() ? ledger_.version().value_or(0) + 1 : cuts_.back().cut().version() + 1;
+}
+
+// The region's first delta that is neither judged nor in a cut, if the next cut may hold it.
+const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
+  if (!roster_.live(region)) return nullptr;
+  const RegionStanding standing = ledger_.standing(region);
+  if (roster_.report(region).nonce() != standing.nonce) return nullptr;
+  const auto in_cuts =
+      std::ranges::count_if(cuts_, [region](const OpenCut& cut) { return cut.HasDeltaOf(region); });
+  const DeltaId next{region, standing.incarnation,
+                     standing.judged + static_cast<std::uint64_t>(in_cuts) + 1};
+  for (const proto::DeltaHeader& delta : roster_.report(region).deltas()) {
+    if (FromProto(delta.id()) != next) continue;
+    const bool stale = TooStale(delta.base(), next_version() - 1, config_.max_staleness);
+    return stale || delta.withdrawn() ? nullptr : &delta;
+  }
+  return nullptr;
+}
+
+bool Coordinator::AllOwnersHold(const proto::DeltaId& delta) const {
+  return std::ranges::all_of(roster_.live_regions(), [&](RegionId region) {
+    return std::ranges::count(plan_, region) == 0 ||
+           std::ranges::any_of(roster_.report(region).holds_late(), [&](const auto& held) {
+             return FromProto(held) == FromProto(delta);
+           });
+  });
+}
+
+Pace Coordinator::pace() const {
+  const auto hubs = static_cast<std::uint32_t>(roster_.live_regions().size());
+  const double round_s = roster_.step_s() * config_.round_steps;
+  if (hubs <= 1) return {.fastest_s = round_s};
+  const double bytes = roster_.delta_bytes();
+  const SlicePlan best = DealShards({}, ledger_.layout()->shards(), roster_.OwnerRates(), hubs);
+  return {.fastest_s = std::max(round_s, bytes * SecondsPerByte(best, roster_.OwnerRates(), hubs)),
+          .thinnest_s = bytes / roster_.thinnest_bytes_per_s()};
+}
+
+// A region may need a whole round before it has anything to seal.
+Duration Coordinator::grace() const {
+  const double round_s = roster_.step_s() * config_.round_steps;
+  return FromSeconds(kLeastGraceS + std::max(round_s, pace().fastest_s / 2));
+}
+
+void Coordinator::RetireChosenCuts(Instant now) {
+  while (!cuts_.empty() && cuts_.front().cut().version() <= ledger_.version()) {
+    cuts_.pop_front();
+    if (!cuts_.empty()) cuts_.front().TakeTurn(now);
+    ++revision_;
+  }
+}
+
+// A later cut was planned on top of an earlier one, so it goes too.
+void Coordinator::AbandonCutsThatNeed(RegionId region, const std::string& why) {
+  const auto first =
+      std::ranges::find_if(cuts_, [region](const OpenCut& cut) { return cut.Needs(region); });
+  if (first == cuts_.end()) return;
+  effects_.events.push_back(fmt::format("version {} is cut again, because {} {}",
+                                        first->cut().version(), config_.regions[region].name, why));
+  cuts_.erase(first, cuts_.end());
+  cut_by_.reset();
+  ++revision_;
+}
+
+void Coordinator::WatchCuts(Instant now) {
+  if (cuts_.empty()) return;
+  if (!cuts_.front().cut().proposed() && cuts_.front().Stored(roster_)) return;
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    if (!roster_.live(region)) AbandonCutsThatNeed(region, "is silent");
+  }
+  if (cuts_.empty() || cuts_.front().cut().proposed()) return;
+  if (const auto laggard = cuts_.front().FindLaggard(roster_, cut_expected_s_, now)) {
+    roster_.Blame(*laggard);
+    AbandonCutsThatNeed(*laggard, "holds it up");
+  }
+}
+
+// Pieces follow the plan as soon as they are sealed, so a mere improvement waits for the moment
+// after a cut, when none are on their way.
+void Coordinator::Replan(bool only_if_broken) {
+  const std::vector<double> rates = roster_.OwnerRates();
+  const auto hubs = static_cast<std::uint32_t>(roster_.live_regions().size());
+  const bool broken = plan_.empty() ||
+                      std::ranges::any_of(plan_, [&](RegionId owner) { return rates[owner] <= 0; });
+  if (hubs == 0 || (only_if_broken && !broken)) return;
+  SlicePlan plan = DealShards(plan_, ledger_.layout()->shards(), rates, hubs);
+  if (plan != plan_) ++revision_;
+  plan_ = std::move(plan);
+}
+
+void Coordinator::ListLateDeltas() {
+  std::vector<DeltaId> late;
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    const proto::DeltaHeader* delta = NextDelta(region);
+    if (delta != nullptr && !roster_.prompt(region)) late.push_back(FromProto(delta->id()));
+  }
+  if (late != late_) ++revision_;
+  late_ = std::move(late);
+}
+
+void Coordinator::CutIfDue(Instant now) {
+  if (cuts_.size() == kMostOpenCuts || plan_.empty()) return;
+  std::vector<proto::DeltaHeader> deltas;
+  bool complete = true;
+  bool on_time = false;
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::DeltaHeader* delta = NextDelta(region);
+    if (delta != nullptr && (roster_.prompt(region) || AllOwnersHold(delta->id()))) {
+      deltas.push_back(*delta);
+      on_time = on_time || delta->aimed_version() >= next_version();
+    } else if (roster_.prompt(region) && roster_.report(region).working()) {
+      complete = false;
+    }
+  }
+  if (deltas.empty()) {
+    cut_by_.reset();
+    return;
+  }
+  // A delta that missed the last cut doesn't hurry the others, whose beat is yet to come.
+  if (!cut_by_ && (on_time || (cuts_.empty() && now >= seal_at_))) cut_by_ = now + grace();
+  if (complete || (cut_by_ && now >= *cut_by_)) Cut(std::move(deltas), now);
+}
+
+void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
+  proto::Cut cut;
+  cut.set_serial(++last_serial_);
+  cut.set_version(next_version());
+  for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
+  for (const float share : Shares(deltas, cut.version())) cut.add_shares(share);
+  cut.mutable_owners()->Add(plan_.begin(), plan_.end());
+  cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
+  cut_by_.reset();
+  ++revision_;
+
+  const Pace current = pace();
+  cut_expected_s_ = current.fastest_s;
+  const Duration period = BeatPeriod(config_, current, drift_);
+  seal_at_ = std::clamp(seal_at_ + period, now + period / 2, now + period);
+  Replan(/*only_if_broken=*/false);
+}
+
+std::optional<proto::Manifest> Coordinator::NextManifest() {
+  proto::Manifest manifest;
+  if (!ledger_.version()) {
+    manifest = first_.Ready(roster_).value_or(proto::Manifest());
+  } else if (!cuts_.empty() && !cuts_.front().cut().proposed()) {
+    if (auto step = cuts_.front().Stored(roster_)) {
+      manifest = StepManifest(cuts_.front(), std::move(*step));
+      drift_ = manifest.drift();
+      cuts_.front().MarkProposed();
+    }
+  }
+  AddRefusalsAndGrants(manifest);
+  if (!manifest.has_payload() && manifest.judgements().empty() && manifest.grants().empty()) {
+    return std::nullopt;
+  }
+  return manifest;
+}
+
+proto::Manifest Coordinator::StepManifest(const OpenCut& cut, proto::PayloadRef step) const {
+  proto::Manifest manifest;
+  *manifest.mutable_payload() = std::move(step);
+  manifest.set_version(cut.cut().version());
+  std::vector<double> steps;
+  std::vector<double> drifts;
+  for (const proto::DeltaHeader& delta : cut.deltas()) {
+    const float share = cut.cut().shares(manifest.judgements_size());
+    proto::Judgement& judgement = *manifest.add_judgements();
+    *judgement.mutable_delta() = delta.id();
+    judgement.set_applied(true);
+    judgement.set_base(delta.base());
+    judgement.set_tokens(delta.tokens());
+    judgement.set_share(share);
+    manifest.set_steps(manifest.steps() + share * delta.steps());
+    steps.push_back(delta.steps());
+    drifts.push_back(delta.drift());
+  }
+  *manifest.mutable_rule() = OuterRuleFor(config_, manifest.steps());
+  *manifest.mutable_drift() = FollowDrift(drift_, Median(drifts), Median(steps));
+  return manifest;
+}
+
+void Coordinator::AddRefusalsAndGrants(proto::Manifest& manifest) const {
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::Report& report = roster_.report(region);
+    const RegionStanding standing = ledger_.standing(region);
+    // Verdicts go in order of sequence, so these wait for the region's deltas that are in cuts.
+    if (std::ranges::any_of(cuts_, [region](const auto& cut) { return cut.HasDeltaOf(region); })) {
+      continue;
+    }
+    // Naming the incarnation makes a dead process's delayed request fail.
+    if (report.nonce() != standing.nonce &&
+        report.wants_incarnation() == standing.incarnation + 1) {
+      proto::Grant& grant = *manifest.add_grants();
+      grant.set_region(region);
+      grant.set_incarnation(report.wants_incarnation());
+      grant.set_nonce(report.nonce());
+    }
+    DeltaId next{region, standing.incarnation, standing.judged + 1};
+    for (const proto::DeltaHeader& delta : report.deltas()) {
+      const bool stale =
+          TooStale(delta.base(), ledger_.version().value_or(0), config_.max_staleness);
+      if (FromProto(delta.id()) != next || !(stale || delta.withdrawn())) continue;
+      proto::Judgement& judgement = *manifest.add_judgements();
+      *judgement.mutable_delta() = delta.id();
+      judgement.set_base(delta.base());
+      judgement.set_tokens(delta.tokens());
+      ++next.sequence;
+    }
+  }
+}
+
+proto::Agenda Coordinator::MakeAgenda(Instant now) const {
+  proto::Agenda agenda;
+  agenda.set_ballot(ballot_);
+  agenda.set_revision(revision_);
+  agenda.set_last_serial(last_serial_);
+  if (!ledger_.version()) {
+    if (first_.pick()) {
+      *agenda.mutable_first() = *first_.pick();
+      agenda.mutable_first()->clear_model();
+    }
+    return agenda;
+  }
+  agenda.set_chosen_version(*ledger_.version());
+  for (const OpenCut& cut : cuts_) *agenda.add_cuts() = cut.cut();
+  if (!plan_.empty()) agenda.set_next_version(next_version());
+  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(std::max(seal_at_, now) - now);
+  agenda.set_seal_in_ms(static_cast<std::uint32_t>(wait.count()));
+  agenda.mutable_owners()->Add(plan_.begin(), plan_.end());
+  for (const DeltaId& delta : late_) *agenda.add_late() = ToProto(delta);
+  if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());
+  return agenda;
+}
+
+void Coordinator::SendAgendas(Instant now) {
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::Report& report = roster_.report(region);
+    const bool has_it = report.ballot() == ballot_ && report.revision() == revision_;
+    const bool just_sent =
+        sent_[region].revision == revision_ && now - sent_[region].at < kResendAgenda;
+    if (has_it || just_sent) continue;
+    sent_[region] = {revision_, now};
+    effects_.agendas.emplace_back(region, MakeAgenda(now));
+    effects_.agendas.back().second.set_to_nonce(report.nonce());
+  }
+}
+
+}  // namespace headwater

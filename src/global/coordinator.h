@@ -1,0 +1,89 @@
+// The leader's work: it deals shards, keeps the beat, cuts, and writes manifests.
+//
+// A cut is made from the deltas' headers, while their pieces are still on the way. Owners can then
+// combine and broadcast each shard as it comes, and every link works both ways all the time. Only a
+// hub that has held up a version has its deltas cut late, once every owner holds them.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/config.h"
+#include "global/beat.h"
+#include "global/first_version.h"
+#include "global/hub_roster.h"
+#include "global/ledger.h"
+#include "global/open_cut.h"
+#include "global/slice_plan.h"
+
+namespace headwater {
+
+// A pure state machine that lives for one ballot. It sees ids and digests, never vectors.
+class Coordinator {
+ public:
+  struct Effects {
+    std::vector<std::pair<RegionId, proto::Agenda>> agendas;
+    std::optional<proto::Manifest> proposal;
+    std::vector<std::string> events;  // For the log.
+  };
+
+  Coordinator(const ClusterConfig& config, const Ledger& ledger, std::uint64_t ballot, Instant now);
+
+  void OnReport(RegionId from, const proto::Report& report, Instant now);
+  // `can_propose` says that no manifest is open. A proposal must then be made.
+  Effects Advance(bool can_propose, Instant now);
+
+  [[nodiscard]] std::uint64_t ballot() const { return ballot_; }
+
+ private:
+  struct Sent {
+    std::uint64_t revision = 0;
+    Instant at;
+  };
+
+  [[nodiscard]] std::uint64_t next_version() const;
+  [[nodiscard]] const proto::DeltaHeader* NextDelta(RegionId region) const;
+  [[nodiscard]] bool AllOwnersHold(const proto::DeltaId& delta) const;
+  [[nodiscard]] Pace pace() const;
+  [[nodiscard]] Duration grace() const;
+
+  void RetireChosenCuts(Instant now);
+  void AbandonCutsThatNeed(RegionId region, const std::string& why);
+  void WatchCuts(Instant now);
+  void Replan(bool only_if_broken);
+  void ListLateDeltas();
+  void CutIfDue(Instant now);
+  void Cut(std::vector<proto::DeltaHeader> deltas, Instant now);
+
+  std::optional<proto::Manifest> NextManifest();
+  [[nodiscard]] proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step) const;
+  void AddRefusalsAndGrants(proto::Manifest& manifest) const;
+
+  [[nodiscard]] proto::Agenda MakeAgenda(Instant now) const;
+  void SendAgendas(Instant now);
+
+  const ClusterConfig& config_;
+  const Ledger& ledger_;
+  std::uint64_t ballot_;
+  HubRoster roster_;
+  FirstVersion first_;
+
+  SlicePlan plan_;
+  std::deque<OpenCut> cuts_;  // For the next versions, in order.
+  std::uint64_t last_serial_ = 0;
+  double cut_expected_s_ = 0;
+  std::vector<DeltaId> late_;
+  proto::Drift drift_;
+
+  Instant seal_at_;
+  std::optional<Instant> cut_by_;  // Set by the first header for the next version.
+
+  std::uint64_t revision_ = 1;
+  std::vector<Sent> sent_;
+  Effects effects_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,80 @@
+// What the leader knows of each hub, from its reports.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/config.h"
+#include "base/time.h"
+#include "proto/global.pb.h"
+
+namespace headwater {
+
+class HubRoster {
+ public:
+  HubRoster(const ClusterConfig& config, Instant now);
+
+  // Ignores a report that is malformed or overtaken. Returns whether it shows a new process.
+  bool Take(RegionId region, const proto::Report& report, Instant now);
+  // Call before any of the questions below.
+  void SetTime(Instant now);
+  // The hub held up a version. For a while it owns nothing and nobody waits for it.
+  void Blame(RegionId region);
+
+  [[nodiscard]] RegionId size() const { return static_cast<RegionId>(members_.size()); }
+  // Whether every hub that runs has had the time to report to this leader.
+  [[nodiscard]] bool settled() const;
+  [[nodiscard]] bool live(RegionId region) const;
+  // Live, current, not blamed, and with a link that keeps up with the others.
+  [[nodiscard]] bool prompt(RegionId region) const;
+  [[nodiscard]] const proto::Report& report(RegionId region) const {
+    return members_[region].report;
+  }
+  [[nodiscard]] std::vector<RegionId> live_regions() const;
+  // Whether `test` holds for the reports of enough live voters to choose a manifest.
+  template <typename Test>
+  [[nodiscard]] bool MajorityHas(const Test& test) const {
+    std::size_t count = 0;
+    for (const RegionId region : replicas_) {
+      if (live(region) && report(region).voting() && test(report(region))) ++count;
+    }
+    return count > replicas_.size() / 2;
+  }
+
+  // Each region's link rate, or zero if it should own no shards. All zero only if none is live.
+  [[nodiscard]] std::vector<double> OwnerRates() const;
+  [[nodiscard]] double thinnest_bytes_per_s() const;
+  // Of the newest delta of a typical working region.
+  [[nodiscard]] double delta_bytes() const;
+  [[nodiscard]] double step_s() const;
+  // The newest version whose digest a majority of replicas computed alike.
+  [[nodiscard]] const std::optional<Version>& agreed() const { return agreed_; }
+
+ private:
+  struct Member {
+    proto::Report report;
+    std::optional<Instant> heard_at;
+    proto::DeltaHeader newest_delta;
+    Instant blamed_until;
+    Duration penalty{};
+  };
+
+  void CompareDigests(RegionId region, const Version& applied);
+  template <typename Measure>
+  [[nodiscard]] double Typical(const Measure& measure) const;
+
+  std::vector<RegionId> replicas_;
+  std::vector<Member> members_;
+  Instant started_at_;
+  Instant now_;
+  double typical_bytes_per_s_ = 0;
+  std::map<std::uint64_t, std::map<RegionId, Digest>> digests_;  // By version.
+  std::optional<Version> agreed_;
+};
+
+// The upper median, or zero of nothing.
+double Median(std::vector<double> values);
+
+}  // namespace headwater

@@ -1,0 +1,89 @@
+#include "global/slice_plan.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/check.h"
+
+namespace headwater {
+namespace {
+
+constexpr double kWorthMoving = 0.96;
+
+// A hub sends the shards that it doesn't own once, and those that it owns to every other hub. With
+// two hubs ownership makes no difference to the links, so it is dealt as if there were three.
+double Load(double share, std::uint32_t hubs) { return 1 + share * (std::max(hubs, 3U) - 2); }
+
+std::vector<std::uint32_t> CountShards(const SlicePlan& plan, std::size_t regions) {
+  std::vector<std::uint32_t> counts(regions);
+  for (const RegionId owner : plan) ++counts[owner];
+  return counts;
+}
+
+// Gives each shard in turn to the hub that would then finish first.
+std::vector<std::uint32_t> Quotas(std::uint32_t shards, std::span<const double> rates,
+                                  std::uint32_t hubs) {
+  std::vector<std::uint32_t> quotas(rates.size());
+  for (std::uint32_t dealt = 0; dealt < shards; ++dealt) {
+    std::size_t best = rates.size();
+    double best_time = std::numeric_limits<double>::infinity();
+    for (std::size_t region = 0; region < rates.size(); ++region) {
+      if (rates[region] <= 0) continue;
+      const double time = Load((quotas[region] + 1.0) / shards, hubs) / rates[region];
+      if (time < best_time) {
+        best = region;
+        best_time = time;
+      }
+    }
+    HW_CHECK(best < rates.size());
+    ++quotas[best];
+  }
+  return quotas;
+}
+
+// Shards travel in order, so each owner's are spread evenly over the vector: all links then stay
+// busy from the first shard to the last. A shard stays with its owner unless that one is ahead.
+SlicePlan Spread(const SlicePlan& previous, std::uint32_t shards,
+                 const std::vector<std::uint32_t>& quotas) {
+  SlicePlan plan(shards);
+  std::vector<std::uint32_t> dealt(quotas.size());
+  for (std::uint32_t shard = 0; shard < shards; ++shard) {
+    const auto arrears = [&](RegionId region) {
+      if (dealt[region] == quotas[region]) return -std::numeric_limits<double>::infinity();
+      return quotas[region] * (shard + 1.0) / shards - dealt[region];
+    };
+    RegionId owner = 0;
+    for (RegionId region = 1; region < quotas.size(); ++region) {
+      if (arrears(region) > arrears(owner)) owner = region;
+    }
+    if (shard < previous.size() && arrears(previous[shard]) > -1) owner = previous[shard];
+    plan[shard] = owner;
+    ++dealt[owner];
+  }
+  return plan;
+}
+
+}  // namespace
+
+double SecondsPerByte(const SlicePlan& plan, std::span<const double> rates, std::uint32_t hubs) {
+  const std::vector<std::uint32_t> counts = CountShards(plan, rates.size());
+  double worst = 0;
+  for (std::size_t region = 0; region < rates.size(); ++region) {
+    if (counts[region] == 0) continue;
+    if (rates[region] <= 0) return std::numeric_limits<double>::infinity();
+    const double share = counts[region] / static_cast<double>(plan.size());
+    worst = std::max(worst, Load(share, hubs) / rates[region]);
+  }
+  return worst;
+}
+
+SlicePlan DealShards(const SlicePlan& previous, std::uint32_t shards, std::span<const double> rates,
+                     std::uint32_t hubs) {
+  SlicePlan plan = Spread(previous, shards, Quotas(shards, rates, hubs));
+  const bool keep =
+      previous.size() == shards &&
+      SecondsPerByte(plan, rates, hubs) > kWorthMoving * SecondsPerByte(previous, rates, hubs);
+  return keep ? previous : plan;
+}
+
+}  // namespace headwater

@@ -1,0 +1,26 @@
+// Which hub combines which shard.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "headwater/types.h"
+
+namespace headwater {
+
+// Each shard's owner.
+using SlicePlan = std::vector<RegionId>;
+
+// In these, `rates` has each region's link rate, or zero if the region may own nothing, and `hubs`
+// counts the hubs that take part.
+
+// The seconds that the busiest owner's link needs for a version, for each byte of a delta.
+double SecondsPerByte(const SlicePlan& plan, std::span<const double> rates, std::uint32_t hubs);
+
+// Deals `shards` so that all links finish together. Moves as few as it can from `previous`, and
+// none unless an owner is gone or the version would get clearly faster. Some rate must be positive.
+SlicePlan DealShards(const SlicePlan& previous, std::uint32_t shards, std::span<const double> rates,
+                     std::uint32_t hubs);
+
+}  // namespace headwater

@@ -1,0 +1,49 @@
+#include "global/update_rule.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace headwater {
+namespace {
+
+// A delta sealed on the beat began before the two versions ahead of it were chosen.
+constexpr double kUsualStaleness = 2;
+
+double VersionsLate(const proto::DeltaHeader& delta, std::uint64_t version) {
+  const auto now = static_cast<double>(version);
+  const double staleness = now - 1 - static_cast<double>(delta.base());
+  return std::max(
+      {0.0, now - static_cast<double>(delta.aimed_version()), staleness - kUsualStaleness});
+}
+
+}  // namespace
+
+std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint64_t version) {
+  std::vector<double> weights;
+  double weight_sum = 0;
+  double rate_mean = 0;
+  for (const proto::DeltaHeader& delta : deltas) {
+    const double rate = static_cast<double>(std::max<std::uint64_t>(delta.tokens(), 1)) /
+                        std::max(1e-6, static_cast<double>(delta.seconds()));
+    weights.push_back(rate / (1 + VersionsLate(delta, version)));
+    weight_sum += weights.back();
+    rate_mean += rate / static_cast<double>(deltas.size());
+  }
+  std::vector<float> shares;
+  shares.reserve(weights.size());
+  for (const double weight : weights) {
+    shares.push_back(static_cast<float>(weight / std::max(weight_sum, rate_mean)));
+  }
+  return shares;
+}
+
+proto::OuterRule OuterRuleFor(const ClusterConfig& config, double steps) {
+  // Through 0.3 at 8 steps and 0.5 at 32.
+  const double rate = std::clamp(0.3 * std::pow(steps / 8, 0.368), 0.1, 0.6);
+  proto::OuterRule rule;
+  rule.set_rate(config.outer_rate.value_or(static_cast<float>(rate)));
+  rule.set_momentum(config.outer_momentum.value_or(0.9F));
+  return rule;
+}
+
+}  // namespace headwater

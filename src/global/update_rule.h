@@ -1,0 +1,24 @@
+// The leader's part of the update rule: what each delta weighs, and the outer constants.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/config.h"
+#include "proto/global.pb.h"
+
+namespace headwater {
+
+// Whether a delta with this base may not be applied on top of version `parent`.
+inline bool TooStale(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
+  return parent > base && parent - base > max_staleness;
+}
+
+// What each delta is multiplied by in the step of `version`: its token rate, less if it is late.
+std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint64_t version);
+
+// For a version that holds `steps` optimizer steps of a typical site.
+proto::OuterRule OuterRuleFor(const ClusterConfig& config, double steps);
+
+}  // namespace headwater

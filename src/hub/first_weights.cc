@@ -1,0 +1,57 @@
+#include "hub/first_weights.h"
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kSeekEvery = std::chrono::milliseconds(50);
+
+}  // namespace
+
+LocalFirstWeights::LocalFirstWeights(const Context& context, Archive& archive, RegionalTier& region,
+                                     std::optional<FirstWeights> given)
+    : context_(context), archive_(archive), region_(region), given_(std::move(given)) {}
+
+void LocalFirstWeights::Seek() {
+  const Ledger& ledger = context_.ledger;
+  // If the disk lost them before any were chosen, they are asked for again.
+  const bool settled = found_ && (ledger.version() || archive_.Find(found_->id.name) != nullptr);
+  if (settled || seeking_ || context_.now() < seek_at_ || archive_.failing()) return;
+  seeking_ = true;
+  seek_at_ = context_.now() + kSeekEvery;
+  context_.workers.Run(
+      Queue::kModel,
+      [this]() -> std::optional<Found> {
+        const std::optional<FirstWeights> first = given_ ? given_ : region_.TakeFirstWeights();
+        if (!first) return std::nullopt;
+        const Layout& layout = *first->layout;
+        return Found{
+            {layout.DigestOfModel(*first->weights), PayloadKind::kStep, 0, layout.shards()},
+            ToProto(layout.tensors()),
+            FirstPayload(layout, *first->weights)};
+      },
+      [this, &ledger](std::optional<Found> found) {
+        seeking_ = false;
+        if (!found) return;
+        const Shards payload = std::move(found->payload);
+        found_ = std::move(found);
+        if (!ledger.version() ||
+            FromProto(ledger.at(ledger.IndexOf(0)).payload().name()) == found_->id.name) {
+          archive_.AddAll(found_->id, payload);
+        }
+      });
+}
+
+std::optional<proto::FirstOffer> LocalFirstWeights::offer() const {
+  if (!found_) return std::nullopt;
+  const std::optional<proto::PayloadRef> stored = archive_.Sealed(found_->id.name);
+  if (!stored) return std::nullopt;
+  proto::FirstOffer offer;
+  *offer.mutable_payload() = *stored;
+  offer.set_shards(found_->id.shards);
+  *offer.mutable_model() = found_->model;
+  return offer;
+}
+
+}  // namespace headwater

@@ -1,0 +1,204 @@
+#include "hub/hub.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <future>
+
+#include "base/digest.h"
+#include "hub/node.h"
+#include "net/mesh.h"
+#include "reader/service/reader_service.h"
+#include "store/store.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kTick = std::chrono::milliseconds(20);
+
+// Gives a Node its sockets, disk, clock and threads.
+class RunningHub final : public Hub, private Workers {
+ public:
+  explicit RunningHub(HubOptions options) : options_(std::move(options)) {}
+
+  ~RunningHub() override {
+    readers_.Stop();
+    control_.stop();
+    if (control_thread_.joinable()) control_thread_.join();
+    for (asio::thread_pool& queue : queues_) queue.stop();
+    for (asio::thread_pool& queue : queues_) queue.join();
+  }
+
+  Status Open() {
+    const ClusterConfig& config = options_.config;
+    auto store = Store::Open(options_.data_dir, options_.runtime_dir, config.run,
+                             config.regions[options_.self].name);
+    if (!store.ok()) return store.error();
+    store_ = *std::move(store);
+
+    auto sites = SiteService::Start(config, options_.self, options_.tls,
+                                    [this](auto channel) { readers_.Serve(std::move(channel)); });
+    if (!sites.ok()) return sites.error();
+    sites_ = *std::move(sites);
+
+    auto mesh = Mesh::Start(config, options_.self, options_.tls, Receivers());
+    if (!mesh.ok()) return mesh.error();
+    mesh_ = *std::move(mesh);
+
+    node_.emplace(config,
+                  NodeOptions{options_.self, RandomNonce(), store_->TakeContents(),
+                              std::move(options_.first_weights)},
+                  NodePorts{*mesh_, store_->journal(), store_->payloads(), *sites_, *this,
+                            *spdlog::default_logger(), Clock::now});
+    Tick();
+    control_thread_ = std::thread([this] { control_.run(); });
+    return {};
+  }
+
+  HubStatus status() override {
+    HubStatus status = Ask([this] {
+      const Agreement& agreement = node_->agreement();
+      return HubStatus{
+          .self = options_.self,
+          .recovered = node_->serving() || (agreement.recovered() && !agreement.ledger().version()),
+          .voting = agreement.voting(),
+          .leader = agreement.leader(),
+          .ledger_size = agreement.ledger().size(),
+          .chosen_version = agreement.ledger().version(),
+          .applied = node_->serving() ? node_->applier().applied() : std::nullopt,
+          .version_age_s = ToSeconds(Clock::now() - node_->applied_at()),
+          .link_mbit_s = mesh_->link().bytes_per_s * 8 / 1e6,
+          .waiting_for = node_->waiting_for()};
+    });
+    status.region = sites_->status();
+    return status;
+  }
+
+  Result<Version> Newest() override {
+    return Ask([this]() -> Result<Version> {
+      if (!node_->serving()) return NotReady();
+      return node_->applier().applied().value();
+    });
+  }
+
+  Result<std::shared_ptr<const ModelSnapshot>> Snapshot() override {
+    const Result<Version> newest = Newest();
+    if (!newest.ok()) return newest.error();
+    auto snapshot =
+        asio::post(QueueFor(Queue::kModel), asio::use_future([this] {
+                     const GlobalModel& model = node_->applier().model();
+                     std::shared_ptr<const ModelSnapshot> shared = snapshot_.lock();
+                     if (!shared || shared->version != model.version()) {
+                       snapshot_ = shared = std::make_shared<const ModelSnapshot>(
+                           ModelSnapshot{model.version().value(), model.layout(), model.weights()});
+                     }
+                     return shared;
+                   }))
+            .get();
+    if (snapshot->version.number < newest->number) {
+      return Error{ErrorCode::kUnavailable, "the hub is rebuilding its model"};
+    }
+    return snapshot;
+  }
+
+  Result<std::vector<proto::Manifest>> Manifests(std::uint64_t first_index,
+                                                 std::uint32_t most) override {
+    return Ask([&, this]() -> Result<std::vector<proto::Manifest>> {
+      if (!node_->agreement().recovered()) return NotReady();
+      const Ledger& ledger = node_->agreement().ledger();
+      std::vector<proto::Manifest> manifests;
+      for (std::uint64_t index = std::max<std::uint64_t>(first_index, 1);
+           index <= ledger.size() && manifests.size() < most; ++index) {
+        manifests.push_back(ledger.at(index));
+      }
+      return manifests;
+    });
+  }
+
+  Result<Verdict> Lookup(const DeltaId& delta) override {
+    return Ask([&, this]() -> Result<Verdict> {
+      if (!node_->agreement().recovered()) return NotReady();
+      return node_->agreement().ledger().Lookup(delta);
+    });
+  }
+
+ private:
+  void Post(Queue queue, std::function<void()> job, std::function<void()> done) override {
+    asio::post(QueueFor(queue), [this, job = std::move(job), done = std::move(done)]() mutable {
+      job();
+      Control(std::move(done));
+    });
+  }
+
+  asio::thread_pool& QueueFor(Queue queue) { return queues_.at(static_cast<std::size_t>(queue)); }
+
+  template <typename Event>
+  void Control(Event event) {
+    asio::post(control_, [this, event = std::move(event)] {
+      event();
+      node_->Settle();
+    });
+  }
+
+  template <typename Question>
+  std::invoke_result_t<Question> Ask(Question question) {
+    return asio::post(control_, asio::use_future(std::move(question))).get();
+  }
+
+  Mesh::Receivers Receivers() {
+    return {.on_message =
+                [this](RegionId from, std::string message) {
+                  Control([this, from, message = std::move(message)] {
+                    node_->OnMessage(from, message);
+                  });
+                },
+            .on_parcel =
+                [this](RegionId from, std::string header, Blob body) {
+                  Control([this, from, header = std::move(header), body = std::move(body)] {
+                    node_->OnParcel(from, header, body);
+                  });
+                }};
+  }
+
+  void Tick() {
+    ticker_.expires_after(kTick);
+    ticker_.async_wait([this](const asio::error_code& error) {
+      if (error) return;
+      node_->OnTick();
+      if (node_->superseded() && options_.on_fatal) {
+        std::exchange(options_.on_fatal, nullptr)(
+            {ErrorCode::kRefused, "another process has taken over this region; stop one of them"});
+      }
+      Tick();
+    });
+  }
+
+  [[nodiscard]] Error NotReady() const {
+    const std::string reason = node_->waiting_for();
+    return {ErrorCode::kUnavailable,
+            "the hub can't answer yet: " + (reason.empty() ? "it is loading its model" : reason)};
+  }
+
+  HubOptions options_;
+  asio::io_context control_{1};
+  asio::steady_timer ticker_{control_};
+  std::thread control_thread_;
+  std::array<asio::thread_pool, kQueues> queues_{asio::thread_pool(1), asio::thread_pool(1),
+                                                 asio::thread_pool(1), asio::thread_pool(1)};
+  ReaderService readers_{*this, options_.config};
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<SiteService> sites_;
+  std::unique_ptr<Mesh> mesh_;
+  std::optional<Node> node_;
+  std::weak_ptr<const ModelSnapshot> snapshot_;  // Only for jobs on Queue::kModel.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
+  auto hub = std::make_unique<RunningHub>(std::move(options));
+  if (const Status opened = hub->Open(); !opened.ok()) return opened.error();
+  return std::unique_ptr<Hub>(std::move(hub));
+}
+
+}  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_library(stripe LINK hw_global hw_numeric)

@@ -1,0 +1,190 @@
+#include "stripe/archive.h"
+
+#include <algorithm>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kRestAfterFailure = std::chrono::seconds(2);
+constexpr std::uint32_t kMostShards = 1024;
+
+Queue QueueOf(const PayloadId& id) {
+  return id.kind == PayloadKind::kCheckpoint ? Queue::kCheckpoints : Queue::kSteps;
+}
+
+bool SamePayload(const PayloadId& left, const PayloadId& right) {
+  return left.kind == right.kind && left.version == right.version && left.shards == right.shards;
+}
+
+}  // namespace
+
+proto::PayloadId ToProto(const PayloadId& id) {
+  proto::PayloadId out;
+  *out.mutable_name() = ToProto(id.name);
+  out.set_checkpoint(id.kind == PayloadKind::kCheckpoint);
+  out.set_version(id.version);
+  out.set_shards(id.shards);
+  return out;
+}
+
+PayloadId FromProto(const proto::PayloadId& id) {
+  return {FromProto(id.name()), id.checkpoint() ? PayloadKind::kCheckpoint : PayloadKind::kStep,
+          id.version(), id.shards()};
+}
+
+Parcel ShardParcel(const PayloadId& id, std::uint32_t shard, Blob body, bool fetched) {
+  proto::ParcelHeader header;
+  *header.mutable_payload() = ToProto(id);
+  header.set_shard(shard);
+  header.set_fetched(fetched);
+  return {.header = header.SerializeAsString(),
+          .body = std::move(body),
+          .lane = fetched ? Lane::kCatchUp : Lane::kLive,
+          .order = ParcelOrder(id.version, shard, /*piece=*/false),
+          .group = fetched ? 0 : SliceGroup(id.name)};
+}
+
+Result<Shards> ReadPayload(PayloadStore& store, const PayloadId& id) {
+  Shards payload;
+  for (std::uint32_t shard = 0; shard < id.shards; ++shard) {
+    Result<Bytes> bytes = store.Get(id.name, shard);
+    if (!bytes.ok()) return bytes.error();
+    payload.push_back(MakeBlob(*std::move(bytes)));
+  }
+  return payload;
+}
+
+Archive::Archive(const Context& context, PayloadStore& store) : context_(context), store_(store) {
+  for (StoredPayload& found : store.List()) {
+    const auto missing = static_cast<std::uint32_t>(std::ranges::count(found.present, false));
+    const Entry& entry = entries_[found.id.name] = {found.id, std::move(found.present), missing,
+                                                    found.sealed, ++generations_};
+    if (missing == 0 && !entry.sealed) Seal(entry);
+  }
+}
+
+void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source) {
+  if (shard >= id.shards || id.shards > kMostShards) return;
+  std::uint64_t values = 0;
+  if (source == Source::kOwner) {
+    const std::shared_ptr<const Layout> layout = context_.ledger.layout();
+    if (!layout || id.shards != layout->shards()) return;
+    values = layout->shard(shard).count;
+  }
+  if (!entries_.contains(id.name)) {
+    entries_[id.name] = {id, std::vector<bool>(id.shards), id.shards, {}, ++generations_};
+  }
+  Entry& entry = entries_[id.name];
+  if (!SamePayload(entry.id, id) || entry.present[shard]) return;
+  entry.present[shard] = true;
+  if (source == Source::kOwner) entry.pushed_at = context_.now();
+
+  context_.workers.Run(
+      QueueOf(id),
+      [&store = store_, id, shard, bytes = std::move(bytes), values]() -> Status {
+        if (values > 0) {
+          if (const auto checked = Inspect(*bytes, values); !checked.ok()) return checked.error();
+        }
+        return store.Put(id, shard, *bytes);
+      },
+      [this, name = id.name, generation = entry.generation](const Status& status) {
+        if (!status.ok()) Fail(name, generation, status.error());
+      });
+  if (--entry.missing == 0) Seal(entry);
+}
+
+void Archive::AddAll(const PayloadId& id, const Shards& payload) {
+  for (std::uint32_t shard = 0; shard < payload.size(); ++shard) {
+    Add(id, shard, payload[shard], Source::kVouched);
+  }
+}
+
+void Archive::Seal(const Entry& entry) {
+  context_.workers.Run(
+      QueueOf(entry.id), [&store = store_, name = entry.id.name] { return store.Seal(name); },
+      [this, name = entry.id.name, generation = entry.generation](Result<SealedPayload> sealed) {
+        if (!sealed.ok()) {
+          Fail(name, generation, sealed.error());
+        } else if (Entry* current = Current(name, generation)) {
+          current->sealed = *sealed;
+          context_.wake();
+        }
+      });
+}
+
+void Archive::Drop(const Digest& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return;
+  context_.workers.Run(QueueOf(found->second.id), [&store = store_, name] { store.Remove(name); });
+  entries_.erase(found);
+}
+
+Archive::Entry* Archive::Current(const Digest& name, std::uint64_t generation) {
+  const auto found = entries_.find(name);
+  return found != entries_.end() && found->second.generation == generation ? &found->second
+                                                                           : nullptr;
+}
+
+void Archive::Fail(const Digest& name, std::uint64_t generation, const Error& error) {
+  const Entry* entry = Current(name, generation);
+  if (entry == nullptr) return;
+  context_.log.error("dropped a payload of version {}, and will get it again: {}",
+                     entry->id.version, error.message);
+  failed_at_ = context_.now();
+  Drop(name);
+}
+
+void Archive::Serve(RegionId to, const proto::WantShards& want) {
+  if (std::cmp_greater(want.shards_size(), kMostShards)) return;
+  const Entry* entry = Find(FromProto(want.name()));
+  proto::HubMessage reply;
+  for (const std::uint32_t shard : want.shards()) {
+    if (entry == nullptr || shard >= entry->id.shards || !entry->present[shard]) {
+      reply.mutable_lack_shards()->add_shards(shard);
+      continue;
+    }
+    context_.workers.Run(
+        QueueOf(entry->id),
+        [&store = store_, name = entry->id.name, shard] { return store.Get(name, shard); },
+        [this, to, shard, id = entry->id, generation = entry->generation,
+         live = want.live()](Result<Bytes> bytes) {
+          if (!bytes.ok()) {
+            Fail(id.name, generation, bytes.error());
+            return;
+          }
+          context_.wan.Send(to, ShardParcel(id, shard, MakeBlob(*std::move(bytes)), !live));
+        });
+  }
+  if (reply.has_lack_shards() && !want.live()) {
+    *reply.mutable_lack_shards()->mutable_name() = want.name();
+    context_.Send(to, reply);
+  }
+}
+
+const Archive::Entry* Archive::Find(const Digest& name) const {
+  const auto found = entries_.find(name);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+bool Archive::Holds(const proto::PayloadRef& payload) const {
+  const Entry* entry = Find(FromProto(payload.name()));
+  return entry != nullptr && entry->sealed && entry->sealed->digest == FromProto(payload.digest());
+}
+
+std::optional<proto::PayloadRef> Archive::Sealed(const Digest& name) const {
+  const Entry* entry = Find(name);
+  if (entry == nullptr || !entry->sealed) return std::nullopt;
+  proto::PayloadRef payload;
+  *payload.mutable_name() = ToProto(name);
+  *payload.mutable_digest() = ToProto(entry->sealed->digest);
+  payload.set_bytes(entry->sealed->bytes);
+  return payload;
+}
+
+bool Archive::failing() const {
+  return failed_at_ && context_.now() - *failed_at_ < kRestAfterFailure;
+}
+
+}  // namespace headwater

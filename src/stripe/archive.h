@@ -1,0 +1,72 @@
+// The payloads that a hub holds, whole or in part. It keeps their books, and workers do the
+// writing.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "store/storage.h"
+#include "stripe/context.h"
+#include "stripe/global_model.h"
+
+namespace headwater {
+
+proto::PayloadId ToProto(const PayloadId& id);
+PayloadId FromProto(const proto::PayloadId& id);
+
+// The parcel that carries one shard of a payload.
+Parcel ShardParcel(const PayloadId& id, std::uint32_t shard, Blob body, bool fetched);
+
+// Reads a whole payload. For a worker.
+Result<Shards> ReadPayload(PayloadStore& store, const PayloadId& id);
+
+class Archive {
+ public:
+  struct Entry {
+    PayloadId id;
+    std::vector<bool> present;  // Written, or queued to be.
+    std::uint32_t missing = 0;
+    std::optional<SealedPayload> sealed;  // Set once all of it is fsynced.
+    std::uint64_t generation = 0;         // Tells it from an earlier entry of the same name.
+    std::optional<Instant> pushed_at;     // When an owner's slice last came.
+  };
+
+  enum class Source {
+    kOwner,    // A slice that no digest vouches for yet. It must decode.
+    kVouched,  // Made here, or fetched against a digest.
+  };
+
+  Archive(const Context& context, PayloadStore& store);
+
+  // Writes the shard, and seals the payload once it is whole. If the disk fails, the payload is
+  // dropped, to be fetched again.
+  void Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source);
+  void AddAll(const PayloadId& id, const Shards& payload);
+  void Drop(const Digest& name);
+
+  void Serve(RegionId to, const proto::WantShards& want);
+
+  [[nodiscard]] const Entry* Find(const Digest& name) const;
+  [[nodiscard]] bool Holds(const proto::PayloadRef& payload) const;
+  // The payload, if it is sealed.
+  [[nodiscard]] std::optional<proto::PayloadRef> Sealed(const Digest& name) const;
+  [[nodiscard]] const std::map<Digest, Entry>& entries() const { return entries_; }
+  // Whether a write failed so lately that fetching more would be a waste.
+  [[nodiscard]] bool failing() const;
+  [[nodiscard]] PayloadStore& store() const { return store_; }
+
+ private:
+  void Seal(const Entry& entry);
+  Entry* Current(const Digest& name, std::uint64_t generation);
+  void Fail(const Digest& name, std::uint64_t generation, const Error& error);
+
+  const Context& context_;
+  PayloadStore& store_;
+  std::map<Digest, Entry> entries_;
+  std::uint64_t generations_ = 0;
+  std::optional<Instant> failed_at_;
+};
+
+}  // namespace headwater

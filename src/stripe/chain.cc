@@ -1,0 +1,110 @@
+#include "stripe/chain.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kLeaseLasts = std::chrono::seconds(15);
+// A peer whose link is too thin ever to catch up must not fill this disk.
+constexpr std::uint64_t kMostIntervalsLeased = 64;
+
+}  // namespace
+
+PayloadId CheckpointId(const Ledger& ledger, std::uint64_t version) {
+  return {DigestOf(ledger.at(ledger.IndexOf(version))), PayloadKind::kCheckpoint, version,
+          ledger.layout()->shards()};
+}
+
+Chain::Chain(const Context& context, Archive& archive) : context_(context), archive_(archive) {}
+
+const WantedPayload& Chain::Step(std::uint64_t version) const {
+  const auto [found, added] = steps_.try_emplace(version);
+  if (added) {
+    const Ledger& ledger = context_.ledger;
+    const proto::PayloadRef payload = ledger.at(ledger.IndexOf(version)).payload();
+    found->second = {
+        {FromProto(payload.name()), PayloadKind::kStep, version, ledger.layout()->shards()},
+        payload};
+  }
+  return found->second;
+}
+
+std::vector<std::uint64_t> Chain::Checkpoints() const {
+  std::vector<std::uint64_t> versions;
+  for (const auto& [name, entry] : archive_.entries()) {
+    if (entry.id.kind == PayloadKind::kCheckpoint && entry.sealed &&
+        entry.id.version <= context_.ledger.version()) {
+      versions.push_back(entry.id.version);
+    }
+  }
+  std::ranges::sort(versions);
+  return versions;
+}
+
+bool Chain::Rebuilds(std::uint64_t version) const {
+  std::uint64_t first_step = 0;
+  for (const std::uint64_t checkpoint : Checkpoints()) {
+    if (checkpoint <= version) first_step = checkpoint + 1;
+  }
+  for (std::uint64_t step = first_step; step <= version; ++step) {
+    if (!HoldsStep(step)) return false;
+  }
+  return true;
+}
+
+proto::Inventory Chain::Lease(RegionId peer, std::uint64_t from_version) {
+  leases_[peer] = {from_version, context_.now() + kLeaseLasts};
+  proto::Inventory inventory;
+  const std::optional<std::uint64_t> newest = context_.ledger.version();
+  if (!newest) return inventory;
+  std::uint64_t end = 0;
+  for (const std::uint64_t version : Checkpoints()) {
+    const auto payload = archive_.Sealed(CheckpointId(context_.ledger, version).name);
+    if (!payload) continue;
+    proto::CheckpointRef& checkpoint = *inventory.add_checkpoints();
+    checkpoint.set_version(version);
+    *checkpoint.mutable_payload() = *payload;
+    end = version + 1;
+  }
+  while (end <= *newest && HoldsStep(end)) ++end;
+  std::uint64_t first = end;
+  while (first > 0 && HoldsStep(first - 1)) --first;
+  inventory.set_first_step(first);
+  inventory.set_end_step(end);
+  return inventory;
+}
+
+void Chain::Truncate(std::uint64_t applied, const std::optional<Digest>& pinned) {
+  const std::uint64_t newest = context_.ledger.version().value_or(0);
+  std::vector<std::uint64_t> own = Checkpoints();
+  std::erase_if(own, [applied](std::uint64_t version) { return version > applied; });
+  // The older of two checkpoints stands in if the newer one turns out to be damaged.
+  const std::uint64_t floor = own.size() < 2 ? 0 : own[own.size() - 2];
+  std::uint64_t first_step = floor;
+  std::set<std::uint64_t> leased;
+  for (const auto& [peer, lease] : leases_) {
+    const std::uint64_t reach = kMostIntervalsLeased * context_.config.checkpoint_every;
+    if (context_.now() >= lease.until || lease.from_version + reach < newest) continue;
+    leased.insert(lease.from_version);
+    first_step = std::min(first_step, lease.from_version);
+  }
+
+  std::vector<Digest> drop;
+  for (const auto& [name, entry] : archive_.entries()) {
+    const std::uint64_t version = entry.id.version;
+    if (version > newest || name == pinned) continue;
+    const bool needless = entry.id.kind == PayloadKind::kStep
+                              ? version < first_step || name != Step(version).id.name
+                              : (version < floor && !leased.contains(version)) ||
+                                    (entry.missing > 0 && version <= applied);
+    if (needless) drop.push_back(name);
+  }
+  for (const Digest& name : drop) archive_.Drop(name);
+  steps_.erase(steps_.begin(), steps_.lower_bound(first_step));
+}
+
+}  // namespace headwater

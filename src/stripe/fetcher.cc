@@ -1,0 +1,118 @@
+#include "stripe/fetcher.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+// What one peer may owe, in seconds of the link: enough for it alone to fill the link.
+constexpr double kWindowS = 0.8;
+// A peer that may be dead gets little until it has answered.
+constexpr double kFirstWindowShare = 0.125;
+constexpr double kLeastPatienceS = 3;
+// A busy peer gives a fetch this little of its link.
+constexpr double kSlowestShare = 0.05;
+constexpr Duration kRest = std::chrono::seconds(2);
+constexpr Duration kLackLasts = std::chrono::milliseconds(700);
+
+template <typename Asked>
+std::uint64_t Owed(const Asked& asked) {
+  return std::accumulate(asked.begin(), asked.end(), std::uint64_t{0},
+                         [](std::uint64_t sum, const auto& entry) { return sum + entry.second; });
+}
+
+}  // namespace
+
+Fetcher::Fetcher(const Context& context, Archive& archive)
+    : context_(context), archive_(archive), peers_(context.regions()) {}
+
+void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
+  if (wanted.empty() && wanted_.empty()) return;
+  wanted_.clear();
+  for (const WantedPayload& each : wanted) {
+    const Archive::Entry* entry = archive_.Find(each.id.name);
+    if (entry != nullptr && entry->sealed && !archive_.Holds(each.payload)) {
+      context_.log.error("a payload of version {} has the wrong digest; fetching it again",
+                         each.id.version);
+      archive_.Drop(each.id.name);
+    }
+    wanted_[each.id.name] = each.id;
+  }
+  for (Peer& peer : peers_) Expire(peer);
+  if (archive_.failing()) return;
+  // Hubs begin with different peers, so that they don't all lean on one.
+  for (RegionId turn = 1; turn < context_.regions(); ++turn) {
+    Ask((context_.self + turn) % context_.regions(), wanted);
+  }
+}
+
+void Fetcher::Expire(Peer& peer) {
+  const Instant now = context_.now();
+  std::erase_if(peer.lacks_until, [now](const auto& entry) { return entry.second <= now; });
+  std::erase_if(peer.asked,
+                [this](const auto& entry) { return !wanted_.contains(entry.first.first); });
+  if (peer.asked.empty() || now < peer.answer_by) return;
+  peer.asked.clear();
+  peer.window_share = 0;
+  peer.rests_until = now + kRest;
+}
+
+bool Fetcher::Asked(const ShardName& shard) const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.asked.contains(shard); });
+}
+
+void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
+  Peer& peer = peers_[region];
+  const double window =
+      std::max(peer.window_share, kFirstWindowShare) * kWindowS * context_.wan.link().bytes_per_s;
+  auto owed = static_cast<double>(Owed(peer.asked));
+  if (context_.now() < peer.rests_until || owed > window / 2) return;
+  const bool was_idle = peer.asked.empty();
+  for (const WantedPayload& each : wanted) {
+    if (owed > window) break;
+    if (peer.lacks_until.contains(each.id.name)) continue;
+    const Archive::Entry* entry = archive_.Find(each.id.name);
+    const std::uint64_t shard_bytes = each.payload.bytes() / each.id.shards + 1;
+    proto::HubMessage request;
+    for (std::uint32_t shard = 0; shard < each.id.shards && owed <= window; ++shard) {
+      const bool present =
+          entry != nullptr && shard < entry->present.size() && entry->present[shard];
+      if (present || Asked({each.id.name, shard})) continue;
+      peer.asked[{each.id.name, shard}] = shard_bytes;
+      owed += static_cast<double>(shard_bytes);
+      request.mutable_want_shards()->add_shards(shard);
+    }
+    if (!request.has_want_shards()) continue;
+    *request.mutable_want_shards()->mutable_name() = ToProto(each.id.name);
+    context_.Send(region, request);
+  }
+  if (was_idle) peer.answer_by = context_.now() + Patience(peer);
+}
+
+Duration Fetcher::Patience(const Peer& peer) const {
+  const double bytes = peer.asked.empty() ? 0 : static_cast<double>(peer.asked.begin()->second);
+  const double rate = std::max(1.0, kSlowestShare * context_.wan.link().bytes_per_s);
+  return FromSeconds(kLeastPatienceS + bytes / rate);
+}
+
+void Fetcher::OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, Blob bytes) {
+  const auto wanted = wanted_.find(id.name);
+  if (wanted == wanted_.end()) return;
+  archive_.Add(wanted->second, shard, std::move(bytes), Archive::Source::kVouched);
+  for (Peer& peer : peers_) peer.asked.erase({id.name, shard});
+  Peer& peer = peers_[from];
+  peer.answer_by = context_.now() + Patience(peer);
+  peer.window_share = std::min(1.0, std::max(peer.window_share, kFirstWindowShare) * 1.25);
+}
+
+void Fetcher::OnLack(RegionId from, const proto::LackShards& lack) {
+  const Digest name = FromProto(lack.name());
+  if (!wanted_.contains(name)) return;
+  for (const std::uint32_t shard : lack.shards()) peers_[from].asked.erase({name, shard});
+  peers_[from].lacks_until[name] = context_.now() + kLackLasts;
+}
+
+}  // namespace headwater

@@ -1,0 +1,49 @@
+// Pulls payloads from all peers at once, shard by shard, so a transfer survives any peer's failure.
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "stripe/archive.h"
+#include "stripe/context.h"
+
+namespace headwater {
+
+struct WantedPayload {
+  PayloadId id;
+  proto::PayloadRef payload;
+};
+
+class Fetcher {
+ public:
+  Fetcher(const Context& context, Archive& archive);
+
+  // Keeps requests open for the first missing shards of `wanted`, and forgets all others.
+  void Pursue(const std::vector<WantedPayload>& wanted);
+  void OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, Blob bytes);
+  void OnLack(RegionId from, const proto::LackShards& lack);
+
+ private:
+  using ShardName = std::pair<Digest, std::uint32_t>;
+
+  struct Peer {
+    std::map<ShardName, std::uint64_t> asked;  // With each one's likely size.
+    std::map<Digest, Instant> lacks_until;
+    Instant answer_by;
+    Instant rests_until;
+    double window_share = 0;  // Of the largest window. It grows with each answer.
+  };
+
+  void Expire(Peer& peer);
+  [[nodiscard]] bool Asked(const ShardName& shard) const;
+  void Ask(RegionId region, const std::vector<WantedPayload>& wanted);
+  [[nodiscard]] Duration Patience(const Peer& peer) const;
+
+  const Context& context_;
+  Archive& archive_;
+  std::map<Digest, PayloadId> wanted_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,99 @@
+#include "stripe/global_model.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/digest.h"
+#include "numeric/kernels.h"
+
+namespace headwater {
+
+Shards FirstPayload(const Layout& layout, std::span<const float> weights) {
+  Shards payload;
+  for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    payload.push_back(MakeBlob(CopyBytes(std::as_bytes(layout.shard(shard).Of(weights)))));
+  }
+  return payload;
+}
+
+template <typename Change>
+void GlobalModel::Become(std::uint64_t version, const Change& change) {
+  std::vector<Digest> parts;
+  double squares = 0;
+  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+    const std::span<float> weights = layout_->shard(shard).Of(weights_);
+    change(shard, weights, layout_->shard(shard).Of(momentum_));
+    parts.push_back(DigestOf(std::as_bytes(weights)));
+    if (!layout_->holds_buffers(shard)) squares += SumOfSquares(weights);
+  }
+  version_ = {version, DigestOfParts(parts)};
+  norm_ = std::sqrt(squares);
+}
+
+Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,
+                         const Shards& payload) {
+  const std::size_t vectors = version == 0 ? 1 : 2;
+  bool fits = payload.size() == layout->shards();
+  for (std::uint32_t shard = 0; fits && shard < layout->shards(); ++shard) {
+    fits = payload[shard]->size() == vectors * layout->shard(shard).count * sizeof(float);
+  }
+  if (!fits) return Error{ErrorCode::kCorrupt, "its size doesn't match the model"};
+
+  layout_ = std::move(layout);
+  weights_.resize(layout_->values());
+  momentum_.assign(layout_->values(), 0);
+  Become(version, [&](std::uint32_t shard, std::span<float> weights, std::span<float> momentum) {
+    const std::byte* bytes = payload[shard]->data();
+    std::memcpy(weights.data(), bytes, weights.size_bytes());
+    if (version > 0)
+      std::memcpy(momentum.data(), bytes + weights.size_bytes(), momentum.size_bytes());
+  });
+  return {};
+}
+
+void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
+  HW_CHECK(version_ && step.size() == layout_->shards());
+  Floats decoded;
+  Become(version_->number + 1,
+         [&](std::uint32_t shard, std::span<float> weights, std::span<float> momentum) {
+           if (layout_->holds_buffers(shard)) {
+             AddDecoded(*step[shard], 1, weights);
+             return;
+           }
+           decoded.assign(weights.size(), 0);
+           AddDecoded(*step[shard], 1, decoded);
+           OuterStep(decoded, rule.rate(), rule.momentum(), momentum, weights);
+         });
+}
+
+Shards GlobalModel::Checkpoint() const {
+  Shards payload;
+  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+    const ByteView weights = std::as_bytes(layout_->shard(shard).Of(weights_));
+    const ByteView momentum = std::as_bytes(layout_->shard(shard).Of(momentum_));
+    Bytes bytes(weights.size() + momentum.size());
+    std::memcpy(bytes.data(), weights.data(), weights.size());
+    std::memcpy(bytes.data() + weights.size(), momentum.data(), momentum.size());
+    payload.push_back(MakeBlob(std::move(bytes)));
+  }
+  return payload;
+}
+
+void GlobalModel::Predict(const proto::OuterRule& rule, float own_share,
+                          std::span<const float> progress, std::span<const Shards> in_flight,
+                          std::span<float> regional) const {
+  const float look_ahead = rule.rate() * rule.momentum() * rule.momentum();
+  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+    const Range range = layout_->shard(shard);
+    const std::span<float> out = range.Of(regional);
+    const float share = layout_->holds_buffers(shard) ? 1 : own_share;
+    std::ranges::copy(range.Of(weights_), out.begin());
+    AddScaled(range.Of(momentum_), look_ahead, out);
+    AddScaled(range.Of(progress), share, out);
+    for (const Shards& delta : in_flight) AddDecoded(*delta[shard], share, out);
+  }
+}
+
+}  // namespace headwater

@@ -1,0 +1,61 @@
+// The global weights G and momentum M. Hubs that apply the same payloads get the same bits.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/floats.h"
+#include "base/layout.h"
+#include "numeric/codec.h"
+#include "proto/manifest.pb.h"
+
+namespace headwater {
+
+// One blob for each shard.
+using Shards = std::vector<Blob>;
+
+// Running statistics must stay exact: a rounding error could make a variance negative.
+inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits) {
+  return layout.holds_buffers(shard) ? kLossless : Codec{wan_bits};
+}
+
+// Version 0's payload.
+Shards FirstPayload(const Layout& layout, std::span<const float> weights);
+
+class GlobalModel {
+ public:
+  // Takes `version` from a checkpoint, or from version 0's payload. Fails if a size is wrong.
+  Status Load(std::shared_ptr<const Layout> layout, std::uint64_t version, const Shards& payload);
+  // Makes the next version. `step` must be the payload of a manifest.
+  void Apply(const Shards& step, const proto::OuterRule& rule);
+
+  [[nodiscard]] Shards Checkpoint() const;
+
+  // Writes R, the region's guess at the version that its work will be applied to: G, the part of
+  // the next outer step that is already known, and `own_share` of its own progress and of its
+  // deltas in flight.
+  void Predict(const proto::OuterRule& rule, float own_share, std::span<const float> progress,
+               std::span<const Shards> in_flight, std::span<float> regional) const;
+
+  [[nodiscard]] const std::optional<Version>& version() const { return version_; }
+  [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
+  [[nodiscard]] const Floats& weights() const { return weights_; }
+  // Of the parameters.
+  [[nodiscard]] double norm() const { return norm_; }
+
+ private:
+  // Calls `change` for each shard, and measures the shard while it is still in the cache.
+  template <typename Change>
+  void Become(std::uint64_t version, const Change& change);
+
+  std::shared_ptr<const Layout> layout_;
+  std::optional<Version> version_;
+  Floats weights_;
+  Floats momentum_;
+  double norm_ = 0;
+};
+
+}  // namespace headwater

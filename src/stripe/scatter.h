@@ -1,0 +1,39 @@
+// Sends the pieces of this region's deltas to their owners, and keeps them until the verdict.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "stripe/combiner.h"
+
+namespace headwater {
+
+class Scatter {
+ public:
+  Scatter(const Context& context, Combiner& combiner);
+
+  void Add(const proto::DeltaHeader& header, Shards pieces);
+  void Remove(const DeltaId& delta);
+  // Sends each piece that its owner under `agenda` hasn't been sent.
+  void Follow(const proto::Agenda& agenda);
+  void OnWant(RegionId from, const proto::WantPieces& want);
+
+ private:
+  struct Outgoing {
+    std::uint64_t aimed_version = 0;
+    Shards pieces;
+    std::vector<std::optional<RegionId>> sent_to;
+  };
+
+  void Send(const DeltaId& id, const Outgoing& delta, std::uint32_t shard, RegionId owner);
+
+  const Context& context_;
+  Combiner& combiner_;
+  std::map<DeltaId, Outgoing> deltas_;
+};
+
+// The cut of `agenda` that holds the delta, or null.
+const proto::Cut* CutHolding(const proto::Agenda& agenda, const DeltaId& delta);
+
+}  // namespace headwater

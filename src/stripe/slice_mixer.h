@@ -1,0 +1,36 @@
+// An owner's arithmetic: m = sum(share q);  u = Q(m + E);  E += m - u.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+
+#include "base/floats.h"
+#include "stripe/global_model.h"
+
+namespace headwater {
+
+// E advances at once, so that the next version can be combined before this one is chosen. The
+// change is remembered until then, and taken back if the step loses.
+class SliceMixer {
+ public:
+  struct Mixed {
+    Blob slice;                 // Null if a piece was bad.
+    std::size_t bad_piece = 0;  // Which.
+  };
+
+  Mixed Mix(const Digest& step, std::uint32_t shard, std::uint64_t values, Codec codec,
+            const Shards& pieces, std::span<const float> shares);
+  // Forgets the step's change to E, after undoing it unless the step was `chosen`.
+  void Settle(const Digest& step, bool chosen);
+  // Drops E for shards that have another owner now.
+  void KeepOnly(std::span<const RegionId> owners, RegionId self);
+
+ private:
+  using ByShard = std::map<std::uint32_t, Floats>;
+
+  ByShard residuals_;
+  std::map<Digest, ByShard> changes_;
+};
+
+}  // namespace headwater
