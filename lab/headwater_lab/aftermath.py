@@ -49,7 +49,7 @@ def _snapshots(scenario: Scenario, folder: RunFolder) -> dict[int, Path]:
 
 def _losses(scenario: Scenario, programs: Programs, files: list[Path]) -> list[float | None]:
     model = scenario.model
-    command: list[Argument] = [model.python, *model.evaluate]
+    command: list[Argument] = [*model.evaluate]
     if model.kind == "lm":
         command = [programs["headwater-eval"], *flags(values=model.values, threads=_cores())]
     result = call([*command, *files])

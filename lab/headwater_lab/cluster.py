@@ -1,6 +1,7 @@
 """A run's processes and disks. Everything that is done to them goes to the record."""
 
 import json
+import math
 import shutil
 import signal
 import time
@@ -62,17 +63,25 @@ class Cluster:
             self._processes[name].kill()
 
     def reap(self) -> list[str]:
-        """Describes the processes that ended by themselves. `apply` restarts them in a while."""
+        """Describes the processes that failed, which `apply` restarts in a while."""
         if self._emulator:
             self._emulator.check_running()
         endings = []
         for name, process in self._processes.items():
-            if (code := process.exit_code()) is not None:
+            code = process.exit_code()
+            if code == 0 and name in self._sites:
+                self.set_states({name: DOWN})
+                self._restart_at[name] = math.inf
+            elif code is not None:
                 endings.append(f"{name} exited with {code}: {last_words(process.log)}")
                 self._note("exit", name=name, code=code, detail=endings[-1])
                 self.set_states({name: DOWN})
                 self._restart_at[name] = time.monotonic() + RESTART_AFTER_S
         return endings
+
+    def sites_finished(self) -> bool:
+        """Whether each site has come to the end of its training by itself."""
+        return all(self._restart_at.get(name) == math.inf for name in self._sites)
 
     def failed_observers(self) -> list[str]:
         return [last_words(o.log) for o in self._observers if o.exit_code() is not None]

@@ -38,13 +38,9 @@ class Commands:
     def set_up(self) -> None:
         """Writes the cluster file, makes the credentials and formats each hub's disk."""
         model = self.scenario.model
-        for key, words in (("script", model.script), ("evaluate", model.evaluate)):
-            if words and not Path(words[0]).is_file():
-                raise UsageError(
-                    f"model.{key}: no file {words[0]}; give its path from {Path.cwd()}"
-                )
-        if not shutil.which(model.python):
-            raise UsageError(f"model.python: no program {model.python}; give a Python's path")
+        for key, words in (("command", model.command), ("evaluate", model.evaluate)):
+            if words and not shutil.which(words[0]):
+                raise UsageError(f"model.{key}: found no program {words[0]}; give its path")
         headwater, cluster = self.programs["headwater"], self.folder.cluster
         (cluster / "cluster.toml").write_text(self._cluster_file())
         result = call([headwater, "init", cluster])
@@ -75,10 +71,6 @@ class Commands:
     def site(self, site: Site) -> Process:
         scenario, model = self.scenario, self.scenario.model
         settings: dict[str, Argument] = {
-            "name": site.member,
-            "record": self.folder.site_record(site),
-            "state": self.site_state(site),
-            "control": self.site_control(site),
             "seed": scenario.seed,
             "index": site.slot,
             "sites": len(scenario.sites),
@@ -92,7 +84,14 @@ class Commands:
             settings["decay_steps"] = math.ceil(scenario.duration_s * 1000 / typical_ms)
         if model.kind == "script":
             return self._script(site, settings)
-        settings |= {"kind": model.kind, "values": model.values}
+        settings |= {
+            "kind": model.kind,
+            "values": model.values,
+            "name": site.member,
+            "record": self.folder.site_record(site),
+            "state": self.site_state(site),
+            "control": self.site_control(site),
+        }
         if model.kind == "synthetic":
             settings["marks"] = self._marks_per_site()
         command = [*self._client("headwater-site", site.region), *flags(**settings | model.options)]
@@ -105,8 +104,8 @@ class Commands:
         environment["HEADWATER_CREDENTIALS"] = str(self.folder.credentials("site", site.region))
         environment["HEADWATER_SITE"] = site.member
         environment["OMP_NUM_THREADS"] = os.environ.get("OMP_NUM_THREADS", "1")
-        wrapper = Path(__file__).with_name("script_site.py")
-        command: list[Argument] = [model.python, wrapper, *model.script, *flags(**model.options)]
+        environment["HEADWATER_RECORD"] = str(self.folder.site_record(site))
+        command: list[Argument] = [*model.command, *flags(**model.options)]
         return self._process(site.name, site.region, command, environment=environment)
 
     def _marks_per_site(self) -> int:

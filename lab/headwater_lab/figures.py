@@ -87,7 +87,7 @@ def _nominal_s(step: Line, ran: list[spans.Span]) -> float:
     end = max(step["t"], step["began"] + step["nominal_s"])
     return (
         0
-        if step["poisoned"]
+        if step.get("poisoned")
         else float(min(step["nominal_s"], spans.overlap(ran, step["began"], end)))
     )
 

@@ -88,9 +88,9 @@ class _Run:
         self._train()
         append_line(self._folder.actions, "end")
         self._look_up_deltas()
-        if self._scenario.model.kind == "synthetic":
+        if self._scenario.model.kind == "synthetic" or self._cluster.sites_finished():
             self._await_next_version()
-        else:
+        if self._scenario.model.has_loss:
             self._cluster.stop_observers()
         self._cluster.set_states({region.hub: DOWN for region in self._scenario.regions})
 
@@ -104,10 +104,10 @@ class _Run:
         while missing := [s.name for s in scenario.sites if s.name not in self._watch.joined]:
             if endings := self._cluster.reap() + self._cluster.failed_observers():
                 raise RunError(f"the run did not start: {endings[0]}")
-            if time.monotonic() - began > limit_s:
+            if time.monotonic() - began > limit_s or self._cluster.sites_finished():
                 raise RunError(
                     f"{len(missing)} sites, {missing[0]} among them, had no model after "
-                    f"{limit_s:.0f} s; see {self._folder.logs}"
+                    f"{time.monotonic() - began:.0f} s; see {self._folder.logs}"
                 )
             time.sleep(TICK_S)
             self._watch.read_sites()
@@ -122,6 +122,8 @@ class _Run:
                 self._options.say(f"{elapsed_s:5.0f} s  {ending}")
             if failures := self._cluster.failed_observers():
                 raise RunError(f"an observer stopped: {failures[0]}")
+            if self._cluster.sites_finished():
+                return
             self._schedule.advance(elapsed_s)
             if elapsed_s >= sample_at_s:
                 sample_at_s += 1
@@ -153,7 +155,7 @@ class _Run:
             lookup.kill()
 
     def _await_next_version(self) -> None:
-        """The hubs are killed just after an acknowledgement, when an early one would show."""
+        """An early acknowledgement shows best just after it. Sites' last work needs it too."""
         self._watch.read_observers()
         newest = self._watch.newest
         period_s = self._scenario.duration_s / max(newest, 1)

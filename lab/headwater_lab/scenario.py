@@ -66,9 +66,8 @@ class Model:
     kind: str
     values: int
     lr_decay: bool
-    python: str  # For "script": what runs the next two, which are a file and its arguments.
-    script: tuple[str, ...]  # Each site's training loop.
-    evaluate: tuple[str, ...]  # Prints the loss of snapshots. May be empty.
+    command: tuple[str, ...]  # For "script": what each site runs.
+    evaluate: tuple[str, ...]  # For "script": what prints the loss of snapshots. May be empty.
     options: dict[str, str | float | bool]  # More flags for the sites' program.
 
     @property

@@ -1,7 +1,6 @@
 """Reads and validates scenario files. docs/lab.md describes the keys."""
 
 import re
-import sys
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -26,7 +25,7 @@ MAX_SECONDS = 30 * 86400
 DEFAULT_REPLICAS = 8
 
 TOP_KEYS = ("seed", "duration_s", "model", "promises", "wan", "hub", "region", "event", "expect")
-MODEL_KEYS = ("kind", "values", "lr_decay", "python", "script", "evaluate", "options")
+MODEL_KEYS = ("kind", "values", "lr_decay", "command", "evaluate", "options")
 LINK_KEYS = ("mbit_s", "budget_mbit_s", "loss_percent")
 REGION_KEYS = ("name", "sites", "step_ms", "slowdown", "data_skew", "replica", *LINK_KEYS)
 EXPECT_KEYS = ("min_busy", "min_goodput", "max_version_gap_s", "min_versions", "max_final_loss")
@@ -137,7 +136,7 @@ def parse_scenario(source: dict[str, Any]) -> Scenario:
 
 def _model(table: Table, sites: int) -> Model:
     kind = table.choice("kind", ("lm", "synthetic", "script"))
-    for key in ("python", "script", "evaluate"):
+    for key in ("command", "evaluate"):
         if key in table and kind != "script":
             table.refuse(key, 'it goes only with kind = "script"')
     values = table.integer("values", 1, 2**40, 1 if kind == "script" else None)
@@ -148,9 +147,8 @@ def _model(table: Table, sites: int) -> Model:
         kind=kind,
         values=values,
         lr_decay=table.flag("lr_decay", False),
-        python=table.text("python") if "python" in table else sys.executable,
-        script=table.texts("script", '["train.py", "--small"]') if kind == "script" else (),
-        evaluate=table.texts("evaluate", '["loss.py"]') if "evaluate" in table else (),
+        command=table.texts("command", '["python", "train.py"]') if kind == "script" else (),
+        evaluate=table.texts("evaluate", '["python", "loss.py"]') if "evaluate" in table else (),
         options=table.scalars("options"),
     )
 
@@ -206,8 +204,8 @@ def _event(table: Table, regions: Sequence[Region], sites: Sequence[Site], model
             table.refuse(key, f'it does not go with do = "{do}"; remove it')
     if do == "link" and "mbit_s" not in table and "loss_percent" not in table:
         table.refuse("mbit_s", "give the link's new mbit_s, loss_percent or both")
-    if do == "poison" and model.kind == "script":
-        table.refuse("do", 'the lab can poison only its own sites; use kind = "lm" or "synthetic"')
+    if do in SITE_EVENTS and model.kind == "script":
+        table.refuse("do", 'a script does not obey that; use kind = "lm" or "synthetic"')
     targets = table.texts("target", '["site:oslo/3"]')
     for target in targets:
         if problem := _target_problem(do, target, regions, sites):

@@ -44,7 +44,7 @@ def test_set_reaches_tables_and_lists():
         ("seed=1.5", "seed is 1.5; give a whole number"),
         ("model=lm", "write it as a table, under [model]"),
         ("model.kind=gpt", 'model.kind is "gpt"; use one of "lm"'),
-        ("model.kind=script", "model.script is missing"),
+        ("model.kind=script", "model.command is missing"),
         ("model.values=100", "the marks of 5 sites need at least"),
         ("wan.rtt_ms=[200,80]", "give the shortest and the longest"),
         ("wan.loss_percent=101", "wan.loss_percent is 101"),

@@ -82,5 +82,5 @@ def sites_keep_running(record: Record) -> Iterator[str]:
     for line in only(record.actions, "exit"):
         phases = record.history.during(line["t"] - record.scenario.silence_s, line["t"])
         poisoned = any(line["name"] in phase.conditions.poison for phase in phases)
-        if line["name"].startswith("site:") and line["code"] != 0 and not poisoned:
+        if line["name"].startswith("site:") and not poisoned:
             yield f"at {record.at(line['t'])}, {line['detail']}"
