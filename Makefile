@@ -2,11 +2,13 @@
 
 JOBS ?= $(shell nproc)
 SANITIZERS ?= address,undefined thread
+FUZZ_S ?= 30
+FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 PYTHON := .venv/bin/python
 TORCH_PYTHON := .venv/torch/bin/python
 CXX_FILES = $(shell find include src lab tests bench python -name '*.cc' -o -name '*.h')
 
-.PHONY: build test demo lint format sanitize packages with-python
+.PHONY: build test demo lint format sanitize fuzz packages with-python
 
 # Leaves build/bin/headwater and .venv/bin/headwater-lab.
 build: packages .venv/bin/headwater-lab
@@ -41,6 +43,15 @@ sanitize: packages
 	  cmake -S . -B $$folder -G Ninja -DHEADWATER_SANITIZE=$$kind; \
 	  cmake --build $$folder -j $(JOBS); \
 	  ctest --test-dir $$folder -j $(JOBS) --output-on-failure; \
+	done
+
+# Each fuzzer for FUZZ_S seconds. What they find stays in build-fuzz/.
+fuzz: packages
+	CXX=clang++ cmake -S . -B build-fuzz -G Ninja -DHEADWATER_SANITIZE=address,undefined,fuzzer-no-link
+	cmake --build build-fuzz -j $(JOBS) --target $(FUZZERS)
+	set -e; cd build-fuzz; for name in $(FUZZERS); do \
+	  mkdir -p corpus/$$name; \
+	  bin/$$name corpus/$$name -max_total_time=$(FUZZ_S) -verbosity=0 -print_final_stats=1; \
 	done
 
 packages:

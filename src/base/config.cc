@@ -54,9 +54,16 @@ class Section {
 
   void Refuse(std::string_view key, std::string_view expected) const {
     const toml::node* node = Find(key);
-    mistake_.Note(node != nullptr ? node->source() : table_.source(),
-                  fmt::format("{} in {} {}must be {}", key, title_,
-                              node != nullptr ? "" : "is missing; it ", expected));
+    if (node == nullptr) {
+      mistake_.Note(table_.source(),
+                    fmt::format("{} in {} is missing; it must be {}", key, title_, expected));
+      return;
+    }
+    // Shows quotes around a number, and characters that can't be seen.
+    const std::string text = node->value_or(std::string()).substr(0, kMaxAddressBytes);
+    mistake_.Note(node->source(),
+                  fmt::format("{} in {} must be {}{}", key, title_, expected,
+                              node->is_string() ? fmt::format("; it is the text {:?}", text) : ""));
   }
 
   template <typename T, typename Valid>

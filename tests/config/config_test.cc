@@ -97,6 +97,7 @@ TEST(Config, OtherMistakesSayTheFix) {
       {"[promises]\nmax_staleness = 1\n" + Region(1), "even a punctual delta is a version stale"},
       {"[promises]\nsilence = 5\n" + Region(1), "the keys there are max_staleness, silence_s"},
       {"wan_bits = 4\n" + Region(1), ":2: unknown key \"wan_bits\" in the top level"},
+      {"[hub]\nlan_bits = \"8\"\n" + Region(1), "it is the text \"8\""},
       {"hub = 3\n" + Region(1), "a table, headed [hub]"},
       {"", "region in the top level is missing"},
       {"[region]\nname = \"a\"", "each headed [[region]]"},

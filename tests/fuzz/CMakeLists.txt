@@ -1,0 +1,13 @@
+# libFuzzer targets. `make fuzz` links and runs them; any other build only compiles them.
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  if(HEADWATER_SANITIZE MATCHES fuzzer)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE hw_store hw_global hw_numeric)
+endforeach()
