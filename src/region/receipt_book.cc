@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kDepartedSessions = 4096;
 constexpr std::size_t kRecentVerdicts = 64;
 // More than the models that a site can be behind, each of which settles at most one update.
-constexpr std::size_t kSentEntries = 16;
+constexpr std::size_t kRecentEntries = 16;
 constexpr std::size_t kHeldEntries = 1024;
 
 }  // namespace
@@ -20,7 +20,7 @@ bool ReceiptBook::Connect(std::uint64_t session, std::uint64_t last_receipt) {
   std::erase(departed_, session);
   const auto [found, is_new] = sessions_.try_emplace(session);
   for (Entry& entry : found->second.entries) {
-    if (entry.last_update > last_receipt) entry.sent = false;
+    entry.stage = entry.last_update > last_receipt ? Stage::kDue : Stage::kRead;
   }
   return !is_new;
 }
@@ -30,6 +30,11 @@ void ReceiptBook::Disconnect(std::uint64_t session) {
   if (departed_.size() <= kDepartedSessions) return;
   sessions_.erase(departed_.front());
   departed_.pop_front();
+}
+
+void ReceiptBook::Offered(std::uint64_t session) {
+  sessions_.at(session).has_offered = true;
+  Promote(session, Stage::kSentBeforeCall, Stage::kRead);
 }
 
 void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
@@ -53,8 +58,8 @@ proto::Judged ReceiptBook::Judge(std::uint64_t sequence, Verdict verdict) {
 std::vector<proto::Receipt> ReceiptBook::TakeDue(std::uint64_t session) {
   std::vector<proto::Receipt> due;
   for (Entry& entry : sessions_.at(session).entries) {
-    if (entry.sent || (entry.refusal.empty() && incarnation_ == 0)) continue;
-    entry.sent = true;
+    if (entry.stage != Stage::kDue || (entry.refusal.empty() && incarnation_ == 0)) continue;
+    entry.stage = Stage::kSent;
     proto::Receipt& receipt = due.emplace_back();
     receipt.set_first_update(entry.first_update);
     receipt.set_last_update(entry.last_update);
@@ -81,11 +86,19 @@ std::uint64_t ReceiptBook::SettledBy(std::uint64_t session, std::uint64_t round)
   return settled;
 }
 
+void ReceiptBook::Promote(std::uint64_t session, Stage from, Stage to) {
+  for (Entry& entry : sessions_.at(session).entries) {
+    if (entry.stage == from) entry.stage = to;
+  }
+}
+
 void ReceiptBook::Trim(std::deque<Entry>& entries) {
-  while (entries.size() > kSentEntries && entries.front().sent) entries.pop_front();
+  while (entries.size() > kRecentEntries && entries.front().stage == Stage::kRead) {
+    entries.pop_front();
+  }
   if (entries.size() <= kHeldEntries) return;
   // A hub that is cut off for long has no incarnation, and folds all its updates into one delta.
-  const auto old_end = entries.end() - kSentEntries;
+  const auto old_end = entries.end() - kRecentEntries;
   const auto pair = std::adjacent_find(entries.begin(), old_end, [](auto& left, auto& right) {
     return left.refusal.empty() && right.refusal.empty() && left.sequence == right.sequence;
   });

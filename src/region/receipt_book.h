@@ -23,7 +23,9 @@ class ReceiptBook {
   // The session is kept until several thousand others have gone after it.
   void Disconnect(std::uint64_t session);
 
-  void Offered(std::uint64_t session) { sessions_.at(session).has_offered = true; }
+  // An offer shows that the rank has read every receipt that was sent before its call.
+  void Called(std::uint64_t session) { Promote(session, Stage::kSent, Stage::kSentBeforeCall); }
+  void Offered(std::uint64_t session);
   void Taken(const UpdateSource& source) { sessions_.at(source.session).taken = source.update; }
   // The model of `round` is the first to account for this update.
   void Settle(const UpdateOutcome& outcome, std::uint64_t round);
@@ -39,6 +41,7 @@ class ReceiptBook {
   [[nodiscard]] const std::deque<proto::Judged>& recent_verdicts() const { return verdicts_; }
 
  private:
+  enum class Stage { kDue, kSent, kSentBeforeCall, kRead };
   struct Entry {
     std::uint64_t first_update = 0;
     std::uint64_t last_update = 0;
@@ -46,7 +49,7 @@ class ReceiptBook {
     std::uint64_t sequence = 0;
     float share = 0;
     std::string refusal;
-    bool sent = false;
+    Stage stage = Stage::kDue;
   };
   struct Session {
     bool has_offered = false;
@@ -54,6 +57,7 @@ class ReceiptBook {
     std::deque<Entry> entries;
   };
 
+  void Promote(std::uint64_t session, Stage from, Stage to);
   static void Trim(std::deque<Entry>& entries);
   [[nodiscard]] proto::DeltaId IdOf(std::uint64_t sequence) const;
 

@@ -215,7 +215,10 @@ void Region::Call(SiteEntry& site) {
   exchanges_.try_emplace(site.id, site, admission_.layout(), last);
   proto::ToSite message;
   message.mutable_call()->set_last(last);
-  for (const auto& [index, rank] : site.ranks) driver_.Send(rank.connection, message);
+  for (const auto& [index, rank] : site.ranks) {
+    book_.Called(rank.hello.session);
+    driver_.Send(rank.connection, message);
+  }
 }
 
 void Region::Credit(const SiteEntry& site) {

@@ -23,8 +23,7 @@ std::optional<Publication> RegionalModel::Resume(const SiteUpdate& weights,
   if (!vectors_) Reset(weights.layout);
   HW_CHECK(weights.layout->values() == vectors_->layout()->values());
   std::ranges::copy(Decode(weights), vectors_->regional().begin());
-  version_ = label.version;
-  progress_ = label.progress;
+  Hold(label.version, label.progress);
   return PublishExactly();
 }
 
@@ -39,8 +38,7 @@ bool RegionalModel::Adopt(const std::shared_ptr<const Layout>& layout, const Ver
   if (anew) Reset(layout);
   predict(vectors_->progress(), vectors_->regional());
   adopted_ = true;
-  version_ = version;
-  progress_ = progress;
+  Hold(version, progress);
   if (anew) {
     first = PublishExactly();
     if (version.number == 0) first->digest = layout->DigestOfModel(vectors_->regional());
@@ -161,16 +159,21 @@ std::vector<UpdateOutcome> RegionalModel::Account(double total_weight, double se
 void RegionalModel::Reset(const std::shared_ptr<const Layout>& layout) {
   vectors_.emplace(layout, codec_);
   open_.reset();
+  screen_ = Screen();
   for (Entry& entry : round_) entry.outcome.refusal = "the region's model was replaced";
 }
 
 Publication RegionalModel::PublishExactly() {
-  RegionalVectors& vectors = vectors_.value();
-  vectors.PublishExactly();
-  const std::uint64_t count = vectors.layout()->parameter_values();
-  const double squares = SumOfSquares(vectors.regional().first(count));
-  screen_ = Screen(count == 0 ? 0 : std::sqrt(squares / static_cast<double>(count)));
+  vectors_.value().PublishExactly();
   return Label({});
+}
+
+void RegionalModel::Hold(const Version& version, const Progress& progress) {
+  version_ = version;
+  progress_ = progress;
+  const std::uint64_t count = vectors_.value().layout()->parameter_values();
+  const double squares = SumOfSquares(vectors_.value().regional().first(count));
+  screen_.SetWeights(count == 0 ? 0 : std::sqrt(squares / static_cast<double>(count)));
 }
 
 Publication RegionalModel::Label(std::vector<EncodedChunk> difference) {

@@ -63,6 +63,8 @@ class RegionalModel {
   void DropGatheredIfStale();
   std::vector<UpdateOutcome> Account(double total_weight, double seconds);
   void Reset(const std::shared_ptr<const Layout>& layout);
+  // R was just rewritten from this version.
+  void Hold(const Version& version, const Progress& progress);
   Publication PublishExactly();
   Publication Label(std::vector<EncodedChunk> difference);
 

@@ -28,6 +28,7 @@ class Screen {
  public:
   // `weights` is the size of the model's parameters.
   explicit Screen(double weights = 0) : weights_(weights) {}
+  void SetWeights(double weights) { weights_ = weights; }
 
   // For each of these peers, why it is refused. Empty if it passes.
   std::vector<std::string> Judge(std::span<const UpdateSize> updates);

@@ -1,0 +1,1 @@
+headwater_test(region LINK hw_region hw_client)

@@ -1,0 +1,198 @@
+// How real clients get into a region, or don't.
+#include <deque>
+#include <limits>
+
+#include "region/test_hub.h"
+
+namespace headwater::regional {
+namespace {
+
+using testing::HasSubstr;
+
+std::string RefusalOf(const Status& status) { return status.ok() ? "" : status.error().message; }
+
+FirstWeights AwaitFirstWeights(TestHub& hub) {
+  std::optional<FirstWeights> first;
+  EXPECT_TRUE(Eventually([&] { return (first = hub->TakeFirstWeights()).has_value(); }));
+  return first.value();
+}
+
+void StartRunFrom(TestHub& hub, const FirstWeights& first) {
+  hub->Adopt(
+      first.layout, {0, first.layout->DigestOfModel(*first.weights)}, {},
+      [&](auto /*progress*/, auto model) { std::ranges::copy(*first.weights, model.begin()); });
+}
+
+TEST(Joining, OneSitesWeightsStartTheRunForAll) {
+  TestHub hub;
+  std::deque<TestSite> sites;
+  for (int index = 0; index < 5; ++index) {
+    sites.emplace_back(hub, "site" + std::to_string(index), 1.0F + index % 2).StartJoin();
+  }
+  const FirstWeights first = AwaitFirstWeights(hub);
+  StartRunFrom(hub, first);
+  for (TestSite& site : sites) {
+    ASSERT_TRUE(site.FinishJoin().ok());
+    EXPECT_TRUE(site.Holds(first.weights->front()));
+  }
+  EXPECT_THAT(first.weights->front(), testing::AnyOf(1, 2));
+}
+
+TEST(Joining, ASiteWhoseWeightsAreVersionZeroFetchesNothing) {
+  TestHub hub;
+  hub.Begin(3);
+  TestSite site(hub, "same", 3);
+  std::atomic<int> transfers = 0;
+  site.options.events.on_transfer = [&](auto, auto) { ++transfers; };
+  ASSERT_TRUE(site.Join().ok());
+  EXPECT_TRUE(site.Holds(3));
+  EXPECT_EQ(transfers, 0);
+}
+
+TEST(Joining, FirstWeightsComeFromAllRanks) {
+  TestHub hub;
+  std::deque<TestSite> ranks;
+  for (std::uint32_t rank = 0; rank < 3; ++rank) {
+    ranks.emplace_back(hub, "big", 1.0F + rank, rank, 3).StartJoin();
+  }
+  const FirstWeights first = AwaitFirstWeights(hub);
+  const auto bias = first.layout->tensor(1).Of(*first.weights);
+  for (std::size_t at = 0; at < bias.size(); ++at) ASSERT_EQ(bias[at], 1 + at / 111);
+}
+
+TEST(Joining, BrokenFirstWeightsAreRefusedAndAnotherSiteIsAsked) {
+  for (const float value : {std::numeric_limits<float>::quiet_NaN(), 1e30F}) {
+    TestHub hub;
+    EXPECT_FALSE(hub->TakeFirstWeights());
+    EXPECT_THAT(RefusalOf(TestSite(hub, "broken", value).Join()), HasSubstr("its weights"));
+    TestSite sound(hub, "sound", 2);
+    sound.StartJoin();
+    EXPECT_EQ(AwaitFirstWeights(hub).weights->front(), 2);
+  }
+}
+
+TEST(Joining, ASiteThatHasSeenAVersionNeverStartsARun) {
+  TestHub hub;
+  EXPECT_FALSE(hub->TakeFirstWeights());
+  TestSite old(hub, "old", 5);
+  old.options.newest_seen = TestHub::VersionOf(9);
+  old.StartJoin();
+  ASSERT_TRUE(Eventually([&] { return hub.StatusOf("old").state == "joining"; }));
+  TestSite fresh(hub, "fresh", 2);
+  fresh.StartJoin();
+  EXPECT_EQ(AwaitFirstWeights(hub).weights->front(), 2);
+}
+
+TEST(Joining, AnotherModelIsRefusedEvenIfItCameBeforeVersionZero) {
+  TestHub hub;
+  std::vector<TensorSpec> model = TestModel();
+  model[1].shape = {334};
+  TestSite early(hub, "early", 0, 0, 1, model);
+  early.StartJoin();
+  ASSERT_TRUE(Eventually([&] { return hub.StatusOf("early").state == "joining"; }));
+  hub.Begin(1);
+  EXPECT_THAT(RefusalOf(early.FinishJoin()), HasSubstr("\"bias\" of shape [334]"));
+  EXPECT_THAT(RefusalOf(TestSite(hub, "late", 0, 0, 1, model).Join()), HasSubstr("\"bias\""));
+  EXPECT_EQ(hub.StatusOf("late").state, "refused");
+}
+
+TEST(Joining, ACredentialHoldsForItsRegionAndName) {
+  TestHub hub;
+  hub.Begin(1);
+  const auto join = [&](const std::string& region, const std::string& name) {
+    TestSite site(hub, "anna");
+    site.options.hub = hub.Credential(region, name);
+    return RefusalOf(site.Join());
+  };
+  EXPECT_THAT(join("tokyo", ""), HasSubstr("for region \"tokyo\""));
+  EXPECT_THAT(join("oslo", "bert"), HasSubstr("for site \"bert\""));
+  EXPECT_EQ(join("oslo", "anna"), "");
+}
+
+TEST(Joining, ASiteWaitsForTheVersionThatItHasSeen) {
+  TestHub hub;
+  hub.Begin(1);
+  TestSite site(hub, "ahead");
+  site.options.newest_seen = TestHub::VersionOf(2);
+  site.StartJoin();
+  ASSERT_TRUE(Eventually(
+      [&] { return hub.StatusOf("ahead").reason.find("version 2") != std::string::npos; }));
+  hub.Adopt(1, 2);
+  hub.Adopt(2, 3);
+  ASSERT_TRUE(site.FinishJoin().ok());
+  EXPECT_TRUE(site.Holds(3));
+  EXPECT_EQ(site.record().versions.front().number, 2);
+}
+
+TEST(Joining, ASiteOfAnotherRunIsRefused) {
+  TestHub hub;
+  hub.Begin(1);
+  TestSite site(hub, "stranger");
+  site.options.newest_seen = Version{0, {1, 1}};
+  EXPECT_THAT(RefusalOf(site.Join()), HasSubstr("another run"));
+}
+
+TEST(Joining, RanksMustHoldEachValueOnce) {
+  TestHub hub;
+  hub.Begin(1);
+  TestSite low(hub, "big", 0, 0, 2);
+  TestSite high(hub, "big", 0, 1, 2);
+  --high.options.tensors[0].first;
+  low.StartJoin();
+  EXPECT_THAT(RefusalOf(high.Join()), HasSubstr("exactly once"));
+  EXPECT_THAT(RefusalOf(low.FinishJoin()), HasSubstr("exactly once"));
+}
+
+TEST(Joining, ARestartedHubResumesFromItsSitesAndAdmitsNewOnesOnceRecovered) {
+  TestHub hub;
+  hub->Grant(1);
+  hub.Adopt(6, 4);
+  TestSite low(hub, "big", 0, 0, 2);
+  TestSite high(hub, "big", 0, 1, 2);
+  low.StartJoin();
+  ASSERT_TRUE(high.Join().ok());
+  ASSERT_TRUE(low.FinishJoin().ok());
+  const auto train_until = [&](auto done) {
+    return Eventually([&] { return low.Step(), high.Step(), done(); });
+  };
+  ASSERT_TRUE(train_until([&] { return !low.record().receipts.empty(); }));
+
+  hub.Restart();
+  TestSite fresh(hub, "fresh", 9);
+  fresh.StartJoin();
+  ASSERT_TRUE(
+      train_until([&] { return hub->status().round > 5 && !hub.StatusOf("fresh").name.empty(); }));
+  EXPECT_TRUE(low.Holds(4) && high.Holds(4));
+  EXPECT_EQ(hub->OpenBase(), 6);
+  EXPECT_FALSE(hub->TakeFirstWeights());
+  hub.Adopt(5, 100);  // Older than what the sites have seen.
+  EXPECT_THAT(hub.StatusOf("fresh").reason, HasSubstr("recovery"));
+
+  const std::size_t receipts = low.record().receipts.size();
+  hub->Grant(2);
+  hub.Adopt(6, 8);
+  ASSERT_TRUE(train_until([&] { return low.Holds(8) && high.Holds(8); }));
+  ASSERT_TRUE(fresh.FinishJoin().ok());
+  EXPECT_EQ(low.record().receipts.at(receipts).delta, (DeltaId{0, 2, 1}));
+}
+
+TEST(Joining, ASiteJoinsWholeWhileRoundsGoOn) {
+  TestHub hub(8);
+  hub.Begin(1);
+  TestSite first(hub, "first");
+  ASSERT_TRUE(first.Join().ok());
+  TestSite second(hub, "second");
+  ASSERT_TRUE(Eventually([&] { return first.Step(0.001F), hub->status().round > 10; }));
+  second.StartJoin();
+  ASSERT_TRUE(Eventually([&] { return first.Step(0.001F), second.record().versions.size() > 3; }));
+  ASSERT_TRUE(second.FinishJoin().ok());
+  EXPECT_TRUE(Eventually([&] {
+    first.Step();
+    second.Step();
+    return second.Holds(first.values[0][0], 1e-4F);
+  }));
+  EXPECT_GT(second.values[0][0], 1);
+}
+
+}  // namespace
+}  // namespace headwater::regional

@@ -1,0 +1,58 @@
+#include "region/receipt_book.h"
+
+#include <gtest/gtest.h>
+
+namespace headwater::regional {
+namespace {
+
+constexpr std::uint64_t kSession = 9;
+
+void Settle(ReceiptBook& book, std::uint64_t update, const std::string& refusal = "") {
+  book.Settle({.sources = {{kSession, update}}, .refusal = refusal, .sequence = 1}, 10 * update);
+}
+
+TEST(ReceiptBook, HoldsReceiptsButNotRefusalsBackUntilTheGrant) {
+  ReceiptBook book(3);
+  book.Connect(kSession, 0);
+  Settle(book, 1);
+  Settle(book, 2, "huge");
+  auto due = book.TakeDue(kSession);
+  ASSERT_EQ(due.size(), 1);
+  EXPECT_EQ(due[0].refusal(), "huge");
+  EXPECT_EQ(book.SettledBy(kSession, 19), 1);
+  book.Grant(5);
+  due = book.TakeDue(kSession);
+  ASSERT_EQ(due.size(), 1);
+  EXPECT_EQ(due[0].delta().ShortDebugString(), "region: 3 incarnation: 5 sequence: 1");
+  EXPECT_TRUE(book.TakeDue(kSession).empty());
+}
+
+TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {
+  ReceiptBook book(0);
+  book.Connect(kSession, 0);
+  for (std::uint64_t update = 1; update <= 5000; ++update) Settle(book, update);
+  book.Grant(1);
+  const auto due = book.TakeDue(kSession);
+  EXPECT_LE(due.size(), 1024);
+  std::uint64_t covered = 0;
+  for (const proto::Receipt& receipt : due) {
+    ASSERT_EQ(receipt.first_update(), covered + 1);
+    covered = receipt.last_update();
+  }
+  EXPECT_EQ(covered, 5000);
+}
+
+TEST(ReceiptBook, ForgetsASessionOnlyAfterThousandsOfOthers) {
+  ReceiptBook book(0);
+  const auto visit = [&](std::uint64_t session) {
+    const bool known = book.Connect(session, 0);
+    book.Disconnect(session);
+    return known;
+  };
+  for (std::uint64_t session = 1; session <= 5000; ++session) ASSERT_FALSE(visit(session));
+  EXPECT_TRUE(visit(1000));
+  EXPECT_FALSE(visit(1));
+}
+
+}  // namespace
+}  // namespace headwater::regional

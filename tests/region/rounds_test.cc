@@ -1,0 +1,186 @@
+#include "region/rounds.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace headwater::regional {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Sites that answer a call at their next step boundary, on a fake clock.
+class Clockwork {
+ public:
+  struct Site {
+    Duration step;
+    Instant start;
+    bool paused = false;
+    std::optional<Instant> offers_at;
+    std::optional<Instant> delivers_at;
+    Instant sealed_at;
+    int delivered = 0;
+    std::vector<std::uint64_t> rounds_covered;
+  };
+
+  Clockwork(const std::vector<Duration>& steps, Duration transfer, std::size_t credit = 1000)
+      : transfer_(transfer) {
+    rounds.SetCredit(credit);
+    std::mt19937_64 random(1);
+    for (const Duration step : steps) {
+      const SiteId id = sites.size();
+      sites.push_back({step, now - Duration(random() % static_cast<std::uint64_t>(step.count()))});
+      rounds.Enter(id, now);
+      rounds.Pace(id, step);
+    }
+  }
+
+  void RunFor(Duration time) {
+    for (const Instant end = now + time; now < end; now = std::min(end, NextEvent())) {
+      for (SiteId id = 0; id < sites.size(); ++id) Act(id);
+      for (int pass = 0; pass < 3; ++pass) Obey(rounds.Advance(now));
+    }
+  }
+
+  Rounds rounds{4};
+  Instant now = Instant() + 1000h;
+  std::vector<Site> sites;
+  std::vector<Instant> closes;
+  std::size_t most_in_memory = 0;
+  Duration longest_wait{};  // Of site 0, from a seal to its round's close.
+
+ private:
+  void Act(SiteId id) {
+    Site& site = sites[id];
+    if (site.paused) return;
+    if (site.offers_at && *site.offers_at <= now) {
+      site.offers_at.reset();
+      site.sealed_at = now;
+      rounds.Offered(id, now);
+    }
+    if (site.delivers_at && *site.delivers_at <= now) {
+      site.delivers_at.reset();
+      ++site.delivered;
+      rounds.Delivered(id, now);
+    }
+  }
+
+  void Obey(const Rounds::Effects& effects) {
+    for (const SiteId id : effects.calls) {
+      Site& site = sites[id];
+      site.offers_at = site.start + ((now - site.start) / site.step + 1) * site.step;
+    }
+    for (const SiteId id : effects.credits) sites[id].delivers_at = now + transfer_;
+    most_in_memory = std::max(most_in_memory, in_memory_ += effects.credits.size());
+    for (const auto& delivery : effects.gather) Take(delivery);
+    if (!effects.gather.empty()) rounds.Gathered();
+    if (!effects.close) return;
+    for (const auto& delivery : effects.close->deliveries) Take(delivery);
+    closes.push_back(now);
+    rounds.Folded(now);
+  }
+
+  void Take(const Rounds::Delivery& delivery) {
+    --in_memory_;
+    sites[delivery.site].rounds_covered.push_back(delivery.rounds_covered);
+    if (delivery.site == 0) longest_wait = std::max(longest_wait, now - sites[0].sealed_at);
+  }
+
+  [[nodiscard]] Instant NextEvent() const {
+    Instant next = rounds.next_wake(now).value_or(Instant::max());
+    for (const Site& site : sites) {
+      if (site.paused) continue;
+      next = std::min({next, site.offers_at.value_or(next), site.delivers_at.value_or(next)});
+    }
+    return next;
+  }
+
+  Duration transfer_;
+  std::size_t in_memory_ = 0;
+};
+
+TEST(Rounds, LastAboutFourTypicalStepsHoweverLongThoseAre) {
+  for (const Duration step : std::vector<Duration>{5ms, 400ms, 60s}) {
+    Clockwork region({step, step, step, step * 3 / 2}, step / 10);
+    region.RunFor(400 * step);
+    EXPECT_NEAR(static_cast<double>(region.closes.size()), 100, 1);
+    for (const auto& site : region.sites) EXPECT_THAT(site.rounds_covered, testing::Each(1));
+    EXPECT_LE(region.longest_wait, step + step / 10);
+    EXPECT_TRUE(region.rounds.slow(3));
+    EXPECT_FALSE(region.rounds.slow(0));
+  }
+}
+
+TEST(Rounds, AMuchSlowerSiteStretchesNoRoundAndIsWeightedByTheRoundsItCovers) {
+  Clockwork region({100ms, 100ms, 4s}, 10ms);
+  region.RunFor(40s);
+  EXPECT_NEAR(static_cast<double>(region.closes.size()), 100, 1);
+  EXPECT_LE(region.longest_wait, 110ms);
+  const auto& covered = region.sites[2].rounds_covered;
+  ASSERT_GE(covered.size(), 8);
+  EXPECT_THAT(std::vector(covered.begin() + 2, covered.end()), testing::Each(10));
+}
+
+TEST(Rounds, AStuckSiteCostsOneGraceAndItsUpdateJoinsALaterRound) {
+  Clockwork region({100ms, 100ms, 100ms}, 10ms);
+  region.RunFor(4s + 50ms);
+  region.sites[2].paused = true;
+  region.RunFor(1s);
+  EXPECT_GT(region.longest_wait, 110ms);
+  EXPECT_LE(region.longest_wait, 220ms);
+  region.longest_wait = {};
+  region.RunFor(3s);
+  EXPECT_LE(region.longest_wait, 110ms);
+  region.sites[2].paused = false;
+  region.RunFor(1s);
+  EXPECT_EQ(region.sites[2].rounds_covered.size(), region.sites[2].delivered);
+  EXPECT_NEAR(static_cast<double>(region.closes.size()), 22, 1);
+}
+
+TEST(Rounds, GoOnWhenTransfersTakeFarLongerThanSteps) {
+  Clockwork region({1ms, 1ms, 1ms}, 200ms);
+  region.RunFor(10s);
+  EXPECT_GE(region.closes.size(), 45);
+  EXPECT_EQ(region.sites[1].rounds_covered.back(), 1);
+}
+
+TEST(Rounds, CreditBoundsMemoryAndEverySiteStillMakesEveryRound) {
+  Clockwork region(std::vector<Duration>(300, 400ms), 10ms, 16);
+  region.RunFor(32s);
+  EXPECT_EQ(region.most_in_memory, 16);
+  EXPECT_NEAR(static_cast<double>(region.closes.size()), 20, 1);
+  for (const auto& site : region.sites) EXPECT_THAT(site.rounds_covered, testing::Each(1));
+}
+
+TEST(Rounds, CanBeEndedOnDemand) {
+  Clockwork region({100ms, 100ms}, 10ms);
+  const Instant deadline = region.now + 150ms;
+  region.rounds.EndRoundAt(deadline);
+  region.RunFor(200ms);
+  ASSERT_EQ(region.closes.size(), 1);
+  EXPECT_LE(region.closes[0], deadline + 10ms);
+  EXPECT_EQ(region.sites[0].delivered + region.sites[1].delivered, 2);
+}
+
+TEST(Rounds, APausedHubGoesOnWithoutABurst) {
+  Clockwork region({100ms, 100ms}, 10ms);
+  region.RunFor(2s + 100ms);
+  const std::size_t before = region.closes.size();
+  region.now += 1h;
+  region.RunFor(4s);
+  EXPECT_NEAR(static_cast<double>(region.closes.size() - before), 10, 1);
+}
+
+TEST(Rounds, CloseWithNoWorkOnlyIfAModelIsWanted) {
+  Clockwork region({100ms}, 10ms);
+  region.sites[0].paused = true;
+  region.RunFor(10s);
+  EXPECT_TRUE(region.closes.empty());
+  region.rounds.WantModel();
+  region.RunFor(10s);
+  EXPECT_EQ(region.closes.size(), 1);
+}
+
+}  // namespace
+}  // namespace headwater::regional

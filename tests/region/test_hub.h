@@ -1,0 +1,216 @@
+// A SiteService on loopback with the test as its global tier, and the sites that dial it.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "base/digest.h"
+#include "headwater/site.h"
+#include "net/credentials.h"
+#include "region/site_service.h"
+
+namespace headwater::regional {
+
+using namespace std::chrono_literals;
+
+inline constexpr Duration kPatience = 60s;
+
+// Repeats `done` until it holds. False if it never did.
+template <typename Done>
+[[nodiscard]] bool Eventually(Done done) {
+  for (const Instant limit = Clock::now() + kPatience; Clock::now() < limit;) {
+    if (done()) return true;
+    std::this_thread::sleep_for(2ms);
+  }
+  return false;
+}
+
+// Several chunks, a last block with padding, and a buffer.
+inline std::vector<TensorSpec> TestModel() {
+  return {{.name = "weight", .shape = {600, 500}},
+          {.name = "bias", .shape = {333}},
+          {.name = "mean", .shape = {70}, .buffer = true}};
+}
+
+class TestHub {
+ public:
+  explicit TestHub(int bits = 32, Duration silence = 20s) {
+    config_.run = "run";
+    config_.regions = {{.name = "oslo", .site_address = "127.0.0.1:0"}};
+    config_.lan_bits = bits;
+    config_.silence = silence;
+    std::filesystem::create_directories(folder_);
+    Restart();
+    config_.regions[0].site_address = "127.0.0.1:" + std::to_string(service_->port());
+  }
+  ~TestHub() { std::filesystem::remove_all(folder_); }
+
+  void Stop() { service_.reset(); }
+  void Restart() {
+    Stop();
+    service_ = *SiteService::Start(config_, 0, authority_.Issue(Role::kHub, "oslo"),
+                                   [this](const std::shared_ptr<Channel>&) { ++readers; });
+  }
+
+  SiteService* operator->() { return service_.get(); }
+  [[nodiscard]] const std::string& address() const { return config_.regions[0].site_address; }
+  [[nodiscard]] TlsContext tls() const { return authority_.Issue(Role::kSite, "oslo"); }
+
+  HubAddress Credential(const std::string& region = "oslo", const std::string& name = "") {
+    const std::filesystem::path file = folder_ / std::to_string(RandomNonce());
+    std::ofstream(file) << *IssueCredential(authority_.pem(), {"run", Role::kSite, region, name});
+    return {address(), file};
+  }
+
+  static Version VersionOf(std::uint64_t number) { return {number, {7, number}}; }
+
+  // Sets every value of the model to `value`.
+  void Adopt(std::uint64_t number, float value) {
+    service_->Adopt(layout, VersionOf(number), {}, [&](auto /*progress*/, std::span<float> model) {
+      for (std::size_t index = 0; index < layout->tensors().size(); ++index) {
+        std::ranges::fill(layout->tensor(index).Of(model), value);
+      }
+    });
+  }
+
+  void Begin(float value) {
+    service_->Grant(1);
+    Adopt(0, value);
+  }
+
+  // Closes the open delta, and takes all of it.
+  ClosedDelta Seal(std::vector<float>& delta) {
+    return service_->Close([&](std::span<float> progress) {
+      delta.assign(progress.begin(), progress.end());
+      std::ranges::fill(progress, 0.0F);
+    });
+  }
+
+  SiteStatus StatusOf(const std::string& name) {
+    for (const SiteStatus& site : service_->status().sites) {
+      if (site.name == name) return site;
+    }
+    return {};
+  }
+
+  const std::shared_ptr<const Layout> layout = std::make_shared<Layout>(*Layout::Of(TestModel()));
+  std::atomic<int> readers = 0;
+
+ private:
+  std::filesystem::path folder_ =
+      std::filesystem::path(testing::TempDir()) / ("region-" + std::to_string(RandomNonce()));
+  TestAuthority authority_;
+  ClusterConfig config_;
+  std::unique_ptr<SiteService> service_;
+};
+
+// One rank of a site on the real client. Each step adds the same amount to every value.
+class TestSite {
+ public:
+  struct Update {
+    std::uint64_t steps = 0;
+    std::uint64_t tokens = 0;
+  };
+  struct Record {
+    std::map<std::uint64_t, Update> updates;
+    std::vector<Receipt> receipts;
+    std::vector<Version> versions;
+    std::vector<std::string> members;
+    std::uint64_t hub_nonce = 0;
+  };
+
+  TestSite(TestHub& hub, const std::string& name, float value = 0, std::uint32_t rank = 0,
+           std::uint32_t ranks = 1, const std::vector<TensorSpec>& model = TestModel())
+      : options{.hub = hub.Credential(), .name = name, .rank = rank, .ranks = ranks} {
+    for (const TensorSpec& spec : model) {
+      std::uint64_t count = 1;
+      for (const std::uint64_t extent : spec.shape) count *= extent;
+      const std::uint64_t first = count * rank / ranks;
+      auto& part = values.emplace_back(count * (rank + 1) / ranks - first, value);
+      options.tensors.push_back({spec, part.data(), first, part.size()});
+    }
+    options.events.interrupted = [this] { return cancelled_.load(); };
+    options.events.on_update = [this](auto update, auto first, auto last, auto tokens) {
+      const std::scoped_lock lock(mutex_);
+      record_.updates[update] = {last - first + 1, tokens};
+    };
+    options.events.on_receipt = [this](const Receipt& receipt) {
+      const std::scoped_lock lock(mutex_);
+      record_.receipts.push_back(receipt);
+    };
+    options.events.on_model = [this](const Version& version, auto nonce, auto, auto& members) {
+      const std::scoped_lock lock(mutex_);
+      record_.versions.push_back(version);
+      record_.members = members;
+      record_.hub_nonce = nonce;
+    };
+  }
+  ~TestSite() { cancelled_ = true; }
+
+  void StartJoin() {
+    joining_ = std::async(std::launch::async, [this] { return Site::Join(options); });
+  }
+  Status FinishJoin() {
+    if (joining_.wait_for(kPatience) != std::future_status::ready) cancelled_ = true;
+    auto joined = joining_.get();
+    if (!joined.ok()) return joined.error();
+    site = *std::move(joined);
+    return {};
+  }
+  Status Join() {
+    StartJoin();
+    return FinishJoin();
+  }
+
+  void Step(float change = 0, std::uint64_t tokens = 10) {
+    for (auto& part : values) {
+      for (float& value : part) value += change;
+    }
+    EXPECT_TRUE(site->Step(tokens).ok());
+  }
+
+  [[nodiscard]] bool Holds(float expected, float tolerance = 0) const {
+    return std::ranges::all_of(values, [&](const auto& part) {
+      return std::ranges::all_of(part,
+                                 [&](float v) { return std::abs(v - expected) <= tolerance; });
+    });
+  }
+
+  [[nodiscard]] Record record() const {
+    const std::scoped_lock lock(mutex_);
+    return record_;
+  }
+
+  // What its updates added to each value of the deltas, if each step added `change`.
+  [[nodiscard]] double Contribution(double change) const {
+    const Record seen = record();
+    double sum = 0;
+    for (const Receipt& receipt : seen.receipts) {
+      sum +=
+          change * receipt.share * static_cast<double>(seen.updates.at(receipt.last_update).steps);
+    }
+    return sum;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  Record record_;
+  std::atomic<bool> cancelled_ = false;
+
+ public:
+  std::vector<std::vector<float>> values;
+  SiteOptions options;
+  std::unique_ptr<Site> site;
+
+ private:
+  std::future<Result<std::unique_ptr<Site>>> joining_;
+};
+
+}  // namespace headwater::regional

@@ -1,0 +1,161 @@
+// Rounds with real clients.
+#include <limits>
+
+#include "region/test_hub.h"
+
+namespace headwater::regional {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+void ExpectAllNear(TestHub& hub, const std::vector<float>& delta, double expected,
+                   double tolerance) {
+  for (std::size_t index = 0; index < hub.layout->tensors().size(); ++index) {
+    for (const float value : hub.layout->tensor(index).Of(delta)) {
+      ASSERT_NEAR(value, expected, tolerance);
+    }
+  }
+}
+
+std::optional<Receipt> FirstRefusal(const TestSite& site) {
+  for (const Receipt& receipt : site.record().receipts) {
+    if (!receipt.delta) return receipt;
+  }
+  return std::nullopt;
+}
+
+class AtBothWidths : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Training, AtBothWidths, testing::Values(8, 32));
+
+TEST_P(AtBothWidths, TheDeltaIsWhatTheReceiptsSay) {
+  TestHub hub(GetParam());
+  hub.Begin(1);
+  TestSite small(hub, "small");
+  TestSite low(hub, "big", 0, 0, 2);
+  TestSite high(hub, "big", 0, 1, 2);
+  low.StartJoin();
+  ASSERT_TRUE(small.Join().ok() && high.Join().ok() && low.FinishJoin().ok());
+  std::uint64_t steps = 0;
+  ASSERT_TRUE(Eventually([&] {
+    small.Step(1.0F / 64, 10);
+    low.Step(1.0F / 32, 30);
+    high.Step(1.0F / 32, 30);
+    ++steps;
+    return small.record().receipts.size() > 10 && low.record().receipts.size() > 10;
+  }));
+  auto leaving = std::async(std::launch::async, [&] { return low.site->Leave(0ms); });
+  ASSERT_TRUE(high.site->Leave(0ms).ok() && leaving.get().ok() && small.site->Leave(0ms).ok());
+
+  std::vector<float> delta;
+  const ClosedDelta closed = hub.Seal(delta);
+  EXPECT_EQ(closed.sequence, 1);
+  EXPECT_EQ(closed.tokens, steps * 40);
+  const double tolerance = GetParam() == 8 ? 0.02 * delta[0] : 1e-4 * delta[0];
+  EXPECT_NEAR(delta[0], small.Contribution(1.0 / 64) + low.Contribution(1.0 / 32), tolerance);
+  EXPECT_NEAR(delta[299'999], small.Contribution(1.0 / 64) + high.Contribution(1.0 / 32),
+              tolerance);
+  EXPECT_FALSE(hub->OpenBase());
+}
+
+TEST(Training, LeavingWaitsForTheVerdict) {
+  TestHub hub;
+  hub.Begin(0);
+  TestSite site(hub, "site");
+  ASSERT_TRUE(site.Join().ok());
+  for (int step = 0; step < 3; ++step) site.Step(1);
+  auto leaving = std::async(std::launch::async, [&] { return site.site->Leave(60s); });
+  ASSERT_TRUE(Eventually([&] { return hub.StatusOf("site").tokens == 30; }));
+  EXPECT_EQ(leaving.wait_for(0s), std::future_status::timeout);
+  std::vector<float> delta;
+  hub->Judged(hub.Seal(delta).sequence, Verdict::kApplied);
+  EXPECT_TRUE(leaving.get().ok());
+  ExpectAllNear(hub, delta, 3, 0);
+}
+
+TEST(Training, PoisonReachesNoModelAndItsSiteRecovers) {
+  for (const float poison : {std::numeric_limits<float>::quiet_NaN(), 1e30F, 1e6F}) {
+    TestHub hub(8);
+    hub.Begin(1);
+    TestSite sound(hub, "sound");
+    TestSite broken(hub, "broken");
+    ASSERT_TRUE(sound.Join().ok() && broken.Join().ok());
+    broken.Step(poison);
+    ASSERT_TRUE(Eventually([&] {
+      sound.Step();
+      broken.Step();
+      const auto receipts = broken.record().receipts;
+      return FirstRefusal(broken) && receipts.back().delta && broken.Holds(1);
+    }));
+    EXPECT_THAT(FirstRefusal(broken)->refusal, HasSubstr(std::isnan(poison) ? "finite" : "huge"));
+    EXPECT_FALSE(FirstRefusal(sound));
+    std::vector<float> delta;
+    hub.Seal(delta);
+    ExpectAllNear(hub, delta, 0, 0);
+  }
+}
+
+TEST(Training, WorkFromBeforeALongPauseIsRefused) {
+  TestHub hub;
+  hub.Begin(1);
+  TestSite site(hub, "paused");
+  ASSERT_TRUE(site.Join().ok());
+  hub.Adopt(5, 2);
+  ASSERT_TRUE(Eventually([&] { return site.record().versions.back().number == 5; }));
+  site.Step(1);
+  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
+  EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("stale"));
+  EXPECT_TRUE(site.Holds(2));
+}
+
+TEST(Training, ASiteThatMakesNoStepsStaysAndHoldsNoOneUp) {
+  TestHub hub;
+  hub.Begin(1);
+  TestSite busy(hub, "busy");
+  TestSite idle(hub, "idle");
+  ASSERT_TRUE(busy.Join().ok() && idle.Join().ok());
+  ASSERT_TRUE(Eventually([&] { return busy.Step(), hub->status().round > 20; }));
+  EXPECT_THAT(busy.record().members, testing::UnorderedElementsAre("busy", "idle"));
+  idle.site.reset();
+  ASSERT_TRUE(Eventually([&] { return busy.Step(), busy.record().members.size() == 1; }));
+  EXPECT_THAT(busy.record().members, ElementsAre("busy"));
+}
+
+TEST(Training, ASiteThatLosesARankGivesNothingPartialAndGoesOnWhenItIsBack) {
+  TestHub hub;
+  hub.Begin(0);
+  TestSite low(hub, "big", 0, 0, 2);
+  auto high = std::make_unique<TestSite>(hub, "big", 0, 1, 2);
+  low.StartJoin();
+  ASSERT_TRUE(high->Join().ok() && low.FinishJoin().ok());
+  low.Step(1);
+  ASSERT_TRUE(Eventually([&] { return low.Step(), !low.record().updates.empty(); }));
+  high.reset();
+  ASSERT_TRUE(
+      Eventually([&] { return hub.StatusOf("big").reason == "it waits for its other ranks"; }));
+  EXPECT_FALSE(hub->OpenBase());
+
+  high = std::make_unique<TestSite>(hub, "big", 0, 1, 2);
+  ASSERT_TRUE(high->Join().ok());
+  high->Step(1);
+  ASSERT_TRUE(
+      Eventually([&] { return low.Step(), high->Step(), low.record().receipts.size() > 2; }));
+  std::vector<float> delta;
+  hub.Seal(delta);
+  ExpectAllNear(hub, delta, 1, 0);
+}
+
+TEST(Training, AVersionCanBePublishedBetweenRounds) {
+  TestHub hub;
+  hub.Begin(1);
+  TestSite site(hub, "site");
+  ASSERT_TRUE(site.Join().ok());
+  ASSERT_TRUE(Eventually([&] { return hub.StatusOf("site").state == "training"; }));
+  hub->EndRoundAt(Clock::now() + 1h);
+  hub.Adopt(1, 2);
+  hub->Publish();
+  EXPECT_TRUE(Eventually([&] { return site.Step(), site.Holds(2); }));
+}
+
+}  // namespace
+}  // namespace headwater::regional

@@ -1,0 +1,192 @@
+// The hub against a peer that is scripted frame by frame, and so can break the protocol's rules.
+#include "base/convert.h"
+#include "base/runs.h"
+#include "numeric/codec.h"
+#include "proto/site.pb.h"
+#include "region/test_hub.h"
+
+namespace headwater::regional {
+namespace {
+
+class ScriptedSite {
+ public:
+  explicit ScriptedSite(TestHub& hub) : layout_(*hub.layout) {
+    channel_ = *Run(Channel::Dial(hub.tls(), hub.address(), kPatience));
+  }
+
+  void Send(const proto::FromSite& message, ByteView body = {}) {
+    static_cast<void>(Run(channel_->Write(message, body)));
+  }
+
+  // Skips other frames. Empty if the hub closes the connection first.
+  std::optional<proto::ToSite> Await(proto::ToSite::KindCase kind) {
+    proto::ToSite message;
+    Bytes body;
+    while (Run(channel_->Read(message, body)).ok()) {
+      if (message.kind_case() == kind) return message;
+    }
+    return std::nullopt;
+  }
+  bool IsClosed() { return !Await(proto::ToSite::KIND_NOT_SET); }
+
+  proto::Welcome Greet(const std::string& name, std::uint64_t session) {
+    proto::FromSite message;
+    proto::Hello& hello = *message.mutable_hello();
+    hello.set_name(name);
+    hello.set_ranks(1);
+    hello.set_session(session);
+    *hello.mutable_model() = ToProto(layout_.tensors());
+    for (std::size_t index = 0; index < layout_.tensors().size(); ++index) {
+      SetRange(*hello.add_holds(), layout_.tensor(index));
+    }
+    Send(message);
+    return Await(proto::ToSite::kWelcome).value().welcome();
+  }
+
+  // Waits for a call, answers it, and waits for credit.
+  proto::Credit Offer(std::uint64_t update) {
+    EXPECT_TRUE(Await(proto::ToSite::kCall));
+    proto::FromSite message;
+    message.mutable_offer()->set_update(update);
+    message.mutable_offer()->set_tokens(10);
+    message.mutable_offer()->set_steps(1);
+    Send(message);
+    return Await(proto::ToSite::kCredit).value().credit();
+  }
+
+  void SendRun(const Range& run, bool last, std::size_t missing_bytes = 0) {
+    proto::FromSite message;
+    SetRange(*message.mutable_chunk()->add_runs(), run);
+    message.mutable_chunk()->set_last(last);
+    std::vector<float> ones(run.count, 1);
+    Bytes body = Encode(kLossless, ones);
+    body.resize(body.size() - missing_bytes);
+    Send(message, body);
+  }
+
+  void SendOnes() {
+    for (const Range& run : RunsOf(layout_)) SendRun(run, run.end() == layout_.values());
+  }
+
+ private:
+  static void SetRange(proto::ValueRange& to, const Range& from) {
+    to.set_first(from.first);
+    to.set_count(from.count);
+  }
+
+  // co_spawn needs a result with a default value, which Result hasn't.
+  template <typename T>
+  static asio::awaitable<void> Store(asio::awaitable<T> work, std::optional<T>& result) {
+    result.emplace(co_await std::move(work));
+  }
+
+  template <typename T>
+  T Run(asio::awaitable<T> work) {
+    std::optional<T> result;
+    asio::co_spawn(io_, Store(std::move(work), result), asio::detached);
+    io_.restart();
+    while (!result) io_.run_one();
+    return *std::move(result);
+  }
+
+  const Layout& layout_;
+  asio::io_context io_;
+  std::shared_ptr<Channel> channel_;
+};
+
+TEST(Wire, AReaderIsHandedOn) {
+  TestHub hub;
+  ScriptedSite reader(hub);
+  proto::FromSite message;
+  message.mutable_hello()->set_reader(true);
+  reader.Send(message);
+  EXPECT_TRUE(Eventually([&] { return hub.readers == 1; }));
+}
+
+TEST(Wire, AResentUpdateCountsOnceAndAHalfSentOneNotAtAll) {
+  TestHub hub;
+  hub.Begin(0);
+  ScriptedSite first(hub);
+  EXPECT_FALSE(first.Greet("site", 1).remembers());
+  EXPECT_FALSE(first.Offer(1).skip());
+  first.SendRun({0, kRunValues}, false);
+
+  ScriptedSite second(hub);
+  proto::Welcome welcome = second.Greet("site", 1);
+  EXPECT_TRUE(welcome.remembers());
+  EXPECT_EQ(welcome.last_taken(), 0);
+  EXPECT_FALSE(second.Offer(1).skip());
+  second.SendOnes();
+  ASSERT_TRUE(Eventually([&] { return hub->OpenBase().has_value(); }));
+
+  ScriptedSite third(hub);
+  EXPECT_EQ(third.Greet("site", 1).last_taken(), 1);
+  EXPECT_EQ(third.Await(proto::ToSite::kReceipt).value().receipt().last_update(), 1);
+  EXPECT_TRUE(third.Offer(1).skip());
+  EXPECT_TRUE(third.Await(proto::ToSite::kCall));
+  std::vector<float> delta;
+  EXPECT_EQ(hub.Seal(delta).tokens, 10);
+  EXPECT_THAT(delta, testing::Each(1));
+}
+
+TEST(Wire, ASilentSiteIsRemoved) {
+  TestHub hub(32, 1s);
+  hub.Begin(0);
+  ScriptedSite site(hub);
+  site.Greet("site", 1);
+  EXPECT_TRUE(site.IsClosed());
+  EXPECT_EQ(hub.StatusOf("site").reason, "it fell silent");
+}
+
+TEST(Wire, ABrokenRuleClosesThatConnectionOnly) {
+  const std::vector<std::function<void(ScriptedSite&)>> mistakes = {
+      [](auto& site) { site.Send({}); },
+      [](auto& site) {
+        site.SendRun({0, 128}, false);
+      },
+      [](auto& site) {
+        site.Offer(1), site.SendRun({128, 128}, false);
+      },
+      [](auto& site) {
+        site.Offer(1), site.SendRun({0, kRunValues + 128}, false);
+      },
+      [](auto& site) {
+        site.Offer(1), site.SendRun({0, 128}, true);
+      },
+      [](auto& site) {
+        site.Offer(1), site.SendRun({0, 128}, false, 1);
+      },
+      [](auto& site) {
+        proto::FromSite message;
+        message.mutable_heartbeat()->set_step_seconds(std::nan(""));
+        site.Send(message);
+      },
+      [](auto& site) {
+        site.Offer(1);
+        proto::FromSite message;
+        message.mutable_offer()->set_update(2);
+        site.Send(message);
+      }};
+  TestHub hub(32, 1h);
+  hub.Begin(0);
+  TestSite bystander(hub, "bystander");
+  ASSERT_TRUE(bystander.Join().ok());
+  std::uint64_t session = 0;
+  for (const auto& mistake : mistakes) {
+    ScriptedSite site(hub);
+    site.Greet("careless", ++session);
+    mistake(site);
+    EXPECT_TRUE(site.IsClosed());
+    ASSERT_TRUE(Eventually([&] { return hub.StatusOf("careless").state == "removed"; }));
+  }
+  ScriptedSite rude(hub);
+  rude.SendRun({0, 128}, false);
+  EXPECT_TRUE(rude.IsClosed());
+
+  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_EQ(hub.StatusOf("bystander").state, "training");
+  EXPECT_TRUE(Eventually([&] { return bystander.Step(), hub->OpenBase().has_value(); }));
+}
+
+}  // namespace
+}  // namespace headwater::regional
