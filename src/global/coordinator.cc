@@ -14,6 +14,12 @@ namespace {
 constexpr std::size_t kMostOpenCuts = 2;
 constexpr Duration kResendAgenda = std::chrono::seconds(1);
 constexpr double kLeastGraceS = 1;
+// Before the first deltas, nothing says how long a round is, and hubs may still be loading.
+constexpr Duration kFirstGrace = std::chrono::seconds(4);
+// Pieces follow the plan as soon as they are sealed, so a small gain waits for the moment after a
+// cut, when none are on their way.
+constexpr double kWorthMovingAfterCut = 0.96;
+constexpr double kWorthMovingAnyTime = 0.8;
 
 }  // namespace
 
@@ -42,7 +48,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
   } else if (roster_.settled()) {
     RetireChosenCuts(now);
     WatchCuts(now);
-    Replan(/*only_if_broken=*/true);
+    Replan(kWorthMovingAnyTime);
     CutIfDue(now);
     ListLateDeltas();
   }
@@ -93,6 +99,7 @@ Pace Coordinator::pace() const {
 
 // A region may need a whole round before it has anything to seal.
 Duration Coordinator::grace() const {
+  if (next_version() == 1) return kFirstGrace;
   const double round_s = roster_.step_s() * config_.round_steps;
   return FromSeconds(kLeastGraceS + std::max(round_s, pace().fastest_s / 2));
 }
@@ -130,17 +137,18 @@ void Coordinator::WatchCuts(Instant now) {
   }
 }
 
-// Pieces follow the plan as soon as they are sealed, so a mere improvement waits for the moment
-// after a cut, when none are on their way.
-void Coordinator::Replan(bool only_if_broken) {
+// Takes a new plan if it would cut a version's time to `worth_moving` of what it is.
+void Coordinator::Replan(double worth_moving) {
   const std::vector<double> rates = roster_.OwnerRates();
   const auto hubs = static_cast<std::uint32_t>(roster_.live_regions().size());
-  const bool broken = plan_.empty() ||
-                      std::ranges::any_of(plan_, [&](RegionId owner) { return rates[owner] <= 0; });
-  if (hubs == 0 || (only_if_broken && !broken)) return;
+  if (hubs == 0) return;
   SlicePlan plan = DealShards(plan_, ledger_.layout()->shards(), rates, hubs);
-  if (plan != plan_) ++revision_;
+  if (!plan_.empty() &&
+      SecondsPerByte(plan, rates, hubs) > worth_moving * SecondsPerByte(plan_, rates, hubs)) {
+    return;
+  }
   plan_ = std::move(plan);
+  ++revision_;
 }
 
 void Coordinator::ListLateDeltas() {
@@ -163,7 +171,8 @@ void Coordinator::CutIfDue(Instant now) {
     if (delta != nullptr && (roster_.prompt(region) || AllOwnersHold(delta->id()))) {
       deltas.push_back(*delta);
       on_time = on_time || delta->aimed_version() >= next_version();
-    } else if (roster_.prompt(region) && roster_.report(region).working()) {
+    } else if (roster_.prompt(region) ? roster_.report(region).working()
+                                      : next_version() == 1 && !roster_.report(region).current()) {
       complete = false;
     }
   }
@@ -191,7 +200,7 @@ void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
   cut_expected_s_ = current.fastest_s;
   const Duration period = BeatPeriod(config_, current, drift_);
   seal_at_ = std::clamp(seal_at_ + period, now + period / 2, now + period);
-  Replan(/*only_if_broken=*/false);
+  Replan(kWorthMovingAfterCut);
 }
 
 std::optional<proto::Manifest> Coordinator::NextManifest() {

@@ -53,7 +53,7 @@ class Coordinator {
   void RetireChosenCuts(Instant now);
   void AbandonCutsThatNeed(RegionId region, const std::string& why);
   void WatchCuts(Instant now);
-  void Replan(bool only_if_broken);
+  void Replan(double worth_moving);
   void ListLateDeltas();
   void CutIfDue(Instant now);
   void Cut(std::vector<proto::DeltaHeader> deltas, Instant now);

@@ -8,8 +8,6 @@
 namespace headwater {
 namespace {
 
-constexpr double kWorthMoving = 0.96;
-
 // A hub sends the shards that it doesn't own once, and those that it owns to every other hub. With
 // two hubs ownership makes no difference to the links, so it is dealt as if there were three.
 double Load(double share, std::uint32_t hubs) { return 1 + share * (std::max(hubs, 3U) - 2); }
@@ -79,11 +77,7 @@ double SecondsPerByte(const SlicePlan& plan, std::span<const double> rates, std:
 
 SlicePlan DealShards(const SlicePlan& previous, std::uint32_t shards, std::span<const double> rates,
                      std::uint32_t hubs) {
-  SlicePlan plan = Spread(previous, shards, Quotas(shards, rates, hubs));
-  const bool keep =
-      previous.size() == shards &&
-      SecondsPerByte(plan, rates, hubs) > kWorthMoving * SecondsPerByte(previous, rates, hubs);
-  return keep ? previous : plan;
+  return Spread(previous, shards, Quotas(shards, rates, hubs));
 }
 
 }  // namespace headwater

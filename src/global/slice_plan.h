@@ -18,8 +18,8 @@ using SlicePlan = std::vector<RegionId>;
 // The seconds that the busiest owner's link needs for a version, for each byte of a delta.
 double SecondsPerByte(const SlicePlan& plan, std::span<const double> rates, std::uint32_t hubs);
 
-// Deals `shards` so that all links finish together. Moves as few as it can from `previous`, and
-// none unless an owner is gone or the version would get clearly faster. Some rate must be positive.
+// Deals `shards` so that all links finish together, moving as few as it can from `previous`. Some
+// rate must be positive.
 SlicePlan DealShards(const SlicePlan& previous, std::uint32_t shards, std::span<const double> rates,
                      std::uint32_t hubs);
 
