@@ -9,7 +9,7 @@ from headwater_lab.scenario_file import parse_scenario
 DURATION_S = 60
 FAULTS_FROM_S, FAULTS_UNTIL_S = 3, 32  # The calm that follows shows whether everything heals.
 LONGEST_FAULT_S = 14
-VALUES_PER_SITE = 1536
+VALUES_PER_SITE = 2048
 NAMES = ("oslo", "tokyo", "lima", "cairo", "perth", "quebec", "delhi", "lagos", "dublin")
 KINDS = {"kill": 5, "pause": 3, "partition": 3, "cut": 2, "link": 2, "slow": 1, "poison": 1}
 
@@ -51,7 +51,7 @@ def _regions(dice: random.Random) -> list[Table]:
         region = {
             "name": name,
             "sites": sites,
-            "step_ms": dice.choice([60, 80, 100, 150]),
+            "step_ms": dice.choice([80, 100, 120, 160]),
             "slowdown": [dice.choice([1, 1, 1.5, 2]) for _ in range(sites)],
             "budget_mbit_s": budget_mbit_s,
             "mbit_s": budget_mbit_s * dice.choice([1, 1, 10]),

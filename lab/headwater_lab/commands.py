@@ -109,10 +109,10 @@ class Commands:
         return self._process(site.name, site.region, command, environment=environment)
 
     def _marks_per_site(self) -> int:
-        """Enough for every step of the run if the model has room, in whole blocks."""
+        """Enough for every step of the run if half the model has room, in whole blocks."""
         scenario = self.scenario
         steps = (scenario.duration_s + 20) * 1000 / min(site.step_ms for site in scenario.sites)
-        room = scenario.model.values * 0.9 / len(scenario.sites)
+        room = scenario.model.values / 2 / len(scenario.sites)
         return BLOCK_VALUES * min(math.ceil(steps / BLOCK_VALUES), int(room / BLOCK_VALUES))
 
     def _snapshots(self, region: Region) -> list[str]:

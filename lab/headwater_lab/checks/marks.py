@@ -54,13 +54,18 @@ class _Expectation:
         self._largest = max(self._factors.values(), default=0)
         self.low = [0.0] * len(record.marks)
         self.high = [0.0] * len(record.marks)
+        sent = [0.0] * len(record.marks)
         for update in record.updates:
             low, high = self._bounds(update)
             for cell in _cells([update]):
                 self.low[cell] += low
                 self.high[cell] += high
+                # The rounding error of work that was refused stays behind, and is sent later.
+                sent[cell] += high or (
+                    update.receipts[0]["share"] * self._largest if update.delta else 0
+                )
         blocks = range(0, len(self.high), BLOCK_VALUES)
-        self._block_peaks = [max(self.high[first : first + BLOCK_VALUES]) for first in blocks]
+        self._block_peaks = [max(sent[first : first + BLOCK_VALUES]) for first in blocks]
 
     def _bounds(self, update: Update) -> tuple[float, float]:
         if not update.receipts:
