@@ -47,6 +47,7 @@ class BareHub : public Process, private AgreementHost {
   }
 
   [[nodiscard]] const Agreement& agreement() const override { return agreement_; }
+  [[nodiscard]] std::string waiting_for() const override { return agreement_.waiting_for(); }
 
  private:
   Disk& disk() { return world_.machine(self_).disk; }

@@ -16,6 +16,8 @@ class Cluster {
   virtual std::unique_ptr<Process> Boot(RegionId region) = 0;
   // Throws a Violation if the step that the region just took broke a promise.
   virtual void Check(RegionId region) = 0;
+  // Throws a Violation if anything is left over, long after the last fault.
+  virtual void CheckAtRest() {}
   // Starts counting progress afresh.
   virtual void Mark() = 0;
   // Whether every running hub has since taken part in new versions.
@@ -24,5 +26,7 @@ class Cluster {
 
 // Agreement alone. Its payloads are bare names.
 std::unique_ptr<Cluster> MakeAgreementCluster(World& world);
+// The whole global tier of each hub, on a model of a few thousand values.
+std::unique_ptr<Cluster> MakeHubCluster(World& world);
 
 }  // namespace headwater::sim

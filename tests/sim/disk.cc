@@ -1,5 +1,7 @@
 #include "sim/disk.h"
 
+#include <algorithm>
+
 namespace headwater::sim {
 
 void Disk::SaveAcceptor(const std::string& record, bool recovered) {
@@ -11,6 +13,12 @@ void Disk::SaveAcceptor(const std::string& record, bool recovered) {
 void Disk::LosePower() {
   if (journal.trust == DiskTrust::kCurrent) journal.trust = DiskTrust::kMaybeOld;
   std::erase_if(payloads, [](const auto& entry) { return !entry.second.sealed; });
+}
+
+bool Disk::Flipped() const {
+  return std::ranges::any_of(payloads, [](const auto& entry) {
+    return std::ranges::any_of(entry.second.shards, &Shard::flipped);
+  });
 }
 
 bool Disk::HoldsSealed(const Digest& name) const {

@@ -28,6 +28,7 @@ struct Disk {
   void SaveAcceptor(const std::string& record, bool recovered);
   // Drops what was not fsynced, and the counter that proves the disk current.
   void LosePower();
+  [[nodiscard]] bool Flipped() const;
   [[nodiscard]] bool HoldsSealed(const Digest& name) const;
 };
 

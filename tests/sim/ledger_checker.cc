@@ -50,12 +50,16 @@ void LedgerChecker::Check(RegionId region) {
   if (world_.now() >= durable_at_) CheckDurable();
 }
 
-// A disk that was lost and isn't recovered yet is one of those that the majority may lose.
+// A disk that is lost or damaged, and not yet made good, is one of those that the majority may lose.
 void LedgerChecker::CheckDurable() {
   durable_at_ = world_.now() + std::chrono::milliseconds(500);
   const auto holders = std::ranges::count_if(world_.quorum().replicas(), [&](RegionId replica) {
-    const Machine& machine = world_.machine(replica);
-    return machine.bad_disk || (HasNewestManifest(machine.disk) && rebuilds_(machine.disk));
+    Machine& machine = world_.machine(replica);
+    const bool holds = HasNewestManifest(machine.disk) && rebuilds_(machine.disk);
+    if (holds && machine.rotten && machine.process && !machine.disk.Flipped()) {
+      machine.rotten = machine.process->agreement().pinned_payload().has_value();
+    }
+    return holds || machine.bad_disk || machine.rotten;
   });
   World::Require(holders >= world_.quorum().majority(),
                  "the newest version can't be rebuilt on a majority of the replicas");

@@ -1,5 +1,4 @@
 // headwater-sim: runs seeded clusters through faults. docs/simulator.md describes it.
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -19,12 +18,13 @@ namespace {
 constexpr Duration kFaultTime = std::chrono::seconds(30);
 // Late messages and pauses outlast the faults by up to 20 s.
 constexpr Duration kTimeToProgress = std::chrono::seconds(90);
+constexpr Duration kTimeToTidy = std::chrono::seconds(30);
 constexpr std::uint64_t kMostFailures = 10;  // Then it stops.
 
 using ClusterMaker = std::unique_ptr<Cluster> (*)(World&);
 
 struct Options {
-  std::string kind = "agreement";
+  std::string kind = "hubs";
   std::uint64_t first = 0;
   std::uint64_t last = 0;
   unsigned jobs = 1;
@@ -45,7 +45,7 @@ void RequireProgress(World& world, Cluster& cluster, const char* otherwise) {
   if (world.RunUntil(kTimeToProgress, [&] { return cluster.Progressed(); })) return;
   for (RegionId region = 0; region < world.regions(); ++region) {
     const Process* process = world.machine(region).process.get();
-    if (process != nullptr) world.Trace(region, "waits: " + process->agreement().waiting_for());
+    if (process != nullptr) world.Trace(region, "waits: " + process->waiting_for());
   }
   throw Violation{otherwise};
 }
@@ -60,6 +60,10 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, bool trace) {
   world.RunUntil(kFaultTime, [] { return false; });
   nemesis.Relent();
   RequireProgress(world, *cluster, "no progress after the faults ended");
+  if (world.random().Chance(0.2)) {
+ world.RunUntil(kTimeToTidy, [] { return false; });
+ cluster->CheckAtRest();
+}
   if (nemesis.KillMinority()) RequireProgress(world, *cluster, "no progress with a bare majority");
 }
 
@@ -106,7 +110,7 @@ void ParseSeeds(std::string_view text, Options& options) {
 }
 
 int Main(int argc, char** argv) {
-  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster}};
+  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster}, {"hubs", MakeHubCluster}};
   Options options;
   CLI::App app("Runs seeded clusters of hubs through faults, and checks the promises.");
   app.add_option_function<std::string>(
@@ -120,7 +124,6 @@ int Main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  spdlog::set_level(options.trace ? spdlog::level::debug : spdlog::level::off);
   for (const int signal_number : {SIGABRT, SIGSEGV}) std::signal(signal_number, NameSeed);
   return Run(options, kinds.at(options.kind));
 }

@@ -25,7 +25,7 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
   for (const Fault fault :
        {&Nemesis::CutOneWay, &Nemesis::CutSomeLinks, &Nemesis::Isolate, &Nemesis::Partition,
         &Nemesis::StallLinks, &Nemesis::Pause, &Nemesis::CrashProcess, &Nemesis::CutPower,
-        &Nemesis::WipeDisk, &Nemesis::RestoreOldDisk}) {
+        &Nemesis::WipeDisk, &Nemesis::RestoreOldDisk, &Nemesis::FlipBit}) {
     faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 0, 2, 6}), fault);
   }
   if (faults_.empty() || random_.Chance(0.3)) faults_.push_back(&Nemesis::RestartEverything);
@@ -151,6 +151,18 @@ void Nemesis::CutPower() { Crash(Victim(), Loss::kPower); }
 void Nemesis::WipeDisk() { Crash(Victim(), Loss::kDisk); }
 void Nemesis::RestoreOldDisk() { Crash(Victim(), Loss::kRecentWrites); }
 
+void Nemesis::FlipBit() {
+  const RegionId region = Victim();
+  Machine& machine = world_.machine(region);
+  if (machine.disk.payloads.empty() || !MayLoseDisk(region)) return;
+  Disk::Payload& payload =
+      std::next(machine.disk.payloads.begin(), random_.Below(machine.disk.payloads.size()))->second;
+  if (!payload.sealed || payload.shards.empty()) return;
+  world_.Trace(region, "== a bit flips in a payload of version " + std::to_string(payload.id.version));
+  payload.shards[random_.Below(payload.shards.size())].flipped = true;
+  machine.rotten = true;
+}
+
 void Nemesis::RestartEverything() {
   for (RegionId region = 0; region < world_.regions(); ++region) {
     Crash(region, random_.OneOf({Loss::kProcess, Loss::kPower, Loss::kPower, Loss::kPower,
@@ -178,7 +190,10 @@ void Nemesis::Damage(RegionId region, Loss loss) {
 
   if (loss == Loss::kDisk) machine.disk = {.journal = {.trust = DiskTrust::kNone}};
   if (loss == Loss::kRecentWrites) machine.disk = old[random_.Below(old.size())];
-  if (loss >= Loss::kDisk) machine.bad_disk = true;
+  if (loss >= Loss::kDisk) {
+ machine.bad_disk = true;
+ machine.rotten = machine.disk.Flipped();
+}
   if (loss >= Loss::kPower) machine.disk.LosePower();
   constexpr std::array kNames = {"crashes", "loses power", "loses its disk", "gets an old disk"};
   world_.Trace(region, std::string("== ") + kNames.at(static_cast<std::size_t>(loss)));
@@ -191,7 +206,7 @@ void Nemesis::Damage(RegionId region, Loss loss) {
 bool Nemesis::MayLoseDisk(RegionId region) {
   const paxos::Quorum& quorum = world_.quorum();
   const auto others = std::ranges::count_if(quorum.replicas(), [&](RegionId replica) {
-    return replica != region && world_.machine(replica).bad_disk;
+    return replica != region && (world_.machine(replica).bad_disk || world_.machine(replica).rotten);
   });
   return !quorum.RankOf(region) || others < quorum.rollbacks();
 }

@@ -34,6 +34,7 @@ class Nemesis {
   void CutPower();
   void WipeDisk();
   void RestoreOldDisk();
+  void FlipBit();
   void RestartEverything();
 
   void Crash(RegionId region, Loss loss);

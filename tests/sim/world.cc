@@ -103,12 +103,12 @@ void World::Kill(RegionId region) {
   machine.last_disk.reset();
 }
 
-void World::Transmit(RegionId from, RegionId to, Action arrival, Duration extra_delay) {
+void World::Transmit(RegionId from, RegionId to, Action arrival) {
   const Link& path = link(from, to);
   if (!Effect(from) || now_ < path.cut_until || random_.Chance(weather_.loss)) return;
   const auto delay = [&] {
     const Duration jitter = random_.Seconds(0, random_.Chance(weather_.lateness) ? 8 : 0.01);
-    return std::max(path.stalled_until - now_, Duration{}) + path.delay + extra_delay + jitter;
+    return std::max(path.stalled_until - now_, Duration{}) + path.delay + jitter;
   };
   if (random_.Chance(weather_.doubling)) {
     After(delay(), [this, to, arrival] { Step(to, std::nullopt, arrival); });

@@ -21,6 +21,7 @@ class Process {
   virtual ~Process() = default;
   virtual void OnTick() = 0;
   [[nodiscard]] virtual const Agreement& agreement() const = 0;
+  [[nodiscard]] virtual std::string waiting_for() const = 0;
 };
 
 using Action = std::function<void(Process&)>;
@@ -31,6 +32,7 @@ struct Machine {
   std::uint64_t life = 0;
   Instant paused_until;
   bool bad_disk = false;  // Lost or rolled back, and not yet recovered.
+  bool rotten = false;  // A bit has flipped, and the damage is not yet made good.
 
   // A crash in the middle of a step: after `fuse` more effects the disk is frozen in `last_disk`
   // and nothing more is sent. The process is taken down when the step returns.
@@ -82,7 +84,7 @@ class World {
   void Start(RegionId region, std::unique_ptr<Process> process);
   void Kill(RegionId region);
   // Runs `arrival` on whichever process `to` then has: never, once or twice.
-  void Transmit(RegionId from, RegionId to, Action arrival, Duration extra_delay = {});
+  void Transmit(RegionId from, RegionId to, Action arrival);
   // Call before each write or send. Returns whether the process is still alive.
   bool Effect(RegionId region);
   [[nodiscard]] bool alive(RegionId region) const { return !machines_[region].last_disk; }

@@ -1,0 +1,181 @@
+// Whole hubs: the real global tier, with real arithmetic on a small model.
+#include <algorithm>
+
+#include "base/convert.h"
+#include "hub/node.h"
+#include "sim/cluster.h"
+#include "sim/ledger_checker.h"
+#include "sim/marking_region.h"
+#include "sim/ports.h"
+
+namespace headwater::sim {
+namespace {
+
+struct RegionPlan {
+  std::optional<MarkingRegion::Sites> sites;
+  double bytes_per_s = 0;
+};
+
+class WholeHub : public WanProcess {
+ public:
+  WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, RegionId self,
+           const RegionPlan& plan)
+      : wan_(world, self, plan.bytes_per_s),
+        journal_(world, self),
+        store_(world, self),
+        region_(world, checker, self, plan.sites,
+                [this] { return std::span<const float>(node_.applier().model().weights()); }),
+        workers_(world, self),
+        log_(MakeLog(world, self)),
+        node_(config, {self, world.random().Next() | 1U, world.machine(self).disk.journal},
+              {wan_, journal_, store_, region_, workers_, log_, [&world] { return world.now(); }}) {}
+
+  void OnTick() override {
+    region_.Train();
+    node_.OnTick();
+  }
+  void OnMessage(RegionId from, const std::string& message) override {
+    node_.OnMessage(from, message);
+    node_.Settle();
+  }
+  void OnParcel(RegionId from, const Parcel& parcel) override {
+    node_.OnParcel(from, parcel.header, parcel.body);
+    node_.Settle();
+  }
+  void OnDone() override { node_.Settle(); }
+
+  [[nodiscard]] const Agreement& agreement() const override { return node_.agreement(); }
+  [[nodiscard]] std::string waiting_for() const override { return node_.waiting_for(); }
+  [[nodiscard]] const Node& node() const { return node_; }
+
+ private:
+  SimWan wan_;
+  SimJournal journal_;
+  SimStore store_;
+  MarkingRegion region_;
+  SimWorkers workers_;
+  spdlog::logger log_;
+  Node node_;
+};
+
+ClusterConfig DrawConfig(World& world) {
+  Random& random = world.random();
+  ClusterConfig config;
+  for (RegionId region = 0; region < world.regions(); ++region) {
+    config.regions.push_back({.name = "hub " + std::to_string(region),
+                              .replica = world.quorum().RankOf(region).has_value()});
+  }
+  config.max_staleness = random.OneOf<std::uint64_t>({2, 3, 4, 4});
+  config.wan_bits = random.OneOf({32.0, 32.0, 32.0, 4.0});
+  config.beat = random.OneOf({BeatKind::kAdaptive, BeatKind::kFastest, BeatKind::kFixed});
+  config.beat_period = random.Seconds(0.5, 2);
+  config.checkpoint_every = random.OneOf<std::uint64_t>({2, 4, 8});
+  return config;
+}
+
+// At least one region works. Most start from the same weights.
+std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
+  Random& random = world.random();
+  const auto layout = std::make_shared<const Layout>(*Layout::Of(
+      {{.name = "weight", .shape = {random.OneOf<std::uint64_t>({1000, 2000, 4000})}},
+       {.name = "statistic", .shape = {100}, .buffer = true}}));
+  const double delta_bytes = static_cast<double>(layout->values()) * config.wan_bits / 8;
+  const double bytes_per_s = delta_bytes * random.OneOf({4.0, 12.0});
+  const RegionId surely_works = random.Below(world.regions());
+  std::vector<RegionPlan> plans(world.regions());
+  for (RegionId region = 0; region < world.regions(); ++region) {
+    plans[region].bytes_per_s = bytes_per_s * random.OneOf({1.0, 1.0, 1.0, 0.5});
+    if (region != surely_works && random.Chance(0.2)) continue;
+    const auto weights =
+        std::make_shared<const Floats>(layout->values(), random.OneOf({1.0F, 1.0F, 2.0F}));
+    plans[region].sites = {{layout, weights}, random.Seconds(0.2, 0.8)};
+  }
+  return plans;
+}
+
+class HubCluster : public Cluster {
+ public:
+  explicit HubCluster(World& world)
+      : world_(world),
+        config_(DrawConfig(world)),
+        plans_(DrawRegions(world, config_)),
+        ledger_checker_(world, [this](const Disk& disk) { return Rebuilds(disk); }),
+        model_checker_(config_, ledger_checker_.chosen()) {
+    world.Trace(0, fmt::format("== S {}, {} bits, a checkpoint every {}", config_.max_staleness,
+                               config_.wan_bits, config_.checkpoint_every));
+  }
+
+  std::unique_ptr<Process> Boot(RegionId region) override {
+    ledger_checker_.OnBoot(region);
+    return std::make_unique<WholeHub>(world_, model_checker_, config_, region, plans_[region]);
+  }
+
+  void Check(RegionId region) override {
+    ledger_checker_.Check(region);
+    model_checker_.FollowLedger();
+    const Node& node = *NodeOf(region);
+    World::Require(!node.superseded(), "a running hub lost its incarnation to a dead process");
+    if (const auto& applied = node.applier().applied()) model_checker_.OnComputed(*applied);
+  }
+
+  void CheckAtRest() override {
+    // Two checkpoints, the steps since the older, and those being made.
+    const std::size_t most = 2 * config_.checkpoint_every + 8;
+    for (RegionId region = 0; region < world_.regions(); ++region) {
+      World::Require(world_.machine(region).disk.payloads.size() <= most,
+                     "a disk keeps payloads that nobody needs");
+    }
+  }
+
+  void Mark() override { marked_version_ = ledger_checker_.chosen().version().value_or(0); }
+
+  bool Progressed() override {
+    bool any_works = false;
+    for (RegionId region = 0; region < world_.regions(); ++region) {
+      if (NodeOf(region) == nullptr || !plans_[region].sites) continue;
+      any_works = true;
+      if (model_checker_.contributed(region) < marked_version_ + 3) return false;
+    }
+    for (RegionId region = 0; region < world_.regions(); ++region) {
+      const Node* node = NodeOf(region);
+      if (node == nullptr) continue;
+      if (!node->serving() || !node->waiting_for().empty() ||
+          model_checker_.adopted(region) < marked_version_ + (any_works ? 3 : 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+ private:
+  const Node* NodeOf(RegionId region) {
+    const auto* hub = static_cast<const WholeHub*>(world_.machine(region).process.get());
+    return hub == nullptr ? nullptr : &hub->node();
+  }
+
+  [[nodiscard]] bool Rebuilds(const Disk& disk) const {
+    const Ledger& ledger = ledger_checker_.chosen();
+    for (std::uint64_t versions = ledger.tip().versions; versions > 0; --versions) {
+      const proto::Manifest manifest = ledger.at(ledger.IndexOf(versions - 1));
+      if (disk.HoldsSealed(DigestOf(manifest))) return true;  // Its checkpoint.
+      const auto step = disk.payloads.find(FromProto(manifest.payload().name()));
+      if (step == disk.payloads.end()) return false;
+      const std::optional<SealedPayload>& sealed = step->second.sealed;
+      if (!sealed || sealed->digest != FromProto(manifest.payload().digest())) return false;
+    }
+    return true;
+  }
+
+  World& world_;
+  ClusterConfig config_;
+  std::vector<RegionPlan> plans_;
+  LedgerChecker ledger_checker_;
+  ModelChecker model_checker_;
+  std::uint64_t marked_version_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Cluster> MakeHubCluster(World& world) { return std::make_unique<HubCluster>(world); }
+
+}  // namespace headwater::sim

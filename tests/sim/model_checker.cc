@@ -1,0 +1,105 @@
+#include "sim/model_checker.h"
+
+#include <cmath>
+
+#include "base/convert.h"
+#include "sim/world.h"
+
+namespace headwater::sim {
+namespace {
+
+constexpr double kLosslessBits = 32;
+// Far above fp32's rounding, and far below a mark's effect at the smallest share.
+constexpr double kTolerance = 1e-4;
+
+}  // namespace
+
+ModelChecker::ModelChecker(const ClusterConfig& config, const Ledger& chosen)
+    : config_(config),
+      chosen_(chosen),
+      adopted_(config.regions.size()),
+      contributed_(config.regions.size()) {}
+
+void ModelChecker::OnOffered(const FirstWeights& first) {
+  offers_[first.layout->DigestOfModel(*first.weights)].assign(first.weights->begin(),
+                                                              first.weights->end());
+}
+
+void ModelChecker::OnClosed(const DeltaId& id, const ClosedDelta& work,
+                            std::span<const float> values) {
+  World::Require(unjudged_.try_emplace(id, Delta{work, {values.begin(), values.end()}}).second,
+                 "two deltas have one id");
+}
+
+void ModelChecker::OnJudged(const DeltaId& id, Verdict verdict) const {
+  World::Require(verdict != Verdict::kPending && chosen_.Lookup(id) == verdict,
+                 "a region was told a verdict that is not the ledger's");
+}
+
+void ModelChecker::OnComputed(const Version& version) {
+  World::Require(version.number < weights_.size(), "a hub holds a version that is not chosen");
+  World::Require(digests_.try_emplace(version.number, version.digest).first->second == version.digest,
+                 "one version has two digests");
+}
+
+void ModelChecker::OnAdopted(RegionId region, const Version& version,
+                             std::span<const float> weights) {
+  OnComputed(version);
+  World::Require(version.number >= adopted_[region], "a region was given an older version");
+  adopted_[region] = version.number;
+  World::Require(chosen_.layout()->DigestOfModel(weights) == version.digest,
+                 "a version's digest is not that of its weights");
+  if (config_.wan_bits != kLosslessBits) return;
+  const std::vector<double>& expected = weights_[version.number];
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    World::Require(std::abs(weights[index] - expected[index]) <= kTolerance * (1 + std::abs(expected[index])),
+                   "the weights don't hold each applied delta exactly once");
+  }
+}
+
+void ModelChecker::FollowLedger() {
+  while (followed_ < chosen_.size()) {
+    const proto::Manifest manifest = chosen_.at(++followed_);
+    const std::vector<double> step = TakeStep(manifest);
+    if (manifest.has_model()) {
+      const auto offer = offers_.find(FromProto(manifest.payload().digest()));
+      World::Require(offer != offers_.end(), "version 0 is not any site's weights");
+      weights_.push_back(offer->second);
+      momentum_.resize(offer->second.size());
+    } else if (manifest.has_payload()) {
+      Apply(step, manifest.rule());
+    }
+  }
+}
+
+std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
+  std::vector<double> step(momentum_.size());
+  for (const proto::Judgement& judgement : manifest.judgements()) {
+    const auto judged = unjudged_.extract(FromProto(judgement.delta()));
+    World::Require(!judged.empty(), "the ledger judges a delta that no region closed");
+    if (!judgement.applied()) continue;
+    const Delta& delta = judged.mapped();
+    World::Require(delta.work.base + config_.max_staleness >= manifest.version() - 1,
+                   "a stale delta was applied");
+    World::Require(judgement.share() > 0 && judgement.tokens() == delta.work.tokens,
+                   "an applied delta counts for nothing, or for the wrong tokens");
+    contributed_[judged.key().region] = manifest.version();
+    for (std::size_t index = 0; index < step.size(); ++index) {
+      step[index] += double{judgement.share()} * delta.values[index];
+    }
+  }
+  return step;
+}
+
+void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
+  std::vector<double> weights = weights_.back();
+  for (std::size_t index = 0; index < step.size(); ++index) {
+    momentum_[index] = rule.momentum() * momentum_[index] + step[index];
+    const bool buffer = index >= chosen_.layout()->parameter_values();
+    weights[index] +=
+        buffer ? step[index] : rule.rate() * (step[index] + rule.momentum() * momentum_[index]);
+  }
+  weights_.push_back(std::move(weights));
+}
+
+}  // namespace headwater::sim
