@@ -28,7 +28,8 @@ class WholeHub : public WanProcess {
         workers_(world, self),
         log_(MakeLog(world, self)),
         node_(config, {self, world.random().Next() | 1U, world.machine(self).disk.journal},
-              {wan_, journal_, store_, region_, workers_, log_, [&world] { return world.now(); }}) {}
+              {wan_, journal_, store_, region_, workers_, log_, [&world] { return world.now(); }}) {
+  }
 
   void OnTick() override {
     region_.Train();
@@ -76,9 +77,9 @@ ClusterConfig DrawConfig(World& world) {
 // At least one region works. Most start from the same weights.
 std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
   Random& random = world.random();
-  const auto layout = std::make_shared<const Layout>(*Layout::Of(
-      {{.name = "weight", .shape = {random.OneOf<std::uint64_t>({1000, 2000, 4000})}},
-       {.name = "statistic", .shape = {100}, .buffer = true}}));
+  const auto layout = std::make_shared<const Layout>(
+      *Layout::Of({{.name = "weight", .shape = {random.OneOf<std::uint64_t>({1000, 2000, 4000})}},
+                   {.name = "statistic", .shape = {100}, .buffer = true}}));
   const double delta_bytes = static_cast<double>(layout->values()) * config.wan_bits / 8;
   const double bytes_per_s = delta_bytes * random.OneOf({4.0, 12.0});
   const RegionId surely_works = random.Below(world.regions());
@@ -176,6 +177,8 @@ class HubCluster : public Cluster {
 
 }  // namespace
 
-std::unique_ptr<Cluster> MakeHubCluster(World& world) { return std::make_unique<HubCluster>(world); }
+std::unique_ptr<Cluster> MakeHubCluster(World& world) {
+  return std::make_unique<HubCluster>(world);
+}
 
 }  // namespace headwater::sim

@@ -50,7 +50,8 @@ void LedgerChecker::Check(RegionId region) {
   if (world_.now() >= durable_at_) CheckDurable();
 }
 
-// A disk that is lost or damaged, and not yet made good, is one of those that the majority may lose.
+// A disk that is lost or damaged, and not yet made good, is one of those that the majority may
+// lose.
 void LedgerChecker::CheckDurable() {
   durable_at_ = world_.now() + std::chrono::milliseconds(500);
   const auto holders = std::ranges::count_if(world_.quorum().replicas(), [&](RegionId replica) {

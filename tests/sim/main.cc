@@ -61,9 +61,9 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, bool trace) {
   nemesis.Relent();
   RequireProgress(world, *cluster, "no progress after the faults ended");
   if (world.random().Chance(0.2)) {
- world.RunUntil(kTimeToTidy, [] { return false; });
- cluster->CheckAtRest();
-}
+    world.RunUntil(kTimeToTidy, [] { return false; });
+    cluster->CheckAtRest();
+  }
   if (nemesis.KillMinority()) RequireProgress(world, *cluster, "no progress with a bare majority");
 }
 
@@ -110,7 +110,8 @@ void ParseSeeds(std::string_view text, Options& options) {
 }
 
 int Main(int argc, char** argv) {
-  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster}, {"hubs", MakeHubCluster}};
+  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster},
+                                                     {"hubs", MakeHubCluster}};
   Options options;
   CLI::App app("Runs seeded clusters of hubs through faults, and checks the promises.");
   app.add_option_function<std::string>(

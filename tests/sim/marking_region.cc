@@ -64,6 +64,4 @@ void MarkingRegion::Judged(std::uint64_t sequence, Verdict verdict) {
   checker_.OnJudged({region_, incarnation_, sequence}, verdict);
 }
 
-void MarkingRegion::EndRoundAt(Instant deadline) { round_at_ = deadline; }
-
 }  // namespace headwater::sim

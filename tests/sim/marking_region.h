@@ -32,8 +32,6 @@ class MarkingRegion : public RegionalTier {
              const Progress& progress,
              const std::function<void(std::span<const float>, std::span<float>)>& predict) override;
   void Judged(std::uint64_t sequence, Verdict verdict) override;
-  void EndRoundAt(Instant deadline) override;
-  void Publish() override {}
 
  private:
   World& world_;

@@ -38,8 +38,9 @@ void ModelChecker::OnJudged(const DeltaId& id, Verdict verdict) const {
 
 void ModelChecker::OnComputed(const Version& version) {
   World::Require(version.number < weights_.size(), "a hub holds a version that is not chosen");
-  World::Require(digests_.try_emplace(version.number, version.digest).first->second == version.digest,
-                 "one version has two digests");
+  World::Require(
+      digests_.try_emplace(version.number, version.digest).first->second == version.digest,
+      "one version has two digests");
 }
 
 void ModelChecker::OnAdopted(RegionId region, const Version& version,
@@ -52,8 +53,9 @@ void ModelChecker::OnAdopted(RegionId region, const Version& version,
   if (config_.wan_bits != kLosslessBits) return;
   const std::vector<double>& expected = weights_[version.number];
   for (std::size_t index = 0; index < weights.size(); ++index) {
-    World::Require(std::abs(weights[index] - expected[index]) <= kTolerance * (1 + std::abs(expected[index])),
-                   "the weights don't hold each applied delta exactly once");
+    World::Require(
+        std::abs(weights[index] - expected[index]) <= kTolerance * (1 + std::abs(expected[index])),
+        "the weights don't hold each applied delta exactly once");
   }
 }
 

@@ -158,7 +158,8 @@ void Nemesis::FlipBit() {
   Disk::Payload& payload =
       std::next(machine.disk.payloads.begin(), random_.Below(machine.disk.payloads.size()))->second;
   if (!payload.sealed || payload.shards.empty()) return;
-  world_.Trace(region, "== a bit flips in a payload of version " + std::to_string(payload.id.version));
+  world_.Trace(region,
+               "== a bit flips in a payload of version " + std::to_string(payload.id.version));
   payload.shards[random_.Below(payload.shards.size())].flipped = true;
   machine.rotten = true;
 }
@@ -191,9 +192,9 @@ void Nemesis::Damage(RegionId region, Loss loss) {
   if (loss == Loss::kDisk) machine.disk = {.journal = {.trust = DiskTrust::kNone}};
   if (loss == Loss::kRecentWrites) machine.disk = old[random_.Below(old.size())];
   if (loss >= Loss::kDisk) {
- machine.bad_disk = true;
- machine.rotten = machine.disk.Flipped();
-}
+    machine.bad_disk = true;
+    machine.rotten = machine.disk.Flipped();
+  }
   if (loss >= Loss::kPower) machine.disk.LosePower();
   constexpr std::array kNames = {"crashes", "loses power", "loses its disk", "gets an old disk"};
   world_.Trace(region, std::string("== ") + kNames.at(static_cast<std::size_t>(loss)));
@@ -206,7 +207,8 @@ void Nemesis::Damage(RegionId region, Loss loss) {
 bool Nemesis::MayLoseDisk(RegionId region) {
   const paxos::Quorum& quorum = world_.quorum();
   const auto others = std::ranges::count_if(quorum.replicas(), [&](RegionId replica) {
-    return replica != region && (world_.machine(replica).bad_disk || world_.machine(replica).rotten);
+    return replica != region &&
+           (world_.machine(replica).bad_disk || world_.machine(replica).rotten);
   });
   return !quorum.RankOf(region) || others < quorum.rollbacks();
 }

@@ -32,7 +32,7 @@ struct Machine {
   std::uint64_t life = 0;
   Instant paused_until;
   bool bad_disk = false;  // Lost or rolled back, and not yet recovered.
-  bool rotten = false;  // A bit has flipped, and the damage is not yet made good.
+  bool rotten = false;    // A bit has flipped, and the damage is not yet made good.
 
   // A crash in the middle of a step: after `fuse` more effects the disk is frozen in `last_disk`
   // and nothing more is sent. The process is taken down when the step returns.
