@@ -35,7 +35,7 @@ Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::
   if (config.beat == BeatKind::kAdaptive && Stretch(drift) > 1) {
     period_s = std::max(period_s, Stretch(drift) * pace.fastest_s);
   }
-  return FromSeconds(period_s);
+  return FromSeconds(std::max(period_s, pace.least_s));
 }
 
 }  // namespace headwater
