@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/hub/CMakeLists.txt)
-  return()
-endif()
 headwater_library(cli LINK hw_hub hw_global hw_stripe hw_store hw_reader hw_numeric nlohmann_json::nlohmann_json)
 add_executable(headwater main.cc)
 target_compile_definitions(headwater PRIVATE HEADWATER_VERSION="${PROJECT_VERSION}")

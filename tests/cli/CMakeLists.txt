@@ -1,3 +1,1 @@
-if(TARGET hw_cli)
-  headwater_test(cli LINK hw_cli)
-endif()
+headwater_test(cli LINK hw_cli)

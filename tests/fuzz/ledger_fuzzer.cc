@@ -24,6 +24,7 @@ void Offer(proto::Manifest& manifest, Ledger& ledger) {
 }  // namespace headwater
 
 extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
+  const google::protobuf::LogSilencer quiet;
   headwater::proto::AgreementMessage::Entries entries;
   if (!entries.ParseFromArray(data, static_cast<int>(size))) return 0;
   headwater::Ledger ledger;
