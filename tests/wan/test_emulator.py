@@ -1,4 +1,4 @@
-"""Real sockets through headwater-wan. Only bounds that a loaded machine can't break are asserted."""
+"""Real sockets through headwater-wan. No bound here depends on the speed of the machine."""
 
 import json
 import os
