@@ -14,11 +14,11 @@ bool IsValid(const Levels& levels) {
   });
 }
 
-// Calls visit(index, value) for each value that is not zero. `streams` is padded, so that bounds
-// need a check only between blocks.
-template <typename Visit>
+// Calls begin(first index) for each block and visit(index, value) for each value, unless zero.
+// `streams` is padded, so that bounds need a check only between blocks.
+template <typename Begin, typename Visit>
 bool DecodeStreams(const FrameHeader& header, const std::byte* streams, std::size_t count,
-                   const Visit& visit) {
+                   const Begin& begin, const Visit& visit) {
   const Models& models = TheModels();
   const LevelTable levels(header.levels);
   const std::byte* coded_end = streams + header.coded_bytes;
@@ -31,6 +31,8 @@ bool DecodeStreams(const FrameHeader& header, const std::byte* streams, std::siz
     if (coded.position() > coded_end || plain.end() > plain_end) return false;
     chosen = (chosen + coded.Get(models.change)) % kModels;
     const Model& model = models.all[chosen];
+    if (chosen == kEmptyModel) continue;
+    begin(first);
     Entry* end = entries.data();
     for (std::size_t at = 0, symbols = model.symbols; at < symbols; ++at) {
       end = model.Expand(coded.Get(model.table), at, end);
@@ -46,8 +48,8 @@ bool DecodeStreams(const FrameHeader& header, const std::byte* streams, std::siz
   return coded.finished() && coded.position() == coded_end && plain.end() == plain_end;
 }
 
-template <typename Visit>
-bool DecodeFrame(ByteView& bytes, std::size_t count, const Visit& visit) {
+template <typename Begin, typename Visit>
+bool DecodeFrame(ByteView& bytes, std::size_t count, const Begin& begin, const Visit& visit) {
   FrameHeader header;
   if (bytes.size() < sizeof header) return false;
   std::memcpy(&header, bytes.data(), sizeof header);
@@ -57,21 +59,30 @@ bool DecodeFrame(ByteView& bytes, std::size_t count, const Visit& visit) {
   std::memcpy(padded.data(), bytes.data() + sizeof header, size);
   std::memset(&padded[size], 0, kBlockBytesMax);
   bytes = bytes.subspan(sizeof header + size);
-  return DecodeStreams(header, padded.data(), count, visit);
+  return DecodeStreams(header, padded.data(), count, begin, visit);
 }
 
 }  // namespace
 
 bool InspectFrame(ByteView& bytes, std::size_t count, double& sum_of_squares) {
   double sum = 0;
-  const bool valid =
-      DecodeFrame(bytes, count, [&](std::size_t /*at*/, double value) { sum += value * value; });
+  const bool valid = DecodeFrame(
+      bytes, count, [](std::size_t /*first*/) {},
+      [&](std::size_t /*at*/, double value) { sum += value * value; });
   sum_of_squares += sum;
   return valid;
 }
 
 bool AddFrame(ByteView& bytes, float weight, std::span<float> sum) {
-  return DecodeFrame(bytes, sum.size(),
+  // The additions are too scattered for the CPU to see them coming. GCC deletes a call that only
+  // prefetches, unless it is inlined first.
+  const auto prefetch = [=](std::size_t first) __attribute__((always_inline)) {
+    constexpr std::size_t kLineValues = 64 / sizeof(float);
+    const float* block = &sum[std::min(first + kBlockValues, sum.size() - kBlockValues)];
+    for (std::size_t at = 0; at < kBlockValues; at += kLineValues)
+      __builtin_prefetch(block + at, 1);
+  };
+  return DecodeFrame(bytes, sum.size(), prefetch,
                      [=](std::size_t at, float value) { sum[at] += weight * value; });
 }
 
