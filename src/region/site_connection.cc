@@ -140,7 +140,7 @@ Status SiteConnection::Take(const proto::FromSite& message, Bytes& body) {
   }
   if (!upload_) return Error{ErrorCode::kInvalid, "a chunk came without credit"};
   const bool last = message.chunk().last();
-  Status status = upload_->Add(message.chunk(), std::exchange(body, last ? Bytes() : pool_.Take()));
+  Status status = upload_->Add(message.chunk(), std::exchange(body, pool_.Take()));
   if (!status.ok()) return status;
   read_by_ = last ? Instant::max() : Clock::now() + kStallSilences * silence_;
   if (last) {

@@ -47,8 +47,6 @@ Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
     }
   }
   staged.body = std::move(body);
-  // A small chunk must not pin a large buffer from the pool.
-  if (staged.body.capacity() > 2 * staged.body.size()) staged.body.shrink_to_fit();
   part_.chunks.push_back(std::move(staged));
   return {};
 }
