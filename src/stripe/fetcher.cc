@@ -44,9 +44,13 @@ void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
   for (Peer& peer : peers_) Expire(peer);
   if (archive_.failing()) return;
   // Hubs begin with different peers, so that they don't all lean on one.
+  std::vector<RegionId> order;
   for (RegionId turn = 1; turn < context_.regions(); ++turn) {
-    Ask((context_.self + turn) % context_.regions(), wanted);
+    order.push_back((context_.self + turn) % context_.regions());
   }
+  // Those that failed most lately come last, or two dead peers could take turns for ever.
+  std::ranges::stable_sort(order, {}, [this](RegionId peer) { return peers_[peer].rests_until; });
+  for (const RegionId peer : order) Ask(peer, wanted);
 }
 
 void Fetcher::Expire(Peer& peer) {
