@@ -21,7 +21,7 @@ parser.add_argument("--resume", action="store_true", help="from the newest check
 options = parser.parse_args()
 
 manual = torch.tensor(list(" ".join(topics.values()).encode()))  # Python's reference, as bytes.
-config = GPT2Config(256, n_positions=64, n_embd=64, n_layer=2, n_head=4)
+config = GPT2Config(vocab_size=256, n_positions=64, n_embd=64, n_layer=2, n_head=4)
 config.bos_token_id = config.eos_token_id = 0
 arguments = TrainingArguments(
     options.out,

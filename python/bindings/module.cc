@@ -16,7 +16,7 @@ namespace headwater {
 namespace {
 
 namespace nb = nanobind;
-using namespace nb::literals;
+using nb::literals::operator""_a;
 using Array = nb::ndarray<nb::c_contig, nb::device::cpu>;
 using PlanTuple = std::tuple<bool, bool, std::uint64_t>;
 using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
