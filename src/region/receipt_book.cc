@@ -19,6 +19,7 @@ constexpr std::size_t kHeldEntries = 1024;
 bool ReceiptBook::Connect(std::uint64_t session, std::uint64_t last_receipt) {
   std::erase(departed_, session);
   const auto [found, is_new] = sessions_.try_emplace(session);
+  ++found->second.connections;
   for (Entry& entry : found->second.entries) {
     entry.stage = entry.last_update > last_receipt ? Stage::kDue : Stage::kRead;
   }
@@ -26,6 +27,7 @@ bool ReceiptBook::Connect(std::uint64_t session, std::uint64_t last_receipt) {
 }
 
 void ReceiptBook::Disconnect(std::uint64_t session) {
+  if (--sessions_.at(session).connections > 0) return;
   departed_.push_back(session);
   if (departed_.size() <= kDepartedSessions) return;
   sessions_.erase(departed_.front());

@@ -52,6 +52,7 @@ class ReceiptBook {
     Stage stage = Stage::kDue;
   };
   struct Session {
+    int connections = 0;  // More than one only if a peer reuses a session under two names.
     bool has_offered = false;
     std::uint64_t taken = 0;
     std::deque<Entry> entries;

@@ -19,6 +19,7 @@ constexpr std::uint64_t kLeastCredit = 8;
 // Past these, a site's figures are a mistake, and would overflow sums and durations.
 constexpr double kLongestStepSeconds = 86'400;
 constexpr std::uint64_t kMostTokens = std::uint64_t{1} << 48;
+constexpr std::uint64_t kMostSteps = std::uint64_t{1} << 32;
 
 Error Violation(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
@@ -70,7 +71,9 @@ Status Region::OnOffer(const Roster::Place& place, const proto::Offer& offer, In
   const Applicant& rank = place.rank->hello;
   const auto found = exchanges_.find(site);
   if (found == exchanges_.end()) return Violation("it offered an update without a call");
-  if (offer.tokens() > kMostTokens) return Violation("it claimed more than 2^48 tokens");
+  if (offer.tokens() > kMostTokens || offer.steps() > kMostSteps) {
+    return Violation("it claimed more than 2^48 tokens or 2^32 steps in one update");
+  }
   Exchange& exchange = found->second;
   const bool is_new = offer.update() > book_.last_taken(rank.session);
   if (!(is_new ? exchange.Offer(rank, offer) : exchange.Pass(rank.rank))) {
