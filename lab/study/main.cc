@@ -18,6 +18,7 @@ void DeclareRule(CLI::App& app, RuleSettings& rule) {
   app.add_option("--mu", rule.outer_momentum, "The outer momentum");
   app.add_option("--beta", rule.own_share, "What a region keeps of its work in flight");
   app.add_option("--look-ahead", rule.look_ahead, "In units of eta mu^2");
+  app.add_option("--pull", rule.pull, "How far a version moves a region");
   app.add_option("--round-rate", rule.round_rate, "On a regional round's step");
   app.add_option("--round-boost", rule.round_boost, "On the running mean of those steps");
   app.add_option("--round-momentum", rule.round_momentum, "That mean's decay");

@@ -16,6 +16,7 @@ struct RuleSettings {
   float outer_momentum = 0.9F;
   float own_share = 0.7F;
   float look_ahead = 1;  // In units of outer_rate * outer_momentum^2.
+  float pull = 1;  // How far a version moves a region towards its prediction.
   // A round moves the region by round_rate * its step + round_boost * the steps' running mean.
   float round_rate = 1;
   float round_boost = 0;

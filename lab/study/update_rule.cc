@@ -86,13 +86,14 @@ void UpdateRule::Adopt(const Pending& pending, Range run) {
   const float momentum = settings_.outer_momentum;
   OuterStep(run.Of(pending.step), rate, momentum, run.Of(velocity_), run.Of(global_));
   for (std::size_t region = 0; region < regions_.size(); ++region) {
-    const std::span<float> weights = run.Of(regions_[region].weights);
-    std::ranges::copy(run.Of(global_), weights.begin());
+    std::vector<float> weights(run.Of(global_).begin(), run.Of(global_).end());
     AddScaled(run.Of(velocity_), settings_.look_ahead * rate * momentum * momentum, weights);
     AddScaled(run.Of(regions_[region].unsealed), settings_.own_share, weights);
     for (const Pending& later : pending_) {
       AddScaled(run.Of(later.deltas[region]), settings_.own_share, weights);
     }
+    Scale(1 - settings_.pull, run.Of(regions_[region].weights));
+    AddScaled(weights, settings_.pull, run.Of(regions_[region].weights));
   }
 }
 
