@@ -13,6 +13,9 @@ constexpr double kStretchBelow = 0.5;
 constexpr double kMostStretch = 3;
 constexpr double kMostForThinLink = 2;
 constexpr double kThinLinkMargin = 1.1;
+// New steps take over half of a link at full pace. The more work is missing while hubs catch up,
+// the more it pays to leave them room: one hub of eight slows the beat by half.
+constexpr double kRoomToCatchUp = 4;
 
 double Stretch(const proto::Drift& drift) {
   if (drift.recent() <= 0) return 1;
@@ -35,7 +38,11 @@ Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::
   if (config.beat == BeatKind::kAdaptive && Stretch(drift) > 1) {
     period_s = std::max(period_s, Stretch(drift) * pace.fastest_s);
   }
-  return FromSeconds(std::max(period_s, pace.least_s));
+  if (pace.behind_share > 0) {
+    const double slower = std::min(kMostForThinLink, 1 + kRoomToCatchUp * pace.behind_share);
+    period_s = std::max(period_s, slower * pace.links_s);
+  }
+  return FromSeconds(period_s);
 }
 
 }  // namespace headwater

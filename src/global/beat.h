@@ -10,9 +10,10 @@ namespace headwater {
 proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps);
 
 struct Pace {
-  double fastest_s = 0;   // What a version takes with no pause.
-  double thinnest_s = 0;  // What the thinnest link needs just to receive a step.
-  double least_s = 0;     // For when the links can't hold the leader back by themselves.
+  double fastest_s = 0;     // What a version takes with no pause.
+  double links_s = 0;       // How long it keeps the owners' links busy.
+  double thinnest_s = 0;    // What the thinnest link needs just to receive a step.
+  double behind_share = 0;  // Of the hubs, those that are catching up.
 };
 
 // The least time from one seal to the next. With zero, the links alone set the pace.

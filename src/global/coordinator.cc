@@ -94,15 +94,13 @@ Pace Coordinator::pace() const {
   const double bytes = roster_.delta_bytes();
   const SlicePlan best = DealShards({}, ledger_.layout()->shards(), roster_.OwnerRates(), hubs);
   const double links_s = bytes * SecondsPerByte(best, roster_.OwnerRates(), hubs);
-  // A lone replica is its own majority, so it could outrun its link and leave the others behind for
-  // good. While any is behind, it leaves half of the link for catching up.
-  const bool outrunning = config_.replicas().size() == 1 &&
-                          !std::ranges::all_of(roster_.live_regions(), [this](RegionId region) {
-                            return roster_.report(region).current();
-                          });
+  const auto behind = std::ranges::count_if(roster_.live_regions(), [this](RegionId region) {
+    return !roster_.report(region).current();
+  });
   return {.fastest_s = std::max(round_s, links_s),
+          .links_s = links_s,
           .thinnest_s = bytes / roster_.thinnest_bytes_per_s(),
-          .least_s = outrunning ? 2 * links_s : 0};
+          .behind_share = static_cast<double>(behind) / hubs};
 }
 
 // A region may need a whole round before it has anything to seal.

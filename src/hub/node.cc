@@ -193,8 +193,9 @@ void Node::OnApplied() {
 void Node::AdoptIfServing() {
   if (!agreement_.recovered() || !applier_.applied()) return;
   if (!must_reach_) must_reach_ = context_.ledger.version();
-  serving_ = applier_.applied()->number >= must_reach_;
+  const bool was_serving = std::exchange(serving_, applier_.applied()->number >= must_reach_);
   if (!serving_) return;
+  if (!was_serving) context_.log.info("serving from version {}", applier_.applied()->number);
   // A model that is being rebuilt is not shown until it is back where it was.
   must_reach_ = applier_.applied()->number;
   contributor_.Adopt();

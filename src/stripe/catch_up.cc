@@ -99,6 +99,12 @@ void CatchUp::Reconsider(std::uint64_t first_missing) {
       const WantedPayload checkpoint{CheckpointId(context_.ledger, offer.version()),
                                      offer.payload()};
       if (FromProto(offer.payload().name()) != checkpoint.id.name) continue;
+      // A newer one may always look a little cheaper, and chasing them would never end.
+      if (checkpoint_ && checkpoint_->id.name == checkpoint.id.name &&
+          archive_.Find(checkpoint.id.name) != nullptr) {
+        checkpoint_ = checkpoint;
+        return;
+      }
       const double bytes = MissingBytes(checkpoint) + MissingStepBytes(offer.version() + 1);
       if (bytes < least) {
         least = bytes;

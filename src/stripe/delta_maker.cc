@@ -1,5 +1,6 @@
 #include "stripe/delta_maker.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "global/update_rule.h"
@@ -37,8 +38,9 @@ DeltaMaker::Adopted DeltaMaker::Adopt(const Adoption& adoption) {
   const std::optional<std::uint64_t> base = region_.OpenBase();
   if (base && *base < version && TooStale(*base, adoption.next_parent, config_.max_staleness)) {
     if (!adoption.granted) return {};
-    const float keep = 1 / static_cast<float>(version - *base + 1);
-    adopted.withdrawn = region_.Close([keep](std::span<float> progress) { Scale(keep, progress); });
+    // The delta will be refused, so no part of it may reach a later one.
+    adopted.withdrawn =
+        region_.Close([](std::span<float> progress) { std::ranges::fill(progress, 0.0F); });
   }
 
   std::erase_if(in_flight_, [&](const InFlight& delta) {
