@@ -34,9 +34,20 @@ void Declare(CLI::App& app, Options& options) {
       ->check(CLI::ExistingFile);
 }
 
+// The hub may start later than its observer.
+Result<std::unique_ptr<Reader>> AwaitHub(const Options& options) {
+  while (true) {
+    auto reader = Reader::Open(options.hub, kHubTimeout);
+    if (reader.ok() || reader.error().code != ErrorCode::kUnavailable || StopSignalled()) {
+      return reader;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(options.poll_ms));
+  }
+}
+
 // On its own connection, so that a slow transfer doesn't delay the polls.
 Status SaveSnapshots(const Options& options, const Record& record) {
-  const auto reader = Reader::Open(options.hub, kHubTimeout);
+  const auto reader = AwaitHub(options);
   HW_TRY(reader);
   Snapshots snapshots(options.snapshots, record);
   while (!StopSignalled()) {
@@ -50,13 +61,16 @@ Status Run(const Options& options) {
   CatchStopSignals();
   const auto record = Record::Open(options.record_file);
   HW_TRY(record);
-  const auto reader = Reader::Open(options.hub, kHubTimeout);
-  HW_TRY(reader);
   if (!options.lookup_file.empty()) {
+    const auto reader = Reader::Open(options.hub, kHubTimeout);
+    HW_TRY(reader);
     std::ifstream ids(options.lookup_file);
     return LookUp(ids, **reader, *record);
   }
 
+  const auto reader = AwaitHub(options);
+  if (StopSignalled()) return {};
+  HW_TRY(reader);
   auto saving = std::async(std::launch::async, [&] {
     if (options.snapshots.folder.empty()) return Status();
     Status status = SaveSnapshots(options, *record);
