@@ -38,7 +38,8 @@ def assert_replicas_are_identical(model, how):
 def main(how, task):
     dist.init_process_group("gloo")
     torch.manual_seed(dist.get_rank())
-    model = wrap(make_model(), how)
+    device = "cuda" if how == "ddp" and torch.cuda.is_available() else "cpu"
+    model = wrap(make_model().to(device), how)
     optimizer = torch.optim.SGD(model.parameters(), 0.02 if task == "train" else 0.0)
     site = headwater.join(model, optimizer, tokens_per_step=int(task != "follow"))
     held = sum(slot.host.numel() for slot in site._memory.slots if not slot.is_buffer)
@@ -47,7 +48,7 @@ def main(how, task):
         print("joined", flush=True)
 
     while True:
-        inputs = torch.randn(256, 7)
+        inputs = torch.randn(256, 7, device=device)
         loss = (model(inputs) - inputs.flip(1)).square().mean()
         loss.backward()
         if task == "lose-a-rank":
