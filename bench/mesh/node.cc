@@ -61,13 +61,13 @@ class Node {
   [[noreturn]] void Run() {
     std::this_thread::sleep_until(Instant(FromSeconds(options_.start_s)));
     for (std::uint64_t tick = 0;; ++tick) {
-      Tick(tick);
+      std::cout << Tick(tick) << std::endl;  // NOLINT(performance-avoid-endl)
       std::this_thread::sleep_for(kTick);
     }
   }
 
  private:
-  void Tick(std::uint64_t tick) {
+  Json Tick(std::uint64_t tick) {
     const std::scoped_lock lock(mutex_);
     if (options_.pattern == "versions") {
       if (tick == 0) Begin(1);
@@ -79,13 +79,12 @@ class Node {
         if (peer == kLeader || options_.self == kLeader) Tell(peer, "timed", Now());
       }
     }
-    std::cout << Json{{"t", Now()},
-                      {"received", received_bytes_},
-                      {"link", mesh_->link().bytes_per_s},
-                      {"messages", std::exchange(messages_, Json::array())},
-                      {"versions", std::exchange(versions_, Json::array())},
-                      {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC}}
-              << std::endl;
+    return Json{{"t", Now()},
+                {"received", received_bytes_},
+                {"link", mesh_->link().bytes_per_s},
+                {"messages", std::exchange(messages_, Json::array())},
+                {"versions", std::exchange(versions_, Json::array())},
+                {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC}};
   }
 
   [[nodiscard]] std::vector<RegionId> Peers() const {

@@ -19,6 +19,7 @@ from typing import Any
 BUILD = Path(__file__).parents[2] / "build"
 NODE = str(BUILD / "bench-bin/mesh_node")
 CONNECT_S = 3.0
+URGENT = ("nice", "-n", "-10")  # As the lab runs hubs and the emulator.
 Lines = list[dict[str, Any]]
 
 
@@ -67,6 +68,8 @@ CASES = {
     "gather": Case("gather"),
     "wide-gather": Case("gather", link_factor=10),
     "lone": Case("lone"),
+    "thin": Case(budget_mbit_s=0.5, parcel_bytes=3000, warm_up_s=8),
+    "100-mbit-loss": Case(budget_mbit_s=100, loss_percent=1, parcel_bytes=200_000, warm_up_s=6),
     "regions-32": Case(regions=32, parcel_bytes=5000, warm_up_s=8),
     **{
         fault: Case(fault=fault, seconds=45)
@@ -144,7 +147,7 @@ class Bench:
 
     def _spawn(self, name: str, command: list[str]) -> subprocess.Popen[str]:
         with (self._folder / name).open("w") as out:
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=out, text=True)
+            process = subprocess.Popen([*URGENT, *command], stdin=subprocess.PIPE, stdout=out, text=True)
         self._stack.enter_context(process)
         self._stack.callback(process.kill)
         return process
@@ -196,6 +199,7 @@ def summary(case: Case, record: Record) -> str:
         for sender, sent, arrived in line["messages"]
         if sent > begin
     ]
+    estimate = min(line["link"] for node in record.nodes for line in node)
     cpu = max(node[-1]["cpu_s"] - node[0]["cpu_s"] for node in record.nodes) / case.seconds
     first, last = at(record.wan, begin), at(record.wan, end)
     wire_bytes = statistics.mean(
@@ -209,6 +213,7 @@ def summary(case: Case, record: Record) -> str:
         f"{peak_share(case, record.wan, 'offered_in'):.1%} in; "
         f"queue p99 {max(queue_ms_p99(record.wan, r) for r in range(case.regions)):.0f} ms; "
         f"message delay p50 {quantile(delays, 0.5):.0f}, p99 {quantile(delays, 0.99):.0f} ms; "
+        f"lowest estimate {estimate * 8e-6 / case.budget_mbit_s:.0%}; "
         f"CPU {cpu:.1%}; emulator at most {max(line['late_ms'] for line in record.wan):.0f} ms late"
     )
 

@@ -11,7 +11,7 @@ constexpr double kPaceShare = 0.985;
 // The rest covers what is counted late or not at all: the last poll's headers, SACK options, SYNs.
 constexpr double kBulkSpanShare = 0.988;
 constexpr double kUrgentSpanShare = 0.995;
-constexpr double kDepthS = 0.03;  // Rides out a thread that wakes late.
+constexpr double kDepthS = 0.015;  // Rides out a thread that wakes late.
 constexpr double kUrgentDebtBytes = 16 << 10;
 constexpr Duration kBinWidth = 5ms;
 

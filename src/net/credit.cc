@@ -11,10 +11,10 @@ using namespace std::chrono_literals;
 constexpr double kChunkS = 0.006;
 constexpr double kSegmentBytes = 1448;
 constexpr double kMaxChunkSegments = 90;
-constexpr std::uint64_t kFramingBytes = 100;  // TLS, the frame and a short parcel header.
+constexpr std::uint64_t kFramingBytes = 112;  // TLS, the frame and a short parcel header.
 constexpr Duration kMinRound = 10ms;
 // Queues, and threads that wake late, on a grant's way there and back.
-constexpr Duration kSlack = 40ms;
+constexpr Duration kSlack = 80ms;
 constexpr std::uint64_t kMaxWantedBytes = std::uint64_t{1} << 40;
 
 }  // namespace

@@ -13,19 +13,20 @@ using namespace std::chrono_literals;
 constexpr Duration kFloorMemory = 15s;
 constexpr int kFloorSamples = 8;
 
-constexpr Duration kDeliverySpan = 600ms;
-constexpr Duration kLateDelay = 30ms;
-constexpr double kLateChunks = 3;
-constexpr std::size_t kLateAnswers = 7;
-constexpr Duration kLateMemory = 3s;
+constexpr Duration kDeliverySpan = 700ms;
+constexpr Duration kLateSpan = 700ms;
+constexpr Duration kMaxLateGap = 400ms;
+constexpr Duration kLateDelay = 20ms;
+constexpr double kLateChunks = 2;
 constexpr Duration kDrain = 500ms;
-constexpr Duration kSettle = 400ms;  // Until round trips show what draining did.
 constexpr double kMinDrainShare = 0.6;
-constexpr double kMaxFall = 0.5;
-// A link that delivers this much of its budget has not shrunk, and its queue comes from bursts.
-constexpr double kWholeShare = 0.87;
+constexpr int kLateFrames = 12;
+// A link that is far too thin has a long queue. A short one may be a busy CPU's doing.
+constexpr Duration kLongQueue = 50ms;
+constexpr double kLongQueueFall = 0.4;
+constexpr double kShortQueueFall = 0.8;
 constexpr double kMinBudgetShare = 0.01;
-constexpr double kLoadedShare = 0.15;
+constexpr double kLoadedShare = 0.05;
 constexpr double kFullShare = 0.7;
 // Growth a second is kClimb x (1 + calm^2 / kClimbS2): it doubles the rate in about 9 s.
 constexpr double kClimb = 0.015;
@@ -36,73 +37,77 @@ constexpr double kIdleClock = 0.2;
 
 }  // namespace
 
-void RoundTripFloor::Add(Instant now, Duration round_trip) {
+void DelayFloor::Add(Instant now, Duration delay) {
   if (samples_ >= kFloorSamples && now - since_ >= kFloorMemory) {
     previous_ = std::exchange(current_, Duration::max());
     samples_ = 0;
   }
   if (samples_++ == 0) since_ = now;
-  current_ = std::min(current_, round_trip);
+  current_ = std::min(current_, delay);
 }
 
 LinkEstimator::LinkEstimator(double budget_bytes_per_s, std::size_t peers, Instant now)
     : budget_(budget_bytes_per_s), peers_(peers), capacity_(budget_bytes_per_s), now_(now) {}
 
-void LinkEstimator::OnDelivered(Instant now, double out_wire_bytes, double in_wire_bytes) {
+void LinkEstimator::OnDelivered(Instant now, double out_bytes, double in_bytes) {
   const Duration elapsed = std::min(now - now_, kDeliverySpan);
-  deliveries_.push_back({now_, out_wire_bytes, in_wire_bytes});
+  deliveries_.push_back({now_, out_bytes, in_bytes});
   now_ = now;
   while (deliveries_.size() > 1 && deliveries_.front().from < now - kDeliverySpan) {
     deliveries_.pop_front();
   }
   if (now < drain_until_ || capacity_ >= budget_) return;
-  const bool full = delivered_bytes_per_s() > kFullShare * capacity_;
+  const bool full = used_share() > kFullShare;
   const double step_s = ToSeconds(elapsed) * (full ? 1 : kIdleClock);
   calm_s_ += step_s;
   const double climb = std::min(kMaxClimb, kClimb * (1 + calm_s_ * calm_s_ / kClimbS2));
   capacity_ = std::min(budget_, capacity_ * (1 + climb * step_s));
 }
 
-void LinkEstimator::OnDelay(Instant now, RegionId peer, Duration delay) {
+void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Duration delay) {
+  std::optional<LateRun>& run = late_[static_cast<std::size_t>(direction)];
   const double chunk_s = static_cast<double>(ChunkBytes(capacity_)) / capacity_;
-  if (delay < kLateDelay + FromSeconds(kLateChunks * chunk_s) || now < drain_until_ + kSettle) {
-    late_.clear();
+  if (delay < kLateDelay + FromSeconds(kLateChunks * chunk_s) || now < drain_until_) {
+    run.reset();
     return;
   }
-  late_.push_back({now, peer, delay});
-  while (late_.size() > kLateAnswers || late_.front().at < now - kLateMemory) late_.pop_front();
-  const bool one_peer =
-      std::ranges::all_of(late_, [&](const Late& late) { return late.peer == peer; });
-  if (late_.size() < kLateAnswers || (one_peer && peers_ > 1)) return;
-  Fall(now, std::ranges::min(late_, {}, &Late::delay).delay);
+  if (!run || now - run->last > kMaxLateGap) run = LateRun{now, now, peer, delay};
+  run->last = now;
+  run->least_delay = std::min(run->least_delay, delay);
+  run->several_peers = run->several_peers || peer != run->first_peer;
+  if (++run->frames < kLateFrames || now - run->since < kLateSpan) return;
+  if (!run->several_peers && peers_ > 1) return;
+  Fall(now, delivered_bytes_per_s(direction), run->least_delay);
 }
 
-void LinkEstimator::Fall(Instant now, Duration delay) {
-  late_.clear();
-  if (delivered_bytes_per_s() >= kWholeShare * budget_) return;
-  const double lowest =
-      std::min(capacity_, std::max(kMaxFall * capacity_, kMinBudgetShare * budget_));
-  capacity_ = std::clamp(delivered_bytes_per_s(), lowest, capacity_);
+void LinkEstimator::Fall(Instant now, double delivered_bytes_per_s, Duration delay) {
+  const double fall = delay >= kLongQueue ? kLongQueueFall : kShortQueueFall;
+  const double lowest = std::max(fall * capacity_, kMinBudgetShare * budget_);
+  capacity_ = std::min(capacity_, std::max(lowest, delivered_bytes_per_s));
   drain_share_ = std::max(kMinDrainShare, 1 - ToSeconds(delay) / ToSeconds(kDrain));
   drain_until_ = now + kDrain;
   calm_s_ = 0;
+  late_ = {};
 }
 
 double LinkEstimator::pace_bytes_per_s(Instant now) const {
   return now < drain_until_ ? drain_share_ * capacity_ : capacity_;
 }
 
-bool LinkEstimator::loaded() const { return delivered_bytes_per_s() > kLoadedShare * capacity_; }
+bool LinkEstimator::loaded() const { return used_share() > kLoadedShare; }
 
-double LinkEstimator::delivered_bytes_per_s() const {
+double LinkEstimator::used_share() const {
+  return std::max(delivered_bytes_per_s(Direction::kOut), delivered_bytes_per_s(Direction::kIn)) /
+         capacity_;
+}
+
+double LinkEstimator::delivered_bytes_per_s(Direction direction) const {
   if (deliveries_.empty() || deliveries_.front().from == now_) return 0;
-  double out_bytes = 0;
-  double in_bytes = 0;
+  double bytes = 0;
   for (const Delivery& delivery : deliveries_) {
-    out_bytes += delivery.out_bytes;
-    in_bytes += delivery.in_bytes;
+    bytes += direction == Direction::kOut ? delivery.out_bytes : delivery.in_bytes;
   }
-  return std::max(out_bytes, in_bytes) / ToSeconds(now_ - deliveries_.front().from);
+  return bytes / ToSeconds(now_ - deliveries_.front().from);
 }
 
 }  // namespace headwater

@@ -2,18 +2,20 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
+#include <optional>
 
 #include "base/time.h"
 #include "headwater/types.h"
 
 namespace headwater {
 
-// The shortest recent round trip of a path. It forgets, so that a longer route isn't taken for a
-// queue for ever.
-class RoundTripFloor {
+// The shortest recent delay on a path. It forgets, so that neither a longer route nor drifting
+// clocks are taken for a queue for ever.
+class DelayFloor {
  public:
-  void Add(Instant now, Duration round_trip);
+  void Add(Instant now, Duration delay);
   [[nodiscard]] Duration value() const { return std::min(current_, previous_); }
 
  private:
@@ -23,22 +25,26 @@ class RoundTripFloor {
   Instant since_;
 };
 
-// A queue at this hub's link delays the round trips to all peers; a queue at a peer's delays only
-// that peer's. So the rate falls, to what was delivered, only when several peers in a row answer
-// late. It climbs slowly near that rate and then ever faster.
+enum class Direction { kOut, kIn };
+
+// A standing queue at this hub's link delays every frame in that direction, whichever the peer. So
+// one frame that came in time clears the link, and a slow peer can't lower the estimate. When none
+// did for a while, the link was never idle, and what it delivered is its capacity. From there the
+// estimate climbs slowly, and then ever faster.
 class LinkEstimator {
  public:
   LinkEstimator(double budget_bytes_per_s, std::size_t peers, Instant now);
 
-  // `wire_bytes` crossed the link since the last call, each way.
-  void OnDelivered(Instant now, double out_wire_bytes, double in_wire_bytes);
-  // A round trip to `peer` took `delay` longer than its floor.
-  void OnDelay(Instant now, RegionId peer, Duration delay);
+  // Wire bytes that crossed the link since the last call.
+  void OnDelivered(Instant now, double out_bytes, double in_bytes);
+  // A frame to or from `peer` took `delay` longer than the floor of its path.
+  void OnDelay(Instant now, Direction direction, RegionId peer, Duration delay);
 
+  // In the worse direction.
   [[nodiscard]] double capacity_bytes_per_s() const { return capacity_; }
   // Below the capacity while a queue drains.
   [[nodiscard]] double pace_bytes_per_s(Instant now) const;
-  // Whether there is enough traffic for round trips to say anything.
+  // Whether there is enough traffic for delays to say anything.
   [[nodiscard]] bool loaded() const;
 
  private:
@@ -47,21 +53,26 @@ class LinkEstimator {
     double out_bytes;
     double in_bytes;
   };
-  struct Late {
-    Instant at;
-    RegionId peer;
-    Duration delay;
+  // The frames since the last one that came in time.
+  struct LateRun {
+    Instant since;
+    Instant last;
+    RegionId first_peer;
+    Duration least_delay;
+    int frames = 0;
+    bool several_peers = false;
   };
 
-  [[nodiscard]] double delivered_bytes_per_s() const;
-  void Fall(Instant now, Duration delay);
+  [[nodiscard]] double delivered_bytes_per_s(Direction direction) const;
+  [[nodiscard]] double used_share() const;
+  void Fall(Instant now, double delivered_bytes_per_s, Duration delay);
 
   double budget_;
   std::size_t peers_;
   double capacity_;
   Instant now_;
   std::deque<Delivery> deliveries_;
-  std::deque<Late> late_;  // The answers since the last one that came in time.
+  std::array<std::optional<LateRun>, 2> late_;  // By direction.
   double calm_s_ = 0;
   double drain_share_ = 1;
   Instant drain_until_;

@@ -75,7 +75,6 @@ void Outbox::Cancel(std::uint64_t group) {
 }
 
 void Outbox::Reroute(Instant now) {
-  Expire(now);
   std::vector<std::pair<Rank, Entry>> moving;
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
     std::ranges::move(Extract(hop,
@@ -87,14 +86,16 @@ void Outbox::Reroute(Instant now) {
   }
   for (auto& [rank, entry] : moving) {
     entry.sent_bytes = 0;  // Its receiver dropped the first part with the session.
-    Place(rank, std::move(entry), now);
+    if (Stale(entry, now)) {
+      Forget(entry.item);
+    } else {
+      Place(rank, std::move(entry), now);
+    }
   }
 }
 
 void Outbox::Expire(Instant now) {
-  const auto stale = [&](const Entry& entry) {
-    return entry.stranded_at && now - *entry.stranded_at >= kRouteWait;
-  };
+  const auto stale = [&](const Entry& entry) { return Stale(entry, now); };
   for (const RegionId hop : routes_.Cuts()) {
     for (const auto& [rank, entry] : Extract(hop, stale)) Forget(entry.item);
   }

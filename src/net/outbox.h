@@ -65,6 +65,9 @@ class Outbox {
   using Key = std::tuple<RegionId, RegionId, std::string>;
 
   static Key KeyOf(const Item& item) { return {item.origin, item.target, item.header}; }
+  static bool Stale(const Entry& entry, Instant now) {
+    return entry.stranded_at && now - *entry.stranded_at >= kRouteWait;
+  }
   // Never 0, so that an empty item counts as backlog.
   static std::uint64_t Weight(const Entry& entry) {
     return entry.item.body->size() - entry.sent_bytes + entry.item.header.size() + 1;

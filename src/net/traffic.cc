@@ -17,16 +17,15 @@ constexpr double kPayloadShare = 0.9;
 constexpr double kMinQueueBytes = 256 << 20;
 constexpr double kQueueS = 60;
 constexpr Duration kRateMemory = 300ms;
-constexpr Duration kHeldUp = 100ms;
 constexpr Duration kPaused = 500ms;
 constexpr Duration kMaxLead = 1s;
 
-constexpr std::size_t kMinBulkConnections = 3;
+constexpr std::size_t kMinBulkConnections = 2;
 constexpr std::size_t kMaxBulkConnections = 64;
 constexpr std::size_t kMaxBulkConnectionsInAll = 256;
-// While it repairs a loss, a connection holds about three round trips of data, and Linux's default
-// send buffer is 4 MB.
-constexpr double kBytesInFlightEach = 1 << 20;
+// Keeps losses rare in each connection's round trip. While it repairs one it holds about three
+// round trips of data, which must fit Linux's default send buffer of 4 MB.
+constexpr double kBytesInFlightEach = 512 << 10;
 
 double BytesPerSecond(const RegionConfig& region) { return region.budget_mbit_s * 1e6 / 8; }
 
@@ -63,7 +62,6 @@ Traffic::Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, I
 }
 
 void Traffic::Advance(Instant now) {
-  if (now - now_ > kHeldUp) held_up_at_ = now;
   Duration lead = kMaxLead;
   for (Peer& peer : peers_) {
     if (peer.out && now - now_ > kPaused) peer.out->watchdog.Excuse(now);

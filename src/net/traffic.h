@@ -95,7 +95,7 @@ class Traffic {
     std::uint64_t spent_at_poll_bytes = 0;
     double recent_bytes_per_s = 0;
     Instant sent_at;
-    RoundTripFloor round_trip;
+    DelayFloor round_trip;
     Watchdog watchdog;
     std::optional<std::set<RegionId>> told_cuts;
   };
@@ -106,6 +106,8 @@ class Traffic {
     std::uint64_t told_frames = 0;
     std::uint64_t told_granted_bytes = 0;
     std::optional<Instant> feedback_due;
+    DelayFloor one_way;  // It includes the offset between the two clocks.
+    std::optional<Duration> untold_delay;
   };
   struct Peer {
     double budget_bytes_per_s = 0;
@@ -130,9 +132,11 @@ class Traffic {
 
   // traffic_receiving.cc
   Status OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body);
+  // Returns how much later than usual the frame came, if that can be told.
+  std::optional<Duration> NoteDelay(RegionId peer, const wire::Frame& frame);
   void SendFeedback();
   void Reply(RegionId peer, wire::Frame frame);
-  void AttachFeedback(RegionId peer, wire::Frame& frame);
+  void Annotate(RegionId peer, wire::Frame& frame);
 
   RegionId self_;
   Carrier& carrier_;
@@ -148,7 +152,6 @@ class Traffic {
   Outbox outbox_;
   std::uint64_t unsent_bytes_ = 0;  // In the kernel, at the last poll.
   Instant polled_at_;
-  Instant held_up_at_;  // When this process last ran late.
   Instant probe_at_;
   RegionId probed_ = 0;
   Instant advertise_at_;

@@ -4,9 +4,20 @@
 #include "net/traffic.h"
 
 namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMaxSentMs = std::uint64_t{1} << 40;
+
+}  // namespace
 
 Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
-  ++peers_[peer].in.value().frames;
+  Inbound& in = peers_[peer].in.value();
+  ++in.frames;
+  if (const auto delay = NoteDelay(peer, frame)) {
+    in.untold_delay = std::min(*delay, in.untold_delay.value_or(*delay));
+  }
   granter_.Report(peer, frame.spent_bytes(), frame.wanted_bytes(), ingress_);
   if (frame.has_feedback()) OnFeedback(peer, frame.feedback());
   if (frame.has_reach()) {
@@ -37,6 +48,16 @@ Status Traffic::OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body) {
   return {};
 }
 
+std::optional<Duration> Traffic::NoteDelay(RegionId peer, const wire::Frame& frame) {
+  auto& in = peers_[peer].in;
+  if (!in || frame.sent_ms() > kMaxSentMs) return std::nullopt;
+  const Duration one_way = now_ - start_ - static_cast<std::int64_t>(frame.sent_ms()) * 1ms;
+  in->one_way.Add(now_, one_way);
+  const Duration delay = one_way - in->one_way.value();
+  estimator_.OnDelay(now_, Direction::kIn, peer, delay);
+  return delay;
+}
+
 // Feedback rides on chunks going the other way. It goes alone only when none came in time.
 void Traffic::SendFeedback() {
   const double link_bytes_per_s = estimator_.capacity_bytes_per_s();
@@ -59,12 +80,13 @@ void Traffic::SendFeedback() {
 
 void Traffic::Reply(RegionId peer, wire::Frame frame) {
   if (!carrier_.HasRoom(peer, Path::kReply)) return;
-  AttachFeedback(peer, frame);
+  Annotate(peer, frame);
   egress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
   carrier_.Carry(peer, Path::kReply, std::move(frame), nullptr, {});
 }
 
-void Traffic::AttachFeedback(RegionId peer, wire::Frame& frame) {
+void Traffic::Annotate(RegionId peer, wire::Frame& frame) {
+  frame.set_sent_ms((now_ - start_) / 1ms);
   auto& in = peers_[peer].in;
   if (!in) return;
   in->told_frames = in->frames;
@@ -74,6 +96,9 @@ void Traffic::AttachFeedback(RegionId peer, wire::Frame& frame) {
   feedback.set_session(in->session);
   feedback.set_granted_bytes(in->told_granted_bytes);
   feedback.set_frames_received(in->frames);
+  if (const auto delay = std::exchange(in->untold_delay, std::nullopt)) {
+    feedback.set_delay_ms(static_cast<std::uint32_t>(*delay / 1ms));
+  }
   feedback.set_ingress_kbyte_s(
       static_cast<std::uint64_t>(estimator_.capacity_bytes_per_s() / 1000));
 }

@@ -10,10 +10,10 @@ using namespace std::chrono_literals;
 
 // Small messages may run this far ahead of their credit, so that they don't wait for a grant.
 constexpr std::uint64_t kOverdraftBytes = 8 << 10;
-// A loaded hub pings one peer at a time, so the cost doesn't grow with the regions.
-constexpr Duration kProbeGap = 110ms;
+// A loaded hub pings one peer at a time, so the cost doesn't grow with the regions. Idle peers'
+// answers tell its own queue from a busy peer's.
+constexpr Duration kProbeGap = 180ms;
 constexpr Duration kAdvertiseGap = 200ms;
-constexpr Duration kMaxRoundTrip = 60s;
 
 }  // namespace
 
@@ -109,7 +109,7 @@ void Traffic::AdvertiseCuts() {
 
 void Traffic::Emit(RegionId peer, Path path, wire::Frame frame, Blob owner, ByteView body) {
   Outbound& out = peers_[peer].out.value();
-  AttachFeedback(peer, frame);
+  Annotate(peer, frame);
   frame.set_wanted_bytes(out.wanted_bytes);
   frame.set_spent_bytes(out.spent_bytes + body.size());  // For its size.
   const std::uint64_t bytes = StreamBytes(frame, body.size());
@@ -124,20 +124,20 @@ void Traffic::Emit(RegionId peer, Path path, wire::Frame frame, Blob owner, Byte
 
 void Traffic::OnReply(RegionId peer, const wire::Frame& frame, Path path) {
   ingress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
+  NoteDelay(peer, frame);
   if (frame.has_feedback()) OnFeedback(peer, frame.feedback());
   const auto age_us = static_cast<std::uint64_t>((now_ - start_) / 1us);
   if (path != Path::kControl || frame.pong_us() == 0 || frame.pong_us() > age_us) return;
-  const Duration round_trip = (age_us - frame.pong_us()) * 1us;
-  if (round_trip > kMaxRoundTrip || now_ - round_trip <= held_up_at_) return;
-  RoundTripFloor& floor = peers_[peer].out.value().round_trip;
-  floor.Add(now_, round_trip);
-  estimator_.OnDelay(now_, peer, round_trip - floor.value());
+  peers_[peer].out.value().round_trip.Add(now_, (age_us - frame.pong_us()) * 1us);
 }
 
 void Traffic::OnFeedback(RegionId peer, const wire::Feedback& feedback) {
   auto& out = peers_[peer].out;
   if (!out || out->session != feedback.session()) return;
   out->watchdog.OnAcknowledged(now_, feedback.frames_received());
+  if (feedback.has_delay_ms()) {
+    estimator_.OnDelay(now_, Direction::kOut, peer, feedback.delay_ms() * 1ms);
+  }
   if (feedback.granted_bytes() < out->granted_bytes) return;
   out->granted_bytes = feedback.granted_bytes();
   peers_[peer].ingress_bytes_per_s =
