@@ -156,6 +156,18 @@ TEST(Recovery, DropsItsOwnVoteForALostPayloadIfOthersProveItUnchosen) {
   EXPECT_EQ(cluster[2].pinned_payload(), std::nullopt);
 }
 
+TEST(Recovery, SurvivesAPowerCutThatDamagesTheOnlyCopyOfAnUnchosenPayload) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.hub(0).lacks = cluster.hub(1).lacks = {7};
+  cluster.Propose(0, 7);
+  cluster.Run(1);
+  cluster.hub(2).lacks = {7};
+  for (const RegionId region : {0, 1, 2}) cluster.Start(region, DiskTrust::kMaybeOld);
+  cluster.Run(5);
+  for (const RegionId region : {0, 1, 2}) EXPECT_EQ(cluster[region].waiting_for(), "");
+}
+
 TEST(Recovery, AHubThatDoesNotVoteTrustsOnlyALeaderWithAMajority) {
   ScriptedCluster cluster(4, 3);
   cluster.Boot();

@@ -80,7 +80,9 @@ const proto::Proposal* Acceptor::open_vote() const {
 }
 
 Report Acceptor::OwnReport() const {
-  return {rank(), record_.incarnation(), ledger_.size(), record_.accepted()};
+  const proto::Proposal* vote = open_vote();
+  return {rank(), record_.incarnation(), ledger_.size(),
+          vote != nullptr ? *vote : proto::Proposal()};
 }
 
 std::vector<Report> Acceptor::Usable(std::vector<Report> reports) const {

@@ -62,12 +62,14 @@ void Recovery::NoticeOwnPast() {
 void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
   if (!acceptor_.replica()) return;
   acceptor_.Save();
+  InspectOwnDisk();
+  const Witness& own = witnesses_.at(acceptor_.rank());
   Message reply;
   Message::Testimony& testimony = *reply.mutable_testimony();
   testimony.set_round(request.round());
   testimony.set_process(process_);
-  testimony.set_disk(DiskOf(acceptor_.rank()));
-  if (const proto::Proposal* vote = acceptor_.open_vote()) *testimony.mutable_accepted() = *vote;
+  testimony.set_disk(own.disk);
+  *testimony.mutable_accepted() = own.report.accepted;
   acceptor_.Send(from, reply);
 }
 
@@ -87,11 +89,16 @@ void Recovery::OnTestimony(Rank from, const Message& message) {
 }
 
 void Recovery::Advance(Instant now) {
+  if (stage_ == Stage::kDone) return;
+  InspectOwnDisk();
   if (stage_ == Stage::kIntroducing && reports().size() >= acceptor_.quorum().majority()) {
     TakeIncarnation(kFirstIncarnation);
     Finish();
   }
-  if (stage_ == Stage::kLearning && Shortfall(reports()) == 0) Announce();
+  if (stage_ == Stage::kLearning && Shortfall(reports()) == 0) {
+    Announce();
+    InspectOwnDisk();
+  }
   if (stage_ == Stage::kAnnouncing) TryToAdopt();
   if (stage_ == Stage::kDone || now < poll_at_) return;
   // Those that have answered are asked again, since what they hold may stop being worth waiting
@@ -124,14 +131,21 @@ void Recovery::Finish() {
   Begin(Stage::kDone);
 }
 
-Recovery::Disk Recovery::DiskOf(Rank rank) const {
-  if (rank != acceptor_.rank()) return witnesses_.at(rank).disk;
-  if (intact_) return Message::Testimony::INTACT;
-  return acceptor_.record().blank() ? Message::Testimony::BLANK : Message::Testimony::RESTARTED;
+// A vote whose payload is gone shows that the disk is damaged. If it counted, recovery could wait
+// for ever for the payload of a manifest that was never chosen.
+void Recovery::InspectOwnDisk() {
+  const proto::Proposal* vote = acceptor_.open_vote();
+  Witness& own = witnesses_[acceptor_.rank()] = {
+      acceptor_.OwnReport(), intact_ ? Message::Testimony::INTACT : Message::Testimony::RESTARTED};
+  if (acceptor_.record().blank() || (vote != nullptr && !acceptor_.Holds(&vote->manifest()))) {
+    own.disk = Message::Testimony::BLANK;
+    own.report.accepted.Clear();
+  }
 }
 
 std::vector<Report> Recovery::reports() const {
-  std::vector<Report> out = {acceptor_.OwnReport()};
+  std::vector<Report> out;
+  out.reserve(witnesses_.size());
   for (const auto& [rank, witness] : witnesses_) out.push_back(witness.report);
   return out;
 }
@@ -139,7 +153,7 @@ std::vector<Report> Recovery::reports() const {
 std::uint32_t Recovery::Shortfall(std::span<const Report> reports) const {
   DiskCount count;
   for (const Report& report : reports) {
-    const Disk disk = DiskOf(report.rank);
+    const Disk disk = witnesses_.at(report.rank).disk;
     count.intact += disk == Message::Testimony::INTACT ? 1 : 0;
     count.restarted += disk == Message::Testimony::RESTARTED ? 1 : 0;
     count.blank += disk == Message::Testimony::BLANK ? 1 : 0;

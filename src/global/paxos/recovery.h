@@ -41,10 +41,10 @@ class Recovery {
   void Begin(Stage stage);
   void TakeIncarnation(std::uint64_t incarnation);
   void Announce();
+  void InspectOwnDisk();
   void TryToAdopt();
   void Finish();
 
-  [[nodiscard]] Disk DiskOf(Rank rank) const;
   [[nodiscard]] std::vector<Report> reports() const;
   [[nodiscard]] std::uint32_t Shortfall(std::span<const Report> reports) const;
 
@@ -54,7 +54,7 @@ class Recovery {
   bool intact_;  // Whether this process has voted, or proved its disk.
   std::uint64_t round_ = 0;
   Instant poll_at_;
-  std::map<Rank, Witness> witnesses_;        // In this round.
+  std::map<Rank, Witness> witnesses_;        // In this round, and this replica itself.
   std::map<Rank, std::uint64_t> processes_;  // The last that was heard of each replica.
 };
 
