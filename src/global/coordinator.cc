@@ -176,7 +176,7 @@ void Coordinator::CutIfDue(Instant now) {
     const proto::DeltaHeader* delta = NextDelta(region);
     if (delta != nullptr && (roster_.prompt(region) || AllOwnersHold(delta->id()))) {
       deltas.push_back(*delta);
-      on_time = on_time || delta->aimed_version() >= next_version();
+      on_time = on_time || (roster_.prompt(region) && delta->aimed_version() >= next_version());
     } else if (roster_.prompt(region) ? roster_.report(region).working()
                                       : next_version() == 1 && !roster_.report(region).current()) {
       complete = false;
@@ -313,6 +313,7 @@ void Coordinator::SendAgendas(Instant now) {
     sent_[region] = {revision_, now};
     effects_.agendas.emplace_back(region, MakeAgenda(now));
     effects_.agendas.back().second.set_to_nonce(report.nonce());
+    effects_.agendas.back().second.set_off_beat(!roster_.prompt(region) && report.current());
   }
 }
 

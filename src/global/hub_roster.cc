@@ -15,7 +15,7 @@ constexpr Duration kSilence = 1800ms;
 constexpr Duration kTimeToReport = 800ms;
 constexpr Duration kOwnStall = 500ms;
 constexpr Duration kFirstPenalty = 5s;
-constexpr Duration kLongestPenalty = 160s;
+constexpr Duration kLongestPenalty = 40s;
 // Below this share of the typical rate, sending one delta takes over two periods.
 constexpr double kThinShare = 0.28;
 constexpr std::size_t kDigestsKept = 8;

@@ -128,7 +128,7 @@ bool Contributor::SealIsDue() const {
   }
   // The agenda is out of date, and a newer one is on its way.
   if (version <= context_.ledger.version()) return false;
-  if (adopted_->number + 1 >= version) return true;
+  if (adopted_->number + 1 >= version || agenda_.off_beat()) return true;
   if (adopted_->number + 2 < version || max_staleness < kLeastStalenessToOverlap) return false;
 
   // The version before is still on the links. Seal just in time to keep them busy.
