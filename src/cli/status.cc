@@ -79,7 +79,7 @@ std::string Table(const std::vector<Json>& hubs) {
   std::size_t name_width = std::string_view("region").size();
   for (const Json& hub : hubs) name_width = std::max(name_width, Text(hub.at("region")).size());
   std::string table = fmt::format(kRow, "region", name_width, "role", "version", "age s", "round",
-                                  "sites", "link Mbit/s");
+                                  "sites", "pace Mbit/s");
   std::string notes;
   for (const Json& hub : hubs) {
     table += Row(hub, name_width);
