@@ -135,9 +135,9 @@ class Agreement::Roles {
   }
 };
 
-Agreement::Agreement(AgreementConfig config, JournalContents contents, Journal& journal,
-                     AgreementHost& host, Instant now)
-    : roles_(std::make_unique<Roles>(std::move(config), std::move(contents), journal, host, now)) {}
+Agreement::Agreement(const AgreementConfig& config, const JournalContents& contents,
+                     Journal& journal, AgreementHost& host, Instant now)
+    : roles_(std::make_unique<Roles>(config, contents, journal, host, now)) {}
 
 Agreement::~Agreement() = default;
 

@@ -39,8 +39,8 @@ struct AgreementConfig {
 class Agreement {
  public:
   // Loads `contents` into the ledger, without calling OnChosen.
-  Agreement(AgreementConfig config, JournalContents contents, Journal& journal, AgreementHost& host,
-            Instant now);
+  Agreement(const AgreementConfig& config, const JournalContents& contents, Journal& journal,
+            AgreementHost& host, Instant now);
   ~Agreement();
 
   void OnMessage(RegionId from, const proto::AgreementMessage& message, Instant now);

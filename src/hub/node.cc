@@ -55,7 +55,7 @@ Node::Node(const ClusterConfig& config, NodeOptions options, const NodePorts& po
     : nonce_(options.nonce),
       agreement_({options.self, static_cast<std::uint32_t>(config.regions.size()),
                   config.replicas(), options.nonce},
-                 std::move(options.journal), ports.journal, *this, ports.now()),
+                 options.journal, ports.journal, *this, ports.now()),
       context_{config,        options.self, agreement_.ledger(), ports.wan,
                ports.workers, ports.log,    ports.now,           [this] { awake_ = true; }},
       archive_(context_, ports.payloads),

@@ -132,4 +132,9 @@ int Main(int argc, char** argv) {
 }  // namespace
 }  // namespace headwater::sim
 
-int main(int argc, char** argv) { return headwater::sim::Main(argc, argv); }
+int main(int argc, char** argv) try {
+  return headwater::sim::Main(argc, argv);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "headwater-sim: %s\n", error.what());
+  return 1;
+}

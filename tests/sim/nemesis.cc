@@ -54,7 +54,7 @@ bool Nemesis::KillMinority() {
   const paxos::Quorum& quorum = world_.quorum();
   std::vector<RegionId> victims = quorum.replicas();
   random_.Shuffle(victims);
-  std::ranges::stable_partition(victims, [&](RegionId region) {
+  std::stable_partition(victims.begin(), victims.end(), [&](RegionId region) {
     return world_.machine(region).process->agreement().leading();
   });
   victims.resize(quorum.size() - quorum.majority());

@@ -1,5 +1,5 @@
 // The simulator's only source of chance. It avoids the standard distributions, whose results differ
-// between libraries, so that a seed replays anywhere.
+// between libraries, so that a seed outlives an upgrade.
 #pragma once
 
 #include <cstdint>
