@@ -34,11 +34,9 @@ torch.set_num_threads(options.threads)
 text, model = Text(options.text), GPT()
 optimizer, scheduler = make_optimizer(model, options.rate, options.steps)
 tokens = options.rows * CONTEXT
-site = headwater.join(  # Headwater
-    model, optimizer, options.hub, scheduler=scheduler, tokens_per_step=tokens
-)
+site = headwater.join(model, optimizer, options.hub, tokens_per_step=tokens)  # Headwater
 
-for step in range(site.first_step, options.steps):  # Headwater
+while (step := site.catch_up(scheduler)) < options.steps:  # Headwater
     due = time.monotonic() + options.step_ms / 1000
     loss = model(text.batch(options.rows, seed=zlib.crc32(f"{site.name} {step}".encode())))
     loss.backward()

@@ -31,10 +31,8 @@ class HeadwaterCallback(TrainerCallback, ExportableState):
         samples = args.train_batch_size * args.gradient_accumulation_steps * args.world_size
         options = {"tokens_per_step": samples, "state": saved.get("site"), **self._options}
         scheduler = getattr(given["lr_scheduler"], "scheduler", given["lr_scheduler"])
-        self.site = join(
-            given["model"], given["optimizer"], self._hub, scheduler=scheduler, **options
-        )
-        self._steps_ahead = max(0, self.site.first_step - state.global_step)
+        self.site = join(given["model"], given["optimizer"], self._hub, **options)
+        self._steps_ahead = max(0, self.site.catch_up(scheduler) - state.global_step)
 
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any

@@ -93,6 +93,7 @@ class Site:
             raise HeadwaterError(f"durable_within_s is {durable_within_s}; give zero or more")
         if self._final:
             return
+        self._record.add("leaving")
         error = "interrupted"
         try:
             self._before_leaving()

@@ -53,13 +53,14 @@ class Ranks:
             dist.broadcast_object_list(texts, group_src=0, group=self._control)
         return texts[0]
 
+    def most(self, number: int) -> int:
+        return self._maxima(number)[0]
+
     def agree(self, plan: Plan) -> Plan:
-        if not self._control:
-            return plan
-        votes = torch.tensor([not plan.merge, not plan.seal, plan.refused_update], device="cpu")
-        dist.all_reduce(votes, dist.ReduceOp.MAX, group=self._control)
-        no_merge, no_seal, refused_update = votes.tolist()
-        return Plan(not no_merge, not no_seal, refused_update)
+        no_merge, no_seal, refused = self._maxima(
+            not plan.merge, not plan.seal, plan.refused_update
+        )
+        return Plan(not no_merge, not no_seal, refused)
 
     def deal(self, tensors: list[SharedTensor]) -> list[Holding]:
         """Gives every value to exactly one rank, in even shares."""
@@ -89,6 +90,13 @@ class Ranks:
                 local.copy_(flat.view(local.shape))
         for send in sends:
             send.wait()
+
+    def _maxima(self, *numbers: int) -> list[int]:
+        if not self._control:
+            return list(numbers)
+        votes = torch.tensor(numbers, dtype=torch.int64, device="cpu")
+        dist.all_reduce(votes, dist.ReduceOp.MAX, group=self._control)
+        return votes.tolist()
 
     def _holding(self, tensor: SharedTensor) -> Holding:
         whole = tensor.whole

@@ -47,9 +47,21 @@ class TorchSite(Site):
         self._hooks: list[torch.utils.hooks.RemovableHandle] = []
         super().__init__(native, settings, overlap=True, rank=ranks.rank, ranks=ranks.count)
         self._push()
-        self.first_step = int(ranks.first_ranks(str(self.progress.steps)))
+        self.first_step = ranks.most(self.progress.steps)
         self._hooks += [optimizer.register_step_pre_hook(before) for optimizer in optimizers]
         self._hooks.append(optimizers[-1].register_step_post_hook(after))
+
+    def catch_up(self, scheduler: LRScheduler) -> int:
+        """Steps `scheduler` forward if it is behind the run, and returns its step.
+
+        Call it once for a late start, or before each step to keep a slow site in line too. Under
+        torchrun, call it on every rank.
+        """
+        with self._timed(), warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
+            for _ in range(scheduler.last_epoch, self._ranks.most(self.progress.steps)):
+                scheduler.step()
+        return scheduler.last_epoch
 
     def close(self) -> None:
         for hook in self._hooks:
@@ -103,7 +115,6 @@ def join(
     hub: str | None = None,
     *,
     tokens_per_step: int = 1,
-    scheduler: LRScheduler | None = None,
     credentials: FilePath | None = None,
     name: str | None = None,
     state: Mapping[str, object] | None = None,
@@ -120,7 +131,6 @@ def join(
         hub: "host:port". The default is $HEADWATER_HUB.
         tokens_per_step: Of the whole site. It weights this site against the others, so all must
             count in the same unit. The default weights them by their steps.
-        scheduler: Is stepped forward to the run's progress, once for each optimizer step.
         credentials: A PEM file. The default is $HEADWATER_CREDENTIALS, or else
             ~/.config/headwater/site.pem.
         name: Unique in the region. The default is $HEADWATER_SITE, or else the name in the
@@ -141,8 +151,6 @@ def join(
     settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
     site = TorchSite(model, unwrapped, ranks, settings)
     site.tokens_per_step = tokens_per_step
-    if scheduler is not None:
-        _advance(scheduler, site.first_step)
     return site
 
 
@@ -153,13 +161,6 @@ def _innermost(optimizer: object) -> Optimizer:
     if not isinstance(optimizer, Optimizer):
         raise HeadwaterError(f"optimizer is a {type(optimizer).__name__}; give a torch optimizer")
     return optimizer
-
-
-def _advance(scheduler: LRScheduler, step: int) -> None:
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
-        for _ in range(scheduler.last_epoch, step):
-            scheduler.step()
 
 
 def _clear_broken_state(optimizers: Sequence[Optimizer]) -> None:

@@ -187,8 +187,8 @@ def test_a_late_site_lines_up_its_schedule(run):
     model = nn.Linear(8, 8)
     optimizer = torch.optim.SGD(model.parameters(), 1.0)
     scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: step)
-    site = run.join(headwater.join, model, optimizer, scheduler=scheduler)
-    assert optimizer.param_groups[0]["lr"] == site.first_step >= 20
+    site = run.join(headwater.join, model, optimizer)
+    assert site.catch_up(scheduler) == optimizer.param_groups[0]["lr"] >= site.first_step >= 20
 
 
 def test_an_export_loads_into_the_model_and_starts_a_new_run(run, tmp_path):
