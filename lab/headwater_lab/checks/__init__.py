@@ -46,10 +46,12 @@ def violations_in(record: Record) -> list[dict[str, str]]:
 
 def unchecked_in(record: Record) -> list[str]:
     """What this record can't show, so that its silence isn't taken for a pass."""
+    overflowed = record.wan and record.wan[-1]["overflowed"]
     notes = {
         "P2 from the model's bytes, which needs synthetic sites and a snapshot": record.marks,
         "P2's look-ups by id, since no hub answered at the end": only(record.lookups, "lookup"),
         "P6's loss spike, since this model has no loss": record.losses,
         "P8, since the run was on loopback": record.wan,
+        "the links as specified, since the emulator fell behind and lost packets": not overflowed,
     }
     return [note for note, evidence in notes.items() if not evidence]
