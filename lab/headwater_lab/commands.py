@@ -10,7 +10,7 @@ from pathlib import Path
 from headwater_lab.errors import RunError, UsageError
 from headwater_lab.folder import RunFolder
 from headwater_lab.network import Place
-from headwater_lab.process import URGENT, Argument, Process, Programs, call, command_line, flags
+from headwater_lab.process import YIELDING, Argument, Process, Programs, call, command_line, flags
 from headwater_lab.scenario import BLOCK_VALUES, Region, Scenario, Site
 from headwater_lab.toml_text import toml_of
 
@@ -56,12 +56,12 @@ class Commands:
         disk, runtime = self.folder.disk(region), self.runtime(region)
         options = flags(region=region.name, data=disk, runtime=runtime)
         command: list[Argument] = [self.programs["headwater"], "serve", self.folder.cluster]
-        return self._process(region.hub, region, [*command, *options], urgent=True)
+        return self._process(region.hub, region, [*command, *options])
 
     def observer(self, region: Region) -> Process:
         options = flags(record=self.folder.observer_record(region), poll_ms=40)
         command = [*self._client("headwater-observer", region), *options, *self._snapshots(region)]
-        return self._process(f"observer:{region.name}", region, command, urgent=True)
+        return self._process(f"observer:{region.name}", region, command)
 
     def lookup(self, region: Region, deltas: Path) -> Process:
         options = flags(record=self.folder.lookups, lookup=deltas)
@@ -138,10 +138,9 @@ class Commands:
         name: str,
         region: Region,
         command: list[Argument],
-        urgent: bool = False,
         environment: Mapping[str, str] | None = None,
     ) -> Process:
-        enter = (*(URGENT if urgent else ()), *self.places[region.index].enter)
+        enter = (*(YIELDING if name.startswith("site:") else ()), *self.places[region.index].enter)
         return Process(command_line(command, enter), self.folder.log(name), environment or {})
 
     def _cluster_file(self) -> str:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from headwater_lab.errors import RunError
 from headwater_lab.folder import RunFolder
-from headwater_lab.process import URGENT, Programs, command_line, flags, last_words
+from headwater_lab.process import Programs, command_line, flags, last_words
 from headwater_lab.scenario import Link, Scenario
 
 HUB_PORT = 7400
@@ -38,7 +38,7 @@ class Emulator:
         self._log = folder.log("wan")
         with self._log.open("ab") as log:
             self._child = subprocess.Popen(
-                command_line([programs["headwater-wan"], *options], URGENT),
+                command_line([programs["headwater-wan"], *options]),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=log,

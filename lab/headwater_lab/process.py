@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,7 +15,8 @@ from headwater_lab.errors import UsageError
 Argument = str | Path | int | float
 
 # Hubs and the network have machines of their own in reality, so trainers must not starve them.
-URGENT = ("nice", "-n", "-10")
+PRIORITY_GAP = 10
+YIELDING = ("nice", "-n", str(PRIORITY_GAP))
 # The signal comes when the starting thread ends, so a thread must outlive what it starts.
 TIED_TO_LAB = ("setpriv", "--pdeathsig", "KILL")
 
@@ -34,6 +35,18 @@ class Programs:
         if not found:
             raise UsageError(f"{name} was not found; run `make build`, or give its folder as --bin")
         return Path(found).absolute()
+
+
+@contextlib.contextmanager
+def raised_priority() -> Iterator[None]:
+    """Where that is allowed, puts YIELDING children level with the machine's other work."""
+    before = os.nice(0)
+    with contextlib.suppress(PermissionError):
+        os.nice(-PRIORITY_GAP)
+    try:
+        yield
+    finally:
+        os.nice(before - os.nice(0))
 
 
 def flags(**values: Argument) -> list[str]:

@@ -85,7 +85,12 @@ class Record:
 
     @cached_property
     def history(self) -> History:
-        return History(self.scenario, self.actions, (self.begin, self.end))
+        leaving = [
+            line | {"event": "process", "name": site.name, "state": "leaving"}
+            for site, lines in self.sites.items()
+            for line in only(lines, "leaving")
+        ]
+        return History(self.scenario, _in_order(self.actions + leaving), (self.begin, self.end))
 
     def at(self, t: float) -> str:
         return f"{t - self.begin:.1f} s"

@@ -16,13 +16,14 @@ from headwater_lab.faults import DOWN, RUNNING, conditions_under
 from headwater_lab.folder import RunFolder
 from headwater_lab.lines import append_line
 from headwater_lab.network import Emulator, NoNamespacesError, loopback_places
-from headwater_lab.process import Programs
+from headwater_lab.process import Programs, raised_priority
 from headwater_lab.scenario import Scenario
 from headwater_lab.scenario_file import NETWORK_EVENTS
 from headwater_lab.schedule import Say, Schedule
 from headwater_lab.watch import Watch
 
 TICK_S = 0.05
+STALL_S = 2.0
 START_S = 90.0
 LOOKUP_S = 5.0
 LAST_VERSION_S = 15.0
@@ -42,6 +43,7 @@ def run_scenario(scenario: Scenario, folder: RunFolder, options: RunOptions) -> 
     folder.scenario.write_text(json.dumps(scenario.source, indent=1))
     try:
         with ExitStack() as stack:
+            stack.enter_context(raised_priority())
             runtime = tempfile.TemporaryDirectory(prefix="headwater-lab-", dir="/dev/shm")
             runtime_root = Path(stack.enter_context(runtime))
             if emulator := _start_emulator(scenario, folder, options):
@@ -132,6 +134,8 @@ class _Run:
                 progress_at_s += self._options.progress_every_s
                 self._options.say(f"{elapsed_s:5.0f} s  {self._progress()}")
             time.sleep(TICK_S)
+            if (tick_s := time.monotonic() - began - elapsed_s) > STALL_S:
+                append_line(self._folder.actions, "stall", seconds=tick_s)
 
     def _progress(self) -> str:
         watch = self._watch

@@ -115,9 +115,7 @@ def an_update_goes_into_two_deltas(record):
 
 @caught_by("lookups_agree")
 def a_look_up_forgets_a_verdict(record):
-    next(line for line in record.lookups if line.get("delta") == late_delta(record))["verdict"] = (
-        "pending"
-    )
+    next(line for line in record.lookups if line["delta"] == "0/1/1")["verdict"] = "pending"
 
 
 @caught_by("applied_exactly_once")

@@ -53,5 +53,8 @@ def unchecked_in(record: Record) -> list[str]:
         "P6's loss spike, since this model has no loss": record.losses,
         "P8, since the run was on loopback": record.wan,
         "the links as specified, since the emulator fell behind and lost packets": not overflowed,
+        "the events at their times, since the lab itself stalled; the machine may be overloaded": (
+            not only(record.actions, "stall")
+        ),
     }
     return [note for note, evidence in notes.items() if not evidence]
