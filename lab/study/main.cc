@@ -9,19 +9,23 @@ namespace headwater::lab {
 namespace {
 
 void DeclareRule(CLI::App& app, RuleSettings& rule) {
-  app.add_option("--bits", rule.bits, "Between regions");
+  app.add_option("--bits", rule.bits, "Between regions")
+      ->check(CLI::Range(0.05, 4.0) | CLI::IsMember({8, 32}));
   app.add_option("--version-steps", rule.version_steps)->check(CLI::Range(1.0, 1e6));
   app.add_option("--delay-steps", rule.delay_steps, "From a seal to its version")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--seal-lag-steps", rule.seal_lag_steps, "The beat's phase against the rounds")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--preview-steps", rule.preview_steps, "From a seal to its step's first shard")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--fragments", rule.fragments, "Sealed in turn")->check(CLI::Range(1, 64));
   app.add_option("--eta", rule.outer_rate, "The outer rate");
   app.add_option("--mu", rule.outer_momentum, "The outer momentum");
   app.add_option("--beta", rule.own_share, "What a region keeps of its work in flight");
-  app.add_option("--look-ahead", rule.look_ahead, "In units of eta mu^2");
+  app.add_option("--look-ahead", rule.look_ahead, "On the outer momentum");
+  app.add_option("--look-ahead-growth", rule.look_ahead_growth, "Between two versions");
   app.add_option("--pull", rule.pull, "How far a version moves a region");
   app.add_option("--round-rate", rule.round_rate, "On a regional round's step");
-  app.add_option("--round-boost", rule.round_boost, "On the running mean of those steps");
-  app.add_option("--round-momentum", rule.round_momentum, "That mean's decay");
 }
 
 void Declare(CLI::App& app, StudySettings& settings) {
@@ -38,6 +42,8 @@ void Declare(CLI::App& app, StudySettings& settings) {
   app.add_option("--decay-steps", settings.decay_steps, "When that rate reaches zero");
   app.add_option("--steps", settings.steps)->check(CLI::PositiveNumber);
   app.add_option("--round-steps", settings.round_steps)->check(CLI::PositiveNumber);
+  app.add_option("--reply-steps", settings.reply_steps, "From a round's close to its model")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--loss-every", settings.loss_every, "In steps")->check(CLI::PositiveNumber);
   app.add_flag("--synchronous", settings.synchronous, "Average gradients, at no cost in time");
   app.add_option("--threads", settings.threads)->check(CLI::Range(1, 1024));

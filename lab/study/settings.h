@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace headwater::lab {
@@ -10,17 +11,19 @@ namespace headwater::lab {
 struct RuleSettings {
   double bits = 4;
   double version_steps = 27;
-  double delay_steps = 30;    // From a seal until every region holds its version.
+  double seal_lag_steps = 1;  // Seals come this long after each multiple of version_steps.
+  double delay_steps = 30;    // From a seal until its version is acknowledged.
+  // From a seal until regions see the first shard of its step. The others follow evenly over
+  // version_steps. Without it, they see all of it when it is acknowledged.
+  std::optional<double> preview_steps;
   std::size_t fragments = 1;  // Parts of the model that are sealed in turn.
   float outer_rate = 0.5F;
   float outer_momentum = 0.9F;
   float own_share = 0.7F;
-  float look_ahead = 1;  // In units of outer_rate * outer_momentum^2.
-  float pull = 1;  // How far a version moves a region towards its prediction.
-  // A round moves the region by round_rate * its step + round_boost * the steps' running mean.
-  float round_rate = 1;
-  float round_boost = 0;
-  float round_momentum = 0.9F;
+  float look_ahead = 0.405F;    // On the outer momentum.
+  float look_ahead_growth = 0;  // What it gains from one version to the next.
+  float pull = 1;               // How far a version moves a region towards its prediction.
+  float round_rate = 1;         // On each regional round's step.
 };
 
 struct StudySettings {
@@ -33,6 +36,7 @@ struct StudySettings {
   double decay_steps = 0;
   int steps = 1200;
   int round_steps = 4;
+  int reply_steps = 1;  // From a round's close until sites have its model.
   int loss_every = 48;
   bool synchronous = false;
   std::size_t threads = 1;

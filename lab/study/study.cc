@@ -39,15 +39,11 @@ class Study {
   std::vector<LossPoint> RunRule() {
     UpdateRule rule(settings_.rule, initial_, RegionShares(), settings_.threads);
     for (int now = settings_.round_steps; now <= settings_.steps; now += settings_.round_steps) {
-      ForEachSite([&](Site& site) { TrainUntil(now, rule.regional(site.data.part), site); });
-      rule.ForEachRun([&](Range run) {
-        for (std::size_t region = 0; region < settings_.sites.size(); ++region) {
-          std::vector<float> step = MeanStep(region, rule.regional(region), run);
-          rule.Fold(region, run, step);
-        }
+      ForEachSite([&](Site& site) { TrainRound(now, rule.regional(site.data.part), site); });
+      rule.CloseRound(now, [&](std::size_t region, Range run) {
+        return MeanStep(region, rule.regional(region), run);
       });
-      rule.AdvanceTo(now);
-      if (!Record(now, rule.acknowledged_at(), rule.global())) break;
+      if (!Record(now, rule.acknowledged_at(), rule.acknowledged())) break;
     }
     return curve_;
   }
@@ -93,14 +89,25 @@ class Study {
     return shares;
   }
 
-  void TrainUntil(int now, const Floats& regional, Site& site) const {
+  // The site trains on until its region's model comes, and keeps what it did meanwhile.
+  void TrainRound(int end, const Floats& regional, Site& site) const {
+    const int start = end - settings_.round_steps;
+    Floats correction(regional.size());
+    Subtract(regional, site.values, correction);
+    const int early = TrainUntil(std::min(end, start + settings_.reply_steps), site);
+    AddScaled(correction, 1, site.values);
+    site.fresh_steps = early + TrainUntil(end, site);
+  }
+
+  // Returns how many steps that took.
+  int TrainUntil(int now, Site& site) const {
     Network network(architecture_);
-    site.values = regional;
     for (int left = site.AdvanceTo(now); left > 0; --left) {
       network.Forward(site.values, corpus_.TrainingBatch(site.data, site.random));
       network.Backward(site.values,
                        site.optimizer.Step(schedule_.RateAt(site.steps - left), site.values));
     }
+    return site.fresh_steps;
   }
 
   [[nodiscard]] std::vector<float> MeanStep(std::size_t region, const Floats& regional,

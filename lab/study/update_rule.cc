@@ -1,6 +1,8 @@
 #include "study/update_rule.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "model/parallel.h"
 #include "numeric/codec.h"
@@ -9,11 +11,15 @@
 namespace headwater::lab {
 namespace {
 
-constexpr std::uint64_t kMostRunValues = 32'768;
+constexpr std::uint64_t kShards = 256;
+// Small models get fewer shards than in the product, so that they show the codec of large ones.
+constexpr std::uint64_t kLeastShardValues = 64 * kBlockValues;
 
-// Moves from `values` to `decoded` what the codec can carry.
-void Quantize(double bits, std::span<float> values, std::span<float> decoded) {
+// Takes from `values` what the codec can carry.
+std::vector<float> Quantize(double bits, std::vector<float>& values) {
+  std::vector<float> decoded(values.size());
   AddDecoded(Encode(Codec{bits}, values), 1, decoded);
+  return decoded;
 }
 
 }  // namespace
@@ -21,79 +27,97 @@ void Quantize(double bits, std::span<float> values, std::span<float> decoded) {
 UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
                        const std::vector<float>& shares, std::size_t threads)
     : settings_(settings),
+      shares_(shares),
       threads_(threads),
-      global_(weights),
-      velocity_(weights.size()),
-      uncombined_(weights.size()) {
-  for (std::uint64_t first = 0; first < weights.size(); first += kMostRunValues) {
-    runs_.push_back({first, std::min(kMostRunValues, weights.size() - first)});
-  }
-  for (const float share : shares) {
-    regions_.push_back({share, weights, Floats(weights.size()), Floats(weights.size())});
-  }
-}
-
-void UpdateRule::Fold(std::size_t region, Range run, std::span<float> step) {
-  Region& hub = regions_[region];
-  const std::span<float> velocity = run.Of(hub.velocity);
-  Scale(settings_.round_momentum, velocity);
-  AddScaled(step, 1 - settings_.round_momentum, velocity);
-  Scale(settings_.round_rate, step);
-  AddScaled(velocity, settings_.round_boost, step);
-  AddScaled(step, 1, run.Of(hub.weights));
-  AddScaled(step, 1, run.Of(hub.unsealed));
-}
-
-void UpdateRule::AdvanceTo(double now) {
-  const double gap = settings_.version_steps / static_cast<double>(settings_.fragments);
-  while (static_cast<double>(seals_ + 1) * gap <= now) {
-    const Floats zeros(global_.size());
-    Pending& pending = pending_.emplace_back(
-        Pending{static_cast<double>(seals_ + 1) * gap + settings_.delay_steps,
-                seals_ % settings_.fragments, zeros, std::vector(regions_.size(), zeros)});
-    ForEachRunOf(pending.fragment, [&](Range run) { Seal(pending, run); });
-    ++seals_;
-  }
-  while (!pending_.empty() && pending_.front().due <= now) {
-    const Pending pending = std::move(pending_.front());
-    pending_.pop_front();
-    ForEachRunOf(pending.fragment, [&](Range run) { Adopt(pending, run); });
-    acknowledged_at_ = pending.due;
+      regional_(shares.size(), weights),
+      acknowledged_(weights) {
+  const std::uint64_t most =
+      std::max(kLeastShardValues, weights.size() / kShards / kBlockValues * kBlockValues);
+  for (std::uint64_t first = 0; first < weights.size(); first += most) {
+    const Range run{first, std::min(most, weights.size() - first)};
+    const double position = static_cast<double>(first) / static_cast<double>(weights.size());
+    const auto fragments = static_cast<double>(settings.fragments);
+    const double turn = (std::floor(position * fragments) + 1) / fragments;
+    const double preview =
+        settings.preview_steps.value_or(INFINITY) + position * settings.version_steps;
+    const Values zeros(run.count);
+    shards_.push_back({.run = run,
+                       .next_seal = settings.seal_lag_steps + turn * settings.version_steps,
+                       .seen_after = std::min(preview, settings.delay_steps),
+                       .weights = Values(run.Of(weights).begin(), run.Of(weights).end()),
+                       .velocity = zeros,
+                       .uncombined = zeros,
+                       .unsealed = std::vector(shares.size(), zeros)});
   }
 }
 
-void UpdateRule::ForEachRun(const std::function<void(Range)>& work) const {
-  ParallelFor(threads_, runs_.size(), [&](std::size_t index) { work(runs_[index]); });
-}
-
-void UpdateRule::ForEachRunOf(std::size_t fragment, const std::function<void(Range)>& work) const {
-  ParallelFor(threads_, runs_.size(), [&](std::size_t index) {
-    if (index % settings_.fragments == fragment) work(runs_[index]);
+void UpdateRule::CloseRound(double now, const RoundStep& round_step) {
+  const double round_steps = now - std::exchange(last_round_, now);
+  ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
+    Shard& shard = shards_[index];
+    std::vector<Values> steps;
+    steps.reserve(shares_.size());
+    while (steps.size() < shares_.size()) steps.push_back(round_step(steps.size(), shard.run));
+    AdvanceTo(shard, std::nextafter(now, 0.0));
+    for (std::size_t region = 0; region < shares_.size(); ++region) {
+      Fold(shard, region, round_steps, steps[region]);
+    }
+    AdvanceTo(shard, now);
   });
 }
 
-void UpdateRule::Seal(Pending& pending, Range run) {
-  for (std::size_t region = 0; region < regions_.size(); ++region) {
-    const std::span<float> delta = run.Of(pending.deltas[region]);
-    Quantize(settings_.bits, run.Of(regions_[region].unsealed), delta);
-    AddScaled(delta, regions_[region].share, run.Of(uncombined_));
-  }
-  Quantize(settings_.bits, run.Of(uncombined_), run.Of(pending.step));
+double UpdateRule::acknowledged_at() const {
+  return std::ranges::max_element(shards_, {}, &Shard::acknowledged_at)->acknowledged_at;
 }
 
-void UpdateRule::Adopt(const Pending& pending, Range run) {
-  const float rate = settings_.outer_rate;
-  const float momentum = settings_.outer_momentum;
-  OuterStep(run.Of(pending.step), rate, momentum, run.Of(velocity_), run.Of(global_));
-  for (std::size_t region = 0; region < regions_.size(); ++region) {
-    std::vector<float> weights(run.Of(global_).begin(), run.Of(global_).end());
-    AddScaled(run.Of(velocity_), settings_.look_ahead * rate * momentum * momentum, weights);
-    AddScaled(run.Of(regions_[region].unsealed), settings_.own_share, weights);
-    for (const Pending& later : pending_) {
-      AddScaled(run.Of(later.deltas[region]), settings_.own_share, weights);
+void UpdateRule::Fold(Shard& shard, std::size_t region, double round_steps, const Values& step) {
+  const std::span<float> regional = shard.run.Of(regional_[region]);
+  const auto age = static_cast<float>(round_steps / settings_.version_steps);
+  AddScaled(shard.velocity, settings_.look_ahead_growth * age, regional);
+  AddScaled(step, settings_.round_rate, regional);
+  AddScaled(step, settings_.round_rate, shard.unsealed[region]);
+}
+
+void UpdateRule::AdvanceTo(Shard& shard, double now) {
+  while (shard.next_seal <= now) Seal(shard);
+  while (!shard.unseen.empty() && shard.unseen.front().sealed_at + shard.seen_after <= now) {
+    See(shard);
+  }
+  for (auto& waiting = shard.unacknowledged;
+       !waiting.empty() && waiting.front().sealed_at + settings_.delay_steps <= now;
+       waiting.pop_front()) {
+    std::ranges::copy(waiting.front().values, shard.run.Of(acknowledged_).begin());
+    shard.acknowledged_at = waiting.front().sealed_at + settings_.delay_steps;
+  }
+}
+
+void UpdateRule::Seal(Shard& shard) const {
+  Flight flight{.sealed_at = shard.next_seal};
+  for (std::size_t region = 0; region < shares_.size(); ++region) {
+    flight.deltas.push_back(Quantize(settings_.bits, shard.unsealed[region]));
+    AddScaled(flight.deltas.back(), shares_[region], shard.uncombined);
+  }
+  flight.values = Quantize(settings_.bits, shard.uncombined);
+  shard.unseen.push_back(std::move(flight));
+  shard.next_seal += settings_.version_steps;
+}
+
+void UpdateRule::See(Shard& shard) {
+  OuterStep(shard.unseen.front().values, settings_.outer_rate, settings_.outer_momentum,
+            shard.velocity, shard.weights);
+  shard.unacknowledged.push_back({shard.unseen.front().sealed_at, {}, shard.weights});
+  shard.unseen.pop_front();
+
+  for (std::size_t region = 0; region < shares_.size(); ++region) {
+    Values predicted = shard.weights;
+    AddScaled(shard.velocity, settings_.look_ahead, predicted);
+    AddScaled(shard.unsealed[region], settings_.own_share, predicted);
+    for (const Flight& flight : shard.unseen) {
+      AddScaled(flight.deltas[region], settings_.own_share, predicted);
     }
-    Scale(1 - settings_.pull, run.Of(regions_[region].weights));
-    AddScaled(weights, settings_.pull, run.Of(regions_[region].weights));
+    const std::span<float> regional = shard.run.Of(regional_[region]);
+    Scale(1 - settings_.pull, regional);
+    AddScaled(predicted, settings_.pull, regional);
   }
 }
 

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <span>
 #include <vector>
 
 #include "base/floats.h"
@@ -14,54 +13,55 @@ namespace headwater::lab {
 
 class UpdateRule {
  public:
+  // A region's mean step in a round, for the values of a run. Called on several threads.
+  using RoundStep = std::function<std::vector<float>(std::size_t region, Range run)>;
+
   // `shares` are the regions' parts of all tokens, and sum to 1.
   UpdateRule(const RuleSettings& settings, const Floats& weights, const std::vector<float>& shares,
              std::size_t threads);
 
-  // Takes a round's mean step of `region`, for the values of `run`, and uses it up.
-  void Fold(std::size_t region, Range run, std::span<float> step);
-  // Seals and adopts whatever is due at `now`.
-  void AdvanceTo(double now);
+  // Closes a round in every region at `now`, after all that the hubs did since the last one.
+  void CloseRound(double now, const RoundStep& round_step);
 
-  // Calls `work` for every run of the model, on several threads.
-  void ForEachRun(const std::function<void(Range)>& work) const;
-
-  [[nodiscard]] const Floats& regional(std::size_t region) const {
-    return regions_[region].weights;
-  }
-  [[nodiscard]] const Floats& global() const { return global_; }
-  // When the newest version was acknowledged.
-  [[nodiscard]] double acknowledged_at() const { return acknowledged_at_; }
+  [[nodiscard]] const Floats& regional(std::size_t region) const { return regional_[region]; }
+  [[nodiscard]] const Floats& acknowledged() const { return acknowledged_; }
+  [[nodiscard]] double acknowledged_at() const;
 
  private:
-  struct Region {
-    float share = 0;
-    Floats weights;
-    Floats unsealed;
-    Floats velocity;
+  using Values = std::vector<float>;
+
+  // One seal's work on one shard.
+  struct Flight {
+    double sealed_at = 0;
+    std::vector<Values> deltas;
+    Values values;  // The step, and the global weights once regions have seen it.
   };
-  // A fragment's step, on its way. The vectors are as long as the model.
-  struct Pending {
-    double due = 0;
-    std::size_t fragment = 0;
-    Floats step;
-    std::vector<Floats> deltas;
+  // The shards never depend on each other.
+  struct Shard {
+    Range run;
+    double next_seal = 0;
+    double seen_after = 0;
+    double acknowledged_at = 0;
+    Values weights;
+    Values velocity;
+    Values uncombined;             // What the steps' codec has missed so far.
+    std::vector<Values> unsealed;  // Of each region.
+    std::deque<Flight> unseen;
+    std::deque<Flight> unacknowledged;
   };
 
-  void ForEachRunOf(std::size_t fragment, const std::function<void(Range)>& work) const;
-  void Seal(Pending& pending, Range run);
-  void Adopt(const Pending& pending, Range run);
+  void Fold(Shard& shard, std::size_t region, double round_steps, const Values& step);
+  void AdvanceTo(Shard& shard, double now);
+  void Seal(Shard& shard) const;
+  void See(Shard& shard);
 
   RuleSettings settings_;
+  std::vector<float> shares_;
   std::size_t threads_;
-  std::vector<Range> runs_;
-  std::vector<Region> regions_;
-  Floats global_;
-  Floats velocity_;
-  Floats uncombined_;  // What the steps' codec has missed so far.
-  std::deque<Pending> pending_;
-  std::size_t seals_ = 0;
-  double acknowledged_at_ = 0;
+  std::vector<Shard> shards_;
+  std::vector<Floats> regional_;
+  Floats acknowledged_;
+  double last_round_ = 0;
 };
 
 }  // namespace headwater::lab

@@ -10,29 +10,48 @@ namespace {
 TEST(UpdateRuleTest, FollowsTheRuleWithADeltaInFlight) {
   const RuleSettings settings{.bits = 32,
                               .version_steps = 1,
+                              .seal_lag_steps = 0,
                               .delay_steps = 1,
                               .outer_rate = 0.5F,
                               .outer_momentum = 0.5F,
                               .own_share = 0.25F,
-                              .look_ahead = 2};
+                              .look_ahead = 0.25F};
   UpdateRule rule(settings, Floats(kBlockValues), {0.75F, 0.25F}, 1);
   const auto round = [&](double now, float first, float second) {
-    for (std::size_t region = 0; region < 2; ++region) {
-      std::vector<float> step(kBlockValues, region == 0 ? first : second);
-      rule.Fold(region, {0, kBlockValues}, step);
-    }
-    rule.AdvanceTo(now);
+    rule.CloseRound(now, [&](std::size_t region, Range run) {
+      return std::vector<float>(run.count, region == 0 ? first : second);
+    });
   };
 
   round(1, 4, 20);
-  EXPECT_EQ(rule.global()[0], 0);
+  EXPECT_EQ(rule.acknowledged()[0], 0);
   EXPECT_EQ(rule.regional(1)[0], 20);
 
-  // The first step is 8, so G = 0.5 (8 + 0.5 * 8), and the look-ahead is 2 * 0.5 * 0.25 * 8.
+  // The first step is 8, so G = 0.5 (8 + 0.5 * 8), and the look-ahead is 0.25 * 8.
   round(2, 12, 0);
-  EXPECT_EQ(rule.global()[0], 6);
+  EXPECT_EQ(rule.acknowledged()[0], 6);
   EXPECT_EQ(rule.regional(0)[0], 6 + 2 + 0.25 * 12);
   EXPECT_EQ(rule.regional(1)[0], 6 + 2);
+}
+
+TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {
+  const RuleSettings settings{.bits = 32,
+                              .version_steps = 4,
+                              .seal_lag_steps = 0,
+                              .delay_steps = 6,
+                              .preview_steps = 1,
+                              .outer_rate = 1,
+                              .outer_momentum = 0,
+                              .look_ahead = 0};
+  UpdateRule rule(settings, Floats(1024 * kBlockValues), {0.5F, 0.5F}, 1);
+  for (const double now : {4, 7}) {
+    rule.CloseRound(now, [&](std::size_t region, Range run) {
+      return std::vector<float>(run.count, now == 4 && region == 0 ? 2 : 0);
+    });
+  }
+  EXPECT_EQ(rule.regional(1).front(), 1);
+  EXPECT_EQ(rule.regional(1).back(), 0);
+  EXPECT_EQ(rule.acknowledged().front(), 0);
 }
 
 TEST(StudyTest, LearnsAndDoesNotDependOnTheThreads) {
