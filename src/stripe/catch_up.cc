@@ -90,6 +90,10 @@ void CatchUp::Reconsider(std::uint64_t first_missing) {
            });
   };
 
+  // A newer checkpoint may always look a little cheaper, and chasing them would never end. The
+  // first shard may be slow to come, since it queues behind those that were asked for before.
+  const bool committed = checkpoint_ && (archive_.Find(checkpoint_->id.name) != nullptr ||
+                                         context_.now() - kRenewLease > behind_since_);
   double least = on_offer(first_missing) ? MissingStepBytes(first_missing)
                                          : std::numeric_limits<double>::infinity();
   std::optional<WantedPayload> best;
@@ -99,9 +103,7 @@ void CatchUp::Reconsider(std::uint64_t first_missing) {
       const WantedPayload checkpoint{CheckpointId(context_.ledger, offer.version()),
                                      offer.payload()};
       if (FromProto(offer.payload().name()) != checkpoint.id.name) continue;
-      // A newer one may always look a little cheaper, and chasing them would never end.
-      if (checkpoint_ && checkpoint_->id.name == checkpoint.id.name &&
-          archive_.Find(checkpoint.id.name) != nullptr) {
+      if (committed && checkpoint_->id.name == checkpoint.id.name) {
         checkpoint_ = checkpoint;
         return;
       }
