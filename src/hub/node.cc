@@ -185,7 +185,10 @@ void Node::OnApplied() {
   const Version& version = applier_.applied().value();
   applied_at_ = context_.now();
   if (version.number == context_.ledger.version()) {
-    context_.log.info("version {} {}", version.number, version.digest.Hex());
+    const proto::Manifest manifest = context_.ledger.at(context_.ledger.IndexOf(version.number));
+    context_.log.info("version {} {}: {:.1f} steps, drift {:.2g} of a peak of {:.2g}",
+                      version.number, version.digest.Hex(), manifest.steps(),
+                      manifest.drift().recent(), manifest.drift().peak());
   }
   AdoptIfServing();
 }
