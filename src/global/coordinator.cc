@@ -196,7 +196,9 @@ void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
   cut.set_serial(++last_serial_);
   cut.set_version(next_version());
   for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
-  for (const float share : Shares(deltas, cut.version())) cut.add_shares(share);
+  const std::vector<float> shares = Shares(deltas, cut.version());
+  cut.mutable_shares()->Add(shares.begin(), shares.end());
+  *cut.mutable_rule() = OuterRuleFor(config_, StepsIn(deltas, shares));
   cut.mutable_owners()->Add(plan_.begin(), plan_.end());
   cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
   cut_by_.reset();
@@ -241,11 +243,12 @@ proto::Manifest Coordinator::StepManifest(const OpenCut& cut, proto::PayloadRef 
     judgement.set_base(delta.base());
     judgement.set_tokens(delta.tokens());
     judgement.set_share(share);
-    manifest.set_steps(manifest.steps() + share * delta.steps());
+
     steps.push_back(delta.steps());
     drifts.push_back(delta.drift());
   }
-  *manifest.mutable_rule() = OuterRuleFor(config_, manifest.steps());
+  manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
+  *manifest.mutable_rule() = cut.cut().rule();
   *manifest.mutable_drift() = FollowDrift(drift_, Median(drifts), Median(steps));
   return manifest;
 }

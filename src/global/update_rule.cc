@@ -37,6 +37,17 @@ std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint6
   return shares;
 }
 
+float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares) {
+  float steps = 0;
+  for (std::size_t index = 0; index < deltas.size(); ++index)
+    steps += shares[index] * deltas[index].steps();
+  return steps;
+}
+
+float LookAhead(const proto::OuterRule& rule) {
+  return rule.rate() * rule.momentum() * rule.momentum();
+}
+
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, double steps) {
   // Through 0.3 at 8 steps and 0.5 at 32.
   const double rate = std::clamp(0.3 * std::pow(steps / 8, 0.368), 0.1, 0.6);

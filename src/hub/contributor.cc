@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "global/open_cut.h"
 #include "global/update_rule.h"
 
 namespace headwater {
@@ -20,6 +21,7 @@ constexpr std::uint64_t kLeastStalenessToOverlap = 3;
 constexpr std::size_t kMostUnjudged = 2;
 constexpr int kMostReported = 8;
 constexpr Duration kWatchEvery = 20ms;
+constexpr Duration kPreviewEvery = 100ms;
 constexpr Duration kAdoptAgain = 200ms;
 // How long the others wait for a region's first round.
 constexpr Duration kTimeToStart = 5s;
@@ -38,6 +40,7 @@ Contributor::Contributor(const Context& context, std::uint64_t nonce, RegionalTi
 
 void Contributor::OnAgenda(const proto::Agenda& agenda) {
   agenda_ = agenda;
+  preview_due_ = may_preview_;
   seal_at_ = context_.now() + std::chrono::milliseconds(agenda.seal_in_ms());
   scatter_.Follow(agenda_);
 }
@@ -73,10 +76,12 @@ void Contributor::Adopt() {
     settled_by_.erase(settled_by_.begin());
   }
   if (!adopted_ && version->number == 0) working_until_ = context_.now() + kTimeToStart;
+  const proto::Manifest manifest = ledger.at(ledger.IndexOf(version->number));
   const DeltaMaker::Adoption adoption{
       .version = *version,
       .progress = ledger.ProgressAt(version->number),
-      .rule = ledger.at(ledger.IndexOf(version->number)).rule(),
+      .step = FromProto(manifest.payload().name()),
+      .rule = manifest.rule(),
       .settled_sequence = settled_sequence_,
       .next_parent = std::max(newest + 1, agenda_.next_version()) - 1,
       .granted = incarnation_ != 0};
@@ -88,6 +93,7 @@ void Contributor::Adopt() {
           adopted_.reset();
           adopt_at_ = context_.now() + kAdoptAgain;
         }
+        may_preview_ = may_preview_ || adopted.done;
         if (!adopted.withdrawn) return;
         context_.log.warn("rebased from version {} onto {}", adopted.withdrawn->base, number);
         Announce(*adopted.withdrawn).set_withdrawn(true);
@@ -96,6 +102,7 @@ void Contributor::Adopt() {
 
 void Contributor::Advance(bool has_leader) {
   WatchRegion();
+  Preview();
   if (has_leader && SealIsDue()) Seal();
 }
 
@@ -109,6 +116,32 @@ void Contributor::WatchRegion() {
         watching_ = false;
         if (std::exchange(open_base_, base) != base) context_.wake();
       });
+}
+
+void Contributor::OnSlice(ArrivedSlice slice) {
+  if (!may_preview_) return;
+  arrived_.push_back(std::move(slice));
+  preview_due_ = true;
+}
+
+void Contributor::Preview() {
+  if (!preview_due_ || context_.now() < preview_at_) return;
+  preview_due_ = false;
+  preview_at_ = context_.now() + kPreviewEvery;
+  std::vector<ComingStep> coming;
+  for (const proto::Cut& cut : agenda_.cuts()) {
+    ComingStep& step = coming.emplace_back(
+        ComingStep{StepName(agenda_.ballot(), cut.serial()), cut.version(), cut.rule()});
+    for (const proto::DeltaId& delta : cut.deltas()) {
+      if (delta.region() == context_.self && delta.incarnation() == incarnation_) {
+        step.own_sequence = delta.sequence();
+      }
+    }
+  }
+  context_.workers.Run(
+      Queue::kModel,
+      [this, coming = std::move(coming), chosen = agenda_.chosen_version(),
+       slices = std::exchange(arrived_, {})] { maker_.Preview(coming, chosen, slices); });
 }
 
 bool Contributor::SealIsDue() const {

@@ -21,6 +21,7 @@ class Contributor {
   void OnAgenda(const proto::Agenda& agenda);
   void OnChosen(const proto::Manifest& manifest);
   void OnWant(RegionId from, const proto::WantPieces& want) { scatter_.OnWant(from, want); }
+  void OnSlice(ArrivedSlice slice);
   // Moves the region onto the applied version, unless the hub is still catching up. Call only once
   // the hub may show versions.
   void Adopt();
@@ -32,6 +33,7 @@ class Contributor {
 
  private:
   void WatchRegion();
+  void Preview();
   [[nodiscard]] bool SealIsDue() const;
   void Seal();
   proto::DeltaHeader& Announce(const ClosedDelta& work);
@@ -59,6 +61,11 @@ class Contributor {
   bool sealing_ = false;
   bool watching_ = false;
   Instant watch_at_;
+
+  bool may_preview_ = false;
+  bool preview_due_ = false;
+  Instant preview_at_;
+  std::vector<ArrivedSlice> arrived_;
 };
 
 }  // namespace headwater

@@ -58,7 +58,10 @@ Node::Node(const ClusterConfig& config, NodeOptions options, const NodePorts& po
                  options.journal, ports.journal, *this, ports.now()),
       context_{config,        options.self, agreement_.ledger(), ports.wan,
                ports.workers, ports.log,    ports.now,           [this] { awake_ = true; }},
-      archive_(context_, ports.payloads),
+      archive_(context_, ports.payloads,
+               [this](const Digest& step, std::uint32_t shard, Blob bytes) {
+                 contributor_.OnSlice({step, shard, std::move(bytes)});
+               }),
       chain_(context_, archive_),
       fetcher_(context_, archive_),
       catch_up_(context_, archive_, chain_),

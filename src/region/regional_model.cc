@@ -46,6 +46,10 @@ bool RegionalModel::Adopt(const std::shared_ptr<const Layout>& layout, const Ver
   return true;
 }
 
+void RegionalModel::Revise(const Predict& predict) {
+  if (adopted_) predict(vectors_.value().progress(), vectors_.value().regional());
+}
+
 void RegionalModel::Gather(std::span<const SiteUpdate> updates) {
   vectors_.value().Gather(Enter(updates));
 }

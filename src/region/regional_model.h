@@ -35,6 +35,7 @@ class RegionalModel {
   // As RegionalTier::Adopt. Returns whether it took effect, and sets `first` if P starts anew.
   bool Adopt(const std::shared_ptr<const Layout>& layout, const Version& version,
              const Progress& progress, const Predict& predict, std::optional<Publication>& first);
+  void Revise(const Predict& predict);
 
   // These three require a model. Gathered updates enter it with the next Fold.
   void Gather(std::span<const SiteUpdate> updates);

@@ -55,6 +55,11 @@ class RegionalTier {
                      const std::function<void(std::span<const float> progress,
                                               std::span<float> regional)>& predict) = 0;
 
+  // Lets `predict` rewrite parts of R between versions. Does nothing until an Adopt has taken
+  // effect.
+  virtual void Revise(const std::function<void(std::span<const float> progress,
+                                               std::span<float> regional)>& predict) = 0;
+
   // The ledger judged one of this incarnation's deltas. Comes in order of sequence.
   virtual void Judged(std::uint64_t sequence, Verdict verdict) = 0;
 };

@@ -95,6 +95,11 @@ class Service final : public SiteService, RegionDriver, SiteConnection::Owner {
     });
   }
 
+  void Revise(const RegionalModel::Predict& predict) override {
+    const std::scoped_lock lock(model_mutex_);
+    model_.Revise(predict);
+  }
+
   void Judged(std::uint64_t sequence, Verdict verdict) override {
     Tell([&](Instant) { region_.OnJudged(sequence, verdict); });
   }

@@ -56,7 +56,8 @@ Result<Shards> ReadPayload(PayloadStore& store, const PayloadId& id) {
   return payload;
 }
 
-Archive::Archive(const Context& context, PayloadStore& store) : context_(context), store_(store) {
+Archive::Archive(const Context& context, PayloadStore& store, OnSlice on_slice)
+    : context_(context), store_(store), on_slice_(std::move(on_slice)) {
   for (StoredPayload& found : store.List()) {
     const auto missing = static_cast<std::uint32_t>(std::ranges::count(found.present, false));
     const Entry& entry = entries_[found.id.name] = {found.id, std::move(found.present), missing,
@@ -83,14 +84,19 @@ void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source s
 
   context_.workers.Run(
       QueueOf(id),
-      [&store = store_, id, shard, bytes = std::move(bytes), values]() -> Status {
+      [&store = store_, id, shard, bytes, values]() -> Status {
         if (values > 0) {
           if (const auto checked = Inspect(*bytes, values); !checked.ok()) return checked.error();
         }
         return store.Put(id, shard, *bytes);
       },
-      [this, name = id.name, generation = entry.generation](const Status& status) {
-        if (!status.ok()) Fail(name, generation, status.error());
+      [this, name = id.name, generation = entry.generation, shard, bytes,
+       source](const Status& status) {
+        if (!status.ok()) {
+          Fail(name, generation, status.error());
+        } else if (source != Source::kVouched) {
+          on_slice_(name, shard, bytes);
+        }
       });
   if (--entry.missing == 0) Seal(entry);
 }

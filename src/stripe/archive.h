@@ -35,10 +35,14 @@ class Archive {
 
   enum class Source {
     kOwner,    // A slice that no digest vouches for yet. It must decode.
-    kVouched,  // Made here, or fetched against a digest.
+    kMixed,    // This hub's own slice.
+    kVouched,  // Anything else made here, or fetched against a digest.
   };
 
-  Archive(const Context& context, PayloadStore& store);
+  // `on_slice` is given each owner's slice, once it is known to decode.
+  using OnSlice = std::function<void(const Digest& step, std::uint32_t shard, Blob bytes)>;
+
+  Archive(const Context& context, PayloadStore& store, OnSlice on_slice);
 
   // Writes the shard, and seals the payload once it is whole. If the disk fails, the payload is
   // dropped, to be fetched again.
@@ -64,6 +68,7 @@ class Archive {
 
   const Context& context_;
   PayloadStore& store_;
+  OnSlice on_slice_;
   std::map<Digest, Entry> entries_;
   std::uint64_t generations_ = 0;
   std::optional<Instant> failed_at_;

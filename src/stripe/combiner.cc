@@ -109,7 +109,7 @@ void Combiner::OnMixed(const Digest& step, std::uint32_t shard, const SliceMixer
     task.mixed[shard] = false;
     return;
   }
-  archive_.Add(task.step, shard, mixed.slice, Archive::Source::kVouched);
+  archive_.Add(task.step, shard, mixed.slice, Archive::Source::kMixed);
   const Parcel parcel = ShardParcel(task.step, shard, mixed.slice, /*fetched=*/false);
   for (RegionId peer = 0; peer < context_.regions(); ++peer) {
     if (peer != context_.self) context_.wan.Send(peer, parcel);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "global/update_rule.h"
 #include "numeric/kernels.h"
@@ -9,7 +10,7 @@
 namespace headwater {
 
 DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalTier& region)
-    : config_(config), model_(model), region_(region) {}
+    : config_(config), model_(model), region_(region), predictor_(config, model) {}
 
 std::optional<DeltaMaker::Sealed> DeltaMaker::Seal(std::uint64_t version) {
   const std::optional<std::uint64_t> base = region_.OpenBase();
@@ -27,7 +28,7 @@ std::optional<DeltaMaker::Sealed> DeltaMaker::Seal(std::uint64_t version) {
   const double drift = std::sqrt(squares) / model_.norm();
   // Weights that start at zero have no size to compare with.
   sealed.drift = drift < 1 ? drift : 0;
-  in_flight_.push_back({sealed.work, sealed.pieces});
+  predictor_.AddDelta(sealed.work.sequence, sealed.work.base, sealed.pieces);
   return sealed;
 }
 
@@ -41,19 +42,19 @@ DeltaMaker::Adopted DeltaMaker::Adopt(const Adoption& adoption) {
     // The delta will be refused, so no part of it may reach a later one.
     adopted.withdrawn =
         region_.Close([](std::span<float> progress) { std::ranges::fill(progress, 0.0F); });
+    predictor_.Forget();
   }
-
-  std::erase_if(in_flight_, [&](const InFlight& delta) {
-    return delta.work.sequence <= adoption.settled_sequence ||
-           TooStale(delta.work.base, version, config_.max_staleness);
-  });
-  std::vector<Shards> in_flight;
-  for (const InFlight& delta : in_flight_) in_flight.push_back(delta.pieces);
+  predictor_.Follow(adoption.step, adoption.rule, adoption.settled_sequence);
   region_.Adopt(model_.layout(), adoption.version, adoption.progress,
-                [&](std::span<const float> progress, std::span<float> regional) {
-                  model_.Predict(adoption.rule, config_.own_share, progress, in_flight, regional);
-                });
+                std::bind_front(&Predictor::Revise, &predictor_));
   return adopted;
+}
+
+void DeltaMaker::Preview(const std::vector<ComingStep>& coming, std::uint64_t chosen_version,
+                         const std::vector<ArrivedSlice>& slices) {
+  predictor_.Expect(coming, chosen_version);
+  for (const ArrivedSlice& slice : slices) predictor_.AddSlice(slice);
+  region_.Revise(std::bind_front(&Predictor::Revise, &predictor_));
 }
 
 }  // namespace headwater

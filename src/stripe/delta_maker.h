@@ -3,12 +3,11 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 
 #include "base/config.h"
 #include "region/regional_tier.h"
-#include "stripe/global_model.h"
+#include "stripe/predictor.h"
 
 namespace headwater {
 
@@ -24,6 +23,7 @@ class DeltaMaker {
   struct Adoption {
     Version version;
     Progress progress;
+    Digest step;  // The name of the one that made it.
     proto::OuterRule rule;
     std::uint64_t settled_sequence = 0;  // Deltas up to it are in the version, or refused.
     std::uint64_t next_parent = 0;       // The earliest parent that the open delta can still have.
@@ -41,17 +41,15 @@ class DeltaMaker {
   std::optional<Sealed> Seal(std::uint64_t version);
   // Rebases first if the open delta can no longer be applied.
   Adopted Adopt(const Adoption& adoption);
+  // Brings R up to date with the steps that are on their way. Requires an Adopt that was done.
+  void Preview(const std::vector<ComingStep>& coming, std::uint64_t chosen_version,
+               const std::vector<ArrivedSlice>& slices);
 
  private:
-  struct InFlight {
-    ClosedDelta work;
-    Shards pieces;
-  };
-
   const ClusterConfig& config_;
   const GlobalModel& model_;
   RegionalTier& region_;
-  std::deque<InFlight> in_flight_;
+  Predictor predictor_;
 };
 
 }  // namespace headwater

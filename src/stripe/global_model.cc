@@ -18,6 +18,17 @@ Shards FirstPayload(const Layout& layout, std::span<const float> weights) {
   return payload;
 }
 
+void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers, Floats& scratch,
+                std::span<float> momentum, std::span<float> weights) {
+  if (buffers) {
+    AddDecoded(slice, 1, weights);
+    return;
+  }
+  scratch.assign(weights.size(), 0);
+  AddDecoded(slice, 1, scratch);
+  OuterStep(scratch, rule.rate(), rule.momentum(), momentum, weights);
+}
+
 template <typename Change>
 void GlobalModel::Become(std::uint64_t version, const Change& change) {
   std::vector<Digest> parts;
@@ -56,16 +67,10 @@ Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t ver
 void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
   HW_CHECK(version_ && step.size() == layout_->shards());
   Floats decoded;
-  Become(version_->number + 1,
-         [&](std::uint32_t shard, std::span<float> weights, std::span<float> momentum) {
-           if (layout_->holds_buffers(shard)) {
-             AddDecoded(*step[shard], 1, weights);
-             return;
-           }
-           decoded.assign(weights.size(), 0);
-           AddDecoded(*step[shard], 1, decoded);
-           OuterStep(decoded, rule.rate(), rule.momentum(), momentum, weights);
-         });
+  Become(version_->number + 1, [&](std::uint32_t shard, std::span<float> weights,
+                                   std::span<float> momentum) {
+    ApplySlice(*step[shard], rule, layout_->holds_buffers(shard), decoded, momentum, weights);
+  });
 }
 
 Shards GlobalModel::Checkpoint() const {
@@ -79,21 +84,6 @@ Shards GlobalModel::Checkpoint() const {
     payload.push_back(MakeBlob(std::move(bytes)));
   }
   return payload;
-}
-
-void GlobalModel::Predict(const proto::OuterRule& rule, float own_share,
-                          std::span<const float> progress, std::span<const Shards> in_flight,
-                          std::span<float> regional) const {
-  const float look_ahead = rule.rate() * rule.momentum() * rule.momentum();
-  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
-    const Range range = layout_->shard(shard);
-    const std::span<float> out = range.Of(regional);
-    const float share = layout_->holds_buffers(shard) ? 1 : own_share;
-    std::ranges::copy(range.Of(weights_), out.begin());
-    AddScaled(range.Of(momentum_), look_ahead, out);
-    AddScaled(range.Of(progress), share, out);
-    for (const Shards& delta : in_flight) AddDecoded(*delta[shard], share, out);
-  }
 }
 
 }  // namespace headwater

@@ -25,6 +25,10 @@ inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits
 // Version 0's payload.
 Shards FirstPayload(const Layout& layout, std::span<const float> weights);
 
+// The outer step on one shard. Buffers take the slice as it is, with no momentum.
+void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers, Floats& scratch,
+                std::span<float> momentum, std::span<float> weights);
+
 class GlobalModel {
  public:
   // Takes `version` from a checkpoint, or from version 0's payload. Fails if a size is wrong.
@@ -34,15 +38,10 @@ class GlobalModel {
 
   [[nodiscard]] Shards Checkpoint() const;
 
-  // Writes R, the region's guess at the version that its work will be applied to: G, the part of
-  // the next outer step that is already known, and `own_share` of its own progress and of its
-  // deltas in flight.
-  void Predict(const proto::OuterRule& rule, float own_share, std::span<const float> progress,
-               std::span<const Shards> in_flight, std::span<float> regional) const;
-
   [[nodiscard]] const std::optional<Version>& version() const { return version_; }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
   [[nodiscard]] const Floats& weights() const { return weights_; }
+  [[nodiscard]] const Floats& momentum() const { return momentum_; }
   // Of the parameters.
   [[nodiscard]] double norm() const { return norm_; }
 

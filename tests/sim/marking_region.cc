@@ -55,7 +55,12 @@ void MarkingRegion::Adopt(
   layout_ = layout;
   version_ = version.number;
   progress_.resize(layout->values());
-  Floats regional(layout->values());
+  Revise(predict);
+}
+
+void MarkingRegion::Revise(
+    const std::function<void(std::span<const float>, std::span<float>)>& predict) {
+  Floats regional(progress_.size());
   predict(progress_, regional);
 }
 

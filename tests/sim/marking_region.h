@@ -31,6 +31,8 @@ class MarkingRegion : public RegionalTier {
   void Adopt(const std::shared_ptr<const Layout>& layout, const Version& version,
              const Progress& progress,
              const std::function<void(std::span<const float>, std::span<float>)>& predict) override;
+  void Revise(
+      const std::function<void(std::span<const float>, std::span<float>)>& predict) override;
   void Judged(std::uint64_t sequence, Verdict verdict) override;
 
  private:

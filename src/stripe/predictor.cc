@@ -1,0 +1,101 @@
+#include "stripe/predictor.h"
+
+#include <algorithm>
+
+#include "global/update_rule.h"
+#include "numeric/kernels.h"
+
+namespace headwater {
+
+Predictor::Predictor(const ClusterConfig& config, const GlobalModel& model)
+    : config_(config), model_(model) {}
+
+void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, Shards pieces) {
+  in_flight_.push_back({sequence, base, std::move(pieces)});
+}
+
+void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version) {
+  std::erase_if(previews_, [&](const auto& entry) {
+    const Digest& name = entry.second.step.name;
+    return entry.first > chosen_version && std::ranges::count(coming, name, &ComingStep::name) == 0;
+  });
+  // A hub that is far behind has no use for the newest steps.
+  constexpr std::uint64_t kMostAhead = 3;
+  for (const ComingStep& step : coming) {
+    if (step.version <= version_ || step.version > version_ + kMostAhead) continue;
+    Preview& preview = previews_[step.version];
+    if (preview.step.name != step.name) preview = {step, Shards(model_.layout()->shards())};
+  }
+}
+
+void Predictor::AddSlice(const ArrivedSlice& slice) {
+  for (auto& [version, preview] : previews_) {
+    if (preview.step.name == slice.step) preview.slices.at(slice.shard) = slice.bytes;
+  }
+}
+
+void Predictor::Follow(const Digest& step, const proto::OuterRule& rule,
+                       std::uint64_t settled_sequence) {
+  const std::uint64_t version = model_.version().value().number;
+  if (version != version_ + 1) Forget();
+  version_ = version;
+  basis_ = {step, settled_sequence};
+  rule_ = rule;
+  previews_.erase(previews_.begin(), previews_.upper_bound(version));
+  while (!in_flight_.empty() &&
+         (in_flight_.front().sequence <= settled_sequence ||
+          TooStale(in_flight_.front().base, version, config_.max_staleness))) {
+    basis_.settled_sequence = std::max(basis_.settled_sequence, in_flight_.front().sequence);
+    in_flight_.pop_front();
+  }
+}
+
+std::vector<const Predictor::Preview*> Predictor::PreviewsOf(std::uint32_t shard) const {
+  std::vector<const Preview*> previews;
+  for (const auto& [version, preview] : previews_) {
+    if (version != version_ + previews.size() + 1 || !preview.slices[shard]) break;
+    previews.push_back(&preview);
+  }
+  return previews;
+}
+
+void Predictor::Revise(std::span<const float> progress, std::span<float> regional) {
+  // The model has moved on, and Follow is yet to say how.
+  if (model_.version().value().number != version_) return;
+  const Layout& layout = *model_.layout();
+  const bool all = shown_.empty();
+  shown_.resize(layout.shards());
+  for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    const std::vector<const Preview*> previews = PreviewsOf(shard);
+    Basis basis = basis_;
+    for (const Preview* preview : previews) {
+      basis = {preview->step.name, std::max(basis.settled_sequence, preview->step.own_sequence)};
+    }
+    if (std::exchange(shown_[shard], basis) == basis && !all) continue;
+    const Range range = layout.shard(shard);
+    Predict(shard, previews, basis.settled_sequence, range.Of(progress), range.Of(regional));
+  }
+}
+
+// R = G + look-ahead * M + beta * (A + the deltas in flight), with G and M as the previews leave
+// them.
+void Predictor::Predict(std::uint32_t shard, std::span<const Preview* const> previews,
+                        std::uint64_t settled_sequence, std::span<const float> progress,
+                        std::span<float> regional) {
+  const Range range = model_.layout()->shard(shard);
+  const bool buffers = model_.layout()->holds_buffers(shard);
+  std::ranges::copy(range.Of(model_.weights()), regional.begin());
+  momentum_.resize(range.count);
+  std::ranges::copy(range.Of(model_.momentum()), momentum_.begin());
+  for (const Preview* preview : previews) {
+    ApplySlice(*preview->slices[shard], preview->step.rule, buffers, decoded_, momentum_, regional);
+  }
+  AddScaled(momentum_, LookAhead(previews.empty() ? rule_ : previews.back()->step.rule), regional);
+  const float own_share = buffers ? 1 : config_.own_share;
+  AddScaled(progress, own_share, regional);
+  for (const InFlight& delta : in_flight_) {
+    if (delta.sequence > settled_sequence) AddDecoded(*delta.pieces[shard], own_share, regional);
+  }
+}
+
+}  // namespace headwater

@@ -1,0 +1,85 @@
+// Keeps R, the model that a region's sites train from, at the best guess of the version that their
+// work will be applied to.
+//
+// A step's slices arrive over a whole period, and it is chosen only after the last. The guess for a
+// shard takes in its slice at once, which halves the age of what sites know of the other regions.
+// Like the region's own unjudged work, that is only ever part of R. No version holds it until
+// chosen.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/config.h"
+#include "stripe/global_model.h"
+
+namespace headwater {
+
+// A step that is being made.
+struct ComingStep {
+  Digest name;
+  std::uint64_t version = 0;
+  proto::OuterRule rule;
+  std::uint64_t own_sequence = 0;  // This region's delta in it, or zero.
+};
+
+struct ArrivedSlice {
+  Digest step;
+  std::uint32_t shard = 0;
+  Blob bytes;  // It decodes.
+};
+
+class Predictor {
+ public:
+  Predictor(const ClusterConfig& config, const GlobalModel& model);
+
+  void AddDelta(std::uint64_t sequence, std::uint64_t base, Shards pieces);
+  // `coming` replaces the steps after `chosen_version`.
+  void Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version);
+  void AddSlice(const ArrivedSlice& slice);
+  // The model is now at the version that `step` made. Deltas up to `settled_sequence` are in it, or
+  // refused.
+  void Follow(const Digest& step, const proto::OuterRule& rule, std::uint64_t settled_sequence);
+  // Makes the next Revise write all of R.
+  void Forget() { shown_.clear(); }
+
+  // Writes the shards of R whose guess has changed, given the progress A that no delta holds yet.
+  void Revise(std::span<const float> progress, std::span<float> regional);
+
+ private:
+  struct InFlight {
+    std::uint64_t sequence = 0;
+    std::uint64_t base = 0;
+    Shards pieces;
+  };
+  struct Preview {
+    ComingStep step;
+    Shards slices;  // Null until it has arrived.
+  };
+  // What a shard's guess rests on.
+  struct Basis {
+    Digest step;
+    std::uint64_t settled_sequence = 0;
+    friend bool operator==(const Basis&, const Basis&) = default;
+  };
+
+  [[nodiscard]] std::vector<const Preview*> PreviewsOf(std::uint32_t shard) const;
+  void Predict(std::uint32_t shard, std::span<const Preview* const> previews,
+               std::uint64_t settled_sequence, std::span<const float> progress,
+               std::span<float> regional);
+
+  const ClusterConfig& config_;
+  const GlobalModel& model_;
+  std::uint64_t version_ = 0;
+  Basis basis_;
+  proto::OuterRule rule_;
+  std::deque<InFlight> in_flight_;
+  std::map<std::uint64_t, Preview> previews_;  // By version.
+  std::vector<Basis> shown_;                   // For each shard.
+  Floats momentum_;                            // Scratch, like the next.
+  Floats decoded_;
+};
+
+}  // namespace headwater
