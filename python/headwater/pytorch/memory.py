@@ -7,6 +7,10 @@ from headwater.errors import HeadwaterError
 from headwater.pytorch.ranks import Holding
 
 
+def _is_on_device(tensor: torch.Tensor) -> bool:
+    return tensor.is_cuda
+
+
 class Slot:
     """This rank's part of one tensor. `host` is a copy of it unless it can be used in place."""
 
@@ -14,7 +18,7 @@ class Slot:
         self.holding = holding
         self.is_buffer = holding.tensor.parameter is None
         local = holding.local
-        self.in_place = local.is_cpu and local.is_contiguous() and not self.is_buffer
+        self.in_place = not _is_on_device(local) and local.is_contiguous() and not self.is_buffer
         if self.in_place:
             self.host = self.live()
         else:
@@ -58,7 +62,7 @@ class Slot:
 class Memory:
     def __init__(self, holdings: list[Holding]) -> None:
         self.slots = [Slot(holding) for holding in holdings]
-        devices = {holding.local.device for holding in holdings if holding.local.is_cuda}
+        devices = {holding.local.device for holding in holdings if _is_on_device(holding.local)}
         if len(devices) > 1:
             raise HeadwaterError("the model is on several devices; use one process for each")
         self.device = devices.pop() if devices else None

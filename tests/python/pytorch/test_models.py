@@ -1,20 +1,28 @@
 """Kinds of model and loop, each against running hubs. CUDA cases run where there is a device."""
 
 import headwater
+from unittest.mock import MagicMock
+
 import pytest
 import torch
 from local_run import PATIENCE_S, LocalRun, step_until
 from safetensors.torch import load_file
 from torch import nn
 
-DEVICES = ["cpu", "cuda"] if torch.cuda.is_available() else ["cpu"]
+DEVICES = ["cpu", "cuda" if torch.cuda.is_available() else "mock-streams"]
 
 
 @pytest.fixture(params=DEVICES)
-def device(request):
+def device(request, monkeypatch):
     torch.manual_seed(1)
     torch.set_num_threads(1)
-    return request.param
+    if request.param != "mock-streams":
+        return request.param
+    # The CUDA path's copies and thread, on host memory. It can't show that streams are in order.
+    monkeypatch.setattr("headwater.pytorch.memory._is_on_device", lambda tensor: True)
+    for name in ("Stream", "stream", "current_stream"):
+        monkeypatch.setattr(torch.cuda, name, MagicMock())
+    return "cpu"
 
 
 class Loop:
@@ -105,6 +113,9 @@ def test_gradient_accumulation_counts_optimizer_steps(run, device):
     step_until(lambda: torch.allclose(late.model.weight, loop.model.weight, atol=0.01), late.idle)
 
 
+@pytest.mark.parametrize(
+    "device", [each for each in DEVICES if each != "mock-streams"], indirect=True
+)
 def test_a_compiled_model_joins_a_run_with_a_plain_one(run, device):
     def make():
         return nn.Sequential(nn.Linear(8, 32), nn.Tanh(), nn.Linear(32, 8)).to(device)
