@@ -50,7 +50,7 @@ def entries(record):
 def late_delta(record):
     """One of oslo's, applied whole when the faults were over and well before the last snapshot."""
     whole = [delta for delta, kept in record.kept.items() if kept == 1 and delta.startswith("0/")]
-    return sorted(whole, key=record.applied_in)[-4]
+    return sorted(whole, key=record.applied_in)[-10]
 
 
 def judgements_of(record, delta):
@@ -101,7 +101,7 @@ def a_delta_is_judged_twice(record):
         entry["judgements"] += [again] * (entry["index"] == record.ledger[-1]["index"])
 
 
-@caught_by("receipts_hold")
+@caught_by("every_delta_judged")
 def a_delta_gets_no_verdict(record):
     for entry in entries(record):
         entry["judgements"] = [j for j in entry["judgements"] if j["delta"][0] != "2"]

@@ -17,6 +17,7 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P1", durability.on_a_majority_of_disks),
     ("P2", deltas.judged_once_in_order),
     ("P2", deltas.receipts_hold),
+    ("P2", deltas.every_delta_judged),
     ("P2", deltas.lookups_agree),
     ("P2", marks.applied_exactly_once),
     ("P3", deltas.not_stale),

@@ -1,8 +1,11 @@
 """P2 and P3, from the ledger and the sites' receipts."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
+from headwater_lab import spans
+from headwater_lab.checks import patience
 from headwater_lab.record import Record, delta_parts, only
 
 
@@ -37,20 +40,24 @@ def receipts_hold(record: Record) -> Iterator[str]:
             yield f"{whose} has receipts for {' and '.join(sorted(map(str, answers)))}"
         elif update.delta and delta_parts(update.delta)[0] != update.site.region.index:
             yield f"{whose} went into another region's delta, {update.delta}"
-    yield from _left_without_verdict(record)
 
 
-def _left_without_verdict(record: Record) -> Iterator[str]:
-    """A hub has one delta in flight and one filling, so only its last two can be open."""
-    unjudged = defaultdict(list)
-    for delta in sorted(record.carried, key=delta_parts):
-        if verdict_by_rule(record, delta) == "pending":
-            unjudged[delta_parts(delta)[:2]].append(delta)
-    for deltas in unjudged.values():
-        for delta, successor in zip(deltas, deltas[2:], strict=False):
-            # The record of the ledger ends a little before the sites' records do.
-            if min(u.receipts[0]["t"] for u in record.carried[successor]) < record.end - 1:
-                yield f"delta {delta} has no verdict, though its hub went on to {successor}"
+def every_delta_judged(record: Record) -> Iterator[str]:
+    """A delta is sealed by the time that a receipt names its successor. Its verdict is then due,
+    if its hub stays connected and versions are made."""
+    sealed: dict[tuple[int, int], tuple[str, float]] = {}
+    for delta, successor in itertools.pairwise(sorted(record.carried, key=delta_parts)):
+        if (
+            verdict_by_rule(record, delta) == "pending"
+            and delta_parts(successor)[0] == delta_parts(delta)[0]
+        ):
+            t = min(update.receipts[0]["t"] for update in record.carried[successor])
+            sealed.setdefault(delta_parts(delta)[:2], (delta, t))
+    for (index, _), (delta, t) in sealed.items():
+        waiting = [(t, max(record.work_times, default=t))]
+        for span in spans.common(record.history.connected(record.scenario.regions[index]), waiting):
+            if span[1] - span[0] > patience.for_rejoin_s(record, span):
+                yield f"delta {delta} was sealed by {record.at(t)}, and never got a verdict"
 
 
 def verdict_by_rule(record: Record, delta: str) -> str:

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from headwater_lab.record import Record, Update, only
+from headwater_lab.record import Record, Update, delta_parts, only
 from headwater_lab.scenario import BLOCK_VALUES
 
 LOSSLESS_BITS = 32
@@ -51,26 +51,35 @@ class _Expectation:
             for delta, judgement in record.judgements.items()
             if judgement.applied and judgement.entry["version"] in gain
         }
-        self._largest = max(self._factors.values(), default=0)
+        self._applied: dict[int, list[tuple[float, float]]] = defaultdict(list)
+        for delta, factor in self._factors.items():
+            made_in = record.judgements[delta].entry["version"]
+            self._applied[delta_parts(delta)[0]].append((record.acknowledged[made_in], factor))
         self.low = [0.0] * len(record.marks)
         self.high = [0.0] * len(record.marks)
         sent = [0.0] * len(record.marks)
         for update in record.updates:
             low, high = self._bounds(update)
+            # The rounding error of a refused delta stays behind, and goes into a later one.
+            refused = update.delta is not None and update.delta not in self._factors
+            left_behind = update.receipts[0]["share"] * self._most(update) if refused else 0
             for cell in _cells([update]):
                 self.low[cell] += low
                 self.high[cell] += high
-                # The rounding error of work that was refused stays behind, and is sent later.
-                sent[cell] += high or (
-                    update.receipts[0]["share"] * self._largest if update.delta else 0
-                )
+                sent[cell] += high + left_behind
         blocks = range(0, len(self.high), BLOCK_VALUES)
         self._block_peaks = [max(sent[first : first + BLOCK_VALUES]) for first in blocks]
+
+    def _most(self, update: Update) -> float:
+        """The largest factor on a delta of its region that came late enough to hold it."""
+        began = update.steps[0]["began"] if update.steps else math.inf
+        later = (factor for t, factor in self._applied[update.site.region.index] if t > began)
+        return max(later, default=0)
 
     def _bounds(self, update: Update) -> tuple[float, float]:
         if not update.receipts:
             # The site died or lost its hub before the answer, or before it recorded the sending.
-            return 0, self._largest
+            return 0, self._most(update)
         if update.delta not in self._factors:
             return 0, 0
         value = update.receipts[0]["share"] * self._factors[update.delta]

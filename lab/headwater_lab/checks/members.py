@@ -1,5 +1,6 @@
 """P5: who was in each round, by the lists that the region's sites were sent."""
 
+import itertools
 from collections.abc import Iterator
 
 from headwater_lab import spans
@@ -59,6 +60,18 @@ def silent_sites_removed(record: Record) -> Iterator[str]:
                     )
 
 
+def _not_starved(record: Record, site: Site) -> list[spans.Span]:
+    """A process that gets no CPU is truly silent. Its steps show it, by ending far too late."""
+    steps = itertools.pairwise(only(record.sites[site], "step"))
+    late_s = record.scenario.silence_s / 4
+    on_time = (
+        (before["t"], step["t"])
+        for before, step in steps
+        if step["t"] - before["t"] < step["nominal_s"] + late_s
+    )
+    return spans.merged(on_time)
+
+
 def slow_sites_kept(record: Record) -> Iterator[str]:
     """A site that stays up beside its hub is in every round, once it has had time to join."""
     settle_s = record.scenario.silence_s + DELIVERY_S
@@ -66,6 +79,7 @@ def slow_sites_kept(record: Record) -> Iterator[str]:
         rounds, hub_ran = rounds_of(record, region), record.history.running(region.hub)
         for site in record.scenario.sites_of(region):
             healthy = spans.common(joined(record, site), record.history.training(site))
+            healthy = spans.common(healthy, _not_starved(record, site))
             for start, end in spans.common(healthy, hub_ran):
                 answered = (line["t"] for line in only(record.sites[site], "receipt"))
                 back = min((t for t in answered if t > start), default=end)

@@ -37,6 +37,10 @@ def for_catching_up_s(record: Record, span: Span) -> float:
     return 2 * checkpoint_bytes / _thinnest_bytes_s(record, span)
 
 
+def for_rejoin_s(record: Record, span: Span) -> float:
+    return for_version_s(record, span) + for_catching_up_s(record, span)
+
+
 def _round_s(record: Record, regions: list[Region], span: Span) -> float:
     steps_ms = [
         site.step_ms * phase.conditions.slow.get(site.name, 1)

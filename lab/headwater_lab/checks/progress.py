@@ -58,12 +58,10 @@ def regions_rejoin(record: Record) -> Iterator[str]:
             training = spans.common(connected, record.history.training(site))
             waits += [(f"{site.name} got no model", gap) for gap in spans.gaps(training, models)]
         for what, gap in waits:
-            if gap[1] - gap[0] > 2 * patience.FAILOVER_S:
-                limit_s = patience.for_version_s(record, gap) + patience.for_catching_up_s(
-                    record, gap
-                )
-                if gap[1] - gap[0] > limit_s:
-                    yield f"{what} {_between(record, gap)}, while connected (limit {limit_s:.0f} s)"
+            if gap[1] - gap[0] <= 2 * patience.FAILOVER_S:
+                continue
+            if gap[1] - gap[0] > (limit_s := patience.for_rejoin_s(record, gap)):
+                yield f"{what} {_between(record, gap)}, while connected (limit {limit_s:.0f} s)"
 
 
 def no_loss_spike(record: Record) -> Iterator[str]:
