@@ -95,11 +95,12 @@ class Node {
     return peers;
   }
 
-  // Keeps more queued for each receiver than the link could carry to it alone.
+  // Keeps more queued for each receiver than it can be sent before the next refill.
   void Refill(std::uint64_t tick) {
     mesh_->Cancel(0);
+    const double share = options_.pattern == "flood" ? 3.0 / static_cast<double>(regions_) : 1;
     const auto parcels =
-        static_cast<std::uint64_t>(options_.budget_mbit_s * 1e6 / 8) / body_->size();
+        static_cast<std::uint64_t>(share * options_.budget_mbit_s * 1e6 / 8) / body_->size();
     for (std::uint64_t order = 0; order <= parcels; ++order) {
       for (const RegionId peer : Peers()) {
         if (options_.pattern == "gather" && peer != kLeader) continue;

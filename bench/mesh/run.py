@@ -86,6 +86,7 @@ class Record:
     start: float
     wan: Lines
     nodes: list[Lines]
+    starved_share: float
 
 
 class Bench:
@@ -120,7 +121,12 @@ class Bench:
             time.sleep(self._start + self._case.seconds * third / 3 - time.monotonic())
             self._set_fault(on=third == 1)
         nodes = [self._read(str(region)) for region in range(self._case.regions)]
-        return Record(self._start, self._read("wan")[1:], nodes)
+        starved_s = max(
+            int(thread.read_text().split()[1]) / 1e9
+            for node in self._nodes
+            for thread in Path(f"/proc/{node.pid}/task").glob("*/schedstat")
+        )
+        return Record(self._start, self._read("wan")[1:], nodes, starved_s / self._case.seconds)
 
     def _set_fault(self, on: bool) -> None:
         others = [region for region in range(self._case.regions) if region != 1]
@@ -187,6 +193,15 @@ def queue_ms_p99(wan: Lines, region: int) -> float:
     return quantile(list(packets.elements()), 0.99)
 
 
+def disturbance(record: Record) -> str:
+    """How far a busy machine bent the measurement."""
+    return (
+        f"emulator {max(line['late_ms'] for line in record.wan):.0f} ms late, "
+        f"{record.wan[-1]['overflowed']} packets overflowed, "
+        f"a hub waited for a core {record.starved_share:.0%} of the time"
+    )
+
+
 def summary(case: Case, record: Record) -> str:
     begin, end = record.start + case.warm_up_s, record.start + case.seconds
     receivers = record.nodes[:1] if case.pattern in ("gather", "lone") else record.nodes
@@ -214,7 +229,7 @@ def summary(case: Case, record: Record) -> str:
         f"queue p99 {max(queue_ms_p99(record.wan, r) for r in range(case.regions)):.0f} ms; "
         f"message delay p50 {quantile(delays, 0.5):.0f}, p99 {quantile(delays, 0.99):.0f} ms; "
         f"lowest estimate {estimate * 8e-6 / case.budget_mbit_s:.0%}; "
-        f"CPU {cpu:.1%}; emulator at most {max(line['late_ms'] for line in record.wan):.0f} ms late"
+        f"CPU {cpu:.1%}\n  disturbed by: {disturbance(record)}"
     )
 
 

@@ -178,14 +178,17 @@ class TlsListener final : public Listener {
 
 }  // namespace
 
-asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(TlsContext tls, std::string address,
-                                                                Duration timeout) {
+asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(
+    TlsContext tls, std::string address, Duration timeout, const std::function<bool()>* proceed) {
   const auto to = Split(address);
   if (!to.ok()) co_return to.error();
   const auto executor = co_await asio::this_coro::executor;
   const auto channel = std::make_shared<TlsChannel>(tls, Tcp::socket(executor));
   channel->LimitHandshake(timeout);
   Status status = co_await Connect(*channel, *to);
+  if (status.ok() && proceed != nullptr && !(*proceed)()) {
+    status = Error{ErrorCode::kCancelled, "the connection is no longer needed"};
+  }
   if (status.ok()) status = co_await channel->Handshake(TlsChannel::Side::kDialer);
   if (status.ok() && channel->peer().role != Role::kHub) {
     status = Error{ErrorCode::kRefused, "it has a site's credential, not a hub's"};

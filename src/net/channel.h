@@ -28,8 +28,10 @@ class Channel {
  public:
   // Connects to "host:port". Fails with kRefused if either side rejects the other's credential or
   // protocol version, and with kUnavailable if trying again may work. The peer must be a hub.
-  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(TlsContext tls, std::string address,
-                                                                Duration timeout);
+  // If `proceed` is given, it is asked once TCP has connected, and false fails with kCancelled.
+  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(
+      TlsContext tls, std::string address, Duration timeout,
+      const std::function<bool()>* proceed = nullptr);
 
   virtual ~Channel() = default;
 

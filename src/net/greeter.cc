@@ -37,11 +37,13 @@ wire::Frame Greeter::HelloFrame(std::uint32_t session) const {
   return frame;
 }
 
-asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer) {
+asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer,
+                                               const std::function<bool()>* proceed) {
   const RegionConfig& region = config_.regions[peer];
-  const auto channel = co_await Channel::Dial(tls_, region.hub_address, kTimeout);
+  const auto channel = co_await Channel::Dial(tls_, region.hub_address, kTimeout, proceed);
   if (!channel.ok()) {
-    if (channel.error().code == ErrorCode::kUnavailable) co_return channel.error();
+    const ErrorCode code = channel.error().code;
+    if (code == ErrorCode::kUnavailable || code == ErrorCode::kCancelled) co_return channel.error();
     co_return Refuse(channel.error().message);
   }
   if (const std::string& found = (*channel)->peer().region; found != region.name) {

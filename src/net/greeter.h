@@ -23,8 +23,8 @@ class Greeter {
  public:
   Greeter(ClusterConfig config, RegionId self, TlsContext tls);
 
-  // The caller must send HelloFrame first on the channel.
-  asio::awaitable<Result<Greeted>> Dial(RegionId peer);
+  // The caller must send HelloFrame first on the channel. `proceed` is as in Channel::Dial.
+  asio::awaitable<Result<Greeted>> Dial(RegionId peer, const std::function<bool()>* proceed);
   asio::awaitable<Result<Greeted>> Accept(std::shared_ptr<Channel> channel);
 
   [[nodiscard]] wire::Frame HelloFrame(std::uint32_t session) const;

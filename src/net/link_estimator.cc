@@ -1,5 +1,6 @@
 #include "net/link_estimator.h"
 
+
 #include <algorithm>
 #include <utility>
 
@@ -20,7 +21,10 @@ constexpr Duration kLateDelay = 20ms;
 constexpr double kLateChunks = 2;
 constexpr Duration kDrain = 500ms;
 constexpr double kMinDrainShare = 0.6;
-constexpr int kLateFrames = 12;
+constexpr int kLateProbes = 4;
+constexpr Duration kSuspiciousSpan = 150ms;
+constexpr Duration kSuspiciousProbeGap = 70ms;
+constexpr Duration kCalmProbeGap = 500ms;
 // A link that is far too thin has a long queue. A short one may be a busy CPU's doing.
 constexpr Duration kLongQueue = 50ms;
 constexpr double kLongQueueFall = 0.4;
@@ -64,18 +68,21 @@ void LinkEstimator::OnDelivered(Instant now, double out_bytes, double in_bytes) 
   capacity_ = std::min(budget_, capacity_ * (1 + climb * step_s));
 }
 
-void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Duration delay) {
+void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Duration delay,
+                            bool probe) {
   std::optional<LateRun>& run = late_[static_cast<std::size_t>(direction)];
   const double chunk_s = static_cast<double>(ChunkBytes(capacity_)) / capacity_;
   if (delay < kLateDelay + FromSeconds(kLateChunks * chunk_s) || now < drain_until_) {
     run.reset();
     return;
   }
-  if (!run || now - run->last > kMaxLateGap) run = LateRun{now, now, peer, delay};
+  if (!run || now - run->last > kMaxLateGap) run = LateRun{now, now};
   run->last = now;
+  if (!probe) return;
+  if (run->probes++ == 0) run->first_peer = peer;
   run->least_delay = std::min(run->least_delay, delay);
   run->several_peers = run->several_peers || peer != run->first_peer;
-  if (++run->frames < kLateFrames || now - run->since < kLateSpan) return;
+  if (run->probes < kLateProbes || now - run->since < kLateSpan) return;
   if (!run->several_peers && peers_ > 1) return;
   Fall(now, delivered_bytes_per_s(direction), run->least_delay);
 }
@@ -94,7 +101,14 @@ double LinkEstimator::pace_bytes_per_s(Instant now) const {
   return now < drain_until_ ? drain_share_ * capacity_ : capacity_;
 }
 
-bool LinkEstimator::loaded() const { return used_share() > kLoadedShare; }
+std::optional<Duration> LinkEstimator::probe_gap(Instant now) const {
+  for (const auto& run : late_) {
+    if (run && run->last - run->since >= kSuspiciousSpan && now - run->last <= kMaxLateGap) {
+      return kSuspiciousProbeGap;
+    }
+  }
+  return used_share() > kLoadedShare ? std::optional(kCalmProbeGap) : std::nullopt;
+}
 
 double LinkEstimator::used_share() const {
   return std::max(delivered_bytes_per_s(Direction::kOut), delivered_bytes_per_s(Direction::kIn)) /

@@ -37,15 +37,16 @@ class LinkEstimator {
 
   // Wire bytes that crossed the link since the last call.
   void OnDelivered(Instant now, double out_bytes, double in_bytes);
-  // A frame to or from `peer` took `delay` longer than the floor of its path.
-  void OnDelay(Instant now, Direction direction, RegionId peer, Duration delay);
+  // A frame to or from `peer` took `delay` longer than the floor of its path. Only a probe counts
+  // against the link, since other frames may have waited in their own socket.
+  void OnDelay(Instant now, Direction direction, RegionId peer, Duration delay, bool probe);
 
   // In the worse direction.
   [[nodiscard]] double capacity_bytes_per_s() const { return capacity_; }
   // Below the capacity while a queue drains.
   [[nodiscard]] double pace_bytes_per_s(Instant now) const;
-  // Whether there is enough traffic for delays to say anything.
-  [[nodiscard]] bool loaded() const;
+  // How often to probe some peer. Empty while the link is idle.
+  [[nodiscard]] std::optional<Duration> probe_gap(Instant now) const;
 
  private:
   struct Delivery {
@@ -57,10 +58,11 @@ class LinkEstimator {
   struct LateRun {
     Instant since;
     Instant last;
-    RegionId first_peer;
-    Duration least_delay;
-    int frames = 0;
+    // Of its probes.
+    int probes = 0;
+    RegionId first_peer = 0;
     bool several_peers = false;
+    Duration least_delay = Duration::max();
   };
 
   [[nodiscard]] double delivered_bytes_per_s(Direction direction) const;

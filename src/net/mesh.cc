@@ -1,6 +1,7 @@
 #include "net/mesh.h"
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "base/check.h"
@@ -57,16 +58,26 @@ class SocketMesh final : public Mesh {
           .body = parcel.body ? std::move(parcel.body) : MakeBlob({})});
   }
 
-  void Cancel(std::uint64_t group) override {
-    asio::post(io_, [this, group] { sessions_.Cancel(group); });
-  }
+  void Cancel(std::uint64_t group) override { Submit(group); }
 
   [[nodiscard]] LinkState link() const override { return {bytes_per_s_, live_backlog_bytes_}; }
 
  private:
   void Post(Item item) {
     HW_CHECK(item.target < regions_ && item.target != self_);
-    asio::post(io_, [this, item = std::move(item)]() mutable { sessions_.Add(std::move(item)); });
+    Submit(std::move(item));
+  }
+
+  // A burst of calls wakes the mesh's thread once.
+  void Submit(Sessions::Request request) {
+    const std::scoped_lock lock(mutex_);
+    requests_.push_back(std::move(request));
+    if (requests_.size() == 1) asio::post(io_, [this] { sessions_.Submit(TakeRequests()); });
+  }
+
+  std::vector<Sessions::Request> TakeRequests() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(requests_, {});
   }
 
   void Deliver(Item item) const {
@@ -83,6 +94,8 @@ class SocketMesh final : public Mesh {
   Receivers receivers_;
   std::atomic<double> bytes_per_s_;
   std::atomic<std::uint64_t> live_backlog_bytes_;
+  std::mutex mutex_;
+  std::vector<Sessions::Request> requests_;
   asio::io_context io_{1};
   Sessions sessions_;
   std::unique_ptr<Listener> listener_;

@@ -16,7 +16,8 @@ constexpr Duration kBusyTick = 4ms;
 constexpr Duration kDialGap = 350ms;
 constexpr Duration kRefusedGap = 2s;
 constexpr Duration kWarningGap = 5s;
-constexpr double kDialBytes = 700;        // A SYN and a ClientHello.
+constexpr std::size_t kMaxDialsAtOnce = 24;
+constexpr double kSynBytes = 180;         // With its retransmissions.
 constexpr double kHandshakeBytes = 1200;  // Certificates and hellos, each way.
 constexpr std::size_t kMaxInboundConnections = 128;
 // Sessions are numbered from a random start, so that feedback to an earlier boot is ignored.
@@ -44,17 +45,23 @@ void Sessions::Accept(std::shared_ptr<Channel> channel) {
   asio::co_spawn(io_, Greet(std::move(channel)), asio::detached);
 }
 
-void Sessions::Add(Item item) {
+void Sessions::Submit(std::vector<Request> requests) {
   Handle([&] {
-    const RegionId target = item.target;
-    if (traffic_.Add(std::move(item)) || now_ < warn_at_) return;
-    warn_at_ = now_ + kWarningGap;
-    spdlog::warn("dropping traffic for '{}': its queue is full", peers_[target].name);
+    for (Request& request : requests) {
+      if (Item* item = std::get_if<Item>(&request)) {
+        Add(std::move(*item));
+      } else {
+        traffic_.Cancel(std::get<std::uint64_t>(request));
+      }
+    }
   });
 }
 
-void Sessions::Cancel(std::uint64_t group) {
-  Handle([&] { traffic_.Cancel(group); });
+void Sessions::Add(Item item) {
+  const RegionId target = item.target;
+  if (traffic_.Add(std::move(item)) || now_ < warn_at_) return;
+  warn_at_ = now_ + kWarningGap;
+  spdlog::warn("dropping traffic for '{}': its queue is full", peers_[target].name);
 }
 
 Connection* Sessions::Choose(RegionId peer, Path path) const {
@@ -63,8 +70,7 @@ Connection* Sessions::Choose(RegionId peer, Path path) const {
     Connection* chosen = path == Path::kReply ? state.last_heard : state.out.front().get();
     return chosen == nullptr || chosen->full() ? nullptr : chosen;
   }
-  // Until a new session has a bulk connection, its control connection serves.
-  const auto bulk = std::span(state.out).subspan(state.out.size() > 1 ? 1 : 0);
+  const auto bulk = std::span(state.out).subspan(1);
   for (std::size_t tried = 0; tried < bulk.size(); ++tried) {
     Connection* candidate = bulk[(state.bulk_turn + tried) % bulk.size()].get();
     if (candidate->has_room()) return candidate;
@@ -92,10 +98,11 @@ void Sessions::WakeBy(Instant at) {
   if (at >= wake_at_) return;
   wake_at_ = at;
   timer_.expires_at(at);
-  timer_.async_wait([this](std::error_code cancelled) {
+  timer_.async_wait([this, at](std::error_code cancelled) {
     if (cancelled) return;
     wake_at_ = Instant::max();
-    Handle([this] {
+    Handle([&] {
+      traffic_.NoteLag(now_ - at);
       if (now_ >= poll_at_) Poll();
     });
   });
@@ -116,28 +123,39 @@ void Sessions::Poll() {
   }
 }
 
+std::size_t Sessions::MissingConnections(RegionId peer) const {
+  const Peer& state = peers_[peer];
+  const std::size_t wanted = 1 + traffic_.bulk_connections(peer);
+  return wanted - std::min(wanted, state.out.size() + state.handshakes);
+}
+
 void Sessions::DialMissing(RegionId peer) {
   Peer& state = peers_[peer];
-  if (now_ < state.dial_at) return;
-  const auto dial = [&](std::uint32_t session) {
-    traffic_.Charge(kDialBytes, 0);
+  const bool answers = !state.out.empty() || state.handshakes > 0;
+  const std::size_t dials = answers ? std::min(MissingConnections(peer), kMaxDialsAtOnce) : 1;
+  if (dials == 0 || now_ < state.dial_at || !traffic_.MayDial()) return;
+  state.dial_at = now_ + kDialGap;
+  for (std::size_t dial = 0; dial < dials; ++dial) {
+    traffic_.Charge(kSynBytes, 0);
     // Posted, so that an attempt that fails at once doesn't end inside this call.
-    asio::post(io_, [=, this] { asio::co_spawn(io_, Dial(peer, session), asio::detached); });
-  };
-  if (state.out.empty() && traffic_.MayDial()) {
-    state.dial_at = now_ + kDialGap;
-    dial(0);
-  }
-  while (!state.out.empty() && traffic_.MayDial() &&
-         state.out.size() - 1 + state.bulk_dials < traffic_.bulk_connections(peer)) {
-    ++state.bulk_dials;
-    dial(state.out_session);
+    asio::post(io_, [peer, this] { asio::co_spawn(io_, Dial(peer), asio::detached); });
   }
 }
 
-asio::awaitable<void> Sessions::Dial(RegionId peer, std::uint32_t session) {
-  const Result<Greeted> greeted = co_await greeter_.Dial(peer);
-  Handle([&] { OnDialled(peer, session, greeted); });
+// Attempts overlap only until TCP connects. Surplus handshakes would bury a hub that is slow.
+asio::awaitable<void> Sessions::Dial(RegionId peer) {
+  Peer& state = peers_[peer];
+  bool counted = false;
+  const std::function<bool()> proceed = [&] {
+    counted = MissingConnections(peer) > 0;
+    if (!counted) return false;
+    if (state.handshakes++ == 0 && state.out.empty()) state.dial_at = now_;
+    Handle([&] { traffic_.Charge(kHandshakeBytes, kHandshakeBytes); });
+    return true;
+  };
+  const Result<Greeted> greeted = co_await greeter_.Dial(peer, &proceed);
+  if (counted) --state.handshakes;
+  Handle([&] { OnDialled(peer, greeted); });
 }
 
 asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
@@ -146,27 +164,21 @@ asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
   if (greeted.ok()) Handle([&] { OnAccepted(*greeted); });
 }
 
-void Sessions::OnDialled(RegionId peer, std::uint32_t session, const Result<Greeted>& greeted) {
+void Sessions::OnDialled(RegionId peer, const Result<Greeted>& greeted) {
   Peer& state = peers_[peer];
-  const bool current_bulk = session == state.out_session && !state.out.empty();
-  if (current_bulk) --state.bulk_dials;
   if (!greeted.ok()) {
     if (greeted.error().code == ErrorCode::kRefused) state.dial_at = now_ + kRefusedGap;
     return;
   }
-  traffic_.Charge(kHandshakeBytes - kDialBytes, kHandshakeBytes);
   const bool opens = state.out.empty();
   if (opens) {
     ++state.out_session;
     state.out_boot = greeted->hello.boot();
-    state.dial_at = now_;
     traffic_.OpenOutbound(peer, state.out_session,
                           MinRoundTrip(greeted->channel->socket().native_handle()));
     spdlog::debug("connected to the hub of '{}'", state.name);
   } else if (greeted->hello.boot() != state.out_boot) {
     CloseOutbound(peer, "it restarted");
-    return;
-  } else if (!current_bulk && state.out.size() > traffic_.bulk_connections(peer)) {
     return;
   }
   const Path path = opens ? Path::kControl : Path::kBulk;
@@ -217,7 +229,6 @@ void Sessions::CloseOutbound(RegionId peer, const std::string& cause) {
   if (state.out.empty()) return;
   spdlog::info("lost the direct path to the hub of '{}': {}", state.name, cause);
   for (const auto& connection : std::exchange(state.out, {})) connection->Close();
-  state.bulk_dials = 0;
   traffic_.CloseOutbound(peer);
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <variant>
 #include <vector>
 
 #include "net/connection.h"
@@ -14,6 +15,9 @@ namespace headwater {
 // Use it only on the one thread that runs `io`, and destroy it after that thread has stopped.
 class Sessions final : private Carrier {
  public:
+  // An item to send, or a group to cancel.
+  using Request = std::variant<Item, std::uint64_t>;
+
   struct Outputs {
     std::function<void(Item)> on_item;
     std::function<void(const LinkState&)> on_link;
@@ -23,8 +27,7 @@ class Sessions final : private Carrier {
            Outputs outputs);
 
   void Accept(std::shared_ptr<Channel> channel);
-  void Add(Item item);
-  void Cancel(std::uint64_t group);
+  void Submit(std::vector<Request> requests);
 
  private:
   using Connections = std::vector<std::shared_ptr<Connection>>;
@@ -35,7 +38,7 @@ class Sessions final : private Carrier {
     std::uint32_t out_session = 0;
     std::uint64_t out_boot = 0;
     std::size_t bulk_turn = 0;
-    std::size_t bulk_dials = 0;
+    std::size_t handshakes = 0;  // Dials that TCP has connected.
     Instant dial_at;
 
     Connections in;
@@ -49,16 +52,17 @@ class Sessions final : private Carrier {
   void Deliver(Item item) override { outputs_.on_item(std::move(item)); }
   [[nodiscard]] Connection* Choose(RegionId peer, Path path) const;
 
+  void Add(Item item);
   // Runs `event` at the present time, and then sends what may go.
   void Handle(const std::function<void()>& event);
   void WakeBy(Instant at);
   void Poll();
 
+  [[nodiscard]] std::size_t MissingConnections(RegionId peer) const;
   void DialMissing(RegionId peer);
-  // `session` is the one that a bulk connection is for, and 0 for a control connection.
-  asio::awaitable<void> Dial(RegionId peer, std::uint32_t session);
+  asio::awaitable<void> Dial(RegionId peer);
   asio::awaitable<void> Greet(std::shared_ptr<Channel> channel);
-  void OnDialled(RegionId peer, std::uint32_t session, const Result<Greeted>& greeted);
+  void OnDialled(RegionId peer, const Result<Greeted>& greeted);
   void OnAccepted(const Greeted& greeted);
   void CloseOutbound(RegionId peer, const std::string& cause);
   void CloseInbound(RegionId peer);

@@ -35,6 +35,13 @@ T Growth(T& last, std::type_identity_t<T> now) {
   return now - std::exchange(last, now);
 }
 
+// Takes `segments` at the connection's mean size, and adds them to `all_segments`.
+std::uint64_t BytesOf(std::uint32_t segments, std::uint64_t& all_segments,
+                      std::uint64_t all_bytes) {
+  all_segments += segments;
+  return segments == 0 ? 0 : segments * (all_bytes / all_segments);
+}
+
 }  // namespace
 
 bool TuneForWan(int socket, std::uint64_t unsent_bytes) {
@@ -66,8 +73,10 @@ WireUse WireMeter::Take(int socket) {
   return {.header_bytes_out = header_bytes_ * Growth(segments_out_, info.tcpi_segs_out),
           .header_bytes_in = header_bytes_ * Growth(segments_in_, info.tcpi_segs_in),
           .retransmitted_bytes = Growth(retransmitted_bytes_, info.tcpi_bytes_retrans),
-          .acknowledged_bytes = Growth(acknowledged_bytes_, info.tcpi_bytes_acked),
-          .received_bytes = Growth(received_bytes_, info.tcpi_bytes_received),
+          .acknowledged_bytes = BytesOf(Growth(data_segments_acknowledged_, info.tcpi_delivered),
+                                        all_data_segments_acknowledged_, info.tcpi_bytes_acked),
+          .received_bytes = BytesOf(Growth(data_segments_in_, info.tcpi_data_segs_in),
+                                    all_data_segments_in_, info.tcpi_bytes_received),
           .unsent_bytes = info.tcpi_notsent_bytes};
 }
 

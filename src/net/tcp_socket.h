@@ -13,6 +13,7 @@ struct WireUse {
   std::uint64_t header_bytes_out = 0;
   std::uint64_t header_bytes_in = 0;
   std::uint64_t retransmitted_bytes = 0;
+  // Estimated from packets, since byte counters stand still while a loss is repaired.
   std::uint64_t acknowledged_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t unsent_bytes = 0;  // Left in the kernel at the end.
@@ -35,11 +36,13 @@ class WireMeter {
 
  private:
   std::uint64_t header_bytes_;
-  std::uint32_t segments_out_ = 0;  // These two wrap around.
+  std::uint32_t segments_out_ = 0;  // The kernel's packet counters wrap around.
   std::uint32_t segments_in_ = 0;
+  std::uint32_t data_segments_acknowledged_ = 0;
+  std::uint32_t data_segments_in_ = 0;
+  std::uint64_t all_data_segments_acknowledged_ = 0;
+  std::uint64_t all_data_segments_in_ = 0;
   std::uint64_t retransmitted_bytes_ = 0;
-  std::uint64_t acknowledged_bytes_ = 0;
-  std::uint64_t received_bytes_ = 0;
 };
 
 }  // namespace headwater

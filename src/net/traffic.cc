@@ -18,6 +18,7 @@ constexpr double kMinQueueBytes = 256 << 20;
 constexpr double kQueueS = 60;
 constexpr Duration kRateMemory = 300ms;
 constexpr Duration kPaused = 500ms;
+constexpr int kLagMemoryPolls = 12;
 constexpr Duration kMaxLead = 1s;
 
 constexpr std::size_t kMinBulkConnections = 2;
@@ -72,6 +73,8 @@ void Traffic::Advance(Instant now) {
   ingress_.Advance(now, estimator_.pace_bytes_per_s(now), lead == kMaxLead ? Duration() : lead);
 }
 
+void Traffic::NoteLag(Duration lag) { lag_ = std::clamp(lag, lag_, kPaused); }
+
 void Traffic::Pump() {
   granter_.Grant(ChunkBytes(estimator_.capacity_bytes_per_s()), ingress_);
   UpdateAsks();
@@ -107,6 +110,8 @@ void Traffic::CloseInbound(RegionId peer) {
 
 std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
   Meter(uses, now_ - std::exchange(polled_at_, now_));
+  lag_ -= lag_ / kLagMemoryPolls;
+  if (std::exchange(cuts_changed_, false)) outbox_.Reroute(now_);
   outbox_.Expire(now_);
   Probe();
   AdvertiseCuts();
@@ -114,8 +119,8 @@ std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     const auto& out = peers_[peer].out;
     if (!out) continue;
-    const auto advice =
-        out->watchdog.Check(now_, out->round_trip.value(), outbox_.backlog_bytes(peer) > 0);
+    const auto advice = out->watchdog.Check(now_, out->round_trip.value() + 2 * lag_,
+                                            outbox_.backlog_bytes(peer) > 0);
     if (advice == Watchdog::Advice::kGiveUp) silent.push_back(peer);
     if (advice == Watchdog::Advice::kPoke) {
       SendPing(peer, carrier_.HasRoom(peer, Path::kBulk) ? Path::kBulk : Path::kControl);

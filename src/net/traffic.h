@@ -47,6 +47,8 @@ class Traffic {
   Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, Instant now);
 
   void Advance(Instant now);
+  // A timer fired this late. So much of any delay or silence is this process's own doing.
+  void NoteLag(Duration lag);
   // Sends what may go now.
   void Pump();
 
@@ -80,7 +82,7 @@ class Traffic {
   [[nodiscard]] bool waiting() const;
   [[nodiscard]] LinkState link() const;
   [[nodiscard]] std::uint64_t chunk_bytes(RegionId peer) const;
-  // How many bulk connections the open outbound session should have.
+  // How many bulk connections the outbound session should have.
   [[nodiscard]] std::size_t bulk_connections(RegionId peer) const;
 
   static constexpr Duration kPollGap = std::chrono::milliseconds(40);
@@ -128,12 +130,13 @@ class Traffic {
   void Probe();
   void AdvertiseCuts();
   void Emit(RegionId peer, Path path, wire::Frame frame, Blob owner = nullptr, ByteView body = {});
-  void OnFeedback(RegionId peer, const wire::Feedback& feedback);
+  void OnFeedback(RegionId peer, const wire::Feedback& feedback, bool probe);
 
   // traffic_receiving.cc
+  Status OnReach(RegionId peer, const wire::Reach& reach);
   Status OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body);
   // Returns how much later than usual the frame came, if that can be told.
-  std::optional<Duration> NoteDelay(RegionId peer, const wire::Frame& frame);
+  std::optional<Duration> NoteDelay(RegionId peer, const wire::Frame& frame, bool probe);
   void SendFeedback();
   void Reply(RegionId peer, wire::Frame frame);
   void Annotate(RegionId peer, wire::Frame& frame);
@@ -151,10 +154,12 @@ class Traffic {
   Routes routes_;
   Outbox outbox_;
   std::uint64_t unsent_bytes_ = 0;  // In the kernel, at the last poll.
+  Duration lag_{};                  // The worst of late, fading.
   Instant polled_at_;
-  Instant probe_at_;
+  Instant probed_at_;
   RegionId probed_ = 0;
   Instant advertise_at_;
+  bool cuts_changed_ = false;  // Those of some peer, since the last poll.
 };
 
 }  // namespace headwater

@@ -8,6 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kRecheckGap = 500ms;
 constexpr std::uint64_t kMaxSentMs = std::uint64_t{1} << 40;
 
 }  // namespace
@@ -15,18 +16,13 @@ constexpr std::uint64_t kMaxSentMs = std::uint64_t{1} << 40;
 Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
   Inbound& in = peers_[peer].in.value();
   ++in.frames;
-  if (const auto delay = NoteDelay(peer, frame)) {
+  if (const auto delay = NoteDelay(peer, frame, false)) {
     in.untold_delay = std::min(*delay, in.untold_delay.value_or(*delay));
   }
   granter_.Report(peer, frame.spent_bytes(), frame.wanted_bytes(), ingress_);
-  if (frame.has_feedback()) OnFeedback(peer, frame.feedback());
+  if (frame.has_feedback()) OnFeedback(peer, frame.feedback(), false);
   if (frame.has_reach()) {
-    const auto& cuts = frame.reach().unreachable();
-    if (static_cast<std::size_t>(cuts.size()) > peers_.size()) {
-      return Error{ErrorCode::kInvalid, "malformed frame: it lists too many regions"};
-    }
-    routes_.SetCuts(peer, {cuts.begin(), cuts.end()});
-    outbox_.Reroute(now_);
+    if (Status status = OnReach(peer, frame.reach()); !status.ok()) return status;
   }
   if (frame.ping_us() != 0) {
     wire::Frame pong;
@@ -34,6 +30,19 @@ Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
     Reply(peer, std::move(pong));
   }
   return frame.has_chunk() ? OnChunk(peer, frame.chunk(), std::move(body)) : Status();
+}
+
+Status Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
+  std::set<RegionId> cuts;
+  for (const RegionId cut : reach.unreachable()) {
+    if (cut >= peers_.size()) return Error{ErrorCode::kInvalid, "malformed frame: no such region"};
+    cuts.insert(cut);
+    const auto& out = peers_[cut].out;
+    if (out && now_ - out->sent_at >= kRecheckGap) SendPing(cut, Path::kControl);
+  }
+  routes_.SetCuts(peer, std::move(cuts));
+  cuts_changed_ = true;
+  return {};
 }
 
 Status Traffic::OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body) {
@@ -48,13 +57,13 @@ Status Traffic::OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body) {
   return {};
 }
 
-std::optional<Duration> Traffic::NoteDelay(RegionId peer, const wire::Frame& frame) {
+std::optional<Duration> Traffic::NoteDelay(RegionId peer, const wire::Frame& frame, bool probe) {
   auto& in = peers_[peer].in;
   if (!in || frame.sent_ms() > kMaxSentMs) return std::nullopt;
   const Duration one_way = now_ - start_ - static_cast<std::int64_t>(frame.sent_ms()) * 1ms;
   in->one_way.Add(now_, one_way);
-  const Duration delay = one_way - in->one_way.value();
-  estimator_.OnDelay(now_, Direction::kIn, peer, delay);
+  const Duration delay = std::max(Duration(), one_way - in->one_way.value() - lag_);
+  estimator_.OnDelay(now_, Direction::kIn, peer, delay, probe);
   return delay;
 }
 

@@ -10,9 +10,6 @@ using namespace std::chrono_literals;
 
 // Small messages may run this far ahead of their credit, so that they don't wait for a grant.
 constexpr std::uint64_t kOverdraftBytes = 8 << 10;
-// A loaded hub pings one peer at a time, so the cost doesn't grow with the regions. Idle peers'
-// answers tell its own queue from a busy peer's.
-constexpr Duration kProbeGap = 180ms;
 constexpr Duration kAdvertiseGap = 200ms;
 
 }  // namespace
@@ -78,9 +75,11 @@ void Traffic::SendPing(RegionId peer, Path path) {
   Emit(peer, path, std::move(frame));
 }
 
+// One peer at a time, so the cost doesn't grow with the regions.
 void Traffic::Probe() {
-  if (now_ < probe_at_ || !estimator_.loaded()) return;
-  probe_at_ = now_ + kProbeGap;
+  const std::optional<Duration> gap = estimator_.probe_gap(now_);
+  if (!gap || now_ < probed_at_ + *gap) return;
+  probed_at_ = now_;
   for (std::size_t tried = 0; tried < peers_.size(); ++tried) {
     probed_ = (probed_ + 1) % peers_.size();
     if (peers_[probed_].out) {
@@ -93,7 +92,13 @@ void Traffic::Probe() {
 void Traffic::AdvertiseCuts() {
   if (now_ < advertise_at_) return;
   advertise_at_ = now_ + kAdvertiseGap;
-  const std::set<RegionId> cuts = routes_.Cuts();
+  // Doubts count too. Then, by the time that a hub gives up on a dead peer, the others have checked
+  // and said so, and it wastes nothing on relays.
+  std::set<RegionId> cuts = routes_.Cuts();
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    const auto& out = peers_[peer].out;
+    if (out && out->watchdog.Overdue(now_, out->round_trip.value() + 2 * lag_)) cuts.insert(peer);
+  }
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     auto& out = peers_[peer].out;
     if (!out || out->told_cuts == cuts || !egress_.AllowsUrgent() ||
@@ -124,19 +129,20 @@ void Traffic::Emit(RegionId peer, Path path, wire::Frame frame, Blob owner, Byte
 
 void Traffic::OnReply(RegionId peer, const wire::Frame& frame, Path path) {
   ingress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
-  NoteDelay(peer, frame);
-  if (frame.has_feedback()) OnFeedback(peer, frame.feedback());
+  const bool probe = path == Path::kControl && frame.pong_us() != 0;
+  NoteDelay(peer, frame, probe);
+  if (frame.has_feedback()) OnFeedback(peer, frame.feedback(), probe);
   const auto age_us = static_cast<std::uint64_t>((now_ - start_) / 1us);
-  if (path != Path::kControl || frame.pong_us() == 0 || frame.pong_us() > age_us) return;
+  if (!probe || frame.pong_us() > age_us) return;
   peers_[peer].out.value().round_trip.Add(now_, (age_us - frame.pong_us()) * 1us);
 }
 
-void Traffic::OnFeedback(RegionId peer, const wire::Feedback& feedback) {
+void Traffic::OnFeedback(RegionId peer, const wire::Feedback& feedback, bool probe) {
   auto& out = peers_[peer].out;
   if (!out || out->session != feedback.session()) return;
   out->watchdog.OnAcknowledged(now_, feedback.frames_received());
   if (feedback.has_delay_ms()) {
-    estimator_.OnDelay(now_, Direction::kOut, peer, feedback.delay_ms() * 1ms);
+    estimator_.OnDelay(now_, Direction::kOut, peer, feedback.delay_ms() * 1ms - lag_, probe);
   }
   if (feedback.granted_bytes() < out->granted_bytes) return;
   out->granted_bytes = feedback.granted_bytes();

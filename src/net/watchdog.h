@@ -34,14 +34,17 @@ class Watchdog {
   // This process was itself held up, so the silence says nothing about the peer.
   void Excuse(Instant now) { progress_at_ = now; }
 
+  [[nodiscard]] bool Overdue(Instant now, Duration round_trip) const {
+    return sent_ > acknowledged_ && now - progress_at_ >= round_trip + 2 * kAcknowledgeDelay;
+  }
+
   // `backlog`: the session has more to send, and may be waiting for credit.
   [[nodiscard]] Advice Check(Instant now, Duration round_trip, bool backlog) const {
     const bool may_poke = now - sent_at_ >= kPokeGap;
     if (sent_ == acknowledged_) return backlog && may_poke ? Advice::kPoke : Advice::kNothing;
     const Duration silence = now - progress_at_;
     if (silence >= std::max(kPatience, kPatientRoundTrips * round_trip)) return Advice::kGiveUp;
-    const bool overdue = silence >= round_trip + 2 * kAcknowledgeDelay;
-    return overdue && may_poke ? Advice::kPoke : Advice::kNothing;
+    return Overdue(now, round_trip) && may_poke ? Advice::kPoke : Advice::kNothing;
   }
 
  private:

@@ -26,7 +26,8 @@ class LinkEstimatorTest : public ::testing::Test {
       estimator_.OnDelivered(now_ + kStep, bytes, 0);
       peer_ = (peer_ + 1) % peers;
       const Duration delay = FromSeconds(queue_bytes_ / link_bytes_per_s);
-      estimator_.OnDelay(now_, Direction::kOut, peer_, delay + (peer_ == 0 ? peer_0_delay : 0s));
+      estimator_.OnDelay(now_, Direction::kOut, peer_, delay + (peer_ == 0 ? peer_0_delay : 0s),
+                         true);
     }
     return delivered_bytes / ToSeconds(duration) / link_bytes_per_s;
   }
@@ -53,6 +54,16 @@ TEST_F(LinkEstimatorTest, ASlowPeerLowersNothing) {
   Run(5s, kBudget, 500ms);
   EXPECT_EQ(estimator_.pace_bytes_per_s(now_), kBudget);
   EXPECT_GT(Run(5s, kBudget, 500ms, 1), 0.999);  // Not even when it alone is heard.
+}
+
+TEST_F(LinkEstimatorTest, LateChunksAloneOnlyCallForProbes) {
+  EXPECT_FALSE(estimator_.probe_gap(now_));
+  for (RegionId frame = 0; frame < 300; ++frame) {
+    now_ += 10ms;
+    estimator_.OnDelay(now_, Direction::kIn, frame % 7, 500ms, false);
+  }
+  EXPECT_EQ(estimator_.pace_bytes_per_s(now_), kBudget);
+  EXPECT_TRUE(estimator_.probe_gap(now_));
 }
 
 TEST(DelayFloorTest, KeepsTheLeastAndInTimeAcceptsALongerRoute) {
