@@ -48,8 +48,8 @@ void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
   for (RegionId turn = 1; turn < context_.regions(); ++turn) {
     order.push_back((context_.self + turn) % context_.regions());
   }
-  // Those that failed most lately come last, or two dead peers could take turns for ever.
-  std::ranges::stable_sort(order, {}, [this](RegionId peer) { return peers_[peer].rests_until; });
+  // Those that failed most lately come last, or a few that can't help could take turns for ever.
+  std::ranges::stable_sort(order, {}, [this](RegionId peer) { return peers_[peer].failed_at; });
   for (const RegionId peer : order) Ask(peer, wanted);
 }
 
@@ -62,6 +62,7 @@ void Fetcher::Expire(Peer& peer) {
   peer.asked.clear();
   peer.window_share = 0;
   peer.rests_until = now + kRest;
+  peer.failed_at = now;
 }
 
 bool Fetcher::Asked(const ShardName& shard) const {
@@ -117,6 +118,7 @@ void Fetcher::OnLack(RegionId from, const proto::LackShards& lack) {
   if (!wanted_.contains(name)) return;
   for (const std::uint32_t shard : lack.shards()) peers_[from].asked.erase({name, shard});
   peers_[from].lacks_until[name] = context_.now() + kLackLasts;
+  peers_[from].failed_at = context_.now();
 }
 
 }  // namespace headwater

@@ -32,6 +32,7 @@ class Fetcher {
     std::map<Digest, Instant> lacks_until;
     Instant answer_by;
     Instant rests_until;
+    Instant failed_at;        // When it last lacked a shard, or did not answer.
     double window_share = 0;  // Of the largest window. It grows with each answer.
   };
 
