@@ -18,7 +18,7 @@ constexpr double kMinQueueBytes = 256 << 20;
 constexpr double kQueueS = 60;
 constexpr Duration kRateMemory = 300ms;
 constexpr Duration kPaused = 500ms;
-constexpr int kLagMemoryPolls = 12;
+constexpr int kLagMemory = 8;  // In timers.
 constexpr Duration kMaxLead = 1s;
 
 constexpr std::size_t kMinBulkConnections = 2;
@@ -73,7 +73,7 @@ void Traffic::Advance(Instant now) {
   ingress_.Advance(now, estimator_.pace_bytes_per_s(now), lead == kMaxLead ? Duration() : lead);
 }
 
-void Traffic::NoteLag(Duration lag) { lag_ = std::clamp(lag, lag_, kPaused); }
+void Traffic::NoteLag(Duration lag) { lag_ += (std::min(lag, kPaused) - lag_) / kLagMemory; }
 
 void Traffic::Pump() {
   granter_.Grant(ChunkBytes(estimator_.capacity_bytes_per_s()), ingress_);
@@ -110,7 +110,6 @@ void Traffic::CloseInbound(RegionId peer) {
 
 std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
   Meter(uses, now_ - std::exchange(polled_at_, now_));
-  lag_ -= lag_ / kLagMemoryPolls;
   if (std::exchange(cuts_changed_, false)) outbox_.Reroute(now_);
   outbox_.Expire(now_);
   Probe();

@@ -154,7 +154,7 @@ class Traffic {
   Routes routes_;
   Outbox outbox_;
   std::uint64_t unsent_bytes_ = 0;  // In the kernel, at the last poll.
-  Duration lag_{};                  // The worst of late, fading.
+  Duration lag_{};                  // A moving average.
   Instant polled_at_;
   Instant probed_at_;
   RegionId probed_ = 0;
