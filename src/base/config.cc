@@ -144,10 +144,8 @@ void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) 
   const Section section(table, "[hub]", mistake,
                         {"wan_bits", "lan_bits", "beat", "round_steps", "outer_rate",
                          "outer_momentum", "own_share", "checkpoint_every", "stripes"});
-  Set(config.wan_bits,
-      section.Get<double>("wan_bits", "a number from 0.25 to 4, or 8, or 32", [](double bits) {
-        return (bits >= 0.25 && bits <= 4) || bits == 8 || bits == 32;
-      }));
+  config.wan_bits =
+      section.Get<double>("wan_bits", "a number from 0.25 to 4, or 8, or 32", ValidWanBits);
   Set(config.lan_bits,
       section.Get<int>("lan_bits", "8 or 32", [](int bits) { return bits == 8 || bits == 32; }));
   ReadBeat(section, config);

@@ -22,6 +22,10 @@ struct RegionConfig {
   double budget_mbit_s = 0;  // Wire bytes that the hub may put on its WAN link, each way.
 };
 
+inline bool ValidWanBits(double bits) {
+  return (bits >= 0.25 && bits <= 4) || bits == 8 || bits == 32;
+}
+
 enum class BeatKind { kAdaptive, kFastest, kFixed };
 
 struct ClusterConfig {
@@ -31,8 +35,8 @@ struct ClusterConfig {
   std::uint64_t max_staleness = 4;             // S.
   Duration silence = std::chrono::seconds(5);  // T.
 
-  // Bits a value. 32 is lossless.
-  double wan_bits = 4;
+  // Bits a value. 32 is lossless. Empty lets the leader choose by the links.
+  std::optional<double> wan_bits;
   int lan_bits = 8;
 
   BeatKind beat = BeatKind::kAdaptive;
@@ -42,7 +46,7 @@ struct ClusterConfig {
   // Empty follows the number of steps in a version.
   std::optional<float> outer_rate;      // eta.
   std::optional<float> outer_momentum;  // mu.
-  float own_share = 0.7F;               // beta.
+  float own_share = 1;                  // beta.
 
   std::uint64_t checkpoint_every = 32;  // In versions.
 

@@ -21,7 +21,7 @@ run = {run:?}
 # silence_s = {silence}  # T: a site that is silent for this long leaves its region's round.
 
 [hub]
-# wan_bits = {wan_bits}  # Bits a value between regions: up to 4, or 8, or 32 for lossless.
+# wan_bits = 4  # Bits a value between regions. Without it, as many as the links have time for.
 # lan_bits = {lan_bits}  # Bits a value inside a region: 8, or 32 for lossless.
 # beat = "adaptive"  # How often versions are made: "adaptive", "fastest" or seconds.
 # round_steps = {round_steps}  # Optimizer steps in a regional round.
@@ -48,8 +48,8 @@ std::string ClusterText(const Arguments& arguments) {
       arguments.run.empty() ? fmt::format("run-{:08x}", RandomNonce() >> 32) : arguments.run;
   std::string text = fmt::format(
       kSettings, fmt::arg("run", run), fmt::arg("staleness", defaults.max_staleness),
-      fmt::arg("silence", ToSeconds(defaults.silence)), fmt::arg("wan_bits", defaults.wan_bits),
-      fmt::arg("lan_bits", defaults.lan_bits), fmt::arg("round_steps", defaults.round_steps),
+      fmt::arg("silence", ToSeconds(defaults.silence)), fmt::arg("lan_bits", defaults.lan_bits),
+      fmt::arg("round_steps", defaults.round_steps),
       fmt::arg("checkpoint_every", defaults.checkpoint_every));
   int port = arguments.base_port;
   for (const std::string& region : arguments.regions) {

@@ -17,6 +17,9 @@ constexpr double kThinLinkMargin = 1.1;
 // the more it pays to leave them room: one hub of eight slows the beat by half.
 constexpr double kRoomToCatchUp = 4;
 
+// With fewer, what the codec holds back delays the work more than the shorter period gains.
+constexpr double kFewestBits = 1.2;
+
 double Stretch(const proto::Drift& drift) {
   if (drift.recent() <= 0) return 1;
   return std::clamp(kStretchBelow * drift.peak() / drift.recent(), 1.0, kMostStretch);
@@ -30,6 +33,20 @@ proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps)
   after.set_recent(static_cast<float>(std::lerp(before.recent(), sample, kSmoothing)));
   after.set_peak(std::max(before.peak(), after.recent()));
   return after;
+}
+
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s) {
+  if (config.wan_bits) return *config.wan_bits;
+  const double free_s =
+      std::max(round_s, config.beat == BeatKind::kFixed ? ToSeconds(config.beat_period) : 0);
+  // The block codecs take a little more than their names say, and far less CPU.
+  for (const double bits : {8.0, 4.0}) {
+    if ((bits + 0.25) * seconds_per_bit <= free_s) return bits;
+  }
+  for (const double bits : {3.5, 2.5, 1.75}) {
+    if (bits * seconds_per_bit <= free_s) return bits;
+  }
+  return kFewestBits;
 }
 
 Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::Drift& drift) {

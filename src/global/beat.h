@@ -1,4 +1,4 @@
-// How long the leader lets pass between versions.
+// How long the leader lets pass between versions, and how many bits it spends on each.
 #pragma once
 
 #include "base/config.h"
@@ -15,6 +15,10 @@ struct Pace {
   double thinnest_s = 0;    // What the thinnest link needs just to receive a step.
   double behind_share = 0;  // Of the hubs, those that are catching up.
 };
+
+// The bits a value for the next version, given what each one costs the links and the time that
+// there is anyway: a round, or the period of a fixed beat.
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s);
 
 // The least time from one seal to the next. With zero, the links alone set the pace.
 Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::Drift& drift);

@@ -154,6 +154,14 @@ void Coordinator::Replan(double worth_moving) {
     return;
   }
   plan_ = std::move(plan);
+  ChooseNextBits();
+}
+
+void Coordinator::ChooseNextBits() {
+  const auto hubs = static_cast<std::uint32_t>(roster_.live_regions().size());
+  const double bytes_per_bit = hubs <= 1 ? 0 : static_cast<double>(ledger_.layout()->values()) / 8;
+  bits_ = ChooseBits(config_, bytes_per_bit * SecondsPerByte(plan_, roster_.OwnerRates(), hubs),
+                     roster_.step_s() * config_.round_steps);
   ++revision_;
 }
 
@@ -195,6 +203,7 @@ void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
   proto::Cut cut;
   cut.set_serial(++last_serial_);
   cut.set_version(next_version());
+  cut.set_bits(bits_);
   for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
   const std::vector<float> shares = Shares(deltas, cut.version());
   cut.mutable_shares()->Add(shares.begin(), shares.end());
@@ -209,6 +218,7 @@ void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
   const Duration period = BeatPeriod(config_, current, drift_);
   seal_at_ = std::clamp(seal_at_ + period, now + period / 2, now + period);
   Replan(kWorthMovingAfterCut);
+  ChooseNextBits();
 }
 
 std::optional<proto::Manifest> Coordinator::NextManifest() {
@@ -300,6 +310,7 @@ proto::Agenda Coordinator::MakeAgenda(Instant now) const {
   if (!plan_.empty()) agenda.set_next_version(next_version());
   const auto wait = std::chrono::ceil<std::chrono::milliseconds>(std::max(seal_at_, now) - now);
   agenda.set_seal_in_ms(static_cast<std::uint32_t>(wait.count()));
+  agenda.set_bits(bits_);
   agenda.mutable_owners()->Add(plan_.begin(), plan_.end());
   for (const DeltaId& delta : late_) *agenda.add_late() = ToProto(delta);
   if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());

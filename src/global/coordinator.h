@@ -54,6 +54,7 @@ class Coordinator {
   void AbandonCutsThatNeed(RegionId region, const std::string& why);
   void WatchCuts(Instant now);
   void Replan(double worth_moving);
+  void ChooseNextBits();
   void ListLateDeltas();
   void CutIfDue(Instant now);
   void Cut(std::vector<proto::DeltaHeader> deltas, Instant now);
@@ -72,6 +73,7 @@ class Coordinator {
   FirstVersion first_;
 
   SlicePlan plan_;
+  double bits_ = 0;
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;
   double cut_expected_s_ = 0;

@@ -9,6 +9,11 @@ namespace {
 // A delta sealed on the beat began before the two versions ahead of it were chosen.
 constexpr double kUsualStaleness = 2;
 
+constexpr double kMemorySteps = 40;
+constexpr double kLongestVersion = 27;
+constexpr double kGain = 2;
+constexpr double kLead = 1.45;
+
 double VersionsLate(const proto::DeltaHeader& delta, std::uint64_t version) {
   const auto now = static_cast<double>(version);
   const double staleness = now - 1 - static_cast<double>(delta.base());
@@ -44,16 +49,18 @@ float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float>
   return steps;
 }
 
-float LookAhead(const proto::OuterRule& rule) {
-  return rule.rate() * rule.momentum() * rule.momentum();
-}
-
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, double steps) {
-  // Through 0.3 at 8 steps and 0.5 at 32.
-  const double rate = std::clamp(0.3 * std::pow(steps / 8, 0.368), 0.1, 0.6);
+  // Momentum fades with the steps that pass, however they are divided into versions.
+  const double momentum = std::exp(-std::clamp(steps, 1.0, kLongestVersion) / kMemorySteps);
+  const double rate = kGain * (1 - momentum);
   proto::OuterRule rule;
   rule.set_rate(config.outer_rate.value_or(static_cast<float>(rate)));
-  rule.set_momentum(config.outer_momentum.value_or(0.9F));
+  rule.set_momentum(config.outer_momentum.value_or(static_cast<float>(momentum)));
+  // For constants that the user chose, regions look ahead only by what the next step is known to
+  // hold.
+  const bool chosen = config.outer_rate || config.outer_momentum;
+  rule.set_look_ahead(chosen ? rule.rate() * rule.momentum() * rule.momentum()
+                             : static_cast<float>(std::max(0.0, kLead - rate * (1 + momentum))));
   return rule;
 }
 

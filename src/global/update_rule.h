@@ -21,9 +21,6 @@ std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint6
 // The optimizer steps of a typical site that a version made of these deltas holds.
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);
 
-// How much of the momentum a region adds to the global weights, to guess where they are going.
-float LookAhead(const proto::OuterRule& rule);
-
 // For a version that holds `steps` optimizer steps of a typical site.
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, double steps);
 

@@ -175,7 +175,7 @@ void Contributor::Seal() {
   sealing_ = true;
   const std::uint64_t version = agenda_.next_version();
   context_.workers.Run(
-      Queue::kModel, [this, version] { return maker_.Seal(version); },
+      Queue::kModel, [this, version, bits = agenda_.bits()] { return maker_.Seal(version, bits); },
       [this, version](std::optional<DeltaMaker::Sealed> sealed) {
         sealing_ = false;
         if (!sealed) return;

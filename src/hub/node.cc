@@ -28,9 +28,11 @@ bool ValidAgenda(const proto::Agenda& agenda, const Context& context) {
   const auto known = [&](const proto::DeltaId& id) { return id.region() < context.regions(); };
   const auto valid_cut = [&](const proto::Cut& cut) {
     return ValidPlan(cut.owners(), context) && cut.shares_size() == cut.deltas_size() &&
-           cut.version() > 0 && std::ranges::all_of(cut.deltas(), known);
+           cut.version() > 0 && ValidWanBits(cut.bits()) &&
+           std::ranges::all_of(cut.deltas(), known);
   };
   return (agenda.owners().empty() || ValidPlan(agenda.owners(), context)) &&
+         (agenda.next_version() == 0 || ValidWanBits(agenda.bits())) &&
          std::ranges::all_of(agenda.cuts(), valid_cut) &&
          std::ranges::all_of(agenda.late(), known) &&
          (!agenda.has_first() || agenda.first().shards() > 0);

@@ -91,7 +91,7 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   context_.workers.Run(
       Queue::kCombine,
       [this, step = task.step.name, shard, values = layout->shard(shard).count,
-       codec = WanCodec(*layout, shard, context_.config.wan_bits), pieces = std::move(pieces),
+       codec = WanCodec(*layout, shard, task.cut.bits()), pieces = std::move(pieces),
        shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
         return mixer_.Mix(step, shard, values, codec, pieces, shares);
       },

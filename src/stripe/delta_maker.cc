@@ -12,7 +12,7 @@ namespace headwater {
 DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalTier& region)
     : config_(config), model_(model), region_(region), predictor_(config, model) {}
 
-std::optional<DeltaMaker::Sealed> DeltaMaker::Seal(std::uint64_t version) {
+std::optional<DeltaMaker::Sealed> DeltaMaker::Seal(std::uint64_t version, double bits) {
   const std::optional<std::uint64_t> base = region_.OpenBase();
   if (!base || TooStale(*base, version - 1, config_.max_staleness)) return std::nullopt;
   const Layout& layout = *model_.layout();
@@ -22,7 +22,7 @@ std::optional<DeltaMaker::Sealed> DeltaMaker::Seal(std::uint64_t version) {
     for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
       const std::span<float> values = layout.shard(shard).Of(progress);
       if (!layout.holds_buffers(shard)) squares += SumOfSquares(values);
-      sealed.pieces.push_back(MakeBlob(Encode(WanCodec(layout, shard, config_.wan_bits), values)));
+      sealed.pieces.push_back(MakeBlob(Encode(WanCodec(layout, shard, bits), values)));
     }
   });
   const double drift = std::sqrt(squares) / model_.norm();

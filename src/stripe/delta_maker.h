@@ -38,7 +38,7 @@ class DeltaMaker {
   DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalTier& region);
 
   // q = Q(A);  A -= q. Empty if there is no work, or if its base is too stale for `version`.
-  std::optional<Sealed> Seal(std::uint64_t version);
+  std::optional<Sealed> Seal(std::uint64_t version, double bits);
   // Rebases first if the open delta can no longer be applied.
   Adopted Adopt(const Adoption& adoption);
   // Brings R up to date with the steps that are on their way. Requires an Adopt that was done.

@@ -90,7 +90,8 @@ void Predictor::Predict(std::uint32_t shard, std::span<const Preview* const> pre
   for (const Preview* preview : previews) {
     ApplySlice(*preview->slices[shard], preview->step.rule, buffers, decoded_, momentum_, regional);
   }
-  AddScaled(momentum_, LookAhead(previews.empty() ? rule_ : previews.back()->step.rule), regional);
+  const proto::OuterRule& rule = previews.empty() ? rule_ : previews.back()->step.rule;
+  AddScaled(momentum_, rule.look_ahead(), regional);
   const float own_share = buffers ? 1 : config_.own_share;
   AddScaled(progress, own_share, regional);
   for (const InFlight& delta : in_flight_) {

@@ -80,7 +80,7 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
   const auto layout = std::make_shared<const Layout>(
       *Layout::Of({{.name = "weight", .shape = {random.OneOf<std::uint64_t>({1000, 2000, 4000})}},
                    {.name = "statistic", .shape = {100}, .buffer = true}}));
-  const double delta_bytes = static_cast<double>(layout->values()) * config.wan_bits / 8;
+  const double delta_bytes = static_cast<double>(layout->values()) * config.wan_bits.value() / 8;
   const double bytes_per_s = delta_bytes * random.OneOf({4.0, 12.0});
   const RegionId surely_works = random.Below(world.regions());
   std::vector<RegionPlan> plans(world.regions());
@@ -103,7 +103,7 @@ class HubCluster : public Cluster {
         ledger_checker_(world, [this](const Disk& disk) { return Rebuilds(disk); }),
         model_checker_(config_, ledger_checker_.chosen()) {
     world.Trace(0, fmt::format("== S {}, {} bits, a checkpoint every {}", config_.max_staleness,
-                               config_.wan_bits, config_.checkpoint_every));
+                               config_.wan_bits.value(), config_.checkpoint_every));
   }
 
   std::unique_ptr<Process> Boot(RegionId region) override {
