@@ -11,3 +11,5 @@ foreach(source ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE hw_store hw_global hw_numeric)
 endforeach()
+
+headwater_test(frames LINK hw_net)
