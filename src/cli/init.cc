@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view kSettings =
     R"(# A Headwater cluster. Every hub must run with the same file.
-# A key that is commented out shows its default. docs/configuration.md has the details.
+# The keys that are commented out are optional. docs/configuration.md has the details.
 run = {run:?}
 
 [promises]
