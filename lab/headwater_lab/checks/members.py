@@ -1,6 +1,5 @@
 """P5: who was in each round, by the lists that the region's sites were sent."""
 
-import itertools
 from collections.abc import Iterator
 
 from headwater_lab import spans
@@ -10,6 +9,7 @@ from headwater_lab.scenario import Region, Site
 
 # A list is seen only once its model has reached a site.
 DELIVERY_S = 1.0
+STARVED_BELOW = 0.75
 
 
 def rounds_of(record: Record, region: Region) -> list[Line]:
@@ -60,16 +60,11 @@ def silent_sites_removed(record: Record) -> Iterator[str]:
                     )
 
 
-def _not_starved(record: Record, site: Site) -> list[spans.Span]:
-    """A process that gets no CPU is truly silent. Its steps show it, by ending far too late."""
-    steps = itertools.pairwise(only(record.sites[site], "step"))
-    late_s = record.scenario.silence_s / 4
-    on_time = (
-        (before["t"], step["t"])
-        for before, step in steps
-        if step["t"] - before["t"] < step["nominal_s"] + late_s
-    )
-    return spans.merged(on_time)
+def _starved(record: Record, site: Site, t: float) -> bool:
+    """A process that gets no CPU is truly silent. Its steps up to `t` show it, by falling behind."""
+    window_s = record.scenario.silence_s + DELIVERY_S
+    steps = [(s["began"], s["began"] + s["nominal_s"]) for s in only(record.sites[site], "step")]
+    return spans.overlap(steps, t - window_s, t) < STARVED_BELOW * window_s
 
 
 def slow_sites_kept(record: Record) -> Iterator[str]:
@@ -79,12 +74,12 @@ def slow_sites_kept(record: Record) -> Iterator[str]:
         rounds, hub_ran = rounds_of(record, region), record.history.running(region.hub)
         for site in record.scenario.sites_of(region):
             healthy = spans.common(joined(record, site), record.history.training(site))
-            healthy = spans.common(healthy, _not_starved(record, site))
             for start, end in spans.common(healthy, hub_ran):
                 answered = (line["t"] for line in only(record.sites[site], "receipt"))
                 back = min((t for t in answered if t > start), default=end)
                 later = (line for line in rounds if back + settle_s < line["t"] < end)
-                if missed := next((x for x in later if site.member not in x["members"]), None):
+                absent = (line for line in later if site.member not in line["members"])
+                if missed := next((x for x in absent if not _starved(record, site, x["t"])), None):
                     yield (
                         f"{site.name} was running, but was not in round {missed['round']} at "
                         f"{record.at(missed['t'])}"
