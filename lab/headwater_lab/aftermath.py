@@ -8,8 +8,9 @@ from pathlib import Path
 
 from headwater_lab.errors import RunError
 from headwater_lab.folder import RunFolder
-from headwater_lab.lines import append_line
+from headwater_lab.lines import append_line, read_lines
 from headwater_lab.process import Argument, Programs, call, flags
+from headwater_lab.record import only
 from headwater_lab.scenario import Scenario
 from headwater_lab.schedule import Say
 
@@ -17,14 +18,21 @@ from headwater_lab.schedule import Say
 def examine(scenario: Scenario, folder: RunFolder, programs: Programs, say: Say) -> None:
     _open_disks(scenario, folder, programs)
     snapshots = _snapshots(scenario, folder)
-    if snapshots and scenario.model.kind == "synthetic":
-        shutil.copy(snapshots[max(snapshots)], folder.marks)
-        append_line(folder.actions, "marks", version=max(snapshots))
+    if scenario.model.kind == "synthetic":
+        _keep_marks(scenario, folder, snapshots)
     elif snapshots and scenario.model.has_loss:
         say(f"Evaluating {len(snapshots)} versions.")
         losses = _losses(scenario, programs, list(snapshots.values()))
         for version, loss in zip(snapshots, losses, strict=True):
             append_line(folder.actions, "loss", version=version, loss=loss)
+
+
+def _keep_marks(scenario: Scenario, folder: RunFolder, snapshots: dict[int, Path]) -> None:
+    """The hubs may have been killed between a reader's last snapshot and its ledger entry."""
+    lines = (line for r in scenario.regions for line in read_lines(folder.observer_record(r)))
+    if explained := snapshots.keys() & {entry["version"] for entry in only(lines, "entry")}:
+        shutil.copy(snapshots[max(explained)], folder.marks)
+        append_line(folder.actions, "marks", version=max(explained))
 
 
 def _cores() -> int:

@@ -14,7 +14,6 @@ from headwater_lab.process import YIELDING, Argument, Process, Programs, call, c
 from headwater_lab.scenario import BLOCK_VALUES, Region, Scenario, Site
 from headwater_lab.toml_text import toml_of
 
-MOST_SNAPSHOTS = 60
 SMALL_MODEL_VALUES = 2_000_000
 
 
@@ -126,7 +125,7 @@ class Commands:
             return []
         if region not in _calmest_regions(self.scenario):
             return []
-        return options + flags(snapshot_every_s=self.scenario.duration_s / MOST_SNAPSHOTS)
+        return options + flags(snapshot_every_s=self.scenario.duration_s / model.snapshots)
 
     def _client(self, program: str, region: Region) -> list[Argument]:
         address = self.places[region.index].site_address

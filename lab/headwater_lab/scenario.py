@@ -66,6 +66,7 @@ class Model:
     kind: str
     values: int
     lr_decay: bool
+    snapshots: int  # About how many versions are saved for their loss.
     command: tuple[str, ...]  # For "script": what each site runs.
     evaluate: tuple[str, ...]  # For "script": what prints the loss of snapshots. May be empty.
     options: dict[str, str | float | bool]  # More flags for the sites' program.

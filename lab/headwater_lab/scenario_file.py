@@ -25,7 +25,7 @@ MAX_SECONDS = 30 * 86400
 DEFAULT_REPLICAS = 8
 
 TOP_KEYS = ("seed", "duration_s", "model", "promises", "wan", "hub", "region", "event", "expect")
-MODEL_KEYS = ("kind", "values", "lr_decay", "command", "evaluate", "options")
+MODEL_KEYS = ("kind", "values", "lr_decay", "snapshots", "command", "evaluate", "options")
 LINK_KEYS = ("mbit_s", "budget_mbit_s", "loss_percent")
 REGION_KEYS = ("name", "sites", "step_ms", "slowdown", "data_skew", "replica", *LINK_KEYS)
 EXPECT_KEYS = ("min_busy", "min_goodput", "max_version_gap_s", "min_versions", "max_final_loss")
@@ -147,6 +147,7 @@ def _model(table: Table, sites: int) -> Model:
         kind=kind,
         values=values,
         lr_decay=table.flag("lr_decay", False),
+        snapshots=table.integer("snapshots", 1, 1000, 60),
         command=table.texts("command", '["python", "train.py"]') if kind == "script" else (),
         evaluate=table.texts("evaluate", '["python", "loss.py"]') if "evaluate" in table else (),
         options=table.scalars("options"),

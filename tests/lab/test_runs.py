@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -47,6 +48,14 @@ def test_the_language_model_learns_on_loopback_and_an_unmet_expectation_fails(tm
     assert (report["violations"], report["unmet"]) == ([], ["max_final_loss"])
     assert report["final_loss"] < report["loss"][0][1]
     assert "P8, since the run was on loopback" in report["unchecked"]
+
+
+def test_a_script_runs_as_the_sites_until_it_ends(tmp_path):
+    command = json.dumps([sys.executable, str(Path(__file__).with_name("bowl.py"))])
+    model = f'model={{kind="script", command={command}, evaluate={command}}}'
+    report = passing_report(tmp_path, "run", SMOKE, "--set", model, "--set", "duration_s=1000")
+    assert report["final_loss"] < report["loss"][0][1] / 2
+    assert 0 < report["tokens"] <= 5 * 100
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])

@@ -61,7 +61,7 @@ def silent_sites_removed(record: Record) -> Iterator[str]:
 
 
 def _starved(record: Record, site: Site, t: float) -> bool:
-    """A process that gets no CPU is truly silent. Its steps up to `t` show it, by falling behind."""
+    """A process that gets no CPU is truly silent. Its steps up to `t` then fall behind."""
     window_s = record.scenario.silence_s + DELIVERY_S
     steps = [(s["began"], s["began"] + s["nominal_s"]) for s in only(record.sites[site], "step")]
     return spans.overlap(steps, t - window_s, t) < STARVED_BELOW * window_s

@@ -1,0 +1,49 @@
+# Checking the promises from outside
+
+## The problem
+
+A hub that applies a delta twice writes the same ledger as one that applies it once. So a check on the ledger
+alone takes the hubs at their word, and the promises need evidence that the hubs don't author.
+
+## Exactly-once, from the model's bytes
+
+Each synthetic step adds 1 to a cell of its own. The update rule is linear, so the ledger's shares and outer
+constants, with each receipt's share, give the value that the cell must have in any version.
+
+| Option | Outcome |
+|---|---|
+| Only test whether a cell moved | Not built: it can't see a delta that counts twice in one version |
+| A few whole codec blocks for each site, used in turn | Not built: updates overlap in them, so a mismatch names no step |
+| Invert the optimizer between snapshots | Not built: it needs every version, and readers miss some during faults |
+| **A cell for each step, computed forward to one snapshot** | Chosen. One snapshot checks the whole run |
+
+Lossless runs are held to 0.1% for each step. Lossy runs are held to 30% of a delta's expected sum, plus 10% of
+its blocks' largest values. On three chaos runs at 4 bits, the worst sound delta used 70% of that slack, and 840
+of 931 applied deltas (90%) were large enough that dropping or doubling them would show. The rest are small
+beside others in their block.
+
+What was guessed wrong:
+- Rows of marks were not aligned to the codec's blocks, so the last block shared its scale with the noise tensor
+  and showed marks of 0.002 that no step had made.
+- Work without a receipt was first allowed the largest factor of the whole run. That hid a doubled delta near the
+  end of a run. It now gets the largest among its region's later deltas.
+- A refused delta leaves its rounding error behind, so its blocks aren't exactly zero under a lossy codec.
+
+## What it found
+
+| Finding | Evidence |
+|---|---|
+| A rebase refused a delta in the ledger, yet kept part of its bytes in the next one | Lossless: the marks of a refused delta added up to 3.35, not 0. A rebase now keeps nothing |
+| A wiped hub restarted its fetch at each new checkpoint | 29 s for 0.2 MB |
+| A restarted hub got almost none of a busy link | 8 versions behind, and not back after 23 s |
+| Regions on thin links followed every version, but all their deltas came too late | 2 Mbit/s beside 4 to 20, S = 2: no work applied for 47 s |
+
+## Time limits
+
+P6 and P7 promise progress but name no time. A fixed limit would be too loose for small scenarios and wrong for
+thin links, so it is derived from the scenario's links, steps and beat. The first rule for an overdue verdict
+counted deltas ("at most two are open"), and was wrong as soon as a hub overlapped two versions; it is a time now.
+
+Overload gives false alarms. With 14 clusters at once on a machine at load 200, the lab's own loop stalled for up
+to 25 s, and hubs lost each other with no fault applied. The checker still reports what it sees, and adds that
+the lab stalled. The one excuse is for a removed site whose own steps show that it had no CPU.
