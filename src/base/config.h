@@ -26,6 +26,11 @@ inline bool ValidWanBits(double bits) {
   return (bits >= 0.25 && bits <= 4) || bits == 8 || bits == 32;
 }
 
+// Whether work with this base may not be applied on top of version `parent`.
+inline bool TooStale(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
+  return parent > base && parent - base > max_staleness;
+}
+
 enum class BeatKind { kAdaptive, kFastest, kFixed };
 
 struct ClusterConfig {

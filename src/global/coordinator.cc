@@ -78,6 +78,15 @@ const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
   return nullptr;
 }
 
+// Whether the region has work that the next cut could hold, and no later one.
+bool Coordinator::LastChanceFor(RegionId region) const {
+  const proto::Report& report = roster_.report(region);
+  const proto::DeltaHeader* delta = NextDelta(region);
+  if (!report.current() || (delta == nullptr && !report.has_open_base())) return false;
+  const std::uint64_t base = delta != nullptr ? delta->base() : report.open_base();
+  return base + config_.max_staleness + 1 == next_version();
+}
+
 bool Coordinator::AllOwnersHold(const proto::DeltaId& delta) const {
   return std::ranges::all_of(roster_.live_regions(), [&](RegionId region) {
     return std::ranges::count(plan_, region) == 0 ||
@@ -180,11 +189,15 @@ void Coordinator::CutIfDue(Instant now) {
   std::vector<proto::DeltaHeader> deltas;
   bool complete = true;
   bool on_time = false;
+  bool last_chance = false;
   for (const RegionId region : roster_.live_regions()) {
     const proto::DeltaHeader* delta = NextDelta(region);
     if (delta != nullptr && (roster_.prompt(region) || AllOwnersHold(delta->id()))) {
       deltas.push_back(*delta);
       on_time = on_time || (roster_.prompt(region) && delta->aimed_version() >= next_version());
+    } else if (LastChanceFor(region)) {
+      complete = false;
+      last_chance = true;
     } else if (roster_.prompt(region) ? roster_.report(region).working()
                                       : next_version() == 1 && !roster_.report(region).current()) {
       complete = false;
@@ -196,7 +209,14 @@ void Coordinator::CutIfDue(Instant now) {
   }
   // A delta that missed the last cut doesn't hurry the others, whose beat is yet to come.
   if (!cut_by_ && (on_time || (cuts_.empty() && now >= seal_at_))) cut_by_ = now + grace();
-  if (complete || (cut_by_ && now >= *cut_by_)) Cut(std::move(deltas), now);
+  if (!complete && (!cut_by_ || now < *cut_by_)) return;
+  // Or a slow region might lose all its work. It can ask for this only once in S versions, so the
+  // beat slows to about half at worst.
+  if (last_chance &&
+      ToSeconds(now - *cut_by_) < static_cast<double>(config_.max_staleness) * cut_expected_s_) {
+    return;
+  }
+  Cut(std::move(deltas), now);
 }
 
 void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {

@@ -46,6 +46,7 @@ class Coordinator {
 
   [[nodiscard]] std::uint64_t next_version() const;
   [[nodiscard]] const proto::DeltaHeader* NextDelta(RegionId region) const;
+  [[nodiscard]] bool LastChanceFor(RegionId region) const;
   [[nodiscard]] bool AllOwnersHold(const proto::DeltaId& delta) const;
   [[nodiscard]] Pace pace() const;
   [[nodiscard]] Duration grace() const;

@@ -10,11 +10,6 @@
 
 namespace headwater {
 
-// Whether a delta with this base may not be applied on top of version `parent`.
-inline bool TooStale(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
-  return parent > base && parent - base > max_staleness;
-}
-
 // What each delta is multiplied by in the step of `version`: its token rate, less if it is late.
 std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint64_t version);
 

@@ -213,6 +213,7 @@ void Contributor::Describe(proto::Report& report) const {
   }
   const bool fresh = open_base_ && !TooStale(*open_base_, std::max(agenda_.next_version(), 1UL) - 1,
                                              context_.config.max_staleness);
+  if (fresh) report.set_open_base(*open_base_);
   report.set_working(fresh || context_.now() < working_until_);
   for (const proto::DeltaHeader& delta : unjudged_) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;

@@ -103,7 +103,10 @@ std::vector<WeightedUpdate> RegionalModel::Enter(std::span<const SiteUpdate> upd
   for (std::size_t index = 0; index < updates.size(); ++index) {
     const SiteUpdate& update = updates[index];
     std::string& refusal = refusals[index];
-    if (refusal.empty()) refusal = CheckBase(update.base_version);
+    // A site that is slower than its region's rounds is not refused for it. It weighs less instead.
+    const std::optional<std::uint64_t> base =
+        update.rounds_covered > 1 ? std::nullopt : std::optional(update.base_version);
+    if (refusal.empty()) refusal = CheckBase(base);
     if (update.layout != vectors_.value().layout()) refusal = "the region's model was replaced";
     const auto rounds = static_cast<double>(update.rounds_covered);
     // Work that claims no tokens counts for almost nothing, but a round of it alone is not lost.
@@ -113,16 +116,15 @@ std::vector<WeightedUpdate> RegionalModel::Enter(std::span<const SiteUpdate> upd
     round_.push_back({.outcome = {update.site, update.sources, update.tokens, std::move(refusal)},
                       .weight = weight,
                       .steps = static_cast<double>(update.steps) / rounds,
-                      .base_version = update.base_version});
+                      .base_version = base});
   }
   return passed;
 }
 
-std::string RegionalModel::CheckBase(std::uint64_t base_version) const {
-  if (base_version >= version_.number || version_.number - base_version <= max_staleness_)
-    return {};
+std::string RegionalModel::CheckBase(std::optional<std::uint64_t> base_version) const {
+  if (!base_version || !TooStale(*base_version, version_.number, max_staleness_)) return {};
   return fmt::format("it is stale: it was trained from version {}, and the region holds {}",
-                     base_version, version_.number);
+                     *base_version, version_.number);
 }
 
 // A version may have come since they were summed, and a sum can't be taken apart.

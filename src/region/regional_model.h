@@ -53,14 +53,14 @@ class RegionalModel {
   // An update of the open round.
   struct Entry {
     UpdateOutcome outcome;
-    double weight = 0;  // Tokens a round.
-    double steps = 0;   // A round.
-    std::uint64_t base_version = 0;
+    double weight = 0;                          // Tokens a round.
+    double steps = 0;                           // A round.
+    std::optional<std::uint64_t> base_version;  // Empty if it has no bound.
   };
 
   // Makes entries of `updates`, and returns those that pass, weighted by tokens a round.
   std::vector<WeightedUpdate> Enter(std::span<const SiteUpdate> updates);
-  [[nodiscard]] std::string CheckBase(std::uint64_t base_version) const;
+  [[nodiscard]] std::string CheckBase(std::optional<std::uint64_t> base_version) const;
   void DropGatheredIfStale();
   std::vector<UpdateOutcome> Account(double total_weight, double seconds);
   void Reset(const std::shared_ptr<const Layout>& layout);

@@ -98,6 +98,18 @@ TEST_F(RegionalModelTest, AnUpdateThatWentStaleAfterItWasGatheredIsRefused) {
   EXPECT_THAT(progress, Each(1));
 }
 
+TEST_F(RegionalModelTest, ASlowSitesUpdateWeighsLessButIsNotStale) {
+  Start(32);
+  Adopt(9);
+  SiteUpdate slow = UpdateOf(All(5), 1);
+  slow.rounds_covered = 3;
+  SiteUpdate recent = UpdateOf(All(1), 1);
+  recent.base_version = 9;
+  const Publication folded = model_->Fold(std::vector{slow, recent}, 1);
+  EXPECT_EQ(folded.outcomes.at(0).refusal, "");
+  EXPECT_FLOAT_EQ(folded.outcomes.at(0).share, 0.25F);
+}
+
 TEST_F(RegionalModelTest, DifferencesAddUpToTheBitsOfTheWholeAndTrackR) {
   Start(8, 4'500'096);  // Long enough for a fold to use several threads.
   std::mt19937 random(1);
