@@ -57,7 +57,9 @@ Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::
   }
   if (pace.behind_share > 0) {
     const double slower = std::min(kMostForThinLink, 1 + kRoomToCatchUp * pace.behind_share);
-    period_s = std::max(period_s, slower * pace.links_s);
+    // A thin link gets as long again as new steps take on it, or it might never gain on them.
+    const double for_thinnest_s = std::min(2 * pace.thinnest_s, kMostStretch * pace.fastest_s);
+    period_s = std::max({period_s, slower * pace.links_s, for_thinnest_s});
   }
   return FromSeconds(period_s);
 }
