@@ -71,7 +71,7 @@ class Node {
     const std::scoped_lock lock(mutex_);
     if (options_.pattern == "versions") {
       if (tick == 0) Begin(1);
-    } else if (tick % kTicksPerRefill == 0) {
+    } else if (options_.pattern != "messages" && tick % kTicksPerRefill == 0) {
       Refill(tick);
     }
     if (tick % kTicksPerMessage == 0) {
@@ -179,7 +179,7 @@ int Main(int argc, char** argv) {
   app.add_option("--addresses", options.addresses);
   app.add_option("--budget-mbit-s", options.budget_mbit_s);
   app.add_option("--pattern", options.pattern)
-      ->check(CLI::IsMember({"flood", "gather", "lone", "versions"}));
+      ->check(CLI::IsMember({"flood", "gather", "lone", "messages", "versions"}));
   app.add_option("--parcel-bytes", options.parcel_bytes)->check(CLI::PositiveNumber);
   app.add_flag("--slices-first", options.slices_first, "Send ready slices ahead of later pieces");
   app.add_option("--start-s", options.start_s, "When to begin, on the monotonic clock");

@@ -70,6 +70,8 @@ CASES = {
     "lone": Case("lone"),
     "thin": Case(budget_mbit_s=0.5, parcel_bytes=3000, warm_up_s=8),
     "100-mbit-loss": Case(budget_mbit_s=100, loss_percent=1, parcel_bytes=200_000, warm_up_s=6),
+    "regions-16": Case(regions=16, parcel_bytes=10_000, warm_up_s=8),
+    "regions-32-messages": Case("messages", regions=32, warm_up_s=12),
     "regions-32": Case(regions=32, parcel_bytes=5000, warm_up_s=8),
     **{
         fault: Case(fault=fault, seconds=45)
@@ -204,7 +206,7 @@ def disturbance(record: Record) -> str:
 
 def summary(case: Case, record: Record) -> str:
     begin, end = record.start + case.warm_up_s, record.start + case.seconds
-    receivers = record.nodes[:1] if case.pattern in ("gather", "lone") else record.nodes
+    receivers = record.nodes[:1] if case.pattern in ("gather", "lone", "messages") else record.nodes
     payload = statistics.mean(payload_share(case, node, begin, end) for node in receivers)
     trips = case.round_trips_ms()
     delays = [

@@ -5,19 +5,17 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 namespace headwater {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr RegionId kRegions = 5;
 constexpr double kBudgetBytesPerS = 1e6;
 constexpr Duration kStep = 2ms;
 constexpr std::size_t kParcelBytes = 20'000;
 
-Duration OneWay(RegionId a, RegionId b) { return 30ms + (a + b) * 10ms; }
+Duration OneWay(RegionId a, RegionId b) { return 30ms + (a + b) % 8 * 10ms; }
 
 class TrafficTest : public ::testing::Test {
  protected:
@@ -57,6 +55,7 @@ class TrafficTest : public ::testing::Test {
     void Carry(RegionId peer, Path path, wire::Frame frame, Blob /*owner*/,
                ByteView body) override {
       out.Add(test.now_, StreamBytes(frame, body.size()));
+      other_bytes += StreamBytes(frame, body.size()) - body.size();
       test.flights_.emplace(test.now_ + OneWay(self, peer),
                             Flight{self, peer, path, std::move(frame), CopyBytes(body)});
     }
@@ -71,17 +70,18 @@ class TrafficTest : public ::testing::Test {
     Peak out;
     Peak in;
     std::uint64_t received_bytes = 0;
+    std::uint64_t other_bytes = 0;  // All that it sent but payload.
     Instant message_at;
     std::map<RegionId, Instant> gave_up_at;
     bool paused = false;
   };
 
-  TrafficTest() {
+  explicit TrafficTest(RegionId regions = 5) : regions_(regions) {
     ClusterConfig config;
-    config.regions.assign(kRegions, {.budget_mbit_s = kBudgetBytesPerS * 8e-6});
-    for (RegionId self = 0; self < kRegions; ++self) {
+    config.regions.assign(regions_, {.budget_mbit_s = kBudgetBytesPerS * 8e-6});
+    for (RegionId self = 0; self < regions_; ++self) {
       Hub& hub = hubs_.emplace_back(*this, self, config);
-      for (RegionId peer = 0; peer < kRegions; ++peer) {
+      for (RegionId peer = 0; peer < regions_; ++peer) {
         if (peer == self) continue;
         hub.traffic.OpenOutbound(peer, 1, 2 * OneWay(self, peer));
         hub.traffic.OpenInbound(peer, 1);
@@ -93,8 +93,8 @@ class TrafficTest : public ::testing::Test {
   // More than any test sends. With `to` empty, to every peer.
   void Flood(RegionId from, std::optional<RegionId> to = std::nullopt) {
     const Blob body = MakeBlob(Bytes(kParcelBytes, std::byte{1}));
-    for (std::uint64_t order = 0; order < 1000; ++order) {
-      for (RegionId peer = 0; peer < kRegions; ++peer) {
+    for (std::uint64_t order = 0; order < (to ? 1000 : 4000 / regions_); ++order) {
+      for (RegionId peer = 0; peer < regions_; ++peer) {
         if (peer == from || peer != to.value_or(peer)) continue;
         hubs_[from].traffic.Add({from, peer, wire::LIVE, order, {}, std::to_string(order), body});
       }
@@ -131,7 +131,7 @@ class TrafficTest : public ::testing::Test {
 
   void Tick(Hub& hub) const {
     if (now_.time_since_epoch() % Traffic::kPollGap == 0s) {
-      for (const RegionId peer : hub.traffic.Poll(std::vector<Traffic::PeerUse>(kRegions))) {
+      for (const RegionId peer : hub.traffic.Poll(std::vector<Traffic::PeerUse>(regions_))) {
         hub.gave_up_at[peer] = now_;
         hub.traffic.CloseOutbound(peer);
         hub.traffic.CloseInbound(peer);
@@ -147,6 +147,7 @@ class TrafficTest : public ::testing::Test {
     }
   }
 
+  RegionId regions_;
   Instant now_{1h};
   std::multimap<Instant, Flight> flights_;
   std::deque<Hub> hubs_;
@@ -161,12 +162,31 @@ TEST_F(TrafficTest, AnIdleMeshSendsNothing) {
 }
 
 TEST_F(TrafficTest, AllToAllFillsTheLinksAndMessagesPass) {
-  for (RegionId from = 0; from < kRegions; ++from) Flood(from);
+  for (RegionId from = 0; from < regions_; ++from) Flood(from);
   EXPECT_GT(Run(10s), 0.92);
   const Instant sent_at = now_;
   hubs_[1].traffic.Add({1, 0, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(CopyBytes(AsBytes("hi")))});
   Run(1s);
   EXPECT_EQ(hubs_[0].message_at, sent_at + kStep + OneWay(1, 0));
+}
+
+class LargeTrafficTest : public TrafficTest {
+ protected:
+  LargeTrafficTest() : TrafficTest(32) {}
+};
+
+TEST_F(LargeTrafficTest, FramingAndControlStaySmall) {
+  for (RegionId from = 0; from < regions_; ++from) Flood(from);
+  Run(2s);
+  const std::uint64_t before = hubs_[0].other_bytes;
+  constexpr Duration kSpan = 8s;
+  const double payload_share = Run(kSpan);
+  const auto other_bytes = static_cast<double>(hubs_[0].other_bytes - before);
+  const double other_share = other_bytes / ToSeconds(kSpan) / kBudgetBytesPerS;
+  RecordProperty("payload_share", std::to_string(payload_share));
+  RecordProperty("other_share", std::to_string(other_share));
+  EXPECT_GT(payload_share, 0.85);
+  EXPECT_LT(other_share, 0.03);
 }
 
 TEST_F(TrafficTest, OneSenderFillsALinkAndMoreDoNotOverfillIt) {
