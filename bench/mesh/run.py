@@ -155,7 +155,9 @@ class Bench:
 
     def _spawn(self, name: str, command: list[str]) -> subprocess.Popen[str]:
         with (self._folder / name).open("w") as out:
-            process = subprocess.Popen([*URGENT, *command], stdin=subprocess.PIPE, stdout=out, text=True)
+            process = subprocess.Popen(
+                [*URGENT, *command], stdin=subprocess.PIPE, stdout=out, text=True
+            )
         self._stack.enter_context(process)
         self._stack.callback(process.kill)
         return process
@@ -261,7 +263,9 @@ def timeline(case: Case, record: Record) -> str:
     heard = [arrived for line in record.nodes[1] for _, _, arrived in line["messages"]]
     gap, until = max((after - before, after) for before, after in itertools.pairwise(heard))
     healed = record.start + case.seconds * 2 / 3
-    rows.append(f"region 1 heard no message for {gap:.2f} s, until {until - healed:+.2f} s of healing")
+    rows.append(
+        f"region 1 heard no message for {gap:.2f} s, until {until - healed:+.2f} s of healing"
+    )
     return "\n  ".join(rows)
 
 
