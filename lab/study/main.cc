@@ -9,8 +9,7 @@ namespace headwater::lab {
 namespace {
 
 void DeclareRule(CLI::App& app, RuleSettings& rule) {
-  app.add_option("--bits", rule.bits, "Between regions")
-      ->check(CLI::Range(0.05, 4.0) | CLI::IsMember({8, 32}));
+  app.add_option("--bits", rule.bits, "Between regions");
   app.add_option("--version-steps", rule.version_steps)->check(CLI::Range(1.0, 1e6));
   app.add_option("--delay-steps", rule.delay_steps, "From a seal to its version")
       ->check(CLI::NonNegativeNumber);
@@ -51,6 +50,10 @@ void Declare(CLI::App& app, StudySettings& settings) {
 }
 
 Status Run(const StudySettings& settings) {
+  const double bits = settings.rule.bits;
+  if (!(bits >= 0.05 && bits <= 4) && bits != 8 && bits != 32) {
+    return Error{ErrorCode::kInvalid, "--bits must be from 0.05 to 4, or 8, or 32"};
+  }
   const auto curve = RunStudy(settings);
   if (!curve.ok()) return curve.error();
   auto points = nlohmann::json::array();
