@@ -64,7 +64,7 @@ Three guesses were wrong:
 - A hub that gave up on a dead peer sent that backlog to relays, which had not noticed yet. In the
   virtual-time test, traffic to a healthy peer fell to 54% of the link. Hubs now share their doubts,
   and check each other's, before anyone gives up.
-- 32 hubs on two cores could not keep their sessions up, and carried under 2%. Fewer handshakes, more
+- 32 hubs on two cores could not keep their sessions up, and carried 9% at best. Fewer handshakes, more
   patience when a hub's own timers lag, and one wake-up for a burst of sends raised that to 45%,
   though the machine's load also differed between runs.
 

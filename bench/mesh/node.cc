@@ -61,7 +61,7 @@ class Node {
   [[noreturn]] void Run() {
     std::this_thread::sleep_until(Instant(FromSeconds(options_.start_s)));
     for (std::uint64_t tick = 0;; ++tick) {
-      std::cout << Tick(tick) << std::endl;  // NOLINT(performance-avoid-endl)
+      std::cout << Tick(tick) << std::endl;
       std::this_thread::sleep_for(kTick);
     }
   }
@@ -198,6 +198,9 @@ int Main(int argc, char** argv) {
 }  // namespace
 }  // namespace headwater
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   return headwater::Main(argc, argv);
-}  // NOLINT(bugprone-exception-escape)
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
