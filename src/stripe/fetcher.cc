@@ -15,6 +15,8 @@ constexpr double kFirstWindowShare = 0.125;
 constexpr double kLeastPatienceS = 3;
 // A busy peer gives a fetch this little of its link.
 constexpr double kSlowestShare = 0.05;
+// On a thin link that could mean minutes, which is too long to wait for a request that was lost.
+constexpr double kLongWaitS = 10;
 constexpr Duration kRest = std::chrono::seconds(2);
 constexpr Duration kLackLasts = std::chrono::milliseconds(700);
 
@@ -99,8 +101,8 @@ void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
 
 Duration Fetcher::Patience(const Peer& peer) const {
   const double bytes = peer.asked.empty() ? 0 : static_cast<double>(peer.asked.begin()->second);
-  const double rate = std::max(1.0, kSlowestShare * context_.wan.link().bytes_per_s);
-  return FromSeconds(kLeastPatienceS + bytes / rate);
+  const double shard_s = bytes / std::max(1.0, context_.wan.link().bytes_per_s);
+  return FromSeconds(kLeastPatienceS + std::min(shard_s / kSlowestShare, kLongWaitS + 4 * shard_s));
 }
 
 void Fetcher::OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, Blob bytes) {
