@@ -64,7 +64,18 @@ No seed has broken a safety promise. Whole hubs failed to progress in these ways
 | A hub abandoned each checkpoint that it was fetching for the next one. | 4 of 10,000 | It finishes the one that it began. |
 | A hub that no cut waited for never reached its moment to seal, so all its work was refused. | 2 of 10,000 | It seals off the beat. |
 | Penalties for holding up a cut grew to minutes, and fell on the wrong hubs. | 1 of 10,000 | Shorter penalties. |
+| The fix for checkpoints took hold only once a shard had come, and shards queued behind older requests. | 6 of about 15,000 | It keeps to its choice after 3 s, shard or not. |
+| Peers that lacked a shard took turns being asked, so the one that held it never was. | 1 of about 15,000 | They too are asked last. |
+| An off-beat hub's delta was always stale by the time that every owner held it. | 2 of 40,000 | The last cut that could take it waits for it. |
+| On a thin link, a lost request for a shard was waited for over a minute. | 1 of 40,000 | The wait is bounded. |
 | After a restart of everything, recovery waited for the payload of a manifest that was never chosen, and whose copies had all been damaged. | 1 of 10,000 | A disk that lost its vote's payload counts as empty. |
+
+One of the 40,000 failed for want of bandwidth alone: seven hubs each needed a checkpoint from a lone
+replica, which takes its link longer than the 90 s allowed. Such seeds can recur. The check on kept payloads
+once flagged some that a lease rightly kept, so it now waits for leases to end.
+
+The simulator notices each of the 21 edits in `tests/sim/mutants.toml`. It missed one more in 50,000 seeds: a
+leader that confirms itself to a restarted hub without asking a majority. A unit test catches that one.
 
 Some rules are needed very rarely. Without crash vectors, 10 of 9,406 seeds fail, so the 3,000 seeds that
 `ctest` runs only just notice it. The model does so in 783 states.

@@ -16,8 +16,8 @@ class Cluster {
   virtual std::unique_ptr<Process> Boot(RegionId region) = 0;
   // Throws a Violation if the step that the region just took broke a promise.
   virtual void Check(RegionId region) = 0;
-  // Throws a Violation if anything is left over, long after the last fault.
-  virtual void CheckAtRest() {}
+  // Whether no disk holds more than it needs for itself. A lease may keep more for a while.
+  virtual bool Tidy() { return true; }
   // Starts counting progress afresh.
   virtual void Mark() = 0;
   // Whether every running hub has since taken part in new versions.

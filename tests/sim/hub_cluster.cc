@@ -81,7 +81,8 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
       *Layout::Of({{.name = "weight", .shape = {random.OneOf<std::uint64_t>({1000, 2000, 4000})}},
                    {.name = "statistic", .shape = {100}, .buffer = true}}));
   const double delta_bytes = static_cast<double>(layout->values()) * config.wan_bits.value() / 8;
-  const double bytes_per_s = delta_bytes * random.OneOf({4.0, 12.0});
+  const double deltas_per_s = random.OneOf({4.0, 12.0});
+  const double bytes_per_s = delta_bytes * deltas_per_s;
   const RegionId surely_works = random.Below(world.regions());
   std::vector<RegionPlan> plans(world.regions());
   for (RegionId region = 0; region < world.regions(); ++region) {
@@ -90,6 +91,10 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
     const auto weights =
         std::make_shared<const Floats>(layout->values(), random.OneOf({1.0F, 1.0F, 2.0F}));
     plans[region].sites = {{layout, weights}, random.Seconds(0.2, 0.8)};
+  }
+  // One link may be too thin to own shards, though it can still follow.
+  if (deltas_per_s > 4 && random.Chance(0.5)) {
+    plans[random.Below(plans.size())].bytes_per_s = bytes_per_s / 4;
   }
   return plans;
 }
@@ -119,13 +124,13 @@ class HubCluster : public Cluster {
     if (const auto& applied = node.applier().applied()) model_checker_.OnComputed(*applied);
   }
 
-  void CheckAtRest() override {
+  bool Tidy() override {
     // Two checkpoints, the steps since the older, and those being made.
     const std::size_t most = 2 * config_.checkpoint_every + 8;
     for (RegionId region = 0; region < world_.regions(); ++region) {
-      World::Require(world_.machine(region).disk.payloads.size() <= most,
-                     "a disk keeps payloads that nobody needs");
+      if (world_.machine(region).disk.payloads.size() > most) return false;
     }
+    return true;
   }
 
   void Mark() override { marked_version_ = ledger_checker_.chosen().version().value_or(0); }

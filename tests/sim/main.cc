@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kFaultTime = std::chrono::seconds(30);
 // Late messages and pauses outlast the faults by up to 20 s.
 constexpr Duration kTimeToProgress = std::chrono::seconds(90);
-constexpr Duration kTimeToTidy = std::chrono::seconds(30);
+constexpr Duration kTimeToPileUp = std::chrono::seconds(30);
 constexpr std::uint64_t kMostFailures = 10;  // Then it stops.
 
 using ClusterMaker = std::unique_ptr<Cluster> (*)(World&);
@@ -61,8 +61,9 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, bool trace) {
   nemesis.Relent();
   RequireProgress(world, *cluster, "no progress after the faults ended");
   if (world.random().Chance(0.2)) {
-    world.RunUntil(kTimeToTidy, [] { return false; });
-    cluster->CheckAtRest();
+    world.RunUntil(kTimeToPileUp, [] { return false; });
+    World::Require(world.RunUntil(kTimeToProgress, [&] { return cluster->Tidy(); }),
+                   "a disk keeps payloads that nobody needs");
   }
   if (nemesis.KillMinority()) RequireProgress(world, *cluster, "no progress with a bare majority");
 }
