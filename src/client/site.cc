@@ -148,9 +148,11 @@ class TrainingSite final : public Site {
 
   void TimeStep(Instant now) {
     const double took_s = ToSeconds(now - std::exchange(stepped_at_, now));
-    // The cap keeps one long pause, such as an evaluation, from passing for the pace.
-    step_s_ =
-        step_s_ == 0 ? took_s : std::lerp(step_s_, std::min(took_s, 4 * step_s_), kStepTimeWeight);
+    // The first step includes start-up, such as compiling.
+    if (std::exchange(first_step_, false)) return;
+    // The caps keep one long pause, such as an evaluation, from passing for the pace.
+    const double mean_s = std::lerp(step_s_, std::min(took_s, 4 * step_s_), kStepTimeWeight);
+    step_s_ = step_s_ == 0 ? took_s : std::min(mean_s, 4 * took_s);
     exchange_->set_step_s(step_s_);
   }
 
@@ -231,6 +233,7 @@ class TrainingSite final : public Site {
   Instant joined_at_;
   Instant stepped_at_;
   double step_s_ = 0;
+  bool first_step_ = true;
   std::atomic<Duration::rep> inside_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "base/median.h"
 #include "global/update_rule.h"
 
 namespace headwater {
@@ -279,7 +280,7 @@ proto::Manifest Coordinator::StepManifest(const OpenCut& cut, proto::PayloadRef 
   }
   manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
   *manifest.mutable_rule() = cut.cut().rule();
-  *manifest.mutable_drift() = FollowDrift(drift_, Median(drifts), Median(steps));
+  *manifest.mutable_drift() = FollowDrift(drift_, LowerMedian(drifts), LowerMedian(steps));
   return manifest;
 }
 

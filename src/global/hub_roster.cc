@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/convert.h"
+#include "base/median.h"
 
 namespace headwater {
 namespace {
@@ -32,12 +33,6 @@ bool WellFormed(RegionId region, const proto::Report& report) {
 
 }  // namespace
 
-double Median(std::vector<double> values) {
-  if (values.empty()) return 0;
-  std::ranges::sort(values);
-  return values[values.size() / 2];
-}
-
 HubRoster::HubRoster(const ClusterConfig& config, Instant now)
     : replicas_(config.replicas()), members_(config.regions.size()), started_at_(now), now_(now) {}
 
@@ -51,7 +46,10 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
   member.report = report;
   member.heard_at = now;
   for (const proto::DeltaHeader& delta : report.deltas()) {
-    if (!delta.withdrawn()) member.newest_delta = delta;
+    if (delta.withdrawn() || FromProto(delta.id()) <= member.newest_delta) continue;
+    member.newest_delta = FromProto(delta.id());
+    member.delta_bytes = static_cast<double>(delta.bytes());
+    member.step_s = {delta.seconds() / std::max(1.0F, delta.steps()), member.step_s[0]};
   }
   if (report.has_applied() && report.voting()) CompareDigests(region, FromProto(report.applied()));
   return !same_process;
@@ -127,16 +125,16 @@ double HubRoster::Typical(const Measure& measure) const {
     const auto value = static_cast<double>(measure(members_[region]));
     if (value > 0) values.push_back(value);
   }
-  return Median(std::move(values));
+  return LowerMedian(std::move(values));
 }
 
 double HubRoster::delta_bytes() const {
-  return Typical([](const Member& member) { return member.newest_delta.bytes(); });
+  return Typical([](const Member& member) { return member.delta_bytes; });
 }
 
 double HubRoster::step_s() const {
   return Typical([](const Member& member) {
-    return member.newest_delta.seconds() / std::max(1.0F, member.newest_delta.steps());
+    return member.delta_bytes > 0 ? std::ranges::min(member.step_s) : 0;
   });
 }
 

@@ -1,6 +1,7 @@
 // What the leader knows of each hub, from its reports.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -53,10 +54,15 @@ class HubRoster {
   [[nodiscard]] const std::optional<Version>& agreed() const { return agreed_; }
 
  private:
+  static constexpr double kUnknownStepS = 0.25;
+
   struct Member {
     proto::Report report;
     std::optional<Instant> heard_at;
-    proto::DeltaHeader newest_delta;
+    DeltaId newest_delta;
+    double delta_bytes = 0;
+    // By its last two deltas. The lesser counts, so that one pause doesn't pass for the pace.
+    std::array<double, 2> step_s{kUnknownStepS, kUnknownStepS};
     Instant blamed_until;
     Duration penalty{};
   };
@@ -73,8 +79,5 @@ class HubRoster {
   std::map<std::uint64_t, std::map<RegionId, Digest>> digests_;  // By version.
   std::optional<Version> agreed_;
 };
-
-// The upper median, or zero of nothing.
-double Median(std::vector<double> values);
 
 }  // namespace headwater

@@ -66,7 +66,6 @@ class Region {
   void OnAdopted(bool published);
   void OnGranted(std::uint64_t incarnation);
   void OnJudged(std::uint64_t sequence, Verdict verdict);
-  void EndRoundAt(Instant deadline) { rounds_.EndRoundAt(deadline); }
 
   // Returns when to call it again at the latest.
   Instant Advance(Instant now);

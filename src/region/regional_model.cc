@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/median.h"
 #include "numeric/kernels.h"
-#include "region/median.h"
 
 namespace headwater::regional {
 
@@ -75,11 +75,6 @@ Publication RegionalModel::Fold(std::span<const SiteUpdate> updates, double seco
 std::shared_ptr<const EncodedModel> RegionalModel::Whole() const {
   return std::make_shared<const EncodedModel>(
       EncodedModel{label_, true, vectors_.value().EncodePublished()});
-}
-
-std::optional<Publication> RegionalModel::Publish() {
-  if (!vectors_) return std::nullopt;
-  return Label(vectors_->Publish());
 }
 
 std::optional<std::uint64_t> RegionalModel::open_base() const {

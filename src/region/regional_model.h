@@ -42,9 +42,6 @@ class RegionalModel {
   Publication Fold(std::span<const SiteUpdate> updates, double seconds);
   [[nodiscard]] std::shared_ptr<const EncodedModel> Whole() const;
 
-  // Publishes R between rounds. Empty if there is no model.
-  std::optional<Publication> Publish();
-
   [[nodiscard]] bool exists() const { return vectors_.has_value(); }
   [[nodiscard]] std::optional<std::uint64_t> open_base() const;
   ClosedDelta Close(const std::function<void(std::span<float>)>& take);

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "region/median.h"
+#include "base/median.h"
 
 namespace headwater::regional {
 namespace {
@@ -99,9 +99,7 @@ bool Rounds::slow(SiteId site) const {
 
 Duration Rounds::length() const { return std::max(kShortestRound, round_steps_ * typical_step_); }
 
-Instant Rounds::deadline() const {
-  return std::max(opened_, ordered_deadline_.value_or(last_deadline_ + length()));
-}
+Instant Rounds::deadline() const { return std::max(opened_, last_deadline_ + length()); }
 
 Instant Rounds::end_of_grace() const {
   return deadline() + std::max(kShortestGrace, typical_step_ + 2 * typical_transfer_);
@@ -164,7 +162,6 @@ Rounds::Closing Rounds::Close(Instant now) {
                        ? now
                        : std::min(deadline(), now + typical_step_);
   last_close_ = now;
-  ordered_deadline_.reset();
   if (!transfers_.empty()) typical_transfer_ = LowerMedian(std::exchange(transfers_, {}));
   ++round_;
   folding_ = true;

@@ -56,8 +56,6 @@ class Rounds {
   void Gathered() { in_work_ = 0; }
   void Folded(Instant now);
 
-  // Moves the open round's deadline, or the next one's during a fold.
-  void EndRoundAt(Instant deadline) { ordered_deadline_ = deadline; }
   // Makes the open round close in time even if nothing is delivered, so that a model is published.
   void WantModel() { model_wanted_ = true; }
 
@@ -102,7 +100,6 @@ class Rounds {
   Instant last_deadline_;
   Instant last_close_;
   Instant opened_;
-  std::optional<Instant> ordered_deadline_;
   Duration typical_step_{};
   Duration typical_transfer_{};
   std::vector<Duration> transfers_;  // Of the open round.

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <utility>
 
-#include "region/median.h"
+#include "base/median.h"
 
 namespace headwater::regional {
 namespace {

@@ -104,17 +104,6 @@ class Service final : public SiteService, RegionDriver, SiteConnection::Owner {
     Tell([&](Instant) { region_.OnJudged(sequence, verdict); });
   }
 
-  void EndRoundAt(Instant deadline) override {
-    Tell([&](Instant) { region_.EndRoundAt(deadline); });
-  }
-
-  void Publish() override {
-    const std::scoped_lock lock(model_mutex_);
-    if (const auto publication = model_.Publish()) {
-      Tell([&](Instant) { region_.OnPublished(*publication); });
-    }
-  }
-
  private:
   // Makes a change to the region, and carries out what follows from it.
   template <typename Change>

@@ -34,12 +34,6 @@ class SiteService : public RegionalTier {
       const ClusterConfig& config, RegionId self, TlsContext tls,
       std::function<void(std::shared_ptr<Channel>)> on_reader);
 
-  // Aims the open round's close at `deadline`, to line it up with a seal. Sites seal in the step
-  // before it, so give at least one step's notice. Later rounds follow on from it.
-  virtual void EndRoundAt(Instant deadline) = 0;
-  // Sends sites R now, as after Adopt, instead of with the next round. It costs each one a merge.
-  virtual void Publish() = 0;
-
   // Both may be called from any thread.
   [[nodiscard]] virtual RegionStatus status() const = 0;
   [[nodiscard]] virtual std::uint16_t port() const = 0;

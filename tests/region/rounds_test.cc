@@ -153,16 +153,6 @@ TEST(Rounds, CreditBoundsMemoryAndEverySiteStillMakesEveryRound) {
   for (const auto& site : region.sites) EXPECT_THAT(site.rounds_covered, testing::Each(1));
 }
 
-TEST(Rounds, CanBeEndedOnDemand) {
-  Clockwork region({100ms, 100ms}, 10ms);
-  const Instant deadline = region.now + 150ms;
-  region.rounds.EndRoundAt(deadline);
-  region.RunFor(200ms);
-  ASSERT_EQ(region.closes.size(), 1);
-  EXPECT_LE(region.closes[0], deadline + 10ms);
-  EXPECT_EQ(region.sites[0].delivered + region.sites[1].delivered, 2);
-}
-
 TEST(Rounds, APausedHubGoesOnWithoutABurst) {
   Clockwork region({100ms, 100ms}, 10ms);
   region.RunFor(2s + 100ms);

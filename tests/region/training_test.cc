@@ -145,17 +145,5 @@ TEST(Training, ASiteThatLosesARankGivesNothingPartialAndGoesOnWhenItIsBack) {
   ExpectAllNear(hub, delta, 1, 0);
 }
 
-TEST(Training, AVersionCanBePublishedBetweenRounds) {
-  TestHub hub;
-  hub.Begin(1);
-  TestSite site(hub, "site");
-  ASSERT_TRUE(site.Join().ok());
-  ASSERT_TRUE(Eventually([&] { return hub.StatusOf("site").state == "training"; }));
-  hub->EndRoundAt(Clock::now() + 1h);
-  hub.Adopt(1, 2);
-  hub->Publish();
-  EXPECT_TRUE(Eventually([&] { return site.Step(), site.Holds(2); }));
-}
-
 }  // namespace
 }  // namespace headwater::regional

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <vector>
 
-namespace headwater::regional {
+namespace headwater {
 
 // The lower one of an even count, so that one of two outliers never sets it. Zero if empty.
 template <typename T>
@@ -15,4 +15,4 @@ T LowerMedian(std::vector<T> values) {
   return *middle;
 }
 
-}  // namespace headwater::regional
+}  // namespace headwater

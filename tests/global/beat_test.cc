@@ -1,0 +1,67 @@
+#include "global/beat.h"
+
+#include <gtest/gtest.h>
+
+#include "global/update_rule.h"
+
+namespace headwater {
+namespace {
+
+constexpr Pace kEven{.fastest_s = 10, .links_s = 10, .thinnest_s = 5};
+
+proto::Drift DriftAfter(std::initializer_list<double> levels) {
+  proto::Drift drift;
+  for (const double level : levels) {
+    for (int version = 0; version < 50; ++version) drift = FollowDrift(drift, level, 1);
+  }
+  return drift;
+}
+
+TEST(Beat, StretchesAsDriftFallsButOnlySoFar) {
+  const ClusterConfig config;
+  EXPECT_LT(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.9}))), 10);
+  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.35})));
+  EXPECT_GT(stretched_s, 12);
+  EXPECT_LT(stretched_s, 30);
+  EXPECT_DOUBLE_EQ(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 1e-6}))), 30);
+  EXPECT_LT(ToSeconds(BeatPeriod({.beat = BeatKind::kFastest}, kEven, DriftAfter({1, 1e-6}))), 10);
+}
+
+TEST(Beat, SlowsForAThinLinkToAtMostTwice) {
+  const auto period_s = [](double thinnest_s) {
+    return ToSeconds(
+        BeatPeriod({}, {.fastest_s = 10, .links_s = 10, .thinnest_s = thinnest_s}, {}));
+  };
+  EXPECT_GT(period_s(15), 15);
+  EXPECT_DOUBLE_EQ(period_s(1000), 20);
+}
+
+TEST(Beat, SpendsSpareLinkTimeOnBits) {
+  EXPECT_EQ(ChooseBits({}, 0.01, 1.6), 8);
+  EXPECT_EQ(ChooseBits({}, 0.3, 1.6), 4);
+  EXPECT_LT(ChooseBits({}, 2.6, 1.6), 2);
+  EXPECT_EQ(ChooseBits({.wan_bits = 3}, 0.01, 1.6), 3);
+}
+
+proto::DeltaHeader Header(std::uint64_t tokens, float seconds, std::uint64_t aimed_version) {
+  proto::DeltaHeader header;
+  header.set_tokens(tokens);
+  header.set_seconds(seconds);
+  header.set_aimed_version(aimed_version);
+  header.set_base(aimed_version - 2);
+  return header;
+}
+
+TEST(Shares, FollowTokenRatesNotTokens) {
+  EXPECT_EQ(Shares(std::vector{Header(100, 1, 9), Header(600, 2, 9)}, 9),
+            (std::vector{0.25F, 0.75F}));
+}
+
+TEST(Shares, ALateDeltaCountsLessEvenAlone) {
+  EXPECT_EQ(Shares(std::vector{Header(100, 1, 9), Header(100, 1, 7)}, 9),
+            (std::vector{0.75F, 0.25F}));
+  EXPECT_EQ(Shares(std::vector{Header(100, 1, 8)}, 9), std::vector{0.5F});
+}
+
+}  // namespace
+}  // namespace headwater

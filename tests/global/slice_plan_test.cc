@@ -1,0 +1,46 @@
+#include "global/slice_plan.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace headwater {
+namespace {
+
+constexpr std::uint32_t kShards = 256;
+
+TEST(SlicePlan, EqualLinksReachTheAllReduceBound) {
+  for (const std::uint32_t hubs : {4U, 8U, 32U}) {
+    const std::vector<double> rates(hubs, 1);
+    const SlicePlan plan = DealShards({}, kShards, rates, hubs);
+    EXPECT_DOUBLE_EQ(SecondsPerByte(plan, rates, hubs), 2.0 * (hubs - 1) / hubs);
+  }
+}
+
+TEST(SlicePlan, ALinkAtHalfRateOwnsNothing) {
+  std::vector<double> rates(8, 1);
+  rates[3] = 0.5;
+  EXPECT_THAT(DealShards({}, kShards, rates, 8), testing::Each(testing::Ne(3)));
+}
+
+TEST(SlicePlan, LosingAnOwnerMovesLittleButItsShards) {
+  std::vector<double> rates(8, 1);
+  const SlicePlan before = DealShards({}, kShards, rates, 8);
+  rates[5] = 0;
+  const SlicePlan after = DealShards(before, kShards, rates, 7);
+  EXPECT_THAT(after, testing::Each(testing::Ne(5)));
+  int moved = 0;
+  for (std::uint32_t shard = 0; shard < kShards; ++shard) moved += before[shard] != after[shard];
+  EXPECT_LE(moved, kShards / 8 + 4);  // A few more keep the spread even.
+}
+
+TEST(SlicePlan, EachOwnerHasShardsAllThroughTheVector) {
+  const SlicePlan plan = DealShards({}, kShards, std::vector<double>{1, 1.1, 0.9, 1}, 4);
+  for (auto part = plan.begin(); part != plan.end(); part += 16) {
+    for (RegionId owner = 0; owner < 4; ++owner) EXPECT_GT(std::count(part, part + 16, owner), 0);
+  }
+}
+
+}  // namespace
+}  // namespace headwater

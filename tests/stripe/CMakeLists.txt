@@ -1,0 +1,1 @@
+headwater_test(stripe LINK hw_stripe)

@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "stripe/predictor.h"
+#include "stripe/slice_mixer.h"
+
+namespace headwater {
+namespace {
+
+using testing::Each;
+using testing::FloatEq;
+
+constexpr std::uint64_t kShardValues = 1024;
+constexpr Digest kStep{1, 1};
+
+Blob Constant(float value) {
+  Floats values(kShardValues, value);
+  return MakeBlob(Encode(kLossless, values));
+}
+
+// Two shards of parameters and one of buffers, all 1 in version 0.
+class PredictorTest : public testing::Test {
+ protected:
+  PredictorTest() {
+    const auto layout = std::make_shared<const Layout>(
+        *Layout::Of({{.name = "w", .shape = {2 * kShardValues}},
+                     {.name = "mean", .shape = {kShardValues}, .buffer = true}}));
+    EXPECT_TRUE(model_.Load(layout, 0, FirstPayload(*layout, Floats(layout->values(), 1))).ok());
+    rule_.set_rate(0.5F);
+    rule_.set_momentum(0.5F);
+    rule_.set_look_ahead(0.25F);
+    predictor_.Follow({}, {}, 0);
+    predictor_.AddDelta(1, 0, Shards(3, Constant(2)));
+    predictor_.Expect({{kStep, 1, rule_, /*own_sequence=*/1}}, 0);
+  }
+
+  std::vector<float> Revised(std::uint32_t shard) {
+    predictor_.Revise(progress_, regional_);
+    const auto values = model_.layout()->shard(shard).Of(regional_);
+    return {values.begin(), values.end()};
+  }
+
+  // G, the region's share of its delta in flight, and of its progress.
+  static constexpr float kBefore = 1 + 0.5F * (2 + 8);
+  // A slice of 4 makes M = 4 and G = 1 + 0.5 (4 + 0.5 M), and the delta is no longer in flight.
+  static constexpr float kAfter = 4 + 0.25F * 4 + 0.5F * 8;
+
+  ClusterConfig config_{.own_share = 0.5F};
+  GlobalModel model_;
+  Predictor predictor_{config_, model_};
+  proto::OuterRule rule_;
+  Floats progress_ = Floats(3 * kShardValues, 8);
+  Floats regional_ = Floats(3 * kShardValues);
+};
+
+TEST_F(PredictorTest, TakesInEachSliceAsItArrivesAndLeavesTheModelAlone) {
+  EXPECT_THAT(Revised(0), Each(FloatEq(kBefore)));
+  predictor_.AddSlice({kStep, 0, Constant(4)});
+  EXPECT_THAT(Revised(0), Each(FloatEq(kAfter)));
+  EXPECT_THAT(Revised(1), Each(FloatEq(kBefore)));
+  EXPECT_THAT(model_.weights(), Each(1));
+}
+
+TEST_F(PredictorTest, TakesBackAStepThatIsAbandoned) {
+  predictor_.AddSlice({kStep, 0, Constant(4)});
+  ASSERT_THAT(Revised(0), Each(FloatEq(kAfter)));
+  predictor_.Expect({}, 0);
+  EXPECT_THAT(Revised(0), Each(FloatEq(kBefore)));
+}
+
+TEST_F(PredictorTest, EndsAlikeWithAndWithoutAPreview) {
+  predictor_.AddSlice({kStep, 0, Constant(4)});
+  Revised(0);
+  model_.Apply(Shards(3, Constant(4)), rule_);
+  predictor_.Follow(kStep, rule_, 1);
+  EXPECT_THAT(Revised(0), Each(FloatEq(kAfter)));
+  EXPECT_THAT(Revised(1), Each(FloatEq(kAfter)));
+  EXPECT_THAT(Revised(2), Each(FloatEq(1 + 4 + 8)));  // Buffers have no momentum and no discount.
+}
+
+TEST_F(PredictorTest, DropsAPreviewOfAStepThatLostToAnother) {
+  predictor_.AddSlice({kStep, 0, Constant(400)});
+  Revised(0);
+  model_.Apply(Shards(3, Constant(4)), rule_);
+  predictor_.Follow({2, 1}, rule_, 1);
+  EXPECT_THAT(Revised(0), Each(FloatEq(kAfter)));
+}
+
+TEST(SliceMixer, ChosenSlicesAddUpToTheirPiecesWhateverIsAbandoned) {
+  std::mt19937 random(1);
+  std::normal_distribution<float> normal;
+  SliceMixer mixer;
+  Floats owed(kShardValues);
+  const std::vector shares{0.5F};
+  for (std::uint64_t serial = 1; serial <= 40; ++serial) {
+    Floats values(kShardValues);
+    std::ranges::generate(values, [&] { return normal(random); });
+    const Blob piece = MakeBlob(Encode(kLossless, values));
+    const Blob slice = mixer.Mix({1, serial}, 0, kShardValues, {2}, {piece}, shares).slice;
+    const bool chosen = serial % 3 != 0;
+    mixer.Settle({1, serial}, chosen);
+    if (!chosen) continue;
+    AddDecoded(*piece, shares[0], owed);
+    AddDecoded(*slice, -1, owed);
+  }
+  // A lossless step carries all that is left in the residual.
+  AddDecoded(*mixer.Mix({2, 1}, 0, kShardValues, kLossless, {Constant(0)}, shares).slice, -1, owed);
+  EXPECT_THAT(owed, Each(testing::FloatNear(0, 1e-4)));
+}
+
+TEST(SliceMixer, NamesAPieceThatDoesNotDecode) {
+  const auto mixed =
+      SliceMixer().Mix(kStep, 0, kShardValues, kLossless,
+                       {Constant(1), MakeBlob(Bytes(3, std::byte{7}))}, std::vector{0.5F, 0.5F});
+  EXPECT_EQ(mixed.slice, nullptr);
+  EXPECT_EQ(mixed.bad_piece, 1);
+}
+
+}  // namespace
+}  // namespace headwater
