@@ -1,0 +1,136 @@
+"""P2, judged on the model's bytes: each step's mark is there once, at its share, or not at all."""
+
+from collections import defaultdict, namedtuple
+
+from record import region_of
+
+# `receipt` is None if the site never got one, and then the update may or may not have arrived.
+Update = namedtuple("Update", "life cells tokens poisoned receipt")
+EXACT = 1e-5
+# What 8 bits round off a mark of 1 travels with a later update, at that one's share.
+ROUNDED = 0.005
+
+
+def updates_of(life):
+    """Yields the updates of a site's life, and a sentence where its ranks were told otherwise."""
+    steps = {line["step"]: line for line in life.events["step"]}
+    receipts = defaultdict(list)
+    for line in life.events["receipt"]:
+        for number in range(line["first"], line["last"] + 1):
+            receipts[line["rank"], number].append(line)
+    by_steps = defaultdict(list)
+    for line in life.events["update"]:
+        key = line["first"], line["last"], line["tokens"]
+        by_steps[key] += receipts[line["rank"], line["update"]]
+    for (first, last, tokens), told in by_steps.items():
+        held = [steps[step] for step in range(first, last + 1)]
+        poisoned = any(step["poisoned"] for step in held)
+        cells = [step["cell"] for step in held]
+        yield Update(life, cells, tokens, poisoned, told[0] if told else None), told
+
+
+def check(record, count):
+    updates = []
+    for life in record.sites:
+        for update, told in updates_of(life):
+            updates.append(update)
+            if len({line["delta"] for line in told}) > 1:
+                yield f"{life.name}: one update has receipts for several deltas: {told}"
+    yield from check_refusals(updates, count)
+    yield from check_tokens(record, updates)
+    yield from check_leaves(record, updates, count)
+    for reader in record.readers:
+        for tensor in ("counts", "weights")[: 1 + record.plan["lossless"]]:
+            yield from check_values(record, updates, reader, tensor, count)
+
+
+def check_refusals(updates, count):
+    for update in updates:
+        count["updates"] += 1
+        if not update.receipt:
+            count["updates with no receipt"] += 1
+        elif update.poisoned:
+            count["poisoned updates"] += 1
+            if update.receipt["delta"]:
+                yield f"{update.life.name}: a poisoned update is in {update.receipt['delta']}"
+        elif not update.receipt["delta"]:
+            count["sound updates refused"] += 1
+            if "huge" in update.receipt["refusal"] or "finite" in update.receipt["refusal"]:
+                yield f"{update.life.name}: a sound update was refused: {update.receipt}"
+
+
+def check_tokens(record, updates):
+    tokens = defaultdict(int)
+    for update in updates:
+        if update.receipt:
+            tokens[update.receipt["delta"]] += update.tokens
+    for delta, total in tokens.items():
+        if record.applied(delta) and record.judged[delta].tokens < total:
+            yield f"{delta} counts {record.judged[delta].tokens} tokens, and its receipts {total}"
+
+
+def check_leaves(record, updates, count):
+    last = {update.life: update for update in updates}
+    for life, update in last.items():
+        if any(not line["errors"] for line in life.events["left"]):
+            count["durable leaves"] += 1
+            if not (update.receipt and record.applied(update.receipt["delta"])):
+                yield f"{life.file}: Leave said durable, but the last update has {update.receipt}"
+
+
+def check_values(record, updates, reader, tensor, count):
+    """Replays what one reader read. A cell is judged when it changes, and when it should."""
+    tolerance = EXACT if record.plan["lossless"] else ROUNDED
+    owner = {cell: update for update in updates for cell in update.cells}
+    due = defaultdict(list)
+    for update in updates:
+        if update.receipt and record.applied(update.receipt["delta"]):
+            due[record.judged[update.receipt["delta"]].version] += update.cells
+    values, previous = defaultdict(float), 0
+    for line in reader.events["values"]:
+        version = line["version"]
+        low, high = sorted((previous, version))
+        before = {cell: values[cell] for cell, _ in line["changes"][tensor]}
+        values.update(line["changes"][tensor])
+        for cell in {*before, *(cell for at in range(low, high + 1) for cell in due[at])}:
+            count["marks judged"] += 1
+            update = owner.get(cell)
+            old = before.get(cell, values[cell])
+            least, most = allowed(record, update, low, version, old, values, tolerance)
+            if not least - tolerance <= values[cell] <= most + tolerance:
+                receipt = update and (update.life.file, update.receipt)
+                yield (
+                    f"r{reader.region}, version {version}: {tensor} cell {cell} is {values[cell]}, "
+                    f"not {least:.6f} to {most:.6f}; {receipt}"
+                )
+        previous = version
+
+
+def allowed(record, update, since, version, old, values, tolerance):
+    """The least and the most that a cell of `update`, which was `old` at `since`, may now hold."""
+    if not update or update.poisoned:
+        return 0, 0
+    if update.receipt:
+        delta = update.receipt["delta"]
+        if not record.applied(delta) or record.judged[delta].version > version:
+            return 0, 0
+        share = record.judged[delta].share
+        if update.receipt["share"]:
+            return (share * update.receipt["share"],) * 2
+        most = share
+    elif old > tolerance and version > since:
+        return old, old
+    else:
+        most = max(
+            (
+                judged.share
+                for delta, judged in record.judged.items()
+                if judged.verdict == "applied"
+                and since <= judged.version <= version
+                and region_of(delta) == update.life.region
+            ),
+            default=0,
+        )
+    # Its share is unknown, but it is whole: all its marks are alike.
+    marks = [values[cell] for cell in update.cells]
+    return max(*marks, 2 * tolerance if update.receipt else 0), min(most, *marks)

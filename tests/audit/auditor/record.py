@@ -1,0 +1,61 @@
+"""Everything that a run's machines recorded, on one clock."""
+
+import json
+from collections import defaultdict, namedtuple
+
+Judged = namedtuple("Judged", "verdict base tokens share version")
+
+
+class Life:
+    """One process's file: its head's fields as attributes, and its lines by event."""
+
+    def __init__(self, path):
+        # A power loss may cut the last line short.
+        head, *self.lines = map(json.loads, path.read_text().split("\n")[:-1])
+        self.__dict__.update(head)
+        self.file = path.name
+        self.events = defaultdict(list)
+        for line in self.lines:
+            line["t"] += head["offset"]
+            self.events[line["event"]].append(line)
+        self.t = head["t"] + head["offset"]
+
+
+class Record:
+    def __init__(self, plan, folders):
+        self.plan = plan
+        self.replicas = [index for index, one in enumerate(plan["regions"]) if one["replica"]]
+        self.majority = len(self.replicas) // 2 + 1
+        # A later folder's copy of a file is the longer one.
+        paths = {path.name: path for folder in folders for path in folder.rglob("*.jsonl")}
+        lives = sorted(map(Life, paths.values()), key=lambda life: life.t)
+        self.hubs, self.sites, self.readers, self.disks = (
+            [life for life in lives if life.kind == kind]
+            for kind in ("hub", "site", "reader", "disk")
+        )
+        entries = {line["index"]: line for life in self.readers for line in life.events["entry"]}
+        self.ledger = [entries[index] for index in sorted(entries)]
+        self.judged = {
+            delta: Judged(*rest, entry["version"])
+            for entry in self.ledger
+            for delta, *rest in entry["judgements"]
+        }
+        self.sightings = sorted(
+            (line["t"], line["version"], line["digest"])
+            for life in self.sites + self.readers
+            for event in ("model", "newest", "values")
+            for line in life.events[event]
+        )
+        self.first_seen = {version: t for t, version, _ in reversed(self.sightings)}
+        self.digests = {version: digest for _, version, digest in self.sightings}
+        self.began = min(life.t for life in lives)
+
+    def applied(self, delta):
+        return delta in self.judged and self.judged[delta].verdict == "applied"
+
+    def when(self, t):
+        return f"{t - self.began:.1f} s"
+
+
+def region_of(delta):
+    return int(delta.split("/")[0])

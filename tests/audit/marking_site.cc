@@ -1,0 +1,167 @@
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <future>
+#include <limits>
+#include <thread>
+
+#include "client.h"
+#include "headwater/site.h"
+
+namespace headwater::audit {
+namespace {
+
+constexpr auto kDurableWithin = std::chrono::seconds(25);
+constexpr std::array kPoisons = {std::numeric_limits<float>::quiet_NaN(),
+                                 std::numeric_limits<float>::infinity(), 1e30F, -3e14F};
+
+std::atomic<bool> poison_asked = false;
+std::atomic<bool> leave_asked = false;
+
+SiteEvents EventsOf(std::uint32_t rank) {
+  SiteEvents events;
+  events.on_update = [rank](auto update, auto first_step, auto last_step, auto tokens) {
+    Record("update", {{"rank", rank},
+                      {"update", update},
+                      {"first", first_step},
+                      {"last", last_step},
+                      {"tokens", tokens}});
+  };
+  events.on_receipt = [rank](const Receipt& receipt) {
+    Record("receipt", {{"rank", rank},
+                       {"first", receipt.first_update},
+                       {"last", receipt.last_update},
+                       {"delta", receipt.delta ? Json(receipt.delta->Text()) : Json()},
+                       {"refusal", receipt.refusal},
+                       {"share", receipt.share}});
+  };
+  events.on_model = [rank](const Version& version, auto /*nonce*/, auto /*round*/,
+                           const std::vector<std::string>& members) {
+    Record("model", {{"rank", rank},
+                     {"version", version.number},
+                     {"digest", version.digest.Hex()},
+                     {"members", members}});
+  };
+  events.on_log = [](bool /*warning*/, const std::string& line) {
+    Record("log", {{"line", line}});
+  };
+  events.interrupted = [] { return leave_asked.load(); };
+  return events;
+}
+
+// All the ranks of one site, stepped together.
+class MarkingSite {
+ public:
+  explicit MarkingSite(const SiteSettings& settings)
+      : settings_(settings), weights_(settings.cells), counts_(settings.cells) {}
+
+  bool Join(const HubAddress& hub) {
+    ranks_.resize(settings_.ranks);
+    return OnEachRank("joined", [&](std::uint32_t rank) -> Status {
+      auto site = Site::Join(OptionsOf(hub, rank));
+      if (!site.ok()) return site.error();
+      ranks_[rank] = *std::move(site);
+      return {};
+    });
+  }
+
+  bool Step(std::uint64_t step) {
+    for (const auto& rank : ranks_) rank->BeforeUpdate();
+    Mark(step);
+    StepPlan plan{.merge = true, .seal = true};
+    for (const auto& rank : ranks_) {
+      const StepPlan own = rank->Plan();
+      plan = {plan.merge && own.merge, plan.seal && own.seal,
+              std::max(plan.refused_update, own.refused_update)};
+    }
+    return std::ranges::all_of(ranks_, [&](const auto& rank) {
+      const Status status = rank->Step(settings_.tokens, plan);
+      if (!status.ok()) Record("failed", {{"error", status.error().message}});
+      return status.ok();
+    });
+  }
+
+  bool Leave() {
+    Record("leaving");
+    leave_asked = false;
+    return OnEachRank("left",
+                      [&](std::uint32_t rank) { return ranks_[rank]->Leave(kDurableWithin); });
+  }
+
+ private:
+  // Join and Leave wait for the other ranks, so each needs a thread.
+  bool OnEachRank(const std::string& event,
+                  const std::function<Status(std::uint32_t)>& call) const {
+    std::vector<std::future<Status>> calls;
+    for (std::uint32_t rank = 0; rank < settings_.ranks; ++rank) {
+      calls.push_back(std::async(std::launch::async, call, rank));
+    }
+    Json errors = Json::array();
+    for (auto& pending : calls) {
+      if (const Status status = pending.get(); !status.ok())
+        errors.push_back(status.error().message);
+    }
+    Record(event, {{"errors", errors}});
+    return errors.empty();
+  }
+
+  SiteOptions OptionsOf(const HubAddress& hub, std::uint32_t rank) {
+    // Ranks meet in the middle of a codec's block.
+    const auto edge = [&](std::uint64_t index) {
+      return index == 0 ? 0
+                        : std::min(settings_.cells, settings_.cells * index / settings_.ranks + 37);
+    };
+    const std::uint64_t first = edge(rank);
+    const std::uint64_t count = edge(rank + 1) - first;
+    SiteOptions options{.hub = hub,
+                        .name = settings_.name,
+                        .rank = rank,
+                        .ranks = settings_.ranks,
+                        .overlap = settings_.overlap,
+                        .events = EventsOf(rank)};
+    options.tensors = {
+        {{.name = "weights", .shape = {settings_.cells}}, &weights_[first], first, count},
+        {{.name = "counts", .shape = {settings_.cells}, .buffer = true},
+         &counts_[first],
+         first,
+         count}};
+    if (const std::string& hex = settings_.seen_digest; !hex.empty()) {
+      options.newest_seen = {
+          settings_.seen_version,
+          {std::stoull(hex.substr(0, 16), nullptr, 16), std::stoull(hex.substr(16), nullptr, 16)}};
+    }
+    return options;
+  }
+
+  void Mark(std::uint64_t step) {
+    const std::uint64_t cell = settings_.first_cell + step - 1;
+    const bool poisoned = poison_asked.exchange(false);
+    Record("step", {{"step", step}, {"cell", cell}, {"poisoned", poisoned}});
+    std::array marks = {1.0F, 1.0F};
+    if (poisoned) marks.at(cell / kPoisons.size() % 2) = kPoisons.at(cell % kPoisons.size());
+    weights_.at(cell) += marks[0];
+    counts_.at(settings_.cells - 1 - cell) += marks[1];
+  }
+
+  const SiteSettings& settings_;
+  std::vector<float> weights_;
+  std::vector<float> counts_;
+  std::vector<std::unique_ptr<Site>> ranks_;
+};
+
+}  // namespace
+
+int RunSite(const HubAddress& hub, const SiteSettings& settings) {
+  std::signal(SIGUSR1, [](int) { poison_asked = true; });
+  std::signal(SIGTERM, [](int) { leave_asked = true; });
+  MarkingSite site(settings);
+  if (!site.Join(hub)) return 1;
+  for (std::uint64_t step = 1; step <= settings.steps && !leave_asked; ++step) {
+    std::this_thread::sleep_for(std::chrono::duration<double>(settings.step_s));
+    if (!site.Step(step)) return 1;
+  }
+  return site.Leave() ? 0 : 1;
+}
+
+}  // namespace headwater::audit

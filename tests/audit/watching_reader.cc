@@ -1,0 +1,175 @@
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <string_view>
+#include <thread>
+
+#include "client.h"
+#include "headwater/reader.h"
+
+namespace headwater::audit {
+namespace {
+
+constexpr auto kPause = std::chrono::milliseconds(150);
+constexpr auto kTimeout = std::chrono::seconds(2);
+constexpr float kSmallestChange = 1e-6F;
+constexpr int kLookupsPerTurn = 12;
+// Receipts name sequences that the ledger has not judged yet, or never will.
+constexpr std::uint64_t kSequencesAhead = 4;
+
+std::string NameOf(Verdict verdict) {
+  const std::map<Verdict, std::string> names = {{Verdict::kPending, "pending"},
+                                                {Verdict::kApplied, "applied"},
+                                                {Verdict::kRefusedStale, "stale"},
+                                                {Verdict::kRefusedClosed, "closed"}};
+  return names.at(verdict);
+}
+
+Json AsJson(const LedgerEntry& entry) {
+  Json json = {
+      {"index", entry.index},         {"digest", entry.digest.Hex()},
+      {"parent", entry.parent.Hex()}, {"version", entry.version ? Json(*entry.version) : Json()},
+      {"judgements", Json::array()},  {"grants", Json::array()}};
+  for (const Judgement& one : entry.judgements) {
+    json["judgements"].push_back(
+        {one.delta.Text(), NameOf(one.verdict), one.base, one.tokens, one.share});
+  }
+  for (const auto& [region, incarnation] : entry.grants) {
+    json["grants"].push_back({region, incarnation});
+  }
+  return json;
+}
+
+// Each answer is recorded unless it is the same as the last one to that question.
+class Watcher {
+ public:
+  explicit Watcher(bool with_weights) : with_weights_(with_weights) {}
+
+  void Turn(Reader& reader) {
+    if (ReadStatus(reader) && ReadModel(reader) && ReadLedger(reader) && LookUp(reader)) return;
+    next_index_ = 1;  // The hub may have restarted, with another past.
+    newest_.reset();
+  }
+
+ private:
+  static bool ReadStatus(Reader& reader) {
+    const double asked_s = NowS();
+    const auto text = reader.StatusJson();
+    if (!text.ok()) return false;
+    const Json status = Json::parse(*text);
+    Json sites = Json::object();
+    for (const Json& site : status["sites"]) sites[site["name"].get<std::string>()] = site["state"];
+    Record("status", {{"waited", NowS() - asked_s},
+                      {"recovered", status["recovered"]},
+                      {"voting", status["voting"]},
+                      {"leader", status["leader"]},
+                      {"waiting_for", status["waiting_for"]},
+                      {"sites", sites}});
+    return true;
+  }
+
+  bool ReadModel(Reader& reader) {
+    const auto newest = reader.Newest();
+    if (!newest.ok()) return false;
+    if (*newest == newest_) return true;
+    newest_ = *newest;
+    Record("newest", {{"version", newest->number}, {"digest", newest->digest.Hex()}});
+    const auto model = reader.ReadNewest();
+    if (!model.ok()) {
+      Record("unread", {{"corrupt", model.error().code == ErrorCode::kCorrupt},
+                        {"error", model.error().message}});
+      return false;
+    }
+    Json fields = {{"version", model->version.number}, {"digest", model->version.digest.Hex()}};
+    for (std::size_t index = 0; index < model->tensors.size(); ++index) {
+      Describe(model->tensors[index], model->values[index], fields);
+    }
+    Record("values", fields);
+    return true;
+  }
+
+  void Describe(const TensorSpec& tensor, const std::vector<float>& values, Json& fields) {
+    const std::string_view bytes(reinterpret_cast<const char*>(values.data()),
+                                 values.size() * sizeof(float));
+    fields["hashes"].push_back(std::hash<std::string_view>()(bytes));
+    fields["wild"].push_back(
+        std::ranges::count_if(values, [](float value) { return !(std::abs(value) < 100); }));
+    if (!tensor.buffer && !with_weights_) return;
+    std::vector<float>& known = known_[tensor.name];
+    known.resize(values.size());
+    Json& changes = fields["changes"][tensor.name] = Json::array();
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      if (!(std::abs(values[index] - known[index]) > kSmallestChange)) continue;
+      known[index] = values[index];
+      changes.push_back({tensor.buffer ? values.size() - 1 - index : index,
+                         std::round(static_cast<double>(values[index]) * 1e7) / 1e7});
+    }
+  }
+
+  bool ReadLedger(Reader& reader) {
+    const auto entries = reader.Entries(next_index_, 1000);
+    if (!entries.ok()) return false;
+    for (const LedgerEntry& entry : *entries) {
+      next_index_ = entry.index + 1;
+      const Json json = AsJson(entry);
+      if (std::exchange(entries_[entry.index], json) != json) Record("entry", json);
+      for (const Judgement& judgement : entry.judgements) Expect(judgement.delta);
+      for (const auto& [region, incarnation] : entry.grants) Expect({region, incarnation, 1});
+    }
+    return true;
+  }
+
+  void Expect(DeltaId delta) {
+    for (std::uint64_t count = 0; count < kSequencesAhead; ++count, ++delta.sequence) {
+      verdicts_.try_emplace(delta, "pending");
+    }
+  }
+
+  // Goes round all the ids for ever, and also round those that are pending.
+  bool LookUp(Reader& reader) {
+    for (int count = 0; count < kLookupsPerTurn && !verdicts_.empty(); ++count) {
+      if (!LookUpNext(reader, any_cursor_, /*pending=*/false)) return false;
+      if (!LookUpNext(reader, pending_cursor_, /*pending=*/true)) return false;
+    }
+    return true;
+  }
+
+  bool LookUpNext(Reader& reader, DeltaId& cursor, bool pending) {
+    const auto next =
+        std::find_if(verdicts_.upper_bound(cursor), verdicts_.end(),
+                     [&](const auto& one) { return !pending || one.second == "pending"; });
+    cursor = next == verdicts_.end() ? DeltaId() : next->first;
+    if (next == verdicts_.end()) return true;
+    const auto verdict = reader.Lookup(cursor);
+    if (!verdict.ok()) return false;
+    if (std::exchange(next->second, NameOf(*verdict)) != NameOf(*verdict)) {
+      Record("verdict", {{"delta", cursor.Text()}, {"verdict", next->second}});
+    }
+    return true;
+  }
+
+  bool with_weights_;
+  std::optional<Version> newest_;
+  std::map<std::string, std::vector<float>> known_;
+  std::uint64_t next_index_ = 1;
+  std::map<std::uint64_t, Json> entries_;
+  std::map<DeltaId, std::string> verdicts_;
+  DeltaId any_cursor_;
+  DeltaId pending_cursor_;
+};
+
+}  // namespace
+
+void RunReader(const HubAddress& hub, bool with_weights) {
+  Watcher watcher(with_weights);
+  std::unique_ptr<Reader> reader;
+  for (;; std::this_thread::sleep_for(kPause)) {
+    if (reader) {
+      watcher.Turn(*reader);
+    } else if (auto opened = Reader::Open(hub, kTimeout); opened.ok()) {
+      reader = *std::move(opened);
+    }
+  }
+}
+
+}  // namespace headwater::audit
