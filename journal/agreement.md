@@ -55,6 +55,10 @@ scratch variables that Spin doesn't restore when it backtracks.
 
 ## What the simulator found
 
+`headwater-sim --kind agreement --seeds 1..1000000` ran once, with no failure, in 80 CPU-minutes. Whole hubs
+cost about eight times as much a seed, and have not run a million. Their longest run was 40,000 seeds, with
+four failures to progress. After the fixes below, 8,000 ran with none.
+
 No seed has broken a safety promise. Whole hubs failed to progress in these ways, all since fixed:
 
 | Failure | Seen in | Fix |
