@@ -20,7 +20,8 @@ constants, with each receipt's share, give the value that the cell must have in 
 Lossless runs are held to 0.1% for each step. Lossy runs are held to 30% of a delta's expected sum, plus 10% of
 its blocks' largest values. On three chaos runs at 4 bits, the worst sound delta used 70% of that slack, and 840
 of 931 applied deltas (90%) were large enough that dropping or doubling them would show. The rest are small
-beside others in their block.
+beside others in their block. On 12 runs with the entropy codec, those figures were 4% and 3,476 of 3,699 (94%):
+marks are sparse, so that codec keeps them almost exactly.
 
 What was guessed wrong:
 - Rows of marks were not aligned to the codec's blocks, so the last block shared its scale with the noise tensor
@@ -37,6 +38,13 @@ What was guessed wrong:
 | A wiped hub restarted its fetch at each new checkpoint | 29 s for 0.2 MB |
 | A restarted hub got almost none of a busy link | 8 versions behind, and not back after 23 s |
 | Regions on thin links followed every version, but all their deltas came too late | 2 Mbit/s beside 4 to 20, S = 2: no work applied for 47 s |
+
+## Can it fail?
+
+Falsified records test each check in CI. Nine faulty builds (`tests/mutants/run`) test the whole path, and each was
+caught under the promise that it breaks. One control run on the sound build failed, through a fault of the lab: it
+checked a snapshot whose ledger entry no reader had fetched before the hubs were killed. It now takes the newest
+snapshot that the recorded ledger explains.
 
 ## Time limits
 
