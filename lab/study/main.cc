@@ -18,13 +18,10 @@ void DeclareRule(CLI::App& app, RuleSettings& rule) {
   app.add_option("--preview-steps", rule.preview_steps, "From a seal to its step's first shard")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--fragments", rule.fragments, "Sealed in turn")->check(CLI::Range(1, 64));
-  app.add_option("--eta", rule.outer_rate, "The outer rate");
-  app.add_option("--mu", rule.outer_momentum, "The outer momentum");
-  app.add_option("--beta", rule.own_share, "What a region keeps of its work in flight");
+  app.add_option("--eta", rule.hub.outer_rate, "The outer rate");
+  app.add_option("--mu", rule.hub.outer_momentum, "The outer momentum");
+  app.add_option("--beta", rule.hub.own_share, "What a region keeps of its work in flight");
   app.add_option("--look-ahead", rule.look_ahead, "On the outer momentum");
-  app.add_option("--look-ahead-growth", rule.look_ahead_growth, "Between two versions");
-  app.add_option("--pull", rule.pull, "How far a version moves a region");
-  app.add_option("--round-rate", rule.round_rate, "On a regional round's step");
 }
 
 void Declare(CLI::App& app, StudySettings& settings) {

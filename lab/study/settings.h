@@ -6,24 +6,22 @@
 #include <optional>
 #include <vector>
 
+#include "base/config.h"
+
 namespace headwater::lab {
 
+// The defaults are the product's, on the links of scenarios/halvard.toml.
 struct RuleSettings {
-  double bits = 4;
-  double version_steps = 27;
+  double bits = 1.2;
+  double version_steps = 8;
   double seal_lag_steps = 1;  // Seals come this long after each multiple of version_steps.
-  double delay_steps = 30;    // From a seal until its version is acknowledged.
+  double delay_steps = 10.7;  // From a seal until its version is acknowledged.
   // From a seal until regions see the first shard of its step. The others follow evenly over
-  // version_steps. Without it, they see all of it when it is acknowledged.
-  std::optional<double> preview_steps;
+  // version_steps, and none later than delay_steps.
+  double preview_steps = 1.3;
   std::size_t fragments = 1;  // Parts of the model that are sealed in turn.
-  float outer_rate = 0.5F;
-  float outer_momentum = 0.9F;
-  float own_share = 0.7F;
-  float look_ahead = 0.405F;    // On the outer momentum.
-  float look_ahead_growth = 0;  // What it gains from one version to the next.
-  float pull = 1;               // How far a version moves a region towards its prediction.
-  float round_rate = 1;         // On each regional round's step.
+  ClusterConfig hub;          // Its outer_rate, outer_momentum and own_share.
+  std::optional<float> look_ahead;
 };
 
 struct StudySettings {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "global/update_rule.h"
 #include "model/parallel.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
@@ -38,8 +39,7 @@ UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
     const double position = static_cast<double>(first) / static_cast<double>(weights.size());
     const auto fragments = static_cast<double>(settings.fragments);
     const double turn = (std::floor(position * fragments) + 1) / fragments;
-    const double preview =
-        settings.preview_steps.value_or(INFINITY) + position * settings.version_steps;
+    const double preview = settings.preview_steps + position * settings.version_steps;
     const Values zeros(run.count);
     shards_.push_back({.run = run,
                        .next_seal = settings.seal_lag_steps + turn * settings.version_steps,
@@ -52,7 +52,6 @@ UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
 }
 
 void UpdateRule::CloseRound(double now, const RoundStep& round_step) {
-  const double round_steps = now - std::exchange(last_round_, now);
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
     Shard& shard = shards_[index];
     std::vector<Values> steps;
@@ -60,7 +59,8 @@ void UpdateRule::CloseRound(double now, const RoundStep& round_step) {
     while (steps.size() < shares_.size()) steps.push_back(round_step(steps.size(), shard.run));
     AdvanceTo(shard, std::nextafter(now, 0.0));
     for (std::size_t region = 0; region < shares_.size(); ++region) {
-      Fold(shard, region, round_steps, steps[region]);
+      AddScaled(steps[region], 1, shard.run.Of(regional_[region]));
+      AddScaled(steps[region], 1, shard.unsealed[region]);
     }
     AdvanceTo(shard, now);
   });
@@ -68,14 +68,6 @@ void UpdateRule::CloseRound(double now, const RoundStep& round_step) {
 
 double UpdateRule::acknowledged_at() const {
   return std::ranges::max_element(shards_, {}, &Shard::acknowledged_at)->acknowledged_at;
-}
-
-void UpdateRule::Fold(Shard& shard, std::size_t region, double round_steps, const Values& step) {
-  const std::span<float> regional = shard.run.Of(regional_[region]);
-  const auto age = static_cast<float>(round_steps / settings_.version_steps);
-  AddScaled(shard.velocity, settings_.look_ahead_growth * age, regional);
-  AddScaled(step, settings_.round_rate, regional);
-  AddScaled(step, settings_.round_rate, shard.unsealed[region]);
 }
 
 void UpdateRule::AdvanceTo(Shard& shard, double now) {
@@ -103,21 +95,23 @@ void UpdateRule::Seal(Shard& shard) const {
 }
 
 void UpdateRule::See(Shard& shard) {
-  OuterStep(shard.unseen.front().values, settings_.outer_rate, settings_.outer_momentum,
-            shard.velocity, shard.weights);
-  shard.unacknowledged.push_back({shard.unseen.front().sealed_at, {}, shard.weights});
+  const Flight seen = std::move(shard.unseen.front());
   shard.unseen.pop_front();
+  // The ledger is as far behind a cut as a version is behind its seal.
+  const double earlier_steps = std::max(0.0, seen.sealed_at - settings_.delay_steps);
+  const proto::OuterRule rule =
+      OuterRuleFor(settings_.hub, shares_, settings_.version_steps, earlier_steps);
+  OuterStep(seen.values, rule.rate(), rule.momentum(), shard.velocity, shard.weights);
+  shard.unacknowledged.push_back({seen.sealed_at, {}, shard.weights});
 
   for (std::size_t region = 0; region < shares_.size(); ++region) {
-    Values predicted = shard.weights;
-    AddScaled(shard.velocity, settings_.look_ahead, predicted);
-    AddScaled(shard.unsealed[region], settings_.own_share, predicted);
-    for (const Flight& flight : shard.unseen) {
-      AddScaled(flight.deltas[region], settings_.own_share, predicted);
-    }
     const std::span<float> regional = shard.run.Of(regional_[region]);
-    Scale(1 - settings_.pull, regional);
-    AddScaled(predicted, settings_.pull, regional);
+    std::ranges::copy(shard.weights, regional.begin());
+    AddScaled(shard.velocity, settings_.look_ahead.value_or(rule.look_ahead()), regional);
+    AddScaled(shard.unsealed[region], settings_.hub.own_share, regional);
+    for (const Flight& flight : shard.unseen) {
+      AddScaled(flight.deltas[region], settings_.hub.own_share, regional);
+    }
   }
 }
 

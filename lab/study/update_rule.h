@@ -50,7 +50,6 @@ class UpdateRule {
     std::deque<Flight> unacknowledged;
   };
 
-  void Fold(Shard& shard, std::size_t region, double round_steps, const Values& step);
   void AdvanceTo(Shard& shard, double now);
   void Seal(Shard& shard) const;
   void See(Shard& shard);
@@ -61,7 +60,6 @@ class UpdateRule {
   std::vector<Shard> shards_;
   std::vector<Floats> regional_;
   Floats acknowledged_;
-  double last_round_ = 0;
 };
 
 }  // namespace headwater::lab

@@ -51,7 +51,7 @@ struct ClusterConfig {
   // Empty follows the number of steps in a version.
   std::optional<float> outer_rate;      // eta.
   std::optional<float> outer_momentum;  // mu.
-  float own_share = 1;                  // beta.
+  float own_share = 0.7F;               // beta.
 
   std::uint64_t checkpoint_every = 32;  // In versions.
 

@@ -228,7 +228,8 @@ void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
   for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
   const std::vector<float> shares = Shares(deltas, cut.version());
   cut.mutable_shares()->Add(shares.begin(), shares.end());
-  *cut.mutable_rule() = OuterRuleFor(config_, StepsIn(deltas, shares));
+  const double earlier_steps = ledger_.ProgressAt(ledger_.version().value_or(0)).steps;
+  *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(deltas, shares), earlier_steps);
   cut.mutable_owners()->Add(plan_.begin(), plan_.end());
   cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
   cut_by_.reset();

@@ -9,16 +9,33 @@ namespace {
 // A delta sealed on the beat began before the two versions ahead of it were chosen.
 constexpr double kUsualStaleness = 2;
 
-constexpr double kMemorySteps = 40;
-constexpr double kLongestVersion = 27;
-constexpr double kGain = 2;
-constexpr double kLead = 1.45;
+// Momentum fades with the steps that pass, however they are divided into versions.
+constexpr double kMemorySteps = 45;
+constexpr double kLeastMomentum = 0.7;
+// A step moves the model by `gain` times itself in the end, and the regions by `lead` times at
+// once. The mean of more regions is less noisy and bears more of both, until the delay limits them.
+constexpr double kMostRegions = 8;
+constexpr double kLeadPerGain = 0.35;
+// A run's first steps are large and all alike. Overshooting them sets a transformer back for good.
+constexpr double kWarmUpSteps = 200;
+constexpr double kFirstLead = 0.6;
 
 double VersionsLate(const proto::DeltaHeader& delta, std::uint64_t version) {
   const auto now = static_cast<double>(version);
   const double staleness = now - 1 - static_cast<double>(delta.base());
   return std::max(
       {0.0, now - static_cast<double>(delta.aimed_version()), staleness - kUsualStaleness});
+}
+
+// How many regions of equal size would average out as much noise.
+double EffectiveRegions(std::span<const float> shares) {
+  double sum = 0;
+  double squares = 0;
+  for (const float share : shares) {
+    sum += share;
+    squares += share * share;
+  }
+  return squares > 0 ? sum * sum / squares : 1;
 }
 
 }  // namespace
@@ -49,18 +66,24 @@ float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float>
   return steps;
 }
 
-proto::OuterRule OuterRuleFor(const ClusterConfig& config, double steps) {
-  // Momentum fades with the steps that pass, however they are divided into versions.
-  const double momentum = std::exp(-std::clamp(steps, 1.0, kLongestVersion) / kMemorySteps);
-  const double rate = kGain * (1 - momentum);
+proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
+                              double steps, double earlier_steps) {
+  const double warmth = std::min(1.0, earlier_steps / kWarmUpSteps);
+  const double full_gain = std::cbrt(std::min(kMostRegions, EffectiveRegions(shares)));
+  const double gain = std::lerp(1.0, full_gain, warmth);
+  const double lead = std::lerp(kFirstLead, 1 + kLeadPerGain * (full_gain - 1), warmth);
+  const double momentum = config.outer_momentum.value_or(
+      std::max(kLeastMomentum, std::exp(-std::max(1.0, steps) / kMemorySteps)));
+  const double rate = gain * (1 - momentum);
+
   proto::OuterRule rule;
   rule.set_rate(config.outer_rate.value_or(static_cast<float>(rate)));
-  rule.set_momentum(config.outer_momentum.value_or(static_cast<float>(momentum)));
+  rule.set_momentum(static_cast<float>(momentum));
   // For constants that the user chose, regions look ahead only by what the next step is known to
   // hold.
   const bool chosen = config.outer_rate || config.outer_momentum;
   rule.set_look_ahead(chosen ? rule.rate() * rule.momentum() * rule.momentum()
-                             : static_cast<float>(std::max(0.0, kLead - rate * (1 + momentum))));
+                             : static_cast<float>(std::max(0.0, lead - rate * (1 + momentum))));
   return rule;
 }
 

@@ -16,7 +16,9 @@ std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint6
 // The optimizer steps of a typical site that a version made of these deltas holds.
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);
 
-// For a version that holds `steps` optimizer steps of a typical site.
-proto::OuterRule OuterRuleFor(const ClusterConfig& config, double steps);
+// For a version that mixes deltas by `shares` and holds `steps` optimizer steps of a typical site,
+// after `earlier_steps` of them. journal/update-rule.md has the measurements behind it.
+proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
+                              double steps, double earlier_steps);
 
 }  // namespace headwater

@@ -8,14 +8,13 @@ namespace headwater::lab {
 namespace {
 
 TEST(UpdateRuleTest, FollowsTheRuleWithADeltaInFlight) {
-  const RuleSettings settings{.bits = 32,
-                              .version_steps = 1,
-                              .seal_lag_steps = 0,
-                              .delay_steps = 1,
-                              .outer_rate = 0.5F,
-                              .outer_momentum = 0.5F,
-                              .own_share = 0.25F,
-                              .look_ahead = 0.25F};
+  const RuleSettings settings{
+      .bits = 32,
+      .version_steps = 1,
+      .seal_lag_steps = 0,
+      .delay_steps = 1,
+      .hub = {.outer_rate = 0.5F, .outer_momentum = 0.5F, .own_share = 0.25F},
+      .look_ahead = 0.25F};
   UpdateRule rule(settings, Floats(kBlockValues), {0.75F, 0.25F}, 1);
   const auto round = [&](double now, float first, float second) {
     rule.CloseRound(now, [&](std::size_t region, Range run) {
@@ -40,9 +39,7 @@ TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {
                               .seal_lag_steps = 0,
                               .delay_steps = 6,
                               .preview_steps = 1,
-                              .outer_rate = 1,
-                              .outer_momentum = 0,
-                              .look_ahead = 0};
+                              .hub = {.outer_rate = 1, .outer_momentum = 0}};
   UpdateRule rule(settings, Floats(1024 * kBlockValues), {0.5F, 0.5F}, 1);
   for (const double now : {4, 7}) {
     rule.CloseRound(now, [&](std::size_t region, Range run) {
