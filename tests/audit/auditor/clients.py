@@ -36,7 +36,7 @@ class Site:
         if self.seen:
             arguments += ["--seen-version", self.seen[0], "--seen-digest", self.seen[1]]
         self.log = plans.Log(self.options.records, "site", self.options.region, name=spec["name"])
-        self.process = subprocess.Popen(self.command + [*map(str, arguments)], stdout=self.log.file)
+        self.process = subprocess.Popen([*self.command, *map(str, arguments)], stdout=self.log.file)
 
     def tend(self):
         if self.resume_at and time.monotonic() > self.resume_at:

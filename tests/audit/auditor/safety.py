@@ -101,7 +101,7 @@ def ordered(record, count):
             if line["event"] in ("model", "newest", "values"):
                 key, version = (who, line.get("rank")), line["version"]
                 if version < newest.get(key, 0):
-                    yield f"{who} at {record.when(line['t'])}: version {version} after {newest[key]}"
+                    yield f"{who} in {life.file}: version {version} after {newest[key]}"
                 newest[key] = version
         for line in life.events["values"]:
             if hashes.setdefault(line["version"], line["hashes"]) != line["hashes"]:
