@@ -1,0 +1,150 @@
+"""torchft's DiLoCo, which is Streaming DiLoCo when it has fragments or a delay."""
+
+import logging
+import os
+import socket
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from datetime import timedelta
+
+import torch
+import torch.distributed as dist
+from job import Job
+from model import Learner, Transformer, assign, flat, fragments_of
+from ring import ring_sum
+from torch import nn
+from torchft import Manager, ProcessGroupGloo
+from torchft.checkpointing import HTTPTransport
+from torchft.coordination import LighthouseServer
+from torchft.local_sgd import DiLoCo
+
+LIGHTHOUSE_PORT = 7500
+
+
+class Pending(dist._Work):
+    def __init__(self, task: Future[None]) -> None:
+        super().__init__()
+        self._task = task
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        self._task.result()
+        return True
+
+    def get_future(self) -> torch.futures.Future[None]:
+        done: torch.futures.Future[None] = torch.futures.Future()
+        done.set_result(self._task.result())
+        return done
+
+
+class NarrowGloo(ProcessGroupGloo):
+    """Sends 8, 16 or 32 bits a value. Without a GPU, torchft itself sends only the last."""
+
+    def __init__(self, bits: int, timeout: timedelta) -> None:
+        super().__init__(timeout)
+        self._bits = bits
+        self._thread = ThreadPoolExecutor(1)
+
+    def allreduce(self, tensors: list[torch.Tensor], opts: object) -> dist.Work:
+        if self._bits == 32:
+            return super().allreduce(tensors, opts)
+        return Pending(self._thread.submit(self._sum, tensors[0]))
+
+    def _sum(self, values: torch.Tensor) -> None:
+        began = time.monotonic()
+        if self._bits == 8:
+            values.copy_(ring_sum(self.parent, values))
+        else:
+            halves = values.bfloat16()
+            self.parent.allreduce([halves]).wait()
+            values.copy_(halves)
+        logging.info("summed %d values in %.2f s", len(values), time.monotonic() - began)
+
+
+class Transport(HTTPTransport):
+    """Gives its region's address, since all regions share one host name."""
+
+    def __init__(self, host: str, timeout: timedelta) -> None:
+        super().__init__(timeout, num_chunks=0)
+        self._host = host
+
+    def address(self) -> str:
+        return super().address().replace(f"//{socket.gethostname()}:", f"//{self._host}:")
+
+
+def make_manager(job: Job, site: int, store: dist.TCPStore) -> Manager:
+    os.environ["GLOO_SOCKET_IFNAME"] = next(n for _, n in socket.if_nameindex() if n != "lo")
+    timeout, host = timedelta(seconds=job.settings["timeout_s"]), job.address_of(site)
+    return Manager(
+        NarrowGloo(job.settings["bits"], timeout),
+        load_state_dict=None,
+        state_dict=None,
+        min_replica_size=len(job.step_ms) // 2 + 1,
+        use_async_quorum=False,
+        timeout=timeout,
+        quorum_timeout=timedelta(seconds=job.settings["quorum_timeout_s"]),
+        rank=0,
+        world_size=1,
+        store_addr=host,
+        store_port=store.port,
+        lighthouse_addr=f"http://{job.addresses[0]}:{LIGHTHOUSE_PORT}",
+        replica_id=f"site{site:03}",  # Ranks follow these names, so a region's are adjacent.
+        hostname=host,
+        heartbeat_interval=timedelta(seconds=1),  # Ten a second would take much of a thin link.
+        checkpoint_transport=Transport(host, timeout),
+        init_sync=False,
+        quorum_retries=100,
+    )
+
+
+def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    settings = job.settings
+    store = dist.TCPStore(job.address_of(site), 0, is_master=True, wait_for_workers=False)
+    manager = make_manager(job, site, store)
+    fragments = fragments_of(learner.model, settings["fragments"])
+    outer = {"lr": settings["outer_rate"], "momentum": settings["momentum"], "nesterov": True}
+    diloco = DiLoCo(
+        manager,
+        [nn.ParameterList(fragment) for fragment in fragments],
+        learner.optimizer,
+        [torch.optim.SGD(fragment, **outer) for fragment in fragments],
+        sync_every=settings["period"],
+        use_bucketization=True,
+        fragment_sync_delay=settings["delay"],
+        fragment_update_alpha=settings["alpha"],
+    ).__enter__()
+    # A site that rejoins starts from the global weights, so that it fetches no inner state.
+    manager.register_state_dict_fn("local", lambda _: diloco._restore_parameters(), lambda: store.port)
+    if job.began_at() is None:
+        job.wait_for_all(site, "up")
+        manager.start_quorum()  # Connects the ranks before the clock starts.
+    shared = Transformer(job.seed)
+
+    def update() -> None:
+        before = manager.current_step()
+        learner.optimizer.step()
+        if manager.current_step() != before:
+            for tensors, fragment in zip(
+                fragments_of(shared, len(fragments)), diloco._fragments, strict=True
+            ):
+                assign(tensors, flat(fragment.original_parameters.values()))
+            job.snapshot(flat(shared.parameters()).numpy())
+
+    return update
+
+
+def serve_lighthouse(job: Job) -> None:
+    _server = LighthouseServer(
+        bind=f"{job.addresses[0]}:{LIGHTHOUSE_PORT}",
+        min_replicas=len(job.step_ms) // 2 + 1,
+        join_timeout_ms=1000 * job.settings["join_timeout_s"],
+        quorum_tick_ms=20,
+        heartbeat_timeout_ms=5000,
+    )
+    while True:
+        time.sleep(3600)
+
+
+if __name__ == "__main__":
+    serve_lighthouse(Job.of_this_process())
