@@ -25,6 +25,8 @@ from setting import SITES_PER_REGION, scenario_source
 HERE = Path(__file__).resolve().parent
 START_S = 240
 OVERRUN_S = 0.04
+# Its messages don't shrink with the model, and on a scaled link they would take seconds a round.
+LIGHTHOUSE_REGION = {"name": "lighthouse", "sites": 0, "mbit_s": 1000}
 
 
 def run_real(
@@ -33,6 +35,8 @@ def run_real(
     source = scenario_source(condition, seed)
     source["duration_s"] = settings.get("duration_s", source["duration_s"])
     source["event"] = [e for e in source["event"] if e["at_s"] < source["duration_s"]]
+    if system == "torchft":
+        source["region"].append(LIGHTHOUSE_REGION)
     scenario = parse_scenario(source)
     shutil.rmtree(folder, ignore_errors=True)
     (folder / "snapshots").mkdir(parents=True)
@@ -86,6 +90,7 @@ def _run_rival(job: Job, scenario: Scenario) -> dict[str, Any]:
         [round(float(file.stem) - _began_at(job), 1), round(json.loads(line)["loss"], 4)]
         for file, line in zip(files, lines, strict=True)
     ]
+    loss = [point for point in loss if point[0] <= scenario.duration_s]
     return {"loss": loss, "stalled_s": stalled_s}
 
 
@@ -99,7 +104,7 @@ def _processes(
         command = command_line([sys.executable, HERE / script, file, index], enter)
         return Process(command, folder.log(name), {"HEADWATER_LAB_INDEX": str(index)})
 
-    servers = {"torchft": scenario.regions[:1], "tiers": scenario.regions}.get(job.system, ())
+    servers = {"torchft": scenario.regions[-1:], "tiers": scenario.regions}.get(job.system, ())
     script = "tiers.py" if job.system == "tiers" else "with_torchft.py"
     enters = [place.enter for place in emulator.places]
     return {r.hub: process(r.hub, script, r.index, (*URGENT, *enters[r.index])) for r in servers} | {
@@ -117,7 +122,8 @@ def _play(
             raise RuntimeError(f"the run did not start; see {job.path('lab/logs')}")
         time.sleep(0.05)
     began, applied = _began_at(job), None
-    faults = [resolve(scenario, event, scenario.regions[0]) for event in scenario.events]
+    leader = scenario.regions[-1 if job.system == "torchft" else 0]
+    faults = [resolve(scenario, event, leader) for event in scenario.events]
     while (now_s := time.monotonic() - began) < scenario.duration_s:
         active = [f for f in faults if 0 <= now_s - f.event.at_s < (f.event.for_s or np.inf)]
         wanted = conditions_under(scenario, active)

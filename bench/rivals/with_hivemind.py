@@ -1,13 +1,19 @@
-"""Hivemind's optimizer with local updates: sites average their weights in the background."""
+"""Hivemind's averager: sites train on while their weights are averaged in the background.
+
+This is the rule of hivemind.Optimizer with local updates. That class also tracks progress through
+the hash table, which alone takes much of a link as thin as ours, so rounds follow the clock instead.
+"""
 
 import time
 from collections.abc import Callable
 
 import hivemind
+from hivemind.averaging.control import StepControl
 from hivemind.compression import Float16Compression, Uniform8BitQuantization
 from job import Job
-from model import Learner, flat
+from model import Learner, assign, flat
 
+FIRST_ROUND_S = 20
 ENTRY_SITES = 4  # A site that starts again needs one of them alive.
 
 
@@ -35,32 +41,56 @@ def join_table(job: Job, site: int) -> hivemind.DHT:
 
 
 def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
-    settings = job.settings
+    settings, weights = job.settings, list(learner.model.parameters())
     codec = {8: Uniform8BitQuantization, 16: Float16Compression}[settings["bits"]]()
-    optimizer = hivemind.Optimizer(
-        dht=join_table(job, site),
-        run_id="rivals",
-        optimizer=learner.optimizer,
-        batch_size_per_step=1,
-        target_batch_size=settings["period"] * len(job.step_ms),
-        use_local_updates=True,
-        delay_state_averaging=True,
-        matchmaking_time=settings["matchmaking_s"],
-        averaging_timeout=settings["timeout_s"],
-        next_chunk_timeout=settings["timeout_s"] / 2,
-        state_averaging_compression=codec,
-        load_state_compression=codec,
-        averager_opts={"request_timeout": 4, "target_group_size": len(job.step_ms)},
-        tracker_opts={"min_refresh_period": settings["refresh_s"]},
-        verbose=True,
+    averager = hivemind.DecentralizedAverager(
+        [tensor.detach().clone() for tensor in weights],
+        join_table(job, site),
+        prefix="rivals",
+        target_group_size=len(job.step_ms),
+        min_matchmaking_time=settings["matchmaking_s"],
+        request_timeout=4,
+        next_chunk_timeout=settings["timeout_s"],
+        compression=codec,
+        state_compression=Float16Compression(),
+        declare_state_period=120,
+        start=True,
     )
-    averager = optimizer.state_averager
-    apply_average = averager._apply_averaging_results_
+    if job.began_at() is not None and (state := averager.load_state_from_peers(timeout=120)):
+        assign(weights, flat(state[1]))
+    return Rounds(learner, job, averager).update
 
-    def snapshot_and_apply() -> None:
-        with averager.get_tensors() as tensors:
-            job.snapshot(flat(tensors).numpy())
-        apply_average()
 
-    averager._apply_averaging_results_ = snapshot_and_apply
-    return optimizer.step
+class Rounds:
+    """Begins a round at each multiple of the period, and adds what it changed when it ends."""
+
+    def __init__(self, learner: Learner, job: Job, averager: hivemind.DecentralizedAverager):
+        self._learner, self._job, self._averager = learner, job, averager
+        self._weights = list(learner.model.parameters())
+        self._sent = flat(self._weights)
+        self._round: StepControl | None = None
+        self._number: float | None = None
+
+    def update(self) -> None:
+        self._learner.optimizer.step()
+        if self._round and self._round.done():
+            self._finish(self._round)
+            self._round = None
+        since_s = time.monotonic() - (self._job.began_at() or 0)
+        number = (since_s - FIRST_ROUND_S) // self._job.settings["period_s"]
+        if self._number not in (None, number) and not self._round:
+            self._sent = flat(self._weights)
+            with self._averager.get_tensors() as tensors:
+                assign(tensors, self._sent)
+            self._round = self._averager.step(wait=False, timeout=self._job.settings["timeout_s"])
+        self._number = number
+
+    def _finish(self, ended: StepControl) -> None:
+        if ended.exception():
+            return
+        print(f"{time.monotonic():.1f}: averaged among {len(ended.result())}", flush=True)
+        with self._averager.get_tensors() as tensors:
+            average = flat(tensors)
+        assign(self._weights, flat(self._weights) + average - self._sent)
+        if len(ended.result()) > len(self._job.step_ms) / 2:
+            self._job.snapshot(average.numpy())

@@ -65,8 +65,8 @@ class Transport(HTTPTransport):
     """Gives its region's address, since all regions share one host name."""
 
     def __init__(self, host: str, timeout: timedelta) -> None:
-        super().__init__(timeout, num_chunks=0)
         self._host = host
+        super().__init__(timeout, num_chunks=0)
 
     def address(self) -> str:
         return super().address().replace(f"//{socket.gethostname()}:", f"//{self._host}:")
@@ -87,7 +87,7 @@ def make_manager(job: Job, site: int, store: dist.TCPStore) -> Manager:
         world_size=1,
         store_addr=host,
         store_port=store.port,
-        lighthouse_addr=f"http://{job.addresses[0]}:{LIGHTHOUSE_PORT}",
+        lighthouse_addr=f"http://{job.addresses[-1]}:{LIGHTHOUSE_PORT}",
         replica_id=f"site{site:03}",  # Ranks follow these names, so a region's are adjacent.
         hostname=host,
         heartbeat_interval=timedelta(seconds=1),  # Ten a second would take much of a thin link.
@@ -136,7 +136,7 @@ def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
 
 def serve_lighthouse(job: Job) -> None:
     _server = LighthouseServer(
-        bind=f"{job.addresses[0]}:{LIGHTHOUSE_PORT}",
+        bind=f"{job.addresses[-1]}:{LIGHTHOUSE_PORT}",
         min_replicas=len(job.step_ms) // 2 + 1,
         join_timeout_ms=1000 * job.settings["join_timeout_s"],
         quorum_tick_ms=20,
