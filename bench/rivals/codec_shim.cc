@@ -1,4 +1,4 @@
-// The product's codec with C linkage, for the stand-in that codecs.py loads it into.
+// The product's codec with C linkage, for the stand-in that central.py loads it into.
 #include "numeric/codec.h"
 
 extern "C" std::size_t EncodeRun(double bits, float* values, std::size_t count, std::byte* out,

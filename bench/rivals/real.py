@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 import sys
 import time
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ from headwater_lab.faults import DOWN, conditions_under, resolve
 from headwater_lab.folder import RunFolder
 from headwater_lab.lines import read_lines
 from headwater_lab.network import Emulator
-from headwater_lab.process import URGENT, Process, Programs, call, command_line
+from headwater_lab.process import Process, Programs, call, command_line
 from headwater_lab.scenario import Scenario
 from headwater_lab.scenario_file import parse_scenario
 from headwater_lab.toml_text import toml_of
@@ -84,7 +85,7 @@ def _run_rival(job: Job, scenario: Scenario) -> dict[str, Any]:
             process.start()
         stalled_s = _play(job, scenario, emulator, processes)
     files = sorted(job.path("snapshots").glob("*.f32"), key=lambda file: float(file.stem))
-    lines = call([sys.executable, HERE / "evaluate.py", *files]).stdout.splitlines()
+    lines = subprocess.check_output([sys.executable, HERE / "evaluate.py", *files]).splitlines()
     shutil.rmtree(job.path("snapshots"))
     loss = [
         [round(float(file.stem) - _began_at(job), 1), round(json.loads(line)["loss"], 4)]
@@ -97,7 +98,7 @@ def _run_rival(job: Job, scenario: Scenario) -> dict[str, Any]:
 def _processes(
     job: Job, scenario: Scenario, emulator: Emulator, folder: RunFolder
 ) -> dict[str, Process]:
-    """A system's servers take the hubs' names, so "leader" in an event means its central one."""
+    """Servers take the hubs' names. "leader" is region 0's, so the lighthouse is never killed."""
     file = job.save()
 
     def process(name: str, script: str, index: int, enter: Sequence[str]) -> Process:
@@ -107,7 +108,7 @@ def _processes(
     servers = {"torchft": scenario.regions[-1:], "tiers": scenario.regions}.get(job.system, ())
     script = "tiers.py" if job.system == "tiers" else "with_torchft.py"
     enters = [place.enter for place in emulator.places]
-    return {r.hub: process(r.hub, script, r.index, (*URGENT, *enters[r.index])) for r in servers} | {
+    return {r.hub: process(r.hub, script, r.index, enters[r.index]) for r in servers} | {
         s.name: process(s.name, "train.py", s.slot, enters[s.region.index]) for s in scenario.sites
     }
 
@@ -122,8 +123,7 @@ def _play(
             raise RuntimeError(f"the run did not start; see {job.path('lab/logs')}")
         time.sleep(0.05)
     began, applied = _began_at(job), None
-    leader = scenario.regions[-1 if job.system == "torchft" else 0]
-    faults = [resolve(scenario, event, leader) for event in scenario.events]
+    faults = [resolve(scenario, event, scenario.regions[0]) for event in scenario.events]
     while (now_s := time.monotonic() - began) < scenario.duration_s:
         active = [f for f in faults if 0 <= now_s - f.event.at_s < (f.event.for_s or np.inf)]
         wanted = conditions_under(scenario, active)
@@ -137,7 +137,7 @@ def _play(
                 process.kill()
                 if job.system == "tiers":
                     return round(now_s, 1)
-            elif not process.pid and (job.settings.get("rejoin", True) or name.startswith("hub:")):
+            elif not process.pid and job.settings.get("rejoin", True):
                 process.start()
         time.sleep(0.1)
     return None

@@ -8,28 +8,29 @@ from headwater_lab.scenario_file import read_toml
 ROOT = Path(__file__).resolve().parents[2]
 VALUES = 940_992
 SITES_PER_REGION = 2
-DURATION_S = 400
-FAST_FACTOR = 100
-CONDITIONS = ("calm", "faults", "fast")
+CONDITIONS = {"calm": 400, "faults": 400, "fast": 150}  # With their seconds.
+FAST_WAN = {"mbit_s": 1000, "rtt_ms": [2, 10], "loss_percent": 0}
 
 
 def scenario_source(condition: str, seed: int) -> dict[str, Any]:
     source = read_toml(ROOT / "scenarios/halvard-faults.toml")
-    link_scale = VALUES / source["model"]["values"] * (FAST_FACTOR if condition == "fast" else 1)
-    events = _events(source["event"], DURATION_S / source["duration_s"], link_scale)
+    link_scale = VALUES / source["model"]["values"]
+    events = _events(source["event"], CONDITIONS[condition] / source["duration_s"], link_scale)
     source["wan"]["mbit_s"] *= link_scale
+    if condition == "fast":
+        source["wan"] = dict(FAST_WAN)
     for region in source["region"]:
         region["sites"] = SITES_PER_REGION
     return source | {
         "seed": seed,
-        "duration_s": DURATION_S,
+        "duration_s": CONDITIONS[condition],
         "model": {"kind": "synthetic", "values": VALUES},
         "event": events if condition == "faults" else [],
     }
 
 
 def _events(events: list[dict[str, Any]], pace: float, link_scale: float) -> list[dict[str, Any]]:
-    """Fewer sites fail less often, so one kill in three is kept. Only Headwater has hubs to pause."""
+    """Fewer sites fail less often, so one kill in three is kept. Others have no hubs to pause."""
     kills = [event for event in events if event["target"][0].startswith("site:")]
     kept = kills[::3] + [e for e in events if e not in kills and e["do"] != "pause"]
     for event in kept:

@@ -1,6 +1,6 @@
 """tiers.py JOB REGION: the servers of our stand-ins, with fixed members and blocking rounds.
 
-Each region averages its sites every `round` steps. Every `period` steps it sends its delta to the one
+Each region averages its sites every `round` steps. Every `period` steps it sends its delta to the
 central tier, in region 0, and its sites wait for the answer. Chunks go up while others come down.
 """
 

@@ -3,6 +3,7 @@
 import importlib
 import os
 import time
+import traceback
 
 from headwater_lab.lines import append_line
 from job import Job
@@ -25,4 +26,8 @@ def main() -> None:
         update()
 
 
-main()
+try:
+    main()
+except Exception:
+    traceback.print_exc()
+    os._exit(1)  # torchft's threads would keep a failed site alive, and sending heartbeats.

@@ -12,12 +12,13 @@ from central import Center, Coder, chunks, padded
 from headwater_lab.scenario import Scenario
 from headwater_lab.scenario_file import parse_scenario
 from model import ROWS, Learner, Transformer, assign, flat, fragments_of, validation_loss
-from setting import DURATION_S, SITES_PER_REGION, VALUES, scenario_source
+from setting import SITES_PER_REGION, VALUES, scenario_source
 
 Settings = dict[str, Any]
 Versions = Iterator[tuple[float, torch.Tensor]]
 
 WIRE_FACTOR = 1.08  # Headers and acknowledgements.
+RING_FACTOR = 1.2  # A ring leaves its links idle at times.
 QUORUM_S = 0.3
 HOP_S = 0.035
 POINTS = 16
@@ -25,7 +26,7 @@ POINTS = 16
 
 def run_virtual(system: str, settings: Settings, condition: str, seed: int) -> dict[str, Any]:
     scenario = parse_scenario(scenario_source(condition, seed))
-    duration_s = settings.get("duration_s", DURATION_S)
+    duration_s = settings.get("duration_s", scenario.duration_s)
     train = {"torchft": _diloco, "tiers": _tiers, "synchronous": _synchronous}[system]
     model, loss, due_s = Transformer(seed), [], 0.0
     for time_s, weights in train(scenario, settings):
@@ -74,7 +75,7 @@ def _diloco(scenario: Scenario, settings: Settings) -> Versions:
     steps, step_s = settings["period"] // count, _slowest_step_s(scenario)
     hops = 2 * (len(learners) - 1)
     transfer_s = _transfer_s(scenario, settings["bits"]) / count * hops / len(learners)
-    reduce_s = max(transfer_s, hops * HOP_S)
+    reduce_s = max(RING_FACTOR * transfer_s, hops * HOP_S)
     local = [fragments_of(learner.model, count) for learner in learners]
     velocities, time_s = [torch.zeros(()) for _ in range(count)], 0.0
     while True:
@@ -93,7 +94,9 @@ def _diloco(scenario: Scenario, settings: Settings) -> Versions:
 
 def _tiers(scenario: Scenario, settings: Settings) -> Versions:
     learners, bits = _learners(scenario, settings), settings["bits"]
-    regions = [learners[i : i + SITES_PER_REGION] for i in range(0, len(learners), SITES_PER_REGION)]
+    regions = [
+        learners[i : i + SITES_PER_REGION] for i in range(0, len(learners), SITES_PER_REGION)
+    ]
     first = padded(flat(learners[0].model.parameters()).numpy())
     center = Center(first, bits, settings["outer_rate"], settings["momentum"])
     coders, time_s = [Coder(bits, len(first)) for _ in regions], 0.0

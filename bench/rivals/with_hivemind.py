@@ -1,7 +1,7 @@
 """Hivemind's averager: sites train on while their weights are averaged in the background.
 
 This is the rule of hivemind.Optimizer with local updates. That class also tracks progress through
-the hash table, which alone takes much of a link as thin as ours, so rounds follow the clock instead.
+the hash table, which alone takes much of a link as thin as ours, so rounds follow the clock.
 """
 
 import time
@@ -40,6 +40,10 @@ def join_table(job: Job, site: int) -> hivemind.DHT:
     return table
 
 
+def _group_bits(site: int, groups: int) -> str:
+    return "".join(str(site >> bit & 1) for bit in range(groups.bit_length() - 1))
+
+
 def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
     settings, weights = job.settings, list(learner.model.parameters())
     codec = {8: Uniform8BitQuantization, 16: Float16Compression}[settings["bits"]]()
@@ -47,7 +51,8 @@ def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
         [tensor.detach().clone() for tensor in weights],
         join_table(job, site),
         prefix="rivals",
-        target_group_size=len(job.step_ms),
+        target_group_size=settings["group"],
+        initial_group_bits=_group_bits(site, len(job.step_ms) // settings["group"]),
         min_matchmaking_time=settings["matchmaking_s"],
         request_timeout=4,
         next_chunk_timeout=settings["timeout_s"],
@@ -92,5 +97,5 @@ class Rounds:
         with self._averager.get_tensors() as tensors:
             average = flat(tensors)
         assign(self._weights, flat(self._weights) + average - self._sent)
-        if len(ended.result()) > len(self._job.step_ms) / 2:
+        if len(ended.result()) > self._job.settings["group"] / 2:
             self._job.snapshot(average.numpy())

@@ -1,4 +1,7 @@
-"""torchft's DiLoCo, which is Streaming DiLoCo when it has fragments or a delay."""
+"""torchft's DiLoCo, which is Streaming DiLoCo when it has fragments or a delay.
+
+At a period of 1, sites average their gradients instead, as torchft's DDP does.
+"""
 
 import logging
 import os
@@ -48,7 +51,16 @@ class NarrowGloo(ProcessGroupGloo):
     def allreduce(self, tensors: list[torch.Tensor], opts: object) -> dist.Work:
         if self._bits == 32:
             return super().allreduce(tensors, opts)
-        return Pending(self._thread.submit(self._sum, tensors[0]))
+        return Pending(self._thread.submit(self._sum_or_hang_up, tensors[0]))
+
+    def _sum_or_hang_up(self, values: torch.Tensor) -> None:
+        """Closed connections carry a failure round the ring, so that no one waits out a timeout."""
+        try:
+            return self._sum(values)
+        except RuntimeError as error:
+            reason = str(error)
+        self.shutdown()
+        raise RuntimeError(reason)
 
     def _sum(self, values: torch.Tensor) -> None:
         began = time.monotonic()
@@ -99,9 +111,33 @@ def make_manager(job: Job, site: int, store: dist.TCPStore) -> Manager:
 
 def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    settings = job.settings
     store = dist.TCPStore(job.address_of(site), 0, is_master=True, wait_for_workers=False)
     manager = make_manager(job, site, store)
+    wrap = every_step if job.settings["period"] == 1 else diloco_steps
+    update = wrap(learner, job, manager)
+    manager.register_state_dict_fn("store", lambda _: None, lambda: store.port)  # Keeps it alive.
+    if job.began_at() is None:
+        job.wait_for_all(site, "up")
+        manager.start_quorum()  # Connects the ranks before the clock starts.
+    return update
+
+
+def every_step(learner: Learner, job: Job, manager: Manager) -> Callable[[], None]:
+    def update() -> None:
+        gradients = [tensor.grad for tensor in learner.model.parameters()]
+        average = flat(gradients)
+        manager.start_quorum()
+        manager.allreduce(average).wait()
+        if manager.should_commit():
+            assign(gradients, average)
+            learner.optimizer.step()
+            job.snapshot(flat(learner.model.parameters()).numpy())
+
+    return update
+
+
+def diloco_steps(learner: Learner, job: Job, manager: Manager) -> Callable[[], None]:
+    settings = job.settings
     fragments = fragments_of(learner.model, settings["fragments"])
     outer = {"lr": settings["outer_rate"], "momentum": settings["momentum"], "nesterov": True}
     diloco = DiLoCo(
@@ -115,10 +151,7 @@ def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
         fragment_update_alpha=settings["alpha"],
     ).__enter__()
     # A site that rejoins starts from the global weights, so that it fetches no inner state.
-    manager.register_state_dict_fn("local", lambda _: diloco._restore_parameters(), lambda: store.port)
-    if job.began_at() is None:
-        job.wait_for_all(site, "up")
-        manager.start_quorum()  # Connects the ranks before the clock starts.
+    manager.register_state_dict_fn("local", lambda _: diloco._restore_parameters(), lambda: 0)
     shared = Transformer(job.seed)
 
     def update() -> None:
