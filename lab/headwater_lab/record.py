@@ -158,7 +158,7 @@ class Record:
 
     @cached_property
     def kept(self) -> dict[str, float]:
-        """The share of each applied delta's tokens that its version counted. A rebase lowers it."""
+        """The share of each applied delta's tokens that its version counted."""
         out = {}
         for delta, updates in self.carried.items():
             if self.applied_in(delta) is not None:

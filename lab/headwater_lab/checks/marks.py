@@ -83,8 +83,7 @@ class _Expectation:
         if update.delta not in self._factors:
             return 0, 0
         value = update.receipts[0]["share"] * self._factors[update.delta]
-        rebased = self._record.kept[update.delta] < 1
-        return (0 if rebased else value), value
+        return value, value
 
     def misfit(self, cells: list[int], tolerance: Tolerance) -> str:
         low, high = (sum(bound[cell] for cell in cells) for bound in (self.low, self.high))
