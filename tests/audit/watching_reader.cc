@@ -63,6 +63,7 @@ class Watcher {
                       {"recovered", status["recovered"]},
                       {"voting", status["voting"]},
                       {"leader", status["leader"]},
+                      {"version", status["version"]},
                       {"waiting_for", status["waiting_for"]},
                       {"sites", sites}});
     return true;

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import re
 import shutil
@@ -43,16 +44,22 @@ def change_disk(data, change):
     copy = data.with_name(data.name + ".copy")
     if change == "keep-copy":
         shutil.rmtree(copy, ignore_errors=True)
-        shutil.copytree(data, copy)
+        shutil.copytree(data, copy, copy_function=copy_durably)
     if change in ("empty", "old"):
         shutil.rmtree(data, ignore_errors=True)
     if change == "old":
-        shutil.copytree(copy, data)
+        shutil.copytree(copy, data, copy_function=copy_durably)
     if change == "flip":
         for path in data.rglob("*"):
             if path.is_file() and (content := bytearray(path.read_bytes())):
                 content[random.Random(path.name).randrange(len(content))] ^= 4
                 path.write_bytes(content)
+
+
+def copy_durably(source, target):
+    """Or a power loss would turn the old disk into a damaged one, which is easier to notice."""
+    with open(shutil.copy(source, target), "rb") as file:
+        os.fsync(file)
 
 
 def watch(hub, regions, options, log):

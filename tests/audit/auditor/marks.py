@@ -53,10 +53,23 @@ def check_refusals(updates, count):
             count["poisoned updates"] += 1
             if update.receipt["delta"]:
                 yield f"{update.life.name}: a poisoned update is in {update.receipt['delta']}"
-        elif not update.receipt["delta"]:
+        elif not update.receipt["delta"] and not on_poisoned_weights(update):
             count["sound updates refused"] += 1
             if "huge" in update.receipt["refusal"] or "finite" in update.receipt["refusal"]:
                 yield f"{update.life.name}: a sound update was refused: {update.receipt}"
+
+
+def on_poisoned_weights(update):
+    """Poison stays in a site's weights until a refusal, which a hub's restart can put off."""
+    poisoned = False
+    for line in update.life.lines:
+        if line["event"] == "step" and line["cell"] == update.cells[0]:
+            break
+        if line["event"] == "step" and line["poisoned"]:
+            poisoned = True
+        if line["event"] == "receipt" and not line["delta"]:
+            poisoned = False
+    return poisoned
 
 
 def check_tokens(record, updates):

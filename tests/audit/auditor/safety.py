@@ -1,6 +1,7 @@
 """P1 to P4. Each check yields a sentence for each violation, and counts what it judged."""
 
 import signal
+from bisect import bisect
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -76,16 +77,16 @@ def fresh(record, count):
             count[f"applied at staleness {staleness}"] += 1
             if not 0 <= staleness <= record.plan["max_staleness"]:
                 yield f"{delta} with base {judged.base} is in version {judged.version}"
-    # A model that follows a receipt was made once that delta had begun, so it bounds the base.
-    for life in record.sites:
-        waiting = defaultdict(set)
-        for line in life.lines:
-            if line["event"] == "receipt" and record.applied(line["delta"]):
-                waiting[line["rank"]].add(line["delta"])
-            for delta in waiting.pop(line["rank"], ()) if line["event"] == "model" else ():
-                count["bases compared with a site's view"] += 1
-                if record.judged[delta].base > line["version"]:
-                    yield f"{delta} began by version {line['version']}, but claims a later base"
+    # A receipt shows that its delta has begun, so whatever the hub holds after it bounds the base.
+    for reader in record.readers:
+        statuses = [line for line in reader.events["status"] if line.get("version") is not None]
+        for life in (life for life in record.sites if life.region == reader.region):
+            for line in life.events["receipt"]:
+                later = bisect(statuses, line["t"], key=lambda one: one["t"] - one["waited"])
+                if later < len(statuses) and record.applied(delta := line["delta"]):
+                    count["bases compared with the hub's version"] += 1
+                    if record.judged[delta].base > (held := statuses[later]["version"]):
+                        yield f"{delta} began by version {held}, but claims a later base"
 
 
 def ordered(record, count):
