@@ -1,52 +1,79 @@
-# Each target first installs what it needs and doesn't find.
+# Each target first installs what it needs and doesn't find. docs/contributing.md lists them.
 
 JOBS ?= $(shell nproc)
+# A Python test runs a whole cluster against the real clock, so each gets four cores.
+CLUSTERS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
 SANITIZERS ?= address,undefined thread
 FUZZ_S ?= 30
+CXX_FILES ?= $(shell find bench examples include lab python src tests -name '*.cc' -o -name '*.h')
+
+PROGRAMS := headwater headwater-eval headwater-observer headwater-site headwater-wan
 FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 PYTHON := .venv/bin/python
 TORCH_PYTHON := .venv/torch/bin/python
-CXX_FILES = $(shell find include src lab tests bench python -name '*.cc' -o -name '*.h')
+MYPY := $(PYTHON) -m mypy --python-executable $(TORCH_PYTHON)
+PYTEST := -m pytest -ra --numprocesses $(CLUSTERS) --dist loadgroup
 
-.PHONY: build test demo lint format sanitize fuzz packages with-python
+.PHONY: build demo all test test-cpp test-python test-torch lint lint-style lint-types lint-tidy \
+        format sanitize fuzz packages dev-packages
 
-# Leaves build/bin/headwater and .venv/bin/headwater-lab.
+# The programs in build/bin, the C++ library, and .venv/bin/headwater-lab.
 build: packages .venv/bin/headwater-lab
-	cmake -S . -B build -G Ninja
-	cmake --build build -j $(JOBS)
+	test -f build/build.ninja || cmake -S . -B build -G Ninja -DHEADWATER_TESTS=OFF
+	cmake --build build -j $(JOBS) --target $(PROGRAMS) headwater_shared
 
 demo: build
 	.venv/bin/headwater-lab demo
 
-test: with-python .venv/torch-installed
-	ctest --test-dir build -j $(JOBS) --output-on-failure
-	$(PYTHON) -m pytest tests --ignore tests/python/pytorch
-	$(TORCH_PYTHON) -m pytest tests/python/pytorch
+# Also the Python module, the tests and the benchmarks.
+all: dev-packages .venv/tools-installed
+	cmake -S . -B build -G Ninja -DHEADWATER_TESTS=ON -DHEADWATER_PYTHON=ON \
+	  -DPython_EXECUTABLE="$(CURDIR)/$(PYTHON)"
+	cmake --build build -j $(JOBS)
 
-lint: with-python .venv/torch-installed
+test: test-cpp test-python test-torch
+
+test-cpp: all
+	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error
+
+test-python: all
+	$(PYTHON) $(PYTEST) tests --ignore tests/python/pytorch
+
+test-torch: all .venv/torch-installed
+	$(TORCH_PYTHON) $(PYTEST) tests/python/pytorch
+
+lint: lint-style lint-types lint-tidy
+
+lint-style: dev-packages .venv/tools-installed
 	@echo clang-format; clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
-	$(PYTHON) -m mypy --python-executable $(TORCH_PYTHON) lab python
+
+# Two runs, since some benchmarks and examples have the same module names.
+lint-types: .venv/tools-installed .venv/torch-installed
+	$(MYPY) lab python bench bench/time-to-loss
+	$(MYPY) examples
+
+lint-tidy: all
 	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CXX_FILES)) \
 	  | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-fno-caret-diagnostics
 
-format: .venv/tools-installed
+format: dev-packages .venv/tools-installed
 	@clang-format -i $(CXX_FILES)
 	$(PYTHON) -m ruff check --select I --fix
 	$(PYTHON) -m ruff format
 
-# The C++ tests, once for each word of SANITIZERS.
-sanitize: packages
+# The C++ tests, once for each word of SANITIZERS. Spin's runs have no code of ours in them.
+sanitize: dev-packages
 	set -e; for kind in $(SANITIZERS); do \
 	  folder=build-$${kind%%,*}; \
 	  cmake -S . -B $$folder -G Ninja -DHEADWATER_SANITIZE=$$kind; \
 	  cmake --build $$folder -j $(JOBS); \
-	  ctest --test-dir $$folder -j $(JOBS) --output-on-failure; \
+	  ctest --test-dir $$folder -j $(JOBS) --output-on-failure --exclude-regex '^spec\.'; \
 	done
 
 # Each fuzzer for FUZZ_S seconds. What they find stays in build-fuzz/.
-fuzz: packages
+fuzz: dev-packages
 	CXX=clang++ cmake -S . -B build-fuzz -G Ninja -DHEADWATER_SANITIZE=address,undefined,fuzzer-no-link
 	cmake --build build-fuzz -j $(JOBS) --target $(FUZZERS)
 	set -e; cd build-fuzz; for name in $(FUZZERS); do \
@@ -57,9 +84,8 @@ fuzz: packages
 packages:
 	@.ci/install-packages
 
-with-python: packages .venv/tools-installed
-	cmake -S . -B build -G Ninja -DHEADWATER_PYTHON=ON -DPython_EXECUTABLE="$(CURDIR)/$(PYTHON)"
-	cmake --build build -j $(JOBS)
+dev-packages: packages
+	@.ci/install-packages .ci/packages-dev.txt
 
 # Points at the sources. Installing the wheel would compile the C++ a second time.
 .venv/bin/headwater-lab: | packages

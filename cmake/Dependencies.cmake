@@ -1,7 +1,6 @@
 # Libraries that more than one folder uses. All come from Debian's packages.
 
 find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)

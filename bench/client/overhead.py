@@ -1,6 +1,6 @@
 """What a PyTorch loop pays for being a site: its training thread's time, and memory.
 
-    PYTHONPATH=python:tests/python python bench/client/overhead.py --values 10e6 --step-ms 400
+    PYTHONPATH=lab:python:tests/python python bench/client/overhead.py --values 10e6 --step-ms 400
 
 The passes are a sleep, or matrix products on a CUDA device. One hub runs on this machine.
 """

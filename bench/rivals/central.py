@@ -8,7 +8,8 @@ import numpy as np
 BLOCK_VALUES = 128
 CHUNK_VALUES = 16_384
 
-_shim = ctypes.CDLL(Path(__file__).resolve().parents[2] / "build/bench/rivals/librivals_codec.so")
+_library = Path(__file__).resolve().parents[2] / "build/bench/rivals/librivals_codec.so"
+_shim = ctypes.CDLL(str(_library))
 _pointer, _size = ctypes.c_void_p, ctypes.c_size_t
 _shim.EncodeRun.argtypes = [ctypes.c_double, _pointer, _size, _pointer, _size]
 _shim.EncodeRun.restype = _size

@@ -20,7 +20,8 @@ def curve(run: Run) -> list[list[float]]:
 
 
 def loss_at(run: Run, time_s: float) -> float:
-    return float(np.interp(time_s, *zip(*curve(run), strict=True)))
+    times, losses = zip(*curve(run), strict=True)
+    return float(np.interp(time_s, times, losses))
 
 
 def time_to(run: Run, target: float) -> float:

@@ -34,7 +34,9 @@ class Block(nn.Module):
 
     def forward(self, hidden: torch.Tensor) -> torch.Tensor:
         heads = self.attend(hidden).unflatten(2, (3, HEADS, -1)).permute(2, 0, 3, 1, 4)
-        mixed = functional.scaled_dot_product_attention(*heads, is_causal=True)
+        mixed = functional.scaled_dot_product_attention(
+            heads[0], heads[1], heads[2], is_causal=True
+        )
         hidden = hidden + self.project(mixed.transpose(1, 2).flatten(2))
         return hidden.add(self.feed(hidden))
 
@@ -66,7 +68,9 @@ def flat(tensors: Iterable[torch.Tensor]) -> torch.Tensor:
 @torch.no_grad()
 def assign(tensors: Iterable[torch.Tensor], values: torch.Tensor) -> None:
     targets = list(tensors)
-    for target, part in zip(targets, values.split([t.numel() for t in targets]), strict=True):
+    for target, part in zip(
+        targets, torch.split(values, [t.numel() for t in targets]), strict=True
+    ):
         target.copy_(part.view_as(target))
 
 
@@ -90,7 +94,7 @@ def validation_loss(model: Transformer, weights: torch.Tensor) -> float:
     rows, stride = _rows()
     assign(model.parameters(), weights)
     text = torch.from_numpy(rows[::stride][:VALIDATION_ROWS].astype(np.int64))
-    return float(np.mean([model(part).item() for part in text.split(16)]))
+    return float(np.mean([model(part).item() for part in torch.split(text, 16)]))
 
 
 class Learner:

@@ -61,7 +61,7 @@ def _run_headwater(job: Job, source: dict[str, Any]) -> dict[str, Any]:
         "evaluate": [sys.executable, str(HERE / "evaluate.py")],
     }
     job.path("scenario.toml").write_text(toml_of(source))
-    lab = [sys.executable, "-m", "headwater_lab", "run", job.path("scenario.toml")]
+    lab = [sys.executable, "-m", "headwater_lab", "run", str(job.path("scenario.toml"))]
     result = call([*lab, "--out", job.path("lab")])
     job.path("lab.log").write_text(result.stdout + result.stderr)
     report = json.loads(job.path("lab/report.json").read_text())

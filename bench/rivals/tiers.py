@@ -58,7 +58,8 @@ def serve_region(job: Job, region: int) -> None:
     sites = accept(job.addresses[region], REGION_PORT, job.sites_per_region)
 
     def average() -> np.ndarray:
-        return np.mean([np.frombuffer(site.recv_bytes(), np.float32) for site in sites], axis=0)
+        vectors = [np.frombuffer(site.recv_bytes(), np.float32) for site in sites]
+        return np.asarray(np.mean(vectors, axis=0))
 
     def publish(weights: np.ndarray) -> None:
         for site in sites:

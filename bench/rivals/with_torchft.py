@@ -12,11 +12,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import timedelta
 
 import torch
-import torch.distributed as dist
 from job import Job
 from model import Learner, Transformer, assign, flat, fragments_of
 from ring import ring_sum
 from torch import nn
+from torch._C._distributed_c10d import TCPStore, Work
 from torchft import Manager, ProcessGroupGloo
 from torchft.checkpointing import HTTPTransport
 from torchft.coordination import LighthouseServer
@@ -25,7 +25,7 @@ from torchft.local_sgd import DiLoCo
 LIGHTHOUSE_PORT = 7500
 
 
-class Pending(dist._Work):
+class Pending(Work):
     def __init__(self, task: Future[None]) -> None:
         super().__init__()
         self._task = task
@@ -48,7 +48,7 @@ class NarrowGloo(ProcessGroupGloo):
         self._bits = bits
         self._thread = ThreadPoolExecutor(1)
 
-    def allreduce(self, tensors: list[torch.Tensor], opts: object) -> dist.Work:
+    def allreduce(self, tensors: list[torch.Tensor], opts: object) -> Work:
         if self._bits == 32:
             return super().allreduce(tensors, opts)
         return Pending(self._thread.submit(self._sum_or_hang_up, tensors[0]))
@@ -84,7 +84,7 @@ class Transport(HTTPTransport):
         return super().address().replace(f"//{socket.gethostname()}:", f"//{self._host}:")
 
 
-def make_manager(job: Job, site: int, store: dist.TCPStore) -> Manager:
+def make_manager(job: Job, site: int, store: TCPStore) -> Manager:
     os.environ["GLOO_SOCKET_IFNAME"] = next(n for _, n in socket.if_nameindex() if n != "lo")
     timeout, host = timedelta(seconds=job.settings["timeout_s"]), job.address_of(site)
     return Manager(
@@ -111,7 +111,7 @@ def make_manager(job: Job, site: int, store: dist.TCPStore) -> Manager:
 
 def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    store = dist.TCPStore(job.address_of(site), 0, is_master=True, wait_for_workers=False)
+    store = TCPStore(job.address_of(site), 0, is_master=True, wait_for_workers=False)
     manager = make_manager(job, site, store)
     wrap = every_step if job.settings["period"] == 1 else diloco_steps
     update = wrap(learner, job, manager)
@@ -124,7 +124,7 @@ def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
 
 def every_step(learner: Learner, job: Job, manager: Manager) -> Callable[[], None]:
     def update() -> None:
-        gradients = [tensor.grad for tensor in learner.model.parameters()]
+        gradients = [t.grad for t in learner.model.parameters() if t.grad is not None]
         average = flat(gradients)
         manager.start_quorum()
         manager.allreduce(average).wait()

@@ -13,6 +13,21 @@
 
 namespace headwater {
 
+// The verdict's name in `headwater ledger` and in JSON.
+constexpr const char* VerdictName(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kApplied:
+      return "applied";
+    case Verdict::kRefusedStale:
+      return "refused_stale";
+    case Verdict::kRefusedClosed:
+      return "refused_closed";
+    case Verdict::kPending:
+      break;
+  }
+  return "pending";
+}
+
 struct Judgement {
   DeltaId delta;
   Verdict verdict = Verdict::kPending;

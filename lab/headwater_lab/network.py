@@ -1,15 +1,13 @@
 """The network that a run's regions live in: the WAN emulator, or plain loopback."""
 
 import json
-import random
-import socket
 import subprocess
 import threading
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 from headwater_lab.errors import RunError
 from headwater_lab.folder import RunFolder
+from headwater_lab.ports import reserve_ports
 from headwater_lab.process import Programs, command_line, flags, last_words
 from headwater_lab.scenario import Link, Scenario
 
@@ -88,16 +86,5 @@ class Emulator:
 
 
 def loopback_places(count: int) -> list[Place]:
-    ports = _free_ports()
+    ports = iter(reserve_ports(2 * count))
     return [Place(f"127.0.0.1:{next(ports)}", f"127.0.0.1:{next(ports)}") for _ in range(count)]
-
-
-def _free_ports() -> Iterator[int]:
-    """Below the ephemeral range, so that no connection takes one while its hub is down."""
-    for port in random.sample(range(10_000, 32_000), 2000):
-        try:
-            with socket.create_server(("127.0.0.1", port)):
-                pass
-        except OSError:
-            continue
-        yield port

@@ -3,8 +3,8 @@
 #include <numeric>
 #include <vector>
 
+#include "base/parallel.h"
 #include "model/network.h"
-#include "model/parallel.h"
 
 namespace headwater::lab {
 

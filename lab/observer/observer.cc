@@ -14,25 +14,11 @@ namespace {
 
 constexpr std::uint32_t kEntriesAtOnce = 256;
 
-const char* NameOf(Verdict verdict) {
-  switch (verdict) {
-    case Verdict::kApplied:
-      return "applied";
-    case Verdict::kRefusedStale:
-      return "refused_stale";
-    case Verdict::kRefusedClosed:
-      return "refused_closed";
-    case Verdict::kPending:
-      break;
-  }
-  return "pending";
-}
-
 Json LineOf(const LedgerEntry& entry) {
   Json judgements = Json::array();
   for (const Judgement& judgement : entry.judgements) {
     judgements.push_back({{"delta", judgement.delta.Text()},
-                          {"verdict", NameOf(judgement.verdict)},
+                          {"verdict", VerdictName(judgement.verdict)},
                           {"base", judgement.base},
                           {"tokens", judgement.tokens},
                           {"share", judgement.share}});
@@ -159,7 +145,7 @@ Status LookUp(std::istream& ids, Reader& reader, const Record& record) {
     HW_TRY(delta);
     const auto verdict = reader.Lookup(*delta);
     HW_TRY(verdict);
-    record.Write("lookup", {{"delta", text}, {"verdict", NameOf(*verdict)}});
+    record.Write("lookup", {{"delta", text}, {"verdict", VerdictName(*verdict)}});
   }
   return {};
 }

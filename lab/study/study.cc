@@ -5,8 +5,8 @@
 #include <functional>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "model/adamw.h"
-#include "model/parallel.h"
 #include "model/validation.h"
 #include "numeric/kernels.h"
 #include "study/update_rule.h"

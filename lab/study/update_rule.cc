@@ -4,8 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/parallel.h"
 #include "global/update_rule.h"
-#include "model/parallel.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
 

@@ -13,19 +13,6 @@ namespace {
 constexpr std::uint32_t kEntriesAtOnce = 1024;
 constexpr auto kPollPeriod = std::chrono::milliseconds(250);
 
-std::string_view NameOf(Verdict verdict) {
-  switch (verdict) {
-    case Verdict::kApplied:
-      return "applied";
-    case Verdict::kRefusedStale:
-      return "refused_stale";
-    case Verdict::kRefusedClosed:
-      return "refused_closed";
-    default:
-      return "pending";
-  }
-}
-
 Json AsJson(const LedgerEntry& entry) {
   Json json = {{"index", entry.index},
                {"digest", entry.digest.Hex()},
@@ -38,7 +25,7 @@ Json AsJson(const LedgerEntry& entry) {
                {"grants", Json::array()}};
   for (const Judgement& judgement : entry.judgements) {
     json["judgements"].push_back({{"delta", judgement.delta.Text()},
-                                  {"verdict", NameOf(judgement.verdict)},
+                                  {"verdict", VerdictName(judgement.verdict)},
                                   {"base", judgement.base},
                                   {"tokens", judgement.tokens},
                                   {"share", judgement.share}});
@@ -54,9 +41,9 @@ std::string AsText(const LedgerEntry& entry) {
   if (entry.version)
     text += fmt::format("  version {}, {} bytes", *entry.version, entry.step_bytes);
   for (const Judgement& judgement : entry.judgements) {
-    text +=
-        fmt::format("\n  delta {} {}: base {}, {} tokens, share {:.3f}", judgement.delta.Text(),
-                    NameOf(judgement.verdict), judgement.base, judgement.tokens, judgement.share);
+    text += fmt::format("\n  delta {} {}: base {}, {} tokens, share {:.3f}", judgement.delta.Text(),
+                        VerdictName(judgement.verdict), judgement.base, judgement.tokens,
+                        judgement.share);
   }
   for (const IncarnationGrant& grant : entry.grants) {
     text += fmt::format("\n  region {} begins incarnation {}", grant.region, grant.incarnation);
@@ -84,8 +71,8 @@ Status PrintVerdict(const ClusterFolder& cluster, const Arguments& arguments) {
   const auto verdict = (*reader)->Lookup(*delta);
   HW_TRY(verdict);
   fmt::print("{}\n", arguments.json
-                         ? OneLine({{"delta", delta->Text()}, {"verdict", NameOf(*verdict)}})
-                         : fmt::format("delta {} {}", delta->Text(), NameOf(*verdict)));
+                         ? OneLine({{"delta", delta->Text()}, {"verdict", VerdictName(*verdict)}})
+                         : fmt::format("delta {} {}", delta->Text(), VerdictName(*verdict)));
   return {};
 }
 

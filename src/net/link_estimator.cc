@@ -1,6 +1,5 @@
 #include "net/link_estimator.h"
 
-
 #include <algorithm>
 #include <utility>
 

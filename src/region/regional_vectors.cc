@@ -1,10 +1,9 @@
 #include "region/regional_vectors.h"
 
 #include <algorithm>
-#include <atomic>
-#include <thread>
 #include <utility>
 
+#include "base/parallel.h"
 #include "base/runs.h"
 #include "numeric/kernels.h"
 
@@ -122,18 +121,10 @@ std::vector<EncodedChunk> RegionalVectors::EncodeRuns(Codec codec, const RunWork
 void RegionalVectors::ForEachChunk(
     const std::function<void(std::size_t, std::span<const Range>)>& work) const {
   const std::size_t chunks = CountChunks(runs_);
-  std::atomic<std::size_t> next = 0;
-  const auto drain = [&] {
-    for (std::size_t index = next++; index < chunks; index = next++) {
-      const auto rest = std::span(runs_).subspan(index * kRunsPerChunk);
-      work(index, rest.first(std::min(kRunsPerChunk, rest.size())));
-    }
-  };
-  std::vector<std::jthread> helpers;
-  while (helpers.size() + 1 < std::min(kMostThreads, chunks / kChunksPerThread)) {
-    helpers.emplace_back(drain);
-  }
-  drain();
+  ParallelFor(std::min(kMostThreads, chunks / kChunksPerThread), chunks, [&](std::size_t index) {
+    const auto rest = std::span(runs_).subspan(index * kRunsPerChunk);
+    work(index, rest.first(std::min(kRunsPerChunk, rest.size())));
+  });
 }
 
 }  // namespace headwater::regional

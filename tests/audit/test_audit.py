@@ -4,14 +4,15 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
+from headwater_lab.ports import reserve_ports
 
+pytestmark = pytest.mark.xdist_group("audit")  # Its tests share one run.
 HERE = Path(__file__).resolve().parent
 AUDITOR = [sys.executable, HERE / "auditor", "--bin", HERE.parents[1] / "build" / "bin"]
 REGIONS = range(3)
@@ -59,21 +60,11 @@ class LocalRun:
                 process.wait()
 
 
-def free_ports(count):
-    for base in range(12000 + os.getpid() % 1000 * 10, 30000, count):
-        try:
-            for port in range(base, base + count):
-                socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            continue
-        return base
-    raise OSError("no free ports")
-
-
 @pytest.fixture(scope="module")
 def audited(tmp_path_factory):
     local = LocalRun(tmp_path_factory.mktemp("audit"))
-    options = f"--lossless --seconds 55 --silence-s 2 --budget-mbit-s 1 --base-port {free_ports(6)}"
+    port = reserve_ports(6)[0]
+    options = f"--lossless --seconds 55 --silence-s 2 --budget-mbit-s 1 --base-port {port}"
     subprocess.run(
         [*AUDITOR, "prepare", local.run, *["127.0.0.1"] * 3, *options.split()], check=True
     )

@@ -1,7 +1,6 @@
 """The headwater command, end to end, on loopback."""
 
 import json
-import os
 import re
 import shutil
 import signal
@@ -13,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from headwater_lab.ports import reserve_ports
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
@@ -57,18 +57,6 @@ def is_running(pid):
         return False
 
 
-def free_ports(count):
-    """The first of `count` free ports in a row, below those that the kernel hands out."""
-    for first in range(12000 + os.getpid() % 1000 * 16, 32000, count):
-        try:
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            continue
-        return first
-    raise AssertionError("no free ports")
-
-
 @pytest.fixture
 def start():
     """Starts programs, and ends those that are left after the test."""
@@ -96,7 +84,7 @@ def up(start, folder, *options):
 
 
 def init(folder, *options):
-    port = free_ports(2 * len(REGIONS))
+    port = reserve_ports(2 * len(REGIONS))[0]
     output("init", folder, "--base-port", port, *(f"--region={name}" for name in REGIONS), *options)
     return port
 
@@ -166,7 +154,7 @@ def test_a_second_format_is_deliberate_and_never_destroys_a_run(tmp_path):
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_up_takes_its_hubs_with_it(tmp_path, start, ending):
-    process, pids = up(start, tmp_path, f"--base-port={free_ports(6)}")
+    process, pids = up(start, tmp_path, f"--base-port={reserve_ports(6)[0]}")
     assert len(pids) == 3
     eventually(lambda: " leader " in output("status", tmp_path))
     process.send_signal(ending)
@@ -184,7 +172,7 @@ def test_up_fails_whole_if_a_port_is_taken(tmp_path):
 
 
 def test_up_never_formats_lost_disks(tmp_path, start):
-    process, _ = up(start, tmp_path, f"--base-port={free_ports(6)}")
+    process, _ = up(start, tmp_path, f"--base-port={reserve_ports(6)[0]}")
     process.terminate()
     process.wait(60)
     shutil.rmtree(tmp_path / "data")
@@ -254,7 +242,7 @@ def write_model(path, **changes):
 def test_a_run_starts_from_a_file_and_exports_the_same(tmp_path, start):
     run, first, again = tmp_path / "run", tmp_path / "first", tmp_path / "again"
     tensors = write_model(first)
-    up(start, run, f"--base-port={free_ports(6)}", "--from", first)
+    up(start, run, f"--base-port={reserve_ports(6)[0]}", "--from", first)
     eventually(lambda: versions(run) == [0, 0, 0])
     output("export", run, again)
     loaded = load_file(again)

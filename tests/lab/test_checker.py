@@ -13,6 +13,7 @@ from headwater_lab.record import Record, only
 from headwater_lab.report import report_of
 from lab_testing import lab, passing_report
 
+pytestmark = pytest.mark.xdist_group("checker")  # Its tests share one run.
 FORGERIES = []
 
 

@@ -2,12 +2,12 @@
 
 import json
 import os
-import socket
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
 from pathlib import Path
+
+from headwater_lab.ports import reserve_ports
 
 ROOT = Path(__file__).resolve().parents[2]
 HEADWATER = ROOT / "build/bin/headwater"
@@ -21,14 +21,6 @@ def headwater_command(*words):
     return done.stdout
 
 
-def _free_addresses(count):
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [f"127.0.0.1:{each.getsockname()[1]}" for each in sockets]
-
-
 class LocalRun:
     """By default a version is the plain mean of its deltas, so tests can predict the weights."""
 
@@ -38,7 +30,7 @@ class LocalRun:
         self.folder = folder
         self._sites = []
         self._process = None
-        addresses = iter(_free_addresses(2 * len(regions)))
+        addresses = (f"127.0.0.1:{port}" for port in reserve_ports(2 * len(regions)))
         self.addresses = {region: next(addresses) for region in regions}
         text = f'run = "test"\n[promises]\nsilence_s = {silence_s}\n[hub]\n{hub}\n'
         for region, address in self.addresses.items():

@@ -1,8 +1,8 @@
 """Kinds of model and loop, each against running hubs. CUDA cases run where there is a device."""
 
-import headwater
 from unittest.mock import MagicMock
 
+import headwater
 import pytest
 import torch
 from local_run import PATIENCE_S, LocalRun, step_until

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-namespace headwater::lab {
+namespace headwater {
 
 // Calls work(0) to work(count - 1), on this thread and up to `threads` - 1 others.
 inline void ParallelFor(std::size_t threads, std::size_t count,
@@ -22,4 +22,4 @@ inline void ParallelFor(std::size_t threads, std::size_t count,
   take();
 }
 
-}  // namespace headwater::lab
+}  // namespace headwater

@@ -1,0 +1,14 @@
+import socket
+
+import pytest
+from headwater_lab import ports
+from headwater_lab.errors import RunError
+
+
+def test_a_reserved_port_takes_a_server_and_no_second_reservation(monkeypatch):
+    [port] = ports.reserve_ports(1)
+    socket.create_server(("127.0.0.1", port)).close()
+    monkeypatch.setattr(ports, "PORTS", range(port, port + 2))
+    monkeypatch.setattr(ports, "TRIES", 1)
+    with pytest.raises(RunError, match="free ports"):
+        ports.reserve_ports(1)
