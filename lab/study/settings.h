@@ -33,7 +33,7 @@ struct StudySettings {
   double rate_factor = 1;  // On the stand-in's own learning rate.
   double decay_steps = 0;
   int steps = 1200;
-  int round_steps = 4;
+  int round_steps = 2;
   int reply_steps = 1;  // From a round's close until sites have its model.
   int loss_every = 48;
   bool synchronous = false;

@@ -46,7 +46,7 @@ struct ClusterConfig {
 
   BeatKind beat = BeatKind::kAdaptive;
   Duration beat_period{};  // For kFixed.
-  std::uint32_t round_steps = 4;
+  std::uint32_t round_steps = 2;
 
   // Empty follows the number of steps in a version.
   std::optional<float> outer_rate;      // eta.

@@ -7,7 +7,7 @@ from headwater_lab.record import Record
 from headwater_lab.scenario import Region
 from headwater_lab.spans import Span
 
-ROUND_STEPS = 4
+ROUND_STEPS = 2
 BEAT_STRETCH = 3
 FAILOVER_S = 10.0
 CHECKPOINT_BYTES_PER_VALUE = 8
