@@ -56,6 +56,6 @@ Status Run(const Options& options) {
 }  // namespace headwater::lab
 
 int main(int argc, char** argv) {
-  using namespace headwater::lab;
-  return RunProgram(argc, argv, Declare, Run);
+  namespace lab = headwater::lab;
+  return lab::RunProgram(argc, argv, lab::Declare, lab::Run);
 }

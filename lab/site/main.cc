@@ -46,6 +46,6 @@ Status Run(const SiteSettings& settings) {
 }  // namespace headwater::lab
 
 int main(int argc, char** argv) {
-  using namespace headwater::lab;
-  return RunProgram(argc, argv, Declare, Run);
+  namespace lab = headwater::lab;
+  return lab::RunProgram(argc, argv, lab::Declare, lab::Run);
 }
