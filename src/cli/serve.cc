@@ -102,7 +102,7 @@ Status RunFormat(const Arguments& arguments) {
   }
   const Path data = cluster->data(*self, arguments.data);
   HW_TRY(MakeFolders(FileSystem::Real(), mark.parent_path()));
-  HW_TRY(Store::Format(data, cluster->config.run, arguments.region));
+  HW_TRY(Store::Format(data, DiskOwner::Of(cluster->config, *self)));
   HW_TRY(ReplaceFile(FileSystem::Real(), mark, AsBytes(data.string() + "\n")));
   fmt::print("formatted {}\n", data.string());
   return {};

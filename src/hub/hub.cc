@@ -31,8 +31,8 @@ class RunningHub final : public Hub, private Workers {
 
   Status Open() {
     const ClusterConfig& config = options_.config;
-    auto store = Store::Open(options_.data_dir, options_.runtime_dir, config.run,
-                             config.regions[options_.self].name);
+    auto store =
+        Store::Open(options_.data_dir, options_.runtime_dir, DiskOwner::Of(config, options_.self));
     if (!store.ok()) return store.error();
     store_ = *std::move(store);
 

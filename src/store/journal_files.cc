@@ -13,21 +13,24 @@ namespace {
 // A ledger entry's tag is its index, so these count down from the top.
 constexpr std::uint64_t kRunTag = ~std::uint64_t{0};
 constexpr std::uint64_t kRegionTag = kRunTag - 1;
-constexpr std::uint64_t kHeadTag = kRunTag - 2;
-constexpr std::uint64_t kAcceptorTag = kRunTag - 3;
+constexpr std::uint64_t kRegionsTag = kRunTag - 2;
+constexpr std::uint64_t kHeadTag = kRunTag - 3;
+constexpr std::uint64_t kAcceptorTag = kRunTag - 4;
 
 Bytes Start(const FileKind& kind, const DiskOwner& owner) {
   Bytes out = Preamble(kind);
   AppendRecord(kind, kRunTag, AsBytes(owner.run), out);
   AppendRecord(kind, kRegionTag, AsBytes(owner.region), out);
+  AppendRecord(kind, kRegionsTag, AsBytes(owner.regions), out);
   return out;
 }
 
 std::optional<DiskOwner> ReadOwner(RecordReader& reader) {
   const std::optional<Bytes> run = reader.Expect(kRunTag);
   const std::optional<Bytes> region = reader.Expect(kRegionTag);
-  if (!run || !region) return std::nullopt;
-  return DiskOwner{TextOf(*run), TextOf(*region)};
+  const std::optional<Bytes> regions = reader.Expect(kRegionsTag);
+  if (!run || !region || !regions) return std::nullopt;
+  return DiskOwner{TextOf(*run), TextOf(*region), TextOf(*regions)};
 }
 
 // Returns whether the file is whole.
@@ -67,6 +70,14 @@ const std::string& BootId() {
 }
 
 }  // namespace
+
+DiskOwner DiskOwner::Of(const ClusterConfig& config, RegionId self) {
+  std::vector<std::string> regions;
+  for (const RegionConfig& region : config.regions) {
+    regions.push_back(region.replica ? region.name : region.name + " (no replica)");
+  }
+  return {config.run, config.regions[self].name, fmt::to_string(fmt::join(regions, ", "))};
+}
 
 Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder) {
   auto acceptor = RecordReader::Open(files, folder / kAcceptorFile, kAcceptorKind);

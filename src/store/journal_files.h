@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/config.h"
 #include "store/file_system.h"
 
 namespace headwater {
@@ -19,7 +20,9 @@ inline constexpr std::string_view kCounterFile = "counter.hw";
 struct DiskOwner {
   std::string run;
   std::string region;
+  std::string regions;  // All of the run's, in order, and which of them vote.
 
+  static DiskOwner Of(const ClusterConfig& config, RegionId self);
   friend bool operator==(const DiskOwner&, const DiskOwner&) = default;
 };
 

@@ -15,18 +15,32 @@ struct ClaimedFolder {
   JournalScan scan;
 };
 
+Status CheckOwner(const Path& folder, const JournalScan& scan, const DiskOwner& owner) {
+  const DiskOwner found = scan.owner.value_or(owner);
+  if (found.run != owner.run || found.region != owner.region) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} is the disk of region {:?} in run {:?}, not of region {:?} in run "
+                             "{:?}; give this hub another folder with --data",
+                             folder.string(), found.region, found.run, owner.region, owner.run)};
+  }
+  // An empty disk that was served with a wrong file has promised nothing by it.
+  const bool unused = scan.head.standing == DiskStanding::kUntrusted && scan.manifests.empty();
+  if (found.regions == owner.regions || unused) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} is from a run with the regions [{}], and the cluster file now has "
+                           "[{}]. Other majorities or another order could lose a version, so put "
+                           "the file back. To change them, export the model and start a new run "
+                           "with `headwater init --from`",
+                           folder.string(), found.regions, owner.regions)};
+}
+
 Result<ClaimedFolder> Claim(FileSystem& files, const Path& folder, const DiskOwner& owner) {
   HW_TRY(MakeFolders(files, folder));
   auto lock = files.Lock(folder, /*shared=*/false);
   HW_TRY(lock);
   auto scan = ScanJournal(files, folder);
   HW_TRY(scan);
-  if (const DiskOwner found = scan->owner.value_or(owner); found != owner) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("{} is the disk of region {:?} in run {:?}, not of region {:?} in run "
-                             "{:?}; give this hub another folder with --data",
-                             folder.string(), found.region, found.run, owner.region, owner.run)};
-  }
+  HW_TRY(CheckOwner(folder, *scan, owner));
   HW_TRY(MakeFolders(files, folder / kPayloadFolder));
   return ClaimedFolder{*std::move(lock), *std::move(scan)};
 }
@@ -39,9 +53,8 @@ Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir
       journal_(files, data_dir, std::move(owner), runtime_dir / kCounterFile),
       payloads_(files, data_dir / kPayloadFolder, DiskPayloads::Access::kReadWrite) {}
 
-Status Store::Format(const Path& data_dir, const std::string& run, const std::string& region,
-                     FileSystem& files) {
-  auto claimed = Claim(files, data_dir, {run, region});
+Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& files) {
+  auto claimed = Claim(files, data_dir, owner);
   HW_TRY(claimed);
   // A hub that was served before it was formatted has left files, but nothing of a run.
   const JournalScan& scan = claimed->scan;
@@ -49,21 +62,20 @@ Status Store::Format(const Path& data_dir, const std::string& run, const std::st
       !scan.damage.empty()) {
     return Error{ErrorCode::kRefused,
                  fmt::format("{} already holds run {:?}; use `headwater serve` to go on with it",
-                             data_dir.string(), run)};
+                             data_dir.string(), owner.run)};
   }
-  Store store(files, std::move(claimed->lock), data_dir, {run, region}, {});
+  Store store(files, std::move(claimed->lock), data_dir, owner, {});
   HW_TRY(store.payloads_.Clear());
   return store.journal_.Format();
 }
 
 Result<std::unique_ptr<Store>> Store::Open(const Path& data_dir, const Path& runtime_dir,
-                                           const std::string& run, const std::string& region,
-                                           FileSystem& files) {
-  auto claimed = Claim(files, data_dir, {run, region});
+                                           const DiskOwner& owner, FileSystem& files) {
+  auto claimed = Claim(files, data_dir, owner);
   HW_TRY(claimed);
   HW_TRY(MakeFolders(files, runtime_dir));
   std::unique_ptr<Store> store(
-      new Store(files, std::move(claimed->lock), data_dir, {run, region}, runtime_dir));
+      new Store(files, std::move(claimed->lock), data_dir, owner, runtime_dir));
 
   // Payloads with no owner on record may be another run's.
   HW_TRY(claimed->scan.owner ? store->payloads_.Load() : store->payloads_.Clear());

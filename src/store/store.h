@@ -25,12 +25,12 @@ struct StoppedDisk {
 class Store {
  public:
   // The first boot of a run. Refuses a folder that holds one.
-  static Status Format(const Path& data_dir, const std::string& run, const std::string& region,
+  static Status Format(const Path& data_dir, const DiskOwner& owner,
                        FileSystem& files = FileSystem::Real());
 
-  // Makes both folders if they are missing. Refuses another run's or region's disk.
+  // Makes both folders if they are missing. Refuses another owner's disk.
   static Result<std::unique_ptr<Store>> Open(const Path& data_dir, const Path& runtime_dir,
-                                             const std::string& run, const std::string& region,
+                                             const DiskOwner& owner,
                                              FileSystem& files = FileSystem::Real());
 
   // Writes nothing.

@@ -152,6 +152,16 @@ def test_a_second_format_is_deliberate_and_never_destroys_a_run(tmp_path):
     output("format", tmp_path, "--region=north", "--again")
 
 
+def test_a_hub_refuses_other_replicas_than_its_disk_knows(tmp_path):
+    init(tmp_path)
+    output("format", tmp_path, "--region=north")
+    file = tmp_path / "cluster.toml"
+    file.write_text(file.read_text().replace('name = "west"', 'name = "west"\nreplica = false'))
+    assert "now has [north, east, west (no replica)]" in refusal(
+        "serve", tmp_path, "--region=north"
+    )
+
+
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_up_takes_its_hubs_with_it(tmp_path, start, ending):
     process, pids = up(start, tmp_path, f"--base-port={reserve_ports(6)[0]}")

@@ -36,11 +36,11 @@ std::map<Path, Bytes> FilesOf(ByteView input) {
 void OpenTwice(ByteView input) {
   FakeDisk disk;
   disk.Restore("/data", FilesOf(input));
-  const auto first = Store::Open("/data", "/runtime", "run", "north", disk);
+  const auto first = Store::Open("/data", "/runtime", {"run", "north", "north"}, disk);
   if (!first.ok()) return;
   const JournalContents before = (*first)->TakeContents();
   disk.LosePower();
-  const auto second = *Store::Open("/data", "/runtime", "run", "north", disk);
+  const auto second = *Store::Open("/data", "/runtime", {"run", "north", "north"}, disk);
   const JournalContents after = second->TakeContents();
   HW_CHECK(after.trust == before.trust && after.manifests == before.manifests);
   for (const StoredPayload& stored : second->payloads().List()) {

@@ -10,8 +10,8 @@ namespace {
 class Workload {
  public:
   explicit Workload(std::uint64_t seed) : random_(seed), disk_(seed) {
-    EXPECT_TRUE(Store::Format(kData, "run", "north", disk_).ok());
-    (*Store::Open(kData, kRuntime, "run", "north", disk_))->journal().SaveAcceptor("0", true);
+    EXPECT_TRUE(Store::Format(kData, kOwner, disk_).ok());
+    (*Store::Open(kData, kRuntime, kOwner, disk_))->journal().SaveAcceptor("0", true);
     disk_.fails = [this](std::string_view) {
       if (random_() % 60 == 0) throw Crash();
       return random_() % 12 == 0;
@@ -21,7 +21,7 @@ class Workload {
   // From a start to a crash, which is a loss of power half of the time.
   void Live() {
     try {
-      const auto store = Store::Open(kData, kRuntime, "run", "north", disk_);
+      const auto store = Store::Open(kData, kRuntime, kOwner, disk_);
       if (!store.ok()) return;
       Check(**store);
       while (true) Write(**store);

@@ -12,6 +12,7 @@ namespace headwater {
 
 inline const Path kData = "/data";
 inline const Path kRuntime = "/runtime";
+inline const DiskOwner kOwner{"run", "north", "north, south"};
 
 inline std::vector<std::string> Manifests(std::size_t count) {
   std::vector<std::string> manifests;
@@ -58,7 +59,7 @@ class StoreTest : public testing::Test {
 
   JournalContents Restart() {
     store_.reset();
-    store_ = *Store::Open(kData, kRuntime, "run", "north", disk_);
+    store_ = *Store::Open(kData, kRuntime, kOwner, disk_);
     return store_->TakeContents();
   }
   JournalContents Reboot() {
@@ -68,7 +69,7 @@ class StoreTest : public testing::Test {
   }
   // A recovered hub with three entries and one step.
   void Populate() {
-    ASSERT_TRUE(Store::Format(kData, "run", "north", disk_).ok());
+    ASSERT_TRUE(Store::Format(kData, kOwner, disk_).ok());
     Restart();
     store_->journal().SaveAcceptor("vote", true);
     store_->journal().AppendManifests(Manifests(3));

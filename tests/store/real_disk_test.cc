@@ -10,9 +10,7 @@ class RealDiskTest : public testing::Test {
  protected:
   ~RealDiskTest() override { std::filesystem::remove_all(root_); }
 
-  Result<std::unique_ptr<Store>> Open() {
-    return Store::Open(data_, root_ / "run", "run", "north");
-  }
+  Result<std::unique_ptr<Store>> Open() { return Store::Open(data_, root_ / "run", kOwner); }
 
   const Path root_ = Path(testing::TempDir()) / ("store-" + std::to_string(RandomNonce()));
   const Path data_ = root_ / "deep" / "data" / "";

@@ -20,13 +20,12 @@ TEST_F(StoreTest, AnEmptyDiskStaysUntrustedUntilAProcessRecoversOnIt) {
 
 TEST_F(StoreTest, ADiskIsFormattedUntilItsAcceptorIsSaved) {
   Restart();  // Serving too early doesn't stand in the way.
-  ASSERT_TRUE(Store::Format(kData, "run", "north", disk_).ok());
+  ASSERT_TRUE(Store::Format(kData, kOwner, disk_).ok());
   EXPECT_EQ(Reboot().trust, DiskTrust::kFormatted);
   EXPECT_EQ(Restart().trust, DiskTrust::kFormatted);
   store_->journal().SaveAcceptor("early", false);
   EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
-  EXPECT_THAT(Store::Format(kData, "run", "north", disk_).error().message,
-              HasSubstr("already holds"));
+  EXPECT_THAT(Store::Format(kData, kOwner, disk_).error().message, HasSubstr("already holds"));
 }
 
 TEST_F(StoreTest, TheCounterVouchesOnlyOnTheSameBoot) {
@@ -104,11 +103,31 @@ TEST_F(StoreTest, AnotherOwnersDiskIsRefusedByNameEvenIfOneFileIsGone) {
   for (const std::string_view lost : {std::string_view("none"), kLedgerFile, kAcceptorFile}) {
     const auto whole = disk_.Copy(kData);
     ASSERT_TRUE(disk_.Remove(kData / lost).ok());
-    EXPECT_THAT(Store::Open(kData, kRuntime, "other", "north", disk_).error().message,
-                HasSubstr(R"(region "north" in run "run", not of region "north" in run "other")"));
-    EXPECT_EQ(Store::Format(kData, "run", "south", disk_).error().code, ErrorCode::kRefused);
+    EXPECT_THAT(
+        Store::Open(kData, kRuntime, {"other", "north", kOwner.regions}, disk_).error().message,
+        HasSubstr(R"(region "north" in run "run", not of region "north" in run "other")"));
+    EXPECT_EQ(Store::Format(kData, {"run", "south", kOwner.regions}, disk_).error().code,
+              ErrorCode::kRefused);
     disk_.Restore(kData, whole);
   }
+}
+
+TEST_F(StoreTest, OtherRegionsOrReplicasAreRefusedOnceTheDiskIsInARun) {
+  const auto open = [this](const std::vector<RegionConfig>& regions, RegionId self) {
+    const auto store = Store::Open(kData, kRuntime,
+                                   DiskOwner::Of({.run = "run", .regions = regions}, self), disk_);
+    return store.ok() ? "" : store.error().message;
+  };
+  EXPECT_EQ(open({{"north"}}, 0), "");
+  Populate();
+  const auto before = disk_.Copy(kData);
+  EXPECT_THAT(open({{"south"}, {"north"}}, 1),
+              HasSubstr("[north, south], and the cluster file now has [south, north]"));
+  EXPECT_THAT(open({{"north"}, {.name = "south", .replica = false}}, 0),
+              HasSubstr("[north, south (no replica)]"));
+  EXPECT_THAT(open({{"north"}}, 0), HasSubstr("put the file back"));
+  EXPECT_EQ(disk_.Copy(kData), before);
+  EXPECT_EQ(open({{"north"}, {"south"}}, 0), "");
 }
 
 TEST_F(StoreTest, ALaterFormatIsRefusedAndLeftAlone) {
@@ -116,7 +135,7 @@ TEST_F(StoreTest, ALaterFormatIsRefusedAndLeftAlone) {
   std::ranges::copy(Preamble(kLedgerKind, kFormatVersion + 1),
                     disk_.bytes(kData / kLedgerFile).begin());
   const auto before = disk_.Copy(kData);
-  EXPECT_THAT(Store::Open(kData, kRuntime, "run", "north", disk_).error().message,
+  EXPECT_THAT(Store::Open(kData, kRuntime, kOwner, disk_).error().message,
               HasSubstr("format version 2"));
   EXPECT_EQ(disk_.Copy(kData), before);
 }
