@@ -19,7 +19,7 @@
 namespace headwater {
 namespace {
 
-// A hub that waits for a full disk never finishes stopping. A kill at any moment is safe.
+// A hub whose disk hangs never finishes stopping. A kill at any moment is safe.
 constexpr unsigned kStopLimitS = 10;
 
 // Whoever can write the counter can make an old disk look current, so the folder is private.

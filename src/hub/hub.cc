@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <atomic>
 #include <future>
+#include <mutex>
 
 #include "base/digest.h"
 #include "hub/node.h"
@@ -15,6 +17,17 @@ namespace headwater {
 namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(20);
+// The other hubs have long given up on one that has not run for this long.
+constexpr Duration kStalled = std::chrono::seconds(5);
+
+// asio::use_future would start a thread pool of its own.
+template <typename Executor, typename Job>
+std::future<std::invoke_result_t<Job>> RunOn(Executor& executor, Job job) {
+  std::packaged_task<std::invoke_result_t<Job>()> task(std::move(job));
+  auto result = task.get_future();
+  asio::post(executor, [task = std::move(task)]() mutable { task(); });
+  return result;
+}
 
 // Gives a Node its sockets, disk, clock and threads.
 class RunningHub final : public Hub, private Workers {
@@ -23,6 +36,7 @@ class RunningHub final : public Hub, private Workers {
 
   ~RunningHub() override {
     readers_.Stop();
+    if (store_) store_->journal().StopRetrying();
     control_.stop();
     if (control_thread_.joinable()) control_thread_.join();
     for (asio::thread_pool& queue : queues_) queue.stop();
@@ -35,6 +49,7 @@ class RunningHub final : public Hub, private Workers {
         Store::Open(options_.data_dir, options_.runtime_dir, DiskOwner::Of(config, options_.self));
     if (!store.ok()) return store.error();
     store_ = *std::move(store);
+    ticked_at_ = Clock::now();
 
     auto sites = SiteService::Start(config, options_.self, options_.tls,
                                     [this](auto channel) { readers_.Serve(std::move(channel)); });
@@ -51,25 +66,13 @@ class RunningHub final : public Hub, private Workers {
                   NodePorts{*mesh_, store_->journal(), store_->payloads(), *sites_, *this,
                             *spdlog::default_logger(), Clock::now});
     Tick();
-    control_thread_ = std::thread([this] { control_.run(); });
+    control_thread_ = std::thread([this] { RunControl(); });
     return {};
   }
 
   HubStatus status() override {
-    HubStatus status = Ask([this] {
-      const Agreement& agreement = node_->agreement();
-      return HubStatus{
-          .self = options_.self,
-          .recovered = node_->serving() || (agreement.recovered() && !agreement.ledger().version()),
-          .voting = agreement.voting(),
-          .leader = agreement.leader(),
-          .ledger_size = agreement.ledger().size(),
-          .chosen_version = agreement.ledger().version(),
-          .applied = node_->serving() ? node_->applier().applied() : std::nullopt,
-          .version_age_s = ToSeconds(Clock::now() - node_->applied_at()),
-          .link_mbit_s = mesh_->link().bytes_per_s * 8 / 1e6,
-          .waiting_for = node_->waiting_for()};
-    });
+    const Result<HubStatus> fresh = Ask([this]() -> Result<HubStatus> { return ControlStatus(); });
+    HubStatus status = fresh.ok() ? *fresh : StalledStatus(fresh.error().message);
     status.region = sites_->status();
     return status;
   }
@@ -84,17 +87,7 @@ class RunningHub final : public Hub, private Workers {
   Result<std::shared_ptr<const ModelSnapshot>> Snapshot() override {
     const Result<Version> newest = Newest();
     if (!newest.ok()) return newest.error();
-    auto snapshot =
-        asio::post(QueueFor(Queue::kModel), asio::use_future([this] {
-                     const GlobalModel& model = node_->applier().model();
-                     std::shared_ptr<const ModelSnapshot> shared = snapshot_.lock();
-                     if (!shared || shared->version != model.version()) {
-                       snapshot_ = shared = std::make_shared<const ModelSnapshot>(
-                           ModelSnapshot{model.version().value(), model.layout(), model.weights()});
-                     }
-                     return shared;
-                   }))
-            .get();
+    auto snapshot = RunOn(QueueFor(Queue::kModel), [this] { return SharedSnapshot(); }).get();
     if (snapshot->version.number < newest->number) {
       return Error{ErrorCode::kUnavailable, "the hub is rebuilding its model"};
     }
@@ -103,7 +96,7 @@ class RunningHub final : public Hub, private Workers {
 
   Result<std::vector<proto::Manifest>> Manifests(std::uint64_t first_index,
                                                  std::uint32_t most) override {
-    return Ask([&, this]() -> Result<std::vector<proto::Manifest>> {
+    return Ask([this, first_index, most]() -> Result<std::vector<proto::Manifest>> {
       if (!node_->agreement().recovered()) return NotReady();
       const Ledger& ledger = node_->agreement().ledger();
       std::vector<proto::Manifest> manifests;
@@ -116,7 +109,7 @@ class RunningHub final : public Hub, private Workers {
   }
 
   Result<Verdict> Lookup(const DeltaId& delta) override {
-    return Ask([&, this]() -> Result<Verdict> {
+    return Ask([this, delta]() -> Result<Verdict> {
       if (!node_->agreement().recovered()) return NotReady();
       return node_->agreement().ledger().Lookup(delta);
     });
@@ -140,20 +133,85 @@ class RunningHub final : public Hub, private Workers {
     });
   }
 
-  template <typename Question>
-  std::invoke_result_t<Question> Ask(Question question) {
-    return asio::post(control_, asio::use_future(std::move(question))).get();
+  void RunControl() {
+    try {
+      control_.run();
+    } catch (const WriteAbandoned&) {
+      spdlog::warn("stopping without the write that the disk refuses; nobody was told of it");
+    }
   }
 
+  [[nodiscard]] bool stalled() const { return Clock::now() - ticked_at_.load() > kStalled; }
+
+  // Why the control thread doesn't run, if it doesn't.
+  [[nodiscard]] std::optional<Error> Stall() const {
+    if (const std::string trouble = store_->journal().trouble(); !trouble.empty()) {
+      return Error{ErrorCode::kUnavailable,
+                   "the hub waits for its disk to take writes: " + trouble};
+    }
+    if (!stalled()) return std::nullopt;
+    return Error{ErrorCode::kUnavailable, "the hub's disk hangs, or its machine is overloaded"};
+  }
+
+  // The question may be run after this has given up, so it must own what it reads.
+  template <typename Question>
+  std::invoke_result_t<Question> Ask(Question question) {
+    if (const std::optional<Error> stall = Stall()) return *stall;
+    auto answer = RunOn(control_, std::move(question));
+    while (answer.wait_for(kTick) != std::future_status::ready) {
+      if (const std::optional<Error> stall = Stall()) return *stall;
+    }
+    return answer.get();
+  }
+
+  [[nodiscard]] HubStatus ControlStatus() const {
+    const Agreement& agreement = node_->agreement();
+    return {
+        .self = options_.self,
+        .recovered = node_->serving() || (agreement.recovered() && !agreement.ledger().version()),
+        .voting = agreement.voting(),
+        .leader = agreement.leader(),
+        .ledger_size = agreement.ledger().size(),
+        .chosen_version = agreement.ledger().version(),
+        .applied = node_->serving() ? node_->applier().applied() : std::nullopt,
+        .version_age_s = ToSeconds(Clock::now() - node_->applied_at()),
+        .link_mbit_s = mesh_->link().bytes_per_s * 8 / 1e6,
+        .waiting_for = node_->waiting_for()};
+  }
+
+  [[nodiscard]] HubStatus StalledStatus(const std::string& cause) const {
+    const std::scoped_lock lock(last_status_mutex_);
+    HubStatus status = last_status_;
+    status.voting = false;
+    status.leader.reset();
+    status.version_age_s += ToSeconds(Clock::now() - ticked_at_.load());
+    status.waiting_for = cause;
+    return status;
+  }
+
+  std::shared_ptr<const ModelSnapshot> SharedSnapshot() {
+    const GlobalModel& model = node_->applier().model();
+    std::shared_ptr<const ModelSnapshot> shared = snapshot_.lock();
+    if (!shared || shared->version != model.version()) {
+      snapshot_ = shared = std::make_shared<const ModelSnapshot>(
+          ModelSnapshot{model.version().value(), model.layout(), model.weights()});
+    }
+    return shared;
+  }
+
+  // Ticks queue behind arrivals, so dropping these while ticks are late bounds the queue. They are
+  // made up for like those of a broken connection.
   Mesh::Receivers Receivers() {
     return {.on_message =
                 [this](RegionId from, std::string message) {
+                  if (stalled()) return;
                   Control([this, from, message = std::move(message)] {
                     node_->OnMessage(from, message);
                   });
                 },
             .on_parcel =
                 [this](RegionId from, std::string header, Blob body) {
+                  if (stalled()) return;
                   Control([this, from, header = std::move(header), body = std::move(body)] {
                     node_->OnParcel(from, header, body);
                   });
@@ -164,11 +222,14 @@ class RunningHub final : public Hub, private Workers {
     ticker_.expires_after(kTick);
     ticker_.async_wait([this](const asio::error_code& error) {
       if (error) return;
+      ticked_at_ = Clock::now();
       node_->OnTick();
       if (node_->superseded() && options_.on_fatal) {
         std::exchange(options_.on_fatal, nullptr)(
             {ErrorCode::kRefused, "another process has taken over this region; stop one of them"});
       }
+      const std::scoped_lock lock(last_status_mutex_);
+      last_status_ = ControlStatus();
       Tick();
     });
   }
@@ -180,6 +241,9 @@ class RunningHub final : public Hub, private Workers {
   }
 
   HubOptions options_;
+  std::atomic<Instant> ticked_at_;
+  mutable std::mutex last_status_mutex_;
+  HubStatus last_status_{.self = options_.self};  // As of the last tick.
   asio::io_context control_{1};
   asio::steady_timer ticker_{control_};
   std::thread control_thread_;

@@ -35,7 +35,7 @@ struct HubStatus {
 };
 
 // Each call may come from any thread, and waits for the hub's own threads. All but status() fail
-// with kUnavailable until the hub has recovered.
+// with kUnavailable until the hub has recovered, and while its disk holds it up.
 class HubView {
  public:
   virtual ~HubView() = default;

@@ -78,6 +78,11 @@ void DiskJournal::SaveAcceptor(const std::string& record, bool recovered) {
   Persist([this] { return WriteHead(); });
 }
 
+std::string DiskJournal::trouble() const {
+  const std::scoped_lock lock(trouble_mutex_);
+  return trouble_;
+}
+
 Status DiskJournal::RewriteLedger(std::span<const std::string> manifests) {
   Bytes ledger = LedgerStart(owner_);
   AppendEntries(1, manifests, ledger);
@@ -106,7 +111,12 @@ Status DiskJournal::WriteHead() {
 void DiskJournal::Persist(const std::function<Status()>& write) {
   for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
     const Status status = write();
+    {
+      const std::scoped_lock lock(trouble_mutex_);
+      trouble_ = status.ok() ? "" : status.error().message;
+    }
     if (status.ok()) return;
+    if (!retrying_) throw WriteAbandoned();
     if (pause < kLongestPause) {
       spdlog::error("{}; this hub waits until its disk takes writes", status.error().message);
     }

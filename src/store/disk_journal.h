@@ -1,7 +1,10 @@
 // The Journal on a folder.
 #pragma once
 
+#include <atomic>
+#include <exception>
 #include <functional>
+#include <mutex>
 #include <string>
 
 #include "store/journal_files.h"
@@ -10,6 +13,10 @@
 namespace headwater {
 
 DiskTrust TrustOf(const DiskHead& head, std::optional<std::uint64_t> counter);
+
+// Thrown out of a write that was given up. Its caller may not go on as if it were durable, and a
+// return value could be ignored.
+struct WriteAbandoned : std::exception {};
 
 // A write goes to the ledger, then to the acceptor file, then to the counter, and returns only
 // after all three. For one thread at a time.
@@ -24,6 +31,12 @@ class DiskJournal final : public Journal {
 
   void AppendManifests(std::span<const std::string> manifests) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
+
+  // These two are for any thread.
+  // Why the disk refuses the write that is under way. Empty if it doesn't.
+  [[nodiscard]] std::string trouble() const;
+  // From now on, a write that the disk refuses throws WriteAbandoned.
+  void StopRetrying() { retrying_ = false; }
 
  private:
   Status RewriteLedger(std::span<const std::string> manifests);
@@ -41,6 +54,10 @@ class DiskJournal final : public Journal {
   std::string acceptor_;
   std::uint64_t ledger_bytes_ = 0;
   bool counting_ = false;  // Whether the counter vouches for this disk.
+
+  std::atomic<bool> retrying_ = true;
+  mutable std::mutex trouble_mutex_;
+  std::string trouble_;
 };
 
 }  // namespace headwater

@@ -36,7 +36,7 @@ class Store {
   // Writes nothing.
   static Result<StoppedDisk> Inspect(const Path& data_dir, FileSystem& files = FileSystem::Real());
 
-  Journal& journal() { return journal_; }
+  DiskJournal& journal() { return journal_; }
   PayloadStore& payloads() { return payloads_; }
   // Gives its contents once.
   JournalContents TakeContents() { return std::move(contents_); }

@@ -89,6 +89,15 @@ def init(folder, *options):
     return port
 
 
+def start_site(start, run, port):
+    return start(
+        "headwater-site",
+        *("--hub", f"127.0.0.1:{port + 1}", "--credentials", run / "credentials/site-north.pem"),
+        *("--name", "oslo", "--record", run / "site.jsonl"),
+        *("--kind", "synthetic", "--values", 20_000, "--step-ms", 20),
+    )
+
+
 def versions(folder):
     return [hub.get("version") for hub in objects("status", folder)]
 
@@ -198,12 +207,7 @@ def test_a_trained_run_is_read_exported_and_rebuilt_from_a_disk(tmp_path, start)
     file = run / "cluster.toml"
     file.write_text(file.read_text().replace("[hub]", "[hub]\nbeat = 0.3\ncheckpoint_every = 4"))
     cluster, _ = up(start, run)
-    site = start(
-        "headwater-site",
-        *("--hub", f"127.0.0.1:{port + 1}", "--credentials", run / "credentials/site-north.pem"),
-        *("--name", "oslo", "--record", tmp_path / "site.jsonl"),
-        *("--kind", "synthetic", "--values", 20_000, "--step-ms", 20),
-    )
+    site = start_site(start, run, port)
     eventually(lambda: all((version or 0) >= 6 for version in versions(run)))
     assert "site oslo is" in output("status", run, "--region=north")
     site.terminate()
@@ -235,6 +239,33 @@ def test_a_trained_run_is_read_exported_and_rebuilt_from_a_disk(tmp_path, start)
     payload.write_bytes(payload.read_bytes()[:-1])
     assert "damaged" in refusal("verify", disk)
     assert payload.name in objects("verify", disk)[0]["problems"][0]
+
+
+def test_a_hub_whose_disk_refuses_writes_says_so_and_recovers_or_stops(tmp_path, start):
+    port = init(tmp_path)
+    for region in REGIONS:
+        output("format", tmp_path, "--region", region)
+    *_, west = [start("headwater", "serve", tmp_path, "--region", region) for region in REGIONS]
+    start_site(start, tmp_path, port)
+    obstacle = tmp_path / "data/west/acceptor.hw.new"
+
+    def stall_west():
+        eventually(lambda: subprocess.run(["mkdir", obstacle], check=False).returncode == 0)
+        eventually(lambda: "acceptor.hw.new: Is a directory" in output("status", tmp_path))
+        assert "waits for its disk" in refusal("ledger", tmp_path, "--region=west")
+        return versions(tmp_path)[2]
+
+    eventually(lambda: all(versions(tmp_path)))
+    stalled_at = stall_west()
+    time.sleep(6)  # Past the time from which it drops what arrives.
+    newest = eventually(lambda: (version := versions(tmp_path)[0]) > stalled_at + 2 and version)
+    obstacle.rmdir()
+    eventually(lambda: (versions(tmp_path)[2] or 0) >= newest)
+
+    stall_west()
+    west.terminate()
+    assert west.wait(60) == 0
+    assert objects("verify", tmp_path / "data/west")[0]["ok"]
 
 
 def write_model(path, **changes):
