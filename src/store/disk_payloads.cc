@@ -48,6 +48,7 @@ Error Refusal(ErrorCode code, const Digest& name, std::string_view what) {
 Result<Bytes> ReadShard(File& file, const Place& place, const Digest& name) {
   Bytes bytes(place.bytes);
   const Status read = file.Read(place.offset, bytes);
+  if (!read.ok() && read.error().code == ErrorCode::kUnavailable) return read.error();
   if (!read.ok()) return Error{ErrorCode::kCorrupt, read.error().message};
   if (DigestOf(bytes) != place.digest) {
     return Refusal(ErrorCode::kCorrupt, name, "has a shard that fails its checksum");

@@ -13,10 +13,15 @@
 namespace headwater {
 namespace {
 
+ErrorCode CodeOf(int number) {
+  if (number == ENOENT) return ErrorCode::kNotFound;
+  const bool shortage = number == EMFILE || number == ENFILE || number == ENOMEM;
+  return shortage ? ErrorCode::kUnavailable : ErrorCode::kIo;
+}
+
 Error Failure(std::string_view action, const Path& path, int number = errno) {
-  return {number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo,
-          fmt::format("can't {} {}: {}", action, path.string(),
-                      std::generic_category().message(number))};
+  return {CodeOf(number), fmt::format("can't {} {}: {}", action, path.string(),
+                                      std::generic_category().message(number))};
 }
 
 Status Check(int result, std::string_view action, const Path& path) {

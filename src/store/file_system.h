@@ -35,7 +35,8 @@ enum class OpenMode {
   kCreate,  // Makes the file, or empties it. Only its owner may read it.
 };
 
-// A missing file or folder gives kNotFound, and any other failure of the disk kIo.
+// A missing file or folder gives kNotFound, a shortage of descriptors or memory kUnavailable, and
+// any other failure of the disk kIo.
 class FileSystem {
  public:
   static FileSystem& Real();

@@ -75,6 +75,7 @@ class PayloadStore {
   // Makes a payload that has all its shards durable. After a failure, Remove it.
   virtual Result<SealedPayload> Seal(const Digest& name) = 0;
   // Works before Seal too. Fails with kNotFound, or with kCorrupt if the checksum is wrong.
+  // kUnavailable says nothing about the payload.
   virtual Result<Bytes> Get(const Digest& name, std::uint32_t shard) = 0;
   virtual void Remove(const Digest& name) = 0;
 };

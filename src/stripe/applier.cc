@@ -4,6 +4,7 @@ namespace headwater {
 namespace {
 
 constexpr std::size_t kDigestsKept = 16;
+constexpr Duration kReadAgain = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -13,7 +14,7 @@ Applier::Applier(const Context& context, Archive& archive, const Chain& chain,
 
 void Applier::Advance() {
   const std::optional<std::uint64_t> newest = context_.ledger.version();
-  if (busy_ || !newest) return;
+  if (busy_ || !newest || context_.now() < read_at_) return;
   CheckpointIfDue();
   if (busy_) return;
   const std::vector<std::uint64_t> checkpoints = chain_.Checkpoints();
@@ -44,6 +45,12 @@ void Applier::Move(const PayloadId& payload) {
       [this, payload](const Result<Version>& version) {
         busy_ = false;
         context_.wake();
+        // This may be the only copy, so it is never dropped for a failure that passes.
+        if (!version.ok() && version.error().code == ErrorCode::kUnavailable) {
+          context_.log.error("{}; trying again", version.error().message);
+          read_at_ = context_.now() + kReadAgain;
+          return;
+        }
         if (!version.ok()) {
           context_.log.error("can't read a payload of version {}, and will get it again: {}",
                              payload.version, version.error().message);

@@ -37,6 +37,7 @@ class Applier {
   GlobalModel model_;
   std::optional<Version> applied_;
   bool busy_ = false;
+  Instant read_at_;
   std::map<std::uint64_t, Digest> recent_digests_;
   // Checkpoints up to this version aren't suspected when a digest differs.
   std::optional<std::uint64_t> trusted_through_;

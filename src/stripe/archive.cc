@@ -156,11 +156,11 @@ void Archive::Serve(RegionId to, const proto::WantShards& want) {
         [&store = store_, name = entry->id.name, shard] { return store.Get(name, shard); },
         [this, to, shard, id = entry->id, generation = entry->generation,
          live = want.live()](Result<Bytes> bytes) {
-          if (!bytes.ok()) {
+          if (bytes.ok()) {
+            context_.wan.Send(to, ShardParcel(id, shard, MakeBlob(*std::move(bytes)), !live));
+          } else if (bytes.error().code != ErrorCode::kUnavailable) {
             Fail(id.name, generation, bytes.error());
-            return;
           }
-          context_.wan.Send(to, ShardParcel(id, shard, MakeBlob(*std::move(bytes)), !live));
         });
   }
   if (reply.has_lack_shards() && !want.live()) {

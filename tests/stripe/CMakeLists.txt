@@ -1,1 +1,1 @@
-headwater_test(stripe LINK hw_stripe)
+headwater_test(stripe LINK hw_stripe hw_store)

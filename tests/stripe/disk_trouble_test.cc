@@ -1,0 +1,79 @@
+// The archive and the applier on a real disk that is slow, or can't be reached for a while.
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <deque>
+
+#include "base/convert.h"
+#include "base/digest.h"
+#include "store/store.h"
+#include "stripe/applier.h"
+
+namespace headwater {
+namespace {
+
+class DiskTroubleTest : public testing::Test, Wan, Workers {
+ protected:
+  // The disk holds the only copy of version 0.
+  DiskTroubleTest() {
+    archive_.AddAll(first_, FirstPayload(layout_, Floats(layout_.values(), 1)));
+    RunJobs();
+    proto::Manifest manifest;
+    manifest.set_index(1);
+    *manifest.mutable_payload() = archive_.Sealed(first_.name).value();
+    *manifest.mutable_model() = ToProto(layout_.tensors());
+    ledger_.Append(manifest);
+  }
+  ~DiskTroubleTest() override { std::filesystem::remove_all(root_); }
+
+  void RunJobs() {
+    for (; !jobs_.empty(); jobs_.pop_front()) jobs_.front()();
+  }
+
+  void Post(Queue /*queue*/, std::function<void()> job, std::function<void()> done) override {
+    jobs_.push_back(std::move(job));
+    jobs_.push_back(std::move(done));
+  }
+  void Send(RegionId /*to*/, std::string /*message*/) override {}
+  void Send(RegionId /*to*/, Parcel /*parcel*/) override {}
+  void Cancel(std::uint64_t /*group*/) override {}
+  [[nodiscard]] LinkState link() const override { return {}; }
+
+  const Path root_ = Path(testing::TempDir()) / ("stripe-" + std::to_string(RandomNonce()));
+  const std::unique_ptr<Store> store_ = *Store::Open(root_ / "data", root_ / "runtime", {});
+  const Layout layout_ = *Layout::Of({{.name = "w", .shape = {1024}}});
+  const PayloadId first_{{1, 1}, PayloadKind::kStep, 0, layout_.shards()};
+  const ClusterConfig config_;
+  Ledger ledger_;
+  Instant now_;
+  spdlog::logger log_{"silent"};
+  std::deque<std::function<void()>> jobs_;
+  const Context context_{config_, 0, ledger_, *this, *this, log_, [this] { return now_; }, [] {}};
+  Archive archive_{context_, store_->payloads(), [](auto&&...) {}};
+  Chain chain_{context_, archive_};
+  Applier applier_{context_, archive_, chain_, [] {}};
+};
+
+TEST_F(DiskTroubleTest, RunningOutOfDescriptorsLosesNoPayload) {
+  proto::WantShards want;
+  *want.mutable_name() = ToProto(first_.name);
+  want.add_shards(0);
+  archive_.Serve(1, want);
+  applier_.Advance();
+
+  rlimit usual{};
+  ::getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &none);
+  RunJobs();
+  ::setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_FALSE(applier_.applied());
+
+  now_ += std::chrono::seconds(2);
+  applier_.Advance();
+  RunJobs();
+  EXPECT_TRUE(applier_.applied());
+}
+
+}  // namespace
+}  // namespace headwater
