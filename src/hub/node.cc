@@ -298,7 +298,7 @@ void Node::Report() {
 
 std::string Node::waiting_for() const {
   if (std::string reason = agreement_.waiting_for(); !reason.empty()) return reason;
-  if (archive_.failing()) return "its disk fails or is full; see its log";
+  if (archive_.failing()) return "its disk is too slow, fails or is full; see its log";
   const std::optional<std::uint64_t> newest = context_.ledger.version();
   if (!newest) return "the run has no version 0 yet; the first site to join gives it";
   if (applier_.next_step() + kMostVersionsBehind <= *newest || !applier_.applied()) {

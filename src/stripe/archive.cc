@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kRestAfterFailure = std::chrono::seconds(2);
 constexpr std::uint32_t kMostShards = 1024;
+// What may wait in memory for the disk: this much, and three checkpoints.
+constexpr std::uint64_t kMostQueuedBytes = std::uint64_t{64} << 20U;
+constexpr std::uint64_t kMostQueuedBytesPerValue = 24;
 
 Queue QueueOf(const PayloadId& id) {
   return id.kind == PayloadKind::kCheckpoint ? Queue::kCheckpoints : Queue::kSteps;
@@ -71,7 +74,7 @@ void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source s
   std::uint64_t values = 0;
   if (source == Source::kOwner) {
     const std::shared_ptr<const Layout> layout = context_.ledger.layout();
-    if (!layout || id.shards != layout->shards()) return;
+    if (!layout || id.shards != layout->shards() || backlogged()) return;
     values = layout->shard(shard).count;
   }
   if (!entries_.contains(id.name)) {
@@ -81,6 +84,7 @@ void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source s
   if (!SamePayload(entry.id, id) || entry.present[shard]) return;
   entry.present[shard] = true;
   if (source == Source::kOwner) entry.pushed_at = context_.now();
+  queued_bytes_ += bytes->size();
 
   context_.workers.Run(
       QueueOf(id),
@@ -92,6 +96,7 @@ void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source s
       },
       [this, name = id.name, generation = entry.generation, shard, bytes,
        source](const Status& status) {
+        queued_bytes_ -= bytes->size();
         if (!status.ok()) {
           Fail(name, generation, status.error());
         } else if (source != Source::kVouched) {
@@ -190,7 +195,13 @@ std::optional<proto::PayloadRef> Archive::Sealed(const Digest& name) const {
 }
 
 bool Archive::failing() const {
-  return failed_at_ && context_.now() - *failed_at_ < kRestAfterFailure;
+  return backlogged() || (failed_at_ && context_.now() - *failed_at_ < kRestAfterFailure);
+}
+
+bool Archive::backlogged() const {
+  const std::shared_ptr<const Layout> layout = context_.ledger.layout();
+  const std::uint64_t values = layout ? layout->values() : 0;
+  return queued_bytes_ > kMostQueuedBytes + kMostQueuedBytesPerValue * values;
 }
 
 }  // namespace headwater

@@ -45,7 +45,7 @@ class Archive {
   Archive(const Context& context, PayloadStore& store, OnSlice on_slice);
 
   // Writes the shard, and seals the payload once it is whole. If the disk fails, the payload is
-  // dropped, to be fetched again.
+  // dropped, to be fetched again. So is an owner's slice while the disk is far behind.
   void Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source);
   void AddAll(const PayloadId& id, const Shards& payload);
   void Drop(const Digest& name);
@@ -57,11 +57,13 @@ class Archive {
   // The payload, if it is sealed.
   [[nodiscard]] std::optional<proto::PayloadRef> Sealed(const Digest& name) const;
   [[nodiscard]] const std::map<Digest, Entry>& entries() const { return entries_; }
-  // Whether a write failed so lately that fetching more would be a waste.
+  // Whether a write failed so lately, or so many wait, that fetching or checkpointing would be a
+  // waste.
   [[nodiscard]] bool failing() const;
   [[nodiscard]] PayloadStore& store() const { return store_; }
 
  private:
+  [[nodiscard]] bool backlogged() const;
   void Seal(const Entry& entry);
   Entry* Current(const Digest& name, std::uint64_t generation);
   void Fail(const Digest& name, std::uint64_t generation, const Error& error);
@@ -71,6 +73,7 @@ class Archive {
   OnSlice on_slice_;
   std::map<Digest, Entry> entries_;
   std::uint64_t generations_ = 0;
+  std::uint64_t queued_bytes_ = 0;
   std::optional<Instant> failed_at_;
 };
 

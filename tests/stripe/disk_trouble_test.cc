@@ -75,5 +75,23 @@ TEST_F(DiskTroubleTest, RunningOutOfDescriptorsLosesNoPayload) {
   EXPECT_TRUE(applier_.applied());
 }
 
+TEST_F(DiskTroubleTest, SlicesDoNotPileUpInMemoryBehindASlowDisk) {
+  const PayloadId checkpoint{{2, 2}, PayloadKind::kCheckpoint, 1, 17};
+  archive_.AddAll(checkpoint, Shards(checkpoint.shards, MakeBlob(Bytes(4 << 20, std::byte{}))));
+  archive_.Drop(checkpoint.name);
+  EXPECT_TRUE(archive_.failing());
+
+  const PayloadId step{{3, 3}, PayloadKind::kStep, 1, layout_.shards()};
+  Floats values(layout_.shard(0).count, 1);
+  const Blob slice = MakeBlob(Encode(kLossless, values));
+  archive_.Add(step, 0, slice, Archive::Source::kOwner);
+  EXPECT_EQ(archive_.Find(step.name), nullptr);
+
+  RunJobs();
+  EXPECT_FALSE(archive_.failing());
+  archive_.Add(step, 0, slice, Archive::Source::kOwner);
+  EXPECT_NE(archive_.Find(step.name), nullptr);
+}
+
 }  // namespace
 }  // namespace headwater
