@@ -129,6 +129,32 @@ TEST(Wire, AResentUpdateCountsOnceAndAHalfSentOneNotAtAll) {
   EXPECT_THAT(delta, testing::Each(1));
 }
 
+TEST(Wire, AnotherSiteGivesTheFirstWeightsIfTheDonorDiesOrFallsSilentHalfway) {
+  for (const bool dies : {true, false}) {
+    TestHub hub(32, dies ? 1h : 3s);
+    EXPECT_FALSE(hub->TakeFirstWeights());
+    auto donor = std::make_unique<ScriptedSite>(hub);
+    donor->Greet("donor", 1);
+    ASSERT_TRUE(donor->Await(proto::ToSite::kAsk).value().ask().first_weights());
+    proto::FromSite gift;
+    gift.mutable_gift();
+    donor->Send(gift);
+    donor->SendRun({0, kRunValues}, false);
+
+    TestSite other(hub, "other", 2);
+    other.StartJoin();
+    ASSERT_TRUE(Eventually([&] { return hub.StatusOf("other").state == "joining"; }));
+    if (dies) {
+      EXPECT_EQ(hub.StatusOf("donor").state, "joining");
+      donor.reset();
+    }
+    std::optional<FirstWeights> first;
+    ASSERT_TRUE(Eventually([&] { return (first = hub->TakeFirstWeights()).has_value(); }));
+    EXPECT_THAT(first->layout->tensor(0).Of(*first->weights), testing::Each(2));
+    EXPECT_EQ(hub.StatusOf("donor").state, "removed");
+  }
+}
+
 TEST(Wire, ASilentSiteIsRemoved) {
   TestHub hub(32, 1s);
   hub.Begin(0);
