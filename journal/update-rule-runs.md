@@ -264,7 +264,7 @@ values=300000 steps=600 loss-every=75 preview-steps=1.3 T=8 beta=0.7 g=2 c=1.15 
 
 ## Stand-in, with the defaults
 
-Unstated settings are today's.
+Unstated settings are today's, but for 4 steps a round.
 
 ```
 values=1000000 steps=800 loss-every=80

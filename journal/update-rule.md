@@ -17,13 +17,14 @@ design had gain 5 and lead 1.36.
 ## Result
 
 [The defaults](../docs/update-rule.md): 1.2 bits, so 8 steps a version; shards previewed as they come;
-gain 2, lead 1.35 and beta 0.7, after a warm-up; a momentum that lasts 45 steps.
+gain 2, lead 1.35 and beta 0.7, after a warm-up; a momentum that lasts 45 steps. A round has 2 steps.
+Everywhere below it has 4 unless stated, since that default was the last to change.
 
 | Stand-in, 1M values | Steps to 1.933 | Ratio |
 |---|---|---|
 | First design | 1,192 | 1 |
-| **Defaults** | 679 | 0.57 |
-| Defaults, 2 steps a round | 596 | 0.50 |
+| New rule, 4 steps a round | 679 | 0.57 |
+| **New rule, 2 steps a round** | 596 | 0.50 |
 | Synchronous, free communication | 266 | 0.22 |
 
 The first design's figure is sensitive to the pipeline, since it is close to instability: at 300K it lost
