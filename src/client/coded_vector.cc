@@ -7,7 +7,7 @@
 namespace headwater {
 namespace {
 
-constexpr std::size_t kMaxSpares = 2;
+constexpr std::size_t kMaxSpares = 1;
 
 }  // namespace
 

@@ -46,6 +46,7 @@ std::future<void> Exchange::Seal(const Work& work, std::uint64_t epoch, bool hur
     std::packaged_task<void()> task([this, work, hurry, update, codec = CodecOf(session)] {
       link_.Post([this, work, update, codes = weights_.Seal(update, codec, hurry)] {
         newest_update_ = codes;
+        newest_update_number_ = update;
         if (events_.on_update) {
           events_.on_update(update, work.first_step, work.first_step + work.steps - 1, work.tokens);
         }
@@ -186,6 +187,7 @@ void Exchange::FinishDownload() {
   const proto::Model& model = download.header;
   const Version version = FromProto(model.label().version());
   const std::uint64_t settled = Update([&](Session& session) { return session.OnModel(model); });
+  if (settled >= newest_update_number_) newest_update_.reset();
   last_complaint_.clear();
   if (events_.on_model) {
     events_.on_model(version, model.label().hub_nonce(), model.label().round(),
@@ -209,7 +211,9 @@ void Exchange::FinishDownload() {
 Status Exchange::OnCredit(const proto::Credit& credit) {
   const Result<bool> send = Update([&](Session& session) { return session.OnCredit(credit); });
   if (!send.ok()) return send.error();
-  if (*send) link_.SendChunks(newest_update_);
+  if (!*send) return {};
+  if (!newest_update_) return OutOfTurn();
+  link_.SendChunks(newest_update_);
   return {};
 }
 

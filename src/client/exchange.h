@@ -96,7 +96,8 @@ class Exchange final : private HubLink::Handler {
 
   // The link's thread alone uses these.
   std::optional<Download> download_;
-  std::shared_ptr<const CodedVector> newest_update_;
+  std::shared_ptr<const CodedVector> newest_update_;  // Until a model settles it.
+  std::uint64_t newest_update_number_ = 0;
   bool welcomed_ = false;
   bool giving_ = false;
   bool leaving_ = false;

@@ -42,7 +42,7 @@ def test_work_reaches_another_region_once(run):
     other = run.join(ArraySite, {"w": theirs}, region="south")
     step_until(lambda: other.version.number == 1 and near(theirs, 1), lambda: other.step(0))
     assert other.progress == headwater.Progress(steps=1, tokens=7)
-    assert 0 < other.busy_share < 1
+    assert 0 < site.busy_share < 1
 
 
 def test_of_sites_that_start_together_one_gives_version_zero(run):
