@@ -58,13 +58,15 @@ def test_a_script_runs_as_the_sites_until_it_ends(tmp_path):
     assert 0 < report["tokens"] <= 5 * 100
 
 
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
-def test_nothing_outlives_the_lab(tmp_path, number):
-    command = [*LAB, "run", SMOKE, "--out", tmp_path, "--set", "duration_s=200"]
+@pytest.mark.parametrize(("number", "code"), [(signal.SIGINT, 130), (signal.SIGKILL, -9)])
+def test_nothing_outlives_the_lab(tmp_path, number, code):
+    heeding = ["env", "--default-signal=INT"]  # A shell's background jobs ignore SIGINT.
+    command = [*heeding, *LAB, "run", SMOKE, "--out", tmp_path, "--set", "duration_s=200"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as child:
         assert any("Every site has its model" in line for line in child.stdout)
         assert len(processes_under(tmp_path)) >= 11
         child.send_signal(number)
+        assert child.wait(60) == code
     deadline = time.monotonic() + 30
     while processes_under(tmp_path) and time.monotonic() < deadline:
         time.sleep(0.05)
