@@ -3,6 +3,7 @@
 //   fit 127.0.0.1:7401 my-run/credentials/site-north.pem
 #include <headwater/site.h>
 
+#include <chrono>
 #include <iostream>
 #include <thread>
 

@@ -16,7 +16,6 @@ namespace headwater {
 namespace {
 
 namespace nb = nanobind;
-using nb::literals::operator""_a;
 using Array = nb::ndarray<nb::c_contig, nb::device::cpu>;
 using PlanTuple = std::tuple<bool, bool, std::uint64_t>;
 using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
@@ -152,10 +151,10 @@ NB_MODULE(_native, module) {
   nb::set_leak_warnings(false);
   nb::class_<PythonSite> site(module, "Site");
   site.def(nb::init<>());
-  site.def("add", &PythonSite::Add, "name"_a, "shape"_a, "buffer"_a, "aliases"_a,
-           "values"_a.noconvert(), "first"_a);
-  site.def("join", &PythonSite::Join, "hub"_a, "credentials"_a, "name"_a, "rank"_a, "ranks"_a,
-           "newest_seen"_a.none(), "overlap"_a);
+  site.def("add", &PythonSite::Add, nb::arg("name"), nb::arg("shape"), nb::arg("buffer"),
+           nb::arg("aliases"), nb::arg("values").noconvert(), nb::arg("first"));
+  site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),
+           nb::arg("rank"), nb::arg("ranks"), nb::arg("newest_seen").none(), nb::arg("overlap"));
   site.def("close", &PythonSite::Close);
   BindTraining(site);
   BindState(site);

@@ -9,8 +9,7 @@
 namespace headwater {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 constexpr Duration kSilence = 1800ms;
 constexpr Duration kTimeToReport = 800ms;

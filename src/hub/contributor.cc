@@ -9,8 +9,7 @@
 namespace headwater {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 // The next delta is sealed about when the last pieces of this one leave, which is this long before
 // the last slices arrive.

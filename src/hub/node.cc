@@ -9,8 +9,7 @@
 namespace headwater {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 constexpr Duration kReportEvery = 400ms;
 constexpr Duration kAskLasts = 1s;

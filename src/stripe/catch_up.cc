@@ -8,8 +8,7 @@
 namespace headwater {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 constexpr Duration kQuietOwners = 1s;
 constexpr Duration kRenewLease = 3s;
