@@ -10,8 +10,11 @@
 namespace headwater {
 namespace {
 
-// Enough shards to deal out finely among 32 regions, but none so small that its header matters.
-constexpr std::uint64_t kShards = 256;
+// Enough shards to deal out finely among 32 regions. Each costs about 175 bytes on the wire, so a
+// small vector gets fewer: kCheapShardValues at 1.2 bits keep that to 7%.
+constexpr std::uint64_t kMostShards = 256;
+constexpr std::uint64_t kFewShards = 64;
+constexpr std::uint64_t kCheapShardValues = 16'384;
 constexpr std::uint64_t kMinShardValues = 8 * kBlockValues;
 
 std::uint64_t WholeBlocks(std::uint64_t values) {
@@ -70,8 +73,8 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
   if (values == 0) return Invalid("the model has no values");
   if (values > kMaxValues) return Invalid(fmt::format("the model has over {} values", kMaxValues));
 
-  const std::uint64_t size =
-      std::max(kMinShardValues, WholeBlocks((values + kShards - 1) / kShards));
+  const std::uint64_t shards = std::clamp(values / kCheapShardValues, kFewShards, kMostShards);
+  const std::uint64_t size = std::max(kMinShardValues, WholeBlocks((values + shards - 1) / shards));
   for (std::uint64_t first = 0; first < values; first = layout.shards_.back().end()) {
     const std::uint64_t end = first < layout.parameter_values_ ? layout.parameter_values_ : values;
     layout.shards_.push_back({first, std::min(size, end - first)});
