@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <thread>
 #include <vector>
@@ -20,6 +21,13 @@ inline void ParallelFor(std::size_t threads, std::size_t count,
   std::vector<std::jthread> helpers;
   while (helpers.size() + 1 < std::min(threads, count)) helpers.emplace_back(take);
   take();
+}
+
+// For a hub's pass over this many values. Memory bandwidth gives little beyond four.
+inline std::size_t ThreadsForPass(std::uint64_t values) {
+  constexpr std::uint64_t kMostThreads = 4;
+  constexpr std::uint64_t kValuesPerThread = 2 << 20;
+  return std::clamp<std::uint64_t>(values / kValuesPerThread, 1, kMostThreads);
 }
 
 }  // namespace headwater

@@ -11,9 +11,6 @@ namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kRunsPerChunk = kChunkValues / kRunValues;
-// Sites wait for these passes, and memory bandwidth gives little beyond this many threads.
-constexpr std::size_t kMostThreads = 4;
-constexpr std::size_t kChunksPerThread = 8;
 
 std::size_t CountChunks(const std::vector<Range>& runs) {
   return (runs.size() + kRunsPerChunk - 1) / kRunsPerChunk;
@@ -121,7 +118,7 @@ std::vector<EncodedChunk> RegionalVectors::EncodeRuns(Codec codec, const RunWork
 void RegionalVectors::ForEachChunk(
     const std::function<void(std::size_t, std::span<const Range>)>& work) const {
   const std::size_t chunks = CountChunks(runs_);
-  ParallelFor(std::min(kMostThreads, chunks / kChunksPerThread), chunks, [&](std::size_t index) {
+  ParallelFor(ThreadsForPass(layout_->values()), chunks, [&](std::size_t index) {
     const auto rest = std::span(runs_).subspan(index * kRunsPerChunk);
     work(index, rest.first(std::min(kRunsPerChunk, rest.size())));
   });

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <numeric>
 
+#include "base/parallel.h"
 #include "global/update_rule.h"
 #include "numeric/kernels.h"
 
@@ -17,15 +19,16 @@ std::optional<DeltaMaker::Sealed> DeltaMaker::Seal(std::uint64_t version, double
   if (!base || TooStale(*base, version - 1, config_.max_staleness)) return std::nullopt;
   const Layout& layout = *model_.layout();
   Sealed sealed;
-  double squares = 0;
+  sealed.pieces.resize(layout.shards());
+  std::vector<double> squares(layout.shards());
   sealed.work = region_.Close([&](std::span<float> progress) {
-    for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    ParallelFor(ThreadsForPass(layout.values()), layout.shards(), [&](std::uint32_t shard) {
       const std::span<float> values = layout.shard(shard).Of(progress);
-      if (!layout.holds_buffers(shard)) squares += SumOfSquares(values);
-      sealed.pieces.push_back(MakeBlob(Encode(WanCodec(layout, shard, bits), values)));
-    }
+      if (!layout.holds_buffers(shard)) squares[shard] = SumOfSquares(values);
+      sealed.pieces[shard] = MakeBlob(Encode(WanCodec(layout, shard, bits), values));
+    });
   });
-  const double drift = std::sqrt(squares) / model_.norm();
+  const double drift = std::sqrt(std::reduce(squares.begin(), squares.end())) / model_.norm();
   // Weights that start at zero have no size to compare with.
   sealed.drift = drift < 1 ? drift : 0;
   predictor_.AddDelta(sealed.work.sequence, sealed.work.base, sealed.pieces);

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <numeric>
 
 #include "base/check.h"
 #include "base/digest.h"
+#include "base/parallel.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -18,12 +20,13 @@ Shards FirstPayload(const Layout& layout, std::span<const float> weights) {
   return payload;
 }
 
-void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers, Floats& scratch,
+void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights) {
   if (buffers) {
     AddDecoded(slice, 1, weights);
     return;
   }
+  thread_local Floats scratch;
   scratch.assign(weights.size(), 0);
   AddDecoded(slice, 1, scratch);
   OuterStep(scratch, rule.rate(), rule.momentum(), momentum, weights);
@@ -31,16 +34,16 @@ void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers, Floa
 
 template <typename Change>
 void GlobalModel::Become(std::uint64_t version, const Change& change) {
-  std::vector<Digest> parts;
-  double squares = 0;
-  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+  std::vector<Digest> parts(layout_->shards());
+  std::vector<double> squares(layout_->shards());
+  ParallelFor(ThreadsForPass(layout_->values()), layout_->shards(), [&](std::uint32_t shard) {
     const std::span<float> weights = layout_->shard(shard).Of(weights_);
     change(shard, weights, layout_->shard(shard).Of(momentum_));
-    parts.push_back(DigestOf(std::as_bytes(weights)));
-    if (!layout_->holds_buffers(shard)) squares += SumOfSquares(weights);
-  }
+    parts[shard] = DigestOf(std::as_bytes(weights));
+    if (!layout_->holds_buffers(shard)) squares[shard] = SumOfSquares(weights);
+  });
   version_ = {version, DigestOfParts(parts)};
-  norm_ = std::sqrt(squares);
+  norm_ = std::sqrt(std::reduce(squares.begin(), squares.end()));
 }
 
 Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,
@@ -66,11 +69,10 @@ Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t ver
 
 void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
   HW_CHECK(version_ && step.size() == layout_->shards());
-  Floats decoded;
-  Become(version_->number + 1, [&](std::uint32_t shard, std::span<float> weights,
-                                   std::span<float> momentum) {
-    ApplySlice(*step[shard], rule, layout_->holds_buffers(shard), decoded, momentum, weights);
-  });
+  Become(version_->number + 1,
+         [&](std::uint32_t shard, std::span<float> weights, std::span<float> momentum) {
+           ApplySlice(*step[shard], rule, layout_->holds_buffers(shard), momentum, weights);
+         });
 }
 
 Shards GlobalModel::Checkpoint() const {

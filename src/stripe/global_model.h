@@ -26,7 +26,7 @@ inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits
 Shards FirstPayload(const Layout& layout, std::span<const float> weights);
 
 // The outer step on one shard. Buffers take the slice as it is, with no momentum.
-void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers, Floats& scratch,
+void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights);
 
 class GlobalModel {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "global/update_rule.h"
 #include "numeric/kernels.h"
 
@@ -65,33 +66,38 @@ void Predictor::Revise(std::span<const float> progress, std::span<float> regiona
   const Layout& layout = *model_.layout();
   const bool all = shown_.empty();
   shown_.resize(layout.shards());
+  std::vector<std::uint32_t> changed;
   for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
-    const std::vector<const Preview*> previews = PreviewsOf(shard);
     Basis basis = basis_;
-    for (const Preview* preview : previews) {
+    for (const Preview* preview : PreviewsOf(shard)) {
       basis = {preview->step.name, std::max(basis.settled_sequence, preview->step.own_sequence)};
     }
-    if (std::exchange(shown_[shard], basis) == basis && !all) continue;
-    const Range range = layout.shard(shard);
-    Predict(shard, previews, basis.settled_sequence, range.Of(progress), range.Of(regional));
+    if (std::exchange(shown_[shard], basis) != basis || all) changed.push_back(shard);
   }
+  ParallelFor(ThreadsForPass(changed.size() * layout.shard(0).count), changed.size(),
+              [&](std::size_t index) {
+                const Range range = layout.shard(changed[index]);
+                Predict(changed[index], range.Of(progress), range.Of(regional));
+              });
 }
 
 // R = G + look-ahead * M + beta * (A + the deltas in flight), with G and M as the previews leave
 // them.
-void Predictor::Predict(std::uint32_t shard, std::span<const Preview* const> previews,
-                        std::uint64_t settled_sequence, std::span<const float> progress,
-                        std::span<float> regional) {
+void Predictor::Predict(std::uint32_t shard, std::span<const float> progress,
+                        std::span<float> regional) const {
+  const std::vector<const Preview*> previews = PreviewsOf(shard);
+  const std::uint64_t settled_sequence = shown_[shard].settled_sequence;
   const Range range = model_.layout()->shard(shard);
   const bool buffers = model_.layout()->holds_buffers(shard);
   std::ranges::copy(range.Of(model_.weights()), regional.begin());
-  momentum_.resize(range.count);
-  std::ranges::copy(range.Of(model_.momentum()), momentum_.begin());
+  thread_local Floats momentum;
+  momentum.resize(range.count);
+  std::ranges::copy(range.Of(model_.momentum()), momentum.begin());
   for (const Preview* preview : previews) {
-    ApplySlice(*preview->slices[shard], preview->step.rule, buffers, decoded_, momentum_, regional);
+    ApplySlice(*preview->slices[shard], preview->step.rule, buffers, momentum, regional);
   }
   const proto::OuterRule& rule = previews.empty() ? rule_ : previews.back()->step.rule;
-  AddScaled(momentum_, rule.look_ahead(), regional);
+  AddScaled(momentum, rule.look_ahead(), regional);
   const float own_share = buffers ? 1 : config_.own_share;
   AddScaled(progress, own_share, regional);
   for (const InFlight& delta : in_flight_) {

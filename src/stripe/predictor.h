@@ -66,9 +66,8 @@ class Predictor {
   };
 
   [[nodiscard]] std::vector<const Preview*> PreviewsOf(std::uint32_t shard) const;
-  void Predict(std::uint32_t shard, std::span<const Preview* const> previews,
-               std::uint64_t settled_sequence, std::span<const float> progress,
-               std::span<float> regional);
+  void Predict(std::uint32_t shard, std::span<const float> progress,
+               std::span<float> regional) const;
 
   const ClusterConfig& config_;
   const GlobalModel& model_;
@@ -78,8 +77,6 @@ class Predictor {
   std::deque<InFlight> in_flight_;
   std::map<std::uint64_t, Preview> previews_;  // By version.
   std::vector<Basis> shown_;                   // For each shard.
-  Floats momentum_;                            // Scratch, like the next.
-  Floats decoded_;
 };
 
 }  // namespace headwater
