@@ -31,18 +31,21 @@ std::uint64_t Owed(const Asked& asked) {
 Fetcher::Fetcher(const Context& context, Archive& archive)
     : context_(context), archive_(archive), peers_(context.regions()) {}
 
-void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
-  if (wanted.empty() && wanted_.empty()) return;
-  wanted_.clear();
-  for (const WantedPayload& each : wanted) {
-    const Archive::Entry* entry = archive_.Find(each.id.name);
+void Fetcher::DropWrongPayloads() {
+  for (const auto& [name, each] : wanted_) {
+    const Archive::Entry* entry = archive_.Find(name);
     if (entry != nullptr && entry->sealed && !archive_.Holds(each.payload)) {
       context_.log.error("a payload of version {} has the wrong digest; fetching it again",
                          each.id.version);
-      archive_.Drop(each.id.name);
+      archive_.Drop(name);
     }
-    wanted_[each.id.name] = each.id;
   }
+}
+
+void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
+  if (wanted.empty() && wanted_.empty()) return;
+  wanted_.clear();
+  for (const WantedPayload& each : wanted) wanted_[each.id.name] = each;
   for (Peer& peer : peers_) Expire(peer);
   if (archive_.failing()) return;
   // Hubs begin with different peers, so that they don't all lean on one.
@@ -108,10 +111,15 @@ Duration Fetcher::Patience(const Peer& peer) const {
 void Fetcher::OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, Blob bytes) {
   const auto wanted = wanted_.find(id.name);
   if (wanted == wanted_.end()) return;
-  archive_.Add(wanted->second, shard, std::move(bytes), Archive::Source::kVouched);
+  archive_.Add(wanted->second.id, shard, std::move(bytes), Archive::Source::kVouched);
   for (Peer& peer : peers_) peer.asked.erase({id.name, shard});
   Peer& peer = peers_[from];
-  peer.answer_by = context_.now() + Patience(peer);
+  // A peer sends the oldest version first. If it passes one over, that request may have been lost,
+  // and a stream of newer shards must not hide it.
+  const bool passed_over = std::ranges::any_of(peer.asked, [&](const auto& entry) {
+    return wanted_.at(entry.first.first).id.version < wanted->second.id.version;
+  });
+  if (!passed_over) peer.answer_by = context_.now() + Patience(peer);
   peer.window_share = std::min(1.0, std::max(peer.window_share, kFirstWindowShare) * 1.25);
 }
 

@@ -21,6 +21,8 @@ class Fetcher {
 
   // Keeps requests open for the first missing shards of `wanted`, and forgets all others.
   void Pursue(const std::vector<WantedPayload>& wanted);
+  // Call before anything reads the archive: the ledger has no digest to check a checkpoint by.
+  void DropWrongPayloads();
   void OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, Blob bytes);
   void OnLack(RegionId from, const proto::LackShards& lack);
 
@@ -43,7 +45,7 @@ class Fetcher {
 
   const Context& context_;
   Archive& archive_;
-  std::map<Digest, PayloadId> wanted_;
+  std::map<Digest, WantedPayload> wanted_;
   std::vector<Peer> peers_;
 };
 
