@@ -9,20 +9,23 @@ namespace {
 constexpr double kSmoothing = 0.3;
 // Drift falls somewhat even at a constant learning rate, while frequent versions still pay. The
 // beat stretches only once it is below this share of its peak.
-constexpr double kStretchBelow = 0.5;
+constexpr double kStretchBelow = 0.8;
+// Steep, because half of a linear decay is over before drift gets there.
+constexpr double kStretchPower = 3;
 constexpr double kMostStretch = 3;
 constexpr double kMostForThinLink = 2;
 constexpr double kThinLinkMargin = 1.1;
 // New steps take over half of a link at full pace. The more work is missing while hubs catch up,
-// the more it pays to leave them room: one hub of eight slows the beat by half.
-constexpr double kRoomToCatchUp = 4;
+// the more it pays to leave them room: one hub of eight doubles the period.
+constexpr double kRoomToCatchUp = 8;
 
 // With fewer, what the codec holds back delays the work more than the shorter period gains.
 constexpr double kFewestBits = 1.2;
 
 double Stretch(const proto::Drift& drift) {
   if (drift.recent() <= 0) return 1;
-  return std::clamp(kStretchBelow * drift.peak() / drift.recent(), 1.0, kMostStretch);
+  const double fall = kStretchBelow * drift.peak() / drift.recent();
+  return std::clamp(std::pow(fall, kStretchPower), 1.0, kMostStretch);
 }
 
 }  // namespace

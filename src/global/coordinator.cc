@@ -25,11 +25,12 @@ constexpr double kWorthMovingAnyTime = 0.8;
 }  // namespace
 
 Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, std::uint64_t ballot,
-                         Instant now)
+                         SlicePlan former_plan, Instant now)
     : config_(config),
       ledger_(ledger),
       ballot_(ballot),
       roster_(config, now),
+      former_plan_(std::move(former_plan)),
       seal_at_(now),
       sent_(config.regions.size()) {
   if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
@@ -50,6 +51,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
     RetireChosenCuts(now);
     WatchCuts(now);
     Replan(kWorthMovingAnyTime);
+    MindHubsBehind();
     CutIfDue(now);
     ListLateDeltas();
   }
@@ -79,13 +81,18 @@ const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
   return nullptr;
 }
 
-// Whether the region has work that the next cut could hold, and no later one.
-bool Coordinator::LastChanceFor(RegionId region) const {
+// For how many periods past its grace the next cut waits for the region's work, which might
+// otherwise be lost. Either case slows the beat to about half at worst.
+std::uint64_t Coordinator::PeriodsToWaitFor(RegionId region) const {
   const proto::Report& report = roster_.report(region);
   const proto::DeltaHeader* delta = NextDelta(region);
-  if (!report.current() || (delta == nullptr && !report.has_open_base())) return false;
+  if (roster_.overwhelmed(region) || (delta == nullptr && !report.has_open_base())) return 0;
   const std::uint64_t base = delta != nullptr ? delta->base() : report.open_base();
-  return base + config_.max_staleness + 1 == next_version();
+  if (TooStale(base, next_version() - 1, config_.max_staleness)) return 0;
+  // A hub that is catching up has no slack: its next delta begins on an old version too.
+  if (!report.current()) return 1;
+  // This is the last cut that could hold it, which happens only once in S versions.
+  return TooStale(base, next_version(), config_.max_staleness) ? config_.max_staleness : 0;
 }
 
 bool Coordinator::AllOwnersHold(const proto::DeltaId& delta) const {
@@ -158,7 +165,8 @@ void Coordinator::Replan(double worth_moving) {
   const std::vector<double> rates = roster_.OwnerRates();
   const auto hubs = static_cast<std::uint32_t>(roster_.live_regions().size());
   if (hubs == 0) return;
-  SlicePlan plan = DealShards(plan_, ledger_.layout()->shards(), rates, hubs);
+  SlicePlan plan =
+      DealShards(plan_.empty() ? former_plan_ : plan_, ledger_.layout()->shards(), rates, hubs);
   if (!plan_.empty() &&
       SecondsPerByte(plan, rates, hubs) > worth_moving * SecondsPerByte(plan_, rates, hubs)) {
     return;
@@ -172,6 +180,25 @@ void Coordinator::ChooseNextBits() {
   const double bytes_per_bit = hubs <= 1 ? 0 : static_cast<double>(ledger_.layout()->values()) / 8;
   bits_ = ChooseBits(config_, bytes_per_bit * SecondsPerByte(plan_, roster_.OwnerRates(), hubs),
                      roster_.step_s() * config_.round_steps);
+  ++revision_;
+}
+
+void Coordinator::MindHubsBehind() {
+  std::size_t behind = 0;
+  std::vector<RegionId> far_behind;
+  const bool can_spare = roster_.MajorityHas([](const auto& report) { return report.current(); });
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::Report& report = roster_.report(region);
+    if (report.current()) continue;
+    ++behind;
+    const bool too_stale =
+        TooStale(report.applied().number(), next_version() - 1, config_.max_staleness);
+    if (can_spare && too_stale) far_behind.push_back(region);
+  }
+  if (far_behind == far_behind_ && behind == behind_) return;
+  far_behind_ = std::move(far_behind);
+  behind_ = behind;
+  if (beat_at_) seal_at_ = *beat_at_ + BeatPeriod(config_, pace(), drift_);
   ++revision_;
 }
 
@@ -190,15 +217,15 @@ void Coordinator::CutIfDue(Instant now) {
   std::vector<proto::DeltaHeader> deltas;
   bool complete = true;
   bool on_time = false;
-  bool last_chance = false;
+  double wait_s = 0;
   for (const RegionId region : roster_.live_regions()) {
     const proto::DeltaHeader* delta = NextDelta(region);
     if (delta != nullptr && (roster_.prompt(region) || AllOwnersHold(delta->id()))) {
       deltas.push_back(*delta);
       on_time = on_time || (roster_.prompt(region) && delta->aimed_version() >= next_version());
-    } else if (LastChanceFor(region)) {
+    } else if (const std::uint64_t periods = PeriodsToWaitFor(region); periods > 0) {
       complete = false;
-      last_chance = true;
+      wait_s = std::max(wait_s, static_cast<double>(periods) * cut_expected_s_);
     } else if (roster_.prompt(region) ? roster_.report(region).working()
                                       : next_version() == 1 && !roster_.report(region).current()) {
       complete = false;
@@ -210,13 +237,7 @@ void Coordinator::CutIfDue(Instant now) {
   }
   // A delta that missed the last cut doesn't hurry the others, whose beat is yet to come.
   if (!cut_by_ && (on_time || (cuts_.empty() && now >= seal_at_))) cut_by_ = now + grace();
-  if (!complete && (!cut_by_ || now < *cut_by_)) return;
-  // Or a slow region might lose all its work. It can ask for this only once in S versions, so the
-  // beat slows to about half at worst.
-  if (last_chance &&
-      ToSeconds(now - *cut_by_) < static_cast<double>(config_.max_staleness) * cut_expected_s_) {
-    return;
-  }
+  if (!complete && (!cut_by_ || now < *cut_by_ + FromSeconds(wait_s))) return;
   Cut(std::move(deltas), now);
 }
 
@@ -238,7 +259,8 @@ void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
   const Pace current = pace();
   cut_expected_s_ = current.fastest_s;
   const Duration period = BeatPeriod(config_, current, drift_);
-  seal_at_ = std::clamp(seal_at_ + period, now + period / 2, now + period);
+  beat_at_ = std::clamp(seal_at_, now - period / 2, now);
+  seal_at_ = *beat_at_ + period;
   Replan(kWorthMovingAfterCut);
   ChooseNextBits();
 }
@@ -335,6 +357,7 @@ proto::Agenda Coordinator::MakeAgenda(Instant now) const {
   agenda.set_bits(bits_);
   agenda.mutable_owners()->Add(plan_.begin(), plan_.end());
   for (const DeltaId& delta : late_) *agenda.add_late() = ToProto(delta);
+  agenda.mutable_far_behind()->Add(far_behind_.begin(), far_behind_.end());
   if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());
   return agenda;
 }
@@ -349,7 +372,8 @@ void Coordinator::SendAgendas(Instant now) {
     sent_[region] = {revision_, now};
     effects_.agendas.emplace_back(region, MakeAgenda(now));
     effects_.agendas.back().second.set_to_nonce(report.nonce());
-    effects_.agendas.back().second.set_off_beat(!roster_.prompt(region) && report.current());
+    effects_.agendas.back().second.set_off_beat(!roster_.prompt(region) &&
+                                                !roster_.overwhelmed(region));
   }
 }
 

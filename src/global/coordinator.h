@@ -30,7 +30,9 @@ class Coordinator {
     std::vector<std::string> events;  // For the log.
   };
 
-  Coordinator(const ClusterConfig& config, const Ledger& ledger, std::uint64_t ballot, Instant now);
+  // Owners hold pieces by `former_plan`, the last leader's, so shards stay with them if they can.
+  Coordinator(const ClusterConfig& config, const Ledger& ledger, std::uint64_t ballot,
+              SlicePlan former_plan, Instant now);
 
   void OnReport(RegionId from, const proto::Report& report, Instant now);
   // `can_propose` says that no manifest is open. A proposal must then be made.
@@ -46,7 +48,7 @@ class Coordinator {
 
   [[nodiscard]] std::uint64_t next_version() const;
   [[nodiscard]] const proto::DeltaHeader* NextDelta(RegionId region) const;
-  [[nodiscard]] bool LastChanceFor(RegionId region) const;
+  [[nodiscard]] std::uint64_t PeriodsToWaitFor(RegionId region) const;
   [[nodiscard]] bool AllOwnersHold(const proto::DeltaId& delta) const;
   [[nodiscard]] Pace pace() const;
   [[nodiscard]] Duration grace() const;
@@ -56,6 +58,7 @@ class Coordinator {
   void WatchCuts(Instant now);
   void Replan(double worth_moving);
   void ChooseNextBits();
+  void MindHubsBehind();
   void ListLateDeltas();
   void CutIfDue(Instant now);
   void Cut(std::vector<proto::DeltaHeader> deltas, Instant now);
@@ -73,14 +76,18 @@ class Coordinator {
   HubRoster roster_;
   FirstVersion first_;
 
+  SlicePlan former_plan_;
   SlicePlan plan_;
   double bits_ = 0;
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;
   double cut_expected_s_ = 0;
   std::vector<DeltaId> late_;
+  std::size_t behind_ = 0;
+  std::vector<RegionId> far_behind_;
   proto::Drift drift_;
 
+  std::optional<Instant> beat_at_;  // About when the last cut's deltas were sealed.
   Instant seal_at_;
   std::optional<Instant> cut_by_;  // Set by the first header for the next version.
 

@@ -73,7 +73,9 @@ void HubRoster::Blame(RegionId region) {
 }
 
 bool HubRoster::settled() const {
-  return now_ - started_at_ >= kTimeToReport || live_regions().size() == members_.size();
+  // A leader is usually new because one hub is gone.
+  const std::size_t expected = members_.size() - (members_.size() > 2 ? 1 : 0);
+  return now_ - started_at_ >= kTimeToReport || live_regions().size() >= expected;
 }
 
 bool HubRoster::live(RegionId region) const {
@@ -83,8 +85,11 @@ bool HubRoster::live(RegionId region) const {
 
 bool HubRoster::prompt(RegionId region) const {
   const Member& member = members_[region];
-  return live(region) && member.report.current() && now_ >= member.blamed_until &&
-         member.report.bytes_per_s() >= kThinShare * typical_bytes_per_s_;
+  return live(region) && member.report.current() && now_ >= member.blamed_until && !thin(region);
+}
+
+bool HubRoster::thin(RegionId region) const {
+  return report(region).bytes_per_s() < kThinShare * typical_bytes_per_s_;
 }
 
 std::vector<RegionId> HubRoster::live_regions() const {

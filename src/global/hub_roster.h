@@ -30,6 +30,10 @@ class HubRoster {
   [[nodiscard]] bool live(RegionId region) const;
   // Live, current, not blamed, and with a link that keeps up with the others.
   [[nodiscard]] bool prompt(RegionId region) const;
+  // Behind, and on a thin link, which has no room for deltas until the hub has caught up.
+  [[nodiscard]] bool overwhelmed(RegionId region) const {
+    return !report(region).current() && thin(region);
+  }
   [[nodiscard]] const proto::Report& report(RegionId region) const {
     return members_[region].report;
   }
@@ -67,6 +71,7 @@ class HubRoster {
     Duration penalty{};
   };
 
+  [[nodiscard]] bool thin(RegionId region) const;
   void CompareDigests(RegionId region, const Version& applied);
   template <typename Measure>
   [[nodiscard]] double Typical(const Measure& measure) const;

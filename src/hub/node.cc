@@ -124,6 +124,7 @@ void Node::Settle() {
 }
 
 void Node::Advance() {
+  fetcher_.DropWrongPayloads();
   agreement_.OnTick(context_.now());
   const std::optional<Digest> pinned = agreement_.pinned_payload();
   if (context_.now() - asked_at_ > kAskLasts) to_vote_for_.reset();
@@ -140,6 +141,7 @@ void Node::Advance() {
   combiner_.Advance({pinned.value_or(Digest{}), to_vote_for_ ? to_vote_for_->id.name : Digest{}});
   Fetch();
   Lead();
+  current_ = IsCurrent();
   Report();
 }
 
@@ -230,7 +232,9 @@ void Node::Lead() {
     return;
   }
   if (!coordinator_ || coordinator_->ballot() != agreement_.ballot()) {
-    coordinator_.emplace(context_.config, context_.ledger, agreement_.ballot(), context_.now());
+    coordinator_.emplace(context_.config, context_.ledger, agreement_.ballot(),
+                         SlicePlan(agenda_.owners().begin(), agenda_.owners().end()),
+                         context_.now());
     report_at_ = {};
   }
   Coordinator::Effects effects = coordinator_->Advance(agreement_.can_propose(), context_.now());
@@ -247,6 +251,15 @@ void Node::Lead() {
   if (effects.proposal) agreement_.Propose(*std::move(effects.proposal), context_.now());
 }
 
+// At full pace a link has no room to make up even a step or two, so a hub that has been behind is
+// not current until it has them all.
+bool Node::IsCurrent() const {
+  if (!serving() || archive_.failing() || agenda_.ballot() == 0) return false;
+  const std::uint64_t newest =
+      std::max(agenda_.chosen_version(), context_.ledger.version().value());
+  return applier_.applied().value().number + (current_ ? kMostVersionsBehind : 0) >= newest;
+}
+
 proto::Report Node::MakeReport() const {
   proto::Report report;
   report.set_nonce(nonce_);
@@ -254,12 +267,9 @@ proto::Report Node::MakeReport() const {
   report.set_revision(agenda_.revision());
   report.set_voting(agreement_.voting());
   report.set_bytes_per_s(static_cast<float>(context_.wan.link().bytes_per_s));
+  report.set_current(current_);
   if (const std::optional<Version>& applied = applier_.applied()) {
     *report.mutable_applied() = ToProto(*applied);
-    const std::uint64_t newest =
-        std::max(agenda_.chosen_version(), context_.ledger.version().value());
-    report.set_current(serving() && applied->number + kMostVersionsBehind >= newest &&
-                       !archive_.failing());
   }
   if (!context_.ledger.version()) {
     if (const auto offer = first_weights_.offer()) *report.mutable_offer() = *offer;

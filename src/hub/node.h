@@ -63,6 +63,7 @@ class Node : private AgreementHost {
   void AdoptIfServing();
   void Fetch();
   void Lead();
+  [[nodiscard]] bool IsCurrent() const;
   [[nodiscard]] proto::Report MakeReport() const;
   void Report();
 
@@ -87,6 +88,7 @@ class Node : private AgreementHost {
 
   std::optional<std::uint64_t> must_reach_;  // The ledger's version when the hub recovered.
   bool serving_ = false;
+  bool current_ = false;
   Instant applied_at_;
 
   std::optional<RegionId> leader_;

@@ -51,6 +51,10 @@ bool Combiner::Lost(const PayloadId& step) const {
          step.name <= StepName(agenda_.ballot(), agenda_.last_serial());
 }
 
+bool Combiner::FarBehind(RegionId region) const {
+  return std::ranges::count(agenda_.far_behind(), region) > 0;
+}
+
 void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes) {
   const std::shared_ptr<const Layout> layout = context_.ledger.layout();
   if (delta.region != from || !layout || shard >= layout->shards() ||
@@ -112,7 +116,7 @@ void Combiner::OnMixed(const Digest& step, std::uint32_t shard, const SliceMixer
   archive_.Add(task.step, shard, mixed.slice, Archive::Source::kMixed);
   const Parcel parcel = ShardParcel(task.step, shard, mixed.slice, /*fetched=*/false);
   for (RegionId peer = 0; peer < context_.regions(); ++peer) {
-    if (peer != context_.self) context_.wan.Send(peer, parcel);
+    if (peer != context_.self && !FarBehind(peer)) context_.wan.Send(peer, parcel);
   }
 }
 
@@ -207,6 +211,7 @@ void Combiner::Repair() {
     if (!task.open || !quiet(task.began_at) || task.step.version <= context_.ledger.version())
       continue;
     for (const proto::DeltaId& delta : task.cut.deltas()) want_pieces(delta, task.cut.owners());
+    if (FarBehind(context_.self)) continue;
     const auto by_owner = MissingSlices(task);
     for (RegionId owner = 0; owner < context_.regions(); ++owner) {
       if (owner == context_.self || by_owner[owner].empty() || !quiet(before[owner].slices_at))

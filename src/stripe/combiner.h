@@ -40,6 +40,7 @@ class Combiner {
     Instant slices_at;
   };
 
+  [[nodiscard]] bool FarBehind(RegionId region) const;
   [[nodiscard]] bool Lost(const PayloadId& step) const;
   [[nodiscard]] Blob Piece(const DeltaId& delta, std::uint32_t shard) const;
   template <typename Owners>

@@ -20,7 +20,7 @@ proto::Drift DriftAfter(std::initializer_list<double> levels) {
 TEST(Beat, StretchesAsDriftFallsButOnlySoFar) {
   const ClusterConfig config;
   EXPECT_LT(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.9}))), 10);
-  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.35})));
+  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.65})));
   EXPECT_GT(stretched_s, 12);
   EXPECT_LT(stretched_s, 30);
   EXPECT_DOUBLE_EQ(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 1e-6}))), 30);
@@ -34,6 +34,17 @@ TEST(Beat, SlowsForAThinLinkToAtMostTwice) {
   };
   EXPECT_GT(period_s(15), 15);
   EXPECT_DOUBLE_EQ(period_s(1000), 20);
+}
+
+TEST(Beat, LeavesRoomForHubsThatAreBehind) {
+  const auto period_s = [](double behind_share) {
+    Pace pace = kEven;
+    pace.behind_share = behind_share;
+    return ToSeconds(BeatPeriod({}, pace, {}));
+  };
+  EXPECT_LT(period_s(1.0 / 32), 15);
+  EXPECT_DOUBLE_EQ(period_s(1.0 / 8), 20);
+  EXPECT_DOUBLE_EQ(period_s(1.0 / 3), 20);
 }
 
 TEST(Beat, SpendsSpareLinkTimeOnBits) {
