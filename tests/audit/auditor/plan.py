@@ -1,5 +1,6 @@
 """A run's folder: the cluster file, credentials, and the sites that the audit will start."""
 
+import contextlib
 import json
 import random
 import subprocess
@@ -91,6 +92,6 @@ class Log:
 def clock_offset(folder):
     """Taken once for each folder, so that later jumps of this machine's date don't matter."""
     path = folder / "clock"
-    if not path.is_symlink():
+    with contextlib.suppress(FileExistsError):
         path.symlink_to(str(time.time() - time.monotonic()))
     return float(str(path.readlink()))
