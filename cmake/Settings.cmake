@@ -22,7 +22,8 @@ add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializ
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 
 if(HEADWATER_SANITIZE)
+  # GCC warns about each of Asio's fences, which TSan doesn't model.
   add_compile_options(-fsanitize=${HEADWATER_SANITIZE} -fno-sanitize-recover=all
-                      -fno-omit-frame-pointer)
+                      -fno-omit-frame-pointer $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${HEADWATER_SANITIZE})
 endif()
