@@ -22,8 +22,12 @@ def draw_scenario(seed: int) -> Table:
     regions = _regions(dice)
     hub: Table = {"beat": dice.choice(["adaptive", "fastest", "fastest", 1.5])}
     hub["checkpoint_every"] = dice.choice([4, 8, 32])
-    if dice.random() < 0.5:
+    codec = dice.random()
+    if codec < 0.5:
         hub |= {"wan_bits": 32, "lan_bits": 32}
+    elif codec < 0.75:
+        # The default on thin links, which hubs would never pick for so small a vector.
+        hub["wan_bits"] = 1.2
     values = VALUES_PER_SITE * sum(region["sites"] for region in regions) + dice.randrange(5000)
     source = {
         "seed": seed,
