@@ -37,6 +37,7 @@ def on_a_majority(record, label, disks):
     stopped = min(disk["t"] for disk in disks)
     newest = max((version for t, version, _ in record.sightings if t < stopped), default=0)
     holders = [disk for disk in disks if disk["version"] is not None and disk["version"] >= newest]
+    holders = {disk["region"] for disk in holders} | awaiting_repair(record, stopped)
     if len(holders) < record.majority:
         rebuilt = [disk["version"] for disk in disks]
         yield f"stop {label}: version {newest} was seen, but the disks rebuild {rebuilt}"
@@ -44,6 +45,21 @@ def on_a_majority(record, label, disks):
         for version, digest in disk["digests"].items():
             if int(version) <= newest and record.digests.get(int(version), digest) != digest:
                 yield f"stop {label}: {disk['region']} rebuilds another version {version}"
+
+
+def awaiting_repair(record, now):
+    """The replicas whose disks the audit has spoiled, and that have not voted since."""
+    return {
+        f"r{life.region}"
+        for life in record.hubs
+        if life.disk in ("old", "empty", "flip") and life.t < now and life.region in record.replicas
+        if not any(
+            line["voting"] and life.t < line["t"] < now
+            for reader in record.readers
+            if reader.region == life.region
+            for line in reader.events["status"]
+        )
+    }
 
 
 def exactly_once(record, count):
