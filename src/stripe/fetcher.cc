@@ -31,17 +31,6 @@ std::uint64_t Owed(const Asked& asked) {
 Fetcher::Fetcher(const Context& context, Archive& archive)
     : context_(context), archive_(archive), peers_(context.regions()) {}
 
-void Fetcher::DropWrongPayloads() {
-  for (const auto& [name, each] : wanted_) {
-    const Archive::Entry* entry = archive_.Find(name);
-    if (entry != nullptr && entry->sealed && !archive_.Holds(each.payload)) {
-      context_.log.error("a payload of version {} has the wrong digest; fetching it again",
-                         each.id.version);
-      archive_.Drop(name);
-    }
-  }
-}
-
 void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
   if (wanted.empty() && wanted_.empty()) return;
   wanted_.clear();
@@ -56,6 +45,28 @@ void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
   // Those that failed most lately come last, or a few that can't help could take turns for ever.
   std::ranges::stable_sort(order, {}, [this](RegionId peer) { return peers_[peer].failed_at; });
   for (const RegionId peer : order) Ask(peer, wanted);
+}
+
+void Fetcher::DropWrongPayloads() {
+  std::erase_if(unverified_, [this](const auto& named) {
+    const auto& [name, fetched] = named;
+    if (DropIfWrong(fetched.payload)) {
+      for (const RegionId sender : fetched.senders) peers_[sender].failed_at = context_.now();
+    }
+    const Archive::Entry* entry = archive_.Find(name);
+    return entry == nullptr || entry->sealed;
+  });
+  for (const auto& [name, each] : wanted_) DropIfWrong(each.payload);
+}
+
+bool Fetcher::DropIfWrong(const proto::PayloadRef& payload) {
+  const Digest name = FromProto(payload.name());
+  const Archive::Entry* entry = archive_.Find(name);
+  if (entry == nullptr || !entry->sealed || archive_.Holds(payload)) return false;
+  context_.log.error("a payload of version {} has the wrong digest; fetching it again",
+                     entry->id.version);
+  archive_.Drop(name);
+  return true;
 }
 
 void Fetcher::Expire(Peer& peer) {
@@ -112,6 +123,8 @@ void Fetcher::OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, B
   const auto wanted = wanted_.find(id.name);
   if (wanted == wanted_.end()) return;
   archive_.Add(wanted->second.id, shard, std::move(bytes), Archive::Source::kVouched);
+  unverified_[id.name].payload = wanted->second.payload;
+  unverified_[id.name].senders.insert(from);
   for (Peer& peer : peers_) peer.asked.erase({id.name, shard});
   Peer& peer = peers_[from];
   // A peer sends the oldest version first. If it passes one over, that request may have been lost,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -34,10 +35,16 @@ class Fetcher {
     std::map<Digest, Instant> lacks_until;
     Instant answer_by;
     Instant rests_until;
-    Instant failed_at;        // When it last lacked a shard, or did not answer.
+    Instant failed_at;        // When it last lacked a shard, sent a wrong one or did not answer.
     double window_share = 0;  // Of the largest window. It grows with each answer.
   };
 
+  struct Unverified {
+    proto::PayloadRef payload;
+    std::set<RegionId> senders;
+  };
+
+  bool DropIfWrong(const proto::PayloadRef& payload);
   void Expire(Peer& peer);
   [[nodiscard]] bool Asked(const ShardName& shard) const;
   void Ask(RegionId region, const std::vector<WantedPayload>& wanted);
@@ -46,6 +53,7 @@ class Fetcher {
   const Context& context_;
   Archive& archive_;
   std::map<Digest, WantedPayload> wanted_;
+  std::map<Digest, Unverified> unverified_;
   std::vector<Peer> peers_;
 };
 

@@ -1,4 +1,4 @@
-// The archive and the applier on a real disk that is slow, or can't be reached for a while.
+// Payloads on a real disk that is slow, can't be reached for a while, or is sent wrong bytes.
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -34,18 +34,19 @@ class DiskTroubleTest : public testing::Test, Wan, Workers {
     jobs_.push_back(std::move(job));
     jobs_.push_back(std::move(done));
   }
-  void Send(RegionId /*to*/, std::string /*message*/) override {}
+  void Send(RegionId to, std::string /*message*/) override { asked_.push_back(to); }
   void Send(RegionId /*to*/, Parcel /*parcel*/) override {}
   void Cancel(std::uint64_t /*group*/) override {}
-  [[nodiscard]] LinkState link() const override { return {}; }
+  [[nodiscard]] LinkState link() const override { return {.bytes_per_s = 1e9}; }
 
   const Path root_ = Path(testing::TempDir()) / ("stripe-" + std::to_string(RandomNonce()));
   const std::unique_ptr<Store> store_ = *Store::Open(root_ / "data", root_ / "runtime", {});
   const Layout layout_ = *Layout::Of({{.name = "w", .shape = {1024}}});
   const PayloadId first_{{1, 1}, PayloadKind::kStep, 0, layout_.shards()};
-  const ClusterConfig config_;
+  const ClusterConfig config_{.regions = std::vector<RegionConfig>(3)};
+  std::vector<RegionId> asked_;
   Ledger ledger_;
-  Instant now_;
+  Instant now_ = Instant() + std::chrono::hours(1);
   spdlog::logger log_{"silent"};
   std::deque<std::function<void()>> jobs_;
   const Context context_{config_, 0, ledger_, *this, *this, log_, [this] { return now_; }, [] {}};
@@ -91,6 +92,25 @@ TEST_F(DiskTroubleTest, SlicesDoNotPileUpInMemoryBehindASlowDisk) {
   EXPECT_FALSE(archive_.failing());
   archive_.Add(step, 0, slice, Archive::Source::kOwner);
   EXPECT_NE(archive_.Find(step.name), nullptr);
+}
+
+TEST_F(DiskTroubleTest, AFetchedCheckpointWithTheWrongDigestIsFetchedFromAnotherPeer) {
+  const Blob right = MakeBlob(Bytes(8, std::byte{1}));
+  WantedPayload wanted{{{2, 2}, PayloadKind::kCheckpoint, 0, 1}};
+  *wanted.payload.mutable_name() = ToProto(wanted.id.name);
+  *wanted.payload.mutable_digest() = ToProto(DigestOfParts(std::vector{DigestOf(*right)}));
+  Fetcher fetcher(context_, archive_);
+  const auto fetch = [&](const Blob& answer) {
+    fetcher.Pursue({wanted});
+    fetcher.OnShard(asked_.back(), wanted.id, 0, answer);
+    fetcher.Pursue({});  // As when slices arrive meanwhile.
+    RunJobs();
+    fetcher.DropWrongPayloads();
+    return !chain_.Checkpoints().empty();
+  };
+  EXPECT_FALSE(fetch(MakeBlob(Bytes(8, std::byte{2}))));
+  EXPECT_TRUE(fetch(right));
+  EXPECT_EQ(asked_, (std::vector<RegionId>{1, 2}));
 }
 
 }  // namespace
