@@ -9,7 +9,7 @@ import numpy.typing as npt
 from headwater import _native
 from headwater.errors import HeadwaterError
 from headwater.settings import FilePath, find_settings
-from headwater.site import Site
+from headwater.site import Site, token_count
 
 
 class ArraySite(Site):
@@ -41,6 +41,7 @@ class ArraySite(Site):
     def step(self, tokens: int = 1) -> None:
         """May change the arrays. It never waits for the network."""
         with self._timed():
+            tokens = token_count(tokens)
             self._count_step(tokens)
             self._native.step(tokens, self._native.plan())
 

@@ -29,6 +29,9 @@ def find_settings(
     name: str | None,
     state: Mapping[str, object] | None,
 ) -> Settings:
+    for key, value in {"hub": hub, "name": name}.items():
+        if value is not None and not isinstance(value, str):
+            raise HeadwaterError(f"{key} is {value!r}; give a str")
     hub = hub or os.environ.get("HEADWATER_HUB")
     if not hub:
         raise HeadwaterError('no hub was given: pass hub="host:port", or set HEADWATER_HUB')

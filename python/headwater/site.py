@@ -2,13 +2,14 @@
 
 import atexit
 import logging
+import operator
 import os
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from types import TracebackType
-from typing import Self
+from typing import Self, SupportsIndex
 
 from headwater import _native
 from headwater.errors import HeadwaterError
@@ -17,6 +18,14 @@ from headwater.records import Progress, Receipt, Version
 from headwater.settings import Settings
 
 LONGEST_WAIT_S = 365 * 86_400
+
+
+def token_count(tokens: SupportsIndex) -> int:
+    """Takes NumPy's and torch's integers too, such as `attention_mask.sum()`."""
+    with suppress(TypeError):
+        if 0 <= (count := operator.index(tokens)) < 2**48:
+            return count
+    raise HeadwaterError(f"a step's tokens must be an integer from 0 to 2**48, not {tokens!r}")
 
 
 class Site:
@@ -137,8 +146,6 @@ class Site:
         """Brings the memory that the library reads up to date."""
 
     def _count_step(self, tokens: int) -> None:
-        if not isinstance(tokens, int) or not 0 <= tokens < 2**48:
-            raise HeadwaterError(f"a step's tokens must be an int from 0 to 2**48, not {tokens!r}")
         self._steps += 1
         (began, inside_before_s), now = self._last_step, time.monotonic()
         self._last_step = now, self._inside_s

@@ -15,6 +15,8 @@ constexpr Duration kWelcomeWithin = 10s;
 // The protocol has a few frames in flight at most, so more means that the hub has stopped reading.
 constexpr std::size_t kMaxQueuedFrames = 256;
 constexpr double kMaxSilenceS = 86'400;
+constexpr const char* kUnanswered =
+    "it hung up without an answer; check that this is its site_address, not its hub_address";
 
 // Ends at the timer's expiry or its cancellation alike.
 asio::awaitable<void> Wait(asio::steady_timer& timer, Duration duration) {
@@ -114,10 +116,10 @@ asio::awaitable<Error> HubLink::Serve(std::shared_ptr<Channel> channel) {
 
   proto::ToSite frame;
   Bytes body;
-  while (!connection->ended) {
+  for (bool answered = false; !connection->ended; answered = true) {
     const Status read = co_await connection->channel->Read(frame, body);
     if (!read.ok()) {
-      connection->End({ErrorCode::kUnavailable, read.error().message});
+      connection->End({ErrorCode::kUnavailable, answered ? read.error().message : kUnanswered});
     } else if (const Status taken = OnFrame(*connection, frame, body); !taken.ok()) {
       connection->End(taken.error());
     }

@@ -27,7 +27,7 @@ struct HostPort {
 
 Result<HostPort> Split(const std::string& address) {
   const std::size_t colon = address.rfind(':');
-  if (colon != std::string::npos && colon > 0) {
+  if (colon != std::string::npos && colon > 0 && address.find('/') == std::string::npos) {
     HostPort parts{address.substr(0, colon), address.substr(colon + 1)};
     if (parts.host.starts_with('[') && parts.host.ends_with(']')) {
       parts.host = parts.host.substr(1, parts.host.size() - 2);

@@ -4,6 +4,7 @@ import logging
 import signal
 import threading
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import headwater
@@ -100,6 +101,29 @@ def test_ctrl_c_ends_the_wait_for_a_hub(run):
     assert "KeyboardInterrupt" in process.communicate(timeout=PATIENCE_S)[1]
 
 
+def test_dialing_the_port_that_is_for_hubs_is_explained(run):
+    regions = tomllib.loads((run.folder / "cluster.toml").read_text())["region"]
+    script = (
+        "import headwater, numpy, sys; headwater.ArraySite({'w': numpy.ones(1, 'f')}, sys.argv[1])"
+    )
+    process = run.python("-c", script, regions[0]["hub_address"])
+    watchdog = threading.Timer(PATIENCE_S, process.kill)
+    watchdog.start()
+    explained = any("its site_address, not its hub_address" in line for line in process.stderr)
+    watchdog.cancel()
+    process.kill()
+    process.communicate()
+    assert explained
+
+
+def test_quick_versions_do_not_flood_the_log(run):
+    began = time.monotonic()
+    site = run.join(ArraySite, {"w": filled(0)})
+    step_until(lambda: site.version.number >= 20, site.step)
+    lines = (run.folder / "up.log").read_text().count("north info: version ")
+    assert 1 <= lines <= 1 + (time.monotonic() - began) / 3
+
+
 def test_a_wait_for_the_hub_releases_the_gil_and_is_logged(tmp_path, caplog):
     caplog.set_level(logging.INFO, "headwater")
     run = LocalRun(tmp_path / "run")
@@ -161,6 +185,9 @@ def test_a_credential_of_another_run_is_refused(run, tmp_path):
         ({"w": filled(0)}, {"buffers": ["v"]}, "not among the arrays"),
         ({"w": filled(0)}, {"credentials": "missing.pem"}, "no credential at missing.pem"),
         ({"w": filled(0)}, {"hub": "127.0.0.1"}, "host:port"),
+        ({"w": filled(0)}, {"hub": "tcp://127.0.0.1:1"}, "host:port"),
+        ({"w": filled(0)}, {"hub": 7401}, "hub is 7401; give a str"),
+        ({"w": filled(0)}, {"name": 3}, "name is 3; give a str"),
         ({"w": filled(0)}, {"state": {"version": 1}}, "state_dict"),
     ],
 )

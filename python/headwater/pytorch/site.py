@@ -19,7 +19,7 @@ from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.tensors import shared_tensors
 from headwater.records import Plan
 from headwater.settings import FilePath, Settings, find_settings
-from headwater.site import Site
+from headwater.site import Site, token_count
 
 
 class TorchSite(Site):
@@ -79,9 +79,10 @@ class TorchSite(Site):
 
     def _after_update(self, *_: object) -> None:
         with self._timed():
-            self._count_step(self.tokens_per_step)
+            tokens = token_count(self.tokens_per_step)
+            self._count_step(tokens)
             plan = self._ranks.agree(Plan(*self._native.plan()))
-            step = partial(self._native.step, self.tokens_per_step, plan)
+            step = partial(self._native.step, tokens, plan)
             if not plan.touches:
                 step()
                 return
@@ -146,6 +147,8 @@ def join(
         raise HeadwaterError(f"model is a {type(model).__name__}; give a torch.nn.Module")
     optimizers = optimizer if isinstance(optimizer, list | tuple) else [optimizer]
     unwrapped = [_innermost(each) for each in optimizers]
+    _check_trained(model, unwrapped)
+    tokens_per_step = token_count(tokens_per_step)
     settings = find_settings(hub, credentials, name, state)
     ranks = Ranks(group)
     settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
@@ -161,6 +164,17 @@ def _innermost(optimizer: object) -> Optimizer:
     if not isinstance(optimizer, Optimizer):
         raise HeadwaterError(f"optimizer is a {type(optimizer).__name__}; give a torch optimizer")
     return optimizer
+
+
+def _check_trained(model: nn.Module, optimizers: Sequence[Optimizer]) -> None:
+    """Or the site would send empty updates, and dilute the others' work without a word."""
+    groups = [group for optimizer in optimizers for group in optimizer.param_groups]
+    stepped = {id(parameter) for group in groups for parameter in group["params"]}
+    if stepped.isdisjoint(map(id, model.parameters())):
+        raise HeadwaterError(
+            "the optimizer holds none of this model's parameters; make it from "
+            "model.parameters() after the model is copied or sharded"
+        )
 
 
 def _clear_broken_state(optimizers: Sequence[Optimizer]) -> None:

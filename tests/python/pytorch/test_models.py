@@ -238,3 +238,18 @@ def test_a_parameter_that_moves_after_joining_is_named(run):
 def test_a_model_that_cannot_be_shared_is_named(tmp_path, make, complaint):
     with pytest.raises(headwater.HeadwaterError, match=complaint):
         Loop(LocalRun(tmp_path / "run"), make())
+
+
+def test_an_optimizer_of_another_model_is_named():
+    for optimizer in (torch.optim.SGD(nn.Linear(8, 8).parameters()), []):
+        with pytest.raises(headwater.HeadwaterError, match="none of this model's parameters"):
+            headwater.join(nn.Linear(8, 8), optimizer)
+
+
+def test_tokens_may_be_any_kind_of_integer(run):
+    with pytest.raises(headwater.HeadwaterError, match="must be an integer"):
+        Loop(run, nn.Linear(8, 8), tokens_per_step=1.5)
+    loop = Loop(run, nn.Linear(8, 8))
+    loop.site.tokens_per_step = torch.ones(1009, dtype=torch.bool).sum()
+    step_until(lambda: loop.site.progress.tokens > 0, loop.step)
+    assert loop.site.progress.tokens % 1009 == 0
