@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReportEvery = 400ms;
 constexpr Duration kAskLasts = 1s;
+// A small model on fast links makes ten versions a second. The ledger has them all.
+constexpr Duration kLogVersionEvery = 3s;
 // A hub further behind than this needs its link for catching up.
 constexpr std::uint64_t kMostVersionsBehind = 2;
 
@@ -190,7 +192,8 @@ void Node::OnAgenda(const proto::Agenda& agenda) {
 void Node::OnApplied() {
   const Version& version = applier_.applied().value();
   applied_at_ = context_.now();
-  if (version.number == context_.ledger.version()) {
+  if (version.number == context_.ledger.version() && applied_at_ >= log_version_at_) {
+    log_version_at_ = applied_at_ + kLogVersionEvery;
     const proto::Manifest manifest = context_.ledger.at(context_.ledger.IndexOf(version.number));
     context_.log.info("version {} {}: {:.1f} steps, drift {:.2g} of a peak of {:.2g}",
                       version.number, version.digest.Hex(), manifest.steps(),

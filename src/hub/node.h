@@ -90,6 +90,7 @@ class Node : private AgreementHost {
   bool serving_ = false;
   bool current_ = false;
   Instant applied_at_;
+  Instant log_version_at_;
 
   std::optional<RegionId> leader_;
   std::string reported_news_;
