@@ -75,6 +75,24 @@ seed, on a machine that other jobs loaded 2 to 7 times over. Starved runs traine
 | The rule with a warm-up and beta = 0.7, which is the default | 3.5M | 2.202 |
 
 With the design's rule, twelve sites did worse than one. The guess that a faster link could only help was
-wrong. DDP's best setting is at the edge of its sweep, so the true gap may be larger. Why the gap is so wide
-is not known. The likely cause, untested, is that AdamW on 512 tokens takes steps that are mostly noise, and
-that the outer rule's gain makes up for only part of what averaging them removes.
+wrong. DDP's best setting is at the edge of its sweep, so the true gap may be larger.
+
+To find where the gap comes from, we ran the same 12 sites in one process in virtual time, with no codec
+(one seed; a throwaway script):
+
+| In virtual time | Adam's beta1 | Inner rate | Loss |
+|---|---|---|---|
+| The product's rule and delays | 0.9 | 0.004 | 2.187 |
+| All 12 averaged every 2 steps, with no delay | 0.9 | 0.004 / 0.012 | 2.086 / 1.985 |
+| Outer gain 3.5 in place of 1.6 | 0.9 | 0.004 | 2.402 |
+| Outer gain 1.2 | 0.9 | 0.008 | 2.113 |
+| The product's rule and delays | 0.6 | 0.006 / 0.012 | 1.966 / 1.973 |
+| The product's rule and delays | 0.3 | 0.008 | 2.075 |
+| One site alone | 0.6 | 0.004 | 2.233 |
+| DDP, 96 rows | 0.6 | 0.008 | 1.653 |
+
+The first row matches the real run, so no bug or codec is to blame. The second shows that a perfect network
+would close only a quarter to a half of the gap to DDP on the same batch. The rest is the price of averaging
+after AdamW has normalized a noisy 512-token gradient, where DDP averages before. We guessed that a higher
+outer gain would make up for it, and it made things worse. A lower beta1 looked like a fix for stale
+momentum, but it helps DDP too. Sites with real batches have far less noise, which is untested here.

@@ -45,6 +45,19 @@ only once every owner holds them, so a bad link can't stall the others twice.
 `scenarios/pace.toml`, on a busy machine: a period of 11.7 s at 4 bits (bound 9.4 s) and 2.7 s at
 1 bit (bound 2.3 s). The difference is mostly TLS, TCP and IP headers, ACKs and the pacer's margin.
 
+With and without the overlap, at 1.2 bits (`--set promises.max_staleness=2` turns it off): 3.2 s against
+3.9 s, where the bound is 2.7 s. Median freshness was about the same, 6.7 s against 6.4 s, so the overlap
+buys a fifth more versions and not fresher ones.
+
+## Using slices before they are chosen
+
+Streaming has a second use. A shard's slice reaches every hub, on average, half a period and a commit
+before its version is chosen. Staggered fragments would turn that into earlier versions, at the price
+of several ledger entries a pass, receipts that name several deltas, and a staleness bound counted in
+passes. But the model that sites train from is only a prediction anyway, so a hub can put the slice into
+that at once and leave versions whole. In the study this gained 0.06 of loss, and four fragments 0.007
+more ([update rule](update-rule.md)). We built the preview and not the fragments.
+
 ## What went wrong
 
 - The first plan was dealt when only the leader had loaded version 0, and hysteresis kept it until
@@ -55,3 +68,8 @@ only once every owner holds them, so a bad link can't stall the others twice.
   it. The beat now slows by the share of hubs that are catching up.
 - Catch-up chose the cheapest checkpoint again every half second. With frequent checkpoints the newest
   always looked cheapest, and a 0.2 MB fetch took 29 s. It now finishes the one that it began.
+- A rebase first kept a small part of the region's drift, as the starting design said. The outside
+  checker found those bytes in the model under a verdict of "refused". It now keeps nothing.
+- A hub that no cut waited for never reached its moment to seal, and a slow region's deltas were all one
+  version too stale. Neither breaks safety, and both lose all of a region's work. Such a hub now seals
+  whenever it can, and a cut waits when it is the last that could hold a region's work.
