@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
-#include "base/median.h"
+#include "global/manifests.h"
 #include "global/update_rule.h"
 
 namespace headwater {
@@ -271,70 +271,23 @@ std::optional<proto::Manifest> Coordinator::NextManifest() {
     manifest = first_.Ready(roster_).value_or(proto::Manifest());
   } else if (!cuts_.empty() && !cuts_.front().cut().proposed()) {
     if (auto step = cuts_.front().Stored(roster_)) {
-      manifest = StepManifest(cuts_.front(), std::move(*step));
+      manifest = StepManifest(cuts_.front(), std::move(*step), drift_);
       drift_ = manifest.drift();
       cuts_.front().MarkProposed();
     }
   }
-  AddRefusalsAndGrants(manifest);
-  if (!manifest.has_payload() && manifest.judgements().empty() && manifest.grants().empty()) {
-    return std::nullopt;
-  }
-  return manifest;
-}
-
-proto::Manifest Coordinator::StepManifest(const OpenCut& cut, proto::PayloadRef step) const {
-  proto::Manifest manifest;
-  *manifest.mutable_payload() = std::move(step);
-  manifest.set_version(cut.cut().version());
-  std::vector<double> steps;
-  std::vector<double> drifts;
-  for (const proto::DeltaHeader& delta : cut.deltas()) {
-    const float share = cut.cut().shares(manifest.judgements_size());
-    proto::Judgement& judgement = *manifest.add_judgements();
-    *judgement.mutable_delta() = delta.id();
-    judgement.set_applied(true);
-    judgement.set_base(delta.base());
-    judgement.set_tokens(delta.tokens());
-    judgement.set_share(share);
-
-    steps.push_back(delta.steps());
-    drifts.push_back(delta.drift());
-  }
-  manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
-  *manifest.mutable_rule() = cut.cut().rule();
-  *manifest.mutable_drift() = FollowDrift(drift_, LowerMedian(drifts), LowerMedian(steps));
-  return manifest;
-}
-
-void Coordinator::AddRefusalsAndGrants(proto::Manifest& manifest) const {
   for (const RegionId region : roster_.live_regions()) {
-    const proto::Report& report = roster_.report(region);
-    const RegionStanding standing = ledger_.standing(region);
     // Verdicts go in order of sequence, so these wait for the region's deltas that are in cuts.
     if (std::ranges::any_of(cuts_, [region](const auto& cut) { return cut.HasDeltaOf(region); })) {
       continue;
     }
-    // Naming the incarnation makes a dead process's delayed request fail.
-    if (report.nonce() != standing.nonce &&
-        report.wants_incarnation() == standing.incarnation + 1) {
-      proto::Grant& grant = *manifest.add_grants();
-      grant.set_region(region);
-      grant.set_incarnation(report.wants_incarnation());
-      grant.set_nonce(report.nonce());
-    }
-    DeltaId next{region, standing.incarnation, standing.judged + 1};
-    for (const proto::DeltaHeader& delta : report.deltas()) {
-      const bool stale =
-          TooStale(delta.base(), ledger_.version().value_or(0), config_.max_staleness);
-      if (FromProto(delta.id()) != next || !(stale || delta.withdrawn())) continue;
-      proto::Judgement& judgement = *manifest.add_judgements();
-      *judgement.mutable_delta() = delta.id();
-      judgement.set_base(delta.base());
-      judgement.set_tokens(delta.tokens());
-      ++next.sequence;
-    }
+    AddRefusals(region, roster_.report(region), ledger_, config_.max_staleness, manifest);
+    AddGrant(region, roster_.report(region), ledger_, manifest);
   }
+  if (!manifest.has_payload() && manifest.judgements().empty() && manifest.grants().empty()) {
+    return std::nullopt;
+  }
+  return manifest;
 }
 
 proto::Agenda Coordinator::MakeAgenda(Instant now) const {

@@ -64,8 +64,6 @@ class Coordinator {
   void Cut(std::vector<proto::DeltaHeader> deltas, Instant now);
 
   std::optional<proto::Manifest> NextManifest();
-  [[nodiscard]] proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step) const;
-  void AddRefusalsAndGrants(proto::Manifest& manifest) const;
 
   [[nodiscard]] proto::Agenda MakeAgenda(Instant now) const;
   void SendAgendas(Instant now);

@@ -1,0 +1,62 @@
+#include "global/manifests.h"
+
+#include "base/convert.h"
+#include "base/median.h"
+#include "global/beat.h"
+#include "global/update_rule.h"
+
+namespace headwater {
+
+proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
+                             const proto::Drift& drift) {
+  proto::Manifest manifest;
+  *manifest.mutable_payload() = std::move(step);
+  manifest.set_version(cut.cut().version());
+  std::vector<double> steps;
+  std::vector<double> drifts;
+  for (const proto::DeltaHeader& delta : cut.deltas()) {
+    const float share = cut.cut().shares(manifest.judgements_size());
+    proto::Judgement& judgement = *manifest.add_judgements();
+    *judgement.mutable_delta() = delta.id();
+    judgement.set_applied(true);
+    judgement.set_base(delta.base());
+    judgement.set_tokens(delta.tokens());
+    judgement.set_share(share);
+
+    steps.push_back(delta.steps());
+    drifts.push_back(delta.drift());
+  }
+  manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
+  *manifest.mutable_rule() = cut.cut().rule();
+  *manifest.mutable_drift() = FollowDrift(drift, LowerMedian(drifts), LowerMedian(steps));
+  return manifest;
+}
+
+void AddRefusals(RegionId region, const proto::Report& report, const Ledger& ledger,
+                 std::uint64_t max_staleness, proto::Manifest& manifest) {
+  const RegionStanding standing = ledger.standing(region);
+  DeltaId next{region, standing.incarnation, standing.judged + 1};
+  for (const proto::DeltaHeader& delta : report.deltas()) {
+    const bool stale = TooStale(delta.base(), ledger.version().value_or(0), max_staleness);
+    if (FromProto(delta.id()) != next || !(stale || delta.withdrawn())) continue;
+    proto::Judgement& judgement = *manifest.add_judgements();
+    *judgement.mutable_delta() = delta.id();
+    judgement.set_base(delta.base());
+    judgement.set_tokens(delta.tokens());
+    ++next.sequence;
+  }
+}
+
+void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger,
+              proto::Manifest& manifest) {
+  const RegionStanding standing = ledger.standing(region);
+  // Naming the incarnation makes a dead process's delayed request fail.
+  if (report.nonce() != standing.nonce && report.wants_incarnation() == standing.incarnation + 1) {
+    proto::Grant& grant = *manifest.add_grants();
+    grant.set_region(region);
+    grant.set_incarnation(report.wants_incarnation());
+    grant.set_nonce(report.nonce());
+  }
+}
+
+}  // namespace headwater

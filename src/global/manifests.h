@@ -1,0 +1,22 @@
+// What the leader writes into a manifest.
+#pragma once
+
+#include <cstdint>
+
+#include "global/ledger.h"
+#include "global/open_cut.h"
+
+namespace headwater {
+
+// Makes the cut's version. `drift` is that of the version before.
+proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step, const proto::Drift& drift);
+
+// Refuses the region's next deltas, for as long as they are stale or withdrawn.
+void AddRefusals(RegionId region, const proto::Report& report, const Ledger& ledger,
+                 std::uint64_t max_staleness, proto::Manifest& manifest);
+
+// Grants the reporting process its incarnation, if it asks for the next one.
+void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger,
+              proto::Manifest& manifest);
+
+}  // namespace headwater
