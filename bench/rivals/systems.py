@@ -23,7 +23,7 @@ class System:
 _TORCHFT = {"bits": 8, "timeout_s": 30, "quorum_timeout_s": 60, "join_timeout_s": 20}
 _DILOCO = _TORCHFT | {"rate": 0.0014, "alpha": 0, "outer_rate": 1.0, "momentum": 0.6}
 # Everyone waits while a site fetches the model, so going on without failed sites is faster.
-_SHRINKING = {"timeout_s": 12, "quorum_timeout_s": 30, "join_timeout_s": 10, "rejoin": False}
+_SHRINKING = {"timeout_s": 12, "quorum_timeout_s": 300, "join_timeout_s": 10, "rejoin": False}
 
 SYSTEMS = {
     "headwater": System(

@@ -76,12 +76,17 @@ class NarrowGloo(ProcessGroupGloo):
 class Transport(HTTPTransport):
     """Gives its region's address, since all regions share one host name."""
 
-    def __init__(self, host: str, timeout: timedelta) -> None:
-        self._host = host
+    def __init__(self, host: str, timeout: timedelta, rejoin: bool) -> None:
+        self._host, self._rejoin = host, rejoin
         super().__init__(timeout, num_chunks=0)
 
     def address(self) -> str:
         return super().address().replace(f"//{socket.gethostname()}:", f"//{self._host}:")
+
+    def recv_checkpoint(self, **source: object) -> object:
+        if not self._rejoin:
+            os._exit(1)  # A site that fell behind leaves, and the rest go on.
+        return super().recv_checkpoint(**source)
 
 
 def make_manager(job: Job, site: int, store: TCPStore) -> Manager:
@@ -91,7 +96,7 @@ def make_manager(job: Job, site: int, store: TCPStore) -> Manager:
         NarrowGloo(job.settings["bits"], timeout),
         load_state_dict=None,
         state_dict=None,
-        min_replica_size=len(job.step_ms) // 2 + 1,
+        min_replica_size=1,
         use_async_quorum=False,
         timeout=timeout,
         quorum_timeout=timedelta(seconds=job.settings["quorum_timeout_s"]),
@@ -103,7 +108,7 @@ def make_manager(job: Job, site: int, store: TCPStore) -> Manager:
         replica_id=f"site{site:03}",  # Ranks follow these names, so a region's are adjacent.
         hostname=host,
         heartbeat_interval=timedelta(seconds=1),  # Ten a second would take much of a thin link.
-        checkpoint_transport=Transport(host, timeout),
+        checkpoint_transport=Transport(host, timeout, job.settings.get("rejoin", True)),
         init_sync=False,
         quorum_retries=100,
     )
@@ -170,7 +175,7 @@ def diloco_steps(learner: Learner, job: Job, manager: Manager) -> Callable[[], N
 def serve_lighthouse(job: Job) -> None:
     _server = LighthouseServer(
         bind=f"{job.addresses[-1]}:{LIGHTHOUSE_PORT}",
-        min_replicas=len(job.step_ms) // 2 + 1,
+        min_replicas=1,
         join_timeout_ms=1000 * job.settings["join_timeout_s"],
         quorum_tick_ms=20,
         heartbeat_timeout_ms=5000,
