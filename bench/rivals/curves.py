@@ -11,7 +11,7 @@ from systems import SYSTEMS
 
 Run = dict[str, Any]
 
-FIRST_LOSS = 5.0  # Of the untrained model, to within 0.03.
+FIRST_LOSS = 5.0  # Of the untrained model, to within 0.1.
 MARKS = {"earlier": 0.4, "target": 0.8, "later": 0.95}  # Shares of the best other system's run.
 
 

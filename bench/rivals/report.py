@@ -23,7 +23,7 @@ def seconds(run: Run, target: float) -> str:
     time_s = time_to(run, target)
     if math.isfinite(time_s):
         return f"{time_s:.0f}"
-    return "never" if run.get("stalled_s") else f">{run['duration_s']}"
+    return "never" if run.get("stalled_s") else f">{run['duration_s']:.0f}"
 
 
 def ratio(ours: list[Run], theirs: list[Run], target: float) -> str:
@@ -37,7 +37,7 @@ def print_table(groups: dict[str, list[Run]]) -> None:
     targets = {mark: target_loss(groups, share) for mark, share in MARKS.items()}
     at_s = MARKS["target"] * CONDITIONS[groups["headwater"][0]["condition"]]
     heads = ["System", f"Seconds to {targets['target']:.3f}, by seed", "Ratio"]
-    heads += [f"At {targets[mark]:.3f}" for mark in ("earlier", "later")]
+    heads += [f"Ratio at {targets[mark]:.3f}" for mark in ("earlier", "later")]
     heads += [f"Loss at {at_s:.0f} s", "Busy"]
     print("|", " | ".join(heads), "|\n" + "|---" * len(heads) + "|")
     for name, runs in groups.items():
@@ -46,7 +46,8 @@ def print_table(groups: dict[str, list[Run]]) -> None:
             cells.append(
                 "" if name == "headwater" else ratio(groups["headwater"], runs, targets[mark])
             )
-        cells.append(f"{median(loss_at(run, at_s) for run in runs):.3f}")
+        loss = median(loss_at(run, at_s) for run in runs)
+        cells.append(f"{loss:.3f}" if runs[0]["loss"] and runs[0]["loss"][0][0] < at_s else "")
         cells.append(f"{median(run.get('busy', 1) for run in runs):.2f}")
         print("|", " | ".join(cells), "|")
 
