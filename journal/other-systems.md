@@ -80,12 +80,17 @@ Six fragments lose in real runs, where a ring's 30 hops and the quorum come six 
 paper's `alpha` of 0.5 to win, and 0 did. Ranks of a region are adjacent in every run; any other order
 only sends more over the links, so we didn't sweep it.
 
-With faults, in real runs of 330 s:
+With faults, in real runs:
 
-| Failed sites | Timeout | Loss at 320 s | What happened |
+| Failed sites | Timeout | Loss at 320 s, by seed | What happened |
 |---|---|---|---|
-| Restart and fetch the model | 150 s | 2.726 | No commit after 110 s, when a kill and then the partition each cost a timeout |
-| **Stay out** | **12 s** | **2.446** | About 15 s lost at a kill, and 40 s at the partition. At 293 s only some ranks committed, and the others had to fetch the model |
+| Restart and fetch the model | 150 s | 2.726 | No commit after 110 s, when a kill and the partition came close together |
+| Stay out, as does any that waits 30 s for a quorum | 12 s | 2.698, 2.441, 2.497 | In one seed gloo hung while connecting, the others gave up, and the run never went on. In another, only some ranks made a commit, and the rest couldn't fetch it in time |
+| **Stay out, as does any that misses a commit** | **12 s** | **2.480, 2.579, 2.497** | Always goes on, but ends with 4 to 7 sites |
+| The same | 20 s | 2.468, 2.616, 2.582 | |
+
+Blocking DiLoCo under the same rule gave 2.708, 2.854 and 2.889 with a timeout of 12 s, and 2.743, 2.627 and 2.949 with 25 s.
+Neither is near the target. None of these rules is good, since a ring that breaks lets some ranks commit and not others.
 
 ### Blocking DiLoCo, 8 bits
 
@@ -107,7 +112,7 @@ We took the middle of the last two.
 | 4 | 45 | 0.001 | 2.604, and no better by 320 s |
 | **4**, with faults | 45 | 0.0014 | 2.627, and 2.571 at 294 s |
 
-It had the least tuning, since it can't be the best: each site sends its own copy, so a round needs twice the
+Without faults we use a period of 90 s. It had the least tuning, since it can't be the best: each site sends its own copy, so a round needs twice the
 ring's bytes, and it has no outer optimizer.
 
 ### Our stand-ins
@@ -121,7 +126,7 @@ ring's bytes, and it has no outer optimizer.
 | 1 bit | 60 | 1 | 0.002 | 1.0 | 0.6 | 2.387 |
 | 1.5 bits | 60 | 4 | 0.0014 | 1.0 | 0.6 | 2.385 |
 | 1.5 bits | 60 | 1 | 0.0014 | 1.0 | 0.6 | 2.375 |
-| 1.9 bits | 72 | 1 | 0.0014 | 1.0 | 0.6 | 2.366 |
+| **1.9 bits** | **72** | **1** | **0.0014** | **1.0** | **0.6** | **2.366** |
 | fp16 | 120 | 4 | 0.002 | 1.0 | 0.3 | 2.428 at 600 s |
 | fp16 | 240 | 4 | 0.002 | 1.0 | 0.3 | 2.345 at 600 s |
 | fp16 | 480 | 4 | 0.002 | 1.0 | 0.3 | 2.341 at 600 s |
@@ -129,7 +134,7 @@ ring's bytes, and it has no outer optimizer.
 | fp16 | 240 | 2 | 0.002 | 0.85 | 0.5 | 2.349 at 600 s |
 | fp16 | 240 | 2 | 0.002 | 1.1 | 0.1 | 2.344 at 600 s |
 
-The virtual clock flatters these: at 1.5 bits a real exchange took 19 s, where it charges 15.
+For fp16 we took a period of 320, on the flat part. The virtual clock flatters these: at 1.5 bits a real exchange took 19 s, where it charges 15.
 
 ### The limit, and Headwater
 
@@ -138,3 +143,13 @@ uses 0.002, which is the fastest to the target.
 
 Only the inner rate was tuned for Headwater, since the rest are its defaults. Rates of 0.001, 0.002 and 0.004 gave
 2.303, 2.302 and 2.321 at 240 s in real runs, so it uses 0.0014, as torchft does.
+
+## What the comparison found in Headwater
+
+- A first step of 21 s was taken for the sites' usual step, so rounds and versions were far too long for 72 s. That is fixed.
+- With 4 bits and the first outer rule, a starved run was at 2.33 after 320 s, level with torchft. At 1.2 bits it reached
+  2.30 at 240 s. With the final rule, rounds of two steps and fewer shards, it reaches 2.20 there.
+- The remaining gap is in the update rule. On links 1,400 times faster the time to a loss of 2.374 falls only from 152 s to 127 s,
+  where the limit needs 59 s.
+
+torchft with gradients at every step, on the fast links, was not swept. It uses the limit's rate.
