@@ -86,7 +86,14 @@ const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
 std::uint64_t Coordinator::PeriodsToWaitFor(RegionId region) const {
   const proto::Report& report = roster_.report(region);
   const proto::DeltaHeader* delta = NextDelta(region);
-  if (roster_.overwhelmed(region) || (delta == nullptr && !report.has_open_base())) return 0;
+  if (roster_.overwhelmed(region)) return 0;
+  // A hub that lags would be rebased onto a version that is already too old, again and again.
+  if (refused_.contains(region) &&
+      next_version() > waited_for_refused_at_ + config_.max_staleness &&
+      std::ranges::count(far_behind_, region) == 0) {
+    return config_.max_staleness;
+  }
+  if (delta == nullptr && !report.has_open_base()) return 0;
   const std::uint64_t base = delta != nullptr ? delta->base() : report.open_base();
   if (TooStale(base, next_version() - 1, config_.max_staleness)) return 0;
   // A hub that is catching up has no slack: its next delta begins on an old version too.
@@ -218,6 +225,7 @@ void Coordinator::CutIfDue(Instant now) {
   bool complete = true;
   bool on_time = false;
   double wait_s = 0;
+  bool for_refused = false;
   for (const RegionId region : roster_.live_regions()) {
     const proto::DeltaHeader* delta = NextDelta(region);
     if (delta != nullptr && (roster_.prompt(region) || AllOwnersHold(delta->id()))) {
@@ -225,7 +233,13 @@ void Coordinator::CutIfDue(Instant now) {
       on_time = on_time || (roster_.prompt(region) && delta->aimed_version() >= next_version());
     } else if (const std::uint64_t periods = PeriodsToWaitFor(region); periods > 0) {
       complete = false;
-      wait_s = std::max(wait_s, static_cast<double>(periods) * cut_expected_s_);
+      // Its link has to take in steps and send a delta.
+      const double own_s =
+          2 * roster_.delta_bytes() / std::max(1.0F, roster_.report(region).bytes_per_s());
+      const double period_s =
+          refused_.contains(region) ? std::max(cut_expected_s_, own_s) : cut_expected_s_;
+      wait_s = std::max(wait_s, static_cast<double>(periods) * period_s);
+      for_refused = for_refused || (refused_.contains(region) && periods > 1);
     } else if (roster_.prompt(region) ? roster_.report(region).working()
                                       : next_version() == 1 && !roster_.report(region).current()) {
       complete = false;
@@ -238,6 +252,11 @@ void Coordinator::CutIfDue(Instant now) {
   // A delta that missed the last cut doesn't hurry the others, whose beat is yet to come.
   if (!cut_by_ && (on_time || (cuts_.empty() && now >= seal_at_))) cut_by_ = now + grace();
   if (!complete && (!cut_by_ || now < *cut_by_ + FromSeconds(wait_s))) return;
+  // That was in vain, so the next few cuts go ahead without it.
+  if (for_refused) {
+    waited_for_refused_at_ = next_version();
+    refused_.clear();
+  }
   Cut(std::move(deltas), now);
 }
 
@@ -246,7 +265,10 @@ void Coordinator::Cut(std::vector<proto::DeltaHeader> deltas, Instant now) {
   cut.set_serial(++last_serial_);
   cut.set_version(next_version());
   cut.set_bits(bits_);
-  for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
+  for (const proto::DeltaHeader& delta : deltas) {
+    *cut.add_deltas() = delta.id();
+    refused_.erase(delta.id().region());
+  }
   const std::vector<float> shares = Shares(deltas, cut.version());
   cut.mutable_shares()->Add(shares.begin(), shares.end());
   const double earlier_steps = ledger_.ProgressAt(ledger_.version().value_or(0)).steps;
@@ -281,7 +303,9 @@ std::optional<proto::Manifest> Coordinator::NextManifest() {
     if (std::ranges::any_of(cuts_, [region](const auto& cut) { return cut.HasDeltaOf(region); })) {
       continue;
     }
+    const int judged = manifest.judgements_size();
     AddRefusals(region, roster_.report(region), ledger_, config_.max_staleness, manifest);
+    if (manifest.judgements_size() > judged) refused_.insert(region);
     AddGrant(region, roster_.report(region), ledger_, manifest);
   }
   if (!manifest.has_payload() && manifest.judgements().empty() && manifest.grants().empty()) {

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -83,6 +84,8 @@ class Coordinator {
   std::vector<DeltaId> late_;
   std::size_t behind_ = 0;
   std::vector<RegionId> far_behind_;
+  std::set<RegionId> refused_;  // Regions whose last delta was refused.
+  std::uint64_t waited_for_refused_at_ = 0;
   proto::Drift drift_;
 
   std::optional<Instant> beat_at_;  // About when the last cut's deltas were sealed.
