@@ -14,6 +14,8 @@ constexpr double kStretchBelow = 0.8;
 constexpr double kStretchPower = 3;
 constexpr double kMostStretch = 3;
 constexpr double kMostForThinLink = 2;
+// About what its round trips make a version take, however fast the links are.
+constexpr double kRoundTripsS = 0.75;
 constexpr double kThinLinkMargin = 1.1;
 // New steps take over half of a link at full pace. The more work is missing while hubs catch up,
 // the more it pays to leave them room: one hub of eight doubles the period.
@@ -53,7 +55,8 @@ double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double ro
 }
 
 Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::Drift& drift) {
-  double period_s = std::min(kThinLinkMargin * pace.thinnest_s, kMostForThinLink * pace.fastest_s);
+  const double usual_s = std::max(pace.fastest_s, kRoundTripsS);
+  double period_s = std::min(kThinLinkMargin * pace.thinnest_s, kMostForThinLink * usual_s);
   if (config.beat == BeatKind::kFixed) period_s = std::max(period_s, ToSeconds(config.beat_period));
   if (config.beat == BeatKind::kAdaptive && Stretch(drift) > 1) {
     period_s = std::max(period_s, Stretch(drift) * pace.fastest_s);
@@ -61,7 +64,7 @@ Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::
   if (pace.behind_share > 0) {
     const double slower = std::min(kMostForThinLink, 1 + kRoomToCatchUp * pace.behind_share);
     // A thin link gets as long again as new steps take on it, or it might never gain on them.
-    const double for_thinnest_s = std::min(2 * pace.thinnest_s, kMostStretch * pace.fastest_s);
+    const double for_thinnest_s = std::min(2 * pace.thinnest_s, kMostStretch * usual_s);
     period_s = std::max({period_s, slower * pace.links_s, for_thinnest_s});
   }
   return FromSeconds(period_s);

@@ -10,8 +10,10 @@ namespace {
 
 // What one peer may owe, in seconds of the link: enough for it alone to fill the link.
 constexpr double kWindowS = 0.8;
-// A peer that may be dead gets little until it has answered.
-constexpr double kFirstWindowShare = 0.125;
+// A peer whose answers wait longer than this is given less, or a slow one would hold on to the
+// oldest shards while fast ones idle.
+constexpr Duration kMostQueueing = std::chrono::milliseconds(600);
+constexpr double kRefillBelow = 0.75;
 constexpr double kLeastPatienceS = 3;
 // A busy peer gives a fetch this little of its link.
 constexpr double kSlowestShare = 0.05;
@@ -22,8 +24,9 @@ constexpr Duration kLackLasts = std::chrono::milliseconds(700);
 
 template <typename Asked>
 std::uint64_t Owed(const Asked& asked) {
-  return std::accumulate(asked.begin(), asked.end(), std::uint64_t{0},
-                         [](std::uint64_t sum, const auto& entry) { return sum + entry.second; });
+  return std::accumulate(
+      asked.begin(), asked.end(), std::uint64_t{0},
+      [](std::uint64_t sum, const auto& entry) { return sum + entry.second.bytes; });
 }
 
 }  // namespace
@@ -76,7 +79,8 @@ void Fetcher::Expire(Peer& peer) {
                 [this](const auto& entry) { return !wanted_.contains(entry.first.first); });
   if (peer.asked.empty() || now < peer.answer_by) return;
   peer.asked.clear();
-  peer.window_share = 0;
+  peer.window_bytes = 0;
+  peer.quickest = Duration::max();
   peer.rests_until = now + kRest;
   peer.failed_at = now;
 }
@@ -87,10 +91,9 @@ bool Fetcher::Asked(const ShardName& shard) const {
 
 void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
   Peer& peer = peers_[region];
-  const double window =
-      std::max(peer.window_share, kFirstWindowShare) * kWindowS * context_.wan.link().bytes_per_s;
+  const double window = peer.window_bytes;
   auto owed = static_cast<double>(Owed(peer.asked));
-  if (context_.now() < peer.rests_until || owed > window / 2) return;
+  if (context_.now() < peer.rests_until || owed > kRefillBelow * window) return;
   const bool was_idle = peer.asked.empty();
   for (const WantedPayload& each : wanted) {
     if (owed > window) break;
@@ -102,7 +105,7 @@ void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
       const bool present =
           entry != nullptr && shard < entry->present.size() && entry->present[shard];
       if (present || Asked({each.id.name, shard})) continue;
-      peer.asked[{each.id.name, shard}] = shard_bytes;
+      peer.asked[{each.id.name, shard}] = {shard_bytes, context_.now()};
       owed += static_cast<double>(shard_bytes);
       request.mutable_want_shards()->add_shards(shard);
     }
@@ -114,7 +117,8 @@ void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
 }
 
 Duration Fetcher::Patience(const Peer& peer) const {
-  const double bytes = peer.asked.empty() ? 0 : static_cast<double>(peer.asked.begin()->second);
+  const double bytes =
+      peer.asked.empty() ? 0 : static_cast<double>(peer.asked.begin()->second.bytes);
   const double shard_s = bytes / std::max(1.0, context_.wan.link().bytes_per_s);
   return FromSeconds(kLeastPatienceS + std::min(shard_s / kSlowestShare, kLongWaitS + 4 * shard_s));
 }
@@ -125,15 +129,26 @@ void Fetcher::OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, B
   archive_.Add(wanted->second.id, shard, std::move(bytes), Archive::Source::kVouched);
   unverified_[id.name].payload = wanted->second.payload;
   unverified_[id.name].senders.insert(from);
-  for (Peer& peer : peers_) peer.asked.erase({id.name, shard});
   Peer& peer = peers_[from];
+  if (const auto request = peer.asked.find({id.name, shard}); request != peer.asked.end()) {
+    Resize(peer, request->second);
+  }
+  for (Peer& each : peers_) each.asked.erase({id.name, shard});
   // A peer sends the oldest version first. If it passes one over, that request may have been lost,
   // and a stream of newer shards must not hide it.
   const bool passed_over = std::ranges::any_of(peer.asked, [&](const auto& entry) {
     return wanted_.at(entry.first.first).id.version < wanted->second.id.version;
   });
   if (!passed_over) peer.answer_by = context_.now() + Patience(peer);
-  peer.window_share = std::min(1.0, std::max(peer.window_share, kFirstWindowShare) * 1.25);
+}
+
+void Fetcher::Resize(Peer& peer, const Request& answered) const {
+  const Duration took = context_.now() - answered.at;
+  peer.quickest = std::min(peer.quickest, took);
+  const auto bytes = static_cast<double>(answered.bytes);
+  const double change = took - peer.quickest < kMostQueueing ? bytes : -bytes / 2;
+  peer.window_bytes =
+      std::clamp(peer.window_bytes + change, 0.0, kWindowS * context_.wan.link().bytes_per_s);
 }
 
 void Fetcher::OnLack(RegionId from, const proto::LackShards& lack) {

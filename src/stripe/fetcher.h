@@ -30,13 +30,19 @@ class Fetcher {
  private:
   using ShardName = std::pair<Digest, std::uint32_t>;
 
+  struct Request {
+    std::uint64_t bytes = 0;  // Likely.
+    Instant at;
+  };
+
   struct Peer {
-    std::map<ShardName, std::uint64_t> asked;  // With each one's likely size.
+    std::map<ShardName, Request> asked;
     std::map<Digest, Instant> lacks_until;
     Instant answer_by;
     Instant rests_until;
     Instant failed_at;        // When it last lacked a shard, sent a wrong one or did not answer.
-    double window_share = 0;  // Of the largest window. It grows with each answer.
+    double window_bytes = 0;  // How much it may owe, beyond one shard.
+    Duration quickest = Duration::max();  // Its quickest answer.
   };
 
   struct Unverified {
@@ -46,6 +52,7 @@ class Fetcher {
 
   bool DropIfWrong(const proto::PayloadRef& payload);
   void Expire(Peer& peer);
+  void Resize(Peer& peer, const Request& answered) const;
   [[nodiscard]] bool Asked(const ShardName& shard) const;
   void Ask(RegionId region, const std::vector<WantedPayload>& wanted);
   [[nodiscard]] Duration Patience(const Peer& peer) const;
