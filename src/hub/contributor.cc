@@ -165,9 +165,11 @@ bool Contributor::SealIsDue() const {
 
   // The version before is still on the links. Seal just in time to keep them busy.
   const LinkState link = context_.wan.link();
-  if (static_cast<double>(link.live_backlog_bytes) > kMostBacklogS * link.bytes_per_s) return false;
+  const double backlog_s = static_cast<double>(link.live_backlog_bytes) / link.bytes_per_s;
+  if (backlog_s > kMostBacklogS + sealing_s_) return false;
   const std::optional<double> remaining_s = combiner_.RemainingS(version - 1);
-  return remaining_s ? *remaining_s <= kSealAheadS : version - 1 <= agenda_.chosen_version();
+  return remaining_s ? *remaining_s <= kSealAheadS + sealing_s_
+                     : version - 1 <= agenda_.chosen_version();
 }
 
 void Contributor::Seal() {
@@ -175,8 +177,9 @@ void Contributor::Seal() {
   const std::uint64_t version = agenda_.next_version();
   context_.workers.Run(
       Queue::kModel, [this, version, bits = agenda_.bits()] { return maker_.Seal(version, bits); },
-      [this, version](std::optional<DeltaMaker::Sealed> sealed) {
+      [this, version, began = context_.now()](std::optional<DeltaMaker::Sealed> sealed) {
         sealing_ = false;
+        sealing_s_ = ToSeconds(context_.now() - began);
         if (!sealed) return;
         proto::DeltaHeader& header = Announce(sealed->work);
         header.set_aimed_version(version);

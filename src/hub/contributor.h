@@ -59,6 +59,7 @@ class Contributor {
   std::optional<std::uint64_t> open_base_;
   Instant working_until_;
   bool sealing_ = false;
+  double sealing_s_ = 0;  // What the last one took. The next begins that much sooner.
   bool watching_ = false;
   Instant watch_at_;
 
