@@ -6,7 +6,7 @@
 
 namespace headwater {
 
-// Takes in a version whose deltas moved the model by `drift` of its size in `steps` steps.
+// Takes in a version whose deltas moved a typical weight by `drift` in `steps` steps.
 proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps);
 
 struct Pace {

@@ -28,9 +28,9 @@ std::optional<DeltaMaker::Sealed> DeltaMaker::Seal(std::uint64_t version, double
       sealed.pieces[shard] = MakeBlob(Encode(WanCodec(layout, shard, bits), values));
     });
   });
-  const double drift = std::sqrt(std::reduce(squares.begin(), squares.end())) / model_.norm();
-  // Weights that start at zero have no size to compare with.
-  sealed.drift = drift < 1 ? drift : 0;
+  const auto values = static_cast<double>(std::max<std::uint64_t>(layout.parameter_values(), 1));
+  const double drift = std::sqrt(std::reduce(squares.begin(), squares.end()) / values);
+  sealed.drift = std::isfinite(drift) ? drift : 0;
   predictor_.AddDelta(sealed.work.sequence, sealed.work.base, sealed.pieces);
   return sealed;
 }

@@ -1,9 +1,7 @@
 #include "stripe/global_model.h"
 
 #include <algorithm>
-#include <cmath>
 #include <cstring>
-#include <numeric>
 
 #include "base/check.h"
 #include "base/digest.h"
@@ -35,15 +33,12 @@ void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers,
 template <typename Change>
 void GlobalModel::Become(std::uint64_t version, const Change& change) {
   std::vector<Digest> parts(layout_->shards());
-  std::vector<double> squares(layout_->shards());
   ParallelFor(ThreadsForPass(layout_->values()), layout_->shards(), [&](std::uint32_t shard) {
     const std::span<float> weights = layout_->shard(shard).Of(weights_);
     change(shard, weights, layout_->shard(shard).Of(momentum_));
     parts[shard] = DigestOf(std::as_bytes(weights));
-    if (!layout_->holds_buffers(shard)) squares[shard] = SumOfSquares(weights);
   });
   version_ = {version, DigestOfParts(parts)};
-  norm_ = std::sqrt(std::reduce(squares.begin(), squares.end()));
 }
 
 Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,

@@ -42,11 +42,9 @@ class GlobalModel {
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
   [[nodiscard]] const Floats& weights() const { return weights_; }
   [[nodiscard]] const Floats& momentum() const { return momentum_; }
-  // Of the parameters.
-  [[nodiscard]] double norm() const { return norm_; }
 
  private:
-  // Calls `change` for each shard, and measures the shard while it is still in the cache.
+  // Calls `change` for each shard, and digests the shard while it is still in the cache.
   template <typename Change>
   void Become(std::uint64_t version, const Change& change);
 
@@ -54,7 +52,6 @@ class GlobalModel {
   std::optional<Version> version_;
   Floats weights_;
   Floats momentum_;
-  double norm_ = 0;
 };
 
 }  // namespace headwater
