@@ -7,9 +7,11 @@ namespace headwater {
 namespace {
 
 constexpr double kSmoothing = 0.3;
-// Drift falls somewhat even at a constant learning rate, while frequent versions still pay. The
+// A peak must last for about this many steps. Drift is briefly high after a warm-up.
+constexpr double kLastingSteps = 100;
+// Drift varies somewhat even at a constant learning rate, while frequent versions still pay. The
 // beat stretches only once it is below this share of its peak.
-constexpr double kStretchBelow = 0.8;
+constexpr double kStretchBelow = 0.9;
 // Steep, because over half of a linear decay has passed before drift gets there.
 constexpr double kStretchPower = 8;
 constexpr double kMostStretch = 5;
@@ -37,7 +39,9 @@ proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps)
   const double sample = drift / std::sqrt(std::max(steps, 1.0));
   proto::Drift after;
   after.set_recent(static_cast<float>(std::lerp(before.recent(), sample, kSmoothing)));
-  after.set_peak(std::max(before.peak(), after.recent()));
+  const double weight = 1 - std::exp(-steps / kLastingSteps);
+  after.set_lasting(static_cast<float>(std::lerp(before.lasting(), after.recent(), weight)));
+  after.set_peak(std::max(before.peak(), after.lasting()));
   return after;
 }
 

@@ -12,19 +12,27 @@ constexpr Pace kEven{.fastest_s = 10, .links_s = 10, .thinnest_s = 5};
 proto::Drift DriftAfter(std::initializer_list<double> levels) {
   proto::Drift drift;
   for (const double level : levels) {
-    for (int version = 0; version < 50; ++version) drift = FollowDrift(drift, level, 1);
+    for (int version = 0; version < 50; ++version) drift = FollowDrift(drift, level, 9);
   }
   return drift;
 }
 
 TEST(Beat, StretchesAsDriftFallsButOnlySoFar) {
   const ClusterConfig config;
-  EXPECT_LT(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.9}))), 10);
-  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.75})));
+  EXPECT_LT(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.92}))), 10);
+  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.83})));
   EXPECT_GT(stretched_s, 12);
   EXPECT_LT(stretched_s, 30);
   EXPECT_DOUBLE_EQ(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 1e-6}))), 50);
   EXPECT_LT(ToSeconds(BeatPeriod({.beat = BeatKind::kFastest}, kEven, DriftAfter({1, 1e-6}))), 10);
+}
+
+TEST(Beat, IgnoresABriefPeak) {
+  proto::Drift drift;
+  for (int version = 0; version < 50; ++version) {
+    drift = FollowDrift(drift, version < 10 ? 1.5 : 1, 9);
+    EXPECT_LT(ToSeconds(BeatPeriod({}, kEven, drift)), 10);
+  }
 }
 
 TEST(Beat, SlowsForAThinLinkToAtMostTwice) {
