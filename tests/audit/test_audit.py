@@ -1,83 +1,25 @@
 """A short audit on loopback, and proof that each of its checks can fail."""
 
 import json
-import os
 import shutil
-import signal
-import subprocess
-import sys
-import time
-from pathlib import Path
 
 import pytest
 from headwater_lab.ports import reserve_ports
+from local_audit import LocalRun
 
 pytestmark = pytest.mark.xdist_group("audit")  # Its tests share one run.
-HERE = Path(__file__).resolve().parent
-AUDITOR = [sys.executable, HERE / "auditor", "--bin", HERE.parents[1] / "build" / "bin"]
-REGIONS = range(3)
-PATIENCE_S = 60
-
-
-class LocalRun:
-    def __init__(self, folder):
-        self.folder, self.run, self.records = folder, folder / "run", folder / "records"
-        self.hubs, self.clients = {}, []
-
-    def start(self, verb, region, *arguments):
-        command = [*AUDITOR, verb, self.run, "--region", region, "--records", self.records]
-        return subprocess.Popen([*map(str, command), *map(str, arguments)], process_group=0)
-
-    def start_hub(self, region, *arguments):
-        folders = "--data", self.folder / f"data{region}", "--runtime", self.folder / f"run{region}"
-        self.hubs[region] = self.start("hub", region, *folders, *arguments)
-
-    def kill_hub(self, region):
-        hub = self.hubs.pop(region)
-        os.killpg(hub.pid, signal.SIGKILL)
-        hub.wait()
-        # The disk's lock is free once the killed hub has gone.
-        subprocess.run(["flock", self.folder / f"data{region}", "true"], check=True)
-
-    def inspect(self, region):
-        data = self.folder / f"data{region}"
-        assert self.start("inspect", region, "--data", data, "--label", "all").wait() == 0
-
-    def await_versions(self, more):
-        def counts():
-            return [path.read_text().count('"values"') for path in self.records.glob("reader-*")]
-
-        deadline = time.monotonic() + PATIENCE_S
-        before = counts() or [0] * len(REGIONS)
-        while sum(now >= then + more for then, now in zip(before, counts(), strict=False)) < 3:
-            assert time.monotonic() < deadline, "versions stopped coming"
-            time.sleep(0.2)
-
-    def stop(self):
-        for process in [*self.hubs.values(), *self.clients]:
-            if process.poll() is None:
-                os.killpg(process.pid, signal.SIGKILL)
-                process.wait()
 
 
 @pytest.fixture(scope="module")
 def audited(tmp_path_factory):
-    local = LocalRun(tmp_path_factory.mktemp("audit"))
+    local = LocalRun(tmp_path_factory.mktemp("audit"), [[]] * 3)
     port = reserve_ports(6)[0]
     options = f"--lossless --seconds 55 --silence-s 2 --budget-mbit-s 1 --base-port {port}"
-    subprocess.run(
-        [*AUDITOR, "prepare", local.run, *["127.0.0.1"] * 3, *options.split()], check=True
-    )
+    local.prepare(*["127.0.0.1"] * 3, *options.split())
     try:
-        for region in REGIONS:
-            local.start_hub(region, "--disk", "format")
-            local.clients.append(local.start("clients", region, "--fault-gap-s", 4))
+        local.start_all("--fault-gap-s", 4)
         local.await_versions(6)
-        for region in REGIONS:
-            local.kill_hub(region)
-        for region in REGIONS:
-            local.inspect(region)
-            local.start_hub(region, "--reboot", "--disk", "keep-copy")
+        local.reboot_all("first")
         for region, disk in [(0, "old"), (2, "empty")]:
             local.await_versions(6)
             local.kill_hub(region)
@@ -88,13 +30,8 @@ def audited(tmp_path_factory):
     return local
 
 
-def check(local, records):
-    command = [*AUDITOR, "check", local.run, records]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
-
-
 def test_every_promise_holds(audited):
-    result = check(audited, audited.records)
+    result = audited.check(audited.records)
     print(result.stdout)
     assert result.returncode == 0, result.stdout + result.stderr
     for judged in ("stops of everything", "marks judged", "durable leaves", "silences"):
@@ -167,7 +104,6 @@ def test_the_checker_catches(audited, tmp_path, lie):
             if line["event"] == event:
                 change(line)
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
-    command = [*AUDITOR, "check", audited.run, records, "--show", "1000000"]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    result = audited.check(records, "--show", "1000000")
     assert result.returncode == 1
     assert complaint in result.stdout, result.stderr
