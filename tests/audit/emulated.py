@@ -130,7 +130,9 @@ def audit(wan, options, others):
             client.wait()
     finally:
         local.stop()
-    return local.check(local.records)
+        verdicts = local.check(local.records)
+        print(verdicts.stdout + verdicts.stderr)
+    return verdicts.returncode
 
 
 def main():
@@ -144,11 +146,9 @@ def main():
     command = [PROGRAMS / "headwater-wan", f"--regions={options.regions}", f"--seed={options.seed}"]
     wan = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     try:
-        result = audit(wan, options, others)
+        return audit(wan, options, others)
     finally:
         wan.terminate()
-    print(result.stdout + result.stderr)
-    return result.returncode
 
 
 if __name__ == "__main__":

@@ -69,7 +69,8 @@ class LocalRun:
         deadline = time.monotonic() + PATIENCE_S
         for region, wanted in [(region, count(region) + more) for region in self.regions]:
             while count(region) < wanted:
-                assert time.monotonic() < deadline, f"r{region} shows no new versions"
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"r{region} showed no new versions for {PATIENCE_S} s")
                 time.sleep(0.5)
 
     def check(self, records, *arguments):
