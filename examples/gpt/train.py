@@ -47,3 +47,5 @@ while (step := site.catch_up(scheduler)) < options.steps:  # Headwater
     scheduler.step()
     if step % 100 == 0 or step == options.steps - 1:
         print(f"step {step}: loss {loss.item():.3f}, version {site.version.number}", flush=True)
+
+site.leave(durable_within_s=120)  # Headwater: optional, so that an export holds the last steps.
