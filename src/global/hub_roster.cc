@@ -43,7 +43,7 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
     return false;
   }
   member.report = report;
-  member.heard_at = now;
+  member.heard_at = member.really_heard_at = now;
   for (const proto::DeltaHeader& delta : report.deltas()) {
     if (delta.withdrawn() || FromProto(delta.id()) <= member.newest_delta) continue;
     member.newest_delta = FromProto(delta.id());
@@ -55,8 +55,11 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
 }
 
 void HubRoster::SetTime(Instant now) {
-  // Time for which the leader itself didn't run says nothing about the others.
-  if (now - now_ > kOwnStall) {
+  // Time for which the leader didn't run, or was itself cut off, says nothing about the others.
+  const auto heard = std::ranges::count_if(replicas_, [this](RegionId region) {
+    return now_ - members_[region].really_heard_at < kTimeToReport;
+  });
+  if (now - now_ > kOwnStall || static_cast<std::size_t>(heard) <= replicas_.size() / 2) {
     for (Member& member : members_) {
       if (member.heard_at) *member.heard_at += now - now_;
     }

@@ -62,7 +62,8 @@ class HubRoster {
 
   struct Member {
     proto::Report report;
-    std::optional<Instant> heard_at;
+    std::optional<Instant> heard_at;  // Moved on by the time that the leader was deaf.
+    Instant really_heard_at;
     DeltaId newest_delta;
     double delta_bytes = 0;
     // By its last two deltas. The lesser counts, so that one pause doesn't pass for the pace.

@@ -1,10 +1,20 @@
 #include "stripe/applier.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace headwater {
 namespace {
 
 constexpr std::size_t kDigestsKept = 16;
 constexpr Duration kReadAgain = std::chrono::seconds(1);
+
+// With many bits a value, a few steps are more to fetch than a checkpoint. A power of two keeps the
+// schedule steady while the steps' size varies.
+std::uint64_t StepsWorthACheckpoint(const Layout& layout, const proto::PayloadRef& step) {
+  const std::uint64_t checkpoint_bytes = 2 * sizeof(float) * layout.values();
+  return std::bit_ceil(2 * checkpoint_bytes / std::max<std::uint64_t>(step.bytes(), 1));
+}
 
 }  // namespace
 
@@ -70,7 +80,9 @@ void Applier::Move(const PayloadId& payload) {
 void Applier::CheckpointIfDue() {
   if (!applied_ || applied_->number == 0 || archive_.failing()) return;
   const std::uint64_t version = applied_->number;
-  const bool on_schedule = version % context_.config.checkpoint_every == 0;
+  const bool on_schedule =
+      version % context_.config.checkpoint_every == 0 ||
+      version % StepsWorthACheckpoint(*context_.ledger.layout(), chain_.Step(version).payload) == 0;
   if (!on_schedule && chain_.Rebuilds(version)) return;
   for (const auto& [name, entry] : archive_.entries()) {
     if (entry.id.kind != PayloadKind::kCheckpoint || entry.missing > 0) continue;
