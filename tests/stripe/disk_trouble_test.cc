@@ -56,6 +56,9 @@ class DiskTroubleTest : public testing::Test, Wan, Workers {
 };
 
 TEST_F(DiskTroubleTest, RunningOutOfDescriptorsLosesNoPayload) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "UBSan needs a pipe of its own to check a virtual call";
+#endif
   proto::WantShards want;
   *want.mutable_name() = ToProto(first_.name);
   want.add_shards(0);
