@@ -1,12 +1,14 @@
 """Runs one system through the WAN emulator, and returns its loss curve and how busy it was."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -81,7 +83,7 @@ def _run_rival(job: Job, scenario: Scenario) -> dict[str, Any]:
         job = replace(job, addresses=[p.hub_address.split(":")[0] for p in emulator.places])
         processes = _processes(job, scenario, emulator, folder)
         for process in processes.values():
-            stack.callback(process.kill)
+            stack.callback(_kill_with_children, process)
             process.start()
         stalled_s = _play(job, scenario, emulator, processes)
     files = sorted(job.path("snapshots").glob("*.f32"), key=lambda file: float(file.stem))
@@ -134,13 +136,21 @@ def _play(
             emulator.set_cuts(sorted(wanted.cuts))
         for name, process in processes.items():
             if wanted.states[name] == DOWN or process.exit_code() is not None:
-                process.kill()
+                _kill_with_children(process)
                 if job.system == "tiers":
                     return round(now_s, 1)
             elif not process.pid and job.settings.get("rejoin", True):
                 process.start()
         time.sleep(0.1)
     return None
+
+
+def _kill_with_children(process: Process) -> None:
+    """Hivemind's helper processes outlive a site that crashed."""
+    if process.pid:
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+    process.kill()
 
 
 def _began_at(job: Job) -> float:
