@@ -56,7 +56,7 @@ lint-types: .venv/tools-installed .venv/torch-installed
 
 lint-tidy: all
 	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CXX_FILES)) \
-	  | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-fno-caret-diagnostics --extra-arg=-I$(CURDIR)/include
+	  | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-fno-caret-diagnostics --extra-arg="-I$(CURDIR)/include"
 
 format: dev-packages .venv/tools-installed
 	@clang-format -i $(CXX_FILES)

@@ -100,15 +100,25 @@ class Wire:
     """The kernel's counts for a process's connections to other hubs, with headers added."""
 
     def __init__(self, pid, ports):
-        self.owner = f"pid={pid},"
+        self.descriptors = Path(f"/proc/{pid}/fd")
         self.filter = " or ".join(f"sport = :{port} or dport = :{port}" for port in ports)
         self.sockets = {}
 
+    def open_files(self):
+        """`ss --processes` would read every process's, which takes a second on a busy machine."""
+        found = set()
+        with contextlib.suppress(OSError):
+            for descriptor in self.descriptors.iterdir():
+                with contextlib.suppress(OSError):
+                    found.add(os.readlink(descriptor))
+        return found
+
     def sample(self):
-        listing = subprocess.check_output(["ss", "-tinpeHO", self.filter], text=True)
+        listing = subprocess.check_output(["ss", "-tineHO", self.filter], text=True)
+        own = self.open_files()
         for line in listing.splitlines():
-            if self.owner in line:
-                field = dict(re.findall(r"(\w+):(\w+)", line))
+            field = dict(re.findall(r"(\w+):(\w+)", line))
+            if f"socket:[{field.get('ino')}]" in own:
                 self.sockets[field["sk"]] = [
                     int(field.get(payload, 0)) + HEADER_BYTES * int(field.get(segments, 0))
                     for payload, segments in (
