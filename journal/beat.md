@@ -46,9 +46,13 @@ their size to within 5%, but weights that grow would have looked like a model th
 
 ## Outcome
 
-C is the default. It meets the target for bytes and **misses both for loss**: 0.6% and 1.0% above the two
-runs at full pace, and 0.4% above the fixed beat, which had 1% more tokens. A was within 0.1% of full pace
-at equal tokens, and missed the bytes. No rule that we tried met both.
+C (commit `10f3723`) meets the target for bytes and misses both for loss: 0.6% and 1.0% above the two runs at
+full pace, and 0.4% above the fixed beat, which had 1% more tokens. A was within 0.1% of full pace at equal
+tokens, and missed the bytes. No rule that we tried met both.
+
+**The default is A's curve on C's peak**, since the loss is what users count and the budget holds either way.
+That pairing has not been run. Its peak is never above A's, so it should save at most A's 18%, and it never
+stretches more than C.
 
 We expected late versions to be nearly free, and tuned for bytes on that belief before the fixed beat had been
 run. But the last versions of C hold about 40 steps each, and that costs more than 12 steps a version
@@ -56,4 +60,4 @@ throughout. For a run whose length is known, a fixed `beat` is at least as good 
 bytes are free, use `"fastest"`.
 
 Not tried: having sites report their learning rate, which would let the stretch start early and stay mild.
-Not known: whether drift at a constant rate stays above 0.9 of its peak over many thousands of steps.
+Not known: whether drift at a constant rate stays above 0.8 of its peak over many thousands of steps.

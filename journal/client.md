@@ -72,7 +72,8 @@ seed, on a machine that other jobs loaded 2 to 7 times over. Starved runs traine
 | The same, a 4 s beat | 3.4M | 2.223 |
 | A 4 s beat, inner rate 0.008 | 2.7M | 2.304 |
 | A 4 s beat, eta 0.9, mu 0.75 | 2.9M | 2.575 |
-| The rule with a warm-up and beta = 0.7, which is the default | 3.5M | 2.202 |
+| The rule with a warm-up and beta = 0.7, 4 steps a round | 3.5M | 2.202 |
+| The same with 2 steps a round, which is the default, on a calm machine | 3.5M | 2.096 |
 
 With the design's rule, twelve sites did worse than one. The guess that a faster link could only help was
 wrong. DDP's best setting is at the edge of its sweep, so the true gap may be larger.
@@ -91,8 +92,8 @@ To find where the gap comes from, we ran the same 12 sites in one process in vir
 | One site alone | 0.6 | 0.004 | 2.233 |
 | DDP, 96 rows | 0.6 | 0.008 | 1.653 |
 
-The first row matches the real run, so no bug or codec is to blame. The second shows that a perfect network
-would close only a quarter to a half of the gap to DDP on the same batch. The rest is the price of averaging
+The first row is no better than the real runs, so no bug or codec is to blame. The second shows that a perfect network
+would leave most of the gap to DDP on the same batch. The rest is the price of averaging
 after AdamW has normalized a noisy 512-token gradient, where DDP averages before. We guessed that a higher
 outer gain would make up for it, and it made things worse. A lower beta1 looked like a fix for stale
 momentum, but it helps DDP too. Sites with real batches have far less noise, which is untested here.

@@ -107,3 +107,12 @@ From `git log -p` of the tests, the checker and the scenarios.
 | d6977f5, f11ac00 | A starved site may be removed | No, as above. The audit covers the gap |
 | d580fd3 | The simulator no longer has to catch a leader that confirms without a majority | Yes. With that fault put back, `Recovery.AHubThatDoesNotVoteTrustsOnlyALeaderWithAMajority` fails |
 | 52c6c99 | Disks must be tidy at some moment within 90 s, not after 30 s | Yes for a lasting leak. It can miss one that comes and goes |
+
+## 100 chaos seeds
+
+| Commit | Seeds | Result |
+|---|---|---|
+| Before `3a9c423` | 19, 20, 27, 35 | P6: a region's work reached no version. A lagging hub was rebased again and again onto a version that was already too old; one slow peer held a fetch's oldest shards; and the beat left a thin link no room when round trips set the period. All three were fixed |
+| `3a9c423` | 1 to 100 | 98 passed. In 58 a flapping leader blamed the others for its own silence and threw its cut away each time (P7). In 20 a wiped hub had no checkpoint to fetch in place of many lossless steps (P6). Both were fixed |
+| `f5e42a9` | 26 to 100 | All passed |
+| `f5e42a9` | 1 to 25 | 23 failed on time limits together, while other jobs stalled the machine: in those that we opened, sites were busy for 0.49 to 0.75 of the time, and most reported that the lab itself had stalled. Run once more, unchanged, all 25 passed |

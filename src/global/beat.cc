@@ -11,11 +11,10 @@ constexpr double kSmoothing = 0.3;
 constexpr double kLastingSteps = 100;
 // Drift varies somewhat even at a constant learning rate, while frequent versions still pay. The
 // beat stretches only once it is below this share of its peak.
-constexpr double kStretchBelow = 0.9;
+constexpr double kStretchBelow = 0.8;
 // Steep, because over half of a linear decay has passed before drift gets there.
-constexpr double kStretchPower = 8;
-constexpr double kMostStretch = 5;
-constexpr double kMostForThinLinkBehind = 3;
+constexpr double kStretchPower = 3;
+constexpr double kMostStretch = 3;
 constexpr double kMostForThinLink = 2;
 // About what its round trips make a version take, however fast the links are.
 constexpr double kRoundTripsS = 0.75;
@@ -69,7 +68,7 @@ Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::
   if (pace.behind_share > 0) {
     const double slower = std::min(kMostForThinLink, 1 + kRoomToCatchUp * pace.behind_share);
     // A thin link gets as long again as new steps take on it, or it might never gain on them.
-    const double for_thinnest_s = std::min(2 * pace.thinnest_s, kMostForThinLinkBehind * usual_s);
+    const double for_thinnest_s = std::min(2 * pace.thinnest_s, kMostStretch * usual_s);
     period_s = std::max({period_s, slower * pace.links_s, for_thinnest_s});
   }
   return FromSeconds(period_s);

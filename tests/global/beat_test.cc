@@ -19,11 +19,11 @@ proto::Drift DriftAfter(std::initializer_list<double> levels) {
 
 TEST(Beat, StretchesAsDriftFallsButOnlySoFar) {
   const ClusterConfig config;
-  EXPECT_LT(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.92}))), 10);
-  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.83})));
+  EXPECT_LT(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.82}))), 10);
+  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.65})));
   EXPECT_GT(stretched_s, 12);
   EXPECT_LT(stretched_s, 30);
-  EXPECT_DOUBLE_EQ(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 1e-6}))), 50);
+  EXPECT_DOUBLE_EQ(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 1e-6}))), 30);
   EXPECT_LT(ToSeconds(BeatPeriod({.beat = BeatKind::kFastest}, kEven, DriftAfter({1, 1e-6}))), 10);
 }
 
