@@ -116,3 +116,10 @@ From `git log -p` of the tests, the checker and the scenarios.
 | `3a9c423` | 1 to 100 | 98 passed. In 58 a flapping leader blamed the others for its own silence and threw its cut away each time (P7). In 20 a wiped hub had no checkpoint to fetch in place of many lossless steps (P6). Both were fixed |
 | `f5e42a9` | 26 to 100 | All passed |
 | `f5e42a9` | 1 to 25 | 23 failed on time limits together, while other jobs stalled the machine: in those that we opened, sites were busy for 0.49 to 0.75 of the time, and most reported that the lab itself had stalled. Run once more, unchanged, all 25 passed |
+
+## A check that could not fail under load
+
+The audit's hub probe ran `ss -p`, which took 0.9 s on a loaded machine. Whole seconds then had no probe, nothing
+counted as owed, and forged records with no rounds or no progress passed in one run of four. It now matches
+sockets by inode. The audit's one-machine runs above were made before that fix, on a loaded machine, so they
+say little about P5 to P7.
