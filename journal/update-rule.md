@@ -56,6 +56,18 @@ that AdamW's momentum makes stiff directions ring, and a late correction feeds t
 
 Four steps a version wins a little, but would leave deltas three versions stale out of the four allowed.
 
+**Bits on a fixed budget**, with the final rule and 2 steps a round. The last version of each run falls at a
+different step, so the second row moves each loss to step 600 at 0.01 for 14 steps.
+
+| Bits (steps a version) | 1.2 entropy (8) | 1.9 entropy (13) | 2 block (14) | 3 block (21) | 4 block (28) |
+|---|---|---|---|---|---|
+| Loss (step) | 1.974 (596) | 1.979 (593) | 1.978 (590) | 1.997 (592) | 2.025 (581) |
+| At step 600, calculated | 1.971 | 1.974 | 1.971 | 1.991 | 2.011 |
+
+We had expected the entropy codec to be a clear gain. Under this rule it ties with plain 2-bit blocks, which cost
+a tenth of the CPU. It stays the default for its shorter period, and because it is what the full-size runs measured.
+For a model large enough that the codec's CPU matters, `wan_bits = 2` should be tried first.
+
 **A warm-up, which the stand-in didn't ask for.** The best rule on the stand-in (beta 1, lead 1.45) was
 landed first, and then lost to plain averaging on the transformer: 2.294 against 2.242. Results there fell in
 two groups, near 2.15 and near 2.27, already apart after a quarter of the run. We first blamed beta. Changing
