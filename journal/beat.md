@@ -51,8 +51,8 @@ full pace, and 0.4% above the fixed beat, which had 1% more tokens. A was within
 tokens, and missed the bytes. No rule that we tried met both.
 
 **The default is A's curve on C's peak**, since the loss is what users count and the budget holds either way.
-That pairing has not been run. Its peak is never above A's, so it should save at most A's 18%, and it never
-stretches more than C.
+On a calmer machine that sent 282 MB against 335 at full pace, which is 16% less, and ended at 2.0068 and 1.9882
+against 2.0046 and 1.9844. It was not compared with a fixed beat of equal bytes.
 
 We expected late versions to be nearly free, and tuned for bytes on that belief before the fixed beat had been
 run. But the last versions of C hold about 40 steps each, and that costs more than 12 steps a version
