@@ -28,7 +28,7 @@ price is the busy goal on a slow machine. Real sites don't share cores with each
 the client itself costs under 1% at this pace.
 
 We guessed wrong about the margin. On the machine where we first tried it, 2 steps used 24 cores and sites
-were busy for 0.989 to 0.995, so we took it to be free. Another machine of the same kind spent half as much
+were busy for 0.989 to 0.995 (241 s to the target), so we took it to be free. Another machine of the same kind spent half as much
 CPU again in each hub. Most of a hub's CPU is TLS and the kernel's copies, so that is where to get the margin
 back. Three steps a round is untried.
 
