@@ -39,7 +39,9 @@ all: dev-packages .venv/tools-installed
 	  -DPython_EXECUTABLE="$(CURDIR)/$(PYTHON)"
 	cmake --build build -j $(JOBS)
 
-test: test-cpp test-python test-torch
+# Every suite runs, whichever fails.
+test: all
+	$(MAKE) --keep-going --jobs 1 test-cpp test-python test-torch
 
 test-cpp: all
 	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error
