@@ -12,6 +12,14 @@
 namespace headwater {
 namespace {
 
+struct Arguments {
+  std::string dir;
+  std::string region;
+  double budget_mbit_s = 0;
+  std::optional<int> first_port;
+  std::uint32_t spares = 0;
+};
+
 // A cluster file, held against other edits.
 class Edit {
  public:
@@ -84,8 +92,6 @@ std::map<std::string, int> FreePorts(const ClusterConfig& config) {
   return ports;
 }
 
-}  // namespace
-
 Status RunBudget(const Arguments& arguments) {
   auto edit = Edit::Begin(arguments.dir);
   HW_TRY(edit);
@@ -103,7 +109,7 @@ Status RunAddRegion(const Arguments& arguments) {
   HW_TRY(edit);
   const ClusterConfig& config = edit->cluster().config;
   const RegionShape shape{config.stripes, arguments.spares, arguments.budget_mbit_s,
-                          arguments.first_port.value_or(arguments.base_port), /*added=*/true};
+                          arguments.first_port.value_or(kDefaultBasePort), /*added=*/true};
   auto ports = arguments.first_port ? std::map<std::string, int>() : FreePorts(config);
   const auto tables = RegionText(shape, arguments.region, ports);
   HW_TRY(tables);
@@ -137,6 +143,35 @@ Status RunRemoveRegion(const Arguments& arguments) {
   fmt::print("The hub of {} gets its last work into a version, and then ends by itself.\n",
              arguments.region);
   return {};
+}
+
+}  // namespace
+
+void AddChanges(CommandLine& line) {
+  auto [budget, limit] =
+      line.Add("budget", RunBudget, "Change a link's budget, also while the run goes on",
+               "my-run --region north --mbit-s 5000");
+  budget.AddFolder(limit.dir);
+  budget.Add("--region", &limit.region, "The default is every region");
+  budget.Add("--mbit-s", &limit.budget_mbit_s, "What its hub may use, each way").Required();
+
+  auto [add, added] =
+      line.Add("add-region", RunAddRegion, "Add a region that doesn't vote, with its credentials",
+               "my-run --region south=10.3.0.1 --budget-mbit-s 1000");
+  add.AddFolder(added.dir);
+  add.Add("--region", &added.region, "With one host, or one for each machine")
+      .ShowAs("NAME[=HOST,...]")
+      .Required();
+  add.Add("--budget-mbit-s", &added.budget_mbit_s, "Its hub's WAN budget").Required();
+  add.Add("--base-port", &added.first_port, "By default, ports that the file doesn't use")
+      .Between(1, 65534);
+  add.Add("--spares", &added.spares, "Machines that stand by").Between(0, kMaxSpares);
+
+  auto [remove, removed] =
+      line.Add("remove-region", RunRemoveRegion, "Make a region that doesn't vote leave the run",
+               "my-run --region south");
+  remove.AddFolder(removed.dir);
+  remove.Add("--region", &removed.region, "The region").Required();
 }
 
 }  // namespace headwater

@@ -1,4 +1,5 @@
-// The commands of `headwater`. docs/commands.md describes them.
+// The commands of `headwater`. Each file declares its own, with their options. docs/commands.md
+// describes them.
 #pragma once
 
 #include <cstdint>
@@ -6,72 +7,69 @@
 #include <string>
 #include <vector>
 
-#include "cli/sizing.h"
-#include "headwater/result.h"
+#include "cli/command_line.h"
 
 namespace headwater {
 
-// Every command's options. main.cc says which command takes which. Empty means not given.
-struct Arguments {
+void AddInit(CommandLine& line);
+void AddFormat(CommandLine& line);
+void AddChanges(CommandLine& line);
+void AddPlan(CommandLine& line);
+void AddCredentials(CommandLine& line);
+void AddServe(CommandLine& line);
+void AddDrain(CommandLine& line);
+void AddUp(CommandLine& line);
+void AddStatus(CommandLine& line);
+void AddLedger(CommandLine& line);
+void AddExport(CommandLine& line);
+void AddVerify(CommandLine& line);
+
+// Here and in each command's own arguments, empty means not given.
+
+// What every command has that talks to running hubs.
+struct ReaderArguments {
   std::string dir;
   std::string region;
-  std::string data;
-  std::string runtime;
-  bool again = false;
-  std::optional<int> first_port;  // Of an added region.
-  std::optional<std::uint32_t> stripe;
-  std::optional<std::uint32_t> spare;
-  std::vector<std::string> disks;
+  double timeout_s = 10;
 
+  // Returns --region.
+  Option AddTo(const Command& command) {
+    command.AddFolder(dir);
+    const Option only = command.Add("--region", &region, "Ask only this region's hub");
+    command.AddTimeout(timeout_s);
+    return only;
+  }
+};
+
+inline constexpr int kDefaultBasePort = 7400;
+
+// `headwater up` runs the two commands below.
+struct InitArguments {
+  std::string dir;
   std::vector<std::string> regions;  // Each NAME, or NAME=HOST with one host or one a machine.
   std::string run;
   double budget_mbit_s = 1000;
-  int base_port = 7400;
+  int base_port = kDefaultBasePort;
   std::uint32_t stripes = 1;
   std::uint32_t spares = 0;
   bool describes_cluster = false;  // Whether any of the six above was given.
   std::string weights;
 
-  // With `region`, these name the holder of a credential.
-  std::string site;
-  bool hub = false;
-  bool shared = false;
-  bool for_operator = false;
-  double days = 0;
-  bool older = false;
-
-  bool json = false;
-  bool follow = false;
-  std::uint64_t first_index = 0;
-  std::optional<std::uint64_t> last;
-  std::optional<std::uint64_t> version;
-  std::optional<std::uint64_t> update;
-  std::string delta;
-  std::string out;
-  double timeout_s = 10;
-  double stop_s = 60;
-  double wait_s = 300;
-
-  Job job;
-  std::uint32_t planned_stripes = 0;
+  void AddTo(const Command& command);
 };
+Status RunInit(const InitArguments& arguments);
 
-Status RunPlan(const Arguments& arguments);
-Status RunInit(const Arguments& arguments);
-Status RunIssue(const Arguments& arguments);
-Status RunRevoke(const Arguments& arguments);
-Status RunCredentials(const Arguments& arguments);
-Status RunFormat(const Arguments& arguments);
-Status RunServe(const Arguments& arguments);
-Status RunBudget(const Arguments& arguments);
-Status RunAddRegion(const Arguments& arguments);
-Status RunRemoveRegion(const Arguments& arguments);
-Status RunUp(const Arguments& arguments);
-Status RunDrain(const Arguments& arguments);
-Status RunResume(const Arguments& arguments);
-Status RunStatus(const Arguments& arguments);
-Status RunLedger(const Arguments& arguments);
-Status RunExport(const Arguments& arguments);
-Status RunVerify(const Arguments& arguments);
+// Of `format` and `serve`.
+struct MachineArguments {
+  std::string dir;
+  std::string region;
+  std::optional<std::uint32_t> stripe;
+  std::string data;
+  bool again = false;
+  std::optional<std::uint32_t> spare;
+  std::string runtime;
+  double stop_s = 60;
+};
+Status RunFormat(const MachineArguments& arguments);
 
 }  // namespace headwater

@@ -14,6 +14,21 @@
 namespace headwater {
 namespace {
 
+struct Arguments {
+  std::string dir;
+  // These five name the holder of a credential.
+  std::string region;
+  std::string site;
+  bool hub = false;
+  bool shared = false;
+  bool for_operator = false;
+
+  double days = 0;
+  bool older = false;
+  double timeout_s = 10;
+  bool json = false;
+};
+
 using Days = std::chrono::duration<double, std::chrono::days::period>;
 
 Path RevokedFile(const ClusterFolder& cluster) {
@@ -224,6 +239,8 @@ Status MakeMissingCredentials(const ClusterFolder& cluster) {
   return {};
 }
 
+namespace {
+
 Status RunIssue(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
@@ -277,6 +294,37 @@ Status RunCredentials(const Arguments& arguments) {
                                 {"days_left", Days(holder->expires_at - WallNow()).count()}}));
   }
   return {};
+}
+
+void AddHolderOptions(const Command& command, Arguments& arguments) {
+  command.AddFolder(arguments.dir);
+  command.Add("--region", &arguments.region, "The site's or the hub's region");
+  command.Add("--site", &arguments.site, "The site of this name");
+  command.Add("--hub", &arguments.hub, "The region's hub");
+  command.Add("--shared", &arguments.shared, "The one that any site of the region may use");
+  command.Add("--operator", &arguments.for_operator, "The operator's");
+}
+
+}  // namespace
+
+void AddCredentials(CommandLine& line) {
+  auto [issue, issued] = line.Add("issue", RunIssue, "Make or renew a credential",
+                                  "my-run --region north --site oslo-1");
+  AddHolderOptions(issue, issued);
+  issue.Add("--days", &issued.days, "How long it lasts. The default is 365")
+      .Between(1e-5, 36'500, "up to 36500");
+
+  auto [revoke, revoked] =
+      line.Add("revoke", RunRevoke, "Void a holder's credentials, and tell every hub what is void",
+               "my-run --region north --site oslo-1");
+  AddHolderOptions(revoke, revoked);
+  revoke.Add("--older", &revoked.older, "Spare the one in DIR, as after a renewal");
+  revoke.AddTimeout(revoked.timeout_s);
+
+  auto [list, listed] = line.Add("credentials", RunCredentials,
+                                 "List the credentials in DIR, and when they expire", "my-run");
+  list.AddFolder(listed.dir);
+  list.Add("--json", &listed.json, "One object a line, for each credential");
 }
 
 }  // namespace headwater

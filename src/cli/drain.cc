@@ -12,6 +12,10 @@
 namespace headwater {
 namespace {
 
+struct Arguments : ReaderArguments {
+  double wait_s = 300;
+};
+
 using Answer = Result<proto::Answer>;
 
 constexpr Duration kPoll = std::chrono::milliseconds(100);
@@ -78,8 +82,6 @@ Status Conclude(const std::vector<Target>& targets, std::string_view failure,
   return Error{ErrorCode::kUnavailable, fmt::format("{} {}", fmt::join(missed, ", "), failure)};
 }
 
-}  // namespace
-
 Status RunDrain(const Arguments& arguments) {
   auto targets = Targets(arguments);
   HW_TRY(targets);
@@ -103,6 +105,21 @@ Status RunResume(const Arguments& arguments) {
   TellAll(*targets, false);
   return Conclude(*targets, "didn't resume. A hub that is down does so when it starts",
                   [](const proto::Answer::Rest& /*rest*/) { return "resumed"; });
+}
+
+}  // namespace
+
+void AddDrain(CommandLine& line) {
+  auto [drain, arguments] =
+      line.Add("drain", RunDrain, "Take no more updates, and wait until all are judged", "my-run");
+  arguments.AddTo(drain);
+  drain.Add("--wait-s", &arguments.wait_s, "How long to wait for the run to come to rest")
+      .Between(0, 86'400)
+      .ShowDefault();
+
+  auto [resume, resumed] =
+      line.Add("resume", RunResume, "Take updates again after a drain", "my-run");
+  resumed.AddTo(resume);
 }
 
 }  // namespace headwater

@@ -7,6 +7,11 @@
 #include "cli/safetensors.h"
 
 namespace headwater {
+namespace {
+
+struct Arguments : ReaderArguments {
+  std::string out;
+};
 
 Status RunExport(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
@@ -21,6 +26,16 @@ Status RunExport(const Arguments& arguments) {
   fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
              arguments.out);
   return {};
+}
+
+}  // namespace
+
+void AddExport(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("export", RunExport, "Save the newest version as a safetensors file",
+               "my-run model.safetensors");
+  arguments.AddTo(command);
+  command.Add("OUT", &arguments.out, "The file to write").Required();
 }
 
 }  // namespace headwater

@@ -38,7 +38,7 @@ stripes = {stripes}  # K: machines that share a hub's work. It is fixed for the 
 # run follow `headwater budget`, `add-region` and `remove-region`, and the same edits by hand.
 )";
 
-Result<std::string> ClusterText(const Arguments& arguments) {
+Result<std::string> ClusterText(const InitArguments& arguments) {
   if (arguments.regions.empty()) return std::string();
   const ClusterConfig defaults;
   // Distinct by default, so that a disk or a credential of another run is told by its name.
@@ -63,7 +63,7 @@ Result<std::string> ClusterText(const Arguments& arguments) {
 }
 
 // Nothing is written unless all of it is right.
-Result<ClusterFolder> Plan(const Arguments& arguments, const std::string& text) {
+Result<ClusterFolder> Plan(const InitArguments& arguments, const std::string& text) {
   const Path file = Path(arguments.dir) / kClusterFile;
   if (!arguments.describes_cluster && Exists(file)) return ClusterFolder::Load(arguments.dir);
   if (!Exists(file) && text.empty()) {
@@ -117,7 +117,7 @@ Status KeepFirstWeights(const ClusterFolder& cluster, const Path& from) {
 
 }  // namespace
 
-Status RunInit(const Arguments& arguments) {
+Status RunInit(const InitArguments& arguments) {
   const Result<std::string> text = ClusterText(arguments);
   HW_TRY(text);
   const auto cluster = Plan(arguments, *text);
@@ -125,6 +125,36 @@ Status RunInit(const Arguments& arguments) {
   if (!arguments.weights.empty()) HW_TRY(KeepFirstWeights(*cluster, arguments.weights));
   if (!text->empty()) HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
   return MakeMissingCredentials(*cluster);
+}
+
+void InitArguments::AddTo(const Command& command) {
+  command.AddFolder(dir);
+  const auto add = [&](const char* name, Command::Target target, const char* meaning) -> Option {
+    return command.Add(name, target, meaning).Notes(describes_cluster);
+  };
+  add("--region", &regions,
+      "A region, once for each, with one host or one for each machine. The default is 127.0.0.1")
+      .ShowAs("NAME[=HOST,...]");
+  add("--run", &run, "The run's name. The default is random");
+  add("--budget-mbit-s", &budget_mbit_s, "Each hub's WAN budget").ShowDefault();
+  add("--base-port", &base_port,
+      "Each machine takes three ports from here, or two if it is alone in its region")
+      .Between(1, 65534)
+      .ShowDefault();
+  add("--stripes", &stripes, "Machines that share each hub's work")
+      .Between(1, kMaxStripes)
+      .ShowDefault();
+  add("--spares", &spares, "Machines in each region that stand by")
+      .Between(0, kMaxSpares)
+      .ShowDefault();
+  command.Add("--from", &weights, "Start from a file of `headwater export`").ShowAs("FILE");
+}
+
+void AddInit(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("init", RunInit, "Write a cluster file and any missing credentials",
+               "my-run --region north=10.0.0.1 --region east=10.1.0.1 --region west=10.2.0.1");
+  arguments.AddTo(command);
 }
 
 }  // namespace headwater

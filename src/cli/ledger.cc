@@ -18,6 +18,17 @@
 namespace headwater {
 namespace {
 
+struct Arguments : ReaderArguments {
+  bool json = false;
+  bool follow = false;
+  std::uint64_t first_index = 0;
+  std::optional<std::uint64_t> last;
+  std::optional<std::uint64_t> version;
+  std::string delta;
+  std::string site;
+  std::optional<std::uint64_t> update;
+};
+
 using Finding = proto::LedgerFindings::Finding;
 
 constexpr std::uint64_t kEntriesAtOnce = 1024;
@@ -193,8 +204,6 @@ Status PrintFromAny(const ClusterFolder& cluster, const Arguments& arguments, Pr
   return printer.PrintFrom(hub);
 }
 
-}  // namespace
-
 Status RunLedger(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
@@ -210,6 +219,34 @@ Status RunLedger(const Arguments& arguments) {
       fmt::print(stderr, "trying again: {}\n", said);
     }
   }
+}
+
+}  // namespace
+
+void AddLedger(CommandLine& line) {
+  constexpr double kMost = 1e18;
+  auto [command, arguments] = line.Add(
+      "ledger", RunLedger, "Show the versions and the deltas' verdicts", "my-run --follow");
+  const Option region = arguments.AddTo(command);
+  command.Add("--json", &arguments.json, "One object a line, for each entry");
+  const Option follow =
+      command.Add("--follow", &arguments.follow, "Go on with new entries as they come");
+  const Command which = command.OneOf("What to show");
+  which.Add("--from", &arguments.first_index, "The entries from this one on")
+      .Between(1, kMost, "from 1");
+  which.Add("--last", &arguments.last, "This many entries. The default is 20, or all as JSON")
+      .Between(1, kMost, "from 1");
+  which.Add("--version", &arguments.version, "The entry that made this version")
+      .Between(0, kMost, "from 0")
+      .Excludes(follow);
+  which.Add("--delta", &arguments.delta, "This delta's verdict, such as 2/1/57").Excludes(follow);
+  const Option site =
+      which.Add("--site", &arguments.site, "What became of this site's recent updates")
+          .Excludes(follow)
+          .Needs(region);
+  command.Add("--update", &arguments.update, "Only this update of the site")
+      .Between(1, kMost, "from 1")
+      .Needs(site);
 }
 
 }  // namespace headwater

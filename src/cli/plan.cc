@@ -10,6 +10,13 @@
 namespace headwater {
 namespace {
 
+struct Arguments {
+  std::string dir;
+  Job job;
+  std::uint32_t planned_stripes = 0;
+  bool json = false;
+};
+
 std::string Amount(double bytes) {
   constexpr std::array kUnits = {"B", "kB", "MB", "GB", "TB"};
   std::size_t unit = 0;
@@ -63,8 +70,6 @@ void Print(const ClusterConfig& config, const Job& job, const Sizing& sizing,
   fmt::print("Cores           {:.1f}\n", sizing.cores);
 }
 
-}  // namespace
-
 Status RunPlan(const Arguments& arguments) {
   const Path given = arguments.dir;
   std::error_code ignored;
@@ -80,6 +85,32 @@ Status RunPlan(const Arguments& arguments) {
     Print(*config, arguments.job, *sizing, needed);
   }
   return {};
+}
+
+}  // namespace
+
+void AddPlan(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("plan", RunPlan, "Calculate a job's period, and what its hubs need",
+               "my-run --values 13B --sites 12 --step-s 0.4 --lan-mbit-s 400000");
+  Job& job = arguments.job;
+  command.Add("DIR", &arguments.dir, "The run's folder, or a cluster file").Required();
+  command.Add("--values", &job.values, "The model's size, such as 350M or 13B")
+      .WithUnits()
+      .Required();
+  command.Add("--sites", &job.sites, "In the largest region").Between(1, 16'384).ShowDefault();
+  const auto add = [plan = command](const char* name, double& value, const char* meaning,
+                                    double least) {
+    plan.Add(name, &value, meaning).Between(least, 1e9, "").ShowDefault();
+  };
+  add("--step-s", job.step_s, "A typical optimizer step", 1e-6);
+  add("--round-trip-ms", job.round_trip_ms, "The longest between two regions", 0);
+  add("--memory-gb", job.memory_gb, "Of each machine of a hub. 0 is no limit", 0);
+  add("--cores", job.cores, "The same for its cores", 0);
+  add("--lan-mbit-s", job.lan_mbit_s, "The same for its link to its sites", 0);
+  command.Add("--stripes", &arguments.planned_stripes, "In place of the cluster file's")
+      .Between(1, kMaxStripes);
+  command.Add("--json", &arguments.json, "One object");
 }
 
 }  // namespace headwater

@@ -61,7 +61,7 @@ Result<TlsContext> LoadHubCredential(const ClusterFolder& cluster, RegionId self
 }
 
 Result<MachineId> FindMachine(const ClusterFolder& cluster, RegionId region,
-                              const Arguments& arguments) {
+                              const MachineArguments& arguments) {
   const std::uint32_t stripes = cluster.config.stripes;
   const std::size_t spares = cluster.config.regions[region].machines.size() - stripes;
   if (arguments.spare && *arguments.spare >= spares) {
@@ -88,7 +88,7 @@ Result<GivenWeights> FindFirstWeights(const ClusterFolder& cluster) {
                       }};
 }
 
-Result<HubOptions> OptionsFor(const Arguments& arguments) {
+Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
   const auto self = cluster->Find(arguments.region);
@@ -139,7 +139,7 @@ void Leave(Hub& hub, const Signals& signals, double limit_s) {
 
 }  // namespace
 
-Status RunFormat(const Arguments& arguments) {
+Status RunFormat(const MachineArguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
   const auto self = cluster->Find(arguments.region);
@@ -164,7 +164,9 @@ Status RunFormat(const Arguments& arguments) {
   return {};
 }
 
-Status RunServe(const Arguments& arguments) {
+namespace {
+
+Status RunServe(const MachineArguments& arguments) {
   const Signals stop{SIGTERM, SIGINT};
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -195,6 +197,41 @@ Status RunServe(const Arguments& arguments) {
     ::alarm(kStopLimitS);
   }
   return outcome;
+}
+
+// Returns --stripe.
+Option AddMachineOptions(const Command& command, MachineArguments& arguments) {
+  command.AddFolder(arguments.dir);
+  command.Add("--region", &arguments.region, "The hub's region").Required();
+  command.Add("--data", &arguments.data, "The machine's disk. The default is in DIR/data");
+  return command.Add("--stripe", &arguments.stripe,
+                     "The machine that begins with this stripe. The default is 0");
+}
+
+}  // namespace
+
+void AddFormat(CommandLine& line) {
+  auto [command, arguments] = line.Add(
+      "format", RunFormat, "Prepare a hub's disk, once, for a new run", "my-run --region north");
+  AddMachineOptions(command, arguments);
+  command.Add("--again", &arguments.again,
+              "Start over after every hub's disk was deleted. Not for one lost disk");
+}
+
+void AddServe(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("serve", RunServe, "Run one machine of a region's hub until it is stopped",
+               "my-run --region north");
+  const Option stripe = AddMachineOptions(command, arguments);
+  command.Add("--spare", &arguments.spare, "Stand by, as the region's spare number I, or 0")
+      .ShowAs("[I]")
+      .AloneMeans("0")
+      .Excludes(stripe);
+  command.Add("--runtime", &arguments.runtime,
+              "A folder that a reboot empties. The default is under /dev/shm");
+  command.Add("--stop-s", &arguments.stop_s, "How long a stop may wait for the last delta")
+      .Between(0, 86'400)
+      .ShowDefault();
 }
 
 }  // namespace headwater

@@ -13,6 +13,11 @@
 namespace headwater {
 namespace {
 
+struct Arguments : ReaderArguments {
+  bool json = false;
+  bool follow = false;
+};
+
 std::string JsonLines(const proto::Picture& picture, bool only_self) {
   const Diagnosis diagnosis = Diagnose(picture);
   const Json cluster = ClusterJson(diagnosis);
@@ -62,8 +67,6 @@ std::string Silence(const ClusterFolder& cluster, const std::vector<RegionId>& r
   return lines;
 }
 
-}  // namespace
-
 Status RunStatus(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
@@ -86,6 +89,16 @@ Status RunStatus(const Arguments& arguments) {
     return Error{ErrorCode::kUnavailable,
                  "no hub answered; start them, or open their site_address to this machine"};
   }
+}
+
+}  // namespace
+
+void AddStatus(CommandLine& line) {
+  auto [command, arguments] = line.Add(
+      "status", RunStatus, "Say whether the model advances, and if not, why", "my-run --watch");
+  arguments.AddTo(command);
+  command.Add("--json", &arguments.json, "One object a line, for each hub");
+  command.Add("--watch", &arguments.follow, "Again every second");
 }
 
 }  // namespace headwater

@@ -72,7 +72,7 @@ class Hubs {
   std::map<pid_t, std::vector<std::string>> running_;
 };
 
-Result<ClusterFolder> Prepare(Arguments arguments) {
+Result<ClusterFolder> Prepare(InitArguments arguments) {
   if (arguments.regions.empty() && !Exists(Path(arguments.dir) / kClusterFile)) {
     arguments.regions = {"north", "east", "west"};
   }
@@ -124,9 +124,7 @@ void PrintHowToJoin(const ClusterFolder& cluster, const Pids& pids) {
              cluster.dir.string());
 }
 
-}  // namespace
-
-Status RunUp(const Arguments& arguments) {
+Status RunUp(const InitArguments& arguments) {
   const Signals stop{SIGTERM, SIGINT};
   const auto cluster = Prepare(arguments);
   HW_TRY(cluster);
@@ -150,6 +148,14 @@ Status RunUp(const Arguments& arguments) {
     }
   }
   return {};
+}
+
+}  // namespace
+
+void AddUp(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("up", RunUp, "Run a whole cluster on this machine, making it if need be", "my-run");
+  arguments.AddTo(command);
 }
 
 }  // namespace headwater

@@ -9,6 +9,12 @@
 namespace headwater {
 namespace {
 
+struct Arguments {
+  std::vector<std::string> disks;
+  bool json = false;
+  std::string out;
+};
+
 // What a store holds, so that stripes which lie on separate machines can be checked together.
 Json AsJson(const FoundStore& store) {
   Json json = {{"folder", store.folder.string()},
@@ -104,8 +110,6 @@ Result<std::vector<FoundStore>> InspectAll(const std::vector<std::string>& folde
   return stores;
 }
 
-}  // namespace
-
 Status RunVerify(const Arguments& arguments) {
   const auto stores = InspectAll(arguments.disks);
   if (!stores.ok() && arguments.json) {
@@ -133,6 +137,18 @@ Status RunVerify(const Arguments& arguments) {
   if (rebuilt.problems.empty()) return {};
   return Error{ErrorCode::kCorrupt,
                "this disk is damaged; `headwater serve` repairs it from the other hubs"};
+}
+
+}  // namespace
+
+void AddVerify(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("verify", RunVerify, "Check a stopped hub's disk, and rebuild its model",
+               "my-run/data/north --export model.safetensors");
+  command.Add("DATA_DIR", &arguments.disks, "The disks of one hub's machines, only read")
+      .Required();
+  command.Add("--json", &arguments.json, "One object");
+  command.Add("--export", &arguments.out, "Save the newest acknowledged version there");
 }
 
 }  // namespace headwater

@@ -20,5 +20,7 @@ def test_plan_reads_a_folder_or_a_file(tmp_path):
 def test_plan_refuses_bad_numbers(tmp_path):
     output("init", tmp_path, *REGIONS)
     assert "from 1 to 2^40" in refusal("plan", tmp_path, "--values", "9T")
-    assert "finite" in refusal("plan", tmp_path, "--values", "1M", "--step-s", "nan")
+    unbounded = call("plan", tmp_path, "--values", "1M", "--step-s", "nan")
+    assert unbounded.returncode == 2
+    assert "is not a number from" in unbounded.stderr
     assert call("plan", tmp_path, "--values", "many").returncode == 2
