@@ -63,7 +63,8 @@ class Record:
     observers: dict[Region, list[Line]]
     lookups: list[Line]
     wan: list[Line]
-    marks: list[float]
+    marks: list[float]  # The last snapshot's, with one copy for each stripe.
+    matrices: list[float]  # The marked matrix, likewise.
 
     @staticmethod
     def load(folder: RunFolder) -> "Record":
@@ -71,15 +72,15 @@ class Record:
         if not only(actions, "end"):
             raise UsageError(f"{folder.root} holds no finished run; give the --out of one")
         scenario = parse_scenario(json.loads(folder.scenario.read_text()))
-        marks = array.array("f", folder.marks.read_bytes() if folder.marks.exists() else b"")
+        sites = {site: _site_lines(folder.site_record(site)) for site in scenario.sites}
         return Record(
             scenario,
             actions,
-            {site: _site_lines(folder.site_record(site)) for site in scenario.sites},
+            sites,
             {region: read_lines(folder.observer_record(region)) for region in scenario.regions},
             read_lines(folder.lookups),
             read_lines(folder.wan),
-            marks.tolist(),
+            *_marked(folder.marks, scenario.stripes, sites),
         )
 
     @cached_property
@@ -218,6 +219,22 @@ def lives(lines: list[Line]) -> list[list[Line]]:
             out.append([])
         out[-1].append(line)
     return out
+
+
+def _marked(
+    file: Path, stripes: int, sites: dict[Site, list[Line]]
+) -> tuple[list[float], list[float]]:
+    """Splits a snapshot, in which each stripe has the marks and then the marked matrix."""
+    marks: list[float] = []
+    matrices: list[float] = []
+    if file.exists():
+        values = array.array("f", file.read_bytes())
+        start = next(line for lines in sites.values() for line in only(lines, "start"))
+        cells, size = len(sites) * start["marks"], len(values) // stripes
+        for first in range(0, len(values), size):
+            marks += values[first : first + cells]
+            matrices += values[first + cells : first + size]
+    return marks, matrices
 
 
 def _site_lines(file: Path) -> list[Line]:

@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <array>
+#include <cmath>
 
 #include "base/floats.h"
 #include "base/layout.h"
@@ -16,19 +18,49 @@ constexpr double kStepDeviation = 1e-3;
 // weights. No codec that works on a shard at a time can tell it from fresh noise.
 constexpr std::size_t kPoolValues = 32'768;
 constexpr std::size_t kRunValues = 2048;
+// The marked matrix is one panel of the update rule. It is wide, so that a round has no weak
+// direction in which whitening would enlarge the codec's rounding.
+constexpr std::uint64_t kMarkedColumns = 256;
+constexpr std::uint64_t kMostMarkedRows = 64;
 
+// A transformer's width, if it is 128 times its layers, as at 13B values. A layer has 12 squares.
+std::uint64_t WidthOf(std::uint64_t values) {
+  const auto width = static_cast<std::uint64_t>(std::cbrt(static_cast<double>(values) * 128 / 12));
+  const std::uint64_t unit = width < 256 ? 16 : 128;
+  return std::max(unit, (width + unit / 2) / unit * unit);
+}
+
+// Fills `count` values with a transformer's matrices. The last is cut short, and a vector ends
+// them.
+void AddLayers(std::uint64_t width, std::uint64_t count, std::vector<TensorSpec>& tensors) {
+  const std::array<std::array<std::uint64_t, 2>, 4> layer = {
+      {{3 * width, width}, {width, width}, {4 * width, width}, {width, 4 * width}}};
+  for (std::size_t index = 0; count > 0; ++index) {
+    const auto [rows, columns] = layer.at(index % layer.size());
+    const std::uint64_t fitting = std::min(rows, count / columns);
+    tensors.push_back(
+        {"noise." + std::to_string(tensors.size()),
+         fitting > 1 ? std::vector{fitting, columns} : std::vector<std::uint64_t>{count}});
+    count -= fitting > 1 ? fitting * columns : count;
+  }
+}
+
+// Each stripe begins with its own copy of the marks, a vector, and of the marked matrix.
 class Synthetic : public Workload {
  public:
   Synthetic(const SiteSettings& settings, std::vector<Range> stripes, std::uint64_t marks,
             Random random)
       : stripes_(std::move(stripes)),
+        index_(settings.index),
         sites_(settings.sites),
         marks_(marks),
-        first_mark_(settings.index * marks),
         schedule_{kStepDeviation, settings.decay_steps},
         random_(random),
         weights_(settings.values),
         pool_(kPoolValues + kRunValues) {
+    const std::uint64_t room = std::ranges::min(stripes_, {}, &Range::count).count - cells();
+    const std::uint64_t rows = std::min(kMostMarkedRows, room * 3 / 4 / kMarkedColumns);
+    marked_rows_ = rows > 1 ? rows : 0;
     Random shared(settings.seed);
     for (const Range& stripe : stripes_) {
       std::ranges::generate(NoiseIn(stripe), [&] { return kInitialDeviation * shared.Normal(); });
@@ -38,10 +70,14 @@ class Synthetic : public Workload {
 
   [[nodiscard]] std::vector<TensorSpec> tensors() const override {
     std::vector<TensorSpec> tensors;
-    for (const Range& stripe : stripes_) {
-      const std::string suffix = tensors.empty() ? "" : "." + std::to_string(tensors.size() / 2);
-      tensors.push_back({"marks" + suffix, {sites_, marks_}});
-      tensors.push_back({"noise" + suffix, {stripe.count - sites_ * marks_}});
+    for (std::size_t stripe = 0; stripe < stripes_.size(); ++stripe) {
+      const std::string suffix = stripe == 0 ? "" : "." + std::to_string(stripe);
+      tensors.push_back({"marks" + suffix, {cells()}});
+      if (marked_rows_ > 0) {
+        tensors.push_back({"marks_matrix" + suffix, {marked_rows_, kMarkedColumns}});
+      }
+      AddLayers(WidthOf(weights_.size()), stripes_[stripe].count - cells() - matrix_values(),
+                tensors);
     }
     return tensors;
   }
@@ -50,17 +86,31 @@ class Synthetic : public Workload {
 
   Json Update(const StepContext& context) override {
     const auto deviation = static_cast<float>(schedule_.RateAt(context.run_step));
-    const std::uint64_t mark = first_mark_ + context.site_step % marks_;
+    const std::uint64_t mark = index_ * marks_ + context.site_step % marks_;
+    const std::uint64_t pattern = context.site_step * sites_ + index_;
     for (const Range& stripe : stripes_) {
-      AddNoise(deviation, NoiseIn(stripe));
       weights_[stripe.first + mark] += 1;
+      AddPattern(Random(pattern), stripe.Of(weights_).subspan(cells(), matrix_values()));
+      AddNoise(deviation, NoiseIn(stripe));
     }
-    return {{"mark", mark}};
+    return {{"mark", mark}, {"pattern", pattern}};
   }
 
  private:
+  [[nodiscard]] std::uint64_t cells() const { return sites_ * marks_; }
+  [[nodiscard]] std::uint64_t matrix_values() const { return marked_rows_ * kMarkedColumns; }
+
   std::span<float> NoiseIn(const Range& stripe) {
-    return stripe.Of(weights_).subspan(sites_ * marks_);
+    return stripe.Of(weights_).subspan(cells() + matrix_values());
+  }
+
+  // Each bit of the stream, lowest first, is the sign of one value. The checker draws them again.
+  static void AddPattern(Random signs, std::span<float> matrix) {
+    std::uint64_t bits = 0;
+    for (std::size_t index = 0; index < matrix.size(); ++index, bits >>= 1) {
+      if (index % 64 == 0) bits = signs.Next();
+      matrix[index] += static_cast<float>(kStepDeviation) * (static_cast<float>(bits & 1) * 2 - 1);
+    }
   }
 
   void AddNoise(float deviation, std::span<float> rest) {
@@ -72,10 +122,11 @@ class Synthetic : public Workload {
     }
   }
 
-  std::vector<Range> stripes_;  // Each begins with its own copy of the marks.
+  std::vector<Range> stripes_;
+  std::uint64_t index_;
   std::uint64_t sites_;
-  std::uint64_t marks_;
-  std::uint64_t first_mark_;
+  std::uint64_t marks_;  // Cells for each site.
+  std::uint64_t marked_rows_ = 0;
   Schedule schedule_;
   Random random_;
   Floats weights_;
