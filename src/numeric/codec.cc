@@ -6,11 +6,13 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <numeric>
 #include <optional>
 #include <string>
 
 #include "base/check.h"
 #include "base/layout.h"
+#include "base/parallel.h"
 #include "numeric/block_codec.h"
 #include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
@@ -25,6 +27,7 @@ constexpr std::size_t kHeaderBytes = 1;
 constexpr int kEntropyFormat = 1;
 constexpr int kRawFormat = 32;
 constexpr std::size_t kRunValuesMax = std::size_t{1} << 48;  // Keeps sizes from overflowing.
+static_assert(kTileValues == entropy::kFrameValuesMax, "a tile is one frame of the entropy codec");
 
 bool IsBlockWidth(double bits) { return bits == 2 || bits == 3 || bits == 4 || bits == 8; }
 
@@ -99,15 +102,37 @@ std::optional<double> InspectRaw(ByteView body, std::size_t count) {
   return std::isfinite(total) ? std::optional(total) : std::nullopt;
 }
 
+bool IsBlockFormat(int format) { return IsBlockWidth(format) || format == kFourBitsWithZero; }
+
+std::optional<double> InspectBody(int format, ByteView body, std::size_t count) {
+  if (format == kRawFormat) return InspectRaw(body, count);
+  if (format == kEntropyFormat) return InspectFrames(body, count);
+  if (IsBlockFormat(format)) return InspectBlocks(format, body, count);
+  return std::nullopt;
+}
+
 std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
   if (encoded.size() < kHeaderBytes || count % kBlockValues != 0 || count > kRunValuesMax)
     return std::nullopt;
   const int format = std::to_integer<int>(encoded[0]);
-  const ByteView body = encoded.subspan(kHeaderBytes);
-  if (format == kRawFormat) return InspectRaw(body, count);
-  if (format == kEntropyFormat) return InspectFrames(body, count);
-  if (IsBlockWidth(format) || format == kFourBitsWithZero)
-    return InspectBlocks(format, body, count);
+  if (count <= kTileValues) return InspectBody(format, encoded.subspan(kHeaderBytes), count);
+
+  const std::vector<ByteView> bodies = SplitIntoTiles(encoded, count);
+  if (bodies.empty()) return std::nullopt;
+  const std::vector<Range> tiles = CutIntoTiles(count);
+  std::vector<double> squares(tiles.size());
+  ParallelFor(ThreadsForPass(count), tiles.size(), [&](std::size_t tile) {
+    squares[tile] = InspectBody(format, bodies[tile], tiles[tile].count).value_or(NAN);
+  });
+  const double total = std::accumulate(squares.begin(), squares.end(), 0.0);
+  return std::isnan(total) ? std::nullopt : std::optional(total);
+}
+
+// Of the tile of `count` values at the front of `rest`. It may be more than `rest` holds.
+std::optional<std::size_t> TileBytes(int format, ByteView rest, std::size_t count) {
+  if (format == kRawFormat) return count * sizeof(float);
+  if (format == kEntropyFormat) return entropy::FrameBytes(rest);
+  if (IsBlockFormat(format)) return BlockBodyBytes(format, count);
   return std::nullopt;
 }
 
@@ -156,8 +181,12 @@ Result<double> Inspect(ByteView encoded, std::size_t count) {
 
 void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
   HW_CHECK(!encoded.empty());
-  const int format = std::to_integer<int>(encoded[0]);
-  const ByteView body = encoded.subspan(kHeaderBytes);
+  AddDecoded({encoded[0], encoded.subspan(kHeaderBytes)}, weight, sum);
+}
+
+void AddDecoded(CodedTile tile, float weight, std::span<float> sum) {
+  const int format = std::to_integer<int>(tile.format);
+  const ByteView body = tile.body;
   if (format == kEntropyFormat) {
     // If it fails, Encode was given values that aren't finite.
     if (!AddFrames(body, weight, sum)) {
@@ -177,12 +206,52 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
 }
 
 bool AddIfValid(ByteView encoded, float weight, std::span<float> sum) {
-  if (!encoded.empty() && std::to_integer<int>(encoded[0]) == kEntropyFormat) {
-    return AddFrames(encoded.subspan(kHeaderBytes), weight, sum);
-  }
-  if (!InspectRun(encoded, sum.size())) return false;
-  AddDecoded(encoded, weight, sum);
+  return !encoded.empty() && AddIfValid({encoded[0], encoded.subspan(kHeaderBytes)}, weight, sum);
+}
+
+bool AddIfValid(CodedTile tile, float weight, std::span<float> sum) {
+  const int format = std::to_integer<int>(tile.format);
+  if (format == kEntropyFormat) return AddFrames(tile.body, weight, sum);
+  if (!InspectBody(format, tile.body, sum.size())) return false;
+  AddDecoded(tile, weight, sum);
   return true;
+}
+
+std::vector<Range> CutIntoTiles(std::size_t count) {
+  std::vector<Range> tiles;
+  ForEachFrame(count, [&](Range frame) {
+    tiles.push_back(frame);
+    return true;
+  });
+  return tiles;
+}
+
+Bytes JoinTiles(std::span<const Bytes> tiles) {
+  HW_CHECK(!tiles.empty());
+  std::size_t size = kHeaderBytes;
+  for (const Bytes& tile : tiles) size += tile.size() - kHeaderBytes;
+  Bytes run(size);
+  run[0] = tiles.front()[0];
+  std::byte* end = run.data() + kHeaderBytes;
+  for (const Bytes& tile : tiles) {
+    HW_CHECK(tile[0] == run[0]);
+    end = std::copy_n(tile.data() + kHeaderBytes, tile.size() - kHeaderBytes, end);
+  }
+  return run;
+}
+
+std::vector<ByteView> SplitIntoTiles(ByteView encoded, std::size_t count) {
+  if (encoded.empty()) return {};
+  ByteView rest = encoded.subspan(kHeaderBytes);
+  std::vector<ByteView> bodies;
+  const bool fits = ForEachFrame(count, [&](Range tile) {
+    const auto size = TileBytes(std::to_integer<int>(encoded[0]), rest, tile.count);
+    if (!size || *size > rest.size()) return false;
+    bodies.push_back(rest.first(*size));
+    rest = rest.subspan(*size);
+    return true;
+  });
+  return fits && rest.empty() ? bodies : std::vector<ByteView>();
 }
 
 }  // namespace headwater

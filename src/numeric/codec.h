@@ -7,8 +7,10 @@
 
 #include <cstddef>
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
+#include "base/layout.h"
 #include "headwater/result.h"
 
 namespace headwater {
@@ -51,5 +53,23 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum);
 
 // Inspect and AddDecoded, at the cost of one decoding. After a failure `sum` holds garbage.
 [[nodiscard]] bool AddIfValid(ByteView encoded, float weight, std::span<float> sum);
+
+// A long run is the same as its tiles, each encoded by itself, with one format byte for all.
+// numeric/tiles.h builds on these.
+inline constexpr std::size_t kTileValues = 512 * kBlockValues;
+
+struct CodedTile {
+  std::byte format;
+  ByteView body;
+};
+
+// The fewest tiles, of about equal length. Stored runs depend on this rule.
+std::vector<Range> CutIntoTiles(std::size_t count);
+// Makes one run of what Encode made of its tiles, with one codec.
+Bytes JoinTiles(std::span<const Bytes> tiles);
+// Each tile's body, found without decoding. Empty if the sizes don't add up.
+std::vector<ByteView> SplitIntoTiles(ByteView encoded, std::size_t count);
+void AddDecoded(CodedTile tile, float weight, std::span<float> sum);
+[[nodiscard]] bool AddIfValid(CodedTile tile, float weight, std::span<float> sum);
 
 }  // namespace headwater

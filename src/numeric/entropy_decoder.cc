@@ -64,6 +64,12 @@ bool DecodeFrame(ByteView& bytes, std::size_t count, const Begin& begin, const V
 
 }  // namespace
 
+std::size_t FrameBytes(ByteView bytes) {
+  FrameHeader header;
+  if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
+  return sizeof header + header.coded_bytes + header.plain_bytes;
+}
+
 bool InspectFrame(ByteView& bytes, std::size_t count, double& sum_of_squares) {
   double sum = 0;
   const bool valid = DecodeFrame(

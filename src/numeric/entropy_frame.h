@@ -61,6 +61,9 @@ std::size_t MaxFrameBytes(double bits, std::size_t count);
 // Returns the bytes written, and leaves the error in `values`.
 std::size_t EncodeFrame(double bits, std::span<float> values, std::byte* out);
 
+// Of the frame at the front of `bytes`, by its header. It may be more than they hold.
+std::size_t FrameBytes(ByteView bytes);
+
 // These take one frame off the front of `bytes`, and fail if it is not valid.
 bool InspectFrame(ByteView& bytes, std::size_t count, double& sum_of_squares);
 bool AddFrame(ByteView& bytes, float weight, std::span<float> sum);

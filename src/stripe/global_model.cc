@@ -18,25 +18,30 @@ Shards FirstPayload(const Layout& layout, std::span<const float> weights) {
   return payload;
 }
 
-void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers,
-                std::span<float> momentum, std::span<float> weights) {
-  if (buffers) {
-    AddDecoded(slice, 1, weights);
-    return;
+std::vector<TiledRun> Tiled(const Layout& layout, const Shards& shards) {
+  HW_CHECK(shards.size() == layout.shards());
+  std::vector<TiledRun> runs;
+  for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    runs.emplace_back(shards[shard], layout.shard(shard).count);
   }
-  thread_local Floats scratch;
-  scratch.assign(weights.size(), 0);
-  AddDecoded(slice, 1, scratch);
-  OuterStep(scratch, rule.rate(), rule.momentum(), momentum, weights);
+  return runs;
 }
 
-template <typename Change>
-void GlobalModel::Become(std::uint64_t version, const Change& change) {
+void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
+                std::span<float> momentum, std::span<float> weights) {
+  if (buffers) {
+    slice.AddDecoded(tile, 1, weights);
+    return;
+  }
+  const TileScratch step(weights.size());
+  slice.AddDecoded(tile, 1, *step);
+  OuterStep(*step, rule.rate(), rule.momentum(), momentum, weights);
+}
+
+void GlobalModel::Become(std::uint64_t version) {
   shard_digests_.resize(layout_->shards());
   ParallelFor(ThreadsForPass(layout_->values()), layout_->shards(), [&](std::uint32_t shard) {
-    const std::span<float> weights = layout_->shard(shard).Of(weights_);
-    change(shard, weights, layout_->shard(shard).Of(momentum_));
-    shard_digests_[shard] = DigestOf(std::as_bytes(weights));
+    shard_digests_[shard] = DigestOf(std::as_bytes(layout_->shard(shard).Of(weights_)));
   });
   version_ = {version, DigestOfParts(shard_digests_)};
 }
@@ -53,21 +58,26 @@ Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t ver
   layout_ = std::move(layout);
   weights_.resize(layout_->values());
   momentum_.assign(layout_->values(), 0);
-  Become(version, [&](std::uint32_t shard, std::span<float> weights, std::span<float> momentum) {
+  ParallelFor(ThreadsForPass(layout_->values()), layout_->shards(), [&](std::uint32_t shard) {
+    const std::span<float> weights = layout_->shard(shard).Of(weights_);
+    const std::span<float> momentum = layout_->shard(shard).Of(momentum_);
     const std::byte* bytes = payload[shard]->data();
     std::memcpy(weights.data(), bytes, weights.size_bytes());
     if (version > 0)
       std::memcpy(momentum.data(), bytes + weights.size_bytes(), momentum.size_bytes());
   });
+  Become(version);
   return {};
 }
 
 void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
-  HW_CHECK(version_ && step.size() == layout_->shards());
-  Become(version_->number + 1,
-         [&](std::uint32_t shard, std::span<float> weights, std::span<float> momentum) {
-           ApplySlice(*step[shard], rule, layout_->holds_buffers(shard), momentum, weights);
-         });
+  HW_CHECK(version_.has_value());
+  const std::vector<TiledRun> slices = Tiled(*layout_, step);
+  ForEachTile(TilesOf(*layout_), [&](const Tile& tile) {
+    ApplySlice(slices[tile.shard], tile.index, rule, layout_->holds_buffers(tile.shard),
+               tile.values.Of(momentum_), tile.values.Of(weights_));
+  });
+  Become(version_->number + 1);
 }
 
 Shards GlobalModel::Checkpoint() const {

@@ -11,6 +11,7 @@
 #include "base/floats.h"
 #include "base/layout.h"
 #include "numeric/codec.h"
+#include "numeric/tiles.h"
 #include "proto/manifest.pb.h"
 
 namespace headwater {
@@ -26,8 +27,11 @@ inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits
 // Version 0's payload.
 Shards FirstPayload(const Layout& layout, std::span<const float> weights);
 
-// The outer step on one shard. Buffers take the slice as it is, with no momentum.
-void ApplySlice(ByteView slice, const proto::OuterRule& rule, bool buffers,
+// Each shard of a step or a delta, ready to be decoded tile by tile.
+std::vector<TiledRun> Tiled(const Layout& layout, const Shards& shards);
+
+// The outer step on one tile of a shard. Buffers take the slice as it is, with no momentum.
+void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights);
 
 class GlobalModel {
@@ -46,9 +50,8 @@ class GlobalModel {
   [[nodiscard]] const Floats& momentum() const { return momentum_; }
 
  private:
-  // Calls `change` for each shard, and digests the shard while it is still in the cache.
-  template <typename Change>
-  void Become(std::uint64_t version, const Change& change);
+  // The weights are now those of `version`.
+  void Become(std::uint64_t version);
 
   std::shared_ptr<const Layout> layout_;
   std::optional<Version> version_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/parallel.h"
 #include "global/update_rule.h"
 #include "numeric/kernels.h"
 
@@ -11,8 +10,8 @@ namespace headwater {
 Predictor::Predictor(const ClusterConfig& config, const GlobalModel& model)
     : config_(config), model_(model) {}
 
-void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, Shards pieces) {
-  in_flight_.push_back({sequence, base, std::move(pieces)});
+void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& pieces) {
+  in_flight_.push_back({sequence, base, Tiled(*model_.layout(), pieces)});
 }
 
 void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version) {
@@ -25,13 +24,15 @@ void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chos
   for (const ComingStep& step : coming) {
     if (step.version <= version_ || step.version > version_ + kMostAhead) continue;
     Preview& preview = previews_[step.version];
-    if (preview.step.name != step.name) preview = {step, Shards(model_.layout()->shards())};
+    if (preview.step.name != step.name) preview = {step};
+    preview.slices.resize(model_.layout()->shards());
   }
 }
 
 void Predictor::AddSlice(const ArrivedSlice& slice) {
   for (auto& [version, preview] : previews_) {
-    if (preview.step.name == slice.step) preview.slices.at(slice.shard) = slice.bytes;
+    if (preview.step.name != slice.step) continue;
+    preview.slices.at(slice.shard).emplace(slice.bytes, model_.layout()->shard(slice.shard).count);
   }
 }
 
@@ -66,42 +67,39 @@ void Predictor::Revise(std::span<const float> progress, std::span<float> regiona
   const Layout& layout = *model_.layout();
   const bool all = shown_.empty();
   shown_.resize(layout.shards());
-  std::vector<std::uint32_t> changed;
+  std::vector<Tile> changed;
   for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
     Basis basis = basis_;
     for (const Preview* preview : PreviewsOf(shard)) {
       basis = {preview->step.name, std::max(basis.settled_sequence, preview->step.own_sequence)};
     }
-    if (std::exchange(shown_[shard], basis) != basis || all) changed.push_back(shard);
+    if (std::exchange(shown_[shard], basis) == basis && !all) continue;
+    std::ranges::copy(TilesOf(layout, shard), std::back_inserter(changed));
   }
-  ParallelFor(ThreadsForPass(changed.size() * layout.shard(0).count), changed.size(),
-              [&](std::size_t index) {
-                const Range range = layout.shard(changed[index]);
-                Predict(changed[index], range.Of(progress), range.Of(regional));
-              });
+  ForEachTile(changed, [&](const Tile& tile) {
+    Predict(tile, tile.values.Of(progress), tile.values.Of(regional));
+  });
 }
 
 // R = G + look-ahead * M + beta * (A + the deltas in flight), with G and M as the previews leave
 // them.
-void Predictor::Predict(std::uint32_t shard, std::span<const float> progress,
+void Predictor::Predict(const Tile& tile, std::span<const float> progress,
                         std::span<float> regional) const {
-  const std::vector<const Preview*> previews = PreviewsOf(shard);
-  const std::uint64_t settled_sequence = shown_[shard].settled_sequence;
-  const Range range = model_.layout()->shard(shard);
-  const bool buffers = model_.layout()->holds_buffers(shard);
-  std::ranges::copy(range.Of(model_.weights()), regional.begin());
-  thread_local Floats momentum;
-  momentum.resize(range.count);
-  std::ranges::copy(range.Of(model_.momentum()), momentum.begin());
+  const std::vector<const Preview*> previews = PreviewsOf(tile.shard);
+  const bool buffers = model_.layout()->holds_buffers(tile.shard);
+  std::ranges::copy(tile.values.Of(model_.weights()), regional.begin());
+  const TileScratch momentum(tile.values.Of(model_.momentum()));
   for (const Preview* preview : previews) {
-    ApplySlice(*preview->slices[shard], preview->step.rule, buffers, momentum, regional);
+    ApplySlice(preview->slices[tile.shard].value(), tile.index, preview->step.rule, buffers,
+               *momentum, regional);
   }
   const proto::OuterRule& rule = previews.empty() ? rule_ : previews.back()->step.rule;
-  AddScaled(momentum, rule.look_ahead(), regional);
+  AddScaled(*momentum, rule.look_ahead(), regional);
   const float own_share = buffers ? 1 : config_.own_share;
   AddScaled(progress, own_share, regional);
   for (const InFlight& delta : in_flight_) {
-    if (delta.sequence > settled_sequence) AddDecoded(*delta.pieces[shard], own_share, regional);
+    if (delta.sequence <= shown_[tile.shard].settled_sequence) continue;
+    delta.pieces[tile.shard].AddDecoded(tile.index, own_share, regional);
   }
 }
 

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/config.h"
@@ -35,7 +36,7 @@ class Predictor {
  public:
   Predictor(const ClusterConfig& config, const GlobalModel& model);
 
-  void AddDelta(std::uint64_t sequence, std::uint64_t base, Shards pieces);
+  void AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& pieces);
   // `coming` replaces the steps after `chosen_version`.
   void Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version);
   void AddSlice(const ArrivedSlice& slice);
@@ -52,11 +53,11 @@ class Predictor {
   struct InFlight {
     std::uint64_t sequence = 0;
     std::uint64_t base = 0;
-    Shards pieces;
+    std::vector<TiledRun> pieces;
   };
   struct Preview {
     ComingStep step;
-    Shards slices;  // Null until it has arrived.
+    std::vector<std::optional<TiledRun>> slices;  // Empty until it has arrived.
   };
   // What a shard's guess rests on.
   struct Basis {
@@ -66,8 +67,7 @@ class Predictor {
   };
 
   [[nodiscard]] std::vector<const Preview*> PreviewsOf(std::uint32_t shard) const;
-  void Predict(std::uint32_t shard, std::span<const float> progress,
-               std::span<float> regional) const;
+  void Predict(const Tile& tile, std::span<const float> progress, std::span<float> regional) const;
 
   const ClusterConfig& config_;
   const GlobalModel& model_;

@@ -1,5 +1,9 @@
 #include "stripe/slice_mixer.h"
 
+#include <algorithm>
+#include <atomic>
+
+#include "base/parallel.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -9,26 +13,57 @@ SliceMixer::Mixed SliceMixer::Mix(const Digest& step, std::uint32_t shard, std::
                                   std::span<const float> shares) {
   Floats& residual = residuals_[shard];
   residual.resize(values);
-  Floats change = residual;
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    if (!AddIfValid(*pieces[index], shares[index], residual)) {
-      residual = std::move(change);
-      return {.bad_piece = index};
+  Change change{.shares = {shares.begin(), shares.end()}};
+  for (const Blob& piece : pieces) change.pieces.emplace_back(piece, values);
+
+  const std::vector<Range> tiles = CutIntoTiles(values);
+  std::vector<Bytes> coded(tiles.size());
+  std::atomic<std::size_t> bad_piece = pieces.size();
+  ParallelFor(ThreadsForPass(values * pieces.size()), tiles.size(), [&](std::size_t tile) {
+    const TileScratch sum(tiles[tile].Of(residual));
+    for (std::size_t index = 0; index < pieces.size(); ++index) {
+      if (change.pieces[index].AddIfValid(tile, shares[index], *sum)) continue;
+      bad_piece = index;
+      return;
     }
+    coded[tile] = Encode(codec, *sum);
+    std::ranges::copy(*sum, tiles[tile].Of(residual).begin());
+  });
+
+  if (bad_piece < pieces.size()) {
+    for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
+      if (coded[tile].empty()) continue;
+      AddDecoded(coded[tile], 1, tiles[tile].Of(residual));
+      TakeOutPieces(change, tile, tiles[tile].Of(residual));
+    }
+    return {.bad_piece = bad_piece};
   }
-  Blob slice = MakeBlob(Encode(codec, residual));
-  Subtract(residual, change, change);
-  changes_[step][shard] = std::move(change);
-  return {.slice = std::move(slice)};
+  change.slice = MakeBlob(JoinTiles(coded));
+  return {.slice = (changes_[step][shard] = std::move(change)).slice};
 }
 
 void SliceMixer::Settle(const Digest& step, bool chosen) {
-  if (!chosen) {
-    for (const auto& [shard, change] : changes_[step]) {
-      if (residuals_.contains(shard)) AddScaled(change, -1, residuals_[shard]);
-    }
+  const auto changes = changes_.extract(step);
+  if (chosen || !changes) return;
+  for (const auto& entry : changes.mapped()) {
+    if (!residuals_.contains(entry.first)) continue;
+    Floats& residual = residuals_[entry.first];
+    const TiledRun slice(entry.second.slice, residual.size());
+    const std::vector<Range> tiles = CutIntoTiles(residual.size());
+    ParallelFor(ThreadsForPass(residual.size()), tiles.size(), [&](std::size_t tile) {
+      slice.AddDecoded(tile, 1, tiles[tile].Of(residual));
+      TakeOutPieces(entry.second, tile, tiles[tile].Of(residual));
+    });
   }
-  changes_.erase(step);
+}
+
+// The pieces are summed first, as they were for the slice, so that a lossless one cancels exactly.
+void SliceMixer::TakeOutPieces(const Change& change, std::size_t tile, std::span<float> residual) {
+  const TileScratch sum(residual.size());
+  for (std::size_t index = 0; index < change.pieces.size(); ++index) {
+    change.pieces[index].AddDecoded(tile, change.shares[index], *sum);
+  }
+  AddScaled(*sum, -1, residual);
 }
 
 void SliceMixer::KeepOnly(std::span<const RegionId> owners, RegionId self) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <span>
+#include <vector>
 
 #include "base/floats.h"
 #include "stripe/global_model.h"
@@ -11,7 +12,8 @@
 namespace headwater {
 
 // E advances at once, so that the next version can be combined before this one is chosen. The
-// change is remembered until then, and taken back if the step loses.
+// pieces and the slice are kept until then, and decoded again to take the change back if the step
+// loses.
 class SliceMixer {
  public:
   struct Mixed {
@@ -27,10 +29,18 @@ class SliceMixer {
   void KeepOnly(std::span<const RegionId> owners, RegionId self);
 
  private:
-  using ByShard = std::map<std::uint32_t, Floats>;
+  // What one shard's E was changed by.
+  struct Change {
+    std::vector<TiledRun> pieces;
+    std::vector<float> shares;
+    Blob slice;
+  };
 
-  ByShard residuals_;
-  std::map<Digest, ByShard> changes_;
+  // E -= m, on one tile.
+  static void TakeOutPieces(const Change& change, std::size_t tile, std::span<float> residual);
+
+  std::map<std::uint32_t, Floats> residuals_;  // By shard.
+  std::map<Digest, std::map<std::uint32_t, Change>> changes_;
 };
 
 }  // namespace headwater

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "numeric/samples.h"
 #include "stripe/predictor.h"
 #include "stripe/slice_mixer.h"
 
@@ -108,6 +109,19 @@ TEST(SliceMixer, ChosenSlicesAddUpToTheirPiecesWhateverIsAbandoned) {
   // A lossless step carries all that is left in the residual.
   AddDecoded(*mixer.Mix({2, 1}, 0, kShardValues, kLossless, {Constant(0)}, shares).slice, -1, owed);
   EXPECT_THAT(owed, Each(testing::FloatNear(0, 1e-4)));
+}
+
+TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {
+  constexpr std::uint64_t kValues = 3 * kTileValues;
+  std::vector<float> values = Gaussian(kValues, 1);
+  const Blob good = MakeBlob(Encode(kLossless, values));
+  values.back() = NAN;
+  const Blob bad = MakeBlob(Encode(kLossless, values));
+  const std::vector shares{0.5F, 0.5F};
+  SliceMixer mixer;
+  EXPECT_EQ(mixer.Mix(kStep, 0, kValues, {1.2}, {good, bad}, shares).bad_piece, 1);
+  const Blob left = mixer.Mix({2, 1}, 0, kValues, kLossless, {}, {}).slice;
+  EXPECT_THAT(Decode(*left, kValues), Each(testing::FloatNear(0, 1e-6)));
 }
 
 TEST(SliceMixer, NamesAPieceThatDoesNotDecode) {

@@ -2,17 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
 
+#include "base/parallel.h"
 #include "base/try.h"
 
 namespace headwater::regional {
 namespace {
 
 constexpr std::int64_t kMostConnections = 16'384;
-// They do little but TLS, at about a gigabyte a second each.
-constexpr unsigned kMostSocketThreads = 4;
 
 }  // namespace
 
@@ -24,8 +22,8 @@ Status SitePort::Open(const TlsContext& tls, const std::string& address) {
 }
 
 void SitePort::Start() {
-  const unsigned count = std::clamp(std::thread::hardware_concurrency(), 1U, kMostSocketThreads);
-  for (unsigned index = 0; index < count; ++index) threads_.emplace_back([this] { io_.run(); });
+  // TLS is most of a hub's work. Threads that aren't needed sleep.
+  while (threads_.size() < Cores()) threads_.emplace_back([this] { io_.run(); });
 }
 
 void SitePort::Stop() {
