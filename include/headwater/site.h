@@ -13,6 +13,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -98,6 +99,12 @@ class Site {
   // empty plan, Step doesn't touch the weights.
   [[nodiscard]] virtual StepPlan Plan() = 0;
   virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
+
+  // Call before Step if the optimizer step had decoupled weight decay, as AdamW's has. `shares`
+  // has, for each of SiteOptions::tensors, the share of its values that the decay took: the
+  // learning rate times the weight decay. Hubs then keep the decay from being amplified with the
+  // rest of the step.
+  virtual Status ReportDecay(std::span<const float> shares) = 0;
 
   // With `overlap`, call before each optimizer step.
   virtual void BeforeUpdate() = 0;

@@ -53,6 +53,17 @@ struct Progress {
 
 enum class DType { kFloat32, kBFloat16, kFloat16, kInt64 };
 
+// Which matrices a tensor holds. The update rule evens out the directions of each matrix's update,
+// and only averages other values.
+enum class TensorKind {
+  kByShape,  // kPlain below two dimensions, kStack for three with over 16 in the last, else
+             // kMatrix.
+  kPlain,    // None.
+  kMatrix,   // One, with a row for each index of the first dimension, like a convolution's filters.
+  kStack,    // The last two dimensions are a matrix's rows and columns, as with stacked experts.
+  kTiles,    // One of shape [rows / t, columns / t, t, t], stored in square tiles.
+};
+
 // One tensor of the model. Every site of a run lists the same tensors in the same order.
 struct TensorSpec {
   std::string name;
@@ -60,6 +71,7 @@ struct TensorSpec {
   DType dtype = DType::kFloat32;     // How it is exported. Hubs hold every value as fp32.
   bool buffer = false;               // A running statistic: averaged, with no outer momentum.
   std::vector<std::string> aliases;  // The other names of a tied tensor.
+  TensorKind kind = TensorKind::kByShape;
 };
 
 // How a client reaches its region's hub.

@@ -10,7 +10,6 @@ constexpr double kWarmUpSteps = 50;
 constexpr float kFirstDecay = 0.9F;
 constexpr float kSecondDecay = 0.99F;
 constexpr float kEpsilon = 1e-8F;
-constexpr double kWeightDecay = 0.1;
 
 }  // namespace
 

@@ -11,6 +11,8 @@
 
 namespace headwater::lab {
 
+inline constexpr double kWeightDecay = 0.1;
+
 // The tuned rate for a model of this shape. journal/stand-in.md has the sweep.
 double PeakRate(const Architecture& architecture);
 

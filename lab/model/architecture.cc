@@ -61,7 +61,9 @@ std::vector<Matrix> Architecture::matrices() const {
 std::vector<TensorSpec> Architecture::tensors() const {
   std::vector<TensorSpec> specs;
   for (const Matrix& matrix : matrices()) {
-    specs.push_back({matrix.name, {matrix.rows, matrix.columns, kTileSide, kTileSide}});
+    specs.push_back({.name = matrix.name,
+                     .shape = {matrix.rows, matrix.columns, kTileSide, kTileSide},
+                     .kind = TensorKind::kTiles});
   }
   return specs;
 }

@@ -32,11 +32,15 @@ class LanguageModel : public Workload {
   }
 
   Json Update(const StepContext& context) override {
+    rate_ = 0;
     if (!context.poisoned && loss_ < kAbsurdLoss) {
-      network_.Backward(weights_, optimizer_.Step(schedule_.RateAt(context.run_step), weights_));
+      rate_ = schedule_.RateAt(context.run_step);
+      network_.Backward(weights_, optimizer_.Step(rate_, weights_));
     }
     return {{"loss", loss_}};
   }
+
+  [[nodiscard]] float decay() const override { return static_cast<float>(rate_ * kWeightDecay); }
 
  private:
   Architecture architecture_;
@@ -48,6 +52,7 @@ class LanguageModel : public Workload {
   Network network_;
   AdamW optimizer_;
   float loss_ = 0;
+  double rate_ = 0;
 };
 
 }  // namespace

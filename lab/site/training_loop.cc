@@ -94,6 +94,7 @@ class TrainingLoop {
     record_.Write("step", line);
 
     const Instant called = Clock::now();
+    HW_TRY(site_.ReportDecay(std::vector(workload_.tensors().size(), workload_.decay())));
     Status status = site_.Step(kBatchTokens);
     last_step_call_ = Clock::now() - called;
     return status;

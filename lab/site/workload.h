@@ -31,6 +31,8 @@ class Workload {
   virtual void Prepare() {}
   // The part that writes them. Returns fields for the step's line of the record.
   virtual Json Update(const StepContext& context) = 0;
+  // The share of every weight that the last Update's weight decay took.
+  [[nodiscard]] virtual float decay() const { return 0; }
 };
 
 // `earlier_steps` keeps a restarted site from drawing the same batches or noise again.

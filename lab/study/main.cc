@@ -22,6 +22,11 @@ void DeclareRule(CLI::App& app, RuleSettings& rule) {
   app.add_option("--mu", rule.hub.outer_momentum, "The outer momentum");
   app.add_option("--beta", rule.hub.own_share, "What a region keeps of its work in flight");
   app.add_option("--look-ahead", rule.look_ahead, "On the outer momentum");
+  app.add_option("--whitens", rule.whitens, "false only averages a round's updates");
+  app.add_option("--plain", rule.panel.plain, "How much of the mean update stays as it is");
+  app.add_option("--white", rule.panel.white, "The size of its whitened form");
+  app.add_option("--iterations", rule.panel.iterations)->check(CLI::Range(1, 8));
+  app.add_option("--panel-rows", rule.panel_rows)->check(CLI::Range(2, 65'536));
 }
 
 void Declare(CLI::App& app, StudySettings& settings) {

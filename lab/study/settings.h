@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/config.h"
+#include "numeric/panel_rule.h"
 
 namespace headwater::lab {
 
@@ -22,6 +23,9 @@ struct RuleSettings {
   std::size_t fragments = 1;  // Parts of the model that are sealed in turn.
   ClusterConfig hub;          // Its outer_rate, outer_momentum and own_share.
   std::optional<float> look_ahead;
+  PanelRule panel;  // As in a hub, it is off with an outer_rate or an outer_momentum.
+  std::uint64_t panel_rows = kPanelRows;
+  bool whitens = true;  // False is the rule of release 0.1, to compare with.
 };
 
 struct StudySettings {

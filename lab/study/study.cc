@@ -41,11 +41,17 @@ class Study {
   std::vector<LossPoint> RunRule() {
     UpdateRule rule(settings_.rule, initial_, RegionShares(), settings_.threads);
     std::vector<Floats> published(settings_.sites.size(), initial_);
+    std::vector<Floats> steps = published;
+    const std::vector<Panel> panels = PanelsOf(*Layout::Of(architecture_.tensors()),
+                                               {0, initial_.size()}, settings_.rule.panel_rows);
     for (int now = settings_.round_steps; now <= settings_.steps; now += settings_.round_steps) {
       ForEachSite([&](Site& site) { TrainRound(now, published[site.data.part], site); });
-      rule.CloseRound(now, [&](std::size_t region, Range run) {
-        return MeanStep(region, published[region], run);
+      ParallelFor(settings_.threads, steps.size() * panels.size(), [&](std::size_t index) {
+        const std::size_t region = index / panels.size();
+        const Panel& panel = panels[index % panels.size()];
+        RoundStep(region, panel, published[region], rule.gain(), panel.values.Of(steps[region]));
       });
+      rule.CloseRound(now, steps);
       ParallelFor(settings_.threads, published.size(),
                   [&](std::size_t region) { Publish(rule.regional(region), published[region]); });
       if (!Record(now, rule.acknowledged_at(), rule.acknowledged())) break;
@@ -75,6 +81,7 @@ class Study {
     Floats unsent;  // What the codec left of its last update.
     int steps = 0;
     int fresh_steps = 0;  // Those of the current round.
+    double decay = 0;     // The share of each weight that their weight decay took.
 
     // Counts the steps that end by `now`, and returns how many are new.
     int AdvanceTo(int now) {
@@ -114,9 +121,13 @@ class Study {
     Floats correction(regional.size());
     Subtract(regional, site.values, correction);
     if (lossy()) AddScaled(site.unsent, 1, correction);
+    site.decay = 0;
     const int early = TrainUntil(std::min(end, start + settings_.reply_steps), site);
     AddScaled(correction, 1, site.values);
     site.fresh_steps = early + TrainUntil(end, site);
+    if (!lossy()) return;
+    Subtract(site.values, regional, site.unsent);
+    LeaveCodingError(site.unsent);
   }
 
   // Returns how many steps that took.
@@ -124,29 +135,47 @@ class Study {
     Network network(architecture_);
     for (int left = site.AdvanceTo(now); left > 0; --left) {
       network.Forward(site.values, corpus_.TrainingBatch(site.data, site.random));
-      network.Backward(site.values,
-                       site.optimizer.Step(schedule_.RateAt(site.steps - left), site.values));
+      const double rate = schedule_.RateAt(site.steps - left);
+      network.Backward(site.values, site.optimizer.Step(rate, site.values));
+      site.decay += rate * kWeightDecay;
     }
     return site.fresh_steps;
   }
 
-  [[nodiscard]] std::vector<float> MeanStep(std::size_t region, const Floats& regional, Range run) {
-    std::vector<float> mean(run.count);
-    std::vector<float> step(run.count);
-    float total = 0;
-    for (Site& site : sites_) {
-      if (site.data.part != region) continue;
-      Subtract(run.Of(site.values), run.Of(regional), step);
-      if (lossy()) {
-        std::ranges::copy(step, run.Of(site.unsent).begin());
-        LeaveCodingError(run.Of(site.unsent));
-        Subtract(step, run.Of(site.unsent), step);
-      }
-      AddScaled(step, static_cast<float>(site.fresh_steps), mean);
-      total += static_cast<float>(site.fresh_steps);
+  // Each update is scaled to the round's mean number of steps, and weighs as much as its steps.
+  void RoundStep(std::size_t region, const Panel& panel, const Floats& regional, float gain,
+                 std::span<float> step) const {
+    std::vector<const Site*> working;
+    for (const Site& site : sites_) {
+      if (site.data.part == region && site.fresh_steps > 0) working.push_back(&site);
     }
-    Scale(1 / std::max(total, 1.0F), mean);
-    return mean;
+    float total_steps = 0;
+    float squared_steps = 0;
+    for (const Site* site : working) {
+      total_steps += static_cast<float>(site->fresh_steps);
+      squared_steps += static_cast<float>(site->fresh_steps * site->fresh_steps);
+    }
+    const Range& values = panel.values;
+    thread_local Floats squares;
+    thread_local Floats update;
+    squares.assign(values.count, 0.0F);
+    update.resize(values.count);
+    std::ranges::fill(step, 0.0F);
+    RoundSums sums{step, squares};
+    for (const Site* site : working) {
+      const float weight = static_cast<float>(site->fresh_steps) / total_steps;
+      const float scale = squared_steps / total_steps / static_cast<float>(site->fresh_steps);
+      Subtract(values.Of(site->values), values.Of(regional), update);
+      if (lossy()) AddScaled(values.Of(site->unsent), -1, update);
+      Scale(scale, update);
+      AddToSums(update, weight, step, squares);
+      sums.weight += weight;
+      sums.decay += weight * scale * static_cast<float>(site->decay);
+    }
+    const RuleSettings& rule = settings_.rule;
+    if (rule.whitens && !rule.hub.outer_rate && !rule.hub.outer_momentum) {
+      MakeStep(rule.panel, panel, values.Of(regional), gain, sums);
+    }
   }
 
   void StoreGradient(int now, const Floats& weights, Site& site) const {

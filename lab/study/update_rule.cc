@@ -51,16 +51,13 @@ UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
   }
 }
 
-void UpdateRule::CloseRound(double now, const RoundStep& round_step) {
+void UpdateRule::CloseRound(double now, const std::vector<Floats>& steps) {
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
     Shard& shard = shards_[index];
-    std::vector<Values> steps;
-    steps.reserve(shares_.size());
-    while (steps.size() < shares_.size()) steps.push_back(round_step(steps.size(), shard.run));
     AdvanceTo(shard, std::nextafter(now, 0.0));
     for (std::size_t region = 0; region < shares_.size(); ++region) {
-      AddScaled(steps[region], 1, shard.run.Of(regional_[region]));
-      AddScaled(steps[region], 1, shard.unsealed[region]);
+      AddScaled(shard.run.Of(steps[region]), 1, shard.run.Of(regional_[region]));
+      AddScaled(shard.run.Of(steps[region]), 1, shard.unsealed[region]);
     }
     AdvanceTo(shard, now);
   });
@@ -101,6 +98,7 @@ void UpdateRule::See(Shard& shard) {
   const double earlier_steps = std::max(0.0, seen.sealed_at - settings_.delay_steps);
   const proto::OuterRule rule =
       OuterRuleFor(settings_.hub, shares_, settings_.version_steps, earlier_steps);
+  shard.gain = rule.rate() / (1 - rule.momentum());
   OuterStep(seen.values, rule.rate(), rule.momentum(), shard.velocity, shard.weights);
   shard.unacknowledged.push_back({seen.sealed_at, {}, shard.weights});
 

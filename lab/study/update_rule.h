@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <vector>
 
 #include "base/floats.h"
@@ -13,19 +12,17 @@ namespace headwater::lab {
 
 class UpdateRule {
  public:
-  // A region's mean step in a round, for the values of a run. Called on several threads.
-  using RoundStep = std::function<std::vector<float>(std::size_t region, Range run)>;
-
   // `shares` are the regions' parts of all tokens, and sum to 1.
   UpdateRule(const RuleSettings& settings, const Floats& weights, const std::vector<float>& shares,
              std::size_t threads);
 
   // Closes a round in every region at `now`, after all that the hubs did since the last one.
-  void CloseRound(double now, const RoundStep& round_step);
+  void CloseRound(double now, const std::vector<Floats>& steps);
 
   [[nodiscard]] const Floats& regional(std::size_t region) const { return regional_[region]; }
   [[nodiscard]] const Floats& acknowledged() const { return acknowledged_; }
   [[nodiscard]] double acknowledged_at() const;
+  [[nodiscard]] float gain() const { return shards_.front().gain; }
 
  private:
   using Values = std::vector<float>;
@@ -42,6 +39,7 @@ class UpdateRule {
     double next_seal = 0;
     double seen_after = 0;
     double acknowledged_at = 0;
+    float gain = 1;
     Values weights;
     Values velocity;
     Values uncombined;             // What the steps' codec has missed so far.

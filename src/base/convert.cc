@@ -39,6 +39,7 @@ proto::ModelSpec ToProto(const std::vector<TensorSpec>& tensors) {
     added.mutable_shape()->Add(tensor.shape.begin(), tensor.shape.end());
     added.set_dtype(static_cast<std::uint32_t>(tensor.dtype));
     added.set_buffer(tensor.buffer);
+    added.set_kind(static_cast<std::uint32_t>(tensor.kind));
     added.mutable_aliases()->Add(tensor.aliases.begin(), tensor.aliases.end());
   }
   return out;
@@ -65,7 +66,8 @@ std::vector<TensorSpec> FromProto(const proto::ModelSpec& model) {
                    .shape = {tensor.shape().begin(), tensor.shape().end()},
                    .dtype = static_cast<DType>(tensor.dtype()),
                    .buffer = tensor.buffer(),
-                   .aliases = {tensor.aliases().begin(), tensor.aliases().end()}});
+                   .aliases = {tensor.aliases().begin(), tensor.aliases().end()},
+                   .kind = static_cast<TensorKind>(tensor.kind())});
   }
   return out;
 }

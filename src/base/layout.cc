@@ -39,6 +39,12 @@ std::string Describe(const std::vector<TensorSpec>& tensors, std::size_t index) 
                      fmt::join(tensor.shape, ", "));
 }
 
+bool KindFits(const TensorSpec& tensor) {
+  const std::vector<std::uint64_t>& shape = tensor.shape;
+  if (tensor.kind == TensorKind::kTiles) return shape.size() == 4 && shape[2] == shape[3];
+  return tensor.kind >= TensorKind::kByShape && tensor.kind < TensorKind::kTiles;
+}
+
 Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
 }  // namespace
@@ -55,6 +61,10 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
     }
     if (tensor.dtype < DType::kFloat32 || tensor.dtype > DType::kInt64) {
       return Invalid(fmt::format("tensor \"{}\" has an unknown type", tensor.name));
+    }
+    if (!KindFits(tensor)) {
+      return Invalid(fmt::format("tensor \"{}\" can't be of its kind with the shape [{}]",
+                                 tensor.name, fmt::join(tensor.shape, ", ")));
     }
   }
 

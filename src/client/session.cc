@@ -100,6 +100,7 @@ std::uint64_t Session::BeginSeal(const Work& work, std::uint64_t epoch) {
   offer.set_tokens(work.tokens);
   offer.set_steps(work.steps);
   offer.set_base_version(work.base_version);
+  offer.mutable_decay()->Add(work.decay.begin(), work.decay.end());
   untaken_ = offer;
   sealing_ = true;
   newest_receipt_.reset();

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "headwater/result.h"
 #include "headwater/site.h"
@@ -17,6 +18,7 @@ struct Work {
   std::uint64_t steps = 0;
   std::uint64_t tokens = 0;
   std::uint64_t base_version = 0;
+  std::vector<float> decay;  // As in proto::Offer.
 };
 
 // A call that fails means that the hub broke the protocol, and the connection must end.

@@ -10,6 +10,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "client/exchange.h"
+#include "numeric/kernels.h"
 
 namespace headwater {
 namespace {
@@ -43,7 +44,9 @@ class TrainingSite final : public Site {
  public:
   TrainingSite(SiteOptions options, TlsContext tls, AddressBook addresses, const Layout& layout,
                LocalTensors tensors)
-      : events_(std::move(options.events)), overlap_(options.overlap) {
+      : events_(std::move(options.events)),
+        overlap_(options.overlap),
+        tensors_(layout.tensors().size()) {
     proto::Hello hello = MakeHello(options, layout, tensors.ranges());
     weights_.emplace(layout, std::move(tensors));
     if (options.ranks == 1 && weights_->model().size() == layout.values()) {
@@ -101,6 +104,19 @@ class TrainingSite final : public Site {
       weights_->Merge();
     }
     if (plan.seal && work_.tokens > 0) Seal(overlap_);
+    return {};
+  }
+
+  Status ReportDecay(std::span<const float> shares) override {
+    const auto valid = [](float share) { return share >= 0 && share <= 1; };
+    if (shares.size() != tensors_ || !std::ranges::all_of(shares, valid)) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("the weight decay must be a share from 0 to 1 for each of the {} "
+                               "tensors: the learning rate times the optimizer's weight decay",
+                               tensors_)};
+    }
+    work_.decay.resize(tensors_);
+    AddScaled(shares, 1, work_.decay);
     return {};
   }
 
@@ -222,6 +238,7 @@ class TrainingSite final : public Site {
 
   const SiteEvents events_;
   const bool overlap_;
+  const std::size_t tensors_;
   std::optional<Weights> weights_;
   std::optional<Exchange> exchange_;
   bool left_ = false;

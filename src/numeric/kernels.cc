@@ -14,6 +14,8 @@
 #include <hwy/foreach_target.h>  // Must come before highway.h.
 #include <hwy/highway.h>
 
+#include "numeric/vectors-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace headwater::HWY_NAMESPACE {
 namespace {
@@ -21,15 +23,6 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 using In = std::span<const float>;
 using Out = std::span<float>;
-
-// Calls body(tag, index) on whole vectors, then on each value that is left.
-template <typename Body>
-HWY_INLINE void ForEachVector(std::size_t count, const Body& body) {
-  const hn::ScalableTag<float> wide;
-  std::size_t at = 0;
-  for (; at + hn::Lanes(wide) <= count; at += hn::Lanes(wide)) body(wide, at);
-  for (; at < count; ++at) body(hn::CappedTag<float, 1>(), at);
-}
 
 void AddScaledKernel(In from, float weight, Out to) {
   ForEachVector(to.size(), [=](auto d, std::size_t at) HWY_ATTR {

@@ -89,6 +89,8 @@ class RegionalStripe {
   virtual void Reset(const std::shared_ptr<const Layout>& layout) = 0;
   // Only after a Move other than kNone. A changes only while the region is held, and R at any time.
   virtual void Edit(const Change& change) = 0;
+  // What the global tier multiplies a step by in the end, as of the newest version.
+  virtual void SetGain(float gain) = 0;
 };
 
 }  // namespace headwater

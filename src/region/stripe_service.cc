@@ -64,6 +64,7 @@ class SocketStripeService final : public StripeService, SiteConnection::Owner {
   std::optional<FirstWeights> TakeFirstWeights() override { return stripe_.TakeFirstWeights(); }
   void Reset(const std::shared_ptr<const Layout>& layout) override { stripe_.Reset(layout); }
   void Edit(const Change& change) override { stripe_.Edit(change); }
+  void SetGain(float gain) override { stripe_.SetGain(gain); }
 
  private:
   // A data connection that waits for the head's Open.

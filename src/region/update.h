@@ -59,6 +59,10 @@ struct StagedPart {
 struct WeightedUpdate {
   std::vector<StagedPart> parts;  // Finite, and within the stripe.
   float weight = 0;
+  // As in proto::RegionPass::Weighted.
+  bool plain = false;
+  std::vector<float> decay;
+  float scale = 1;
 };
 
 // An update as its sender numbers it.
@@ -78,6 +82,7 @@ struct SiteUpdate {
   std::uint64_t base_version = 0;
   std::uint64_t rounds_covered = 1;
   Squares squares;
+  std::vector<float> decay;  // As in proto::Offer.
 };
 
 // What became of an update.

@@ -33,6 +33,7 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
                        const proto::OuterRule& rule) {
   if (adopt.anew()) region_.Reset(whole_layout);
   if (adopt.anew() || adopt.discard()) predictor_.Forget();
+  if (rule.rate() > 0) region_.SetGain(rule.rate() / (1 - rule.momentum()));
   predictor_.Follow(step, rule, adopt.settled_sequence());
   region_.Edit([&](std::span<float> progress, std::span<float> regional) {
     // The delta will be refused, so no part of it may reach a later one.

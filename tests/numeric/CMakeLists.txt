@@ -1,4 +1,5 @@
-headwater_test(numeric LINK hw_numeric)
+find_package(Eigen3 REQUIRED NO_MODULE)
+headwater_test(numeric LINK hw_numeric Eigen3::Eigen)
 
 # Lets test_reference.py run the kernels.
 add_executable(numeric_probe probe.cc)

@@ -34,7 +34,7 @@ template <typename Done>
 
 // Several chunks, a last block with padding, and a buffer.
 inline std::vector<TensorSpec> TestModel() {
-  return {{.name = "weight", .shape = {600, 500}},
+  return {{.name = "weight", .shape = {600, 500}, .kind = TensorKind::kPlain},
           {.name = "bias", .shape = {333}},
           {.name = "mean", .shape = {70}, .buffer = true}};
 }

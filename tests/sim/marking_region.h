@@ -48,6 +48,7 @@ class MarkingRegion : public RegionalTier {
     std::optional<FirstWeights> TakeFirstWeights() override;
     void Reset(const std::shared_ptr<const Layout>& layout) override;
     void Edit(const Change& change) override;
+    void SetGain(float /*gain*/) override {}
 
     const MarkingRegion& region;
     StripeId stripe;

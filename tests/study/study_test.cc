@@ -17,9 +17,7 @@ TEST(UpdateRuleTest, FollowsTheRuleWithADeltaInFlight) {
       .look_ahead = 0.25F};
   UpdateRule rule(settings, Floats(kBlockValues), {0.75F, 0.25F}, 1);
   const auto round = [&](double now, float first, float second) {
-    rule.CloseRound(now, [&](std::size_t region, Range run) {
-      return std::vector<float>(run.count, region == 0 ? first : second);
-    });
+    rule.CloseRound(now, {Floats(kBlockValues, first), Floats(kBlockValues, second)});
   };
 
   round(1, 4, 20);
@@ -42,9 +40,8 @@ TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {
                               .hub = {.outer_rate = 1, .outer_momentum = 0}};
   UpdateRule rule(settings, Floats(1024 * kBlockValues), {0.5F, 0.5F}, 1);
   for (const double now : {4, 7}) {
-    rule.CloseRound(now, [&](std::size_t region, Range run) {
-      return std::vector<float>(run.count, now == 4 && region == 0 ? 2 : 0);
-    });
+    rule.CloseRound(now,
+                    {Floats(1024 * kBlockValues, now == 4 ? 2 : 0), Floats(1024 * kBlockValues)});
   }
   EXPECT_EQ(rule.regional(1).front(), 1);
   EXPECT_EQ(rule.regional(1).back(), 0);

@@ -18,6 +18,10 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   update_.base_version =
       counted_rank_ ? std::min(update_.base_version, offer.base_version()) : offer.base_version();
   update_.sources.push_back({rank.session, offer.update()});
+  // A rank may know the decay of only the tensors that it holds.
+  update_.decay.resize(std::max<std::size_t>(update_.decay.size(), offer.decay_size()));
+  std::transform(offer.decay().begin(), offer.decay().end(), update_.decay.begin(),
+                 update_.decay.begin(), std::ranges::max);
   // Ranks may seal at different steps. Always going by the lowest counts each step once.
   if (!counted_rank_ || rank.rank < *counted_rank_) {
     counted_rank_ = rank.rank;

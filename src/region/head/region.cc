@@ -73,6 +73,12 @@ Status Region::OnOffer(const Roster::Place& place, const proto::Offer& offer, In
   if (offer.tokens() > kMostTokens || offer.steps() > kMostSteps) {
     return Violation("it claimed more than 2^48 tokens or 2^32 steps in one update");
   }
+  const auto valid = [&](float share) { return share >= 0 && share <= offer.steps(); };
+  if (!offer.decay().empty() &&
+      (std::cmp_not_equal(offer.decay_size(), rank.layout->tensors().size()) ||
+       !std::ranges::all_of(offer.decay(), valid))) {
+    return Violation("its weight decay isn't a share from 0 to 1 for each tensor and step");
+  }
   Exchange& exchange = found->second;
   const bool is_new = offer.update() > book_.last_taken(rank.session);
   if (!(is_new ? exchange.Offer(rank, offer) : exchange.Pass(rank.rank))) {

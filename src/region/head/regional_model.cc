@@ -18,9 +18,10 @@ namespace {
 using Pass = proto::RegionPass;
 using Move = RegionalTier::Move;
 
-void AddUpdate(Pass& pass, UpdateId update, float weight) {
+void AddUpdate(Pass& pass, const SiteUpdate& update, float weight) {
   Pass::Weighted& weighted = *pass.add_updates();
-  weighted.set_update(update);
+  weighted.set_update(update.id);
+  weighted.mutable_decay()->Add(update.decay.begin(), update.decay.end());
   weighted.set_weight(weight);
 }
 
@@ -40,7 +41,7 @@ Pass RegionalModel::KeepFirstWeights(const SiteUpdate& weights) {
   Pass pass;
   pass.set_kind(Pass::FIRST_WEIGHTS);
   *pass.mutable_model() = ToProto(weights.layout->tensors());
-  AddUpdate(pass, weights.id, 1);
+  AddUpdate(pass, weights, 1);
   return pass;
 }
 
@@ -52,7 +53,7 @@ Pass RegionalModel::Resume(const SiteUpdate& weights, const RegionalLabel& label
   Hold(label.version, label.progress);
   Pass pass = Publish(Pass::RESUME);
   if (anew) *pass.mutable_model() = ToProto(layout_->tensors());
-  AddUpdate(pass, weights.id, 1);
+  AddUpdate(pass, weights, 1);
   return pass;
 }
 
@@ -153,7 +154,7 @@ void RegionalModel::Enter(std::span<const SiteUpdate> updates, Pass& pass) {
     const auto weight =
         static_cast<float>(static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / rounds);
     if (refusal.empty()) {
-      AddUpdate(pass, update.id, weight);
+      AddUpdate(pass, update, weight);
     } else {
       pass.add_refused(update.id);
     }

@@ -101,6 +101,11 @@ void OrderRunner::Edit(const Change& change) {
   model_.Edit(change);
 }
 
+void OrderRunner::SetGain(float gain) {
+  const std::scoped_lock lock(model_mutex_);
+  model_.SetGain(gain);
+}
+
 void OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
   const auto found = ranks_.find(order.connection());
   if (found == ranks_.end()) return;
@@ -163,7 +168,10 @@ Status OrderRunner::BeginPass(const Pass& pass) {
 
 // An update has no part here if the ranks that hold this stripe had nothing new to offer.
 Result<WeightedUpdate> OrderRunner::Unstage(const Pass::Weighted& update, const Range& within) {
-  WeightedUpdate taken{.weight = update.weight()};
+  WeightedUpdate taken{.weight = update.weight(),
+                       .plain = update.plain(),
+                       .decay = {update.decay().begin(), update.decay().end()},
+                       .scale = update.scale() == 0 ? 1 : update.scale()};
   if (auto staged = staged_.extract(update.update())) taken.parts = std::move(staged.mapped());
   const auto sound = [&](const StagedPart& part) { return CanDecode(part, within); };
   if (!std::ranges::all_of(taken.parts, sound)) return BadOrder("a pass with a broken update");

@@ -32,6 +32,7 @@ class OrderRunner final : public RegionalStripe {
   std::optional<FirstWeights> TakeFirstWeights() override;
   void Reset(const std::shared_ptr<const Layout>& layout) override;
   void Edit(const Change& change) override;
+  void SetGain(float gain) override;
 
  private:
   struct Rank {

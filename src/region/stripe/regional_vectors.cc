@@ -18,67 +18,29 @@ std::size_t CountChunks(const std::vector<Range>& runs) {
   return (runs.size() + kRunsPerChunk - 1) / kRunsPerChunk;
 }
 
-// Adds the runs of `part` that lie in `range`, none of which crosses its ends.
-void AddPart(const StagedPart& part, float weight, const Range& range, std::span<float> sum) {
-  auto chunk = std::ranges::partition_point(part.chunks, [&](const EncodedChunk& candidate) {
-    return candidate.runs.back().range.first < range.first;
-  });
-  for (; chunk != part.chunks.end(); ++chunk) {
-    for (const EncodedChunk::Run& run : chunk->runs) {
-      if (run.range.first >= range.end()) return;
-      if (run.range.first < range.first) continue;
-      AddDecoded(run.bytes.Of(chunk->body), weight,
-                 sum.subspan(run.range.first - range.first, run.range.count));
-    }
-  }
-}
-
-void AddUpdates(std::span<const WeightedUpdate> updates, const Range& range, std::span<float> sum) {
-  for (const auto& [parts, weight] : updates) {
-    for (const StagedPart& part : parts) AddPart(part, weight, range, sum);
-  }
-}
-
 }  // namespace
 
-void Decode(const WeightedUpdate& update, const Range& stripe, std::span<float> values) {
-  std::ranges::fill(values, 0.0F);
-  for (const StagedPart& part : update.parts) AddPart(part, 1, stripe, values);
-}
-
 RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uint32_t stripes,
-                                 Codec codec)
+                                 Codec codec, const std::optional<PanelRule>& rule)
     : part_(layout.Stripe(stripe, stripes)),
       range_(layout.StripeValues(stripe, stripes)),
       codec_(codec),
       runs_(RunsOf(layout, {range_})),
       regional_(range_.count),
       progress_(range_.count),
-      published_(range_.count) {}
+      published_(range_.count),
+      steps_(layout, range_, rule) {}
 
-void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
-  gathered_.resize(range_.count);
-  ForEachChunk([&](std::size_t /*index*/, std::span<const Range> runs) {
-    for (const Range& run : runs) {
-      if (!has_gathered_) std::ranges::fill(Local(run).Of(gathered_), 0.0F);
-      AddUpdates(updates, run, Local(run).Of(gathered_));
-    }
-  });
-  has_gathered_ = true;
-}
-
-EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight) {
-  const bool has_gathered = std::exchange(has_gathered_, false) && gathered_weight != 0;
+EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
+                                   float gain) {
+  steps_.Make(updates, gathered_weight, gain, regional_,
+              [&](const Range& values, std::span<const float> step) {
+                AddScaled(step, 1, Local(values).Of(regional_));
+                AddScaled(step, 1, Local(values).Of(progress_));
+              });
   return EncodeRuns(codec_,
                     [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
                       const Range local = Local(run);
-                      if (has_gathered || !updates.empty()) {
-                        std::ranges::fill(sum, 0.0F);
-                        if (has_gathered) AddScaled(local.Of(gathered_), gathered_weight, sum);
-                        AddUpdates(updates, run, sum);
-                        AddScaled(sum, 1, local.Of(regional_));
-                        AddScaled(sum, 1, local.Of(progress_));
-                      }
                       Subtract(local.Of(regional_), local.Of(published_), sum);
                       Encode(CodecOf(codec_, run), sum, codes);
                       // The same arithmetic as a site's, so that both hold the same bits.

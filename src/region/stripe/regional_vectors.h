@@ -8,26 +8,23 @@
 
 #include "base/floats.h"
 #include "numeric/codec.h"
-#include "region/update.h"
+#include "region/stripe/round_steps.h"
 
 namespace headwater::regional {
-
-// `values` is that `stripe` of the whole vector.
-void Decode(const WeightedUpdate& update, const Range& stripe, std::span<float> values);
 
 // R is the regional model, A the progress that no delta holds yet, and P what sites have been told.
 // Each pass goes run by run, so that a vector makes one trip through memory, on a few threads.
 // Runs have the offsets of the whole vector.
 class RegionalVectors {
  public:
-  RegionalVectors(const Layout& layout, StripeId stripe, std::uint32_t stripes, Codec codec);
+  RegionalVectors(const Layout& layout, StripeId stripe, std::uint32_t stripes, Codec codec,
+                  const std::optional<PanelRule>& rule);
 
   // Adds to a sum that the next Fold takes in, so that the updates' memory can be freed.
-  void Gather(std::span<const WeightedUpdate> updates);
+  void Gather(std::span<const WeightedUpdate> updates) { steps_.Gather(updates); }
 
-  // s = sum(weight d) + gathered_weight * gathered;  R += s;  A += s;  P += Q(R - P).
-  // Returns Q(R - P).
-  EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight);
+  // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
+  EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight, float gain);
   // P = R.
   void PublishExactly() { published_ = regional_; }
 
@@ -59,8 +56,7 @@ class RegionalVectors {
   Floats regional_;
   Floats progress_;
   Floats published_;
-  Floats gathered_;  // Allocated only by a region with more sites than credit.
-  bool has_gathered_ = false;
+  RoundSteps steps_;
 };
 
 }  // namespace headwater::regional

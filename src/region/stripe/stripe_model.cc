@@ -7,10 +7,13 @@
 namespace headwater::regional {
 
 StripeModel::StripeModel(const ClusterConfig& config, StripeId stripe)
-    : stripe_(stripe), stripes_(config.stripes), codec_{static_cast<double>(config.lan_bits)} {}
+    : stripe_(stripe), stripes_(config.stripes), codec_{static_cast<double>(config.lan_bits)} {
+  // Outer constants of the user's own apply to the plain mean of the updates.
+  if (!config.outer_rate && !config.outer_momentum) rule_.emplace();
+}
 
 void StripeModel::Reset(const Layout& layout) {
-  vectors_.emplace(layout, stripe_, stripes_, codec_);
+  vectors_.emplace(layout, stripe_, stripes_, codec_, rule_);
 }
 
 void StripeModel::Edit(const RegionalStripe::Change& change) {
@@ -34,7 +37,8 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   if (pass.kind() == Pass::GATHER) {
     vectors.Gather(work.updates);
   } else if (pass.kind() == Pass::FOLD) {
-    done.model = std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight()));
+    done.model =
+        std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight(), gain_));
   } else if (pass.kind() == Pass::COPY) {
     done.model = std::make_shared<EncodedModel>(vectors.EncodePublished());
   } else {

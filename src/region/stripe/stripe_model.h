@@ -29,6 +29,7 @@ class StripeModel {
   StripeModel(const ClusterConfig& config, StripeId stripe);
 
   void Reset(const Layout& layout);
+  void SetGain(float gain) { gain_ = gain; }
   // These require vectors, unless the work brings a layout or is NOTHING.
   void Edit(const RegionalStripe::Change& change);
   Done Run(const Work& work);
@@ -39,6 +40,8 @@ class StripeModel {
   StripeId stripe_;
   std::uint32_t stripes_;
   Codec codec_;
+  std::optional<PanelRule> rule_;
+  float gain_ = 1;
   std::optional<RegionalVectors> vectors_;
 };
 

@@ -1,0 +1,70 @@
+// Turns the updates of a round into its step, for one stripe.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/floats.h"
+#include "numeric/panel_rule.h"
+#include "region/update.h"
+
+namespace headwater::regional {
+
+// `values` is that `stripe` of the whole vector.
+void Decode(const WeightedUpdate& update, const Range& stripe, std::span<float> values);
+
+// It works band by band, so that a panel is summed and whitened while it is in the cache. Ranges
+// have the offsets of the whole vector.
+class RoundSteps {
+ public:
+  using Taker = std::function<void(const Range& values, std::span<const float> step)>;
+
+  // With no `rule`, the step is the updates' weighted sum.
+  RoundSteps(const Layout& layout, const Range& stripe, const std::optional<PanelRule>& rule);
+
+  // Adds to sums that the next Make takes in, so that the updates' memory can be freed.
+  void Gather(std::span<const WeightedUpdate> updates);
+
+  // Hands each band of the step to `take`, on several threads. The weights of what was gathered are
+  // multiplied by `gathered_weight`. `regional` is the stripe of R, and `gain` is as in MakeStep.
+  void Make(std::span<const WeightedUpdate> updates, float gathered_weight, float gain,
+            std::span<const float> regional, const Taker& take);
+
+ private:
+  // Consecutive panels, with any padding around them.
+  struct Band {
+    Range values;
+    std::vector<Panel> panels;
+  };
+  // The sums of RoundSums, over the updates that the rule reshapes, and the sum of the others. A
+  // vector that no update needs stays empty.
+  struct Vectors {
+    Floats values;
+    Floats squares;
+    Floats plain;
+  };
+  struct Totals {
+    float weight = 0;
+    std::vector<float> decay;  // Of each tensor.
+    bool any_plain = false;
+  };
+
+  [[nodiscard]] bool IsPlain(const WeightedUpdate& update) const { return !rule_ || update.plain; }
+  void Count(std::span<const WeightedUpdate> updates, Totals& totals) const;
+  // `sums` begins at the value `first`.
+  void Sum(std::span<const WeightedUpdate> updates, const Range& range, std::uint64_t first,
+           Vectors& sums) const;
+  void ForEachBand(const std::function<void(const Band&)>& work) const;
+
+  Range stripe_;
+  std::size_t tensors_;
+  std::optional<PanelRule> rule_;
+  std::vector<Band> bands_;
+  // Only a region with more sites than credit gathers.
+  Vectors gathered_;
+  std::optional<Totals> gathered_totals_;
+};
+
+}  // namespace headwater::regional

@@ -1,0 +1,198 @@
+#include "numeric/panel_rule.h"
+
+#include <gtest/gtest.h>
+
+#include <Eigen/Dense>
+#include <random>
+
+#include "numeric/whitening.h"
+
+namespace headwater {
+namespace {
+
+using Matrix = Eigen::Matrix<float, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
+
+Matrix Noise(int rows, int columns, unsigned seed) {
+  std::mt19937 random(seed);
+  std::normal_distribution<float> normal;
+  return Matrix::NullaryExpr(rows, columns, [&] { return normal(random); });
+}
+
+// Noise with three directions that are far stronger than the rest.
+Matrix Lopsided(int rows, int columns) {
+  return Noise(rows, 3, 1) * Noise(3, columns, 2) + Noise(rows, columns, 3);
+}
+
+// The same iterations on the matrix itself, in double precision.
+Matrix SlowlyWhitened(const Matrix& matrix, int iterations) {
+  Eigen::MatrixXd x = matrix.cast<double>().normalized();
+  for (int iteration = 0; iteration < iterations; ++iteration) {
+    const Eigen::MatrixXd once = x * x.transpose() * x;
+    x = 3.4445 * x - 4.775 * once + 2.0315 * (x * x.transpose() * once);
+  }
+  return x.cast<float>();
+}
+
+std::span<float> ValuesOf(Matrix& matrix) { return {matrix.data(), matrix.data() + matrix.size()}; }
+
+struct Round {
+  std::vector<Matrix> updates;
+  Matrix weights = Matrix::Zero(updates[0].rows(), updates[0].cols());
+  float decay = 0;
+  float gain = 1;
+  std::uint64_t tile = 1;
+  bool is_matrix = true;
+
+  Matrix Step() {
+    Matrix values = Matrix::Zero(weights.rows(), weights.cols());
+    Matrix squares = values;
+    const float weight = 1.0F / static_cast<float>(updates.size());
+    for (Matrix& update : updates) {
+      AddToSums(ValuesOf(update), weight, ValuesOf(values), ValuesOf(squares));
+    }
+    const Panel panel{
+        0, {0, ValuesOf(values).size()}, is_matrix ? std::uint64_t(values.rows()) : 0, tile};
+    MakeStep({}, panel, ValuesOf(weights), gain, {ValuesOf(values), ValuesOf(squares), 1, decay});
+    return values;
+  }
+};
+
+TEST(WhiteningTest, MatchesIterationsOnTheMatrixItselfInEachPrecision) {
+  for (const auto& [rows, columns] : {std::pair(2, 2), {5, 70}, {70, 5}, {96, 300}, {130, 64}}) {
+    const Matrix matrix = Lopsided(rows, columns).normalized();
+    const Matrix expected = SlowlyWhitened(matrix, 4);
+    for (const Precision precision : {Precision::kFloat32, FastestPrecision()}) {
+      Strips x;
+      x.Reshape(rows, columns);
+      for (int at = 0; at < matrix.size(); ++at)
+        *x.at(at / columns, at % columns) = matrix.data()[at];
+      Whiten(x, 4, precision);
+      const Matrix found =
+          Matrix::NullaryExpr(rows, columns, [&](auto r, auto c) { return *x.at(r, c); });
+      EXPECT_LT((found - expected).norm() / expected.norm(),
+                precision == Precision::kFloat32 ? 2e-3 : 6e-2)
+          << rows << " x " << columns;
+    }
+  }
+}
+
+TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
+  Round round{.updates = {}, .weights = Matrix::Zero(48, 200)};
+  const Matrix signal = Lopsided(48, 200);
+  for (unsigned site = 0; site < 16; ++site)
+    round.updates.emplace_back(signal + 8 * Noise(48, 200, 10 + site));
+  Matrix mean = round.weights;
+  Matrix squares = round.weights;
+  for (const Matrix& update : round.updates) {
+    mean += update / 16;
+    squares += update.cwiseAbs2() / 16;
+  }
+  const PanelRule rule;
+  const Matrix white = (round.Step() - rule.plain * mean) / rule.white;
+  EXPECT_TRUE(white.rowwise().squaredNorm().isApprox(squares.rowwise().sum(), 1e-3F));
+  const auto spread = [](const Matrix& matrix) {
+    const Eigen::VectorXf strengths =
+        Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf>(matrix * matrix.transpose()).eigenvalues();
+    return std::sqrt(strengths.maxCoeff() / strengths.minCoeff());
+  };
+  EXPECT_GT(spread(mean), 5);
+  EXPECT_LT(spread(white), 2.2);
+}
+
+TEST(PanelRuleTest, LeavesAloneEachValueThatNoSiteMoved) {
+  Matrix update = Lopsided(40, 50);
+  update.row(7).setZero();
+  update.col(9).setZero();
+  update(3, 4) = 0;
+  const Matrix step =
+      Round{.updates = {update, 2 * update}, .weights = Noise(40, 50, 5), .decay = 0.01F, .gain = 3}
+          .Step();
+  EXPECT_TRUE(((step.array() == 0) == (update.array() == 0)).all());
+}
+
+TEST(PanelRuleTest, PassesWeightDecayOnSoThatTheGainRestoresIt) {
+  const Matrix weights = 100 * Noise(40, 50, 5);
+  const Matrix work = Lopsided(40, 50);
+  for (const bool is_matrix : {true, false}) {
+    const Matrix without = Round{.updates = {work}, .is_matrix = is_matrix}.Step();
+    const Matrix with = Round{{work - 0.01F * weights}, weights, 0.01F, 4, 1, is_matrix}.Step();
+    EXPECT_TRUE((4 * (with - without)).isApprox(-0.01F * weights, 0.2F)) << is_matrix;
+  }
+}
+
+TEST(PanelRuleTest, TreatsTilesAsTheMatrixThatTheyMakeUp) {
+  const auto tiled = [](const Matrix& matrix) {
+    Matrix out(matrix.rows(), matrix.cols());
+    float* next = out.data();
+    for (int row = 0; row < matrix.rows(); row += 8) {
+      for (int column = 0; column < matrix.cols(); column += 8, next += 64) {
+        Eigen::Map<Matrix>(next, 8, 8) = matrix.block(row, column, 8, 8);
+      }
+    }
+    return out;
+  };
+  const Matrix update = Lopsided(24, 72);
+  EXPECT_TRUE((Round{.updates = {tiled(update)}, .tile = 8}.Step().isApprox(
+      tiled(Round{{update}}.Step()), 1e-2F)));
+}
+
+TEST(PanelRuleTest, StaysFiniteAtEverySize) {
+  for (const float size : {0.0F, 1e-30F, 1e-17F, 1e-12F, 1e12F, 1e17F, 1e30F}) {
+    const Matrix update = size * Lopsided(8, 40);
+    const Matrix step = Round{{update}}.Step();
+    EXPECT_TRUE(step.allFinite()) << size;
+    EXPECT_GE(step.cast<double>().norm(), update.cast<double>().norm() / 2) << size;
+  }
+}
+
+std::vector<Panel> PanelsOfModel(std::vector<TensorSpec> tensors, Range within = {0, 1U << 30U}) {
+  return PanelsOf(*Layout::Of(std::move(tensors)), within, 256);
+}
+
+TEST(PanelsTest, SeesEachKindOfTensorAsItsMatrices) {
+  const auto shapes = [](TensorSpec tensor) {
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> found;
+    for (const Panel& panel : PanelsOfModel({std::move(tensor)})) {
+      found.emplace_back(panel.rows, panel.rows > 0 ? panel.columns() : panel.values.count);
+    }
+    return found;
+  };
+  using Shapes = decltype(shapes({}));
+  EXPECT_EQ(shapes({"bias", {70}}), (Shapes{{0, 70}}));
+  EXPECT_EQ(shapes({"token", {1, 1, 70}}), (Shapes{{0, 70}}));
+  EXPECT_EQ(shapes({"linear", {601, 10}}), (Shapes{{300, 10}, {301, 10}}));
+  EXPECT_EQ(shapes({"conv2d", {16, 8, 3, 3}}), (Shapes{{16, 72}}));
+  EXPECT_EQ(shapes({"conv1d", {16, 8, 3}}), (Shapes{{16, 24}}));
+  EXPECT_EQ(shapes({"experts", {2, 40, 50}}), (Shapes{{40, 50}, {40, 50}}));
+  EXPECT_EQ(shapes({.name = "wide window", .shape = {2, 4, 50}, .kind = TensorKind::kMatrix}),
+            (Shapes{{2, 200}}));
+  EXPECT_EQ(shapes({.name = "tiles", .shape = {17, 2, 32, 32}, .kind = TensorKind::kTiles}),
+            (Shapes{{256, 64}, {288, 64}}));
+  EXPECT_EQ(shapes({.name = "statistic", .shape = {8, 8}, .buffer = true}), (Shapes{{0, 64}}));
+  EXPECT_FALSE(Layout::Of({{.name = "tiles", .shape = {8, 8}, .kind = TensorKind::kTiles}}).ok());
+}
+
+TEST(PanelsTest, CoversAnyStripeOnceWithPanelsOfWholeRows) {
+  const std::vector<TensorSpec> model{{"a", {3, 300, 70}}, {"b", {45}}, {"c", {700, 33}}};
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    const std::uint64_t first = random() % 80'000;
+    const Range stripe{first, 1 + random() % (86'145 - first)};
+    std::uint64_t next = first;
+    std::uint64_t plain = 0;
+    for (const Panel& panel : PanelsOfModel(model, stripe)) {
+      ASSERT_EQ(std::exchange(next, panel.values.end()), panel.values.first);
+      if (panel.rows == 0) {
+        plain += panel.values.count;
+      } else {
+        ASSERT_EQ(panel.columns(), panel.tensor == 0 ? 70U : 33U);
+        ASSERT_EQ((panel.values.first - (panel.tensor == 0 ? 0 : 63'045)) % panel.columns(), 0U);
+      }
+    }
+    EXPECT_EQ(next, stripe.end());
+    EXPECT_LT(plain, 45U + 2 * 70);
+  }
+}
+
+}  // namespace
+}  // namespace headwater

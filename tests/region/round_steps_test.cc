@@ -1,0 +1,101 @@
+#include "region/stripe/round_steps.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/runs.h"
+#include "numeric/codec.h"
+#include "numeric/kernels.h"
+
+namespace headwater::regional {
+namespace {
+
+class RoundStepsTest : public testing::Test {
+ protected:
+  static constexpr float kGain = 2;
+
+  Floats Noise() {
+    std::normal_distribution<float> normal;
+    Floats values(layout_.values());
+    std::generate_n(values.begin(), layout_.tensor(2).end(), [&] { return normal(random_); });
+    return values;
+  }
+
+  WeightedUpdate Coded(Floats values, float weight) const {
+    WeightedUpdate update{.parts = {{}}, .weight = weight, .decay = {0.01F, 0, 0.02F}};
+    for (const Range& run : RunsOf(layout_)) {
+      Bytes body = Encode(kLossless, run.Of(values));
+      update.parts[0].chunks.push_back({{{run, {0, body.size()}}}, std::move(body)});
+    }
+    return update;
+  }
+
+  Floats Step(const std::vector<WeightedUpdate>& updates, float gathered_weight = 0) {
+    Floats step(layout_.values());
+    steps_.Make(updates, gathered_weight, kGain, regional_, [&](const Range& range, auto values) {
+      std::ranges::copy(values, range.Of(step).begin());
+    });
+    return step;
+  }
+
+  static double Distance(const Floats& found, Floats expected) {
+    const double size = SumOfSquares(expected);
+    AddScaled(found, -1, expected);
+    return std::sqrt(SumOfSquares(expected) / size);
+  }
+
+  Layout layout_ = *Layout::Of({{"tall", {700, 210}}, {"bias", {77}}, {"experts", {3, 40, 500}}});
+  std::mt19937 random_{1};
+  Floats regional_ = Noise();
+  RoundSteps steps_{layout_, {0, layout_.values()}, PanelRule()};
+};
+
+TEST_F(RoundStepsTest, AppliesTheRuleToEachPanelWithItsTensorsDecay) {
+  const Floats first = Noise();
+  Floats second = Noise();
+  std::vector updates{Coded(first, 0.25F), Coded(second, 0.75F)};
+  updates[1].scale = 2;
+
+  Floats expected(layout_.values());
+  Floats squares(layout_.values());
+  Scale(2, second);
+  AddToSums(first, 0.25F, expected, squares);
+  AddToSums(second, 0.75F, expected, squares);
+  for (const Panel& panel : PanelsOf(layout_, {0, layout_.values()})) {
+    const Range& range = panel.values;
+    MakeStep({}, panel, range.Of(regional_), kGain,
+             {range.Of(expected), range.Of(squares), 1, 1.75F * updates[0].decay[panel.tensor]});
+  }
+  EXPECT_LT(Distance(Step(updates), expected), 1e-3);
+}
+
+TEST_F(RoundStepsTest, AddsAPlainUpdateAfterWhiteningWithExactlyItsWeight) {
+  const Floats late = Noise();
+  std::vector updates{Coded(Noise(), 0.5F)};
+  Floats expected = Step(updates);
+  AddScaled(late, 0.01F, expected);
+  updates.push_back(Coded(late, 0.01F));
+  updates.back().plain = true;
+  EXPECT_LT(Distance(Step(updates), expected), 1e-6);
+}
+
+TEST_F(RoundStepsTest, GatheringChangesNothingAndLastsOneRound) {
+  std::vector updates{Coded(Noise(), 0.25F), Coded(Noise(), 0.125F), Coded(Noise(), 0.5F)};
+  updates[1].plain = true;
+  const Floats at_once = Step(updates);
+  const Floats of_the_last = Step({updates[2]});
+  for (const float gathered_weight : {0.125F, 0.0F, 0.125F}) {
+    for (WeightedUpdate early : {updates[0], updates[1]}) {
+      early.weight *= 8;
+      steps_.Gather(std::span(&early, 1));
+    }
+    EXPECT_LT(
+        Distance(Step({updates[2]}, gathered_weight), gathered_weight > 0 ? at_once : of_the_last),
+        1e-3);
+  }
+  EXPECT_EQ(Step({updates[2]}, 1), of_the_last);
+}
+
+}  // namespace
+}  // namespace headwater::regional
