@@ -30,6 +30,32 @@ What was guessed wrong:
   end of a run. It now gets the largest among its region's later deltas.
 - A refused delta leaves its rounding error behind, so its blocks aren't exactly zero under a lossy codec.
 
+### The check was blind to the newest deltas
+
+On one machine, the tests that double and drop a delta under a lossy codec both failed: the check passed the
+falsified record. The tests took one delta, ten from the end. The slack had a term of 10% of the largest value in the
+cell's block, in the final model. Momentum pays a delta out over dozens of versions, so the newest are up to 40
+times smaller than their neighbours of a few seconds earlier, and that term swallowed them. It also swallowed deltas with
+a small share, and neighbours of work without a receipt, which counts at its upper bound. Falsifying every
+delta showed 2 to 7% of them blind in most runs, and the paragraph above had accepted that.
+
+The term was the 4-bit block codec's error, applied to all codecs. The 8-bit and entropy codecs keep a zero at zero, so a cell
+gets no error from marks that were sent before it. The slack now follows the codec, which the ledger's `step_bytes` reveals.
+
+| Codec | Runs | Deltas | Blind before | Blind now | Most of the slack that sound work used |
+|---|---|---|---|---|---|
+| Lossless | 7 | 2,421 | not counted | 0 | under 1% |
+| 8 bits | 3 | 1,980 | 85 | 0 | 4% |
+| Entropy, 1.2 bits | 4 | 1,667 | 91 of the first 1,548 | 0 | 51% |
+| A mix, chosen by the hubs | 2 | 475 | 3 of the first 183 | 15 | 39% |
+| 4 bits | 1 | 618 | not counted | 42 | 35% |
+| 2 bits | 1 | 619 | not counted | 593 | 64% |
+
+These are with 25% of a cell's own value as slack; it stayed at 30%. At 4 bits the new bound is wider than the old, which a
+sound run had used up to 70%. Error feedback would allow a tighter one, but a residual is lost or delayed when a hub restarts or a shard
+changes its owner, and the record doesn't show when. So the check now tries each delta dropped and doubled, and reports those that would pass.
+At 0.25 bits a shard of 1,024 values has 32 bytes, and a sound delta's marks were 30% short, so runs below one bit get 60%.
+
 ## What it found
 
 | Finding | Evidence |

@@ -136,18 +136,6 @@ def one_update_is_dropped(record):
 
 
 @caught_by("applied_exactly_once")
-def a_delta_is_applied_twice_by_a_lossy_codec(record):
-    record.scenario = dataclasses.replace(record.scenario, hub={"beat": "fastest"})
-    a_delta_is_applied_twice(record)
-
-
-@caught_by("applied_exactly_once")
-def a_delta_is_dropped_by_a_lossy_codec(record):
-    record.scenario = dataclasses.replace(record.scenario, hub={"beat": "fastest"})
-    a_delta_is_dropped(record)
-
-
-@caught_by("applied_exactly_once")
 def a_refused_delta_is_applied(record):
     for judgement in judgements_of(record, late_delta(record)):
         judgement["verdict"] = "refused_stale"

@@ -7,6 +7,7 @@ import itertools
 from collections.abc import Callable, Iterator
 
 from headwater_lab.checks import budget, deltas, durability, marks, members, order, progress
+from headwater_lab.checks.weights import snapshot_version
 from headwater_lab.record import Record, only
 
 MOST_PER_CHECK = 10
@@ -59,4 +60,10 @@ def unchecked_in(record: Record) -> list[str]:
             not only(record.actions, "stall")
         ),
     }
-    return [note for note, evidence in notes.items() if not evidence]
+    return [note for note, evidence in notes.items() if not evidence] + [*_unjudged(record)]
+
+
+def _unjudged(record: Record) -> Iterator[str]:
+    if (version := snapshot_version(record)) and (found := marks.unjudged(record, version)):
+        named = ", ".join(found[:MOST_PER_CHECK]) + ", ..." * (len(found) > MOST_PER_CHECK)
+        yield f"P2 from the marks of {len(found)} deltas, where an error could hide: {named}"

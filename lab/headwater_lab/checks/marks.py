@@ -1,97 +1,69 @@
 """P2 from the model's bytes: how often was each step applied?
 
-A synthetic step adds 1 to a cell of its own. The update rule is linear, so the ledger and the
-receipts say what each cell must hold: update's share x delta's share x the optimizer's gain. That
-is compared with a snapshot, over each update's cells and over each delta's. A step marks one
-cell in every stripe, so each stripe's copy of the marks must fit, and all copies must agree.
+A synthetic step adds 1 to a cell of its own in a vector. For vectors the update rule is linear, so
+the ledger and the receipts say what each cell must hold: update's share x delta's share x the
+optimizer's gain. That is compared with a snapshot, over each update's cells and over each delta's.
+A step marks one cell in every stripe, so each stripe's copy must fit, and all copies must agree.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
 
-from headwater_lab.record import Record, Update, delta_parts, only
+from headwater_lab.checks.weights import Weights, is_lossless, snapshot_version
+from headwater_lab.record import Record, Update, only
 from headwater_lab.scenario import BLOCK_VALUES
 
-LOSSLESS_BITS = 32
+# How far a cell may be off, as a share of its own value. journal/outside-checker.md has the errors
+# that sound runs show.
+EXACT = 0.001
+LOSSY = 0.3
+STARVED = 0.6  # Below one bit a value, a small shard has no room for all of a delta's marks.
+FLOAT_ERROR = 2e-6
+# What a codec rounds off a mark travels with a later delta, and gets that one's factor.
+CARRIED_OVER = 0.015
+# These block codecs have no level for zero. They put an error into every cell of a marked block,
+# of up to this share of its largest mark: half a level at the region, and half at the owner.
+SPILL = {2: 2 / 3, 3: 2 / 7, 4: 2 / 15}
 
 
-@dataclass(frozen=True)
-class Tolerance:
-    """A codec's error in a cell is in proportion to the largest value in the cell's block."""
-
-    of_own: float
-    of_block: float
-
-
-EXACT = Tolerance(of_own=0.001, of_block=0.001)
-LOSSY_UPDATE = Tolerance(of_own=0.3, of_block=0.5)
-LOSSY_DELTA = Tolerance(of_own=0.3, of_block=0.1)
-
-
-def gains(record: Record, last: int) -> dict[int, float]:
-    """What one unit in each version's step has become in version `last`."""
-    out, later = {}, 0.0
-    for version in range(last, 0, -1):
-        entry = record.versions[version]
-        rate, momentum = entry["outer_rate"], entry["outer_momentum"]
-        out[version] = rate * (1 + momentum) + later
-        later = momentum * (rate * momentum + later)
-    return out
-
-
-class _Expectation:
-    """The least and the most that each cell may hold in `version`."""
+class Expectation:
+    """The least and the most that each cell may hold in `version`, and the codec's error in it."""
 
     def __init__(self, record: Record, version: int) -> None:
-        gain = gains(record, version)
-        cells = len(record.marks) // record.scenario.stripes
-        self._copies = [record.marks[k * cells :][:cells] for k in range(record.scenario.stripes)]
-        self._factors = {
-            delta: judgement.line["share"] * gain[judgement.entry["version"]]
-            for delta, judgement in record.judgements.items()
-            if judgement.applied and judgement.entry["version"] in gain
+        self._record = record
+        self.weights = Weights(record, version)
+        self.cells = len(record.marks) // record.scenario.stripes
+        self._low, self._high = [0.0] * self.cells, [0.0] * self.cells
+        self._error = [FLOAT_ERROR] * self.cells
+        self._spilled: dict[int, float] = defaultdict(float)  # For each block.
+        lossless, spills = is_lossless(record), _spills(record)
+        lossy = STARVED if float(record.scenario.hub.get("wan_bits", 1)) < 1 else LOSSY
+        peak_shares = {
+            delta: max(update.receipts[0]["share"] or 1 for update in updates)
+            for delta, updates in record.carried.items()
         }
-        self._applied: dict[int, list[tuple[float, float]]] = defaultdict(list)
-        for delta, factor in self._factors.items():
-            made_in = record.judgements[delta].entry["version"]
-            self._applied[delta_parts(delta)[0]].append((record.acknowledged[made_in], factor))
-        self.low = [0.0] * cells
-        self.high = [0.0] * cells
-        sent = [0.0] * cells
         for update in record.updates:
-            low, high = self._bounds(update)
-            # The rounding error of a refused delta stays behind, and goes into a later one.
-            refused = update.delta is not None and update.delta not in self._factors
-            left_behind = update.receipts[0]["share"] * self._most(update) if refused else 0
-            for cell in _cells([update]):
-                self.low[cell] += low
-                self.high[cell] += high
-                sent[cell] += high + left_behind
-        blocks = range(0, len(self.high), BLOCK_VALUES)
-        self._block_peaks = [max(sent[first : first + BLOCK_VALUES]) for first in blocks]
+            low, high = self.weights.bounds(update)
+            # A refused delta leaves its rounding error behind too.
+            sent = update.delta or not update.receipts
+            peak = peak_shares.get(update.delta or "", 1) * self.weights.most(update) if sent else 0
+            for step in update.steps:
+                cell, block = step["mark"], step["mark"] // BLOCK_VALUES
+                self._low[cell] += low
+                self._high[cell] += high
+                self._error[cell] += EXACT * high if lossless else lossy * low + CARRIED_OVER * peak
+                self._spilled[block] = max(self._spilled[block], spills[step["version"]] * peak)
 
-    def _most(self, update: Update) -> float:
-        """The largest factor on a delta of its region that came late enough to hold it."""
-        began = update.steps[0]["began"] if update.steps else math.inf
-        later = (factor for t, factor in self._applied[update.site.region.index] if t > began)
-        return max(later, default=0)
-
-    def _bounds(self, update: Update) -> tuple[float, float]:
-        if not update.receipts:
-            # The site died or lost its hub before the answer, or before it recorded the sending.
-            return 0, self._most(update)
-        if update.delta not in self._factors:
-            return 0, 0
-        value = update.receipts[0]["share"] * self._factors[update.delta]
-        return value, value
-
-    def misfit(self, cells: list[int], tolerance: Tolerance) -> str:
-        low, high = (sum(bound[cell] for cell in cells) for bound in (self.low, self.high))
-        found = [sum(copy[cell] for cell in cells) for copy in self._copies]
-        peaks = sum(self._block_peaks[cell // BLOCK_VALUES] for cell in cells)
-        slack = tolerance.of_own * high + tolerance.of_block * peaks + 1e-4 * len(cells)
+    def misfit(self, cells: list[int], change: float = 0) -> str:
+        """What is wrong with the sum of these cells, if `change` is added to it."""
+        low, high = (sum(bound[cell] for cell in cells) for bound in (self._low, self._high))
+        slack = sum(self._error[cell] + self._spilled[cell // BLOCK_VALUES] for cell in cells)
+        marks = self._record.marks
+        found = [
+            change + sum(marks[first + cell] for cell in cells)
+            for first in range(0, len(marks), self.cells)
+        ]
         least, most = min(found), max(found)
         if low - slack <= least and most <= high + slack and most - least <= 2 * slack:
             return ""
@@ -101,24 +73,33 @@ class _Expectation:
         return f"add up to {sums}, where the ledger and the receipts give {expected}"
 
 
+def _spills(record: Record) -> dict[int, float]:
+    """For each version, the worst spill among the codecs that work on top of it may have met."""
+    scenario, out = record.scenario, defaultdict[int, float](float)
+    for version, entry in record.versions.items():
+        # Of the codecs in SPILL, hubs choose only the 4-bit one by themselves.
+        chosen = 4 if 4 <= 8 * entry["step_bytes"] / scenario.model.values < 8 else 0
+        bits = float(scenario.hub.get("wan_bits", chosen))
+        for near in range(version - 2 * scenario.max_staleness - 2, version + 3):
+            out[near] = max(out[near], SPILL.get(bits, 0))
+    return out
+
+
 def applied_exactly_once(record: Record) -> Iterator[str]:
     for snapshot in only(record.actions, "marks"):
         version = snapshot["version"]
-        if not all(math.isfinite(value) for value in record.marks):
+        if not all(math.isfinite(value) for value in (*record.marks, *record.matrices)):
             yield f"version {version} holds values that are not finite"
-        elif not record.versions.keys() >= set(range(version + 1)):
+        elif snapshot_version(record) is None:
             yield f"version {version} was read, but the ledger that leads to it was not shown"
         else:
             yield from _misfits(record, version)
 
 
 def _misfits(record: Record, version: int) -> Iterator[str]:
-    expectation = _Expectation(record, version)
-    lossless = all(
-        record.scenario.hub.get(key) == LOSSLESS_BITS for key in ("wan_bits", "lan_bits")
-    )
+    expectation, lossless = Expectation(record, version), is_lossless(record)
     for delta, updates in record.carried.items():
-        if misfit := expectation.misfit(_cells(updates), EXACT if lossless else LOSSY_DELTA):
+        if misfit := expectation.misfit(_cells(updates)):
             applied = record.applied_in(delta)
             fate = "not applied" if applied is None else f"applied in version {applied}"
             yield f"in version {version}, the marks of delta {delta} ({fate}) {misfit}"
@@ -128,13 +109,24 @@ def _misfits(record: Record, version: int) -> Iterator[str]:
             when = record.at((step if lossless else update.steps[0])["t"])
             name = f"{update.site.name}'s work from {when} (delta {update.delta})"
             groups[name].append(step["mark"])
-    marked = set(_cells(record.updates))
     for name, cells in groups.items():
-        if misfit := expectation.misfit(cells, EXACT if lossless else LOSSY_UPDATE):
+        if misfit := expectation.misfit(cells):
             yield f"in version {version}, the marks of {name} {misfit}"
-    for cell in sorted(set(range(len(expectation.low))) - marked):
-        if misfit := expectation.misfit([cell], EXACT if lossless else LOSSY_UPDATE):
+    for cell in sorted(set(range(expectation.cells)) - set(_cells(record.updates))):
+        if misfit := expectation.misfit([cell]):
             yield f"in version {version}, no step marked cell {cell}, yet its values {misfit}"
+
+
+def unjudged(record: Record, version: int) -> list[str]:
+    """The version's deltas whose marks would still pass if they were dropped, or doubled."""
+    expectation = Expectation(record, version)
+
+    def is_sharp(updates: list[Update]) -> bool:
+        bounds = expectation.weights.bounds
+        once = sum(bounds(update)[0] * len(update.steps) for update in updates)
+        return all(expectation.misfit(_cells(updates), change) for change in (-once, once))
+
+    return [d for d in expectation.weights.of_delta if not is_sharp(record.carried.get(d, []))]
 
 
 def _cells(updates: Iterable[Update]) -> list[int]:

@@ -1,0 +1,67 @@
+"""The factor with which each delta and update must be in a snapshot, by the ledger and receipts."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+
+from headwater_lab.record import Record, Update, delta_parts, only
+
+LOSSLESS_BITS = 32
+
+
+def is_lossless(record: Record) -> bool:
+    return all(record.scenario.hub.get(key) == LOSSLESS_BITS for key in ("wan_bits", "lan_bits"))
+
+
+def snapshot_version(record: Record) -> int | None:
+    """Of the marks, if the record has them and the ledger that leads to them."""
+    for line in only(record.actions, "marks"):
+        if record.versions.keys() >= set(range(line["version"] + 1)):
+            return int(line["version"])
+    return None
+
+
+def gains(record: Record, last: int) -> dict[int, float]:
+    """What one unit in each version's step has become in version `last`."""
+    out, later = {}, 0.0
+    for version in range(last, 0, -1):
+        entry = record.versions[version]
+        rate, momentum = entry["outer_rate"], entry["outer_momentum"]
+        out[version] = rate * (1 + momentum) + later
+        later = momentum * (rate * momentum + later)
+    return out
+
+
+class Weights:
+    def __init__(self, record: Record, version: int) -> None:
+        gain = gains(record, version)
+        self.of_delta: dict[str, float] = {}  # Those that the version holds, in the ledger's order.
+        self._times: dict[int, list[float]] = defaultdict(list)
+        factors = defaultdict(list)
+        for delta, judgement in reversed(record.judgements.items()):
+            if judgement.applied and (made_in := judgement.entry["version"]) in gain:
+                self.of_delta[delta] = judgement.line["share"] * gain[made_in]
+                region = delta_parts(delta)[0]
+                self._times[region].append(record.acknowledged[made_in])
+                factors[region].append(self.of_delta[delta])
+        self._largest_from = {
+            region: [*itertools.accumulate(reversed(values), max)][::-1]
+            for region, values in factors.items()
+        }
+
+    def most(self, update: Update) -> float:
+        """The largest factor on a delta of its region that came late enough to hold it."""
+        region = update.site.region.index
+        began = update.steps[0]["began"] if update.steps else math.inf
+        first = bisect.bisect(self._times[region], began)
+        return self._largest_from[region][first] if first < len(self._times[region]) else 0
+
+    def bounds(self, update: Update) -> tuple[float, float]:
+        if not update.receipts:
+            # The site died or lost its hub before the answer, or before it recorded the sending.
+            return 0, self.most(update)
+        factor = self.of_delta.get(update.delta or "", 0)
+        share = update.receipts[0]["share"]
+        # A receipt for several updates gives no share.
+        return share * factor, (share or 1) * factor

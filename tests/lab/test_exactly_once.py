@@ -1,0 +1,53 @@
+"""Under each codec that hubs choose by themselves, no delta can be doubled or dropped unseen."""
+
+import re
+from pathlib import Path
+
+import pytest
+from headwater_lab.checks import marks, unchecked_in
+from headwater_lab.checks.weights import Weights, snapshot_version
+from headwater_lab.folder import RunFolder
+from headwater_lab.record import Record
+from lab_testing import passing_report
+
+CODECS = {
+    "lossless": "wan_bits=32,lan_bits=32",
+    "8-bit": "wan_bits=8",
+    "4-bit": "wan_bits=4,lan_bits=4",
+    "entropy": "wan_bits=1.2",
+}
+
+
+@pytest.fixture(
+    scope="module",
+    params=[pytest.param(name, marks=pytest.mark.xdist_group(f"once-{name}")) for name in CODECS],
+)
+def run(request, tmp_path_factory):
+    out = tmp_path_factory.mktemp("once")
+    changes = ["duration_s=20", f'hub={{beat="fastest",{CODECS[request.param]}}}']
+    changes += ["model.values=40_000"]
+    scenario = Path(__file__).with_name("checked.toml")
+    passing_report(out, "run", scenario, *(f"--set={change}" for change in changes))
+    return request.param, RunFolder(out)
+
+
+@pytest.mark.parametrize("times", [0, 2])
+def test_the_marks_show_every_delta_or_report_it(run, times):
+    codec, folder = run
+    record = Record.load(folder)
+    version = snapshot_version(record)
+    weights, unjudged = Weights(record, version), set(marks.unjudged(record, version))
+    assert bool(unjudged) == any("could hide" in note for note in unchecked_in(record))
+
+    # Deltas have cells of their own, so all of them can be falsified in one record.
+    for delta, factor in weights.of_delta.items():
+        for update in record.carried.get(delta, []):
+            for step in update.steps:
+                record.marks[step["mark"]] += (times - 1) * factor * update.receipts[0]["share"]
+    caught = re.findall(r"marks of delta (\S+)", " ".join(marks.applied_exactly_once(record)))
+
+    assert weights.of_delta
+    assert weights.of_delta.keys() - caught <= unjudged
+    # A delta whose only site was killed before its receipt has nothing to be compared with.
+    hidden = unjudged & record.carried.keys()
+    assert len(hidden) <= (len(weights.of_delta) / 2 if codec == "4-bit" else 0)
