@@ -13,18 +13,18 @@ from headwater_lab.folder import RunFolder
 from headwater_lab.lines import append_line, read_lines
 from headwater_lab.process import Argument, Programs, call, flags
 from headwater_lab.record import only
-from headwater_lab.scenario import Machine, Scenario
+from headwater_lab.scenario import Machine, Model, Scenario
 from headwater_lab.schedule import Say
 
 
 def examine(scenario: Scenario, folder: RunFolder, programs: Programs, say: Say) -> None:
     open_disks(scenario.machines, folder, programs)
-    snapshots = _snapshots(scenario, folder)
+    snapshots = snapshots_of(scenario, folder)
     if scenario.model.kind == "synthetic":
         _keep_marks(scenario, folder, snapshots)
     elif snapshots and scenario.model.has_loss:
         say(f"Evaluating {len(snapshots)} versions.")
-        losses = _losses(scenario, programs, list(snapshots.values()))
+        losses = losses_of(evaluator(scenario.model, programs, _cores()), list(snapshots.values()))
         for version, loss in zip(snapshots, losses, strict=True):
             append_line(folder.actions, "loss", version=version, loss=loss)
 
@@ -56,16 +56,19 @@ def open_disks(machines: Iterable[Machine], folder: RunFolder, programs: Program
             append_line(folder.actions, "disk", name=name, found=found, error=result.stderr)
 
 
-def _snapshots(scenario: Scenario, folder: RunFolder) -> dict[int, Path]:
+def snapshots_of(scenario: Scenario, folder: RunFolder) -> dict[int, Path]:
     files = (file for region in scenario.regions for file in folder.snapshots(region).glob("*.f32"))
     return dict(sorted((int(file.stem), file) for file in files))
 
 
-def _losses(scenario: Scenario, programs: Programs, files: list[Path]) -> list[float | None]:
-    model = scenario.model
-    command: list[Argument] = [*model.evaluate]
+def evaluator(model: Model, programs: Programs, threads: int) -> list[Argument]:
+    """The command that prints the loss of the snapshots that follow it."""
     if model.kind == "lm":
-        command = [programs["headwater-eval"], *flags(values=model.values, threads=_cores())]
+        return [programs["headwater-eval"], *flags(values=model.values, threads=threads)]
+    return [*model.evaluate]
+
+
+def losses_of(command: list[Argument], files: list[Path]) -> list[float | None]:
     result = call([*command, *files])
     try:
         losses = [json.loads(line)["loss"] for line in result.stdout.splitlines()]

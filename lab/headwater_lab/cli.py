@@ -22,6 +22,7 @@ from headwater_lab.toml_text import toml_of
 
 MOST_SEEDS = 100_000
 INTERRUPTED = 130
+THE_TARGET = object()
 
 
 def main(argv: Sequence[str] | None = None) -> int:
@@ -45,11 +46,20 @@ def _parser() -> argparse.ArgumentParser:
         description="Runs a Headwater cluster and checks its promises.",
         epilog="Exits with 0 if every promise and expectation held, 1 if not, 2 for a bad call.",
     )
+    parser.set_defaults(stop_at_loss=None)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
     run = commands.add_parser("run", help="run a scenario file")
     run.add_argument("file", type=Path, metavar="FILE")
     _add_run_options(run, out=None)
+    run.add_argument(
+        "--stop-at-loss",
+        nargs="?",
+        type=float,
+        const=THE_TARGET,
+        metavar="X",
+        help="end soon after the validation loss is below X, or else the target loss",
+    )
     run.set_defaults(command=_run, progress_s=30)
 
     demo = commands.add_parser("demo", help="train on 3 regions for a minute, and kill the leader")
@@ -118,14 +128,18 @@ def _run(arguments: argparse.Namespace) -> int:
 def _run_file(file: Path, out: Path, arguments: argparse.Namespace) -> int:
     scenario = load_scenario(file, arguments.set)
     folder = RunFolder(out.absolute())
+    target_loss = shared_target_loss(file)
+    stop_at_loss = target_loss if arguments.stop_at_loss is THE_TARGET else arguments.stop_at_loss
+    if arguments.stop_at_loss is not None and (stop_at_loss is None or not scenario.model.has_loss):
+        raise UsageError("--stop-at-loss needs a model with a loss, and a number or a target.toml")
     options = RunOptions(
         Programs(arguments.bin),
         _say,
         arguments.progress_s,
         arguments.keep_disks,
         arguments.loopback,
+        stop_at_loss,
     )
-    target_loss = shared_target_loss(file)
     run_scenario(scenario, folder, options)
     return _report(folder, target_loss)
 

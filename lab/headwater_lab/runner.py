@@ -20,6 +20,7 @@ from headwater_lab.process import Programs, raised_priority
 from headwater_lab.scenario import Scenario
 from headwater_lab.scenario_file import NETWORK_EVENTS
 from headwater_lab.schedule import Say, Schedule
+from headwater_lab.target import TargetWatch
 from headwater_lab.watch import Watch
 
 TICK_S = 0.05
@@ -36,6 +37,7 @@ class RunOptions:
     progress_every_s: float = 30
     keep_disks: bool = False
     loopback: bool = False
+    stop_at_loss: float | None = None
 
 
 def run_scenario(scenario: Scenario, folder: RunFolder, options: RunOptions) -> None:
@@ -94,7 +96,9 @@ class _Run:
     def play(self, emulated: bool) -> None:
         self._start()
         append_line(self._folder.actions, "begin", emulated=emulated)
-        self._train()
+        evaluator = aftermath.evaluator(self._scenario.model, self._options.programs, threads=1)
+        with TargetWatch(self._options.stop_at_loss, evaluator, self._snapshots) as target:
+            self._train(target)
         append_line(self._folder.actions, "end")
         self._look_up_deltas()
         if self._scenario.model.kind == "synthetic" or self._cluster.sites_finished():
@@ -122,7 +126,7 @@ class _Run:
             self._watch.read_sites()
         self._options.say(f"Every site has its model after {time.monotonic() - began:.1f} s.")
 
-    def _train(self) -> None:
+    def _train(self, target: TargetWatch) -> None:
         began = time.monotonic()
         sample_at_s, progress_at_s = 0.0, self._options.progress_every_s
         while (elapsed_s := time.monotonic() - began) < self._scenario.duration_s:
@@ -137,12 +141,18 @@ class _Run:
             if elapsed_s >= sample_at_s:
                 sample_at_s += 1
                 self._cluster.sample_usage()
+                if target.passed():
+                    self._options.say(f"{elapsed_s:5.0f} s  the loss is below {target.loss:g}")
+                    return
             if elapsed_s >= progress_at_s:
                 progress_at_s += self._options.progress_every_s
                 self._options.say(f"{elapsed_s:5.0f} s  {self._progress()}")
             time.sleep(TICK_S)
             if (tick_s := time.monotonic() - began - elapsed_s) > STALL_S:
                 append_line(self._folder.actions, "stall", seconds=tick_s)
+
+    def _snapshots(self) -> list[Path]:
+        return list(aftermath.snapshots_of(self._scenario, self._folder).values())
 
     def _progress(self) -> str:
         watch = self._watch

@@ -1,5 +1,7 @@
 """Follows the clients' records while a run goes on."""
 
+import math
+import statistics
 from collections import Counter
 from collections.abc import Callable
 
@@ -41,12 +43,13 @@ class Watch:
                     self.deltas.add(line["delta"])
                 elif line["event"] == "step":
                     self.steps += 1
-                    if line.get("loss") is not None:
+                    if line.get("loss") is not None and math.isfinite(line["loss"]):
                         smooth = self._losses.get(name, float(line["loss"]))
                         self._losses[name] = 0.9 * smooth + 0.1 * line["loss"]
 
     def training_loss(self) -> float | None:
-        return sum(self._losses.values()) / len(self._losses) if self._losses else None
+        """The median site's, so that a broken one doesn't hide how the others do."""
+        return statistics.median(self._losses.values()) if self._losses else None
 
     def leader(self, running: Callable[[Region], bool]) -> Region:
         """The running replica that most running hubs follow, or any if none leads."""

@@ -66,6 +66,14 @@ def test_a_script_runs_as_the_sites_until_it_ends(tmp_path):
     assert 0 < report["tokens"] <= 5 * 100
 
 
+def test_a_run_ends_soon_after_the_loss_that_it_was_given(tmp_path):
+    changes = ["model.kind=lm", "model.values=100_000", "duration_s=270", "model.snapshots=270"]
+    options = ["--stop-at-loss=4", "--set=expect={}", *(f"--set={change}" for change in changes)]
+    report = passing_report(tmp_path, "run", SMOKE, *options)
+    assert report["loss"][0][1] > 4 > min(loss for _, loss in report["loss"])
+    assert report["loss"][-1][0] < 250
+
+
 @pytest.mark.parametrize(("number", "code"), [(signal.SIGINT, 130), (signal.SIGKILL, -9)])
 def test_nothing_outlives_the_lab(tmp_path, number, code):
     heeding = ["env", "--default-signal=INT"]  # A shell's background jobs ignore SIGINT.
@@ -85,6 +93,7 @@ def test_nothing_outlives_the_lab(tmp_path, number, code):
     ("arguments", "message"),
     [
         ([SMOKE, "--set", "hub.wan_bitz=4"], "wan_bitz"),
+        ([SMOKE, "--stop-at-loss"], "needs a model with a loss"),
         ([SMOKE, "--bin", "/nonexistent"], "run `make build`"),
         ([SCENARIOS / "every-event.toml", "--loopback"], "needs the WAN emulator"),
     ],
