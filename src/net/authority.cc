@@ -94,7 +94,7 @@ Result<Pem> OpenAuthority(const std::string& authority_pem, const Identity& hold
     return Error{ErrorCode::kInvalid,
                  "the authority belongs to run '" + run + "', not '" + holder.run + "'"};
   }
-  if (holder.region.empty() && holder.role != Role::kOperator) {
+  if (holder.region.empty() && (holder.role == Role::kHub || holder.role == Role::kSite)) {
     return Error{ErrorCode::kInvalid, "a credential needs a region"};
   }
   return authority;

@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
 #include <list>
 #include <map>
 #include <mutex>
+#include <thread>
 
+#include "net/connect.h"
+#include "net/descriptors.h"
 #include "net/revocation_swap.h"
 #include "net/tls_channel.h"
 
@@ -19,6 +21,7 @@ using namespace std::chrono_literals;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr std::size_t kSiteHeaderQuotaBytes = 4 * kMaxHeaderBytes;
 constexpr Duration kAcceptRetry = 100ms;
+constexpr Duration kCrowdedPause = 50ms;
 constexpr Duration kWarningGap = 5s;
 
 // Debian's installer gives a machine's own name the address 127.0.1.1.
@@ -28,44 +31,13 @@ void WarnIfHidden(const std::string& host, const asio::ip::address& address) {
                address.to_string());
 }
 
-struct HostPort {
-  std::string host;
-  std::string port;
-};
-
-Result<HostPort> Split(const std::string& address) {
-  const std::size_t colon = address.rfind(':');
-  if (colon != std::string::npos && colon > 0 && address.find('/') == std::string::npos) {
-    HostPort parts{address.substr(0, colon), address.substr(colon + 1)};
-    if (parts.host.starts_with('[') && parts.host.ends_with(']')) {
-      parts.host = parts.host.substr(1, parts.host.size() - 2);
-    }
-    std::uint16_t port = 0;
-    const char* end = parts.port.data() + parts.port.size();
-    const auto parsed = std::from_chars(parts.port.data(), end, port);
-    if (parsed.ec == std::errc() && parsed.ptr == end) return parts;
+Result<asio::ip::address> AwaitAddress(const std::string& host) {
+  for (;; std::this_thread::sleep_for(Names::kPoll)) {
+    const auto found = Names::System().Find(host);
+    if (!found) continue;
+    if (!found->ok()) return found->error();
+    return (*found)->front();
   }
-  return Error{ErrorCode::kInvalid, "'" + address + "' is not an address: write it as host:port"};
-}
-
-// Asio opens sockets without this, and a child process would keep them alive.
-void CloseOnExec(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
-
-asio::awaitable<Status> Connect(TlsChannel& channel, const HostPort& to) {
-  std::error_code error;
-  auto token = asio::redirect_error(asio::use_awaitable, error);
-  Tcp::resolver resolver(channel.executor());
-  const auto found = co_await resolver.async_resolve(to.host, to.port, token);
-  for (const auto& entry : found) {
-    if (channel.closed()) break;
-    const Tcp::endpoint endpoint = entry.endpoint();
-    channel.socket().close(error);
-    if (channel.socket().open(endpoint.protocol(), error)) continue;
-    CloseOnExec(channel.socket().native_handle());
-    co_await channel.socket().async_connect(endpoint, token);
-    if (!error) co_return Status();
-  }
-  co_return channel.Fail({ErrorCode::kUnavailable, error.message()});
 }
 
 // One host commonly has a whole IPv6 /64.
@@ -117,30 +89,36 @@ class Door : public std::enable_shared_from_this<Door> {
         acceptor_.async_accept(socket, std::move(handler));
       };
       co_await asio::async_initiate<decltype(token), void(std::error_code)>(accept, token);
-      if (!Admit(std::move(socket), error)) co_return;
-      if (error) {  // Out of descriptors, say.
-        pause.expires_after(kAcceptRetry);
-        co_await pause.async_wait(token);
-      }
+      const std::optional<Duration> rest = Admit(std::move(socket), error);
+      if (!rest) co_return;
+      if (*rest == Duration::zero()) continue;
+      pause.expires_after(*rest);
+      co_await pause.async_wait(token);
     }
   }
 
-  // Returns whether the door is still open.
-  bool Admit(Tcp::socket socket, std::error_code error) {
+  // Returns how long to wait before the next, or nothing once the door is shut.
+  std::optional<Duration> Admit(Tcp::socket socket, std::error_code error) {
     const std::scoped_lock lock(mutex_);
-    if (!open_) return false;
-    if (error) {
+    if (!open_) return std::nullopt;
+    if (error) {  // Out of descriptors, say.
       Warn("can't accept a connection: " + error.message());
-      return true;
+      return kAcceptRetry;
     }
     CloseOnExec(socket.native_handle());
     const asio::ip::address from = socket.remote_endpoint(error).address();
-    if (error) return true;  // After a pause, most of the backlog has long given up.
-    if (pending_.size() >= kMaxPendingHandshakes) Drop(LeastDeserving());
+    // After a pause, most of the backlog has long given up.
+    if (error) return Duration::zero();
+    // Only its handshake tells the operator from a site, so a few may borrow reserved descriptors.
+    // The rest wait in the kernel's backlog, which takes none.
+    const std::size_t most_borrowed = std::max<std::size_t>(ReservedDescriptors() / 8, 2);
+    const bool borrows = IsReserved(socket.native_handle());
+    const std::size_t most = std::min(borrows ? most_borrowed : SIZE_MAX, kMaxPendingHandshakes);
+    if (pending_.size() >= most) Drop(LeastDeserving());
     const auto channel = std::make_shared<TlsChannel>(tls_, std::move(socket));
     pending_.push_back({channel, SourceOf(from)});
     asio::co_spawn(channel->executor(), Greet(shared_from_this(), channel, from), asio::detached);
-    return true;
+    return borrows && pending_.size() >= most ? kCrowdedPause : Duration::zero();
   }
 
   asio::awaitable<void> Greet(std::shared_ptr<Door> /*self*/, std::shared_ptr<TlsChannel> channel,
@@ -220,7 +198,7 @@ class TlsListener final : public Listener {
 }  // namespace
 
 Status CheckAddress(const std::string& address) {
-  const auto parts = Split(address);
+  const auto parts = HostPort::Parse(address);
   return parts.ok() ? Status() : parts.error();
 }
 
@@ -232,39 +210,49 @@ asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(
 asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view protocol, TlsContext tls,
                                                           std::string address, Duration timeout,
                                                           const std::function<bool()>* proceed) {
-  const auto to = Split(address);
+  const auto to = HostPort::Parse(address);
   if (!to.ok()) co_return to.error();
   std::ignore = tls.Refresh();  // If the file is half copied, say, the credential in hand serves.
-  const auto executor = co_await asio::this_coro::executor;
-  const auto channel = std::make_shared<TlsChannel>(tls, Tcp::socket(executor));
-  channel->LimitHandshake(timeout);
-  Status status = co_await Connect(*channel, *to);
-  if (status.ok() && proceed != nullptr && !(*proceed)()) {
-    status = Error{ErrorCode::kCancelled, "the connection is no longer needed"};
+  const auto failure = [&address](const Error& cause) {
+    return Error{cause.code, "can't connect to " + address + ": " + cause.message};
+  };
+  const Instant deadline = Clock::now() + timeout;
+  auto socket = co_await ConnectTcp(Names::System(), *to, deadline);
+  if (!socket.ok()) co_return failure(socket.error());
+  const auto channel = std::make_shared<TlsChannel>(tls, *std::move(socket));
+  if (proceed != nullptr && !(*proceed)()) {
+    co_return failure({ErrorCode::kCancelled, "the connection is no longer needed"});
   }
-  if (status.ok()) status = co_await channel->Call(protocol);
+  channel->LimitHandshake(deadline - Clock::now());
+  const Status status = co_await channel->Call(protocol);
   if (status.ok()) co_return std::shared_ptr<Channel>(channel);
-  co_return Error{status.error().code,
-                  "can't connect to " + address + ": " + status.error().message};
+  Names::System().Rotate(to->host);
+  co_return failure(status.error());
 }
 
 Result<std::unique_ptr<Listener>> Listener::Open(
     asio::io_context& io, TlsContext tls, const std::string& address,
     std::function<void(std::shared_ptr<Channel>)> on_channel) {
-  const auto at = Split(address);
+  const auto at = HostPort::Parse(address);
   if (!at.ok()) return at.error();
+  const std::string cannot = "can't listen on " + address + ": ";
+  constexpr const char* kNotOwn =
+      "; if others reach this machine at an address that isn't its own, as behind NAT, set "
+      "hub_listen, site_listen or peer_listen in the cluster file";
+  const auto own = AwaitAddress(at->host);
+  if (!own.ok()) return Error{ErrorCode::kIo, cannot + own.error().message};
+  WarnIfHidden(at->host, *own);
   try {
-    const auto found = Tcp::resolver(io).resolve(at->host, at->port);
-    WarnIfHidden(at->host, found.begin()->endpoint().address());
     // This constructor sets SO_REUSEADDR, so a restarted hub gets its port back at once.
-    Tcp::acceptor acceptor(asio::make_strand(io), found.begin()->endpoint());
+    Tcp::acceptor acceptor(asio::make_strand(io), Tcp::endpoint(*own, at->port));
     CloseOnExec(acceptor.native_handle());
     const std::uint16_t port = acceptor.local_endpoint().port();
     return std::unique_ptr<Listener>(std::make_unique<TlsListener>(
         std::make_shared<Door>(io, std::move(tls), std::move(acceptor), std::move(on_channel)),
         port));
   } catch (const std::system_error& failure) {
-    return Error{ErrorCode::kIo, "can't listen on " + address + ": " + failure.code().message()};
+    const bool foreign = failure.code().value() == EADDRNOTAVAIL;
+    return Error{ErrorCode::kIo, cannot + failure.code().message() + (foreign ? kNotOwn : "")};
   }
 }
 

@@ -53,6 +53,9 @@ class Channel {
   virtual void LimitFrames(std::size_t header_bytes, std::size_t body_bytes) = 0;
 
   [[nodiscard]] virtual const Identity& peer() const = 0;
+  // Fails if the peer is of a removed region. Its hub keeps its links until it has left, but may
+  // ask for nothing.
+  [[nodiscard]] virtual Status JudgeMember() const = 0;
   [[nodiscard]] virtual asio::any_io_executor executor() = 0;
   [[nodiscard]] virtual asio::ip::tcp::socket& socket() = 0;
 };

@@ -9,7 +9,7 @@
 namespace headwater {
 namespace {
 
-constexpr std::array<std::string_view, 3> kRoleNames{"hub", "site", "operator"};
+constexpr std::array<std::string_view, 4> kRoleNames{"hub", "site", "operator", "reader"};
 
 }  // namespace
 
@@ -19,6 +19,7 @@ WallTime WallNow() {
 
 std::string Identity::Holder() const {
   if (role == Role::kOperator) return "the operator";
+  if (role == Role::kReader) return fmt::format("reader {:?}", name);
   if (role == Role::kHub) return fmt::format("the hub of {:?}", region);
   if (name.empty()) return fmt::format("any site of {:?}", region);
   return fmt::format("site {:?} of {:?}", name, region);

@@ -9,7 +9,7 @@
 
 namespace headwater {
 
-enum class Role { kHub, kSite, kOperator };
+enum class Role { kHub, kSite, kOperator, kReader };
 
 // Only credentials go by the wall clock.
 using WallTime = std::chrono::sys_time<std::chrono::microseconds>;
@@ -23,8 +23,8 @@ inline constexpr std::chrono::days kExpiryWarning{30};
 struct Identity {
   std::string run;
   Role role = Role::kSite;
-  std::string region;  // Empty for the operator.
-  std::string name;    // A site's name. Empty lets the holder be any site of its region.
+  std::string region;  // Empty for the operator and for readers.
+  std::string name;    // A site's or a reader's. Empty lets a site be any of its region.
   WallTime issued_at{};
   WallTime expires_at{};
 
@@ -33,7 +33,11 @@ struct Identity {
 };
 
 // Whether this peer may change the run: drain it, set a budget, pass on revocations.
-inline bool MayOperate(const Identity& peer) { return peer.role != Role::kSite; }
+inline bool MayOperate(const Identity& peer) {
+  return peer.role == Role::kHub || peer.role == Role::kOperator;
+}
+inline constexpr const char* kOnlyOperators =
+    "this credential may not change the run: use the operator's";
 
 std::string_view NameOf(Role role);
 std::optional<Role> RoleNamed(std::string_view name);

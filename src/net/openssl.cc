@@ -44,7 +44,7 @@ Result<Identity> IdentityOf(const X509& certificate) {
   const auto role = RoleNamed(SubjectField(certificate, NID_organizationalUnitName));
   std::tm expiry{};
   if (!role || ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) != 1) {
-    return Error{ErrorCode::kRefused, "the certificate is not a hub's, a site's or the operator's"};
+    return Error{ErrorCode::kRefused, "the certificate names no role in a run"};
   }
   const std::string issued = SubjectField(certificate, kIssuedAtField);
   std::int64_t issued_us = 0;

@@ -11,6 +11,7 @@
 #include <fstream>
 #include <list>
 #include <mutex>
+#include <set>
 
 #include "base/try.h"
 #include "net/openssl.h"
@@ -138,6 +139,8 @@ struct TlsContext::State {
   Credential credential;
   Revocations revocations;
   std::atomic<std::uint64_t> revision = 0;
+  std::set<std::string> removed_regions;
+  std::atomic<std::uint64_t> removals = 0;
   std::list<Identity> peers;
 };
 
@@ -230,10 +233,25 @@ WallTime TlsContext::VoidBefore(const Identity& holder) const {
   return state_->revocations.VoidBefore(holder);
 }
 
-std::uint64_t TlsContext::revision() const { return state_->revision; }
+void TlsContext::RemoveRegion(const std::string& region) const {
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->removed_regions.insert(region).second) ++state_->removals;
+}
+
+std::uint64_t TlsContext::revision() const { return state_->revision + state_->removals; }
+
+Status TlsContext::JudgeMember(const Identity& peer) const {
+  const std::scoped_lock lock(state_->mutex);
+  if (!state_->removed_regions.contains(peer.region)) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("region {:?} was removed from the run, and its credentials are void: "
+                           "ask the run's operator for another region's address and credential",
+                           peer.region)};
+}
 
 Status TlsContext::Judge(const Identity& peer) const {
   constexpr std::string_view kFix = "replace its file with a new one from `headwater issue`";
+  if (peer.role == Role::kSite) HW_TRY(JudgeMember(peer));
   if (peer.issued_at < VoidBefore(peer)) {
     return Error{ErrorCode::kRefused,
                  fmt::format("the credential of {} was revoked: {}", peer.Holder(), kFix)};

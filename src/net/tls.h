@@ -45,12 +45,15 @@ class TlsContext {
   [[nodiscard]] std::string revocations() const;
   // The holder's credentials that were issued before this are void.
   [[nodiscard]] WallTime VoidBefore(const Identity& holder) const;
-  // Grows with the revocations, and costs no lock.
+  // From now on that region's credentials are refused: its sites' by Judge, and all by JudgeMember.
+  void RemoveRegion(const std::string& region) const;
+  // Grows with the revocations and removals, and costs no lock.
   [[nodiscard]] std::uint64_t revision() const;
 
   // kRefused if the credential is revoked. kUnavailable if it has expired, since a renewed file
   // cures that.
   Status Judge(const Identity& peer) const;
+  Status JudgeMember(const Identity& peer) const;
   // Counts `peer` in health() while the result lives.
   [[nodiscard]] std::shared_ptr<const Identity> Meet(Identity peer) const;
 

@@ -44,17 +44,6 @@ const BIO_METHOD* AppendToBytes() {
   return method;
 }
 
-Error Refusal() {
-  const int reason = ERR_GET_REASON(ERR_peek_error());
-  const bool version = reason == SSL_R_NO_APPLICATION_PROTOCOL ||
-                       reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL;
-  return {ErrorCode::kRefused,
-          "TLS handshake refused (" + TakeOpenSslError() + "): " +
-              (version ? "the two sides speak different protocol versions, and this one " +
-                             std::string(kProtocol) + "; use the same release"
-                       : "both sides need credentials from the same run's authority")};
-}
-
 Error Oversized(std::size_t header_bytes, std::size_t body_bytes) {
   return {ErrorCode::kInvalid, "oversized frame: a header of " + std::to_string(header_bytes) +
                                    " bytes and a body of " + std::to_string(body_bytes)};
@@ -149,6 +138,22 @@ asio::awaitable<Status> TlsChannel::Receive(std::span<std::byte> into) {
   co_return failure_ ? Status(*failure_) : Status();
 }
 
+Error TlsChannel::Refusal() const {
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  const bool version = reason == SSL_R_NO_APPLICATION_PROTOCOL ||
+                       reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL;
+  // Such as a proxy whose hub is restarting. It can't speak for the hub, so it refuses nobody.
+  if (!version && SSL_is_server(ssl_.get()) == 0 && protocol().empty()) {
+    return {ErrorCode::kUnavailable,
+            "what answers there is not a hub (" + TakeOpenSslError() + ")"};
+  }
+  return {ErrorCode::kRefused,
+          "TLS handshake refused (" + TakeOpenSslError() + "): " +
+              (version ? "the two sides speak different protocol versions, and this one " +
+                             std::string(kProtocol) + "; use the same release"
+                       : "both sides need credentials from the same run's authority")};
+}
+
 Status TlsChannel::Diagnose(int result) {
   const int error_number = errno;
   switch (SSL_get_error(ssl_.get(), result)) {
@@ -238,10 +243,17 @@ asio::awaitable<void> TlsChannel::Wait(asio::socket_base::wait_type what) {
 
 void TlsChannel::Close() { Fail({ErrorCode::kCancelled, "the connection was closed"}); }
 
+// A forked child, such as a data loader's worker, has a copy of the descriptor, so closing it would
+// tell the peer nothing. The child must leave its parent's connection alone.
+void TlsChannel::Disconnect() {
+  std::error_code ignored;
+  if (::getpid() == process_) socket_.shutdown(asio::socket_base::shutdown_send, ignored);
+  socket_.close(ignored);
+}
+
 Error TlsChannel::Fail(Error cause) {
   if (!failure_) failure_ = std::move(cause);
-  std::error_code ignored;
-  socket_.close(ignored);
+  Disconnect();
   deadline_.cancel();
   place_.reset();
   return *failure_;

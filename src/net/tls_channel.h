@@ -1,6 +1,8 @@
 // The Channel that Dial and Listener make. Private to this folder.
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <memory>
 #include <span>
@@ -26,6 +28,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   };
 
   TlsChannel(TlsContext tls, asio::ip::tcp::socket socket);
+  ~TlsChannel() override { Disconnect(); }
 
   // Closes the channel at the deadline, unless Handshake has succeeded by then.
   void LimitHandshake(Duration timeout);
@@ -47,12 +50,16 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] std::string_view protocol() const;
   void set_records_per_key(std::uint64_t records) { records_per_key_ = records; }
   [[nodiscard]] const Identity& peer() const override { return *peer_; }
+  [[nodiscard]] Status JudgeMember() const override { return tls_.JudgeMember(*peer_); }
   [[nodiscard]] asio::any_io_executor executor() override { return socket_.get_executor(); }
   [[nodiscard]] asio::ip::tcp::socket& socket() override { return socket_; }
 
  private:
   static Error Lost(int error_number);
 
+  void Disconnect();
+  // Why a handshake failed.
+  [[nodiscard]] Error Refusal() const;
   asio::awaitable<Status> Negotiate();
   Status IdentifyPeer();
   Status Admit(const SiteQuotas& quotas);
@@ -70,6 +77,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   asio::awaitable<void> Wait(asio::socket_base::wait_type what);
 
   TlsContext tls_;
+  pid_t process_ = ::getpid();
   asio::ip::tcp::socket socket_;
   asio::steady_timer deadline_;
   Bytes ciphertext_;

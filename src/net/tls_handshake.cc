@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/try.h"
+#include "net/descriptors.h"
 #include "net/tls_channel.h"
 
 namespace headwater {
@@ -95,7 +96,9 @@ asio::awaitable<Status> TlsChannel::Negotiate() {
     if (!flushed.ok()) co_return flushed;
     if (result == 1) co_return IdentifyPeer();
     if (BIO_number_read(source) > kMaxHandshakeBytes) {
-      co_return Error{ErrorCode::kRefused, "its TLS handshake is too long to be Headwater's"};
+      co_return Error{
+          SSL_is_server(ssl_.get()) != 0 ? ErrorCode::kRefused : ErrorCode::kUnavailable,
+          "its TLS handshake is too long to be Headwater's"};
     }
     co_await Wait(asio::socket_base::wait_read);
   }
@@ -125,7 +128,10 @@ Status TlsChannel::Admit(const SiteQuotas& quotas) {
   HW_TRY(tls_.Judge(*peer_));
   if (MayOperate(*peer_)) return {};
   if (protocol() != kProtocol) {
-    return Error{ErrorCode::kRefused, "a site's credential can't do this: use the operator's"};
+    return Error{ErrorCode::kRefused, kOnlyOperators};
+  }
+  if (IsReserved(socket_.native_handle())) {
+    return Error{ErrorCode::kUnavailable, NoteDescriptorShortage()};
   }
   header_quota_ = quotas.header_bytes;
   place_ = quotas.connections->Take(

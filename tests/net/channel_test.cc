@@ -4,6 +4,7 @@
 #include <google/protobuf/wrappers.pb.h>
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 
 #include <random>
 #include <thread>
@@ -193,6 +194,47 @@ TEST(TlsTest, RefusesWrongFiles) {
   EXPECT_FALSE(TlsContext::FromPem(authority.pem()).ok());
   EXPECT_FALSE(TlsContext::FromPem(credential.substr(0, credential.size() - 100)).ok());
   EXPECT_THAT(TlsContext::Load("missing.pem").error().message, HasSubstr("missing.pem"));
+}
+
+TEST_F(ChannelTest, AnAnswerThatIsNotTlsRefusesNobody) {
+  asio::ip::tcp::acceptor proxy(io_, {asio::ip::address_v4::loopback(), 0});
+  address_ = "127.0.0.1:" + std::to_string(proxy.local_endpoint().port());
+  asio::ip::tcp::socket caller(io_);
+  const std::jthread answering([&] {
+    proxy.accept(caller);
+    asio::write(caller, asio::buffer("HTTP/1.1 503 Service Unavailable\r\n\r\n"));
+  });
+  const auto channel = Dial(authority_.Issue(Role::kSite, "oslo"));
+  ASSERT_FALSE(channel.ok());
+  EXPECT_EQ(channel.error().code, ErrorCode::kUnavailable);
+  EXPECT_THAT(channel.error().message, HasSubstr("not a hub"));
+}
+
+TEST_F(ChannelTest, ThePeerSeesACloseThoughACopyOfTheDescriptorLives) {
+  const auto channel = Dial(authority_.Issue(Role::kSite, "oslo"));
+  ASSERT_TRUE(channel.ok());
+  const int copy = ::dup((*channel)->socket().native_handle());  // As a forked child has.
+  asio::post(io_, [open = *channel] { open->Close(); });
+  pollfd hung_up{.fd = copy, .events = POLLRDHUP};
+  EXPECT_EQ(::poll(&hung_up, 1, 60'000), 1);  // The echo ends when it sees that, and closes too.
+  ::close(copy);
+}
+
+TEST_F(ChannelTest, ARemovedRegionsSitesAreCutOffAndToldWhy) {
+  const TlsContext hub = authority_.Issue(Role::kHub, "oslo");
+  Listen(hub);
+  const auto before = Dial(authority_.Issue(Role::kSite, "south", "gus"));
+  ASSERT_TRUE(before.ok());
+  hub.RemoveRegion("south");
+  BytesValue header;
+  Bytes body;
+  ASSERT_TRUE(AwaitOn(io_, (*before)->Write(header, body)).ok());
+  EXPECT_FALSE(AwaitOn(io_, (*before)->Read(header, body)).ok());
+  const auto after = Dial(authority_.Issue(Role::kSite, "south"));
+  ASSERT_FALSE(after.ok());
+  EXPECT_EQ(after.error().code, ErrorCode::kRefused);
+  EXPECT_THAT(after.error().message, HasSubstr("was removed"));
+  EXPECT_TRUE(Dial(authority_.Issue(Role::kSite, "oslo")).ok());
 }
 
 }  // namespace
