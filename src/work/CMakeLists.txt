@@ -1,0 +1,1 @@
+headwater_library(work LINK hw_base)

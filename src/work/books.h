@@ -1,0 +1,63 @@
+// What the ledger says about one region: the verdict on each delta, and each site's tokens.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "headwater/types.h"
+#include "proto/manifest.pb.h"
+#include "proto/site.pb.h"
+#include "work/tally.h"
+
+namespace headwater {
+
+Verdict VerdictOf(const proto::Judgement& judgement);
+
+// Some of a site's work, by its fate.
+struct Account {
+  std::uint64_t applied_tokens = 0;
+  std::uint64_t refused_tokens = 0;
+  std::uint64_t applied_steps = 0;
+  std::uint64_t newest_applied_update = 0;  // A site that starts again counts from 1 again.
+
+  void Add(const TallyReader::Row& row, bool applied);
+};
+
+class Books {
+ public:
+  // In the ledger's order. Returns the delta's rows.
+  std::vector<TallyReader::Row> Take(const proto::Judgement& judgement);
+  void Open(std::uint64_t incarnation) { incarnation_ = incarnation; }
+
+  // Empty while it is pending.
+  [[nodiscard]] std::optional<proto::Judged> Lookup(const DeltaId& delta) const;
+  [[nodiscard]] proto::Past PastOf(const std::string& site) const;
+
+  // Every site that the ledger names.
+  [[nodiscard]] const std::vector<std::string>& names() const { return reader_.names(); }
+  [[nodiscard]] const Account& account(std::size_t site) const { return sites_.at(site).account; }
+
+ private:
+  struct Updates {
+    std::uint64_t session = 0;
+    std::uint64_t first = 0;
+    std::uint64_t last = 0;
+    DeltaId delta;
+  };
+  struct Site {
+    Account account;
+    std::vector<Updates> recent;
+  };
+
+  TallyReader reader_;
+  std::vector<Site> sites_;
+  std::uint64_t incarnation_ = 0;                  // The open one.
+  std::map<std::uint64_t, std::uint64_t> judged_;  // The last sequence of each incarnation.
+  std::map<DeltaId, proto::Judged> unusual_;       // All but those applied in full.
+};
+
+}  // namespace headwater

@@ -1,0 +1,63 @@
+#include "work/size_limit.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
+
+#include "base/median.h"
+
+namespace headwater {
+namespace {
+
+constexpr double kTimesExpected = 3;
+// How far a member may be above its peers for good, as with other data or a smaller batch.
+constexpr double kTimesPeers = 10;
+// The first pieces of work of a warm-up each grow severalfold.
+constexpr std::uint64_t kNewFor = 4;
+// How fast the past follows, for each piece of work. A short burst must not become the past.
+constexpr double kRise = 1.25;
+constexpr double kRiseWhileLimited = 1.05;
+constexpr double kFall = 0.9;
+
+}  // namespace
+
+StepSize StepSize::Of(double size, double steps) { return {size / steps, size / std::sqrt(steps)}; }
+
+double StepSize::For(double steps) const {
+  return std::max(if_agreeing * steps, if_noise * std::sqrt(steps));
+}
+
+StepSize UsualSize(std::span<const StepSize> members) {
+  std::vector<double> if_agreeing;
+  std::vector<double> if_noise;
+  for (const StepSize& member : members) {
+    if (member.if_noise == 0) continue;
+    if_agreeing.push_back(member.if_agreeing);
+    if_noise.push_back(member.if_noise);
+  }
+  return {LowerMedian(std::move(if_agreeing)), LowerMedian(std::move(if_noise))};
+}
+
+double SizeLimit::Judge(double size, double steps, const StepSize& usual) {
+  if (size == 0) return 1;
+  const bool is_new = passed_ < kNewFor;
+  const double peers = usual.For(steps);
+  const double past = past_.For(steps);
+  const bool passes =
+      size <= std::max(kTimesExpected * past, (is_new ? kTimesPeers : kTimesExpected) * peers);
+  passed_ += passes ? 1 : 0;
+
+  const auto follow = [&](double before, double now, double of_peers) {
+    if (passes && is_new) return std::max(now, kFall * before);
+    const double risen = std::max(before * (passes ? kRise : kRiseWhileLimited), of_peers);
+    const double most = std::max(before, std::min(risen, of_peers * kTimesPeers / kTimesExpected));
+    return std::clamp(now, kFall * before, most);
+  };
+  const StepSize now = StepSize::Of(size, steps);
+  past_ = {follow(past_.if_agreeing, now.if_agreeing, usual.if_agreeing),
+           follow(past_.if_noise, now.if_noise, usual.if_noise)};
+  return passes ? 1 : std::max(peers, past) / size;
+}
+
+}  // namespace headwater

@@ -1,0 +1,76 @@
+// Writes and reads proto::Tally: which sites' work each delta of an incarnation holds.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "proto/manifest.pb.h"
+
+namespace headwater {
+
+// One life of a site.
+struct Launch {
+  std::string name;
+  std::uint64_t session = 0;
+  friend auto operator<=>(const Launch&, const Launch&) = default;
+};
+
+class TallyWriter {
+ public:
+  // The open delta takes this update.
+  void Add(const Launch& launch, std::uint64_t update, std::uint64_t tokens, std::uint64_t steps);
+  // These tokens will be in no version.
+  void AddRefused(const Launch& launch, std::uint64_t update, std::uint64_t tokens);
+  // The open delta's work is dropped.
+  void RefuseAll();
+  // Every tally must reach the ledger before a later one does.
+  proto::Tally Close();
+
+ private:
+  struct Known {
+    std::uint64_t number = 0;
+    std::uint64_t last_update = 0;
+  };
+  struct Row {
+    std::uint64_t tokens = 0;
+    std::uint64_t steps = 0;
+    std::uint64_t updates = 0;
+    std::uint64_t refused_tokens = 0;
+  };
+
+  Known& Introduce(const Launch& launch, std::uint64_t update);
+
+  std::map<Launch, Known> known_;
+  proto::Tally open_;                  // Only its launches.
+  std::map<std::uint64_t, Row> rows_;  // By launch.
+};
+
+// Follows one region's judgements, in the ledger's order.
+class TallyReader {
+ public:
+  struct Row {
+    std::size_t site = 0;  // Its place in names().
+    std::uint64_t session = 0;
+    std::uint64_t first_update = 0;  // One more than the last if the delta holds none.
+    std::uint64_t last_update = 0;
+    std::uint64_t tokens = 0;
+    std::uint64_t steps = 0;
+    std::uint64_t refused_tokens = 0;  // Beside the delta.
+  };
+
+  // Empty for a delta from before the ledger had tallies.
+  std::vector<Row> Read(const proto::Judgement& judgement);
+  // Of all sites so far.
+  [[nodiscard]] const std::vector<std::string>& names() const { return names_; }
+
+ private:
+  std::vector<std::string> names_;
+  std::map<std::string, std::size_t> sites_;
+  std::uint64_t incarnation_ = 0;
+  std::vector<Row> launches_;  // The last row of each.
+};
+
+}  // namespace headwater

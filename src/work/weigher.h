@@ -1,0 +1,64 @@
+// What each member's work weighs in a round. A region's head weighs its sites' updates with one,
+// and the leader weighs the regions' deltas, with a cut for a round. A pure state machine.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "work/say.h"
+#include "work/size_limit.h"
+
+namespace headwater {
+
+struct Contribution {
+  std::string member;
+  Stride stride;
+  double steps = 1;  // Positive.
+  double size = 0;   // The root mean square of its changes to the parameters.
+};
+
+// The work is multiplied by all three, and by the scale of its round.
+struct Weight {
+  double claim = 0;
+  double cap = 1;    // Below 1 if its member is very slow.
+  double limit = 1;  // Below 1 if it is far larger than its peers'.
+};
+
+class Weigher {
+ public:
+  // Whether a member that delivered nothing in this round is still expected to.
+  using Expected = std::function<bool(const std::string&)>;
+
+  // Adds work to the open round.
+  std::vector<Weight> Enter(std::span<const Contribution> work, const Expected& expected,
+                            Instant now);
+  // Ends the round. Returns its scale, which leaves room for the members that work but delivered
+  // nothing in it. Empty if there is no member.
+  std::optional<Say> Close(const Expected& expected, Instant now);
+
+ private:
+  struct Member {
+    Stride stride;
+    StepSize size;
+    Instant due_by;
+    std::uint64_t round = 0;  // Of its last work.
+    bool working = false;
+    SizeLimit limit;
+  };
+
+  void DropIdle(const Expected& expected, Instant now);
+  template <typename Field>
+  [[nodiscard]] std::vector<Field> OfWorking(Field Member::*field) const;
+
+  std::map<std::string, Member> members_;
+  std::uint64_t round_ = 0;
+  double noise_ = 0;  // It changes only between rounds, so that a round's claims compare.
+};
+
+}  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_test(work LINK hw_work)

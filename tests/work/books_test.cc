@@ -1,0 +1,83 @@
+#include "work/books.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+proto::Judgement Judge(const DeltaId& delta, bool applied, TallyWriter& writer) {
+  proto::Judgement judgement;
+  *judgement.mutable_delta() = ToProto(delta);
+  judgement.set_applied(applied);
+  *judgement.mutable_tally() = writer.Close();
+  return judgement;
+}
+
+Verdict Lookup(const Books& books, const DeltaId& delta) {
+  return static_cast<Verdict>(books.Lookup(delta).value_or(proto::Judged()).verdict());
+}
+
+TEST(Books, CountEachSitesTokensThroughRestartsOfSitesAndHubs) {
+  const Launch oslo{"oslo", 1};
+  const Launch bergen{"bergen", 2};
+  Books books;
+  TallyWriter first;
+  first.Add(oslo, 1, 100, 2);
+  first.Add(bergen, 1, 70, 1);
+  first.Add(oslo, 2, 150, 3);
+  books.Take(Judge({0, 1, 1}, true, first));
+  first.AddRefused(oslo, 3, 7);
+  first.Add(bergen, 2, 70, 1);
+  books.Take(Judge({0, 1, 2}, false, first));
+
+  books.Open(2);
+  TallyWriter second;
+  second.Add(bergen, 9, 70, 1);
+  second.Add({"oslo", 3}, 1, 50, 1);
+  books.Take(Judge({0, 2, 1}, true, second));
+
+  ASSERT_THAT(books.names(), ElementsAre("oslo", "bergen"));
+  EXPECT_THAT(books.account(0), FieldsAre(300, 7, 6, 1));
+  EXPECT_THAT(books.account(1), FieldsAre(140, 70, 2, 9));
+  EXPECT_EQ(Lookup(books, {0, 1, 1}), Verdict::kApplied);
+  EXPECT_EQ(Lookup(books, {0, 1, 2}), Verdict::kRefusedStale);
+  EXPECT_EQ(Lookup(books, {0, 1, 3}), Verdict::kRefusedClosed);
+  EXPECT_EQ(Lookup(books, {0, 2, 2}), Verdict::kPending);
+
+  std::vector<std::array<std::uint64_t, 3>> past;
+  const proto::Past of_bergen = books.PastOf("bergen");
+  for (const auto& updates : of_bergen.updates()) {
+    past.push_back({updates.first_update(), updates.last_update(), updates.judged().verdict()});
+  }
+  EXPECT_THAT(past, ElementsAre(ElementsAre(1, 1, 1), ElementsAre(2, 2, 2), ElementsAre(9, 9, 1)));
+}
+
+TEST(Tally, TakesFourBytesASiteOnceTheSitesAreKnown) {
+  TallyWriter writer;
+  std::size_t bytes = 0;
+  for (std::uint64_t delta = 0; delta < 2; ++delta) {
+    for (std::uint64_t site = 0; site < 1000; ++site) {
+      const std::uint64_t steps = 7 + site % 3;
+      writer.Add({"site-" + std::to_string(site), site}, 1'000'000 + 4 * delta, steps << 20, steps);
+    }
+    bytes = writer.Close().ByteSizeLong();
+  }
+  EXPECT_LT(bytes, 4 * 1000 + 20);
+}
+
+TEST(Tally, RowsOfLaunchesThatWereNeverNamedAreLeftOut) {
+  TallyWriter writer;
+  writer.Add({"oslo", 1}, 1, 100, 2);
+  proto::Judgement judgement = Judge({0, 1, 1}, true, writer);
+  judgement.mutable_tally()->set_skipped(0, UINT64_MAX);
+  EXPECT_TRUE(TallyReader().Read(judgement).empty());
+}
+
+}  // namespace
+}  // namespace headwater

@@ -1,0 +1,177 @@
+#include "work/weigher.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "work/lateness.h"
+
+namespace headwater {
+namespace {
+
+using testing::DoubleNear;
+using testing::Each;
+using testing::ElementsAre;
+
+struct Trainer {
+  int ticks_a_step = 1;
+  double batch = 1000;
+  double noise = 0;
+  // The size of its step at a tick.
+  std::function<double(int)> size = [](int) { return 1; };
+  int joins_at = 0;
+
+  int steps = 0;  // Not handed in yet.
+  double unsent = 0;
+  double pull = 0;   // Its steps, times their weights and how far each follows the gradient.
+  double moved = 0;  // Their sizes, times their weights.
+  double tokens = 0;
+  double least_cap = 1;
+  int limited = 0;
+};
+
+// Rounds of two ticks. Returns the largest sum of a round's weights.
+double Train(std::vector<Trainer>& trainers, int ticks = 2000) {
+  Weigher weigher;
+  double most = 0;
+  const auto all = [](const std::string&) { return true; };
+  for (int tick = 1; tick <= ticks; ++tick) {
+    std::vector<Contribution> work;
+    for (Trainer& one : trainers) {
+      if (tick > one.joins_at && tick % one.ticks_a_step == 0) {
+        ++one.steps;
+        one.unsent += one.size(tick);
+      }
+      if (tick % 2 != 0 || one.steps == 0) continue;
+      work.push_back({std::to_string(&one - trainers.data()),
+                      {one.batch, 1.0 * one.ticks_a_step, one.batch, one.noise},
+                      1.0 * std::exchange(one.steps, 0),
+                      std::exchange(one.unsent, 0)});
+    }
+    if (work.empty()) continue;
+    const Instant now = Instant() + std::chrono::seconds(tick);
+    const std::vector<Weight> weights = weigher.Enter(work, all, now);
+    const double scale = weigher.Close(all, now).value().scale();
+    double total = 0;
+    for (std::size_t at = 0; at < work.size(); ++at) {
+      Trainer& one = trainers[std::stoul(work[at].member)];
+      const double weight = scale * weights[at].claim * weights[at].cap * weights[at].limit;
+      one.pull += weight * work[at].steps * std::pow(one.batch, one.noise / 2);
+      one.moved += weight * work[at].size;
+      one.tokens += work[at].steps * one.batch;
+      one.least_cap = std::min(one.least_cap, weights[at].cap);
+      one.limited += weights[at].limit < 1 ? 1 : 0;
+      total += weight;
+    }
+    most = std::max(most, total);
+  }
+  return most;
+}
+
+double ShareOf(const std::vector<Trainer>& all, double Trainer::*field) {
+  double sum = 0;
+  for (const Trainer& one : all) sum += one.*field;
+  return all.back().*field / sum;
+}
+
+TEST(Say, IsTheShareOfTheTokensForStepsUpToFourTimesApart) {
+  for (const double noise : {0.0, 1.0}) {
+    for (const int ticks : {1, 2, 3, 4}) {
+      for (const double batch : {250, 1000, 4000, 16000}) {
+        for (const std::size_t quick : {1, 5}) {
+          std::vector<Trainer> all(quick, {.noise = noise});
+          all.push_back({ticks, batch, noise});
+          EXPECT_LE(Train(all), 1.6001);
+          EXPECT_NEAR(ShareOf(all, &Trainer::pull), ShareOf(all, &Trainer::tokens), 0.005)
+              << noise << " " << ticks << " " << batch << " " << quick;
+          EXPECT_EQ(all.back().least_cap, 1);
+        }
+      }
+    }
+  }
+}
+
+TEST(Say, MembersOfOnePaceGetAWeightedMean) {
+  std::vector<Trainer> all{{.batch = 1000}, {.batch = 3000}};
+  EXPECT_DOUBLE_EQ(Train(all, 100), 1);
+  EXPECT_DOUBLE_EQ(all[0].pull, 25);
+}
+
+TEST(Say, AVerySlowMemberIsCappedAndHoldsNobodyBack) {
+  std::vector<Trainer> large{{}, {25, 25'000}};
+  EXPECT_LE(Train(large), 1.6001);
+  EXPECT_LT(large[1].least_cap, 0.25);
+
+  std::vector<Trainer> small{{}, {25, 1000}};
+  Train(small);
+  EXPECT_GT(small[0].pull, 0.85 * 2000);
+  EXPECT_GT(small[1].least_cap, 0.7);
+}
+
+TEST(Say, LeavesNoRoomForAMemberThatHasStoppedOrLeft) {
+  for (const bool left : {false, true}) {
+    Weigher weigher;
+    const auto expected = [left](const std::string&) { return !left; };
+    std::vector<double> scales;
+    for (int round = 0; round < 5; ++round) {
+      const Instant now = Instant() + std::chrono::seconds(round);
+      std::vector<Contribution> work{{"stays"}, {"stops"}};
+      work.resize(round == 0 ? 2 : 1);
+      weigher.Enter(work, expected, now);
+      scales.push_back(weigher.Close(expected, now).value().scale());
+    }
+    EXPECT_EQ(scales,
+              (left ? std::vector{0.5, 1.0, 1.0, 1.0, 1.0} : std::vector{0.5, 0.5, 0.5, 1.0, 1.0}));
+  }
+}
+
+TEST(SizeLimit, CutsABurstOfOneMemberDownToItsPeers) {
+  for (const std::size_t members : {2, 3, 12}) {
+    std::vector<Trainer> all(members);
+    all.back().size = [](int tick) { return tick > 100 && tick <= 110 ? 30 : 1; };
+    Train(all, 200);
+    EXPECT_EQ(all.back().limited, 5);
+    EXPECT_EQ(all.front().limited, 0);
+    EXPECT_NEAR(all.back().moved, all.front().moved, 0.01 * all.front().moved);
+  }
+}
+
+TEST(SizeLimit, NeverGetsUsedToAMemberThatIsFarOut) {
+  for (const int from : {0, 100}) {
+    std::vector<Trainer> all(3);
+    all.back().size = [from](int tick) { return tick > from ? 30 : 1; };
+    Train(all);
+    EXPECT_EQ(all.back().limited, (2000 - from) / 2);
+  }
+}
+
+TEST(SizeLimit, CostsHonestMembersNothing) {
+  const auto warm_from = [](int start) {
+    return [start](int tick) { return std::min(1.0, (tick - start - 1) / 500.0); };
+  };
+  const auto restart = [](int tick) { return std::pow(1.02, -(tick % 400)); };
+  const std::vector<std::vector<Trainer>> runs{
+      {{.size = warm_from(0)}, {.size = warm_from(6), .joins_at = 6}},
+      {{.size = warm_from(0)}, {.size = warm_from(300), .joins_at = 300}},
+      {{.size = restart}, {.size = restart}},
+      {{.size = restart}},
+      {{}, {.size = [](int tick) { return std::max(0.0, 1 - tick / 1000.0); }}},
+      {{}, {}, {.size = [](int) { return 8; }}},
+      {{}, {}, {.ticks_a_step = 40}}};
+  for (std::vector<Trainer> all : runs) {
+    Train(all);
+    EXPECT_THAT(all, Each(testing::Field(&Trainer::limited, 0)));
+  }
+}
+
+TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {
+  EXPECT_THAT((std::vector{Discount(0, 4), Discount(4, 4), Discount(9, 4), Discount(19, 4)}),
+              ElementsAre(1, 1, DoubleNear(0.5, 1e-9), DoubleNear(0.25, 1e-9)));
+  EXPECT_FALSE(TooOld(1, 20, 4));
+  EXPECT_TRUE(TooOld(1, 21, 4));
+}
+
+}  // namespace
+}  // namespace headwater
