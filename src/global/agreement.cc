@@ -80,6 +80,10 @@ class Agreement::Roles {
       }
     }
     campaign.ForgetHandover();
+    if (const std::uint64_t round = follower.confirmations().open();
+        proposer && proposer->ConfirmsOwn(round)) {
+      follower.confirmations().OnConfirmed(round, acceptor.ledger().size());
+    }
     if (elected()) ballot = std::max(ballot, proposer->ballot());
     ballot = std::max(ballot, follower.ballot());
     sync.Advance(!elected() && !follower.leader(), now);
@@ -173,6 +177,15 @@ void Agreement::HandOver(RegionId successor) {
   Message message;
   message.mutable_handover()->set_ballot(ballot());
   roles_->acceptor.Send(successor, message);
+}
+
+std::uint64_t Agreement::Confirm() {
+  HW_CHECK(recovered());
+  return roles_->follower.confirmations().Ask();
+}
+
+bool Agreement::Confirmed(std::uint64_t ticket) const {
+  return roles_->follower.confirmations().Covers(ticket, ledger().size());
 }
 
 const Ledger& Agreement::ledger() const { return roles_->acceptor.ledger(); }

@@ -60,6 +60,11 @@ class Agreement {
   // ballot, so if it still leads after a while, ask again.
   void HandOver(RegionId successor);
 
+  // Requires recovered(). Returns a ticket for Confirmed, which tells when the ledger holds every
+  // manifest that was chosen anywhere before this call. That takes a majority, and about 3 beats.
+  std::uint64_t Confirm();
+  [[nodiscard]] bool Confirmed(std::uint64_t ticket) const;
+
   [[nodiscard]] const Ledger& ledger() const;
   // Whether the ledger holds every manifest that this hub can have shown to anyone before it
   // started.

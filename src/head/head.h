@@ -59,6 +59,9 @@ class Head : private AgreementHost {
   // Whether it has done so, or waiting longer won't help.
   [[nodiscard]] bool left() const { return departure_.done(context_.now()); }
 
+  // As Agreement::Confirm.
+  std::uint64_t ConfirmLedger() { return agreement_.Confirm(); }
+
   [[nodiscard]] const Agreement& agreement() const { return agreement_; }
   [[nodiscard]] const Stripe& stripe() const { return stripe_; }
   // The last version that all stripes held at once.

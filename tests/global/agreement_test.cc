@@ -217,6 +217,39 @@ TEST(Agreement, IgnoresMessagesThatCannotBeRight) {
   EXPECT_THAT(cluster.TakeTranscript(), testing::HasSubstr("1 > 2 promise"));
 }
 
+TEST(Agreement, AConfirmedLedgerHoldsAllThatWasChosenBeforeItWasAsked) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  const auto confirms = [&cluster](RegionId region) {
+    const std::uint64_t ticket = cluster[region].Confirm();
+    EXPECT_FALSE(cluster[region].Confirmed(ticket));
+    cluster.Run(2);
+    return cluster[region].Confirmed(ticket);
+  };
+  for (RegionId region = 0; region < 4; ++region) EXPECT_TRUE(confirms(region));
+
+  // Hub 2 hears the leader's beats, and nothing of what is chosen.
+  cluster.loses = [](RegionId, RegionId to, const Message& message) {
+    return to == 2 && (message.has_entries() || message.has_proposal());
+  };
+  cluster.Propose(0, 7);
+  cluster.Run(1);
+  ASSERT_THAT(cluster.Names(0), ElementsAre(7));
+  EXPECT_FALSE(confirms(2));
+  cluster.loses = nullptr;
+  cluster.Run(2);
+  EXPECT_TRUE(confirms(2));
+  EXPECT_THAT(cluster.Names(2), ElementsAre(7));
+
+  // The leader is cut off with the hub that doesn't vote, and for now believes that it leads.
+  cluster.loses = [](RegionId from, RegionId to, const Message&) {
+    return (from % 3 == 0) != (to % 3 == 0);
+  };
+  const std::uint64_t at_leader = cluster[0].Confirm();
+  EXPECT_FALSE(confirms(3));
+  EXPECT_FALSE(cluster[0].Confirmed(at_leader));
+}
+
 TEST(Agreement, AHandoverNeedsNoSilenceAndKeepsTheOpenManifest) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();

@@ -7,7 +7,7 @@
 namespace headwater::paxos {
 
 Follower::Follower(Acceptor& acceptor, Instant now)
-    : acceptor_(acceptor), process_(acceptor.Random()), quiet_since_(now - kSupportAfter) {}
+    : acceptor_(acceptor), confirmations_(acceptor.Random()), quiet_since_(now - kSupportAfter) {}
 
 void Follower::OnCanvass(Rank from, const Message::Canvass& canvass, Instant now) {
   if (!acceptor_.voter()) return;
@@ -53,9 +53,9 @@ void Follower::OnHeartbeat(RegionId from, const Message& message, Instant now) {
   const Message::Heartbeat& heartbeat = message.heartbeat();
   if (!Follow(from, heartbeat.ballot(), now)) return;
   beat_ = std::max(beat_, heartbeat.beat());
-  if (heartbeat.confirmed() == process_ && !confirmed_size_)
-    confirmed_size_ = message.ledger_size();
-  if (acceptor_.replica() || heartbeat.confirmed() != 0 || !confirmed_size_) Acknowledge();
+  confirmations_.OnConfirmed(heartbeat.confirmed(), message.ledger_size());
+  if (acceptor_.replica() || heartbeat.confirmed() != 0 || confirmations_.open() != 0)
+    Acknowledge();
 }
 
 void Follower::OnProposal(RegionId from, const proto::Proposal& proposal, Instant now) {
@@ -98,7 +98,7 @@ void Follower::Acknowledge() {
     ack.set_offered_index(offer_->proposal.manifest().index());
     ack.set_voted(offer_->voted);
   }
-  if (!confirmed_size_) ack.set_confirm(process_);
+  ack.set_confirm(confirmations_.open());
   const Quorum& quorum = acceptor_.quorum();
   acceptor_.Send(quorum.replicas()[quorum.OwnerOf(ballot_)], message);
 }
@@ -110,7 +110,7 @@ void Follower::Reject(RegionId to) {
 }
 
 bool Follower::confirmed() const {
-  return confirmed_size_ && acceptor_.ledger().size() >= *confirmed_size_;
+  return confirmations_.Covers(Confirmations::kFirstRound, acceptor_.ledger().size());
 }
 
 }  // namespace headwater::paxos

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "global/paxos/acceptor.h"
+#include "global/paxos/confirmations.h"
 
 namespace headwater::paxos {
 
@@ -25,6 +26,7 @@ class Follower {
   [[nodiscard]] Instant quiet_since() const { return quiet_since_; }
   // Whether the ledger has caught up with a leader that was current after this process started.
   [[nodiscard]] bool confirmed() const;
+  [[nodiscard]] Confirmations& confirmations() { return confirmations_; }
 
  private:
   // The newest proposal of the leader that is followed. It waits here until it can be held.
@@ -40,13 +42,12 @@ class Follower {
   void Reject(RegionId to);
 
   Acceptor& acceptor_;
-  std::uint64_t process_;
+  Confirmations confirmations_;
   std::optional<RegionId> leader_;
   std::uint64_t ballot_ = 0;
   std::uint64_t beat_ = 0;
   Instant quiet_since_;
   std::optional<Offer> offer_;
-  std::optional<std::uint64_t> confirmed_size_;
 };
 
 }  // namespace headwater::paxos

@@ -1,6 +1,7 @@
 #include "global/paxos/proposer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/config.h"
@@ -31,10 +32,7 @@ void Proposer::OnAck(RegionId from, const Message& message, Instant now) {
   const Message::Ack& ack = message.ack();
   if (ack.ballot() != ballot_ || ack.beat() > beat_ || !elected()) return;
   Peer& peer = peers_[from];
-  if (ack.confirm() != peer.confirm) {
-    peer.confirm = ack.confirm();
-    peer.confirm_beat = beat_ + 1;
-  }
+  NoteRound(peer, ack.confirm());
   if (!ack.voter() || !acceptor_.quorum().RankOf(from)) return;
   if (ack.beat() > peer.beat.number) {
     peer.beat = {ack.beat(), message.incarnation()};
@@ -167,11 +165,22 @@ void Proposer::Beat() {
     const Peer& peer = peers_[region];
     if (region == acceptor_.self()) continue;
     if (!to_all && peer.confirm == 0 && !acceptor_.quorum().RankOf(region)) continue;
-    const bool current =
-        peer.confirm != 0 && leading() && MajorityClaims(&Peer::beat, peer.confirm_beat);
-    heartbeat.set_confirmed(current ? peer.confirm : 0);
+    heartbeat.set_confirmed(Confirms(peer) ? peer.confirm : 0);
     acceptor_.Send(region, message);
   }
+}
+
+bool Proposer::ConfirmsOwn(std::uint64_t round) {
+  NoteRound(peers_[acceptor_.self()], round);
+  return Confirms(peers_[acceptor_.self()]);
+}
+
+void Proposer::NoteRound(Peer& peer, std::uint64_t round) const {
+  if (std::exchange(peer.confirm, round) != round) peer.confirm_beat = beat_ + 1;
+}
+
+bool Proposer::Confirms(const Peer& peer) const {
+  return peer.confirm != 0 && leading() && MajorityClaims(&Peer::beat, peer.confirm_beat);
 }
 
 bool Proposer::MajorityClaims(Claim Peer::*claim, std::uint64_t number) const {

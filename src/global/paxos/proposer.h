@@ -18,6 +18,8 @@ class Proposer {
   void OnAck(RegionId from, const Message& message, Instant now);
   // Requires can_propose(), and a manifest that the ledger admits.
   void Propose(proto::Manifest manifest, Instant now);
+  // Does for this hub's own round of Confirmations what heartbeats do for the others'.
+  [[nodiscard]] bool ConfirmsOwn(std::uint64_t round);
   // Returns false once the ballot is of no more use.
   [[nodiscard]] bool Advance(Instant now);
 
@@ -43,7 +45,7 @@ class Proposer {
     Claim vote;
     std::optional<Instant> heard_at;
     std::uint64_t offered_at_beat = 0;
-    std::uint64_t confirm = 0;  // The process that waits for a majority to answer `confirm_beat`.
+    std::uint64_t confirm = 0;  // The round that waits for a majority to answer `confirm_beat`.
     std::uint64_t confirm_beat = 0;
   };
 
@@ -56,6 +58,8 @@ class Proposer {
   void Beat();
   void AskForPromises();
 
+  void NoteRound(Peer& peer, std::uint64_t round) const;
+  [[nodiscard]] bool Confirms(const Peer& peer) const;
   [[nodiscard]] bool MajorityClaims(Claim Peer::*claim, std::uint64_t number) const;
   [[nodiscard]] bool HearsMajority(Instant now) const;
 
