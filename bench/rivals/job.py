@@ -52,6 +52,10 @@ class Job:
         while self.began_at(stage) is None:
             time.sleep(0.1)
 
+    def snapshots(self) -> list[Path]:
+        """Oldest first. Each is named after its time."""
+        return sorted(self.path("snapshots").glob("*.f32"), key=lambda file: float(file.stem))
+
     def snapshot(self, weights: np.ndarray) -> None:
         """Keeps the first global model that anyone has in each few seconds."""
         now = time.monotonic()

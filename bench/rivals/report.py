@@ -1,100 +1,70 @@
-"""report.py [FOLDER]: prints the comparison's tables and draws its plot.
-
-With a folder of runs, it first replaces results.json by them.
-"""
+"""Reads the times to the target off the runs' curves, and keeps the recorded runs."""
 
 import json
 import math
-import sys
+from collections import defaultdict
 from pathlib import Path
 from statistics import median
+from typing import Any
 
-import matplotlib.pyplot as plt
-from curves import MARKS, Run, by_system, curve, loss_at, target_loss, time_to
-from setting import CONDITIONS, ROOT
-from systems import SYSTEMS
+from headwater_lab.figures import time_to
+from setting import TARGETS
+
+Run = dict[str, Any]
 
 RESULTS = Path(__file__).with_name("results.json")
-PLOT = ROOT / "docs/comparison.svg"
-TITLES = {"calm": "No faults", "faults": "With faults", "fast": "Fast, short links"}
+MOST_STARVED = 0.01  # Of the sites' time, lost to steps that ended late.
 
 
-def seconds(run: Run, target: float) -> str:
-    time_s = time_to(run, target)
-    if math.isfinite(time_s):
-        return f"{time_s:.0f}"
-    return "never" if run.get("stalled_s") else f">{run['duration_s']:.0f}"
+def refusal(run: Run) -> str:
+    """Why this run's time says nothing about its system."""
+    if run.get("starved_share", 0) > MOST_STARVED:
+        return f"it lost {run['starved_share']:.1%} of its time to a starved CPU"
+    if run.get("overflowed"):
+        return "the emulator fell behind"
+    return str(next(iter(run.get("violations", [])), run.get("failed", "")))
 
 
-def ratio(ours: list[Run], theirs: list[Run], target: float) -> str:
-    our_s, their_s = (median(time_to(run, target) for run in runs) for runs in (ours, theirs))
-    if math.isfinite(their_s):
-        return f"{our_s / their_s:.2f}"
-    return "0" if theirs[0].get("stalled_s") else f"<{our_s / theirs[0]['duration_s']:.2f}"
+def seconds(run: Run) -> float:
+    found = time_to(run["loss"], TARGETS[run["condition"]])
+    return math.inf if found is None else found
 
 
-def print_table(groups: dict[str, list[Run]]) -> None:
-    targets = {mark: target_loss(groups, share) for mark, share in MARKS.items()}
-    at_s = MARKS["target"] * CONDITIONS[groups["headwater"][0]["condition"]]
-    heads = ["System", f"Seconds to {targets['target']:.3f}, by seed", "Ratio"]
-    heads += [f"Ratio at {targets[mark]:.3f}" for mark in ("earlier", "later")]
-    heads += [f"Loss at {at_s:.0f} s", "Busy"]
-    print("|", " | ".join(heads), "|\n" + "|---" * len(heads) + "|")
-    for name, runs in groups.items():
-        cells = [SYSTEMS[name].label, ", ".join(seconds(run, targets["target"]) for run in runs)]
-        for mark in ("target", "earlier", "later"):
-            cells.append(
-                "" if name == "headwater" else ratio(groups["headwater"], runs, targets[mark])
-            )
-        loss = median(loss_at(run, at_s) for run in runs)
-        cells.append(f"{loss:.3f}" if runs[0]["loss"] and runs[0]["loss"][0][0] < at_s else "")
-        cells.append(f"{median(run.get('busy', 1) for run in runs):.2f}")
+def _cell(run: Run) -> str:
+    if refusal(run):
+        return "refused"
+    return f"{seconds(run):.0f}" if math.isfinite(seconds(run)) else f">{run['duration_s']:.0f}"
+
+
+def print_table(runs: list[Run]) -> None:
+    """The ratio is Headwater's median time at its best rate, over the row's."""
+    rows = defaultdict(list)
+    for run in runs:
+        rows[run["condition"], run["system"], run["settings"]["rate"]].append(run)
+        if reason := refusal(run):
+            print(f"{run['system']}, {run['condition']}, seed {run['seed']} is refused: {reason}")
+    medians = {
+        row: median([seconds(run) for run in group if not refusal(run)] or [math.inf])
+        for row, group in rows.items()
+    }
+    print("| Condition | System | Rate | Busy | Ratio | Seconds to the target, by seed |")
+    print("|---" * 6 + "|")
+    for row, group in sorted(rows.items()):
+        ours = [time_s for key, time_s in medians.items() if key[:2] == (row[0], "headwater")]
+        ratio = min(ours, default=math.inf) / medians[row]
+        cells = [*map(str, row), f"{median(run.get('busy', 1) for run in group):.2f}"]
+        cells += [f"{ratio:.2f}" if 0 < ratio < math.inf else "", ", ".join(map(_cell, group))]
         print("|", " | ".join(cells), "|")
 
 
-def draw(runs: list[Run]) -> None:
-    plt.rcParams |= {"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 10}
-    figure, panels = plt.subplots(
-        1, len(CONDITIONS), figsize=(12, 5), sharey=True, layout="constrained"
-    )
-    legend = {}
-    for panel, condition in zip(panels, CONDITIONS, strict=True):
-        groups = by_system(runs, condition)
-        for name, group in groups.items():
-            style = {"color": f"C{list(SYSTEMS).index(name)}", "linewidth": 1}
-            if SYSTEMS[name].kind == "synchronous":
-                style |= {"color": "black", "linestyle": ":"}
-            for run in group:
-                (legend[name],) = panel.plot(*zip(*curve(run), strict=True), **style)
-        target = target_loss(groups, MARKS["target"])
-        panel.axhline(target, color="gray", linewidth=0.8, linestyle="--")
-        panel.text(4, target - 0.01, "target", color="gray", va="top")
-        panel.set(
-            title=TITLES[condition],
-            xlabel="Seconds",
-            xlim=(0, groups["headwater"][0]["duration_s"]),
-            ylim=(1.85, 3),
-        )
-        panel.grid(alpha=0.2)
-    panels[0].set_ylabel("Validation loss, nats a byte")
-    labels = [SYSTEMS[name].label for name in legend]
-    figure.legend(legend.values(), labels, loc="outside lower center", ncols=3, frameon=False)
-    figure.savefig(PLOT, metadata={"Date": None, "Creator": None})
+def load_results() -> list[Run]:
+    return list(json.loads(RESULTS.read_text()))
 
 
-def main() -> None:
-    if len(sys.argv) > 1:
-        found = [json.loads(file.read_text()) for file in sorted(Path(sys.argv[1]).glob("*.json"))]
-        lines = (json.dumps(run, separators=(",", ":")) for run in found)
-        RESULTS.write_text("[\n" + ",\n".join(lines) + "\n]\n")
-    runs = json.loads(RESULTS.read_text())
-    for condition in CONDITIONS:
-        print(f"\n{TITLES[condition]}\n")
-        print_table(by_system(runs, condition))
-    worst = max(runs, key=lambda run: run.get("starved_share", 0))
-    print(f"\nThe most starved run lost {worst['starved_share']:.1%} of its time to late steps.")
-    draw(runs)
-
-
-if __name__ == "__main__":
-    main()
+def save_results(runs: list[Run]) -> None:
+    """Sound runs replace all that was recorded for their system and condition."""
+    sound = [run for run in runs if not refusal(run)]
+    fresh = {(run["system"], run["condition"]) for run in sound}
+    kept = [run for run in load_results() if (run["system"], run["condition"]) not in fresh]
+    lines = (json.dumps(run, separators=(",", ":")) for run in kept + sound)
+    RESULTS.write_text("[\n" + ",\n".join(lines) + "\n]\n")

@@ -9,6 +9,8 @@ ROOT = Path(__file__).resolve().parents[2]
 VALUES = 940_992
 SITES_PER_REGION = 2
 CONDITIONS = {"calm": 400, "faults": 400, "fast": 150}  # With their seconds.
+# What torchft with each site as a replica reaches at 80% of a calm run, and of a fast one.
+TARGETS = {"calm": 2.324, "faults": 2.324, "fast": 2.374}
 FAST_WAN = {"mbit_s": 1000, "rtt_ms": [2, 10], "loss_percent": 0}
 
 

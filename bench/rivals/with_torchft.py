@@ -10,19 +10,25 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import timedelta
+from functools import partial
 
 import torch
 from job import Job
 from model import Learner, Transformer, assign, flat, fragments_of
+from outer import outer_optimizer
 from ring import ring_sum
 from torch import nn
 from torch._C._distributed_c10d import TCPStore, Work
+from torch.utils._pytree import tree_map_only
 from torchft import Manager, ProcessGroupGloo
 from torchft.checkpointing import HTTPTransport
 from torchft.coordination import LighthouseServer
 from torchft.local_sgd import DiLoCo
 
+from region import FirstSite, attach_second_site
+
 LIGHTHOUSE_PORT = 7500
+FETCH_TIMEOUT = timedelta(seconds=90)  # The model and its momentum take 42 s of a link.
 
 
 class Pending(Work):
@@ -41,12 +47,21 @@ class Pending(Work):
 
 
 class NarrowGloo(ProcessGroupGloo):
-    """Sends 8, 16 or 32 bits a value. Without a GPU, torchft itself sends only the last."""
+    """Sends 4, 8, 16 or 32 bits a value. Without a GPU, torchft itself sends only the last."""
 
-    def __init__(self, bits: int, timeout: timedelta) -> None:
-        super().__init__(timeout)
-        self._bits = bits
+    def __init__(self, job: Job) -> None:
+        self._usual_patience = timedelta(seconds=job.settings["timeout_s"])
+        super().__init__(self._usual_patience)
+        self._bits = job.settings["bits"]
         self._thread = ThreadPoolExecutor(1)
+        self._patience = FETCH_TIMEOUT
+        self._left_out: dict[int, torch.Tensor] = {}  # By rounding, for each fragment's next sum.
+        self.fragment: Callable[[], int] = lambda: 0
+
+    def configure(self, *arguments: object) -> None:
+        """A new group's first sum waits for a replica that rejoins to fetch the model."""
+        self._patience = FETCH_TIMEOUT
+        super().configure(*arguments)
 
     def allreduce(self, tensors: list[torch.Tensor], opts: object) -> Work:
         if self._bits == 32:
@@ -64,8 +79,12 @@ class NarrowGloo(ProcessGroupGloo):
 
     def _sum(self, values: torch.Tensor) -> None:
         began = time.monotonic()
-        if self._bits == 8:
-            values.copy_(ring_sum(self.parent, values))
+        if self._bits <= 8:
+            fragment = self.fragment()
+            own = values + self._left_out.pop(fragment, 0)
+            total, self._left_out[fragment] = ring_sum(self.parent, own, self._bits, self._patience)
+            values.copy_(total)
+            self._patience = self._usual_patience
         else:
             halves = values.bfloat16()
             self.parent.allreduce([halves]).wait()
@@ -76,9 +95,14 @@ class NarrowGloo(ProcessGroupGloo):
 class Transport(HTTPTransport):
     """Gives its region's address, since all regions share one host name."""
 
-    def __init__(self, host: str, timeout: timedelta, rejoin: bool) -> None:
+    def __init__(self, host: str, rejoin: bool) -> None:
         self._host, self._rejoin = host, rejoin
-        super().__init__(timeout, num_chunks=0)
+        super().__init__(FETCH_TIMEOUT, num_chunks=0)
+
+    def send_checkpoint(self, state_dict: object, **details: object) -> None:
+        """In bf16, which halves the time for which everyone waits."""
+        halved = tree_map_only(torch.Tensor, torch.Tensor.bfloat16, state_dict)
+        super().send_checkpoint(state_dict=halved, **details)
 
     def address(self) -> str:
         return super().address().replace(f"//{socket.gethostname()}:", f"//{self._host}:")
@@ -91,14 +115,14 @@ class Transport(HTTPTransport):
 
 def make_manager(job: Job, site: int, store: TCPStore) -> Manager:
     os.environ["GLOO_SOCKET_IFNAME"] = next(n for _, n in socket.if_nameindex() if n != "lo")
-    timeout, host = timedelta(seconds=job.settings["timeout_s"]), job.address_of(site)
-    return Manager(
-        NarrowGloo(job.settings["bits"], timeout),
+    group, host = NarrowGloo(job), job.address_of(site)
+    manager = Manager(
+        group,
         load_state_dict=None,
         state_dict=None,
         min_replica_size=1,
         use_async_quorum=False,
-        timeout=timeout,
+        timeout=FETCH_TIMEOUT,
         quorum_timeout=timedelta(seconds=job.settings["quorum_timeout_s"]),
         rank=0,
         world_size=1,
@@ -108,13 +132,23 @@ def make_manager(job: Job, site: int, store: TCPStore) -> Manager:
         replica_id=f"site{site:03}",  # Ranks follow these names, so a region's are adjacent.
         hostname=host,
         heartbeat_interval=timedelta(seconds=1),  # Ten a second would take much of a thin link.
-        checkpoint_transport=Transport(host, timeout, job.settings.get("rejoin", True)),
+        checkpoint_transport=Transport(host, job.settings.get("rejoin", True)),
         init_sync=False,
         quorum_retries=100,
     )
+    group.fragment = lambda: manager.current_step() % job.settings.get("fragments", 1)
+    return manager
 
 
 def attach(learner: Learner, job: Job, site: int) -> Callable[[], object]:
+    if job.settings.get("replica") != "region":
+        return attach_replica(learner, job, site)
+    if site % job.sites_per_region:
+        return attach_second_site(learner, job, site)
+    return partial(FirstSite(learner, job, site).update, attach_replica(learner, job, site))
+
+
+def attach_replica(learner: Learner, job: Job, site: int) -> Callable[[], object]:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     store = TCPStore(job.address_of(site), 0, is_master=True, wait_for_workers=False)
     manager = make_manager(job, site, store)
@@ -144,12 +178,11 @@ def every_step(learner: Learner, job: Job, manager: Manager) -> Callable[[], Non
 def diloco_steps(learner: Learner, job: Job, manager: Manager) -> Callable[[], None]:
     settings = job.settings
     fragments = fragments_of(learner.model, settings["fragments"])
-    outer = {"lr": settings["outer_rate"], "momentum": settings["momentum"], "nesterov": True}
     diloco = DiLoCo(
         manager,
         [nn.ParameterList(fragment) for fragment in fragments],
         learner.optimizer,
-        [torch.optim.SGD(fragment, **outer) for fragment in fragments],
+        [outer_optimizer(fragment, settings) for fragment in fragments],
         sync_every=settings["period"],
         use_bucketization=True,
         fragment_sync_delay=settings["delay"],
