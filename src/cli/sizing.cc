@@ -12,7 +12,7 @@
 #include "numeric/codec.h"
 #include "region/head/model_feed.h"
 #include "region/head/rounds.h"
-#include "stripe/applier.h"
+#include "stripe/checkpointer.h"
 
 namespace headwater {
 namespace {

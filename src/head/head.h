@@ -64,6 +64,7 @@ class Head : private AgreementHost {
 
   [[nodiscard]] const Agreement& agreement() const { return agreement_; }
   [[nodiscard]] const Stripe& stripe() const { return stripe_; }
+  [[nodiscard]] Stripe& stripe() { return stripe_; }
   // The last version that all stripes held at once.
   [[nodiscard]] const std::optional<Version>& applied() const { return lockstep_.applied(); }
   // Whether the applied version is at least as new as any that this hub showed before it started.

@@ -11,11 +11,9 @@ constexpr Duration kHelloWithin = std::chrono::seconds(10);
 }  // namespace
 
 Lobby::Lobby(const Station& station)
-    : monitor_(station.monitor),
-      view_(station.stripe, [] {}),
-      readers_(this, view_, station.options.config) {
-  view_.Close();
-}
+    : stripe_(station.stripe),
+      monitor_(station.monitor),
+      readers_(this, *this, station.options.config) {}
 
 Result<std::unique_ptr<Lobby>> Lobby::Open(const Station& station) {
   std::unique_ptr<Lobby> lobby(new Lobby(station));

@@ -10,7 +10,7 @@
 namespace headwater {
 
 // Readers get a status, and nothing else. Sites are hung up on, and dial again.
-class Lobby final : private HubView {
+class Lobby final : private HubView, private StripeView {
  public:
   static Result<std::unique_ptr<Lobby>> Open(const Station& station);
   ~Lobby() override;
@@ -31,10 +31,17 @@ class Lobby final : private HubView {
   }
   Error NotReady() { return CannotAnswerYet(monitor_.status().waiting_for); }
   Result<Rest> Drain(bool /*drained*/) override { return NotReady(); }
+  [[nodiscard]] StripeId stripe() const override { return stripe_; }
+  [[nodiscard]] std::vector<std::string> addresses() const override { return {}; }
+  Result<std::vector<TensorSpec>> Tensors() override { return NotReady(); }
+  Status ReadWeights(std::uint64_t /*version*/, std::uint64_t /*skip*/,
+                     const Sink& /*take*/) override {
+    return NotReady();
+  }
 
+  StripeId stripe_;
   Monitor& monitor_;
   asio::io_context io_{1};
-  StripeView view_;
   ReaderService readers_;
   std::unique_ptr<Listener> listener_;
   std::thread thread_;

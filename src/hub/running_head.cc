@@ -120,7 +120,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     for (const MachineConfig& machine : options.machines()) {
       sites.site_addresses.push_back(machine.site_address);
     }
-    host_.view().SetAddresses(sites.stripe_addresses);
+    host_.SetAddresses(sites.stripe_addresses);
     auto started = SiteService::Start(options.config, options.self, options.tls, std::move(sites));
     HW_TRY(started);
     sites_ = *std::move(started);
@@ -163,13 +163,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     status_ = std::move(status);
   }
 
-  void Settle() override {
-    head_->Settle();
-    const std::optional<Version>& applied = head_->applied();
-    if (applied && std::exchange(published_, applied) != applied) {
-      host_.view().Publish(*applied, head_->agreement().ledger().layout());
-    }
-  }
+  void Settle() override { head_->Settle(); }
 
   [[nodiscard]] bool whole() const {
     const Agreement& agreement = head_->agreement();
@@ -263,7 +257,6 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
   std::atomic<bool> left_cleanly_ = false;
   std::atomic<std::uint64_t> term_ = 0;
   std::uint64_t told_term_ = 0;
-  std::optional<Version> published_;
 
   StripeHost host_;
   std::unique_ptr<SiteService> sites_;

@@ -26,7 +26,7 @@ class RunningWorker final : public Duty, private StripeHost::Core {
     const HubOptions& options = station_.options;
     auto first_weights = host_.ReadFirstWeights();
     HW_TRY(first_weights);
-    host_.view().SetAddresses({options.machines()[head].site_address});
+    host_.SetAddresses({options.machines()[head].site_address});
     HW_TRY(OpenSites());
     HW_TRY(host_.OpenMesh());
 

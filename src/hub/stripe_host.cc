@@ -14,11 +14,9 @@ constexpr Duration kStalled = std::chrono::seconds(5);
 
 StripeHost::StripeHost(const Station& station, std::unique_ptr<Store> store, Core& core,
                        HubView* head)
-    : station_(station),
-      core_(core),
-      store_(std::move(store)),
-      view_(station.stripe, [this] { Jobs::Run(Queue::kModel, [] {}); }),
-      readers_(head, view_, *config_) {}
+    : station_(station), core_(core), store_(std::move(store)), readers_(head, *this, *config_) {
+  while (queues_.size() < kQueues) queues_.emplace_back(1);
+}
 
 // Ticks queue behind arrivals, so dropping these while ticks are late bounds the queue. They are
 // made up for like those of a broken connection.
@@ -46,8 +44,8 @@ Status StripeHost::OpenMesh() {
   return {};
 }
 
-void StripeHost::Run(const Stripe& stripe) {
-  model_ = &stripe.applier().model();
+void StripeHost::Run(Stripe& stripe) {
+  stripe_ = &stripe;
   ticked_at_ = Clock::now();
   Tick();
   control_thread_ = std::thread([this] {
@@ -97,16 +95,39 @@ void StripeHost::Wake() {
 
 void StripeHost::Post(Queue queue, std::function<void()> job, std::function<void()> done) {
   asio::post(queues_.at(static_cast<std::size_t>(queue)),
-             [this, queue, job = std::move(job), done = std::move(done)]() mutable {
+             [this, job = std::move(job), done = std::move(done)]() mutable {
                job();
                Control(std::move(done));
-               if (queue == Queue::kModel) OfferModel();
              });
 }
 
-void StripeHost::OfferModel() {
-  const GlobalModel* model = model_;
-  if (model != nullptr && model->version()) view_.Offer(model->version()->number, model->weights());
+Result<std::vector<TensorSpec>> StripeHost::Tensors() {
+  return Ask([this]() -> Result<std::vector<TensorSpec>> {
+    return stripe_->book().whole_layout()->tensors();
+  });
+}
+
+Status StripeHost::ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) {
+  const auto recipe = Ask([this, version] { return stripe_->versions().Open(version); });
+  HW_TRY(recipe);
+  const Layout& layout = *(*recipe)->layout;
+  std::uint32_t shard = 0;
+  while (shard < layout.shards() && layout.shard(shard).end() <= skip) ++shard;
+  while (shard < layout.shards()) {
+    const auto promise = std::make_shared<std::promise<Result<Shards>>>();
+    Control([this, recipe = *recipe, shard, promise] {
+      stripe_->versions().Read(recipe, shard, Vectors::kWeights, [promise](Result<Shards> read) {
+        promise->set_value(std::move(read));
+      });
+    });
+    const Result<Shards> read = Await(promise->get_future());
+    HW_TRY(read);
+    for (const Blob& bytes : *read) {
+      const std::uint64_t skipped = skip - std::min(skip, layout.shard(shard++).first);
+      HW_TRY(take(ByteView(*bytes).subspan(skipped * sizeof(float))));
+    }
+  }
+  return {};
 }
 
 void StripeHost::Tick() {

@@ -1,8 +1,8 @@
 // Gives a Head, or a worker's Stripe, its disk, mesh, clock and threads.
 #pragma once
 
-#include <array>
 #include <atomic>
+#include <deque>
 #include <future>
 #include <thread>
 
@@ -14,7 +14,7 @@
 
 namespace headwater {
 
-class StripeHost final : private Jobs {
+class StripeHost final : private Jobs, private StripeView {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(20);
 
@@ -37,18 +37,19 @@ class StripeHost final : private Jobs {
   // Call these three in order, and Stop before anything that the core uses is destroyed.
   Status OpenMesh();
   // Until now, events have only queued. `stripe` is the core's.
-  void Run(const Stripe& stripe);
+  void Run(Stripe& stripe);
   // No event or job runs once it returns.
   void Stop();
 
   [[nodiscard]] StripePorts ports(RegionalStripe& region);
   [[nodiscard]] Result<std::optional<FirstWeights>> ReadFirstWeights() const;
   [[nodiscard]] ReaderHandler reader_handler();
+  // As StripeView::addresses. Call it before any reader can come.
+  void SetAddresses(std::vector<std::string> addresses) { addresses_ = std::move(addresses); }
   // For the control thread, once it runs.
   [[nodiscard]] const ClusterConfig& config() const { return *config_; }
   [[nodiscard]] Store& store() { return *store_; }
   [[nodiscard]] Mesh& mesh() { return *mesh_; }
-  [[nodiscard]] StripeView& view() { return view_; }
 
   // The rest are for any thread.
 
@@ -75,9 +76,16 @@ class StripeHost final : private Jobs {
 
  private:
   void Post(Queue queue, std::function<void()> job, std::function<void()> done) override;
+  [[nodiscard]] StripeId stripe() const override { return station_.stripe; }
+  [[nodiscard]] std::vector<std::string> addresses() const override { return addresses_; }
+  Result<std::vector<TensorSpec>> Tensors() override;
+  Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override;
+
+  // Fails if the control thread stalls first.
+  template <typename Answer>
+  Answer Await(std::future<Answer> answer) const;
   void Tick();
   void FollowConfig();
-  void OfferModel();
   [[nodiscard]] bool stalled() const;
 
   const Station station_;
@@ -87,14 +95,13 @@ class StripeHost final : private Jobs {
   std::atomic<Instant> ticked_at_ = Clock::now();
   std::atomic<bool> woken_ = false;
   std::atomic<std::uint64_t> relayed_bytes_ = 0;  // That wait for the control thread.
-  std::atomic<const GlobalModel*> model_ = nullptr;
+  Stripe* stripe_ = nullptr;                      // For the control thread.
+  std::vector<std::string> addresses_;
 
   asio::io_context control_{1};
   asio::steady_timer ticker_{control_};
   std::thread control_thread_;
-  std::array<asio::thread_pool, kQueues> queues_{asio::thread_pool(1), asio::thread_pool(1),
-                                                 asio::thread_pool(1), asio::thread_pool(1)};
-  StripeView view_;
+  std::deque<asio::thread_pool> queues_;  // One thread each.
   ReaderService readers_;
   std::unique_ptr<Mesh> mesh_;
 };
@@ -121,6 +128,11 @@ std::invoke_result_t<Question> StripeHost::Ask(Question question) {
   std::packaged_task<std::invoke_result_t<Question>()> task(std::move(question));
   auto answer = task.get_future();
   asio::post(control_, [task = std::move(task)]() mutable { task(); });
+  return Await(std::move(answer));
+}
+
+template <typename Answer>
+Answer StripeHost::Await(std::future<Answer> answer) const {
   while (answer.wait_for(kTick) != std::future_status::ready) {
     if (const std::optional<Error> stall = Stall()) return *stall;
   }

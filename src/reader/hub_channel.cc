@@ -11,6 +11,15 @@ namespace headwater {
 
 using proto::Answer;
 
+namespace {
+
+Error ErrorOf(const Answer::Failure& failure) {
+  if (failure.gone()) return {ErrorCode::kNotFound, failure.message()};
+  return {failure.lasting() ? ErrorCode::kRefused : ErrorCode::kUnavailable, failure.message()};
+}
+
+}  // namespace
+
 Status HubChannel::Connect() {
   return Search([] { return Status(); });
 }
@@ -44,10 +53,7 @@ Result<Answer> HubChannel::Ask(const proto::Question& question, Answer::KindCase
     // The hub may have closed a connection that lay idle, and no question changes the run.
     HW_TRY(channel_.timed_out() ? status : Search(exchange));
   }
-  if (answer.has_failure()) {
-    return Error{answer.failure().lasting() ? ErrorCode::kRefused : ErrorCode::kUnavailable,
-                 answer.failure().message()};
-  }
+  if (answer.has_failure()) return ErrorOf(answer.failure());
   if (answer.kind_case() != expected) return Broken("an answer to another question");
   return answer;
 }
@@ -67,16 +73,19 @@ Status HubChannel::Exchange(const proto::Question& question, Answer& answer) {
   return Error{ErrorCode::kUnavailable, fmt::format("{} isn't the hub's head", address_)};
 }
 
-Status HubChannel::ReadValues(ModelBuilder::Part& part) {
-  for (Answer frame; part.values_left() > 0;) {
-    if (const Status read = channel_.Read(frame, body_); !read.ok()) return Lost(read.error());
-    if (!frame.has_values() || body_.empty() || body_.size() % sizeof(float) != 0 ||
+Status HubChannel::Pull(const proto::Question& question, ModelBuilder::Part& part) {
+  HW_TRY(Ask(question, Answer::kValues));
+  for (Answer frame;;) {
+    if (body_.empty() || body_.size() % sizeof(float) != 0 ||
         body_.size() / sizeof(float) > part.values_left()) {
       return Broken("values that don't fit its model");
     }
     part.Add(body_);
+    if (part.values_left() == 0) return {};
+    if (const Status read = channel_.Read(frame, body_); !read.ok()) return Lost(read.error());
+    if (frame.has_failure()) return ErrorOf(frame.failure());
+    if (!frame.has_values()) return Broken("an answer to another question");
   }
-  return {};
 }
 
 void HubChannel::Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses) {

@@ -19,8 +19,8 @@ class HubChannel {
   // Fails once every address has.
   Status Connect();
   Result<proto::Answer> Ask(const proto::Question& question, proto::Answer::KindCase expected);
-  // Takes the frames of values that follow an answer.
-  Status ReadValues(ModelBuilder::Part& part);
+  // Asks for the values that `part` lacks, and takes them.
+  Status Pull(const proto::Question& question, ModelBuilder::Part& part);
 
   // Closes the connection, as the hub has sent `what`.
   Error Broken(std::string_view what);

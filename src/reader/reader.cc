@@ -13,7 +13,10 @@ namespace {
 using proto::Answer;
 using proto::Question;
 
-constexpr std::uint64_t kCopiedEachSecond = 50'000'000;
+// A stripe is silent while it makes a shard again from its disk, at this pace or better.
+constexpr std::uint64_t kReplayedEachSecond = 2'000'000;
+// A hub that keeps few versions may let go of the newest before the reader has connected.
+constexpr int kMostVersionsTried = 8;
 
 class HubReader final : public Reader {
  public:
@@ -32,22 +35,12 @@ class HubReader final : public Reader {
   }
 
   Result<Model> ReadNewest() override try {
-    Question question;
-    question.mutable_model()->set_knows_stripes(true);
-    const auto answer = head_.Ask(question, Answer::kModel);
-    HW_TRY(answer);
-    const auto layout = Layout::Of(FromProto(answer->model().spec()));
-    if (!layout.ok()) return Broken(layout.error().message);
-    ModelBuilder builder(*layout);
-    const auto version = answer->model().stripe_addresses().empty()
-                             ? ReadFromHead(answer->model(), builder)
-                             : ReadFromStripes(answer->model(), *layout, builder);
-    HW_TRY(version);
-    if (builder.digest() != version->digest) {
-      return Broken(fmt::format("version {} with the wrong digest", version->number));
-    }
-    HW_TRY(Admit(*version));
-    return std::move(builder).Finish(*version);
+    std::optional<StripedRead> read;
+    Result<Model> model = ReadOnce(read);
+    for (int tried = 1; tried < kMostVersionsTried && IsGone(model); ++tried)
+      model = ReadOnce(read);
+    if (IsGone(model)) return Error{ErrorCode::kUnavailable, model.error().message};
+    return model;
   } catch (const std::bad_alloc&) {
     head_.Close();
     return Error{ErrorCode::kIo, "the model doesn't fit in memory, at 4 bytes a value"};
@@ -111,36 +104,47 @@ class HubReader final : public Reader {
     return FromProto(answer->version());
   }
 
-  Result<Version> ReadFromHead(const Answer::Model& model, ModelBuilder& builder) {
-    ModelBuilder::Part whole(builder, 0, 1);
-    HW_TRY(head_.ReadValues(whole));
-    return FromProto(model.version());
+  static bool IsGone(const Result<Model>& model) {
+    return !model.ok() && model.error().code == ErrorCode::kNotFound;
   }
 
-  Result<Version> ReadFromStripes(const Answer::Model& model, const Layout& layout,
-                                  ModelBuilder& builder) {
-    if (!layout.FitsStripes(static_cast<std::uint32_t>(model.stripe_addresses_size())).ok()) {
-      return Broken("more stripes than its model has shards");
+  // `read` keeps the connections to the stripes for another try.
+  Result<Model> ReadOnce(std::optional<StripedRead>& read) {
+    Question question;
+    question.mutable_model();
+    const auto answer = head_.Ask(question, Answer::kModel);
+    HW_TRY(answer);
+    const Version version = FromProto(answer->model().version());
+    HW_TRY(Admit(version));
+    const auto layout = Layout::Of(FromProto(answer->model().spec()));
+    if (!layout.ok()) return Broken(layout.error().message);
+    if (!read) {
+      const auto stripes = StripesOf(answer->model(), *layout);
+      HW_TRY(stripes);
+      read.emplace(tls_, *stripes,
+                   timeout_ + std::chrono::seconds(layout->shard(0).count / kReplayedEachSecond));
     }
-    head_.Learn(model.stripe_addresses());
+    ModelBuilder builder(*layout);
+    HW_TRY(read->Pull(version.number, builder));
+    if (builder.digest() != version.digest) {
+      return Broken(fmt::format("version {} with the wrong digest", version.number));
+    }
+    return std::move(builder).Finish(version);
+  }
+
+  Result<std::vector<AddressBook>> StripesOf(const Answer::Model& model, const Layout& layout) {
+    const auto count = static_cast<std::uint32_t>(model.stripe_addresses_size());
+    if (count == 0 || !layout.FitsStripes(count).ok()) {
+      return Broken("a number of stripes that doesn't fit its model");
+    }
+    if (count > 1) head_.Learn(model.stripe_addresses());
     std::vector<AddressBook> stripes;
     for (const std::string& address : model.stripe_addresses()) {
       auto book = AddressBook::Parse(stripes.empty() ? head_.address() : address);
       if (!book.ok()) return Broken("a stripe without an address");
       stripes.push_back(*std::move(book));
     }
-    // A stripe is silent while it finishes a version and copies its part.
-    const Duration copying =
-        std::chrono::seconds(layout.values() / stripes.size() / kCopiedEachSecond);
-    StripedRead read(tls_, stripes, timeout_ + copying);
-    const auto number = read.Agree(model.version().number());
-    HW_TRY(number);
-    Question question;
-    question.set_version(*number);
-    auto version = AskVersion(question);
-    HW_TRY(version);
-    HW_TRY(read.Pull(builder));
-    return version;
+    return stripes;
   }
 
   Error Broken(std::string_view what) { return head_.Broken(what); }

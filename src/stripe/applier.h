@@ -4,13 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "stripe/chain.h"
-#include "stripe/global_model.h"
+#include "stripe/checkpointer.h"
 
 namespace headwater {
-
-// A checkpoint comes at each multiple of this, and of checkpoint_every.
-std::uint64_t StepsWorthACheckpoint(std::uint64_t values, std::uint64_t step_bytes);
 
 class Applier {
  public:
@@ -20,8 +16,14 @@ class Applier {
   // Gives each version's shard digests once.
   void Describe(proto::StripeReport& report);
 
-  [[nodiscard]] const std::optional<std::uint64_t>& applied() const { return applied_; }
-  [[nodiscard]] std::uint64_t next_step() const { return applied_ ? *applied_ + 1 : 0; }
+  // Adds the names of the payloads that are being read or written.
+  void ListInUse(std::vector<Digest>& names);
+
+  [[nodiscard]] std::optional<std::uint64_t> applied() const {
+    return held_ ? std::optional(held_->version) : std::nullopt;
+  }
+  [[nodiscard]] std::uint64_t next_step() const { return held_ ? held_->version + 1 : 0; }
+  [[nodiscard]] VersionSource& versions() { return versions_; }
   // Only for jobs on Queue::kModel.
   [[nodiscard]] const GlobalModel& model() const { return model_; }
 
@@ -29,7 +31,9 @@ class Applier {
   // The payload that takes the model furthest in one move, up to `limit`.
   [[nodiscard]] std::optional<PayloadId> NextMove(std::uint64_t limit) const;
   void Move(const PayloadId& payload);
-  void CheckpointIfDue();
+  // For a job.
+  Status Take(const PayloadId& payload, std::shared_ptr<const Layout> layout,
+              const proto::OuterRule& rule);
   void Distrust(std::uint64_t trusted_through);
 
   const StripeContext& context_;
@@ -37,8 +41,10 @@ class Applier {
   const Chain& chain_;
 
   GlobalModel model_;
-  std::optional<std::uint64_t> applied_;
-  std::vector<Digest> unreported_digests_;
+  VersionSource versions_{context_, archive_, chain_, model_};
+  Checkpointer checkpointer_{context_, archive_, chain_, versions_};
+  std::optional<Checkpointer::Held> held_;
+  bool reported_ = false;  // The digests of `held_`.
   std::uint64_t rebuilds_ = 0;
   bool busy_ = false;
   Instant read_at_;

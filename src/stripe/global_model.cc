@@ -6,9 +6,20 @@
 #include "base/check.h"
 #include "base/digest.h"
 #include "base/parallel.h"
+#include "base/try.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
+namespace {
+
+Error WrongSize() { return {ErrorCode::kCorrupt, "its size doesn't match the model"}; }
+
+}  // namespace
+
+Status CheckShardSize(ByteView bytes, std::uint64_t values, Vectors vectors) {
+  if (bytes.size() == ShardBytes(values, vectors)) return {};
+  return WrongSize();
+}
 
 Shards FirstPayload(const Layout& layout, std::span<const float> weights) {
   Shards payload;
@@ -47,27 +58,28 @@ void GlobalModel::Become(std::uint64_t version) {
 }
 
 Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,
-                         const Shards& payload) {
-  const std::size_t vectors = version == 0 ? 1 : 2;
-  bool fits = payload.size() == layout->shards();
-  for (std::uint32_t shard = 0; fits && shard < layout->shards(); ++shard) {
-    fits = payload[shard]->size() == vectors * layout->shard(shard).count * sizeof(float);
-  }
-  if (!fits) return Error{ErrorCode::kCorrupt, "its size doesn't match the model"};
-
+                         const ShardSource& read) {
+  version_.reset();
   layout_ = std::move(layout);
   weights_.resize(layout_->values());
   momentum_.assign(layout_->values(), 0);
-  ParallelFor(ThreadsForPass(layout_->values()), layout_->shards(), [&](std::uint32_t shard) {
-    const std::span<float> weights = layout_->shard(shard).Of(weights_);
-    const std::span<float> momentum = layout_->shard(shard).Of(momentum_);
-    const std::byte* bytes = payload[shard]->data();
-    std::memcpy(weights.data(), bytes, weights.size_bytes());
-    if (version > 0)
-      std::memcpy(momentum.data(), bytes + weights.size_bytes(), momentum.size_bytes());
-  });
+  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+    const Result<Blob> bytes = read(shard);
+    HW_TRY(bytes);
+    const Range range = layout_->shard(shard);
+    HW_TRY(CheckShardSize(**bytes, range.count, VectorsIn(version)));
+    const std::size_t half = ShardBytes(range.count, Vectors::kWeights);
+    std::memcpy(&weights_[range.first], (*bytes)->data(), half);
+    std::memcpy(&momentum_[range.first], (*bytes)->data() + half, (*bytes)->size() - half);
+  }
   Become(version);
   return {};
+}
+
+Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,
+                         const Shards& payload) {
+  if (payload.size() != layout->shards()) return WrongSize();
+  return Load(std::move(layout), version, [&](std::uint32_t shard) { return payload[shard]; });
 }
 
 void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
@@ -80,15 +92,19 @@ void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
   Become(version_->number + 1);
 }
 
+Blob GlobalModel::CopyShard(std::uint32_t shard, Vectors vectors) const {
+  const Range range = layout_->shard(shard);
+  const std::size_t half = ShardBytes(range.count, Vectors::kWeights);
+  Bytes bytes(ShardBytes(range.count, vectors));
+  std::memcpy(bytes.data(), &weights_[range.first], half);
+  std::memcpy(bytes.data() + half, &momentum_[range.first], bytes.size() - half);
+  return MakeBlob(std::move(bytes));
+}
+
 Shards GlobalModel::Checkpoint() const {
   Shards payload;
   for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
-    const ByteView weights = std::as_bytes(layout_->shard(shard).Of(weights_));
-    const ByteView momentum = std::as_bytes(layout_->shard(shard).Of(momentum_));
-    Bytes bytes(weights.size() + momentum.size());
-    std::memcpy(bytes.data(), weights.data(), weights.size());
-    std::memcpy(bytes.data() + weights.size(), momentum.data(), momentum.size());
-    payload.push_back(MakeBlob(std::move(bytes)));
+    payload.push_back(CopyShard(shard, Vectors::kBoth));
   }
   return payload;
 }

@@ -2,6 +2,7 @@
 // bits.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -24,6 +25,20 @@ inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits
   return layout.holds_buffers(shard) ? kLossless : Codec{wan_bits};
 }
 
+// What a shard of a model holds, as raw fp32.
+enum class Vectors {
+  kWeights,  // G, as in version 0's payload.
+  kBoth,     // G and then M, as in a checkpoint.
+};
+
+inline Vectors VectorsIn(std::uint64_t version) {
+  return version == 0 ? Vectors::kWeights : Vectors::kBoth;
+}
+inline std::uint64_t ShardBytes(std::uint64_t values, Vectors vectors) {
+  return (vectors == Vectors::kBoth ? 2 : 1) * values * sizeof(float);
+}
+Status CheckShardSize(ByteView bytes, std::uint64_t values, Vectors vectors);
+
 // Version 0's payload.
 Shards FirstPayload(const Layout& layout, std::span<const float> weights);
 
@@ -36,11 +51,16 @@ void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule&
 
 class GlobalModel {
  public:
-  // Takes `version` from a checkpoint, or from version 0's payload. Fails if a size is wrong.
+  using ShardSource = std::function<Result<Blob>(std::uint32_t shard)>;
+
+  // Takes `version` from a checkpoint, or from version 0's payload, one shard at a time. If a shard
+  // can't be had or its size is wrong, it fails and the model has no version.
+  Status Load(std::shared_ptr<const Layout> layout, std::uint64_t version, const ShardSource& read);
   Status Load(std::shared_ptr<const Layout> layout, std::uint64_t version, const Shards& payload);
   // Makes the next version. `step` must be the payload of a manifest.
   void Apply(const Shards& step, const proto::OuterRule& rule);
 
+  [[nodiscard]] Blob CopyShard(std::uint32_t shard, Vectors vectors) const;
   [[nodiscard]] Shards Checkpoint() const;
 
   [[nodiscard]] const std::optional<Version>& version() const { return version_; }

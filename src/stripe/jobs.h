@@ -14,8 +14,9 @@ enum class Queue {
   kCombine,      // This hub's slices.
   kSteps,        // Steps on the disk.
   kCheckpoints,  // Checkpoints on the disk, apart, since a vote must not wait behind one.
+  kReplay,       // Past versions, made again from the disk.
 };
-inline constexpr std::size_t kQueues = 4;
+inline constexpr std::size_t kQueues = 5;
 
 class Jobs {
  public:

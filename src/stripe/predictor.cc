@@ -63,7 +63,7 @@ std::vector<const Predictor::Preview*> Predictor::PreviewsOf(std::uint32_t shard
 
 void Predictor::Revise(std::span<const float> progress, std::span<float> regional) {
   // The model has moved on, and Follow is yet to say how.
-  if (model_.version().value().number != version_) return;
+  if (!model_.version() || model_.version()->number != version_) return;
   const Layout& layout = *model_.layout();
   const bool all = shown_.empty();
   shown_.resize(layout.shards());

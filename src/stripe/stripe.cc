@@ -91,7 +91,11 @@ void Stripe::Advance() {
   if (lacks_first_weights()) first_weights_.Seek();
   region_work_.Advance();
   applier_.Advance(course_);
-  if (applier_.applied()) chain_.Truncate(*applier_.applied(), needed);
+  if (const std::optional<std::uint64_t> applied = applier_.applied()) {
+    std::vector<Digest> kept = needed;
+    applier_.ListInUse(kept);
+    chain_.Truncate(*applied, kept);
+  }
   combiner_.Advance(needed);
   Fetch();
   Report();

@@ -52,6 +52,8 @@ class Stripe {
 
   [[nodiscard]] const Fetcher& fetcher() const { return fetcher_; }
   [[nodiscard]] const Applier& applier() const { return applier_; }
+  [[nodiscard]] VersionSource& versions() { return applier_.versions(); }
+  [[nodiscard]] const StepBook& book() const { return book_; }
 
  private:
   void Advance();

@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "base/digest.h"
+#include "base/try.h"
 #include "headwater/reader.h"
 #include "monitor/summary.h"
 #include "net/credentials.h"
@@ -24,22 +25,42 @@ inline constexpr std::uint64_t kEntries = 2500;
 // In version n, value i of the flat vector is i + n. It starts at version 7.
 class FakeHub final : public HubView {
  public:
-  struct Process {
+  // It sends a part in two halves, and holds every version from `oldest` on.
+  struct Process final : StripeView {
     Process(FakeHub& hub, StripeId stripe, const ClusterConfig& config)
-        : view(stripe, [this] { Offer(); }), service(stripe == 0 ? &hub : nullptr, view, config) {}
+        : hub(hub), own(stripe), service(stripe == 0 ? &hub : nullptr, *this, config) {}
 
-    void Offer() {
-      const std::scoped_lock lock(mutex);
-      view.Offer(version, weights);
+    [[nodiscard]] StripeId stripe() const override { return own; }
+    [[nodiscard]] std::vector<std::string> addresses() const override {
+      std::vector<std::string> all;
+      for (const Process& process : hub.processes) all.push_back(process.address());
+      return all;
+    }
+    Result<std::vector<TensorSpec>> Tensors() override { return hub.layout->tensors(); }
+    Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override {
+      if (on_pull) on_pull(skip);
+      if (version < oldest) return Error{ErrorCode::kNotFound, "it is gone"};
+      const auto stripes = static_cast<std::uint32_t>(hub.processes.size());
+      const Range part = hub.layout->StripeValues(own, stripes);
+      std::vector<float> weights(part.count);
+      std::iota(weights.begin(), weights.end(), static_cast<float>(part.first + version));
+      if (wrong) weights[5] = -1;
+      const ByteView rest = std::as_bytes(std::span(weights).subspan(skip));
+      const std::size_t half = (part.count - skip) / 2 * sizeof(float);
+      HW_TRY(take(rest.first(half)));
+      if (on_half) on_half();
+      return take(rest.subspan(half));
     }
     [[nodiscard]] std::string address() const {
       return "127.0.0.1:" + std::to_string(listener->port());
     }
 
-    std::mutex mutex;
-    std::uint64_t version = 0;
-    std::vector<float> weights;
-    StripeView view;
+    FakeHub& hub;
+    StripeId own;
+    std::atomic<std::uint64_t> oldest = 0;
+    std::atomic<bool> wrong = false;
+    std::function<void(std::uint64_t skip)> on_pull;
+    std::function<void()> on_half;
     ReaderService service;
     std::unique_ptr<Listener> listener;
     std::weak_ptr<Channel> latest;  // Only for the thread of `io`.
@@ -50,16 +71,13 @@ class FakeHub final : public HubView {
     std::ofstream(credential_) << *IssueCredential(authority.pem(), {"run", Role::kSite, "north"});
     ClusterConfig config{.run = "run", .regions = {{.name = "north"}}};
     config.stripes = stripes;
-    std::vector<std::string> addresses;
     for (StripeId stripe = 0; stripe < stripes; ++stripe) {
       Process& process = processes.emplace_back(*this, stripe, config);
       process.listener = *Listener::Open(
           io, authority.Issue(Role::kHub, "north"), "127.0.0.1:0", [&process](const auto& channel) {
             asio::co_spawn(channel->executor(), Greet(process, channel), asio::detached);
           });
-      addresses.push_back(process.address());
     }
-    for (Process& process : processes) process.view.SetAddresses(addresses);
     Advance(7);
     thread_ = std::thread([this] { io.run(); });
   }
@@ -73,26 +91,7 @@ class FakeHub final : public HubView {
     std::filesystem::remove(credential_);
   }
 
-  void Apply(StripeId stripe, std::uint64_t number) {
-    Process& process = processes[stripe];
-    const Range part = layout->StripeValues(stripe, static_cast<std::uint32_t>(processes.size()));
-    const std::scoped_lock lock(process.mutex);
-    process.weights.resize(part.count);
-    std::iota(process.weights.begin(), process.weights.end(),
-              static_cast<float>(part.first + number));
-    process.version = number;
-    process.view.Offer(number, process.weights);
-  }
-
-  // The stripes apply it one after another, `gap` apart.
-  void Advance(std::uint64_t number, Duration gap = {}) {
-    for (StripeId stripe = 0; stripe < processes.size(); ++stripe) {
-      Apply(stripe, number);
-      std::this_thread::sleep_for(gap);
-    }
-    processes[0].view.Publish(VersionOf(number), layout);
-    newest_ = number;
-  }
+  void Advance(std::uint64_t number) { newest_ = number; }
 
   [[nodiscard]] Version VersionOf(std::uint64_t number) const {
     std::vector<float> weights(layout->values());

@@ -33,7 +33,7 @@ TEST_F(ReaderTest, ReadsTheModelTensorByTensor) {
 }
 
 TEST_F(ReaderTest, RefusesValuesThatFailTheirDigest) {
-  head_.weights[5] = -1;
+  head_.wrong = true;
   EXPECT_EQ(Open()->ReadNewest().error().code, ErrorCode::kCorrupt);
 }
 

@@ -25,6 +25,7 @@ void CloseSoon(const std::shared_ptr<Channel>& channel) {
 proto::Answer FailureOf(const Error& error) {
   proto::Answer answer;
   answer.mutable_failure()->set_lasting(error.code != ErrorCode::kUnavailable);
+  answer.mutable_failure()->set_gone(error.code == ErrorCode::kNotFound);
   answer.mutable_failure()->set_message(error.message);
   return answer;
 }
@@ -81,16 +82,13 @@ class Conversation {
   }
 
   Status Reply(const proto::Question& question) {
-    if (question.has_hold()) return Send(HoldPart(question.hold()));
-    if (question.has_pull()) return SendPart();
+    if (question.has_pull()) return SendPart(question.pull());
     if (hub_ == nullptr) return Send(Redirect());
     switch (question.kind_case()) {
       case proto::Question::kNewest:
         return Send(AnswerOf(hub_->Newest()));
-      case proto::Question::kVersion:
-        return Send(AnswerOf(stripe_.Published(question.version())));
       case proto::Question::kModel:
-        return SendModel(question.model());
+        return Send(Model());
       case proto::Question::kEntries:
         return Send(Entries(question.entries()));
       case proto::Question::kLookup:
@@ -180,94 +178,49 @@ class Conversation {
     return answer;
   }
 
-  Status AdmitModelRead(const std::function<Status()>& send) {
-    Status status = ++model_reads_ <= ReaderService::kMaxModelReads
-                        ? send()
-                        : Send(FailureOf({ErrorCode::kUnavailable,
-                                          "the hub is sending its model to other readers; try "
-                                          "again shortly"}));
-    --model_reads_;
-    held_.reset();
-    return status;
-  }
-
-  Status SendModel(const proto::Question::Model& question) {
-    if (config_.stripes > 1) return Send(StripedModel(question));
-    return AdmitModelRead([this] {
-      const Result<proto::Answer> answer = HoldWholeModel();
-      return answer.ok() ? SendHeld(*answer) : Send(answer);
-    });
-  }
-
-  Result<proto::Answer> ModelAnswer(std::uint64_t number) {
-    const auto version = stripe_.Published(number);
-    HW_TRY(version);
-    proto::Answer answer;
-    *answer.mutable_model()->mutable_version() = ToProto(*version);
-    *answer.mutable_model()->mutable_spec() = ToProto(stripe_.layout()->tensors());
-    return answer;
-  }
-
-  Result<proto::Answer> StripedModel(const proto::Question::Model& question) {
-    if (!question.knows_stripes()) {
-      return Error{ErrorCode::kRefused, "the hub has several stripes; use a newer release"};
-    }
+  Result<proto::Answer> Model() {
     const auto newest = hub_->Newest();
     HW_TRY(newest);
     const std::vector<std::string> addresses = stripe_.addresses();
     if (addresses.size() != config_.stripes) {
       return Error{ErrorCode::kUnavailable, "the hub is waiting for its stripes"};
     }
-    auto answer = ModelAnswer(newest->number);
-    HW_TRY(answer);
-    answer->mutable_model()->mutable_stripe_addresses()->Assign(addresses.begin(), addresses.end());
-    return answer;
-  }
-
-  Result<proto::Answer> HoldWholeModel() {
-    const auto newest = hub_->Newest();
-    HW_TRY(newest);
-    HW_TRY(Hold(newest->number, {}));
-    if (held_->version < newest->number) {
-      return Error{ErrorCode::kUnavailable, "the hub is rebuilding its model"};
-    }
-    return ModelAnswer(held_->version);
-  }
-
-  Status Hold(std::uint64_t at_least, Duration patience) {
-    held_.reset();
-    auto snapshot = stripe_.Snapshot(at_least, patience);
-    HW_TRY(snapshot);
-    held_ = *std::move(snapshot);
-    return {};
-  }
-
-  Result<proto::Answer> HoldPart(const proto::Question::Hold& hold) {
-    if (hold.stripe() != stripe_.stripe()) {
-      return Error{ErrorCode::kUnavailable, "the stripe has moved to another machine; try again"};
-    }
-    HW_TRY(Hold(hold.at_least(), std::chrono::milliseconds(hold.patience_ms())));
-    return HeldAnswer();
-  }
-
-  proto::Answer HeldAnswer() {
+    const auto tensors = stripe_.Tensors();
+    HW_TRY(tensors);
     proto::Answer answer;
-    answer.set_held(held_->version);
+    *answer.mutable_model()->mutable_version() = ToProto(*newest);
+    *answer.mutable_model()->mutable_spec() = ToProto(*tensors);
+    answer.mutable_model()->mutable_stripe_addresses()->Assign(addresses.begin(), addresses.end());
     return answer;
   }
 
-  Status SendPart() {
-    if (!held_) return Send(FailureOf({ErrorCode::kUnavailable, "its copy is gone; try again"}));
-    return AdmitModelRead([this] { return SendHeld(HeldAnswer()); });
+  Status SendPart(const proto::Question::Pull& pull) {
+    Status status;
+    if (++model_reads_ > ReaderService::kMaxModelReads) {
+      status = Error{ErrorCode::kUnavailable,
+                     "the hub is sending its model to other readers; try again shortly"};
+    } else if (pull.stripe() != stripe_.stripe()) {
+      status = Error{ErrorCode::kUnavailable, "the stripe has moved to another machine; try again"};
+    } else {
+      status = stripe_.ReadWeights(pull.version(), pull.skip(),
+                                   std::bind_front(&Conversation::SendValues, this));
+    }
+    --model_reads_;
+    if (status.ok()) return {};
+    // Damage on this disk is being repaired, and says nothing about the question.
+    const Error& error = status.error();
+    return Send(
+        FailureOf({error.code == ErrorCode::kNotFound ? error.code : ErrorCode::kUnavailable,
+                   error.message}));
   }
 
-  Status SendHeld(proto::Answer answer) {
-    HW_TRY(Send(answer));
+  Status SendValues(ByteView values) {
+    proto::Answer answer;
     answer.mutable_values();
-    for (ByteView rest = std::as_bytes(std::span(held_->weights)); !rest.empty();) {
-      const std::size_t size = std::min(rest.size(), kValueFrameBytes);
-      HW_TRY(Send(answer, rest.first(size)));
-      rest = rest.subspan(size);
+    while (!values.empty()) {
+      const std::size_t size = std::min(values.size(), kValueFrameBytes);
+      HW_TRY(Send(answer, values.first(size)));
+      values = values.subspan(size);
     }
     return {};
   }
@@ -275,7 +228,6 @@ class Conversation {
   std::shared_ptr<Channel> channel_;
   HubView* hub_;
   StripeView& stripe_;
-  std::shared_ptr<const StripeSnapshot> held_;
   const ClusterConfig& config_;
   std::atomic<int>& model_reads_;
 };
@@ -309,7 +261,6 @@ void ReaderService::Stop() {
     stopped_ = true;
     closing.swap(sessions_);
   }
-  stripe_.Close();
   for (const Session& session : closing) {
     if (const auto channel = session.channel.lock()) CloseSoon(channel);
   }
