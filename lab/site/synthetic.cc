@@ -104,12 +104,12 @@ class Synthetic : public Workload {
     return stripe.Of(weights_).subspan(cells() + matrix_values());
   }
 
-  // Each bit of the stream, lowest first, is the sign of one value. The checker draws them again.
-  static void AddPattern(Random signs, std::span<float> matrix) {
+  // Each 16 bits of the stream, lowest first, make one value. The checker draws them again.
+  static void AddPattern(Random stream, std::span<float> matrix) {
     std::uint64_t bits = 0;
-    for (std::size_t index = 0; index < matrix.size(); ++index, bits >>= 1) {
-      if (index % 64 == 0) bits = signs.Next();
-      matrix[index] += static_cast<float>(kStepDeviation) * (static_cast<float>(bits & 1) * 2 - 1);
+    for (std::size_t index = 0; index < matrix.size(); ++index, bits >>= 16) {
+      if (index % 4 == 0) bits = stream.Next();
+      matrix[index] += (static_cast<float>(bits & 0xFFFF) - 32767.5F) * 0x1p-24F;
     }
   }
 

@@ -10,7 +10,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from headwater_lab.checks.weights import Weights, is_lossless, snapshot_version
+from headwater_lab.checks.weights import Weights, codecs_near, is_lossless, snapshot_version
 from headwater_lab.record import Record, Update, only
 from headwater_lab.scenario import BLOCK_VALUES
 
@@ -24,7 +24,7 @@ FLOAT_ERROR = 2e-6
 CARRIED_OVER = 0.015
 # These block codecs have no level for zero. They put an error into every cell of a marked block,
 # of up to this share of its largest mark: half a level at the region, and half at the owner.
-SPILL = {2: 2 / 3, 3: 2 / 7, 4: 2 / 15}
+SPILL: dict[float, float] = {2: 2 / 3, 3: 2 / 7, 4: 2 / 15}
 
 
 class Expectation:
@@ -37,7 +37,7 @@ class Expectation:
         self._low, self._high = [0.0] * self.cells, [0.0] * self.cells
         self._error = [FLOAT_ERROR] * self.cells
         self._spilled: dict[int, float] = defaultdict(float)  # For each block.
-        lossless, spills = is_lossless(record), _spills(record)
+        lossless, codecs = is_lossless(record), codecs_near(record)
         lossy = STARVED if float(record.scenario.hub.get("wan_bits", 1)) < 1 else LOSSY
         peak_shares = {
             delta: max(update.receipts[0]["share"] or 1 for update in updates)
@@ -53,7 +53,8 @@ class Expectation:
                 self._low[cell] += low
                 self._high[cell] += high
                 self._error[cell] += EXACT * high if lossless else lossy * low + CARRIED_OVER * peak
-                self._spilled[block] = max(self._spilled[block], spills[step["version"]] * peak)
+                spill = max(SPILL.get(bits, 0) for bits in codecs[step["version"]])
+                self._spilled[block] = max(self._spilled[block], spill * peak)
 
     def misfit(self, cells: list[int], change: float = 0) -> str:
         """What is wrong with the sum of these cells, if `change` is added to it."""
@@ -71,18 +72,6 @@ class Expectation:
         sums += " in the stripes" if len(found) > 1 else ""
         expected = f"{high:.4g}" if low == high else f"{low:.4g} to {high:.4g}"
         return f"add up to {sums}, where the ledger and the receipts give {expected}"
-
-
-def _spills(record: Record) -> dict[int, float]:
-    """For each version, the worst spill among the codecs that work on top of it may have met."""
-    scenario, out = record.scenario, defaultdict[int, float](float)
-    for version, entry in record.versions.items():
-        # Of the codecs in SPILL, hubs choose only the 4-bit one by themselves.
-        chosen = 4 if 4 <= 8 * entry["step_bytes"] / scenario.model.values < 8 else 0
-        bits = float(scenario.hub.get("wan_bits", chosen))
-        for near in range(version - 2 * scenario.max_staleness - 2, version + 3):
-            out[near] = max(out[near], SPILL.get(bits, 0))
-    return out
 
 
 def applied_exactly_once(record: Record) -> Iterator[str]:

@@ -8,10 +8,24 @@ from collections import defaultdict
 from headwater_lab.record import Record, Update, delta_parts, only
 
 LOSSLESS_BITS = 32
+FEWEST_CHOSEN_BITS = 1.2
 
 
 def is_lossless(record: Record) -> bool:
     return all(record.scenario.hub.get(key) == LOSSLESS_BITS for key in ("wan_bits", "lan_bits"))
+
+
+def codecs_near(record: Record) -> dict[int, set[float]]:
+    """For each version, the bits of the WAN codecs that work on top of it may have met."""
+    scenario = record.scenario
+    out = defaultdict[int, set[float]](lambda: {LOSSLESS_BITS})
+    for version, entry in record.versions.items():
+        # A step's size tells the hubs' block codecs apart, and from the entropy codec.
+        size = 8 * entry["step_bytes"] / scenario.model.values
+        chosen = next((bits for bits in (8, 4) if size >= bits), FEWEST_CHOSEN_BITS)
+        for near in range(version - 2 * scenario.max_staleness - 2, version + 3):
+            out[near].add(float(scenario.hub.get("wan_bits", chosen)))
+    return out
 
 
 def snapshot_version(record: Record) -> int | None:
