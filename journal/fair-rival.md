@@ -1,0 +1,48 @@
+# A fair rival
+
+## The problem
+
+We reported 0.53 of "tuned torchft". That torchft made each site a replica, which sends 16 ranks round a ring where 8
+would do, and it had only the outer optimizer from DiLoCo's paper. Our own inner rate had been left at torchft's.
+An outside review found setups that need no change to torchft's source. Its figures, at `b76baea` on three seeds, are
+seconds to a loss of 2.324:
+
+| Setup | Seconds | Ours over theirs |
+|---|---|---|
+| Headwater at a rate of 0.0014 | 169, 170, 166 | |
+| Headwater at 0.003 | 150, 153, 148 | |
+| torchft, sites as replicas | 313, 334, 319 | 0.53 |
+| The same, and fast sites take more steps | 280, 293, 289 | 0.59 |
+| **Regions as replicas** | 261, 269, 258 | 0.65 |
+| Sites as replicas, whitened outer step | 183, 187, 180 | 0.93 |
+| **Regions as replicas, whitened, 4-bit ring** | 138, 146, 138 | 1.23 |
+
+So the lead was not real. The two bold setups are now in `bench/rivals`, written again. On seed 1 they took 249 and 140 s,
+so they are at least as strong. The first is a little faster than the review's. Its 8-bit ring now has two lanes and error
+feedback, but one seed can't show whether that is why. Headwater, with whitening in the hubs, took 112 s at a rate of 0.002 and 106 s at 0.004.
+
+## Faults
+
+The review's setups ran only without faults. Each choice here favours torchft.
+
+| Question | Options | Chosen |
+|---|---|---|
+| A site of a replica dies | Restart the replica, as torchft's own jobs do; or let the other site train on | The other trains on, and the dead one rejoins from it at no cost. Otherwise each kill would stop all regions for a fetch |
+| A ring's timeout | One long timeout lets a region fetch the model, but then a partition stalls everyone for as long. One short timeout never lets it back | 12 s, but 90 s for the first sum of a new group, which is the only one that can wait for a fetch |
+| The fetch | fp32 weights and momentum take 83 s of a link (calculated) | bf16. Replicas then differ by a rounding error, which doesn't grow, since they all add the same steps |
+
+## What was deleted
+
+The GeoMX-style and central-tier rivals were our own code, so beating them showed nothing. The virtual-time model of DiLoCo
+went too: it knew neither new setup, and a real run now costs only 3 minutes. So did the plot, which showed only the weak setups.
+Their sweeps stay in [other-systems.md](other-systems.md), and their code is at `b76baea`.
+
+## Ending a run at the target
+
+| Option | Outcome |
+|---|---|
+| Stop by the sites' training loss | Free, but its distance from the validation loss differs by model and rule, so a run could stop too soon |
+| Evaluate snapshots during the run, on all cores | Takes CPU from the run that is being timed |
+| **Evaluate only the newest snapshot, on one core in the idle class** | Chosen. It decides only when to stop; the curve is still made afterwards, from all snapshots |
+
+The comparison's runs then ended 18 to 25 s after the crossing, on a machine at load 50 to 80, in place of at 400 s.
