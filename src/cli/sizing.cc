@@ -8,6 +8,7 @@
 #include "base/try.h"
 #include "global/beat.h"
 #include "global/slice_plan.h"
+#include "global/worth.h"
 #include "mesh/wan.h"
 #include "numeric/codec.h"
 #include "region/head/model_feed.h"
@@ -46,7 +47,9 @@ class Links {
  public:
   Links(const ClusterConfig& config, std::uint32_t shards) : stripes_(config.stripes) {
     for (const RegionConfig& region : config.regions) {
-      if (!region.removed) rates_.push_back(kPayloadShare * region.budget_mbit_s * kBytesPerMbit);
+      if (region.removed) continue;
+      rates_.push_back(kPayloadShare * region.budget_mbit_s * kBytesPerMbit);
+      votes_.push_back(region.replica);
     }
     plan_ = DealShards({}, shards, rates_, hubs(), stripes_);
   }
@@ -54,9 +57,15 @@ class Links {
   [[nodiscard]] std::uint32_t hubs() const { return static_cast<std::uint32_t>(rates_.size()); }
   // These are for each byte of a delta.
   [[nodiscard]] double owners_s() const { return TimeAt(rates_, stripes_); }
-  [[nodiscard]] double thinnest_s() const { return hubs() > 1 ? 1 / std::ranges::min(rates_) : 0; }
   [[nodiscard]] double busiest_bytes() const {
     return hubs() == 2 ? 1 : TimeAt(std::vector<double>(hubs(), 1), 1);
+  }
+  [[nodiscard]] std::vector<Follower> Followers(double step_bytes) const {
+    std::vector<Follower> followers;
+    for (std::size_t hub = 0; hubs() > 1 && hub < hubs(); ++hub) {
+      followers.push_back({FollowS(step_bytes, rates_[hub]), 1, votes_[hub]});
+    }
+    return followers;
   }
 
  private:
@@ -66,6 +75,7 @@ class Links {
 
   std::uint32_t stripes_;
   std::vector<double> rates_;
+  std::vector<bool> votes_;
   SlicePlan plan_;
 };
 
@@ -94,10 +104,15 @@ double DiskBytesPerValue(const ClusterConfig& config, double bits) {
 
 void SetPeriod(const ClusterConfig& config, const Job& job, const Links& links, Sizing& sizing) {
   const double links_s = sizing.step_bytes * links.owners_s();
-  const Pace pace{.fastest_s = std::max(links_s, job.step_s * config.round_steps),
-                  .links_s = links_s,
-                  .thinnest_s = sizing.step_bytes * links.thinnest_s()};
-  const double beat_s = ToSeconds(BeatPeriod(config, pace, {}));
+  const double fastest_s = std::max(links_s, job.step_s * config.round_steps);
+  const double own_beat_s = BeatS(config, fastest_s, {});
+  const UsualPace usual{.period_s = std::max(fastest_s, own_beat_s),
+                        .step_s = job.step_s,
+                        .bits = sizing.bits,
+                        .bits_are_fixed = config.wan_bits.has_value()};
+  const Concession concession =
+      Concede(usual, links.Followers(sizing.step_bytes), config.replicas().size() / 2 + 1);
+  const double beat_s = std::max(own_beat_s, concession.period_s);
   const bool fixed = config.beat == BeatKind::kFixed && beat_s <= ToSeconds(config.beat_period);
   const double round_trips_s =
       links.hubs() > 1 ? kRoundTripsInPeriod * job.round_trip_ms / 1000 : 0;

@@ -15,16 +15,6 @@ constexpr double kStretchBelow = 0.8;
 // Steep, because over half of a linear decay has passed before drift gets there.
 constexpr double kStretchPower = 3;
 constexpr double kMostStretch = 3;
-constexpr double kMostForThinLink = 2;
-// About what its round trips make a version take, however fast the links are.
-constexpr double kRoundTripsS = 0.75;
-constexpr double kThinLinkMargin = 1.1;
-// New steps take over half of a link at full pace. The more work is missing while hubs catch up,
-// the more it pays to leave them room: one hub of eight doubles the period.
-constexpr double kRoomToCatchUp = 8;
-
-// With fewer, what the codec holds back delays the work more than the shorter period gains.
-constexpr double kFewestBits = 1.2;
 
 double Stretch(const proto::Drift& drift) {
   if (drift.recent() <= 0) return 1;
@@ -58,20 +48,10 @@ double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double ro
   return kFewestBits;
 }
 
-Duration BeatPeriod(const ClusterConfig& config, const Pace& pace, const proto::Drift& drift) {
-  const double usual_s = std::max(pace.fastest_s, kRoundTripsS);
-  double period_s = std::min(kThinLinkMargin * pace.thinnest_s, kMostForThinLink * usual_s);
-  if (config.beat == BeatKind::kFixed) period_s = std::max(period_s, ToSeconds(config.beat_period));
-  if (config.beat == BeatKind::kAdaptive && Stretch(drift) > 1) {
-    period_s = std::max(period_s, Stretch(drift) * pace.fastest_s);
-  }
-  if (pace.behind_share > 0) {
-    const double slower = std::min(kMostForThinLink, 1 + kRoomToCatchUp * pace.behind_share);
-    // A thin link gets as long again as new steps take on it, or it might never gain on them.
-    const double for_thinnest_s = std::min(2 * pace.thinnest_s, kMostStretch * usual_s);
-    period_s = std::max({period_s, slower * pace.links_s, for_thinnest_s});
-  }
-  return FromSeconds(period_s);
+double BeatS(const ClusterConfig& config, double fastest_s, const proto::Drift& drift) {
+  if (config.beat == BeatKind::kFixed) return ToSeconds(config.beat_period);
+  const bool stretches = config.beat == BeatKind::kAdaptive && Stretch(drift) > 1;
+  return stretches ? Stretch(drift) * fastest_s : 0;
 }
 
 }  // namespace headwater

@@ -1,25 +1,23 @@
-// The leader's work: it deals shards, keeps the beat, cuts, and writes manifests.
+// The leader's work: it makes the cuts that its CutPolicy asks for, sees them to a majority's
+// disks, and writes manifests.
 //
 // A cut is made from the deltas' headers, while their pieces are still on the way. Owners can then
-// combine and broadcast each shard as it comes, and every link works both ways all the time. Only a
-// hub that has held up a version has its deltas cut late, once every owner holds them.
+// combine and broadcast each shard as it comes, and every link works both ways all the time.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
 #include "base/config.h"
-#include "global/beat.h"
+#include "global/cut_policy.h"
 #include "global/first_version.h"
 #include "global/hub_roster.h"
 #include "global/leavers.h"
 #include "global/ledger.h"
 #include "global/open_cut.h"
-#include "global/slice_plan.h"
 
 namespace headwater {
 
@@ -44,6 +42,7 @@ class Coordinator {
   Effects Advance(bool can_propose, Instant now);
 
   [[nodiscard]] std::uint64_t ballot() const { return ballot_; }
+  [[nodiscard]] const std::optional<Version>& agreed() const { return roster_.agreed(); }
 
  private:
   struct Sent {
@@ -52,28 +51,24 @@ class Coordinator {
   };
 
   [[nodiscard]] std::uint64_t next_version() const;
-  [[nodiscard]] double round_s() const { return roster_.step_s() * config_.round_steps; }
   [[nodiscard]] std::uint64_t DeltasInCuts(RegionId region) const;
   [[nodiscard]] const proto::DeltaHeader* NextDelta(RegionId region) const;
-  [[nodiscard]] std::uint64_t PeriodsToWaitFor(RegionId region) const;
   [[nodiscard]] bool AllOwnersHold(const proto::DeltaId& delta) const;
-  [[nodiscard]] Pace pace() const;
-  [[nodiscard]] Duration grace() const;
+  [[nodiscard]] RunFacts Facts() const;
 
   void RetireChosenCuts(Instant now);
   void AbandonCutsThatNeed(RegionId region, const std::string& why);
+  void AbandonFrom(const std::deque<OpenCut>::iterator& first, RegionId region,
+                   const std::string& why);
   void WatchCuts(Instant now);
-  void Replan(double worth_moving);
-  void ChooseNextBits();
-  void MindHubsBehind();
   void ListLateDeltas();
   void MindLeavers(Instant now);
   void CutIfDue(Instant now);
-  void Cut(std::vector<proto::DeltaHeader> deltas, Instant now);
+  void Cut(const std::vector<RegionId>& regions, Instant now);
 
   std::optional<proto::Manifest> NextManifest();
 
-  [[nodiscard]] proto::Agenda MakeAgenda(Instant now) const;
+  [[nodiscard]] proto::Agenda MakeAgenda(RegionId to, Instant now) const;
   void SendAgendas(Instant now);
 
   const ClusterConfig& config_;
@@ -82,24 +77,14 @@ class Coordinator {
   HubRoster roster_;
   Leavers leavers_;
   FirstVersion first_;
+  CutPolicy policy_;
 
-  SlicePlan former_plan_;
-  SlicePlan plan_;
-  double bits_ = 0;
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;
-  double cut_expected_s_ = 0;
   std::vector<DeltaId> late_;
-  std::size_t behind_ = 0;
-  std::vector<RegionId> far_behind_;
-  std::set<RegionId> refused_;  // Regions whose last delta was refused.
-  std::uint64_t waited_for_refused_at_ = 0;
   proto::Drift drift_;
 
-  std::optional<Instant> beat_at_;  // About when the last cut's deltas were sealed.
-  Instant seal_at_;
-  std::optional<Instant> cut_by_;  // Set by the first header for the next version.
-
+  Terms terms_;  // As agendas of this revision have them.
   std::uint64_t revision_ = 1;
   std::vector<Sent> sent_;
   Effects effects_;

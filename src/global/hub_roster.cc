@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/convert.h"
-#include "base/median.h"
 
 namespace headwater {
 namespace {
@@ -15,16 +14,14 @@ constexpr Duration kSilence = 1800ms;
 constexpr Duration kTimeToReport = 800ms;
 constexpr Duration kOwnStall = 500ms;
 constexpr Duration kGoneAfter = 5s;
-constexpr Duration kFirstPenalty = 5s;
-constexpr Duration kLongestPenalty = 40s;
-// Below this share of the typical rate, sending one delta takes over two periods.
-constexpr double kThinShare = 0.28;
+constexpr double kUnknownStepS = 0.25;
 constexpr std::size_t kDigestsKept = 8;
 
 bool Sensible(float value) { return std::isfinite(value) && value >= 0; }
 
 bool WellFormed(RegionId region, const proto::Report& report) {
-  return Sensible(report.bytes_per_s()) && (!report.has_regions() || report.regions() > region) &&
+  return Sensible(report.bytes_per_s()) && Sensible(report.uptime_s()) &&
+         (!report.has_regions() || report.regions() > region) &&
          std::ranges::all_of(report.deltas(), [region](const proto::DeltaHeader& delta) {
            return delta.id().region() == region && Sensible(delta.seconds()) &&
                   Sensible(delta.steps()) && Sensible(delta.drift());
@@ -52,8 +49,13 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
   for (const proto::DeltaHeader& delta : report.deltas()) {
     if (delta.withdrawn() || FromProto(delta.id()) <= member.newest_delta) continue;
     member.newest_delta = FromProto(delta.id());
-    member.delta_bytes = static_cast<double>(delta.bytes());
-    member.step_s = {delta.seconds() / std::max(1.0F, delta.steps()), member.step_s[0]};
+    if (ValidWanBits(delta.bits())) {
+      member.bytes_per_bit = static_cast<double>(delta.bytes()) / delta.bits();
+    }
+    const double seconds = std::max(1e-6F, delta.seconds());
+    member.step_s = {seconds / std::max(1.0F, delta.steps()),
+                     member.step_s[0] > 0 ? member.step_s[0] : kUnknownStepS};
+    member.tokens_per_s = {static_cast<double>(delta.tokens()) / seconds, member.tokens_per_s[0]};
   }
   if (report.has_applied() && report.voting()) CompareDigests(region, FromProto(report.applied()));
   return !same_process;
@@ -76,14 +78,6 @@ void HubRoster::SetTime(Instant now) {
     if (!heard(region) || removed(region) || !report(region).has_regions()) continue;
     known_to_all_ = std::min(known_to_all_, report(region).regions());
   }
-  typical_bytes_per_s_ = Typical([](const Member& member) { return member.report.bytes_per_s(); });
-}
-
-void HubRoster::Blame(RegionId region) {
-  Member& member = members_[region];
-  const bool again = member.penalty > Duration{} && now_ < member.blamed_until + kLongestPenalty;
-  member.penalty = again ? std::min(2 * member.penalty, kLongestPenalty) : kFirstPenalty;
-  member.blamed_until = now_ + member.penalty;
 }
 
 bool HubRoster::settled() const {
@@ -104,15 +98,6 @@ bool HubRoster::heard(RegionId region) const {
   return member.heard_at && now_ - *member.heard_at < kSilence;
 }
 
-bool HubRoster::prompt(RegionId region) const {
-  const Member& member = members_[region];
-  return live(region) && member.report.current() && now_ >= member.blamed_until && !thin(region);
-}
-
-bool HubRoster::thin(RegionId region) const {
-  return report(region).bytes_per_s() < kThinShare * typical_bytes_per_s_;
-}
-
 std::vector<RegionId> HubRoster::live_regions() const {
   std::vector<RegionId> regions;
   for (RegionId region = 0; region < size(); ++region) {
@@ -121,49 +106,22 @@ std::vector<RegionId> HubRoster::live_regions() const {
   return regions;
 }
 
-std::vector<double> HubRoster::OwnerRates() const {
-  std::vector<RegionId> regions = live_regions();
-  const auto leaves = [this](RegionId id) { return report(id).leaving() || removed(id); };
-  const auto stays = [&](RegionId id) { return !leaves(id) && report(id).current(); };
-  if (std::ranges::any_of(regions, stays)) std::erase_if(regions, leaves);
-  const bool any_prompt = std::ranges::any_of(regions, [&](RegionId id) { return prompt(id); });
-  const bool any_current =
-      std::ranges::any_of(regions, [&](RegionId id) { return report(id).current(); });
-  std::vector<double> rates(members_.size());
-  for (const RegionId region : regions) {
-    if (any_prompt ? prompt(region) : report(region).current() || !any_current) {
-      rates[region] = std::max(1.0F, report(region).bytes_per_s());
-    }
-  }
-  return rates;
-}
-
-double HubRoster::thinnest_bytes_per_s() const {
-  double thinnest = typical_bytes_per_s_;
-  for (const RegionId region : live_regions()) {
-    thinnest = std::min<double>(thinnest, report(region).bytes_per_s());
-  }
-  return std::max(1.0, thinnest);
-}
-
-template <typename Measure>
-double HubRoster::Typical(const Measure& measure) const {
-  std::vector<double> values;
-  for (const RegionId region : live_regions()) {
-    const auto value = static_cast<double>(measure(members_[region]));
-    if (value > 0) values.push_back(value);
-  }
-  return LowerMedian(std::move(values));
-}
-
-double HubRoster::delta_bytes() const {
-  return Typical([](const Member& member) { return member.delta_bytes; });
-}
-
-double HubRoster::step_s() const {
-  return Typical([](const Member& member) {
-    return member.delta_bytes > 0 ? std::ranges::min(member.step_s) : 0;
-  });
+HubFacts HubRoster::facts(RegionId region) const {
+  const Member& member = members_[region];
+  const proto::Report& said = member.report;
+  return {.live = live(region),
+          .process = said.nonce(),
+          .uptime_s = said.uptime_s(),
+          .votes = said.voting(),
+          .leaving = said.leaving() || removed(region),
+          .current = said.current(),
+          .applied_version = said.applied().number(),
+          .bytes_per_s = std::max(1.0F, said.bytes_per_s()),
+          .bytes_per_bit = member.bytes_per_bit,
+          .step_s = std::ranges::min(member.step_s),
+          .tokens_per_s = std::ranges::max(member.tokens_per_s),
+          .working = said.working(),
+          .has_work = said.has_open_base()};
 }
 
 void HubRoster::CompareDigests(RegionId region, const Version& applied) {

@@ -9,6 +9,7 @@
 
 #include "base/config.h"
 #include "base/time.h"
+#include "global/hub_facts.h"
 #include "proto/global.pb.h"
 
 namespace headwater {
@@ -22,8 +23,6 @@ class HubRoster {
   bool Take(RegionId region, const proto::Report& report, Instant now);
   // Call before any of the questions below.
   void SetTime(Instant now);
-  // The hub held up a version. For a while it owns nothing and nobody waits for it.
-  void Blame(RegionId region);
 
   [[nodiscard]] RegionId size() const { return static_cast<RegionId>(members_.size()); }
   // Whether every hub that runs has had the time to report to this leader.
@@ -32,12 +31,6 @@ class HubRoster {
   [[nodiscard]] bool live(RegionId region) const;
   // Removed, and silent for so long that no more work will come from it.
   [[nodiscard]] bool gone(RegionId region) const;
-  // Live, current, not blamed, and with a link that keeps up with the others.
-  [[nodiscard]] bool prompt(RegionId region) const;
-  // Behind, and on a thin link, which has no room for deltas until the hub has caught up.
-  [[nodiscard]] bool overwhelmed(RegionId region) const {
-    return !report(region).current() && thin(region);
-  }
   [[nodiscard]] const proto::Report& report(RegionId region) const {
     return members_[region].report;
   }
@@ -52,36 +45,26 @@ class HubRoster {
     return count > replicas_.size() / 2;
   }
 
-  // Each region's link rate, or zero if it should own no shards. All zero only if none is live.
-  [[nodiscard]] std::vector<double> OwnerRates() const;
-  [[nodiscard]] double thinnest_bytes_per_s() const;
-  // Of the newest delta of a typical working region.
-  [[nodiscard]] double delta_bytes() const;
-  [[nodiscard]] double step_s() const;
+  // What the hub says of itself. The leader adds what depends on the ledger.
+  [[nodiscard]] HubFacts facts(RegionId region) const;
   // The newest version whose digest a majority of replicas computed alike.
   [[nodiscard]] const std::optional<Version>& agreed() const { return agreed_; }
 
  private:
-  static constexpr double kUnknownStepS = 0.25;
-
   struct Member {
     proto::Report report;
     std::optional<Instant> heard_at;  // Moved on by the time that the leader was deaf.
     Instant really_heard_at;
     DeltaId newest_delta;
-    double delta_bytes = 0;
-    // By its last two deltas. The lesser counts, so that one pause doesn't pass for the pace.
-    std::array<double, 2> step_s{kUnknownStepS, kUnknownStepS};
-    Instant blamed_until;
-    Duration penalty{};
+    double bytes_per_bit = 0;
+    // By its last two deltas, so that one pause doesn't pass for the pace.
+    std::array<double, 2> step_s{};
+    std::array<double, 2> tokens_per_s{};
   };
 
   [[nodiscard]] bool heard(RegionId region) const;
   [[nodiscard]] bool removed(RegionId region) const { return config_.regions[region].removed; }
-  [[nodiscard]] bool thin(RegionId region) const;
   void CompareDigests(RegionId region, const Version& applied);
-  template <typename Measure>
-  [[nodiscard]] double Typical(const Measure& measure) const;
 
   const ClusterConfig& config_;
   std::vector<RegionId> replicas_;
@@ -89,7 +72,6 @@ class HubRoster {
   RegionId known_to_all_ = 0;  // How many regions.
   Instant started_at_;
   Instant now_;
-  double typical_bytes_per_s_ = 0;
   std::map<std::uint64_t, std::map<RegionId, Digest>> digests_;  // By version.
   std::optional<Version> agreed_;
 };

@@ -60,8 +60,9 @@ std::vector<RegionId> Leavers::FreeToGo(const SlicePlan& plan,
       roster_.MajorityHas([](const proto::Report& report) { return !report.leaving(); });
   std::erase_if(leavers, [&](RegionId region) {
     if (std::ranges::count(plan, region) > 0 || !majority_stays) return !all_finished;
-    return !finished(region) ||
-           std::ranges::any_of(cuts, [region](const OpenCut& cut) { return cut.Needs(region); });
+    return !finished(region) || std::ranges::any_of(cuts, [&](const OpenCut& cut) {
+      return cut.Needs(region, roster_);
+    });
   });
   return leavers;
 }

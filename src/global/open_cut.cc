@@ -47,8 +47,19 @@ bool OpenCut::HasDeltaOf(RegionId region) const {
                              [region](const auto& delta) { return delta.id().region() == region; });
 }
 
-bool OpenCut::Needs(RegionId region) const {
-  return !cut_.proposed() && (HasDeltaOf(region) || std::ranges::count(cut_.owners(), region) > 0);
+bool OpenCut::Needs(RegionId region, const HubRoster& roster) const {
+  if (cut_.proposed()) return false;
+  if (std::ranges::count(cut_.owners(), region) > 0) return true;
+  const auto delta = std::ranges::find(cut_.deltas(), region, &proto::DeltaId::region);
+  if (delta == cut_.deltas().end()) return false;
+  const auto index = static_cast<int>(delta - cut_.deltas().begin());
+  return std::ranges::any_of(cut_.owners(), [&](RegionId owner) {
+    const proto::CutProgress* progress = ProgressIn(roster.report(owner));
+    if (progress == nullptr || index >= progress->missing_pieces_size()) {
+      return !held_.contains(region);
+    }
+    return progress->missing_pieces(index) > 0;
+  });
 }
 
 const proto::CutProgress* OpenCut::ProgressIn(const proto::Report& report) const {
@@ -90,7 +101,7 @@ std::optional<RegionId> OpenCut::FindLaggard(const HubRoster& roster, double exp
     for (const auto& [owner, count] : owned) {
       missing += progress->missing_slices(static_cast<int>(owner));
       // A slow receiver lacks everyone's slices alike, and says nothing about the owners.
-      if (roster.prompt(region)) {
+      if (owned.contains(region)) {
         slices[owner] += progress->missing_slices(static_cast<int>(owner)) / count;
       }
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "global/hub_roster.h"
@@ -23,8 +24,10 @@ class OpenCut {
   [[nodiscard]] const proto::Cut& cut() const { return cut_; }
   [[nodiscard]] const std::vector<proto::DeltaHeader>& deltas() const { return deltas_; }
   [[nodiscard]] bool HasDeltaOf(RegionId region) const;
-  // Whether the step can't be made without this hub.
-  [[nodiscard]] bool Needs(RegionId region) const;
+  // Whether the step can't be made without this hub: it owns shards, or still has pieces to send.
+  [[nodiscard]] bool Needs(RegionId region, const HubRoster& roster) const;
+  // Every owner held the region's delta before the cut was made.
+  void MarkHeld(RegionId region) { held_.insert(region); }
 
   // The step, once a majority has fsynced the same bytes.
   [[nodiscard]] std::optional<proto::PayloadRef> Stored(const HubRoster& roster) const;
@@ -41,6 +44,7 @@ class OpenCut {
   std::uint64_t ballot_;
   proto::Cut cut_;
   std::vector<proto::DeltaHeader> deltas_;
+  std::set<RegionId> held_;
   Instant turn_at_;
   Instant moved_at_;
   double missing_ = 0;

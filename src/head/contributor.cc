@@ -35,7 +35,12 @@ double SealAheadS(const proto::Agenda& agenda) {
 
 Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
                          StripeOrders& orders, StripeReports& reports)
-    : context_(context), nonce_(nonce), region_(region), orders_(orders), reports_(reports) {}
+    : context_(context),
+      nonce_(nonce),
+      region_(region),
+      orders_(orders),
+      reports_(reports),
+      started_at_(context.now()) {}
 
 void Contributor::OnAgenda(const proto::Agenda& agenda) {
   agenda_ = agenda;
@@ -147,7 +152,7 @@ bool Contributor::SealIsDue() const {
 
 void Contributor::Seal() {
   const ClosedDelta work = region_.Close();
-  task_ = {.closed = work, .aimed_version = agenda_.next_version()};
+  task_ = {.closed = work, .aimed_version = agenda_.next_version(), .bits = agenda_.bits()};
   proto::Task task;
   proto::Task::Seal& seal = *task.mutable_seal();
   *seal.mutable_delta() = ToProto(DeltaId{context_.self, incarnation_, work.sequence});
@@ -174,6 +179,7 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   header.set_aimed_version(task.aimed_version);
   header.set_drift(std::isfinite(drift) ? static_cast<float>(drift) : 0);
   header.set_bytes(result.bytes());
+  header.set_bits(task.bits);
   context_.log.debug("sealed {} for version {}: base {}, {:.1f} steps, {} bytes, drift {:.3g}",
                      header.id().sequence(), task.aimed_version, header.base(), header.steps(),
                      header.bytes(), header.drift());
@@ -210,6 +216,7 @@ void Contributor::Describe(proto::Report& report) const {
   const bool fresh = open_base_ && !TooStale(*open_base_, std::max(agenda_.next_version(), 1UL) - 1,
                                              context_.config.max_staleness);
   if (fresh) report.set_open_base(*open_base_);
+  report.set_uptime_s(static_cast<float>(ToSeconds(context_.now() - started_at_)));
   report.set_resting(intake_ != Intake::kAll);
   report.set_working(report.resting() ? more_to_seal() : fresh || context_.now() < working_until_);
   for (const proto::DeltaHeader& delta : unjudged_) {

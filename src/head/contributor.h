@@ -41,6 +41,7 @@ class Contributor {
     std::optional<ClosedDelta> closed;
     std::optional<Version> adopting;  // Empty for a seal.
     std::uint64_t aimed_version = 0;
+    double bits = 0;
   };
 
   [[nodiscard]] bool more_to_seal() const;
@@ -56,6 +57,7 @@ class Contributor {
   RegionalTier& region_;
   StripeOrders& orders_;
   StripeReports& reports_;
+  Instant started_at_;
 
   proto::Agenda agenda_;
   Instant seal_at_;

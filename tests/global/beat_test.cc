@@ -7,8 +7,6 @@
 namespace headwater {
 namespace {
 
-constexpr Pace kEven{.fastest_s = 10, .links_s = 10, .thinnest_s = 5};
-
 proto::Drift DriftAfter(std::initializer_list<double> levels) {
   proto::Drift drift;
   for (const double level : levels) {
@@ -19,40 +17,20 @@ proto::Drift DriftAfter(std::initializer_list<double> levels) {
 
 TEST(Beat, StretchesAsDriftFallsButOnlySoFar) {
   const ClusterConfig config;
-  EXPECT_LT(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.82}))), 10);
-  const double stretched_s = ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 0.65})));
+  EXPECT_LT(BeatS(config, 10, DriftAfter({1, 0.82})), 10);
+  const double stretched_s = BeatS(config, 10, DriftAfter({1, 0.65}));
   EXPECT_GT(stretched_s, 12);
   EXPECT_LT(stretched_s, 30);
-  EXPECT_DOUBLE_EQ(ToSeconds(BeatPeriod(config, kEven, DriftAfter({1, 1e-6}))), 30);
-  EXPECT_LT(ToSeconds(BeatPeriod({.beat = BeatKind::kFastest}, kEven, DriftAfter({1, 1e-6}))), 10);
+  EXPECT_DOUBLE_EQ(BeatS(config, 10, DriftAfter({1, 1e-6})), 30);
+  EXPECT_LT(BeatS({.beat = BeatKind::kFastest}, 10, DriftAfter({1, 1e-6})), 10);
 }
 
 TEST(Beat, IgnoresABriefPeak) {
   proto::Drift drift;
   for (int version = 0; version < 50; ++version) {
     drift = FollowDrift(drift, version < 10 ? 1.5 : 1, 9);
-    EXPECT_LT(ToSeconds(BeatPeriod({}, kEven, drift)), 10);
+    EXPECT_LT(BeatS({}, 10, drift), 10);
   }
-}
-
-TEST(Beat, SlowsForAThinLinkToAtMostTwice) {
-  const auto period_s = [](double thinnest_s) {
-    return ToSeconds(
-        BeatPeriod({}, {.fastest_s = 10, .links_s = 10, .thinnest_s = thinnest_s}, {}));
-  };
-  EXPECT_GT(period_s(15), 15);
-  EXPECT_DOUBLE_EQ(period_s(1000), 20);
-}
-
-TEST(Beat, LeavesRoomForHubsThatAreBehind) {
-  const auto period_s = [](double behind_share) {
-    Pace pace = kEven;
-    pace.behind_share = behind_share;
-    return ToSeconds(BeatPeriod({}, pace, {}));
-  };
-  EXPECT_LT(period_s(1.0 / 32), 15);
-  EXPECT_DOUBLE_EQ(period_s(1.0 / 8), 20);
-  EXPECT_DOUBLE_EQ(period_s(1.0 / 3), 20);
 }
 
 TEST(Beat, SpendsSpareLinkTimeOnBits) {

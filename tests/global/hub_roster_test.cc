@@ -41,14 +41,14 @@ TEST_F(HubRosterTest, ANewRegionCountsOnlyWhileEveryHubKnowsIt) {
   Hear({3, 4, 3});
   EXPECT_THAT(roster_.live_regions(), ElementsAre(0, 1, 2));
   Hear({3, 2, 3});
-  EXPECT_THAT(roster_.OwnerRates(), ElementsAre(100, 100, 0));
+  EXPECT_FALSE(roster_.facts(2).live);
 }
 
-TEST_F(HubRosterTest, ARemovedRegionOwnsNothingAndIsGoneOnlyOnceSilent) {
+TEST_F(HubRosterTest, ARemovedRegionIsLeavingAndIsGoneOnlyOnceSilent) {
   config_.regions.push_back({.name = "c", .replica = false, .removed = true});
   for (int beat = 0; beat < 30; ++beat) Hear({3, 3, 3});
-  EXPECT_TRUE(roster_.prompt(2));
-  EXPECT_THAT(roster_.OwnerRates(), ElementsAre(100, 100, 0));
+  EXPECT_TRUE(roster_.facts(2).live);
+  EXPECT_TRUE(roster_.facts(2).leaving);
   for (int beat = 0; beat < 10; ++beat) Hear({3, 3});
   EXPECT_FALSE(roster_.gone(2));
   for (int beat = 0; beat < 5; ++beat) Hear({3, 3});

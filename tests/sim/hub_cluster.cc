@@ -40,7 +40,7 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
   const RegionId surely_works = random.Below(world.regions());
   std::vector<RegionPlan> plans(world.regions());
   for (RegionId region = 0; region < world.regions(); ++region) {
-    plans[region].bytes_per_s = bytes_per_s * random.OneOf({1.0, 1.0, 1.0, 0.5});
+    world.region(region).bytes_per_s = bytes_per_s * random.OneOf({1.0, 1.0, 1.0, 0.5});
     if (region != surely_works && random.Chance(0.2)) continue;
     const auto first =
         std::make_shared<const Floats>(layout->values(), random.OneOf({1.0F, 1.0F, 2.0F}));
@@ -48,7 +48,7 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
   }
   // One link may be too thin to own shards, though it can still follow.
   if (deltas_per_s > 4 && random.Chance(0.5)) {
-    plans[random.Below(plans.size())].bytes_per_s = bytes_per_s / 4;
+    world.region(random.Below(plans.size())).bytes_per_s = bytes_per_s / 4;
   }
   return plans;
 }

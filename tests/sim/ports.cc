@@ -4,6 +4,7 @@
 #include <spdlog/sinks/base_sink.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/digest.h"
 #include "proto/global.pb.h"
@@ -13,6 +14,8 @@ namespace {
 
 // Far more than any working hub queues.
 constexpr std::size_t kMostQueuedParcels = 2000;
+// As with the mesh's credit, a sender passes over a peer that has this much on its way in.
+constexpr Duration kMostOnItsWay = std::chrono::milliseconds(100);
 
 class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
@@ -151,20 +154,36 @@ void SimWan::SendNext() {
   sending_ = !queue_.empty();
   if (!sending_) return;
   const bool catch_up_turn = place_.world.random().Chance(0.2);
+  const Instant now = place_.world.now();
+  const auto received_at = [this](RegionId to) -> Instant& {
+    return place_.world.region(to).received_at.at(place_.stripe);
+  };
+  const auto full = [&](RegionId to) { return received_at(to) > now + kMostOnItsWay; };
   const auto next = std::ranges::min_element(queue_, {}, [&](const auto& queued) {
-    return std::pair((queued.second.lane == Lane::kCatchUp) != catch_up_turn, queued.second.order);
+    return std::tuple(full(queued.first), (queued.second.lane == Lane::kCatchUp) != catch_up_turn,
+                      queued.second.order);
   });
   const RegionId to = next->first;
+  if (full(to)) {
+    return place_.After(place_.world.random().Seconds(0.005, 0.02),
+                        [this](WanProcess&) { SendNext(); });
+  }
   const Parcel parcel = std::move(next->second);
   queue_.erase(next);
   TraceSend<proto::ParcelHeader>(place_.world, place_.host, to, parcel.header);
   const auto bytes = static_cast<double>(parcel.header.size() + parcel.body->size());
-  place_.After(FromSeconds(bytes / bytes_per_s_), [this, to, parcel](WanProcess&) {
+  const Duration sending = FromSeconds(bytes / RateOf(place_.region()));
+  received_at(to) = std::max(received_at(to), now) + FromSeconds(bytes / RateOf(to));
+  place_.After(std::max(sending, received_at(to) - now), [this, to, parcel](WanProcess&) {
     place_.Transmit(to, [from = place_, parcel](WanProcess& process) {
       process.OnParcel(from.stripe, from.region(), parcel);
     });
-    SendNext();
   });
+  place_.After(sending, [this](WanProcess&) { SendNext(); });
+}
+
+double SimWan::RateOf(RegionId region) const {
+  return place_.world.region(region).bytes_per_s / place_.world.stripes();
 }
 
 void SimWan::Cancel(std::uint64_t group) {
@@ -172,7 +191,7 @@ void SimWan::Cancel(std::uint64_t group) {
 }
 
 LinkState SimWan::link() const {
-  LinkState state{.bytes_per_s = bytes_per_s_};
+  LinkState state{.bytes_per_s = RateOf(place_.region())};
   for (const auto& [to, parcel] : queue_) {
     if (parcel.lane == Lane::kLive) state.live_backlog_bytes += parcel.body->size();
   }

@@ -66,7 +66,7 @@ class SimStore : public PayloadStore {
 // It promises less than Wan does: it has no relay, and may lose or double anything at any time.
 class SimWan : public Wan {
  public:
-  SimWan(const Place& place, double bytes_per_s) : place_(place), bytes_per_s_(bytes_per_s) {}
+  explicit SimWan(const Place& place) : place_(place) {}
 
   void Send(RegionId to, std::string message) override;
   void Send(RegionId to, Parcel parcel) override;
@@ -75,9 +75,9 @@ class SimWan : public Wan {
 
  private:
   void SendNext();
+  [[nodiscard]] double RateOf(RegionId region) const;
 
   Place place_;
-  double bytes_per_s_;
   std::deque<std::pair<RegionId, Parcel>> queue_;
   bool sending_ = false;
 };

@@ -9,8 +9,7 @@ WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& con
       log_(MakeLog(world, host)) {
   const RegionId self = world.RegionOf(host);
   for (StripeId stripe = 0; stripe < config.stripes; ++stripe) {
-    Member& member =
-        members_.emplace_back(Place{world, host, stripe}, plan.bytes_per_s / config.stripes);
+    Member& member = members_.emplace_back(Place{world, host, stripe});
     if (stripe == 0) continue;
     member.stripe = std::make_unique<Stripe>(config, StripeOptions{self, stripe}, PortsOf(member),
                                              std::bind_front(&WholeHub::SendReport, this, stripe));

@@ -14,7 +14,6 @@ namespace headwater::sim {
 
 struct RegionPlan {
   std::optional<MarkingRegion::Sites> sites;
-  double bytes_per_s = 0;
 };
 
 class WholeHub : public WanProcess {
@@ -38,8 +37,7 @@ class WholeHub : public WanProcess {
 
  private:
   struct Member {
-    Member(const Place& place, double bytes_per_s)
-        : place(place), wan(place, bytes_per_s), store(place), jobs(place) {}
+    explicit Member(const Place& place) : place(place), wan(place), store(place), jobs(place) {}
 
     Place place;
     SimWan wan;

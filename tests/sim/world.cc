@@ -16,9 +16,10 @@ std::size_t DrawRegions(Random& random) {
   return random.OneOf<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9});
 }
 
-std::vector<RegionId> DrawReplicas(Random& random, std::size_t regions) {
-  std::vector<RegionId> replicas(regions);
+std::vector<RegionId> DrawReplicas(Random& random, std::size_t regions, std::size_t given) {
+  std::vector<RegionId> replicas(given > 0 ? given : regions);
   std::iota(replicas.begin(), replicas.end(), 0);
+  if (given > 0) return replicas;
   random.Shuffle(replicas);
   replicas.resize(
       std::min(kMostReplicas, random.Chance(0.3) ? 1 + random.Below(regions) : regions));
@@ -36,10 +37,10 @@ World::World(std::uint64_t seed, Shape shape, bool trace)
     : random_(seed),
       trace_(trace),
       stripes_(shape.striped ? random_.OneOf<std::uint32_t>({2, 3, kMostStripes}) : 1),
-      regions_(DrawRegions(random_)),
+      regions_(shape.regions > 0 ? shape.regions : DrawRegions(random_)),
       machines_(regions_.size() * (shape.spares ? random_.OneOf<std::size_t>({2, 2, 3}) : 1)),
       sound_disks_(shape.spares && random_.Chance(0.5)),
-      quorum_(DrawReplicas(random_, regions_.size())),
+      quorum_(DrawReplicas(random_, regions_.size(), shape.replicas)),
       links_(machines_.size() * machines_.size()),
       now_(kEpoch) {
   const double longest_s = random_.OneOf({0.05, 0.1, 0.2});

@@ -61,11 +61,16 @@ struct Region {
   HostId holder = 0;         // The host that is started again when it is down.
   bool changing = false;     // A takeover has begun, and the holder isn't yet the only voter.
   std::uint64_t newest = 0;  // The highest incarnation that any of its heads has saved.
+  double bytes_per_s = 0;    // Its link's, each way.
+  // When each stripe's share of the link has taken in all that is on its way.
+  std::array<Instant, kMostStripes> received_at;
 };
 
 struct Shape {
   bool striped = false;
   bool spares = false;
+  std::size_t regions = 0;   // Drawn if zero.
+  std::size_t replicas = 0;  // The first regions. Drawn if zero.
 };
 
 // One direction between two machines.

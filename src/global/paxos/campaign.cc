@@ -24,7 +24,11 @@ bool Campaign::Due(Instant now) {
   const std::uint64_t last = std::max(follower_.ballot(), acceptor_.record().promised());
   const auto turn =
       static_cast<Duration::rep>(quorum.BallotAbove(last, acceptor_.rank()) - last - 1);
-  if (quorum.size() > 1 && now < follower_.quiet_since() + kLeaderSilence + turn * kTurn) {
+  // A leader that has restarted comes last, and begins to wait after the others. So a replica that
+  // keeps crashing doesn't take the lead back each time.
+  if (!began_to_vote_at_) began_to_vote_at_ = last == 0 ? follower_.quiet_since() : now;
+  const Instant quiet_since = std::max(follower_.quiet_since(), *began_to_vote_at_);
+  if (quorum.size() > 1 && now < quiet_since + kLeaderSilence + turn * kTurn) {
     Stop();
     return false;
   }

@@ -32,6 +32,7 @@ class Campaign {
   const Follower& follower_;
   std::uint64_t highest_promise_ = 0;
   bool invited_ = false;
+  std::optional<Instant> began_to_vote_at_;
   std::optional<Instant> due_since_;
   std::uint64_t id_ = 0;  // Zero while there is no campaign.
   Instant began_at_;
