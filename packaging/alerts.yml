@@ -23,6 +23,15 @@ groups:
           summary: "No hub of run {{ $labels.run }} hears a leader"
           action: "Start or reconnect a majority of the replicas. `headwater status` names them."
 
+      # The two rules above need a live process to speak.
+      - alert: HeadwaterAllDown
+        expr: max(up{job="headwater"}) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No Headwater process that this Prometheus scrapes answers"
+          action: "Start the headwater service on the hubs' machines. After a lost disk, don't format."
+
       - alert: HeadwaterProcessDown
         expr: up{job="headwater"} == 0
         for: 2m
@@ -47,8 +56,11 @@ groups:
           summary: "Machine {{ $labels.machine }} in {{ $labels.region }} is cut off or still recovering"
           action: "Its /readyz has the cause. Don't restart other replicas meanwhile."
 
+      # Only the head counts the stripes, so the second half is for when the head is what is missing.
       - alert: HeadwaterStripeMissing
-        expr: headwater_stripes_up < headwater_stripes
+        expr: >
+          count by (run, region) (headwater_stripes_up < headwater_stripes)
+          or (count by (run, region) (headwater_stripe) unless on (run, region) headwater_stripe == 0)
         for: 1m
         labels: {severity: page}
         annotations:
@@ -63,10 +75,11 @@ groups:
           summary: "The hub of {{ $labels.region }} has no spare left"
           action: "Bring back or replace the failed machine. It becomes the spare."
 
+      # A head that has moved leaves the same sites in two machines' series, so peaks don't add up.
       - alert: HeadwaterSitesLost
         expr: >
           sum by (run, region) (headwater_sites{state=~"training|slow"})
-            < 0.5 * sum by (run, region) (max_over_time(headwater_sites{state="training"}[6h]))
+            < 0.5 * max by (run, region) (max_over_time(headwater_sites{state="training"}[6h]))
           unless on (run, region) headwater_drained == 1
         for: 5m
         labels: {severity: warning}

@@ -74,3 +74,31 @@ tests:
           - {labels: '{alertname="HeadwaterPeerRefused",region="bad"}', value: 1}
           - {labels: '{alertname="HeadwaterCredentialExpiring",region="bad"}', value: 1}
           - {labels: '{alertname="HeadwaterOverBudget",region="bad"}', value: 1}
+
+  - name: a region without a head pages, and one whose head moved to a spare doesn't
+    interval: 1m
+    input_series:
+      - {series: 'headwater_stripe{region="bad",machine="0"}', values: 0x3 stale}
+      - {series: 'headwater_stripe{region="bad",machine="1"}', values: 1x20}
+      - {series: 'headwater_stripe{region="good",machine="0"}', values: 0x3 stale}
+      - {series: 'headwater_stripe{region="good",machine="1"}', values: -1x3 0x16}
+      - {series: 'headwater_sites{region="good",machine="0",state="training"}', values: 8x3 stale}
+      - {series: 'headwater_sites{region="good",machine="1",state="training"}', values: _x4 8 7x15}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS)
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HeadwaterStripeMissing",region="bad"}', value: 1}
+
+  - name: the death of the last process pages
+    interval: 1m
+    input_series:
+      - {series: 'up{job="headwater",instance="first"}', values: 1 0x20}
+      - {series: 'up{job="headwater",instance="last"}', values: 1x9 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{severity="page"})
+        eval_time: 9m
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="HeadwaterAllDown"}', value: 1}
