@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/toml_section.h"
+#include "base/try.h"
 
 namespace headwater {
 namespace {
@@ -16,6 +17,7 @@ using toml_input::Mistake;
 using toml_input::Section;
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxKeyDots = 10'000;
 constexpr std::size_t kMaxReplicas = 8;
 constexpr std::size_t kMaxNameBytes = 63;
 constexpr std::size_t kMaxAddressBytes = 260;
@@ -104,13 +106,17 @@ MachineConfig ReadMachine(const Section& section, bool has_peers, std::set<std::
     }
     return address;
   };
-  MachineConfig machine{
-      .hub_address = read("hub_address", true),
-      .site_address = read("site_address", true),
-      .peer_address = read("peer_address", has_peers),
-      // Nothing in the run dials it, so every machine may use the same one on its own loopback.
-      .metrics_address =
-          section.Get<std::string>("metrics_address", R"("host:port")", IsAddress).value_or("")};
+  const auto unshared = [&](std::string_view key) {
+    return section.Get<std::string>(key, R"("host:port")", IsAddress);
+  };
+  MachineConfig machine{.hub_address = read("hub_address", true),
+                        .site_address = read("site_address", true),
+                        .peer_address = read("peer_address", has_peers),
+                        // Nothing in the run dials these, so every machine may use the same ones.
+                        .metrics_address = unshared("metrics_address").value_or(""),
+                        .hub_listen = unshared("hub_listen"),
+                        .site_listen = unshared("site_listen"),
+                        .peer_listen = unshared("peer_listen")};
   if (!hub_addresses.insert(machine.hub_address).second) {
     section.Refuse("hub_address", "unlike every other region's");
   }
@@ -132,13 +138,15 @@ std::vector<MachineConfig> ReadMachines(const Section& region, std::uint32_t str
                                          stripes, stripes + kMaxSpares));
     return {};
   }
-  for (const std::string_view key : {"hub_address", "site_address", "metrics_address"}) {
+  for (const std::string_view key :
+       {"hub_address", "site_address", "metrics_address", "hub_listen", "site_listen"}) {
     if (region.Find(key) != nullptr) region.Refuse(key, "moved into a [[region.machine]] table");
   }
   std::vector<MachineConfig> machines;
   for (const toml::node& table : *node->as_array()) {
     const Section section(*table.as_table(), "[[region.machine]]", mistake,
-                          {"hub_address", "site_address", "peer_address", "metrics_address"});
+                          {"hub_address", "site_address", "peer_address", "metrics_address",
+                           "hub_listen", "site_listen", "peer_listen"});
     machines.push_back(ReadMachine(section, count > 1, in_region, hub_addresses));
   }
   return machines;
@@ -147,8 +155,8 @@ std::vector<MachineConfig> ReadMachines(const Section& region, std::uint32_t str
 RegionConfig ReadRegion(const toml::table& table, std::uint32_t stripes, Mistake& mistake,
                         Taken& taken) {
   const Section section(table, "[[region]]", mistake,
-                        {"name", "hub_address", "site_address", "metrics_address", "machine",
-                         "replica", "removed", "budget_mbit_s"});
+                        {"name", "hub_address", "site_address", "metrics_address", "hub_listen",
+                         "site_listen", "machine", "replica", "removed", "budget_mbit_s"});
   const auto flag = [&](std::string_view key) {
     return section.Get<bool>(key, "true or false", [](bool) { return true; });
   };
@@ -190,6 +198,24 @@ void ReadRegions(const Section& top, Mistake& mistake, ClusterConfig& config) {
   }
 }
 
+// toml++ recurses once for each part of a dotted key, and limits only the nesting of values. A key
+// ends before a '=' or a ']' on its line, so this counts every such dot and some others.
+Status CheckDottedKeys(std::string_view text, const std::string& file) {
+  std::size_t dots = 0;
+  for (std::size_t number = 1; !text.empty(); ++number) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    const std::size_t end = line.find_last_of("=]");
+    if (end != std::string_view::npos) dots += std::ranges::count(line.substr(0, end), '.');
+    if (dots <= kMaxKeyDots) continue;
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{}:{}: the keys up to here have over {} dots, which no cluster file "
+                             "needs",
+                             file, number, kMaxKeyDots)};
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<MachineId> SearchOrder(std::uint32_t stripe, std::uint32_t stripes,
@@ -208,6 +234,7 @@ bool IsName(const std::string& text) {
 }
 
 Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::string& file) {
+  HW_TRY(CheckDottedKeys(text, file));
   Mistake mistake{.file = file};
   toml::table table;
   try {

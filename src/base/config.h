@@ -28,6 +28,12 @@ struct MachineConfig {
   std::string peer_address;     // The region's other machines dial it. A lone one may have none.
   std::string metrics_address;  // Empty for a free port on loopback.
 
+  // Where the machine itself listens, if that isn't the address that the others dial, as behind
+  // NAT.
+  std::optional<std::string> hub_listen;
+  std::optional<std::string> site_listen;
+  std::optional<std::string> peer_listen;
+
   bool operator==(const MachineConfig&) const = default;
 };
 

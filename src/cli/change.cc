@@ -2,6 +2,8 @@
 // that run on it follow.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/config_edit.h"
 #include "base/try.h"
 #include "cli/cluster_folder.h"
@@ -97,6 +99,14 @@ Status RunBudget(const Arguments& arguments) {
   HW_TRY(edit);
   const auto regions = edit->cluster().Select(arguments.region);
   HW_TRY(regions);
+  const auto has_it = [&](RegionId region) {
+    return edit->cluster().config.regions[region].budget_mbit_s == arguments.budget_mbit_s;
+  };
+  if (std::ranges::all_of(*regions, has_it)) {
+    return Error{ErrorCode::kRefused,
+                 "nothing changed, as the cluster file has that budget already; `headwater status` "
+                 "says whether the hubs have this file"};
+  }
   for (const RegionId region : *regions) {
     edit->Set(region, "budget_mbit_s", fmt::to_string(arguments.budget_mbit_s));
   }
@@ -129,7 +139,7 @@ Status RunAddRegion(const Arguments& arguments) {
 Status RunRemoveRegion(const Arguments& arguments) {
   auto edit = Edit::Begin(arguments.dir);
   HW_TRY(edit);
-  const auto region = edit->cluster().Find(arguments.region);
+  const auto region = edit->cluster().FindMember(arguments.region);
   HW_TRY(region);
   if (edit->cluster().config.regions[*region].replica) {
     return Error{
@@ -140,8 +150,10 @@ Status RunRemoveRegion(const Arguments& arguments) {
   }
   edit->Set(*region, "removed", "true");
   HW_TRY(edit->Save("all hubs' machines, those of " + arguments.region + " first"));
-  fmt::print("The hub of {} gets its last work into a version, and then ends by itself.\n",
-             arguments.region);
+  fmt::print(
+      "The hub of {} gets its last work into a version, tells its sites, and then ends by itself. "
+      "Each hub that has the file refuses the region's credentials.\n",
+      arguments.region);
   return {};
 }
 

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/try.h"
 
 namespace headwater {
@@ -19,10 +22,10 @@ Status WriteNew(const Path& path, const Result<std::string>& text, Readers reade
   return {};
 }
 
-Result<ClusterFolder> ClusterFolder::Load(const Path& dir) {
+Result<ClusterFolder> ClusterFolder::Load(const Path& dir, const Path& chosen_credential) {
   auto config = LoadClusterConfig(dir / kClusterFile);
   HW_TRY(config);
-  return ClusterFolder{dir, *std::move(config)};
+  return ClusterFolder{dir, *std::move(config), chosen_credential};
 }
 
 Result<RegionId> ClusterFolder::Find(const std::string& region) const {
@@ -36,11 +39,24 @@ Result<RegionId> ClusterFolder::Find(const std::string& region) const {
                            (dir / kClusterFile).string(), region, fmt::join(names, ", "))};
 }
 
+Result<RegionId> ClusterFolder::FindMember(const std::string& region) const {
+  auto found = Find(region);
+  if (!found.ok() || !config.regions[*found].removed) return found;
+  return Error{ErrorCode::kRefused,
+               fmt::format("region {:?} was removed from the run; to bring it back, use "
+                           "`headwater add-region` with a new name",
+                           region)};
+}
+
 Result<std::vector<RegionId>> ClusterFolder::Select(const std::string& region) const {
-  if (!region.empty()) HW_TRY(Find(region));
+  if (!region.empty()) {
+    const auto found = FindMember(region);
+    HW_TRY(found);
+    return std::vector{*found};
+  }
   std::vector<RegionId> selected;
   for (RegionId id = 0; id < config.regions.size(); ++id) {
-    if (region.empty() || config.regions[id].name == region) selected.push_back(id);
+    if (!config.regions[id].removed) selected.push_back(id);
   }
   return selected;
 }
@@ -52,15 +68,42 @@ Path ClusterFolder::credential(Role role, RegionId region) const {
 Path ClusterFolder::credential(const Identity& holder) const {
   const Path folder = authority().parent_path();
   if (holder.role == Role::kOperator) return folder / "operator.pem";
+  if (holder.role == Role::kReader) return folder / "readers" / (holder.name + ".pem");
   if (!holder.name.empty()) return folder / "sites" / holder.region / (holder.name + ".pem");
   return folder / fmt::format("{}-{}.pem", NameOf(holder.role), holder.region);
 }
 
 Path ClusterFolder::BestCredential(RegionId region) const {
-  for (const Role role : {Role::kOperator, Role::kHub}) {
-    if (Exists(credential(role, region))) return credential(role, region);
+  if (!chosen_credential.empty()) return chosen_credential;
+  // The operator's folder may have thousands of files.
+  Path best = credential(Role::kOperator, region);
+  if (Exists(best)) return best;
+  constexpr std::array kWeakestFirst{Role::kSite, Role::kReader, Role::kHub, Role::kOperator};
+  std::optional<std::pair<std::ptrdiff_t, bool>> strongest;
+  for (const Path& file : CredentialFiles()) {
+    const auto holder = ReadIdentity(file);
+    if (!holder.ok()) {
+      if (!strongest) best = file;  // So that its use says what is wrong with it.
+      continue;
+    }
+    const std::pair strength(std::ranges::find(kWeakestFirst, holder->role) - kWeakestFirst.begin(),
+                             holder->region == config.regions[region].name);
+    if (strongest >= strength) continue;
+    strongest = strength;
+    best = file;
   }
-  return credential(Role::kSite, region);
+  return best;
+}
+
+std::vector<Path> ClusterFolder::CredentialFiles() const {
+  using Walk = std::filesystem::recursive_directory_iterator;
+  std::vector<Path> files;
+  std::error_code error;
+  for (Walk at(authority().parent_path(), error); !error && at != Walk(); at.increment(error)) {
+    if (at->path().extension() == ".pem" && at->path() != authority()) files.push_back(at->path());
+  }
+  std::ranges::sort(files);
+  return files;
 }
 
 Path ClusterFolder::data(RegionId region, MachineId machine, const std::string& chosen) const {

@@ -16,18 +16,23 @@ inline constexpr std::string_view kClusterFile = "cluster.toml";
 inline constexpr std::string_view kFirstWeightsFile = "first-weights.safetensors";
 
 struct ClusterFolder {
-  static Result<ClusterFolder> Load(const Path& dir);
+  static Result<ClusterFolder> Load(const Path& dir, const Path& chosen_credential = {});
 
   // The error lists the regions that there are.
   [[nodiscard]] Result<RegionId> Find(const std::string& region) const;
-  // That region, or all of them if `region` is empty.
+  // The same, but a removed region is an error too.
+  [[nodiscard]] Result<RegionId> FindMember(const std::string& region) const;
+  // That region, or if `region` is empty, all that weren't removed.
   [[nodiscard]] Result<std::vector<RegionId>> Select(const std::string& region) const;
 
   [[nodiscard]] Path authority() const { return dir / "credentials" / "authority.pem"; }
   [[nodiscard]] Path credential(Role role, RegionId region) const;
   [[nodiscard]] Path credential(const Identity& holder) const;
-  // The strongest that this folder has for talking to that region's hub.
+  // For talking to that region's hub: the one that the user chose, or else the strongest anywhere
+  // under DIR/credentials, whatever its file is called.
   [[nodiscard]] Path BestCredential(RegionId region) const;
+  // All but the authority, in order.
+  [[nodiscard]] std::vector<Path> CredentialFiles() const;
   // `chosen`, unless it is empty.
   [[nodiscard]] Path data(RegionId region, MachineId machine, const std::string& chosen = "") const;
   // Lies outside the data folder, so that losing that disk doesn't make formatting look safe.
@@ -43,6 +48,7 @@ struct ClusterFolder {
 
   Path dir;
   ClusterConfig config;
+  Path chosen_credential;
 };
 
 // Writes a file, and says so.

@@ -30,12 +30,15 @@ void AddVerify(CommandLine& line);
 struct ReaderArguments {
   std::string dir;
   std::string region;
+  std::string credential;
   double timeout_s = 10;
 
   // Returns --region.
   Option AddTo(const Command& command) {
     command.AddFolder(dir);
     const Option only = command.Add("--region", &region, "Ask only this region's hub");
+    command.Add("--credentials", &credential, "The default is the strongest in DIR/credentials")
+        .ShowAs("FILE");
     command.AddTimeout(timeout_s);
     return only;
   }

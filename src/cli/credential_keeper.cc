@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLookGap = 1s;
+constexpr Duration kLookGap = 200ms;
 constexpr Duration kSwapGap = 20s;
 constexpr Duration kDialTimeout = 4s;
 constexpr Duration kWarningGap = 24h;
@@ -32,10 +32,11 @@ std::vector<std::string> AddressesFor(const ClusterConfig& config, const std::st
 
 }  // namespace
 
-CredentialKeeper::CredentialKeeper(TlsContext tls, const ClusterConfig& config,
+CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live,
                                    const Path& data_dir)
     : tls_(std::move(tls)),
-      others_(AddressesFor(config, tls_.identity().region)),
+      live_(std::move(live)),
+      others_(AddressesFor(*live_->get(), tls_.identity().region)),
       last_(tls_.health()) {
   if (const Status kept = KeepRevocationsIn(tls_, data_dir / kRevokedFile); !kept.ok()) {
     Warn(kept.error().message + "; run `headwater revoke DIR` to send the revocations again");
@@ -73,6 +74,8 @@ asio::awaitable<void> CredentialKeeper::Spread() {
 }
 
 void CredentialKeeper::Look() {
+  // Its own region's sites stay until the hub has left, so that they get their last verdicts.
+  RefuseRemovedRegions(*live_->get(), tls_, tls_.identity().region);
   if (const Status refreshed = tls_.Refresh(); !refreshed.ok()) {
     Warn("ignoring " + refreshed.error().message);
   }

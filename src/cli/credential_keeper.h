@@ -1,4 +1,4 @@
-// Keeps a serving machine's credential and revocations current.
+// Keeps a serving machine's credential, its revocations and the removed regions current.
 #pragma once
 
 #include <map>
@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/config.h"
+#include "hub/live_config.h"
 #include "net/channel.h"
 #include "store/file_system.h"
 
@@ -18,7 +18,7 @@ namespace headwater {
 class CredentialKeeper {
  public:
   // The revocations on disk are in force when this returns. It keeps its own copy in `data_dir`.
-  CredentialKeeper(TlsContext tls, const ClusterConfig& config, const Path& data_dir);
+  CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live, const Path& data_dir);
   ~CredentialKeeper();
 
  private:
@@ -29,6 +29,7 @@ class CredentialKeeper {
   void Warn(const std::string& text);
 
   TlsContext tls_;
+  std::shared_ptr<const LiveConfig> live_;
   std::vector<std::string> others_;
   CredentialHealth last_;
   std::map<std::string, Instant> warned_;

@@ -16,15 +16,17 @@ namespace {
 
 struct Arguments {
   std::string dir;
-  // These five name the holder of a credential.
+  // These six name the holder of a credential.
   std::string region;
   std::string site;
+  std::string reader;
   bool hub = false;
   bool shared = false;
   bool for_operator = false;
 
   double days = 0;
   bool older = false;
+  bool elsewhere = false;
   double timeout_s = 10;
   bool json = false;
 };
@@ -80,21 +82,26 @@ Status Issue(const ClusterFolder& cluster, const Authority& authority, Identity 
 }
 
 int HoldersNamed(const Arguments& arguments) {
-  return static_cast<int>(std::ranges::count(
-      std::array{!arguments.site.empty(), arguments.hub, arguments.shared, arguments.for_operator},
-      true));
+  return static_cast<int>(
+      std::ranges::count(std::array{!arguments.site.empty(), !arguments.reader.empty(),
+                                    arguments.hub, arguments.shared, arguments.for_operator},
+                         true));
 }
 
 Result<Identity> HolderOf(const ClusterFolder& cluster, const Arguments& arguments) {
-  if (HoldersNamed(arguments) != 1 || arguments.for_operator != arguments.region.empty()) {
+  const bool regional = !arguments.for_operator && arguments.reader.empty();
+  if (HoldersNamed(arguments) != 1 || regional == arguments.region.empty()) {
     return Error{ErrorCode::kInvalid,
-                 "name one holder: --region R with --site NAME, --hub or --shared; or --operator"};
+                 "name one holder: --region R with --site NAME, --hub or --shared; --reader NAME; "
+                 "or --operator"};
   }
   if (arguments.for_operator) return Identity{cluster.config.run, Role::kOperator};
-  HW_TRY(cluster.Find(arguments.region));
-  if (!arguments.site.empty() && !IsName(arguments.site)) {
-    return Error{ErrorCode::kInvalid, fmt::format("--site must be a name of {}", kNameRule)};
+  if (const std::string name = arguments.site + arguments.reader; !name.empty() && !IsName(name)) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("--{} must be a name of {}", regional ? "site" : "reader", kNameRule)};
   }
+  if (!regional) return Identity{cluster.config.run, Role::kReader, "", arguments.reader};
+  HW_TRY(cluster.Find(arguments.region));
   return Identity{cluster.config.run, arguments.hub ? Role::kHub : Role::kSite, arguments.region,
                   arguments.site};
 }
@@ -104,6 +111,14 @@ Status Revoke(const ClusterFolder& cluster, const Arguments& arguments) {
   HW_TRY(holder);
   const auto authority = Authority::Open(cluster);
   HW_TRY(authority);
+  if (!holder->name.empty() && !arguments.elsewhere && !Exists(cluster.credential(*holder))) {
+    return Error{ErrorCode::kNotFound,
+                 fmt::format("nothing was revoked, as this folder has no credential for {}. Check "
+                             "the spelling with `headwater credentials`. A site that uses its "
+                             "region's shared credential needs --shared. If the file was deleted, "
+                             "or issued in another folder, pass --elsewhere",
+                             holder->Holder())};
+  }
   const auto before =
       arguments.older ? IssuedAt(cluster, *holder) : NextMoment(cluster, *authority, *holder);
   HW_TRY(before);
@@ -112,10 +127,7 @@ Status Revoke(const ClusterFolder& cluster, const Arguments& arguments) {
   HW_TRY(authority->tls.AddRevocations(*line));
   fmt::print("revoked {} of {}\n", arguments.older ? "the older credentials" : "every credential",
              holder->Holder());
-  if (holder->name.empty() || arguments.older) return {};
-  if (!Exists(cluster.credential(*holder))) {
-    fmt::print("note: this folder has no credential for that name; check its spelling\n");
-  }
+  if (arguments.site.empty() || arguments.older) return {};
   const auto shared = TlsContext::Load(cluster.credential({.region = holder->region}));
   if (shared.ok() && authority->tls.Judge(shared->identity()).ok()) {
     fmt::print("note: the region's shared credential still admits any name; see --shared\n");
@@ -173,21 +185,10 @@ Status TellHubs(const ClusterFolder& cluster, Duration timeout) {
 
 std::string StateOf(const Identity& holder, const TlsContext& judge, const Path& file) {
   if (holder.issued_at < judge.VoidBefore(holder)) return "revoked";
+  if (!judge.JudgeMember(holder).ok()) return "region removed";
   if (holder.expires_at < WallNow()) return "expired";
   if (IsExposed(file)) return "readable by others";
   return holder.expires_at < WallNow() + kExpiryWarning ? "expires soon" : "valid";
-}
-
-std::vector<Path> CredentialFiles(const ClusterFolder& cluster) {
-  std::vector<Path> files;
-  for (const auto& entry :
-       std::filesystem::recursive_directory_iterator(cluster.authority().parent_path())) {
-    if (entry.path().extension() == ".pem" && entry.path() != cluster.authority()) {
-      files.push_back(entry.path());
-    }
-  }
-  std::ranges::sort(files);
-  return files;
 }
 
 }  // namespace
@@ -216,16 +217,23 @@ Status KeepRevocationsIn(const TlsContext& tls, const Path& file) {
   return Error{added.error().code, fmt::format("{}: {}", file.string(), added.error().message)};
 }
 
+void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
+                          std::string_view except) {
+  for (const RegionConfig& region : config.regions) {
+    if (region.removed && region.name != except) tls.RemoveRegion(region.name);
+  }
+}
+
 Status MakeMissingCredentials(const ClusterFolder& cluster) {
   std::vector<Identity> missing;
   for (const RegionConfig& region : cluster.config.regions) {
     for (const Role role : {Role::kHub, Role::kSite}) {
       const Identity holder{cluster.config.run, role, region.name};
-      if (!Exists(cluster.credential(holder))) missing.push_back(holder);
+      if (!region.removed && !Exists(cluster.credential(holder))) missing.push_back(holder);
     }
   }
   // A second authority's credentials would not work with those of the first.
-  if (missing.size() == 2 * cluster.config.regions.size() && !Exists(cluster.authority())) {
+  if (cluster.CredentialFiles().empty() && !Exists(cluster.authority())) {
     HW_TRY(WriteNew(cluster.authority(), MakeAuthority(cluster.config.run)));
   }
   const Identity the_operator{cluster.config.run, Role::kOperator};
@@ -246,6 +254,7 @@ Status RunIssue(const Arguments& arguments) {
   HW_TRY(cluster);
   auto holder = HolderOf(*cluster, arguments);
   HW_TRY(holder);
+  if (!arguments.region.empty()) HW_TRY(cluster->FindMember(arguments.region));
   if (arguments.days > 0) {
     holder->expires_at = WallNow() + std::chrono::ceil<WallTime::duration>(Days(arguments.days));
   }
@@ -272,12 +281,16 @@ Status RunRevoke(const Arguments& arguments) {
 Status RunCredentials(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
-  const std::vector<Path> files = CredentialFiles(*cluster);
-  if (files.empty()) return {};
+  const std::vector<Path> files = cluster->CredentialFiles();
+  if (files.empty()) {
+    return Error{ErrorCode::kNotFound, fmt::format("{} holds no credential",
+                                                   cluster->authority().parent_path().string())};
+  }
   const auto judge = TlsContext::Load(files.front());
   HW_TRY(judge);
   judge->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
   HW_TRY(judge->Refresh());
+  RefuseRemovedRegions(cluster->config, *judge);
   for (const Path& file : files) {
     const auto holder = ReadIdentity(file);
     HW_TRY(holder);
@@ -302,6 +315,7 @@ void AddHolderOptions(const Command& command, Arguments& arguments) {
   command.Add("--site", &arguments.site, "The site of this name");
   command.Add("--hub", &arguments.hub, "The region's hub");
   command.Add("--shared", &arguments.shared, "The one that any site of the region may use");
+  command.Add("--reader", &arguments.reader, "The evaluator of this name, who may only read");
   command.Add("--operator", &arguments.for_operator, "The operator's");
 }
 
@@ -319,6 +333,7 @@ void AddCredentials(CommandLine& line) {
                "my-run --region north --site oslo-1");
   AddHolderOptions(revoke, revoked);
   revoke.Add("--older", &revoked.older, "Spare the one in DIR, as after a renewal");
+  revoke.Add("--elsewhere", &revoked.elsewhere, "Also if DIR has no credential of that name");
   revoke.AddTimeout(revoked.timeout_s);
 
   auto [list, listed] = line.Add("credentials", RunCredentials,

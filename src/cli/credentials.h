@@ -11,6 +11,9 @@ Status MakeMissingCredentials(const ClusterFolder& cluster);
 // Makes `tls` keep all revocations in `file`, and takes those that are there already.
 Status KeepRevocationsIn(const TlsContext& tls, const Path& file);
 
+void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
+                          std::string_view except = "");
+
 // Whether anyone but its owner may read the file.
 bool IsExposed(const Path& file);
 

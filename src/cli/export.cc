@@ -1,6 +1,8 @@
 // `headwater export`.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/try.h"
 #include "cli/commands.h"
 #include "cli/lookout.h"
@@ -11,17 +13,87 @@ namespace {
 
 struct Arguments : ReaderArguments {
   std::string out;
+  bool allow_old = false;
 };
 
+constexpr Duration kRetry = std::chrono::milliseconds(100);
+constexpr const char* kOrOld =
+    "Check `headwater status`, or pass --allow-old for whichever version a hub has";
+
+// Repeats `attempt` while it gives kUnavailable, for about `timeout`.
+template <typename Attempt>
+auto Persist(Duration timeout, const Attempt& attempt) {
+  for (const Instant deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kRetry)) {
+    auto result = attempt();
+    if (result.ok() || result.error().code != ErrorCode::kUnavailable || Clock::now() >= deadline) {
+      return result;
+    }
+  }
+}
+
+// A version at least as new as any that was acknowledged before this call.
+Result<std::uint64_t> NewestAcknowledged(const ClusterFolder& cluster, const Arguments& arguments) {
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  const auto newest = Persist(timeout, [&]() -> Result<std::optional<std::uint64_t>> {
+    const auto found = FindServingHub(cluster, arguments.region, timeout);
+    // That search has had its own time.
+    if (!found.ok()) return Error{ErrorCode::kNotFound, found.error().message};
+    const auto address = AddressBook::Parse(found->address);
+    HW_TRY(address);
+    HubChannel hub(found->tls, *address, timeout);
+    auto answer = AskAcknowledged(hub, timeout);
+    if (answer.ok() || answer.error().code != ErrorCode::kUnavailable) return answer;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("can't tell which version is the newest: {}. {}",
+                             answer.error().message, kOrOld)};
+  });
+  HW_TRY(newest);
+  if (*newest) return **newest;
+  return Error{ErrorCode::kNotFound,
+               "the run has no version 0 yet; the first site to join gives it"};
+}
+
+struct Source {
+  RegionId region = 0;
+  std::uint64_t at_least = 0;
+};
+
+Result<Source> FindSource(const ClusterFolder& cluster, const Arguments& arguments) {
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  if (arguments.allow_old) {
+    const auto hub = FindServingHub(cluster, arguments.region, timeout);
+    HW_TRY(hub);
+    return Source{hub->region};
+  }
+  const auto regions = cluster.Select(arguments.region);
+  HW_TRY(regions);
+  const auto newest = NewestAcknowledged(cluster, arguments);
+  HW_TRY(newest);
+  Lookout lookout(cluster, *regions, timeout);
+  return Persist(timeout, [&]() -> Result<Source> {
+    if (const auto hub = lookout.FindHolding(*newest)) return Source{hub->region, *newest};
+    return lookout.Failure(
+        cluster,
+        fmt::format("version {} is acknowledged, but no hub that was asked holds it yet. {}",
+                    *newest, kOrOld));
+  });
+}
+
 Status RunExport(const Arguments& arguments) {
-  const auto cluster = ClusterFolder::Load(arguments.dir);
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
-  const auto hub = FindServingHub(*cluster, arguments.region, FromSeconds(arguments.timeout_s));
-  HW_TRY(hub);
-  const auto reader = cluster->Connect(hub->region, arguments.timeout_s);
+  const auto source = FindSource(*cluster, arguments);
+  HW_TRY(source);
+  const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);
   const auto model = (*reader)->ReadNewest();
   HW_TRY(model);
+  // Another of the hub's machines may have answered this time.
+  if (model->version.number < source->at_least) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the hub gave version {}, and {} is acknowledged; try again",
+                             model->version.number, source->at_least)};
+  }
   HW_TRY(WriteSafetensors(*model, cluster->config.run, arguments.out));
   fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
              arguments.out);
@@ -36,6 +108,8 @@ void AddExport(CommandLine& line) {
                "my-run model.safetensors");
   arguments.AddTo(command);
   command.Add("OUT", &arguments.out, "The file to write").Required();
+  command.Add("--allow-old", &arguments.allow_old,
+              "Take what a hub has, also if it is behind or cut off");
 }
 
 }  // namespace headwater

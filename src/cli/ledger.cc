@@ -205,7 +205,7 @@ Status PrintFromAny(const ClusterFolder& cluster, const Arguments& arguments, Pr
 }
 
 Status RunLedger(const Arguments& arguments) {
-  const auto cluster = ClusterFolder::Load(arguments.dir);
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
   const auto query = QueryOf(arguments);
   HW_TRY(query);

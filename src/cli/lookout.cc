@@ -39,7 +39,6 @@ Lookout::Lookout(const ClusterFolder& cluster, const std::vector<RegionId>& regi
     : timeout_(timeout) {
   std::map<Path, Result<TlsContext>> loaded;
   for (const RegionId region : regions) {
-    if (cluster.config.regions[region].removed && regions.size() > 1) continue;
     const Path credential = cluster.BestCredential(region);
     if (!loaded.contains(credential)) loaded.emplace(credential, TlsContext::Load(credential));
     const std::vector<MachineConfig>& machines = cluster.config.regions[region].machines;
@@ -111,12 +110,7 @@ void Lookout::FillGaps(proto::Picture& picture) {
 
 std::optional<Lookout::Hub> Lookout::FindServing() {
   Forget();
-  const auto having = [this](auto test) {
-    return [this, test] {
-      return First(
-          [&](const Line& line) { return line.picture && test(OwnSummary(*line.picture)); });
-    };
-  };
+  const auto having = [this](auto test) { return [this, test] { return FirstHub(test); }; };
   const auto serving = having([](const proto::HubSummary& hub) { return hub.recovered(); });
   const auto led =
       having([](const proto::HubSummary& hub) { return hub.recovered() && hub.has_leader(); });
@@ -127,6 +121,27 @@ std::optional<Lookout::Hub> Lookout::FindServing() {
   if (const Line* line = led() != nullptr ? led() : serving())
     return Hub{line->region, line->address, *line->tls};
   return std::nullopt;
+}
+
+std::optional<Lookout::Hub> Lookout::FindHolding(std::uint64_t version) {
+  Forget();
+  const auto holding = [this, version] {
+    return FirstHub([version](const proto::HubSummary& hub) {
+      return hub.has_applied() && hub.applied().number() >= version;
+    });
+  };
+  Probe([](RegionId) { return true; }, holding, kSurveyTime);
+  if (const Line* line = holding()) return Hub{line->region, line->address, *line->tls};
+  return std::nullopt;
+}
+
+Error Lookout::Failure(const ClusterFolder& cluster, std::string what) const {
+  for (RegionId id = 0; id < cluster.config.regions.size(); ++id) {
+    if (const std::string trouble = Trouble(id); !trouble.empty()) {
+      what += fmt::format("\n  {}: {}", cluster.config.regions[id].name, Printable(trouble));
+    }
+  }
+  return {ErrorCode::kUnavailable, std::move(what)};
 }
 
 std::string Lookout::Trouble(RegionId region) const {
@@ -234,6 +249,10 @@ Lookout::Line* Lookout::First(const Test& test) {
   return found == lines_.end() ? nullptr : &*found;
 }
 
+Lookout::Line* Lookout::FirstHub(const std::function<bool(const proto::HubSummary&)>& test) {
+  return First([&](const Line& line) { return line.picture && test(OwnSummary(*line.picture)); });
+}
+
 Lookout::Line* Lookout::Answered(RegionId region) {
   const auto answered = [region](const Line& line) {
     return line.region == region && line.picture;
@@ -249,14 +268,19 @@ Result<Lookout::Hub> FindServingHub(const ClusterFolder& cluster, const std::str
   HW_TRY(regions);
   Lookout lookout(cluster, *regions, timeout);
   if (std::optional<Lookout::Hub> hub = lookout.FindServing()) return *std::move(hub);
-  Error error{ErrorCode::kUnavailable, "no hub can answer; check `headwater status`"};
-  for (const RegionId id : *regions) {
-    if (const std::string trouble = lookout.Trouble(id); !trouble.empty()) {
-      error.message +=
-          fmt::format("\n  {}: {}", cluster.config.regions[id].name, Printable(trouble));
-    }
-  }
-  return error;
+  return lookout.Failure(cluster, "no hub can answer; check `headwater status`");
+}
+
+Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout) {
+  // Long enough for an election, and short enough to try another hub after one that was cut off.
+  constexpr Duration kPatience = 4s;
+  proto::Question question;
+  // The hub must give up before this side does.
+  question.set_acknowledged_within_ms(std::min(kPatience, timeout * 9 / 10) / 1ms);
+  const auto answer = hub.Ask(question, proto::Answer::kAcknowledged);
+  HW_TRY(answer);
+  if (!answer->acknowledged().has_version()) return std::optional<std::uint64_t>();
+  return std::optional(answer->acknowledged().version());
 }
 
 }  // namespace headwater

@@ -9,6 +9,7 @@
 #include "cli/cluster_folder.h"
 #include "net/channel.h"
 #include "proto/reader.pb.h"
+#include "reader/hub_channel.h"
 
 namespace headwater {
 
@@ -29,6 +30,10 @@ class Lookout {
   std::optional<proto::Picture> Look(proto::Look::Sites sites);
   // A hub that has recovered, and if possible one that hears a leader.
   std::optional<Hub> FindServing();
+  // A hub whose model has reached that version. It waits for about a second.
+  std::optional<Hub> FindHolding(std::uint64_t version);
+  // Why no hub was found.
+  [[nodiscard]] Error Failure(const ClusterFolder& cluster, std::string what) const;
 
   // Why dialing this region has given nothing so far. Empty if it wasn't tried.
   [[nodiscard]] std::string Trouble(RegionId region) const;
@@ -59,6 +64,7 @@ class Lookout {
   void Probe(const std::function<bool(RegionId)>& wanted, const std::function<bool()>& done,
              Duration most);
   Line* First(const Test& test);
+  Line* FirstHub(const std::function<bool(const proto::HubSummary&)>& test);
   Line* Answered(RegionId region);
   Line* Survey();
   void FillGaps(proto::Picture& picture);
@@ -73,5 +79,8 @@ class Lookout {
 // In that region, or if `region` is empty, in any.
 Result<Lookout::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
                                     Duration timeout);
+
+// As HubView::Acknowledged. `timeout` is the channel's.
+Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout);
 
 }  // namespace headwater

@@ -12,9 +12,13 @@
 #include "cli/cluster_folder.h"
 #include "cli/commands.h"
 #include "cli/credential_keeper.h"
+#include "cli/farewell.h"
 #include "cli/safetensors.h"
 #include "cli/signals.h"
+#include "cli/sizing.h"
+#include "hub/background_log.h"
 #include "hub/hub.h"
+#include "hub/machine_memory.h"
 #include "store/store.h"
 
 namespace headwater {
@@ -88,17 +92,37 @@ Result<GivenWeights> FindFirstWeights(const ClusterFolder& cluster) {
                       }};
 }
 
+Status FitsInMemory(const ClusterConfig& config, std::uint64_t values) {
+  const auto sizing = SizeJob(config, {.values = static_cast<double>(values), .sites = 1});
+  const auto limit = static_cast<double>(MemoryLimitBytes());
+  if (!sizing.ok() || sizing->memory_bytes <= limit) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("a model of {} values needs {:.3g} GB of memory on each machine of a "
+                           "hub, and this one may use {:.3g} GB; `headwater plan` says how many "
+                           "stripes it takes",
+                           values, sizing->memory_bytes / 1e9, limit / 1e9)};
+}
+
+// Any thread may run out of memory, and none can go on without it. An end at any moment is safe.
+[[noreturn]] void OnUncaught() {
+  try {
+    if (const std::exception_ptr thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const std::bad_alloc&) {
+    spdlog::error("out of memory; `headwater plan` says how much a hub needs for its model");
+    BackgroundLog::Flush();
+    std::_Exit(1);
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+  BackgroundLog::Flush();
+  std::abort();
+}
+
 Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
   const auto self = cluster->Find(arguments.region);
   HW_TRY(self);
-  if (cluster->config.regions[*self].removed) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("region {:?} was removed from the run; to bring it back, use "
-                             "`headwater add-region` with a new name",
-                             arguments.region)};
-  }
   const auto machine = FindMachine(*cluster, *self, arguments);
   HW_TRY(machine);
   const auto tls = LoadHubCredential(*cluster, *self);
@@ -117,7 +141,8 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .tls = *tls,
       .data_dir = data,
       .runtime_dir = *runtime,
-      .first_weights = *first_weights};
+      .first_weights = *first_weights,
+      .fits = std::bind_front(FitsInMemory, cluster->config)};
 }
 
 // Each site's rank and each reader takes a descriptor, and the usual soft limit is 1,024.
@@ -170,6 +195,10 @@ Status RunServe(const MachineArguments& arguments) {
   const Signals stop{SIGTERM, SIGINT};
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  // It asks a daemon to read its files again, which a hub does by itself.
+  std::signal(SIGHUP, SIG_IGN);
+  const BackgroundLog log;
+  std::set_terminate(OnUncaught);
   AllowManyConnections();
   auto options = OptionsFor(arguments);
   HW_TRY(options);
@@ -177,7 +206,15 @@ Status RunServe(const MachineArguments& arguments) {
       fmt::format("%Y-%m-%d %T.%e {}{} %^%l%$: %v", arguments.region,
                   options->machines().size() == 1 ? "" : fmt::format("/{}", options->machine)));
 
-  const CredentialKeeper keeper(options->tls, options->config, options->data_dir);
+  const auto farewell = [&stop, tls = options->tls, address = options->site_listen()] {
+    BidFarewell(tls, address, stop);
+  };
+  if (options->config.regions[options->self].removed) {
+    farewell();
+    return ClusterFolder{arguments.dir, options->config}.FindMember(arguments.region).error();
+  }
+
+  const CredentialKeeper keeper(options->tls, options->live, options->data_dir);
   std::once_flag once;
   Status outcome;
   options->on_fatal = [&](const Error& error) {
@@ -195,6 +232,10 @@ Status RunServe(const MachineArguments& arguments) {
     spdlog::info("stopping");
     Leave(**hub, stop, arguments.stop_s);
     ::alarm(kStopLimitS);
+  }
+  if (removed()) {
+    ::alarm(0);
+    farewell();
   }
   return outcome;
 }

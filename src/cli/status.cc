@@ -68,7 +68,7 @@ std::string Silence(const ClusterFolder& cluster, const std::vector<RegionId>& r
 }
 
 Status RunStatus(const Arguments& arguments) {
-  const auto cluster = ClusterFolder::Load(arguments.dir);
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
   const auto regions = cluster->Select(arguments.region);
   HW_TRY(regions);

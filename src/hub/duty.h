@@ -39,6 +39,8 @@ class Duty {
   virtual std::optional<std::string> Poll() = 0;
   // For any thread. It waits for neither the disk nor the network.
   virtual HubStatus status() = 0;
+  // As in MeshReport.
+  virtual bool isolated() = 0;
   // Sends a message of the monitor to the same stripe of another hub. For any thread.
   virtual void Tell(RegionId to, std::string message) = 0;
   // For any thread. Makes the hub finish its work, so that Poll then gives a cause.

@@ -7,9 +7,11 @@
 #include <thread>
 
 #include "base/try.h"
+#include "hub/background_log.h"
 #include "hub/lobby.h"
 #include "hub/running_head.h"
 #include "hub/running_worker.h"
+#include "net/descriptors.h"
 #include "store/machine_disk.h"
 #include "store/watched_files.h"
 
@@ -22,6 +24,26 @@ constexpr Duration kPoll = 20ms;
 constexpr Duration kRetryAfter = 1s;
 // In the runtime folder, from a process that gave its stripe up to the next one.
 constexpr std::string_view kGaveUpFile = "gave-up";
+
+// A hub can't store a step, and so can't vote for it, without every stripe. If all are cut off, the
+// region is, and agreement says so.
+void NoteCutOffStripes(HubStatus& status) {
+  std::vector<std::string> cut_off;
+  bool any_linked = false;
+  for (MachineId id = 0; id < status.machines.size(); ++id) {
+    const MachineStatus& machine = status.machines[id];
+    if (!machine.stripe) continue;
+    if (machine.cut_off)
+      cut_off.push_back(fmt::format("machine {}, with stripe {},", id, *machine.stripe));
+    any_linked = any_linked || !machine.cut_off;
+  }
+  if (cut_off.empty() || !any_linked || status.stalled) return;
+  status.voting = false;
+  status.waiting_for = fmt::format(
+      "{} has no link to any other region, though the hub's other machines have; check routes and "
+      "firewalls for that stripe's hub_address, here and there",
+      fmt::join(cut_off, " like "));
+}
 
 // Follows the machine's placement. While it holds a stripe, it starts that stripe's duty, and
 // starts it anew each time that it ends.
@@ -60,6 +82,9 @@ class Machine final : public Hub {
     HubStatus status = duty_ != nullptr ? duty_->status() : MachineStatusOf(options_, *peers_);
     if (duty_ == nullptr && waiting_for_ != kSpare) status.waiting_for = waiting_for_;
     status.credentials = credentials;
+    NoteCutOffStripes(status);
+    status.host_troubles = {DescriptorShortage(), BackgroundLog::Trouble()};
+    std::erase(status.host_troubles, "");
     return status;
   }
 
@@ -165,7 +190,11 @@ class Machine final : public Hub {
     ::malloc_trim(0);
     Show(duty->get());
     std::optional<std::string> ended;
-    while (!ended && Pause(station)) ended = (*duty)->Poll();
+    while (!ended && Pause(station)) {
+      peers_->OnWan((*duty)->isolated());
+      ended = (*duty)->Poll();
+    }
+    peers_->OnWan(false);
     Show(nullptr);
     if (ended) spdlog::warn("the hub stops here, as {}", *ended);
     return {};

@@ -29,11 +29,16 @@ struct HubOptions {
   std::filesystem::path data_dir;
   std::filesystem::path runtime_dir;  // In memory, so that a reboot empties it.
   GivenWeights first_weights;
+  // Fails if this machine is too small to begin a run with a model of so many values.
+  std::function<Status(std::uint64_t values)> fits;
   // Called if the process can't go on, as when its disk or a port can't be opened.
   std::function<void(const Error&)> on_fatal;
 
   [[nodiscard]] const std::vector<MachineConfig>& machines() const {
     return config.regions[self].machines;
+  }
+  [[nodiscard]] std::string site_listen() const {
+    return machines()[machine].site_listen.value_or(machines()[machine].site_address);
   }
   [[nodiscard]] bool has_spares() const { return machines().size() > config.stripes; }
 };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/layout.h"
+#include "base/time.h"
 #include "headwater/result.h"
 #include "proto/manifest.pb.h"
 #include "proto/status.pb.h"
@@ -16,6 +17,7 @@ namespace headwater {
 struct Rest {
   bool reached = false;  // Every update that it took is judged, and it holds `version`.
   std::optional<std::uint64_t> version;
+  bool was_drained = false;  // Before this call.
 };
 
 inline Error CannotAnswerYet(const std::string& cause) {
@@ -30,6 +32,9 @@ class HubView {
 
   virtual proto::Picture Look(const proto::Look& look) = 0;
   virtual Result<Version> Newest() = 0;
+  // The ledger's newest version, once a majority has confirmed that none newer was acknowledged
+  // before this call. The hub may not hold its values yet.
+  virtual Result<std::optional<std::uint64_t>> Acknowledged(Duration patience) = 0;
   virtual Result<std::vector<std::string>> Manifests(std::uint64_t first_index,
                                                      std::uint32_t most) = 0;
   virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query) = 0;

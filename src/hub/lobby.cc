@@ -18,8 +18,8 @@ Lobby::Lobby(const Station& station)
 Result<std::unique_ptr<Lobby>> Lobby::Open(const Station& station) {
   std::unique_ptr<Lobby> lobby(new Lobby(station));
   Lobby& own = *lobby;
-  auto listener =
-      Listener::Open(own.io_, station.options.tls, station.site_address(), [&own](auto channel) {
+  auto listener = Listener::Open(
+      own.io_, station.options.tls, station.options.site_listen(), [&own](auto channel) {
         asio::co_spawn(channel->executor(), own.Admit(channel), asio::detached);
       });
   HW_TRY(listener);

@@ -29,6 +29,9 @@ class Lobby final : private HubView, private StripeView {
   Result<proto::LedgerFindings> Find(const proto::LedgerQuery& /*query*/) override {
     return NotReady();
   }
+  Result<std::optional<std::uint64_t>> Acknowledged(Duration /*patience*/) override {
+    return NotReady();
+  }
   Error NotReady() { return CannotAnswerYet(monitor_.status().waiting_for); }
   Result<Rest> Drain(bool /*drained*/) override { return NotReady(); }
   [[nodiscard]] StripeId stripe() const override { return stripe_; }

@@ -36,6 +36,8 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
 Frame FrameOf(const Stance& stance) {
   Frame frame;
   frame.mutable_stance()->set_willing(stance.willing);
+  frame.mutable_stance()->set_cut_off(stance.cut_off);
+  if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
   if (stance.claim) {
     frame.mutable_stance()->mutable_claim()->set_stripe(stance.claim->stripe);
     frame.mutable_stance()->mutable_claim()->set_term(stance.claim->term);
@@ -44,7 +46,8 @@ Frame FrameOf(const Stance& stance) {
 }
 
 Stance StanceIn(const Frame::Stance& told) {
-  Stance stance{.willing = told.willing()};
+  Stance stance{.willing = told.willing(), .cut_off = told.cut_off()};
+  if (told.has_scouted()) stance.scouted = told.scouted();
   if (told.has_claim()) stance.claim = Claim{told.claim().stripe(), told.claim().term()};
   return stance;
 }
@@ -58,6 +61,11 @@ Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext t
       self_(self),
       tls_(std::move(tls)),
       silence_(std::min(config_.takeover, kLongestSilence)),
+      scout_(io_, config_, region, self, tls_,
+             [this](StripeId stripe, bool reached) {
+               const std::scoped_lock lock(mutex_);
+               placement_.OnScouted(stripe, reached);
+             }),
       placement_({self, static_cast<std::uint32_t>(listed().size()), config_.stripes,
                   config_.takeover, stands_back},
                  claim, Clock::now()) {}
@@ -68,8 +76,9 @@ Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config, RegionI
   std::unique_ptr<Peers> peers(new Peers(config, region, self, tls, claim, stands_back));
   if (peers->listed().size() == 1) return peers;
   Peers& own = *peers;
-  auto listener =
-      Listener::Open(own.io_, tls, own.listed()[self].peer_address, [&own](auto channel) {
+  const MachineConfig& machine = own.listed()[self];
+  auto listener = Listener::Open(
+      own.io_, tls, machine.peer_listen.value_or(machine.peer_address), [&own](auto channel) {
         const std::scoped_lock lock(own.mutex_);
         if (own.strangers_.size() >= kMaxStrangers) {
           own.strangers_.front()->End(Dropped());
@@ -94,7 +103,13 @@ void Peers::Tick() {
   for (MachineId machine = 0; machine < listed().size(); ++machine) {
     if (machine != self_) Follow(machine, followed_[machine]);
   }
+  const bool was_cut_off = placement_.stance().cut_off;
   placement_.Advance(Clock::now());
+  if (was_cut_off && !placement_.stance().claim) {
+    spdlog::error(
+        "this machine reaches no other region and a spare does, so it gives up its stripe");
+  }
+  if (const std::optional<StripeId> stripe = placement_.StripeToScout()) scout_.Search(*stripe);
   strangers_.remove_if([this](const std::shared_ptr<PeerLink>& link) {
     const std::optional<Frame> first = link->Next();
     if (first) Greet(link, first->hello());
@@ -269,6 +284,11 @@ bool Peers::HearsWillingSpare() const {
   return placement_.HearsWillingSpare();
 }
 
+void Peers::OnWan(bool isolated) {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnWan(isolated);
+}
+
 std::optional<MachineId> Peers::HolderOf(StripeId stripe) const {
   const std::scoped_lock lock(mutex_);
   return placement_.HolderOf(stripe);
@@ -280,6 +300,7 @@ std::vector<MachineStatus> Peers::machines() const {
   for (MachineId machine = 0; machine < machines.size(); ++machine) {
     const std::optional<Stance> stance = placement_.StanceOf(machine);
     machines[machine].up = stance.has_value();
+    machines[machine].cut_off = stance && stance->cut_off;
     if (stance && stance->claim) machines[machine].stripe = stance->claim->stripe;
   }
   return machines;

@@ -10,6 +10,7 @@
 
 #include "hub/peer_link.h"
 #include "hub/placement.h"
+#include "hub/scout.h"
 #include "monitor/hub_status.h"
 
 namespace headwater {
@@ -38,6 +39,8 @@ class Peers {
   // Takes the state of its disk, as Placement::OnDisk does.
   [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since);
   [[nodiscard]] bool HearsWillingSpare() const;
+  // As Placement::OnWan.
+  void OnWan(bool isolated);
 
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] std::vector<MachineStatus> machines() const;
@@ -91,6 +94,7 @@ class Peers {
 
   asio::io_context io_{1};
   asio::steady_timer ticker_{io_};
+  Scout scout_;
   std::unique_ptr<Listener> listener_;
   std::thread thread_;
 

@@ -25,6 +25,7 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
   others_.at(from) = {.stance = stance, .heard_at = awake_, .tried = true};
   if (!stance.claim) return;
   vacant_since_.at(stance.claim->stripe) = awake_;
+  if (stance.claim->stripe == scouted_ && !stance.cut_off) scouted_.reset();
   if (stance.claim->stripe == 0) {
     // Silence from a head that this machine can hear means something again.
     backoff_ = rules_.takeover;
@@ -47,11 +48,36 @@ void Placement::OnDisk(std::optional<Instant> trouble_since) {
   if (std::exchange(trouble_, trouble_since) != trouble_since) troubled_at_ = awake_;
 }
 
+void Placement::OnWan(bool isolated) {
+  isolated_at_ = isolated ? std::optional(isolated_at_.value_or(awake_)) : std::nullopt;
+}
+
+void Placement::OnScouted(StripeId stripe, bool reached) {
+  if (StripeToScout() == stripe) scouted_ = reached ? std::optional(stripe) : std::nullopt;
+}
+
+// Having no link may be the other regions' fault, and if they all gave way, every copy of the
+// stripe would be fenced. So it takes a spare that has reached them all the while that this machine
+// didn't.
+void Placement::GiveWayIfCutOff() {
+  const Stance own = stance();
+  bool rivalled = false;
+  for (MachineId machine = 0; machine < rules_.machines && own.claim && own.cut_off; ++machine) {
+    const Stance other = StanceOf(machine).value_or(Stance());
+    rivalled = rivalled || (other.willing && other.scouted == own.claim->stripe);
+  }
+  if (!rivalled) unrivalled_at_ = awake_;
+  if (awake_ - unrivalled_at_ < rules_.takeover) return;
+  Become(std::nullopt);
+  rests_until_ = awake_ + kDiskPatience * rules_.takeover;
+}
+
 void Placement::Advance(Instant now) {
   awake_ += std::min(now - std::exchange(advanced_at_, now), kLongestStep);
   settled_ = settled_ || awake_ >= kListenFirst || std::ranges::all_of(others_, &Other::tried);
   if (superseded_at_ && HearsAll()) superseded_at_.reset();
   if (superseded_at_ && awake_ - *superseded_at_ >= kListenFirst) Yield();
+  GiveWayIfCutOff();
   if (claim_) vacant_since_[claim_->stripe] = awake_;
   // A machine that is cut off would see every stripe as vacant, also just after it returns.
   if (!HearsEnoughStripes()) std::ranges::fill(vacant_since_, awake_);
@@ -83,7 +109,18 @@ void Placement::Yield() {
 
 Stance Placement::stance() const {
   if (StandsBack()) return {};
-  return {.claim = claim_, .willing = !claim_ && awake_ >= unwilling_until_};
+  return {.claim = claim_,
+          .willing = !claim_ && awake_ >= std::max(unwilling_until_, rests_until_),
+          .cut_off = claim_ && isolated_at_ && awake_ - *isolated_at_ >= rules_.takeover / 2,
+          .scouted = scouted_};
+}
+
+std::optional<StripeId> Placement::StripeToScout() const {
+  for (MachineId machine = 0; machine < rules_.machines && stance().willing; ++machine) {
+    const Stance other = StanceOf(machine).value_or(Stance());
+    if (other.claim && other.cut_off) return other.claim->stripe;
+  }
+  return std::nullopt;
 }
 
 std::optional<Stance> Placement::StanceOf(MachineId machine) const {
@@ -108,6 +145,8 @@ std::optional<MachineId> Placement::HolderOf(StripeId stripe) const {
 void Placement::Become(std::optional<Claim> claim) {
   claim_ = claim;
   superseded_at_.reset();
+  isolated_at_.reset();
+  scouted_.reset();
   ++tenure_;
 }
 
@@ -142,9 +181,12 @@ bool Placement::StandsBack() const {
   return rules_.stands_back && awake_ < kDiskPatience * rules_.takeover;
 }
 
+// One that is known to reach the other regions goes before the rest.
 bool Placement::IsFirstSpare() const {
-  for (MachineId machine = 0; machine < rules_.self; ++machine) {
-    if (StanceOf(machine).value_or(Stance()).willing) return false;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    const Stance other = StanceOf(machine).value_or(Stance());
+    if (other.willing && std::pair(!other.scouted, machine) < std::pair(!scouted_, rules_.self))
+      return false;
   }
   return true;
 }

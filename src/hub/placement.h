@@ -15,6 +15,8 @@ namespace headwater {
 struct Stance {
   std::optional<Claim> claim;  // Empty at a spare.
   bool willing = false;        // A spare that would take a stripe.
+  bool cut_off = false;        // A holder that has had no link to any other region for a while.
+  std::optional<StripeId> scouted;  // A spare reaches this stripe in enough other regions.
 
   friend bool operator==(const Stance&, const Stance&) = default;
 };
@@ -52,6 +54,10 @@ class Placement {
   void OnRefused(MachineId by);
   // When the trouble began that its disk has now, if it has any.
   void OnDisk(std::optional<Instant> trouble_since);
+  // Whether its stripe is at work, and has no link to any other region.
+  void OnWan(bool isolated);
+  // Whether this spare reached the stripe that StripeToScout named.
+  void OnScouted(StripeId stripe, bool reached);
   void Advance(Instant now);
 
   // The hub is whole under this incarnation of the ledger, with this machine in it.
@@ -66,6 +72,8 @@ class Placement {
   // Whether a spare would take its stripe, and whether its disk makes it time to let one.
   [[nodiscard]] bool HearsWillingSpare() const;
   [[nodiscard]] bool ShouldGiveUp() const;
+  // At a spare: a stripe whose holder is cut off.
+  [[nodiscard]] std::optional<StripeId> StripeToScout() const;
   // Changes whenever this machine takes or loses a stripe.
   [[nodiscard]] std::uint64_t tenure() const { return tenure_; }
   // Empty unless the machine is heard now.
@@ -81,6 +89,7 @@ class Placement {
   };
 
   void Yield();
+  void GiveWayIfCutOff();
   void Become(std::optional<Claim> claim);
   [[nodiscard]] bool HearsAll() const;
   [[nodiscard]] bool HearsEnoughStripes() const;
@@ -101,6 +110,10 @@ class Placement {
   Duration unwilling_until_{};
   std::optional<Instant> trouble_;  // Only tells one from the next.
   Duration troubled_at_{};
+  std::optional<Duration> isolated_at_;
+  Duration unrivalled_at_{};  // When no spare was last known to do better on the WAN.
+  Duration rests_until_{};    // After it gave way for that.
+  std::optional<StripeId> scouted_;
 };
 
 }  // namespace headwater

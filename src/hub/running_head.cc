@@ -96,6 +96,8 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     return status;
   }
 
+  bool isolated() override { return host_.mesh().report().isolated; }
+
   void Tell(RegionId to, std::string message) override {
     host_.mesh().Send(to, std::move(message));
   }
@@ -109,7 +111,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
   Status OpenSites() {
     const HubOptions& options = station_.options;
     SiteService::Options sites{
-        .listen_address = station_.site_address(),
+        .listen_address = options.site_listen(),
         .stripe_addresses = {station_.site_address()},
         .send = [this](StripeId to, std::string text) { LinkTo(to).SendRegional(std::move(text)); },
         .wake = [this] { host_.Wake(); },
@@ -201,6 +203,27 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     });
   }
 
+  Result<std::optional<std::uint64_t>> Acknowledged(Duration patience) override {
+    const auto ticket = host_.Ask([this]() -> Result<std::uint64_t> {
+      if (!head_->agreement().recovered()) return NotReady();
+      return head_->ConfirmLedger();
+    });
+    HW_TRY(ticket);
+    for (const Instant deadline = Clock::now() + patience; Clock::now() < deadline;) {
+      std::this_thread::sleep_for(StripeHost::kTick);
+      const auto tip = host_.Ask(
+          [this, ticket = *ticket]() -> Result<std::pair<bool, std::optional<std::uint64_t>>> {
+            return std::pair(head_->agreement().Confirmed(ticket),
+                             head_->agreement().ledger().version());
+          });
+      HW_TRY(tip);
+      if (tip->first) return tip->second;
+    }
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("no majority of the replicas confirmed the ledger of {} in time",
+                             station_.options.config.regions[station_.options.self].name)};
+  }
+
   Result<std::vector<std::string>> Manifests(std::uint64_t first_index,
                                              std::uint32_t most) override {
     return host_.Ask([this, first_index, most]() -> Result<std::vector<std::string>> {
@@ -233,12 +256,13 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
 
   Result<Rest> Drain(bool drained) override {
     return host_.Ask([this, drained]() -> Result<Rest> {
+      const bool was_drained = head_->intake() == Intake::kLeavingSites;
       head_->Drain(drained);
       const std::optional<Version>& applied = head_->applied();
       const std::optional<std::uint64_t> chosen = head_->agreement().ledger().version();
       const bool level =
           whole() && (applied ? std::optional(applied->number) : std::nullopt) == chosen;
-      return Rest{level && head_->at_rest(), chosen};
+      return Rest{level && head_->at_rest(), chosen, was_drained};
     });
   }
 

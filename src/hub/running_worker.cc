@@ -59,6 +59,8 @@ class RunningWorker final : public Duty, private StripeHost::Core {
     return status;
   }
 
+  bool isolated() override { return host_.mesh().report().isolated; }
+
   void Tell(RegionId to, std::string message) override {
     host_.mesh().Send(to, std::move(message));
   }
@@ -75,7 +77,7 @@ class RunningWorker final : public Duty, private StripeHost::Core {
     auto started = StripeService::Start(
         options.config, options.self, options.tls,
         {.stripe = station_.stripe,
-         .listen_address = station_.site_address(),
+         .listen_address = options.site_listen(),
          .send = [this](std::string text) { link_->SendRegional(std::move(text)); },
          .wake = [this] { host_.Wake(); },
          .on_reader = host_.reader_handler()});

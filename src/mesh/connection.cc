@@ -42,9 +42,16 @@ Connection::Connection(std::shared_ptr<Channel> channel, bool control, Handlers 
 
 void Connection::Send(wire::Frame frame, Blob owner, ByteView body) {
   HW_CHECK(!full());
+  sent_at_ = Clock::now();
   pending_.push_back({std::move(frame), std::move(owner), body});
   if (std::exchange(writing_, true)) return;
   Spawn(channel_->executor(), WriteAll(shared_from_this()));
+}
+
+bool Connection::KeepAlive(Instant quiet_since) {
+  if (writing_ || sent_at_ > quiet_since) return false;
+  Send({});
+  return true;
 }
 
 asio::awaitable<void> Connection::ReadAll(std::shared_ptr<Connection> /*self*/) {
@@ -53,7 +60,8 @@ asio::awaitable<void> Connection::ReadAll(std::shared_ptr<Connection> /*self*/) 
     Bytes body;
     const Status status = co_await channel_->Read(frame, body);
     if (!status.ok()) Fail(status.error());
-    if (!closed_) handlers_.on_frame(*this, frame, std::move(body));
+    const bool keeps_alive = body.empty() && frame.ByteSizeLong() == 0;
+    if (!closed_ && !keeps_alive) handlers_.on_frame(*this, frame, std::move(body));
   }
 }
 

@@ -28,6 +28,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Requires !full(). `owner` keeps `body` alive.
   void Send(wire::Frame frame, Blob owner = nullptr, ByteView body = {});
+  // Sends an empty frame, which no handler sees, if it has been given none since `quiet_since`.
+  // Returns whether it did.
+  bool KeepAlive(Instant quiet_since);
   void Close();
   WireUse TakeWireUse() { return meter_.Take(channel_->socket().native_handle()); }
 
@@ -53,6 +56,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Handlers handlers_;
   WireMeter meter_;
   std::deque<Pending> pending_;
+  Instant sent_at_ = Clock::now();
   bool writing_ = false;
   bool closed_ = false;
 };

@@ -136,7 +136,8 @@ Result<std::unique_ptr<Mesh>> Mesh::Start(const ClusterConfig& config, RegionId 
     return Error{ErrorCode::kInvalid, "region '" + any.name + "' needs a budget_mbit_s above 0"};
   }
   auto mesh = std::make_unique<SocketMesh>(config, self, place, tls, std::move(receivers));
-  const Status status = mesh->Run(tls, region.machines[place.machine].hub_address);
+  const MachineConfig& machine = region.machines[place.machine];
+  const Status status = mesh->Run(tls, machine.hub_listen.value_or(machine.hub_address));
   if (!status.ok()) return status.error();
   return std::unique_ptr<Mesh>(std::move(mesh));
 }

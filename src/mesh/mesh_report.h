@@ -27,6 +27,7 @@ struct MeshReport {
   std::uint64_t parcel_bytes_out = 0;
   std::vector<RegionId> unreachable;  // The peers with no direct path.
   std::vector<RegionId> relayed;      // Those of them that another hub reaches.
+  bool isolated = false;  // There are other regions, and it reaches none, or none reaches it.
   std::uint64_t refusals = 0;
   std::vector<RefusedPeer> refused;  // In the last few seconds.
 };

@@ -15,6 +15,15 @@ constexpr Duration kBusyTick = 4ms;
 constexpr Duration kWarningGap = 5s;
 // A removed region has this long to get its last work into a version.
 constexpr Duration kTimeToLeave = 120s;
+// If it is out of reach for this long, the ledger has closed its work, and its key must open
+// nothing.
+constexpr Duration kGoneAfter = 10s;
+// Firewalls, NAT and proxies forget a quiet connection without a word to either end.
+constexpr Duration kLongestQuiet = 2s;
+// On a link too thin for that, keeping connections alive takes this share of the budget.
+constexpr double kKeepAliveShare = 0.005;
+// Each way: the packet that one side sends, and the acknowledgement of the other's.
+constexpr double kKeepAliveBytes = 135;
 // Credit already granted, and each socket's tuning, don't suit a budget that changes by more.
 constexpr double kMostBudgetChange = 4;
 // Sessions are numbered from a random start, so that feedback to an earlier boot is ignored.
@@ -150,7 +159,7 @@ void Sessions::Poll() {
     meter(peers_[peer].out, uses[peer].outbound);
     meter(peers_[peer].in, uses[peer].inbound);
     if (peer == self_ || greeter_.dismissed(peer)) continue;
-    if (now_ < peers_[peer].leaves_at.value_or(Instant::max())) {
+    if (!HasLeft(peer)) {
       DialMissing(peer);
     } else {
       greeter_.Dismiss(peer);
@@ -158,11 +167,42 @@ void Sessions::Poll() {
     }
   }
   for (const RegionId peer : traffic_.Poll(uses)) Close(peer, "it stopped answering");
+  KeepAlive();
   Report();
+}
+
+bool Sessions::HasLeft(RegionId peer) {
+  Peer& state = peers_[peer];
+  if (!state.out.empty() ||
+      (state.leaves_at && std::ranges::count(traffic_.report().relayed, peer) > 0)) {
+    state.reached_at = now_;
+  }
+  return state.leaves_at && now_ >= std::min(*state.leaves_at, state.reached_at + kGoneAfter);
+}
+
+void Sessions::KeepAlive() {
+  std::size_t connections = 0;
+  for (const Peer& peer : peers_) connections += peer.out.size();
+  const Duration affordable = FromSeconds(static_cast<double>(connections) * kKeepAliveBytes /
+                                          (kKeepAliveShare * traffic_.budget_bytes_per_s()));
+  const auto bytes = static_cast<double>(StreamBytes({}, 0));
+  for (const Peer& peer : peers_) {
+    for (const auto& connection : peer.out) {
+      // The peer's frames are charged here too, as Traffic never sees them.
+      if (connection->KeepAlive(now_ - std::max(kLongestQuiet, affordable)))
+        traffic_.Charge(bytes, bytes);
+    }
+  }
 }
 
 void Sessions::Report() {
   MeshReport report = traffic_.report();
+  const auto none_has = [this](Connections Peer::*session) {
+    return std::ranges::all_of(peers_, [&](const Peer& peer) { return (peer.*session).empty(); });
+  };
+  const auto members =
+      std::ranges::count_if(peers_, [](const Peer& peer) { return !peer.leaves_at; });
+  report.isolated = members > 1 && (none_has(&Peer::out) || none_has(&Peer::in));
   std::erase_if(report.unreachable,
                 [this](RegionId peer) { return peers_[peer].leaves_at.has_value(); });
   greeter_.Describe(report);

@@ -41,6 +41,7 @@ class Sessions final : private Carrier {
     // Dials under way keep the one that they began with, when the addresses change.
     std::shared_ptr<Finder> finder;
     std::optional<Instant> leaves_at;  // Set once it is removed.
+    Instant reached_at;
 
     Connections out;  // The first is for control. Empty while the session is down.
     std::uint32_t out_session = 0;
@@ -66,6 +67,8 @@ class Sessions final : private Carrier {
   void Handle(const std::function<void()>& event);
   void WakeBy(Instant at);
   void Poll();
+  [[nodiscard]] bool HasLeft(RegionId peer);
+  void KeepAlive();
 
   // sessions_dialling.cc
   [[nodiscard]] std::size_t WantedConnections(RegionId peer) const {

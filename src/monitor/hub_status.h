@@ -16,6 +16,7 @@ namespace headwater {
 struct MachineStatus {
   std::optional<std::uint32_t> stripe;  // Empty for a spare.
   bool up = false;                      // Whether this process hears it.
+  bool cut_off = false;                 // Its stripe has no link to any other region.
 };
 
 struct HubStatus {
@@ -46,6 +47,7 @@ struct HubStatus {
   std::optional<CredentialHealth> credentials;
   MeshReport mesh;             // Of this process's stripe.
   std::string refused_change;  // What its cluster file has that is not in force, and why.
+  std::vector<std::string> host_troubles;  // What its machine denies this process.
 
   [[nodiscard]] bool head() const { return machines.at(machine).stripe == 0; }
 };

@@ -115,6 +115,7 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   hub.set_machine(status.machine);
   AddMachines(status, config.regions.at(status.self).machines, hub);
   if (status.credentials) AddWarnings(*status.credentials, hub);
+  for (const std::string& trouble : status.host_troubles) hub.add_warnings(trouble);
   AddVersions(status, hub);
   AddLink(status, rates, config, hub);
   AddSites(status.region, hub);

@@ -146,6 +146,17 @@ TEST(Config, OtherMistakesSayTheFix) {
   EXPECT_THAT(LoadClusterConfig("no/such.toml").error().message, HasSubstr("headwater init"));
 }
 
+TEST(Config, AKeyOfAnyDepthIsRefused) {
+  for (const int parts : {9'999, 300'000}) {
+    std::string key;
+    for (int part = 0; part < parts; ++part) key += "a.";
+    for (const std::string& line :
+         {key + "b = 1\n", "[" + key + "b]\n", "x = {" + key + "b = 1}\n"}) {
+      EXPECT_THAT(Refusal(line), HasSubstr(parts < 10'000 ? "unknown key" : "10000 dots"));
+    }
+  }
+}
+
 TEST(Config, AMangledFileIsValidOrRefusedWithALine) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 5000; ++trial) {

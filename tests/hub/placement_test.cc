@@ -118,6 +118,32 @@ TEST(Placement, TheHigherTermWinsThenTheHomeThenTheLowerIndex) {
   EXPECT_FALSE(Outranks(5, {2, 0}, 4, {2, 0}));
 }
 
+TEST(Placement, AHolderWithoutTheWanGivesWayOnlyToASpareThatHasIt) {
+  Region region(2, 2);
+  const auto run = [&region](Duration duration, bool isolated, std::set<MachineId> reaching) {
+    for (; duration > 0s; duration -= kStep) {
+      region[1].placement.value().OnWan(isolated);
+      for (const MachineId spare : {2, 3}) {
+        Placement& placement = region[spare].placement.value();
+        if (const auto stripe = placement.StripeToScout()) {
+          placement.OnScouted(*stripe, reaching.contains(spare));
+        }
+      }
+      region.Run(kStep);
+    }
+  };
+  run(60s, true, {});
+  EXPECT_TRUE(region[0].placement.value().StanceOf(1).value().cut_off);
+  // The other regions return, and a spare is the first to see that. Then they go again.
+  run(1s, true, {2, 3});
+  run(1s, false, {2, 3});
+  run(60s, true, {});
+  EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, kSpare, kSpare));
+
+  run(12s, true, {3});
+  EXPECT_THAT(region.Stripes(), ElementsAre(0, kSpare, kSpare, 1));
+}
+
 TEST(Placement, TheFirstSpareTakesOverAfterTheTimeAndNotBefore) {
   Region region(3, 2);
   region.Kill(1);

@@ -82,6 +82,8 @@ class Conversation {
   }
 
   Status Reply(const proto::Question& question) {
+    if (const Status member = channel_->JudgeMember(); !member.ok())
+      return Send(FailureOf(member.error()));
     if (question.has_pull()) return SendPart(question.pull());
     if (hub_ == nullptr) return Send(Redirect());
     switch (question.kind_case()) {
@@ -99,6 +101,8 @@ class Conversation {
         return Send(Look(question.look()));
       case proto::Question::kFind:
         return Send(Find(question.find()));
+      case proto::Question::kAcknowledgedWithinMs:
+        return Send(Acknowledged(std::chrono::milliseconds(question.acknowledged_within_ms())));
       case proto::Question::kDrain:
         return Send(Drain(question.drain()));
       default:
@@ -150,14 +154,22 @@ class Conversation {
     return answer;
   }
 
+  Result<proto::Answer> Acknowledged(Duration patience) {
+    const auto version = hub_->Acknowledged(std::min(patience, kPatience));
+    HW_TRY(version);
+    proto::Answer answer;
+    proto::Answer::Acknowledged& acknowledged = *answer.mutable_acknowledged();
+    if (const std::optional<std::uint64_t> number = *version) acknowledged.set_version(*number);
+    return answer;
+  }
+
   Result<proto::Answer> Drain(bool drained) {
-    if (!MayOperate(channel_->peer())) {
-      return Error{ErrorCode::kRefused, "a site's credential can't do this: use the operator's"};
-    }
+    if (!MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
     const auto rest = hub_->Drain(drained);
     HW_TRY(rest);
     proto::Answer answer;
     answer.mutable_rest()->set_reached(rest->reached);
+    answer.mutable_rest()->set_was_drained(rest->was_drained);
     if (rest->version) answer.mutable_rest()->set_version(*rest->version);
     return answer;
   }

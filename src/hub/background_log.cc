@@ -1,0 +1,52 @@
+#include "hub/background_log.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/time.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+using Pool = std::shared_ptr<spdlog::details::thread_pool>;
+
+// Enough for all of a large region's sites to come and go at once.
+constexpr std::size_t kQueuedLines = 4096;
+constexpr Duration kFlushPatience = 2s;
+
+// Never destroyed, as that would wait for a thread that may hang in its write.
+const Pool& Writer() {
+  static const Pool* const pool =
+      new Pool(std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1));
+  return *pool;
+}
+
+}  // namespace
+
+BackgroundLog::BackgroundLog() {
+  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
+      "hub", std::make_shared<spdlog::sinks::stderr_color_sink_st>(), Writer(),
+      spdlog::async_overflow_policy::overrun_oldest));
+}
+
+bool BackgroundLog::Flush() {
+  // Once this request has left the queue, every line before it has been written.
+  spdlog::default_logger_raw()->flush();
+  for (const Instant deadline = Clock::now() + kFlushPatience; Writer()->queue_size() > 0;
+       std::this_thread::sleep_for(1ms)) {
+    if (Clock::now() >= deadline) return false;
+  }
+  return true;
+}
+
+std::string BackgroundLog::Trouble() {
+  const std::size_t dropped = Writer()->overrun_counter();
+  if (dropped == 0) return "";
+  return fmt::format("its log has lost {} lines, as its stderr wasn't read in time", dropped);
+}
+
+}  // namespace headwater

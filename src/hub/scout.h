@@ -1,0 +1,42 @@
+// Finds out, at a spare, whether it could serve a stripe whose holder reaches no other region.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/layout.h"
+#include "mesh/greeter.h"
+
+namespace headwater {
+
+// Use it only on the thread of `io`, which must not run after the scout is gone.
+class Scout {
+ public:
+  // `reached` says that enough other replicas answered for that stripe to carry the run by
+  // themselves, or that all did.
+  using OnOutcome = std::function<void(StripeId stripe, bool reached)>;
+
+  Scout(asio::io_context& io, ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
+        OnOutcome on_outcome);
+
+  // Does nothing while a search is under way, or has only just ended.
+  void Search(StripeId stripe);
+
+ private:
+  asio::awaitable<void> SearchRegion(std::shared_ptr<Greeter> greeter, RegionId peer,
+                                     StripeId stripe);
+
+  asio::io_context& io_;
+  ClusterConfig config_;
+  RegionId region_;
+  MachineId self_;
+  TlsContext tls_;
+  OnOutcome on_outcome_;
+  std::vector<RegionId> peers_;
+  std::size_t needed_ = 0;
+  std::size_t searching_ = 0;
+  std::size_t reached_ = 0;
+  Instant search_at_;
+};
+
+}  // namespace headwater
