@@ -9,7 +9,6 @@ CXX_FILES ?= $(shell find bench examples include lab python src tests -name '*.c
 
 PROGRAMS := headwater headwater-eval headwater-observer headwater-site headwater-wan
 FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
-BENCH_SCRIPTS := $(shell find bench -maxdepth 1 -type f ! -name '*.*')
 PYTHON := .venv/bin/python
 TORCH_PYTHON := .venv/torch/bin/python
 MYPY := $(PYTHON) -m mypy --python-executable $(TORCH_PYTHON)
@@ -61,7 +60,7 @@ lint-style: dev-packages .venv/tools-installed
 
 # Two runs, since some benchmarks and examples have the same module names.
 lint-types: .venv/tools-installed .venv/torch-installed
-	$(MYPY) lab python bench $(BENCH_SCRIPTS)
+	$(MYPY) lab python bench bench/run
 	$(MYPY) examples
 
 lint-tidy: all

@@ -1,4 +1,4 @@
-"""What bench/faults and bench/links share: scenarios of Halvard's shape, and runs side by side."""
+"""What the benchmarks share: scenarios of Halvard's shape, and runs side by side."""
 
 import argparse
 import itertools
@@ -11,19 +11,17 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
-sys.path.insert(0, str(ROOT / "lab"))
-
-from headwater_lab.folder import RunFolder  # noqa: E402
-from headwater_lab.process import command_line, last_words  # noqa: E402
-from headwater_lab.record import Record, only  # noqa: E402
-from headwater_lab.summary import Report, findings  # noqa: E402
-from headwater_lab.toml_text import toml_of  # noqa: E402
+from headwater_lab.folder import RunFolder
+from headwater_lab.process import command_line, last_words
+from headwater_lab.record import Record, only
+from headwater_lab.summary import Report, findings
+from headwater_lab.toml_text import toml_of
 
 __all__ = ["Record", "only"]
 
 Document = dict[str, Any]
 
+ROOT = Path(__file__).resolve().parent.parent
 REGIONS = ("virginia", "oregon", "dublin", "frankfurt", "oslo", "tokyo", "singapore", "saopaulo")
 HALVARD_MBIT_S_PER_VALUE = 7.7 / 10_000_000
 STARVED_BELOW_BUSY = 0.97

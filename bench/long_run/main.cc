@@ -1,4 +1,5 @@
-// For bench/commands: makes the disks of a run that has gone on for long, and gives it many sites.
+// For bench/run commands: makes the disks of a run that has gone on for long, and gives it many
+// sites.
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -112,7 +113,7 @@ int main(int count, char** words) try {
   std::string dir;
   std::uint64_t versions = 0;
   int sites = 0;
-  CLI::App app("Makes a long run for bench/commands.");
+  CLI::App app("Makes a long run for bench/run commands.");
   app.add_option("DIR", dir, "The run's folder")->required();
   app.add_option("--versions", versions, "Write this many to each replica's formatted disk");
   app.add_option("--sites", sites, "Train this many in the first region, until it is killed");

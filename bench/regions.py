@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures the period and the control traffic at 4 to 32 regions, behind the WAN emulator."""
 
 import statistics
@@ -6,11 +5,8 @@ import sys
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
 
-from measuring import ROOT, Bench, Document, Run, gaps, halvard_shape, main, only
-
-sys.path.insert(0, str(ROOT / "bench/mesh"))
-
-import run as mesh
+import transport as mesh
+from measuring import Bench, Document, Run, gaps, halvard_shape, main, only
 
 COUNTS = (4, 8, 16, 32)
 VALUES = 10_000_000

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Times a hub's start and the operator's commands, with a long ledger and many sites.
 
 Three replicas run on loopback. The other regions have deltas in every version, but their hubs
@@ -20,10 +19,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
-sys.path.insert(0, str(ROOT / "lab"))
-
-from headwater_lab.ports import reserve_ports  # noqa: E402
+from headwater_lab.ports import reserve_ports
+from measuring import ROOT
 
 HEADWATER, LONG_RUN = ROOT / "build/bin/headwater", ROOT / "build/bin/bench-long-run"
 REPLICAS = 3

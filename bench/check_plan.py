@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Sets what `headwater plan` calculates beside what finished runs of the lab measured.
 
-bench/check-plan DIR...
+bench/run check-plan DIR...
 
 Prints a row of Markdown for each, with calculated / measured in every cell.
 """
@@ -10,11 +9,8 @@ import argparse
 import json
 import statistics
 import subprocess
-import sys
 import tempfile
 from pathlib import Path
-
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lab"))
 
 from headwater_lab.commands import cluster_file
 from headwater_lab.folder import RunFolder

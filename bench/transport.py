@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Runs the mesh alone through the WAN emulator, and prints what each case achieved."""
 
 import argparse
@@ -16,7 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-BUILD = Path(__file__).parents[2] / "build"
+BUILD = Path(__file__).parents[1] / "build"
 NODE = str(BUILD / "bench-bin/mesh_node")
 CONNECT_S = 3.0
 URGENT = ("nice", "-n", "-10")  # As the lab runs hubs and the emulator.

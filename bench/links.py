@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures how the hubs use their links, with real processes behind the WAN emulator."""
 
 import statistics

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Kills or pauses one machine of a hub that has a spare, and times the region's return.
 
 Three regions run on loopback with `headwater up`. Only the first has a site.
@@ -11,7 +10,6 @@ import re
 import signal
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -19,10 +17,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
-sys.path.insert(0, str(ROOT / "lab"))
-
-from headwater_lab.ports import reserve_ports  # noqa: E402
+from headwater_lab.ports import reserve_ports
+from measuring import ROOT
 
 BIN = ROOT / "build" / "bin"
 REGIONS = ("north", "east", "west")

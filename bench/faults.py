@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures what faults cost, with real processes behind the WAN emulator."""
 
 import itertools
