@@ -11,6 +11,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -29,6 +30,10 @@ struct Tensor {
   std::uint64_t first = 0;
   std::uint64_t count = 0;
 };
+
+// By name, a few numbers that stand for each tensor which sites keep to themselves, such as a
+// frozen one.
+using Fingerprints = std::map<std::string, std::vector<double>>;
 
 // The hub's word on updates `first_update` to `last_update` of this Site, which count from 1.
 struct Receipt {
@@ -62,6 +67,8 @@ struct SiteOptions {
   // credential, or else this host and process.
   std::string name;
   std::vector<Tensor> tensors;
+  // The run keeps those of its first site, for every site to compare with its own.
+  Fingerprints constants;
   // A site of several processes. Together, the ranks hold every value exactly once.
   std::uint32_t rank = 0;
   std::uint32_t ranks = 1;
@@ -113,6 +120,9 @@ class Site {
   // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt,
   // for up to a minute. It doesn't change the weights.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
+
+  // SiteOptions::constants of the run's first site.
+  [[nodiscard]] virtual Fingerprints constants() const = 0;
 
   // The newest version seen. It never goes back. These three may be called from any thread.
   [[nodiscard]] virtual Version version() const = 0;

@@ -51,7 +51,22 @@ struct Progress {
   std::uint64_t tokens = 0;
 };
 
-enum class DType { kFloat32, kBFloat16, kFloat16, kInt64 };
+enum class DType {
+  kFloat32,
+  kBFloat16,
+  kFloat16,
+  kInt64,  // A count. Hubs round it to 24 bits.
+  // The rest are only for buffers. Hubs hold these three as sums of 3, 3 and 2 floats, so exactly.
+  kExactInt64,
+  kFloat64,
+  kInt32,
+  kInt16,
+  kInt8,
+  kUInt8,
+  kBool,
+  kFloat8E4M3,  // These two must not change, since they are averaged as bytes.
+  kFloat8E5M2,
+};
 
 // Which matrices a tensor holds. The update rule evens out the directions of each matrix's update,
 // and only averages other values.
@@ -72,6 +87,8 @@ struct TensorSpec {
   bool buffer = false;               // A running statistic: averaged, with no outer momentum.
   std::vector<std::string> aliases;  // The other names of a tied tensor.
   TensorKind kind = TensorKind::kByShape;
+  // Not empty for one of SiteOptions::constants. Those come last in a model, and have no values.
+  std::vector<double> fingerprint;
 };
 
 // How a client reaches its region's hub.

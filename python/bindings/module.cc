@@ -8,6 +8,9 @@
 #include <nanobind/stl/variant.h>
 #include <nanobind/stl/vector.h>
 
+#include <algorithm>
+
+#include "base/dtypes.h"
 #include "event_queue.h"
 #include "headwater/site.h"
 #include "net/tls.h"
@@ -22,8 +25,8 @@ using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
 
 // Needs the GIL.
 [[noreturn]] void Raise(const Error& error) {
-  // A cancelled wait has left the signal handler's exception set.
-  if (error.code != ErrorCode::kCancelled) {
+  // A cancelled wait may have left a signal handler's exception set.
+  if (PyErr_Occurred() == nullptr) {
     const char* name = error.code == ErrorCode::kRefused       ? "RefusedError"
                        : error.code == ErrorCode::kUnavailable ? "UnavailableError"
                                                                : "HeadwaterError";
@@ -43,28 +46,32 @@ auto WithoutGil(Call call) {
   return result;
 }
 
-DType TypeOf(const std::string& name, const Array& array) {
-  const auto is = [&](nb::dlpack::dtype_code code, int bits) {
-    return array.dtype().code == static_cast<std::uint8_t>(code) && array.dtype().bits == bits;
-  };
-  if (is(nb::dlpack::dtype_code::Float, 32)) return DType::kFloat32;
-  if (is(nb::dlpack::dtype_code::Float, 16)) return DType::kFloat16;
-  if (is(nb::dlpack::dtype_code::Bfloat, 16)) return DType::kBFloat16;
-  if (is(nb::dlpack::dtype_code::Int, 64)) return DType::kInt64;
-  Raise({ErrorCode::kInvalid,
-         "tensor \"" + name + "\" must be float32, bfloat16, float16 or int64; convert it"});
+// A name in a safetensors file, or "I64 exact". Layout refuses the index of one that isn't found.
+DType TypeNamed(const std::string& name) {
+  if (name == "I64 exact") return DType::kExactInt64;
+  return static_cast<DType>(std::ranges::find(kTypes, name, &TypeFacts::name) - kTypes.begin());
+}
+
+TensorKind KindNamed(const std::string& name) {
+  constexpr std::array<std::string_view, 4> kKinds{"by shape", "plain", "matrix", "stack"};
+  return static_cast<TensorKind>(std::ranges::find(kKinds, name) - kKinds.begin());
 }
 
 class PythonSite {
  public:
-  void Add(const std::string& name, std::vector<std::uint64_t> shape, bool buffer,
-           std::vector<std::string> aliases, const Array& values, std::uint64_t first) {
-    tensors_.push_back({{name, std::move(shape), TypeOf(name, values), buffer, std::move(aliases)},
-                        values.data(),
-                        first,
-                        values.size()});
+  void Add(const std::string& name, std::vector<std::uint64_t> shape, const std::string& type,
+           bool buffer, std::vector<std::string> aliases, const std::string& kind,
+           const Array& values, std::uint64_t first) {
+    const DType dtype = TypeNamed(type);
+    tensors_.push_back(
+        {{name, std::move(shape), dtype, buffer, std::move(aliases), KindNamed(kind)},
+         values.data(),
+         first,
+         values.nbytes() / FactsOf(dtype).bytes});
     arrays_.push_back(values);
   }
+
+  void AddConstants(Fingerprints constants) { constants_ = std::move(constants); }
 
   void Join(const std::string& hub, const std::string& credentials, const std::string& name,
             std::uint32_t rank, std::uint32_t ranks, const std::optional<VersionTuple>& seen,
@@ -72,28 +79,31 @@ class PythonSite {
     SiteOptions options{.hub = {hub, credentials},
                         .name = name,
                         .tensors = tensors_,
+                        .constants = constants_,
                         .rank = rank,
                         .ranks = ranks,
                         .overlap = overlap,
                         .events = events_.Callbacks()};
     if (seen) options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
-    options.events.interrupted = [] {
+    options.events.interrupted = [this] {
       const nb::gil_scoped_acquire acquire;
-      return PyErr_CheckSignals() != 0;
+      return PyErr_CheckSignals() != 0 || closed_;
     };
     site_ = *WithoutGil([&] { return Site::Join(std::move(options)); });
   }
 
-  [[nodiscard]] Site& site() const {
+  // A call holds on to it, since a signal's handler or another thread may close it meanwhile.
+  [[nodiscard]] std::shared_ptr<Site> site() const {
     if (!site_) Raise({ErrorCode::kInvalid, "this site has left; join again to train on"});
-    return *site_;
+    return site_;
   }
 
   EventQueue& events() { return events_; }
 
   // Stops the library's threads, with no word to the hub.
   void Close() {
-    std::unique_ptr<Site> site = std::move(site_);
+    closed_ = true;
+    std::shared_ptr<Site> site = std::move(site_);
     const nb::gil_scoped_release release;
     site.reset();
     events_.Close();
@@ -102,41 +112,47 @@ class PythonSite {
  private:
   std::vector<Array> arrays_;  // Keeps the tensors' memory alive.
   std::vector<Tensor> tensors_;
+  Fingerprints constants_;
   EventQueue events_;
-  std::unique_ptr<Site> site_;
+  std::shared_ptr<Site> site_;
+  bool closed_ = false;
 };
 
 void BindTraining(nb::class_<PythonSite>& site) {
   site.def("plan", [](PythonSite& self) {
-    const StepPlan plan = self.site().Plan();
+    const StepPlan plan = self.site()->Plan();
     return PlanTuple(plan.merge, plan.seal, plan.refused_update);
   });
   site.def("step", [](PythonSite& self, std::uint64_t tokens, const PlanTuple& plan) {
     const auto& [merge, seal, refused_update] = plan;
     static_cast<void>(
-        WithoutGil([&site = self.site(), tokens, plan = StepPlan{merge, seal, refused_update}] {
-          return site.Step(tokens, plan);
+        WithoutGil([site = self.site(), tokens, plan = StepPlan{merge, seal, refused_update}] {
+          return site->Step(tokens, plan);
         }));
   });
+  site.def("report_decay", [](PythonSite& self, const std::vector<float>& shares) {
+    if (const Status status = self.site()->ReportDecay(shares); !status.ok()) Raise(status.error());
+  });
   site.def("before_update", [](PythonSite& self) {
-    Site& site = self.site();
+    const std::shared_ptr<Site> site = self.site();
     const nb::gil_scoped_release release;
-    site.BeforeUpdate();
+    site->BeforeUpdate();
   });
   site.def("leave", [](PythonSite& self, std::int64_t durable_within_ms) {
-    static_cast<void>(WithoutGil([&site = self.site(), durable_within_ms] {
-      return site.Leave(std::chrono::milliseconds(durable_within_ms));
+    static_cast<void>(WithoutGil([site = self.site(), durable_within_ms] {
+      return site->Leave(std::chrono::milliseconds(durable_within_ms));
     }));
   });
 }
 
 void BindState(nb::class_<PythonSite>& site) {
   site.def("version", [](PythonSite& self) {
-    const Version version = self.site().version();
+    const Version version = self.site()->version();
     return std::tuple(version.number, version.digest.Hex());
   });
+  site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
   site.def("progress", [](PythonSite& self) {
-    const Progress progress = self.site().progress();
+    const Progress progress = self.site()->progress();
     return std::tuple(progress.steps, progress.tokens);
   });
   site.def(
@@ -151,8 +167,10 @@ NB_MODULE(_native, module) {
   nb::set_leak_warnings(false);
   nb::class_<PythonSite> site(module, "Site");
   site.def(nb::init<>());
-  site.def("add", &PythonSite::Add, nb::arg("name"), nb::arg("shape"), nb::arg("buffer"),
-           nb::arg("aliases"), nb::arg("values").noconvert(), nb::arg("first"));
+  site.def("add", &PythonSite::Add, nb::arg("name"), nb::arg("shape"), nb::arg("type"),
+           nb::arg("buffer"), nb::arg("aliases"), nb::arg("kind"), nb::arg("values").noconvert(),
+           nb::arg("first"));
+  site.def("add_constants", &PythonSite::AddConstants);
   site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),
            nb::arg("rank"), nb::arg("ranks"), nb::arg("newest_seen").none(), nb::arg("overlap"));
   site.def("close", &PythonSite::Close);

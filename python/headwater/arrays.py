@@ -11,6 +11,9 @@ from headwater.errors import HeadwaterError
 from headwater.settings import FilePath, find_settings
 from headwater.site import Site, token_count
 
+TYPES = {"float32": "F32", "float16": "F16", "int64": "I64"}
+BUFFER_TYPES = TYPES | {"int64": "I64 exact"}
+
 
 class ArraySite(Site):
     """Waits for the hub, then overwrites `arrays` with the run's current model.
@@ -35,7 +38,8 @@ class ArraySite(Site):
         native = _native.Site()
         for key, array in arrays.items():
             _check(key, array)
-            native.add(key, array.shape, key in buffers, [], array, 0)
+            kind = (BUFFER_TYPES if key in buffers else TYPES)[array.dtype.name]
+            native.add(key, array.shape, kind, key in buffers, [], "by shape", array, 0)
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
 
     def step(self, tokens: int = 1) -> None:

@@ -42,6 +42,7 @@ class Site:
         self._record = Record(rank)
         self._pump = EventPump(native, self._record, rank)
         self._final: tuple[Version, Progress] | None = None
+        self._is_leaving = False
         self._pid = os.getpid()
         self._steps = 0
         self._inside_s = 0.0
@@ -102,11 +103,17 @@ class Site:
             raise HeadwaterError(f"durable_within_s is {durable_within_s}; give zero or more")
         if self._final:
             return
+        within_ms = round(min(durable_within_s, LONGEST_WAIT_S) * 1000)
+        if self._is_leaving:  # A signal's handler has come during the first call, which will close.
+            self._native.leave(within_ms)
+            return
         self._record.add("leaving")
         error = "interrupted"
         try:
             self._before_leaving()
-            self._native.leave(round(min(durable_within_s, LONGEST_WAIT_S) * 1000))
+            self._is_leaving = True
+            self._native.leave(within_ms)
+            self._after_leaving()
             error = ""
         except HeadwaterError as failure:
             error = str(failure)
@@ -144,6 +151,9 @@ class Site:
 
     def _before_leaving(self) -> None:
         """Brings the memory that the library reads up to date."""
+
+    def _after_leaving(self) -> None:
+        """Raises if the loop did some work that the library couldn't send."""
 
     def _count_step(self, tokens: int) -> None:
         self._steps += 1

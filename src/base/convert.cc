@@ -40,6 +40,7 @@ proto::ModelSpec ToProto(const std::vector<TensorSpec>& tensors) {
     added.set_dtype(static_cast<std::uint32_t>(tensor.dtype));
     added.set_buffer(tensor.buffer);
     added.set_kind(static_cast<std::uint32_t>(tensor.kind));
+    added.mutable_fingerprint()->Add(tensor.fingerprint.begin(), tensor.fingerprint.end());
     added.mutable_aliases()->Add(tensor.aliases.begin(), tensor.aliases.end());
   }
   return out;
@@ -67,7 +68,8 @@ std::vector<TensorSpec> FromProto(const proto::ModelSpec& model) {
                    .dtype = static_cast<DType>(tensor.dtype()),
                    .buffer = tensor.buffer(),
                    .aliases = {tensor.aliases().begin(), tensor.aliases().end()},
-                   .kind = static_cast<TensorKind>(tensor.kind())});
+                   .kind = static_cast<TensorKind>(tensor.kind()),
+                   .fingerprint = {tensor.fingerprint().begin(), tensor.fingerprint().end()}});
   }
   return out;
 }

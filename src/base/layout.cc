@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/digest.h"
+#include "base/dtypes.h"
 
 namespace headwater {
 namespace {
@@ -23,7 +24,8 @@ std::uint64_t WholeBlocks(std::uint64_t values) {
 
 // Saturates just past the limit.
 std::uint64_t CountValues(const TensorSpec& tensor) {
-  std::uint64_t count = 1;
+  if (!tensor.fingerprint.empty()) return 0;
+  std::uint64_t count = FactsOf(tensor.dtype).terms;
   for (const std::uint64_t extent : tensor.shape) {
     if (__builtin_mul_overflow(count, extent, &count) || count > Layout::kMaxValues) {
       return Layout::kMaxValues + 1;
@@ -32,11 +34,19 @@ std::uint64_t CountValues(const TensorSpec& tensor) {
   return count;
 }
 
-std::string Describe(const std::vector<TensorSpec>& tensors, std::size_t index) {
+bool HasValues(const TensorSpec& tensor) { return tensor.fingerprint.empty(); }
+
+std::span<const TensorSpec> WithValues(const std::vector<TensorSpec>& tensors) {
+  return {tensors.begin(), std::ranges::find_if_not(tensors, HasValues)};
+}
+
+std::string Describe(std::span<const TensorSpec> tensors, std::size_t index) {
   if (index >= tensors.size()) return "no such tensor";
   const TensorSpec& tensor = tensors[index];
-  return fmt::format("{} \"{}\" of shape [{}]", tensor.buffer ? "buffer" : "parameter", tensor.name,
-                     fmt::join(tensor.shape, ", "));
+  const TypeFacts& type = FactsOf(tensor.dtype);
+  return fmt::format("{} \"{}\" of shape [{}]{}", tensor.buffer ? "buffer" : "parameter",
+                     tensor.name, fmt::join(tensor.shape, ", "),
+                     type.terms > 1 ? fmt::format(", as exact {}", type.name) : "");
 }
 
 bool KindFits(const TensorSpec& tensor) {
@@ -59,13 +69,19 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
     if (!names.insert(tensor.name).second) {
       return Invalid(fmt::format("the model has two tensors named \"{}\"", tensor.name));
     }
-    if (tensor.dtype < DType::kFloat32 || tensor.dtype > DType::kInt64) {
-      return Invalid(fmt::format("tensor \"{}\" has an unknown type", tensor.name));
+    const DType last = tensor.buffer ? DType::kFloat8E5M2 : DType::kInt64;
+    if (tensor.dtype < DType::kFloat32 || tensor.dtype > last) {
+      return Invalid(fmt::format(
+          "tensor \"{}\" has an unknown type, or one that is only for buffers", tensor.name));
     }
     if (!KindFits(tensor)) {
       return Invalid(fmt::format("tensor \"{}\" can't be of its kind with the shape [{}]",
                                  tensor.name, fmt::join(tensor.shape, ", ")));
     }
+  }
+
+  if (!std::ranges::is_partitioned(tensors, HasValues)) {
+    return Invalid("the tensors that have a fingerprint must come last");
   }
 
   Layout layout;
@@ -128,14 +144,17 @@ Digest Layout::DigestOfModel(std::span<const float> weights) const {
 
 Status Layout::Matches(const std::vector<TensorSpec>& other) const {
   const auto same = [](const TensorSpec& left, const TensorSpec& right) {
-    return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer;
+    return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer &&
+           CountValues(left) == CountValues(right);
   };
-  const auto [ours, theirs] = std::ranges::mismatch(tensors_, other, same);
-  if (ours == tensors_.end() && theirs == other.end()) return {};
-  const auto index = static_cast<std::size_t>(ours - tensors_.begin());
+  const std::span<const TensorSpec> ours = WithValues(tensors_);
+  const std::span<const TensorSpec> theirs = WithValues(other);
+  if (std::ranges::equal(ours, theirs, same)) return {};
+  const auto index =
+      static_cast<std::size_t>(std::ranges::mismatch(ours, theirs, same).in1 - ours.begin());
   return Error{ErrorCode::kRefused,
                fmt::format("the model differs at tensor {}: the run has {}, and this site has {}",
-                           index, Describe(tensors_, index), Describe(other, index))};
+                           index, Describe(ours, index), Describe(theirs, index))};
 }
 
 }  // namespace headwater

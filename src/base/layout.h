@@ -65,7 +65,8 @@ class Layout {
   // A version's digest.
   [[nodiscard]] Digest DigestOfModel(std::span<const float> weights) const;
 
-  // Fails with the first tensor of `other` whose name, shape or role differs. Types may differ.
+  // Fails with the first tensor of `other` whose name, shape or role differs. Types may differ if
+  // they take equal room. Fingerprints are for the sites to compare.
   [[nodiscard]] Status Matches(const std::vector<TensorSpec>& other) const;
 
  private:

@@ -5,8 +5,10 @@
 #include <cmath>
 
 #include "base/digest.h"
+#include "base/dtypes.h"
 #include "base/try.h"
 #include "cli/output.h"
+#include "numeric/buffer_values.h"
 #include "numeric/kernels.h"
 #include "store/records.h"
 
@@ -18,19 +20,15 @@ using Header = nlohmann::json;
 
 constexpr std::uint64_t kMaxHeaderBytes = 100'000'000;  // The format's own limit.
 // A tensor is converted this much at a time, so a huge one needs no second copy.
-constexpr std::size_t kPieceValues = std::size_t{1} << 20;
+constexpr std::size_t kPieceValues = std::size_t{6} << 18;  // Whole values of any type.
 constexpr const char* kMetadata = "__metadata__";
 constexpr const char* kTensorList = "headwater.tensors";
 
-struct StoredType {
-  std::string_view name;
-  std::uint64_t bytes;
-};
-// In the order of DType.
-constexpr std::array<StoredType, 4> kTypes{{{"F32", 4}, {"BF16", 2}, {"F16", 2}, {"I64", 8}}};
+const TypeFacts& TypeOf(const TensorSpec& tensor) { return FactsOf(tensor.dtype); }
 
-StoredType TypeOf(const TensorSpec& tensor) {
-  return kTypes.at(static_cast<std::size_t>(tensor.dtype));
+// What a tensor takes in the file, for this many of the vector's values.
+std::uint64_t BytesOf(const TensorSpec& tensor, std::uint64_t values) {
+  return values / TypeOf(tensor).terms * TypeOf(tensor).bytes;
 }
 
 Header MetadataOf(const Model& model, const std::string& run) {
@@ -38,6 +36,9 @@ Header MetadataOf(const Model& model, const std::string& run) {
   for (const TensorSpec& tensor : model.tensors) {
     tensors.push_back(
         {{"name", tensor.name}, {"buffer", tensor.buffer}, {"aliases", tensor.aliases}});
+    if (tensor.kind != TensorKind::kByShape) tensors.back()["kind"] = tensor.kind;
+    if (tensor.dtype == DType::kExactInt64) tensors.back()["exact"] = true;
+    if (!tensor.fingerprint.empty()) tensors.back()["fingerprint"] = tensor.fingerprint;
   }
   return {{"format", "pt"},
           {"headwater.run", run},
@@ -58,6 +59,7 @@ struct Slot {
 std::vector<Slot> SlotsOf(const Model& model) {
   std::vector<Slot> slots;
   for (std::size_t index = 0; index < model.tensors.size(); ++index) {
+    if (!model.tensors[index].fingerprint.empty()) continue;
     slots.push_back({model.tensors[index].name, index});
     for (const std::string& alias : model.tensors[index].aliases) slots.push_back({alias, index});
   }
@@ -65,7 +67,7 @@ std::vector<Slot> SlotsOf(const Model& model) {
   std::ranges::stable_sort(slots, std::greater(), width);
   std::uint64_t offset = 0;
   for (Slot& slot : slots) {
-    slot.bytes = model.values[slot.tensor].size() * width(slot);
+    slot.bytes = BytesOf(model.tensors[slot.tensor], model.values[slot.tensor].size());
     slot.offset = std::exchange(offset, offset + slot.bytes);
   }
   return slots;
@@ -77,22 +79,39 @@ Status WriteValues(const TensorSpec& tensor, std::span<const float> values, File
                    std::uint64_t offset) {
   for (Bytes stored; !values.empty(); offset += stored.size()) {
     const std::span<const float> piece = values.first(std::min(values.size(), kPieceValues));
-    stored.resize(piece.size() * TypeOf(tensor).bytes);
-    Narrow(piece, tensor.dtype, stored.data());
+    stored.resize(BytesOf(tensor, piece.size()));
+    if (tensor.buffer) {
+      std::vector<float> terms(piece.begin(), piece.end());
+      MendVariances(tensor, terms);
+      FromTerms(terms, tensor.dtype, stored.data());
+    } else {
+      Narrow(piece, tensor.dtype, stored.data());
+    }
     HW_TRY(file.Write(offset, stored));
     values = values.subspan(piece.size());
   }
   return {};
 }
 
-Status ReadValues(const TensorSpec& tensor, File& file, std::uint64_t offset,
+// Fills `values` from the tensor's value number `skipped` on. A stripe may begin or end among the
+// terms of one value.
+Status ReadValues(const TensorSpec& tensor, File& file, std::uint64_t offset, std::uint64_t skipped,
                   std::span<float> values) {
-  for (Bytes stored; !values.empty(); offset += stored.size()) {
-    const std::span<float> piece = values.first(std::min(values.size(), kPieceValues));
-    stored.resize(piece.size() * TypeOf(tensor).bytes);
-    HW_TRY(file.Read(offset, stored));
-    Widen(tensor.dtype, stored.data(), piece);
-    values = values.subspan(piece.size());
+  const std::uint64_t terms = TypeOf(tensor).terms;
+  Bytes stored;
+  for (std::vector<float> piece; !values.empty();) {
+    const std::size_t count = std::min(values.size(), kPieceValues);
+    piece.resize((skipped % terms + count + terms - 1) / terms * terms);
+    stored.resize(BytesOf(tensor, piece.size()));
+    HW_TRY(file.Read(offset + BytesOf(tensor, skipped), stored));
+    if (tensor.buffer) {
+      ToTerms(tensor.dtype, stored.data(), piece);
+    } else {
+      Widen(tensor.dtype, stored.data(), piece);
+    }
+    std::copy_n(&piece[skipped % terms], count, values.begin());
+    values = values.subspan(count);
+    skipped += count;
   }
   return {};
 }
@@ -111,11 +130,17 @@ Result<Layout> LayoutOf(const Header& header) {
     listed.at("name").get_to(tensor.name);
     listed.at("buffer").get_to(tensor.buffer);
     listed.at("aliases").get_to(tensor.aliases);
+    tensor.kind = listed.value("kind", TensorKind::kByShape);
+    tensor.fingerprint = listed.value("fingerprint", std::vector<double>());
+    if (!tensor.fingerprint.empty()) continue;
     header.at(tensor.name).at("shape").get_to(tensor.shape);
     const auto type = header.at(tensor.name).at("dtype").get<std::string>();
     // Layout refuses the index of a type that isn't found.
     tensor.dtype =
-        static_cast<DType>(std::ranges::find(kTypes, type, &StoredType::name) - kTypes.begin());
+        static_cast<DType>(std::ranges::find(kTypes, type, &TypeFacts::name) - kTypes.begin());
+    if (tensor.dtype == DType::kInt64 && listed.value("exact", false)) {
+      tensor.dtype = DType::kExactInt64;
+    }
   }
   return Layout::Of(std::move(tensors));
 }
@@ -146,11 +171,10 @@ Result<OpenedFile> OpenFile(const Path& path) {
 Status ReadTensor(const OpenedFile& opened, const Header& entry, const TensorSpec& tensor,
                   std::uint64_t count, std::uint64_t skipped, std::span<float> values) {
   const auto [first, end] = entry.at("data_offsets").get<std::array<std::uint64_t, 2>>();
-  const std::uint64_t width = TypeOf(tensor).bytes;
-  if (first > end || end > opened.data.count || end - first != count * width) {
+  if (first > end || end > opened.data.count || end - first != BytesOf(tensor, count)) {
     return Invalid(fmt::format("tensor {:?} is cut short, or doesn't fit its shape", tensor.name));
   }
-  HW_TRY(ReadValues(tensor, *opened.file, opened.data.first + first + skipped * width, values));
+  HW_TRY(ReadValues(tensor, *opened.file, opened.data.first + first, skipped, values));
   if (std::ranges::all_of(values, [](float value) { return std::isfinite(value); })) return {};
   return Invalid(fmt::format("tensor {:?} has values that aren't finite", tensor.name));
 }
@@ -160,9 +184,8 @@ Result<FirstWeights> ReadStripe(const OpenedFile& opened, StripeId stripe, std::
   auto found = LayoutOf(header);
   HW_TRY(found);
   const auto layout = std::make_shared<const Layout>(*std::move(found));
-  // Checked before the vector is allocated. No type is narrower than two bytes.
-  if (layout->values() > opened.data.count / 2 + 2 * kBlockValues)
-    return Invalid("it is cut short");
+  // Checked before the vector is allocated. No type is narrower than a byte.
+  if (layout->values() > opened.data.count + 2 * kBlockValues) return Invalid("it is cut short");
   HW_TRY(layout->FitsStripes(stripes));
   const Range own = layout->StripeValues(stripe, stripes);
   const auto weights = std::make_shared<Floats>(own.count, 0.0F);

@@ -59,8 +59,7 @@ std::future<void> Exchange::Seal(const Work& work, std::uint64_t epoch, bool hur
 
 void Exchange::AnnounceLeaving() {
   link_.Post([this] {
-    leaving_ = true;
-    if (welcomed_) SayLeaving();
+    if (!std::exchange(leaving_, true) && welcomed_) SayLeaving();
   });
 }
 
@@ -91,6 +90,9 @@ Status Exchange::OnFrame(std::size_t part, const proto::ToSite& frame, ByteView 
   switch (frame.kind_case()) {
     case proto::ToSite::kWelcome:
       return OnWelcome(frame.welcome());
+    case proto::ToSite::kConstants:
+      Update([&](Session& session) { session.OnConstants(frame.constants()); });
+      return {};
     case proto::ToSite::kAsk:
       return OnAsk(frame.ask());
     case proto::ToSite::kModel:
@@ -129,7 +131,7 @@ void Exchange::OnDisconnect(const Error& error, bool for_good) {
   giving_ = false;
   Update([&](Session& session) {
     session.OnDisconnect();
-    if (for_good) refusal_ = error;
+    if (for_good) refusal_ = {error.code, error.message + weights_.NameWhatWasNotFinite()};
   });
   const bool was_welcomed = std::exchange(welcomed_, false);
   const bool redirected = error.code == ErrorCode::kCancelled;
@@ -240,9 +242,10 @@ Status Exchange::OnReceipt(const proto::Receipt& receipt) {
   if (receipt.has_delta()) {
     event.delta = FromProto(receipt.delta());
   } else {
+    event.refusal += weights_.NameWhatWasNotFinite();
     Log(true,
         fmt::format("the hub refused update {}, so this site takes the regional model again: {}",
-                    receipt.last_update(), receipt.refusal()));
+                    receipt.last_update(), event.refusal));
   }
   if (events_.on_receipt) events_.on_receipt(event);
   return {};

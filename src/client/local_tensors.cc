@@ -6,15 +6,11 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/dtypes.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
 namespace {
-
-std::size_t BytesPerValue(DType dtype) {
-  if (dtype == DType::kInt64) return sizeof(std::int64_t);
-  return dtype == DType::kFloat32 ? sizeof(float) : sizeof(std::uint16_t);
-}
 
 std::span<float> AsFloats(std::byte* data, std::size_t count) {
   return {reinterpret_cast<float*>(data), count};
@@ -52,7 +48,8 @@ Result<LocalTensors> LocalTensors::Of(const Layout& layout, const std::vector<Te
   LocalTensors local;
   for (std::size_t index = 0; index < tensors.size(); ++index) {
     const Tensor& tensor = tensors[index];
-    const Range whole = layout.tensor(index);
+    const std::uint64_t terms = FactsOf(tensor.spec.dtype).terms;
+    const Range whole{layout.tensor(index).first, layout.tensor(index).count / terms};
     if (tensor.first > whole.count || tensor.count > whole.count - tensor.first) {
       return Error{ErrorCode::kInvalid,
                    fmt::format("tensor \"{}\" has {} values, so it has no {} values from {} on",
@@ -63,17 +60,16 @@ Result<LocalTensors> LocalTensors::Of(const Layout& layout, const std::vector<Te
       return Error{ErrorCode::kInvalid, fmt::format("tensor \"{}\" has no data", tensor.spec.name)};
     }
     Part& part = local.parts_.emplace_back();
-    part.range = {whole.first + tensor.first, tensor.count};
+    part.range = {whole.first + tensor.first * terms, tensor.count * terms};
+    if (tensor.spec.buffer) {
+      part.data = std::as_writable_bytes(local.buffers_.emplace_back(tensor).terms()).data();
+      continue;
+    }
     part.dtype = tensor.spec.dtype;
     part.data = static_cast<std::byte*>(tensor.data);
     if (part.dtype != DType::kFloat32) part.remainder.resize(tensor.count);
-    if (tensor.spec.buffer) {
-      part.copy.resize(tensor.count * BytesPerValue(part.dtype));
-      part.original = std::exchange(part.data, part.copy.data());
-    }
   }
   std::ranges::sort(local.parts_, {}, [](const Part& part) { return part.range.first; });
-  local.CopyBuffersIn();
   return local;
 }
 
@@ -90,15 +86,11 @@ std::vector<Range> LocalTensors::ranges() const {
 }
 
 void LocalTensors::CopyBuffersIn() {
-  for (Part& part : parts_) {
-    if (part.original != nullptr) std::memcpy(part.data, part.original, part.copy.size());
-  }
+  for (BufferCopy& buffer : buffers_) buffer.TakeChanges();
 }
 
 void LocalTensors::CopyBuffersOut() {
-  for (Part& part : parts_) {
-    if (part.original != nullptr) std::memcpy(part.original, part.data, part.copy.size());
-  }
+  for (BufferCopy& buffer : buffers_) buffer.WriteBack();
 }
 
 template <typename Visit>
@@ -110,7 +102,7 @@ void LocalTensors::ForEachOverlap(Range run, Visit visit) const {
     const Range in_part{first - part->range.first, std::min(run.end(), part->range.end()) - first};
     visit(Overlap{
         .dtype = part->dtype,
-        .data = part->data + in_part.first * BytesPerValue(part->dtype),
+        .data = part->data + in_part.first * FactsOf(part->dtype).bytes,
         .remainder = part->remainder.empty() ? std::span<float>() : in_part.Of(part->remainder),
         .in_run = {first - run.first, in_part.count}});
   }

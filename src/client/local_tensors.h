@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/floats.h"
 #include "base/layout.h"
+#include "client/buffer_copy.h"
 #include "headwater/site.h"
 
 namespace headwater {
@@ -47,8 +48,6 @@ class LocalTensors {
     DType dtype = DType::kFloat32;
     std::byte* data = nullptr;
     Floats remainder;  // Empty for fp32.
-    Bytes copy;        // Of a buffer. `data` points into it.
-    std::byte* original = nullptr;
   };
   // Where a part and a run overlap.
   struct Overlap {
@@ -62,6 +61,7 @@ class LocalTensors {
   void ForEachOverlap(Range run, Visit visit) const;
 
   mutable std::vector<Part> parts_;  // In order. Reads share ForEachOverlap with writes.
+  std::vector<BufferCopy> buffers_;  // A buffer's part is the terms of one of these.
 };
 
 }  // namespace headwater

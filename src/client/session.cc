@@ -44,6 +44,13 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
   return {};
 }
 
+// A restarted hub may take its layout from this site, and must then tell others the same.
+void Session::OnConstants(const proto::ModelSpec& constants) {
+  auto& tensors = *hello_.mutable_model()->mutable_tensors();
+  while (!tensors.empty() && !tensors.rbegin()->fingerprint().empty()) tensors.RemoveLast();
+  tensors.MergeFrom(constants.tensors());
+}
+
 void Session::OnDisconnect() { connected_ = called_ = last_call_ = awaits_credit_ = false; }
 
 void Session::AbandonUpdates() {
@@ -118,6 +125,9 @@ std::optional<proto::Offer> Session::TakeOffer() {
   if (!called_ || sealing_ || (!untaken_ && !out_of_work_)) return std::nullopt;
   called_ = false;
   awaits_credit_ = untaken_.has_value();
+  if (untaken_ && !untaken_->decay().empty()) {
+    untaken_->mutable_decay()->Resize(hello_.model().tensors_size(), 0);
+  }
   return std::exchange(untaken_, std::nullopt).value_or(proto::Offer());
 }
 
@@ -177,6 +187,14 @@ std::optional<Status> Session::Outcome(bool durable) const {
                fmt::format("the hub restarted before it gave the verdict on delta {}, which holds "
                            "the last update; look it up in the ledger",
                            delta)};
+}
+
+Fingerprints Session::constants() const {
+  Fingerprints constants;
+  for (TensorSpec& tensor : FromProto(hello_.model())) {
+    if (!tensor.fingerprint.empty()) constants[tensor.name] = std::move(tensor.fingerprint);
+  }
+  return constants;
 }
 
 Progress Session::progress() const { return held_ ? FromProto(held_->progress()) : Progress{}; }

@@ -32,6 +32,7 @@ class Session {
 
   [[nodiscard]] proto::Hello Hello() const;
   Status OnWelcome(const proto::Welcome& welcome);
+  void OnConstants(const proto::ModelSpec& constants);
   void OnDisconnect();
 
   // Judges a model by its header, before any of it is taken.
@@ -71,6 +72,7 @@ class Session {
   [[nodiscard]] std::uint64_t last_refused() const { return last_refused_; }
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
+  [[nodiscard]] Fingerprints constants() const;
 
  private:
   void AbandonUpdates();

@@ -46,7 +46,7 @@ class TrainingSite final : public Site {
                LocalTensors tensors)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
-        tensors_(layout.tensors().size()) {
+        tensors_(options.tensors.size()) {
     proto::Hello hello = MakeHello(options, layout, tensors.ranges());
     weights_.emplace(layout, std::move(tensors));
     if (options.ranks == 1 && weights_->model().size() == layout.values()) {
@@ -128,10 +128,16 @@ class TrainingSite final : public Site {
   Status Leave(std::chrono::milliseconds durable_within) override {
     if (left_) return {};
     FinishSeal();
+    // A signal's handler may call this from `interrupted`. The first call then goes on waiting.
+    if (std::exchange(leaving_, true)) return HandIn(durable_within);
     Status status = HandIn(durable_within);
     exchange_->Stop();
     left_ = true;
     return status;
+  }
+
+  [[nodiscard]] Fingerprints constants() const override {
+    return exchange_->With([](const View& view) { return view.session.constants(); });
   }
 
   [[nodiscard]] Version version() const override {
@@ -241,6 +247,7 @@ class TrainingSite final : public Site {
   const std::size_t tensors_;
   std::optional<Weights> weights_;
   std::optional<Exchange> exchange_;
+  bool leaving_ = false;
   bool left_ = false;
 
   Work work_;
@@ -267,6 +274,9 @@ Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
   std::vector<TensorSpec> specs;
   specs.reserve(options.tensors.size());
   for (const Tensor& tensor : options.tensors) specs.push_back(tensor.spec);
+  for (const auto& [name, fingerprint] : options.constants) {
+    if (!fingerprint.empty()) specs.push_back({.name = name, .fingerprint = fingerprint});
+  }
   const Result<Layout> layout = Layout::Of(std::move(specs));
   if (!layout.ok()) return layout.error();
   Result<LocalTensors> tensors = LocalTensors::Of(*layout, options.tensors);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/parallel.h"
 #include "base/runs.h"
@@ -139,6 +140,7 @@ std::shared_ptr<const CodedVector> Weights::Seal(std::uint64_t update, Codec cod
     tensors_.ReadMinus(run.range, run.in_model.Of(model_), work);
     AddChanges(known, index, work);
     if (!known.models.empty()) tensors_.ZeroOthers(run.range, work);
+    NoteWhatIsNotFinite(run.range, work);
     for (std::size_t piece = run.first_piece; piece < run.end_piece; ++piece) {
       codes->Set(piece, PieceInRun(piece, run).Of(work));
     }
@@ -159,6 +161,7 @@ std::shared_ptr<const CodedVector> Weights::CopyOfModel() {
     const std::span<float> values = Zeros(run.range.count);
     std::ranges::copy(run.in_model.Of(model_), values.begin());
     tensors_.ZeroOthers(run.range, values);
+    NoteWhatIsNotFinite(run.range, values);
     for (std::size_t piece = run.first_piece; piece < run.end_piece; ++piece) {
       codes->Set(piece, PieceInRun(piece, run).Of(values));
     }
@@ -187,10 +190,27 @@ void Weights::Reset() {
   const std::scoped_lock lock(model_mutex_);
   TakeUnmerged();
   unsettled_.clear();
+  not_finite_at_ = kNowhere;
   HurryThroughRuns([&](std::size_t index) {
     tensors_.Write(runs_[index].range, runs_[index].in_model.Of(model_));
   });
   tensors_.CopyBuffersOut();
+}
+
+void Weights::NoteWhatIsNotFinite(Range run, std::span<const float> values) {
+  if (not_finite_at_ != kNowhere || std::isfinite(SumOfSquares(values))) return;
+  const auto bad = std::ranges::find_if(values, [](float value) { return !std::isfinite(value); });
+  not_finite_at_ = run.first + (bad - values.begin());
+}
+
+std::string Weights::NameWhatWasNotFinite() const {
+  const std::uint64_t at = not_finite_at_;
+  for (std::size_t index = 0; index < layout_.tensors().size(); ++index) {
+    if (const Range tensor = layout_.tensor(index); tensor.first <= at && at < tensor.end()) {
+      return fmt::format("; tensor \"{}\" isn't finite", layout_.tensors()[index].name);
+    }
+  }
+  return {};
 }
 
 void Weights::HurryThroughRuns(const std::function<void(std::size_t)>& work) const {

@@ -38,6 +38,8 @@ class Weights {
   // From any thread.
   std::shared_ptr<CodedVector> RoomForModel(Codec codec) { return models_.Get(codec); }
   [[nodiscard]] bool can_merge() const { return can_merge_; }
+  // Words to add to a refusal, if what was sent since the last Reset wasn't finite.
+  [[nodiscard]] std::string NameWhatWasNotFinite() const;
 
   // For the background thread. A model settles the updates up to `settled`.
   void TakeDifference(std::shared_ptr<CodedVector> difference, std::uint64_t settled);
@@ -83,6 +85,7 @@ class Weights {
   void Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled);
   Changes TakeUnmerged();
   void Compact(Changes& changes);
+  void NoteWhatIsNotFinite(Range run, std::span<const float> values);
 
   Layout layout_;
   LocalTensors tensors_;
@@ -99,6 +102,9 @@ class Weights {
   std::mutex unmerged_mutex_;  // Never held through a pass.
   Changes unmerged_;
   std::atomic<bool> can_merge_ = false;
+
+  static constexpr std::uint64_t kNowhere = Layout::kMaxValues;
+  std::atomic<std::uint64_t> not_finite_at_ = kNowhere;
 };
 
 }  // namespace headwater

@@ -30,10 +30,10 @@ inline constexpr Codec kLossless{32};
 inline constexpr double kEntropyBitsMin = 0.05;
 
 // The codec of one run between a site and its hub. It keeps zeros, which is what a rank sends for
-// values that it doesn't hold. A block of buffers mixes sizes too far apart for 4 bits.
+// values that it doesn't hold. A block of buffers mixes sizes too far apart for any lossy codec: a
+// count of batches would drown the variances beside it.
 inline Codec LanCodec(Codec codec, bool buffers) {
-  if (codec.bits != 4) return codec;
-  return buffers ? Codec{8} : Codec{4, true};
+  return buffers ? kLossless : Codec{codec.bits, codec.bits == 4};
 }
 
 // The most that Encode writes for `count` values. At a fixed width, exactly what it writes.

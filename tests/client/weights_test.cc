@@ -192,8 +192,8 @@ TEST(Weights, SeveralThreadsMergeEveryValueOnce) {
 
 TEST(CodedVector, RefusesAChunkThatIsMisplacedShortOrNotFinite) {
   const std::vector<Range> runs{{0, 128}, {256, 128}};
-  CodedVector sent(runs, 0, kEightBits);
-  CodedVector received(runs, 0, kEightBits);
+  CodedVector sent(runs, 384, kEightBits);
+  CodedVector received(runs, 384, kEightBits);
   std::vector<float> values(128, 1);
   sent.Set(0, values);
   sent.Set(1, values);

@@ -38,6 +38,7 @@ class FakeSite : public Site {
     seen_.left = !options_.events.interrupted();
     return {};
   }
+  [[nodiscard]] Fingerprints constants() const override { return {}; }
   [[nodiscard]] Version version() const override { return version_; }
   [[nodiscard]] Progress progress() const override { return {.steps = 100}; }
   [[nodiscard]] double busy_share() const override { return 1; }

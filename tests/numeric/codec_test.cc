@@ -168,7 +168,7 @@ TEST(Codec, ThoseInsideARegionKeepEachZeroAndLeaveWhatTheyMiss) {
       ASSERT_TRUE(values[at] != 0 || decoded[at] == 0);
     }
   }
-  EXPECT_EQ(LanCodec({4}, true).bits, 8);
+  EXPECT_EQ(LanCodec({4}, true).bits, 32);
 }
 
 TEST(Codec, LosslessLosesNothing) {

@@ -1,10 +1,18 @@
-"""The host memory that the library works on, and how it is kept in line with the model."""
+"""The library's copy of the weights, and how it is kept in line with the model.
+
+The copy is taken right after each step, and the library reads nothing else. So whatever the loop
+does to the model between steps, the work so far is safe, and can be put back.
+"""
+
+import logging
 
 import torch
 
 from headwater import _native
 from headwater.errors import HeadwaterError
+from headwater.events import say
 from headwater.pytorch.ranks import Holding
+from headwater.pytorch.tensors import Role
 
 
 def _is_on_device(tensor: torch.Tensor) -> bool:
@@ -12,52 +20,90 @@ def _is_on_device(tensor: torch.Tensor) -> bool:
 
 
 class Slot:
-    """This rank's part of one tensor. `host` is a copy of it unless it can be used in place."""
+    """This rank's part of one tensor. `kept` is its copy, and `host` what the library works on."""
 
     def __init__(self, holding: Holding, beside_passes: bool) -> None:
-        """With `beside_passes`, the library writes to `host` while the model is in use."""
+        """With `beside_passes`, the library writes to `host` while `kept` is in use."""
         self.holding = holding
-        self.is_buffer = holding.tensor.parameter is None
-        local = holding.local
-        self.in_place = not beside_passes and local.is_contiguous() and not self.is_buffer
-        if self.in_place:
-            self.host = self.live()
-        else:
-            count, kind = self.live().numel(), holding.tensor.sent_type
-            self.host = torch.empty(count, dtype=kind, device="cpu", pin_memory=local.is_cuda)
+        self.is_buffer = holding.tensor.role is not Role.PARAMETER
+        self.kept = self.host = self._live().to(holding.tensor.sent_type[0], copy=True)
+        if beside_passes:
+            self.host = torch.empty_like(self.kept, device="cpu", pin_memory=self.kept.is_cuda)
+            self.host.copy_(self.kept)
 
     def add_to(self, native: _native.Site) -> None:
         tensor, first = self.holding.tensor, self.holding.first + self.holding.mine.start
-        shape = tuple(tensor.whole.shape)
-        native.add(tensor.name, shape, self.is_buffer, tensor.aliases, self.host, first)
+        values = self.host.view(torch.uint8) if len(self.host) else torch.empty(0, device="cpu")
+        spec = tensor.name, tuple(tensor.value.shape), tensor.sent_type[1], self.is_buffer
+        native.add(*spec, tensor.aliases, tensor.kind, values, first)
 
-    def live(self) -> torch.Tensor:
+    def pull(self) -> None:
+        self.kept.copy_(self._live())
+
+    def push(self) -> None:
+        self._write(self.kept)
+
+    def shift_to(self, merged: torch.Tensor) -> None:
+        """Applies a merge that was made from `kept`, on top of what the loop has done since."""
+        live = self._live()
+        exact = torch.promote_types(merged.dtype, torch.float32)
+        moved = live.to(exact) + (merged.to(exact) - self.kept.to(exact))
+        moved = torch.where(merged == self.kept, live, moved.to(live.dtype))
+        self._write(torch.where(live == self.kept, merged.to(live.dtype), moved))
+        self.kept.copy_(merged)
+
+    def _live(self) -> torch.Tensor:
         """The model's values. A copy of them if the tensor isn't contiguous."""
         return self.holding.local.reshape(-1)[self.holding.mine]
 
-    def pull(self) -> None:
-        """From a device, it only queues the copy on the current stream."""
-        self._check_unmoved()
-        if not self.in_place:
-            self.host.copy_(self.live(), non_blocking=True)
-
-    def push(self, values: torch.Tensor) -> None:
+    def _write(self, values: torch.Tensor) -> None:
         local = self.holding.local
-        if self.in_place or values.numel() == 0:
-            return
         flat = local.reshape(-1)
         flat[self.holding.mine].copy_(values)
         if not local.is_contiguous():
             local.copy_(flat.view(local.shape))
-        if self.holding.tensor.attribute == "running_var":
-            local.clamp_(min=0)  # Several regions' corrections of one error can overshoot.
 
-    def _check_unmoved(self) -> None:
-        if self.in_place and self.host.numel() and self.live().data_ptr() != self.host.data_ptr():
-            raise HeadwaterError(
-                f"{self.holding.tensor.name!r} was moved or converted after joining; call "
-                "headwater.join after model.to(...), and change parameters in place"
-            )
+
+class DiscreteSlot(Slot):
+    """A table, a flag, a counter or a position, which can only be told apart by how they change.
+
+    Once the loop has changed one, it is the loop's own, and no merge writes to it. The run gets it
+    while it moves by ones, since any average of such values is one that the loop has made too.
+    """
+
+    def __init__(self, holding: Holding, beside_passes: bool) -> None:
+        super().__init__(holding, beside_passes)
+        self._last = self._live().clone()
+        self._is_own = False
+        self._is_sent = True
+
+    def pull(self) -> None:
+        live = self._live()
+        if self._is_sent and not torch.equal(live, self._last):
+            self._is_own = True
+            moved = (live.double() - self._last.double()).abs().max()
+            self._is_sent = bool(moved <= 1) and not live.is_floating_point()
+            self._last.copy_(live)
+            if not self._is_sent:
+                name = self.holding.tensor.name
+                say(
+                    logging.WARNING,
+                    f"{name!r} moves in jumps, so an average may not be a valid value. It stays "
+                    "on this site, and the run keeps an earlier value. If it is a count, pass "
+                    f"buffers=[{name!r}]",
+                )
+        if self._is_sent:
+            super().pull()
+
+    def shift_to(self, merged: torch.Tensor) -> None:
+        self.pull()
+        self.kept.copy_(merged)
+        self.push()
+
+    def push(self) -> None:
+        if not self._is_own:
+            super().push()
+            self._last.copy_(self.kept)
 
 
 class Memory:
@@ -66,14 +112,25 @@ class Memory:
         if len(devices) > 1:
             raise HeadwaterError("the model is on several devices; use one process for each")
         self.device = devices.pop() if devices else None
-        self.slots = [Slot(holding, self.device is not None) for holding in holdings]
+        self.slots = [
+            (DiscreteSlot if each.tensor.role is Role.DISCRETE else Slot)(each, bool(self.device))
+            for each in holdings
+        ]
+        self._shapes = [(each.tensor, each.tensor.value.shape) for each in holdings]
+
+    def check_shapes(self) -> None:
+        for tensor, shape in self._shapes:
+            if tensor.value.shape != shape:
+                raise HeadwaterError(
+                    f"{tensor.name!r} was resized from {list(shape)} to {list(tensor.value.shape)} "
+                    "after joining. Give it its size first, as by a forward pass, and start a new "
+                    f"run. If it keeps changing, pass local=[{tensor.name!r}]"
+                )
 
     def pull(self) -> None:
         for slot in self.slots:
             slot.pull()
-        if self.device is not None:
-            torch.cuda.current_stream(self.device).synchronize()
 
     def push(self) -> None:
         for slot in self.slots:
-            slot.push(slot.host)
+            slot.push()

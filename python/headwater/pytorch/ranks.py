@@ -2,21 +2,34 @@
 
 import math
 from dataclasses import dataclass, field
+from typing import NamedTuple, TypeVar
 
 import torch
 import torch.distributed as dist
 from torch.distributed.tensor import DTensor, Replicate, Shard
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.tensors import SharedTensor
+from headwater.pytorch.tensors import ModelTensor, Role
 from headwater.records import Plan
+
+VOTE_NUMBERS = 6
+
+Thing = TypeVar("Thing")
+
+
+class Vote(NamedTuple):
+    """What a rank wants of a step, or what all have agreed on."""
+
+    plan: Plan
+    loaded: bool  # The step began from loaded weights.
+    frozen_changed: bool
 
 
 @dataclass
 class Holding:
     """This rank's values of one tensor. The ranks of `replicas` all have the same ones."""
 
-    tensor: SharedTensor
+    tensor: ModelTensor
     first: int = 0  # Where they begin in the whole tensor, flattened.
     replicas: dist.ProcessGroup | None = None
     # For each replica, the slice of these values that it exchanges with the hub.
@@ -24,8 +37,9 @@ class Holding:
 
     @property
     def local(self) -> torch.Tensor:
-        whole = self.tensor.whole
-        return whole.to_local() if isinstance(whole, DTensor) else whole
+        """Autograd doesn't notice writes to it, so a graph that is still needed stays usable."""
+        whole = self.tensor.value
+        return (whole.detach().to_local() if isinstance(whole, DTensor) else whole).data
 
     @property
     def mine(self) -> slice:
@@ -47,23 +61,41 @@ class Ranks:
             # Such a group is found only by ranks that have made equally many groups before.
             use_local_synchronization=self.count < dist.get_world_size(),
         )
+        self.apart = False  # Some rank has run out of batches.
+        self._stepping_out: dist.Work | None = None
 
-    def first_ranks(self, text: str) -> str:
-        texts = [text]
+    def first_ranks(self, thing: Thing, rank: int = 0) -> Thing:
+        things = [thing]
         if self._control:
-            dist.broadcast_object_list(texts, group_src=0, group=self._control)
-        return texts[0]
+            dist.broadcast_object_list(things, group_src=rank, group=self._control)
+        return things[0]
 
     def most(self, number: int) -> int:
-        return self._maxima(number)[0]
+        return (self._maxima(number) or [number])[0]
 
-    def agree(self, plan: Plan) -> Plan:
-        no_merge, no_seal, refused = self._maxima(
-            not plan.merge, not plan.seal, plan.refused_update
+    def agree(self, vote: Vote) -> Vote | None:
+        """None while the ranks are apart."""
+        agreed = self._maxima(
+            not vote.plan.merge, not vote.plan.seal, vote.plan.refused_update, *vote[1:]
         )
-        return Plan(not no_merge, not no_seal, refused)
+        if agreed is None:
+            return None
+        no_merge, no_seal, refused, loaded, frozen_changed = agreed
+        return Vote(Plan(not no_merge, not no_seal, refused), bool(loaded), bool(frozen_changed))
 
-    def deal(self, tensors: list[SharedTensor]) -> list[Holding]:
+    def step_out(self) -> None:
+        """Answers the others' next vote in advance, with word that no more will come."""
+        if self._control and not self.apart:
+            self.apart = True
+            self._stepping_out = self._reduce([1])[1]
+
+    def step_in(self) -> None:
+        """Every rank has stepped out."""
+        if self._stepping_out:
+            self._stepping_out.wait()
+        self.apart, self._stepping_out = False, None
+
+    def deal(self, tensors: list[ModelTensor]) -> list[Holding]:
         """Gives every value to exactly one rank, in even shares."""
         holdings = [self._holding(tensor) for tensor in tensors]
         for replicas in dict.fromkeys(holding.replicas for holding in holdings):
@@ -81,10 +113,8 @@ class Ranks:
             flat = local.contiguous().view(-1)
             for rank, part in enumerate(holding.dealt):
                 if part.start < part.stop:
-                    group = holding.replicas
-                    sends.append(
-                        dist.broadcast(flat[part], group_src=rank, group=group, async_op=True)
-                    )
+                    raw, group = flat[part].view(torch.uint8), holding.replicas
+                    sends.append(dist.broadcast(raw, group_src=rank, group=group, async_op=True))
             if not local.is_contiguous():
                 while sends:
                     sends.pop().wait()
@@ -92,15 +122,22 @@ class Ranks:
         for send in sends:
             send.wait()
 
-    def _maxima(self, *numbers: int) -> list[int]:
+    def _maxima(self, *numbers: int) -> list[int] | None:
         if not self._control:
             return list(numbers)
-        votes = torch.tensor(numbers, dtype=torch.int64, device="cpu")
-        dist.all_reduce(votes, dist.ReduceOp.MAX, group=self._control)
-        return votes.tolist()
+        if not self.apart:
+            votes, work = self._reduce([0, *numbers])
+            work.wait()
+            self.apart = bool(votes[0])
+        return None if self.apart else votes[1 : 1 + len(numbers)].tolist()
 
-    def _holding(self, tensor: SharedTensor) -> Holding:
-        whole = tensor.whole
+    def _reduce(self, numbers: list[int]) -> tuple[torch.Tensor, dist.Work]:
+        """Every vote has the same length, so stepping out answers any of them."""
+        votes = torch.tensor(numbers + [0] * (VOTE_NUMBERS - len(numbers)), device="cpu")
+        return votes, dist.all_reduce(votes, dist.ReduceOp.MAX, self._control, async_op=True)
+
+    def _holding(self, tensor: ModelTensor) -> Holding:
+        whole = tensor.value
         if not isinstance(whole, DTensor):
             return Holding(tensor, replicas=self._group)
         mesh, placements = whole.device_mesh, tuple(whole.placements)
@@ -118,12 +155,12 @@ class Ranks:
 
 
 def _deal_among(replicas: int, holdings: list[Holding]) -> None:
-    sizes = [0 if each.tensor.parameter is None else each.local.numel() for each in holdings]
+    sizes = [each.local.numel() * (each.tensor.role is Role.PARAMETER) for each in holdings]
     share = math.ceil(sum(sizes) / replicas)
     before = 0
     for holding, size in zip(holdings, sizes, strict=True):
         cuts = [min(max(rank * share - before, 0), size) for rank in range(replicas + 1)]
-        if holding.tensor.parameter is None:  # The first rank's buffers count, as they do in DDP.
+        if holding.tensor.role is not Role.PARAMETER:  # The first rank's count, as they do in DDP.
             cuts = [0] + [holding.local.numel()] * replicas
         holding.dealt = [slice(cuts[rank], cuts[rank + 1]) for rank in range(replicas)]
         before += size

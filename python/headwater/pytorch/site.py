@@ -1,10 +1,10 @@
-"""A site that follows an optimizer through its step hooks."""
+"""A site that follows a model's optimizers through their step hooks."""
 
 import dataclasses
-import inspect
-import traceback
 import warnings
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 
 import torch
@@ -17,15 +17,22 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from headwater import _native
 from headwater.errors import HeadwaterError
-from headwater.pytorch.device import DeviceExchange
+from headwater.pytorch.constants import Constants
+from headwater.pytorch.device import DeviceExchange, HostExchange
+from headwater.pytorch.edits import Edits
 from headwater.pytorch.memory import Memory
-from headwater.pytorch.ranks import Ranks
-from headwater.pytorch.tensors import shared_tensors
+from headwater.pytorch.optimizers import Optimizers
+from headwater.pytorch.ranks import Ranks, Vote
+from headwater.pytorch.safeguards import check_no_own_weights, check_replicas
+from headwater.pytorch.tensors import Inventory, Patterns, Role
+from headwater.pytorch.uneven import UnevenInputs
 from headwater.records import Plan
 from headwater.settings import FilePath, Settings, find_settings
 from headwater.site import Site, token_count
 
-HOOKED_STEP = Optimizer.profile_hook_step(Optimizer.step).__code__
+ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
+
+_sites: dict[nn.Module, "TorchSite"] = {}
 
 
 class TorchSite(Site):
@@ -36,26 +43,42 @@ class TorchSite(Site):
     """
 
     def __init__(
-        self, model: nn.Module, optimizers: Sequence[Optimizer], ranks: Ranks, settings: Settings
+        self, inventory: Inventory, optimizers: Optimizers, ranks: Ranks, settings: Settings
     ) -> None:
         self.tokens_per_step = 1
-        self._optimizers = optimizers
-        self._ranks = ranks
-        self._holdings = ranks.deal(shared_tensors(model))
-        self._memory = Memory(self._holdings)
-        device = self._memory.device
-        self._exchange = None if device is None else DeviceExchange(self._memory, device)
-        self._memory.pull()
-        native = _native.Site()
-        for slot in self._memory.slots:
-            slot.add_to(native)
-        before, after = map(torch.compiler.disable, (self._before_update, self._after_update))
-        self._hooks: list[torch.utils.hooks.RemovableHandle] = []
-        super().__init__(native, settings, overlap=True, rank=ranks.rank, ranks=ranks.count)
-        self._push()
-        self.first_step = ranks.most(self.progress.steps)
-        self._hooks += [optimizer.register_step_pre_hook(before) for optimizer in optimizers]
-        self._hooks.append(optimizers[-1].register_step_post_hook(after))
+        self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
+        self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
+        self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
+        self._is_mid_step = False  # An optimizer has stepped, and another is due.
+        self._stopped_by: HeadwaterError | None = None
+        with ExitStack() as cleanup:
+            self._edits = Edits(inventory.model, inventory.having(Role.PARAMETER))
+            cleanup.callback(self._edits.close)
+            check_replicas(ranks, self._edits)
+            self._holdings = ranks.deal(inventory.shared)
+            self._memory = Memory(self._holdings)
+            self._constants = Constants(inventory)
+            native = _native.Site()
+            for slot in self._memory.slots:
+                slot.add_to(native)
+            native.add_constants(self._constants.own)
+            kind = HostExchange if self._memory.device is None else DeviceExchange
+            self._exchange = kind(self._memory, native)
+            cleanup.callback(self._exchange.stop)
+            self._cleanup = ExitStack()
+            super().__init__(native, settings, overlap=True, rank=ranks.rank, ranks=ranks.count)
+            cleanup.push(lambda failure, *_: self.close() if failure else None)
+            self._constants.meet(native.constants())
+            self._exchange.take()
+            self._spread()
+            self.first_step = ranks.most(self.progress.steps)
+            self._run_is_new = ranks.most(self.version.number) == 0
+            cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
+            optimizers.listen(self)
+            cleanup.callback(optimizers.close)
+            _sites[inventory.model] = self
+            cleanup.callback(_sites.pop, inventory.model)
+            self._cleanup = cleanup.pop_all()
 
     def catch_up(self, scheduler: LRScheduler) -> int:
         """Steps `scheduler` forward if it is behind the run, and returns its step.
@@ -70,61 +93,145 @@ class TorchSite(Site):
         return scheduler.last_epoch
 
     def close(self) -> None:
-        for hook in self._hooks:
-            hook.remove()
-        if self._exchange:
-            self._exchange.stop()
+        self._cleanup.close()
         super().close()
 
-    def _before_update(self, *_: object) -> None:
-        if self._exchange and torch.cuda.is_available() and is_current_stream_capturing():
+    def before_step(self, optimizer: Optimizer) -> None:
+        if self._memory.device and torch.cuda.is_available() and is_current_stream_capturing():
             raise HeadwaterError(
                 "a replayed CUDA graph runs no hooks; keep optimizer.step() out of the capture"
             )
-        with self._timed():
-            if self._exchange is None:
-                self._native.before_update()
-            elif self._exchange.finish():
-                self._ranks.spread(self._holdings)
+        with self._timed(), self._stopping_on_error():
+            self._edits.look()
 
-    def _after_update(self, optimizer: Optimizer, *_: object) -> None:
-        with self._timed():
-            if _is_inner_step(optimizer):
-                return
-            tokens = token_count(self.tokens_per_step)
-            self._count_step(tokens)
-            plan = self._ranks.agree(Plan(*self._native.plan()))
-            step = partial(self._native.step, tokens, plan)
-            if not plan.touches:
-                step()
-                return
-            self._native.before_update()
-            # After a refusal the next gradients must already come from clean weights.
-            if self._exchange and not plan.refused_update:
-                self._exchange.begin(step, plan.writes)
-                return
-            self._memory.pull()
+    def after_step(self, optimizer: Optimizer) -> None:
+        tokens = token_count(self.tokens_per_step)
+        with self._timed(), self._stopping_on_error():
+            decays = self._optimizers.stepped(optimizer)
+            self._edits.after_step(list(decays))
+            steps_again, is_last = self._optimizers.take_turn(optimizer)
+            if _is_audited(self._optimizers.steps_of(optimizer)):
+                check_no_own_weights([optimizer, *self._optimizers.given], self._edits)
+            self._decay.update({index: share for index, share in decays.items() if share})
+            if steps_again and self._is_mid_step:
+                self._unreported.append(tokens)
+            self._is_mid_step = not is_last
+            if is_last:
+                self._end_step(tokens)
+
+    def _end_step(self, tokens: int) -> None:
+        self._memory.check_shapes()
+        if self._ranks.apart:
+            self._unreported.append(tokens)
+            return
+        if self._exchange.finish():
+            self._spread()
+        vote = Vote(Plan(*self._native.plan()), self._edits.loaded, self._constants.changed())
+        agreed = self._ranks.agree(vote)
+        if agreed is None:
+            self._unreported.append(tokens)
+            return
+        self._edits.end_step(agreed.loaded, self._run_is_new)
+        if agreed.loaded:  # The step goes too, since its gradient was that of the loaded weights.
+            self._put_back()
+            return
+        self._audit(agreed.frozen_changed)
+        self._memory.pull()
+        self._report_steps()
+        self._count_step(tokens)
+        self._carry_out(tokens, agreed.plan)
+
+    def _audit(self, frozen_changed: bool) -> None:
+        """The checks that cost too much for every step. The first comes before any work is sent."""
+        if _is_audited(self._steps + 1):
+            self._inventory.refresh()
+            check_replicas(self._ranks, self._edits)
+        if frozen_changed or (self._steps + 1).bit_count() == 1:
+            self._constants.check()
+
+    def _carry_out(self, tokens: int, plan: Plan) -> None:
+        step = partial(self._native.step, tokens, plan)
+        if not plan.touches:
             step()
-            if plan.writes:
-                self._push()
-            if plan.refused_update:
-                _clear_broken_state(self._optimizers)
+        elif plan.refused_update:  # The next gradients must already come from clean weights.
+            self._optimizers.mend()
+            self._exchange.run(step, writes=True)
+            self._spread()
+        elif self._exchange.begin(step, plan.writes):
+            self._spread()
 
-    def _push(self) -> None:
+    def _report_steps(self) -> None:
+        if self._decay:
+            shared = self._inventory.shared
+            by_tensor = {self._edits.parameters[at]: share for at, share in self._decay.items()}
+            self._native.report_decay([min(by_tensor.get(tensor, 0), 1) for tensor in shared])
+            self._decay.clear()
+        for tokens in self._unreported:
+            self._count_step(tokens)
+            self._native.step(tokens, ONLY_COUNT)
+        self._unreported.clear()
+
+    def _put_back(self) -> None:
+        self._unreported.clear()
+        self._decay.clear()
         self._memory.push()
+        self._spread()
+
+    def _spread(self) -> None:
+        """Follows every change that the library makes to the model."""
         self._ranks.spread(self._holdings)
+        self._edits.after_writing()
+
+    def _on_level(self) -> None:
+        """DDP has given every rank the weights of the one that made the most steps."""
+        with self._timed():
+            steps = self._ranks.most(len(self._unreported))
+            tokens = self._ranks.most(sum(self._unreported))
+            if steps == 0:
+                return
+            self._unreported = [(tokens + index) // steps for index in range(steps)]
+            if self._exchange.finish():
+                self._ranks.spread(self._holdings)
+            self._edits.after_writing()
+            self._memory.pull()
+            self._report_steps()
 
     def _before_leaving(self) -> None:
-        if self._exchange and self._exchange.under_way:
-            self._exchange.stop()
-        else:
-            self._native.before_update()
-            self._memory.pull()
+        """The model itself is read only if a step is unfinished, so a last load does no harm."""
+        if self._stopped_by is None:
+            self._edits.look()
+            if self._is_mid_step and self._steps > 0 and not self._edits.loaded:
+                self._exchange.finish()
+                self._memory.pull()
+                self._unreported.append(token_count(self.tokens_per_step))
+                self._report_steps()
+        self._exchange.stop()
+        self._exchange.hand_over()
+
+    def _after_leaving(self) -> None:
+        if self._stopped_by is None:
+            self._edits.check_steps_were_seen()
+            self._constants.check_alone()
+
+    @contextmanager
+    def _stopping_on_error(self) -> Iterator[None]:
+        """After an error no step is sent any more, so each must raise."""
+        if self._stopped_by:
+            raise self._stopped_by
+        try:
+            yield
+        except HeadwaterError as error:
+            self._stopped_by = error
+            raise
+
+
+def _is_audited(step: int) -> bool:
+    return step.bit_count() == 1 or step % 256 == 0
 
 
 def join(
     model: nn.Module,
-    optimizer: Optimizer | Sequence[Optimizer],
+    optimizer: Optimizer | Sequence[Optimizer] | None = None,
     hub: str | None = None,
     *,
     tokens_per_step: int = 1,
@@ -132,6 +239,8 @@ def join(
     name: str | None = None,
     state: Mapping[str, object] | None = None,
     group: dist.ProcessGroup | None = None,
+    buffers: Patterns = (),
+    local: Patterns = (),
 ) -> TorchSite:
     """Waits for the hub, then overwrites the model's weights with the run's current ones.
 
@@ -140,7 +249,8 @@ def join(
     once the model is on its device and wrapped, and under torchrun on every rank.
 
     Args:
-        optimizer: Or several, in the order in which the loop steps them.
+        optimizer: Or several, in the order in which the loop steps them. Any other
+            optimizer that steps the model's parameters is followed too.
         hub: "host:port", or several with commas between them. The default is $HEADWATER_HUB.
         tokens_per_step: Of the whole site. It weights this site against the others, so all must
             count in the same unit. The default weights them by their steps.
@@ -150,6 +260,9 @@ def join(
             credential, or else this host and process.
         state: A `state_dict()` from before a restart. The site takes no older version.
         group: The ranks that make up this site. The default is all of them.
+        buffers: Tensors to average like running statistics, such as a frozen parameter that the
+            loop updates. Each is the name of a tensor or a module, with wildcards or not.
+        local: Tensors that are this site's own, and are neither shared nor compared.
 
     Raises:
         RefusedError: The run has another model, or the credential is not for this hub.
@@ -157,54 +270,21 @@ def join(
     """
     if not isinstance(model, nn.Module):
         raise HeadwaterError(f"model is a {type(model).__name__}; give a torch.nn.Module")
-    optimizers = optimizer if isinstance(optimizer, list | tuple) else [optimizer]
-    unwrapped = [_innermost(each) for each in optimizers]
+    given = [optimizer] if not isinstance(optimizer, list | tuple) else list(optimizer)
+    if not given:
+        raise HeadwaterError("an empty list of optimizers holds none of this model's parameters")
+    if earlier := _sites.get(model):  # A framework may begin again without having ended.
+        with suppress(HeadwaterError):
+            earlier.leave()
     for module in model.modules():
         if isinstance(module, FSDPModule):  # A forward pass may have left gathered copies in it.
             module.reshard()
-    _check_trained(model, unwrapped)
+    inventory = Inventory(model, buffers, local)
+    optimizers = Optimizers(inventory, [each for each in given if each is not None])
     tokens_per_step = token_count(tokens_per_step)
     settings = find_settings(hub, credentials, name, state)
     ranks = Ranks(group)
     settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
-    site = TorchSite(model, unwrapped, ranks, settings)
+    site = TorchSite(inventory, optimizers, ranks, settings)
     site.tokens_per_step = tokens_per_step
     return site
-
-
-def _innermost(optimizer: object) -> Optimizer:
-    """Accelerate and Lightning wrap the optimizer that runs the hooks."""
-    while hasattr(optimizer, "optimizer"):
-        optimizer = optimizer.optimizer
-    if not isinstance(optimizer, Optimizer):
-        raise HeadwaterError(f"optimizer is a {type(optimizer).__name__}; give a torch optimizer")
-    return optimizer
-
-
-def _is_inner_step(optimizer: Optimizer) -> bool:
-    """When a subclass's step calls its parent's, the hooks may run around both."""
-    steps = sum(
-        frame.f_code is HOOKED_STEP and frame.f_locals.get("self") is optimizer
-        for frame, _ in traceback.walk_stack(inspect.currentframe())
-    )
-    return steps > 1
-
-
-def _check_trained(model: nn.Module, optimizers: Sequence[Optimizer]) -> None:
-    """Or the site would send empty updates, and dilute the others' work without a word."""
-    groups = [group for optimizer in optimizers for group in optimizer.param_groups]
-    stepped = {id(parameter) for group in groups for parameter in group["params"]}
-    if stepped.isdisjoint(map(id, model.parameters())):
-        raise HeadwaterError(
-            "the optimizer holds none of this model's parameters; make it from "
-            "model.parameters() after the model is copied or sharded"
-        )
-
-
-def _clear_broken_state(optimizers: Sequence[Optimizer]) -> None:
-    """A moment that isn't finite would spoil the clean weights at the next step."""
-    for optimizer in optimizers:
-        for state in optimizer.state.values():
-            moments = [value for value in state.values() if isinstance(value, torch.Tensor)]
-            if not all(moment.isfinite().all() for moment in moments):
-                state.clear()

@@ -1,90 +1,237 @@
-"""Which of a model's tensors are shared with the run, and under what names."""
+"""Which of a model's tensors are shared with the run, and under what names.
 
-import logging
+That follows from their types, shapes and modules, and never from their values, so a model has the
+same layout before and after it loads a checkpoint.
+"""
+
+import enum
+import itertools
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
+from fnmatch import fnmatchcase
 
 import torch
 from torch import nn
+from torch.distributed.tensor import DTensor
 
 from headwater.errors import HeadwaterError
-from headwater.events import say
+from headwater.pytorch.samples import in_memory_order, plain
 
-PARAMETER_TYPES = (torch.float32, torch.bfloat16, torch.float16)
+PARAMETER_TYPES = {torch.float32: "F32", torch.bfloat16: "BF16", torch.float16: "F16"}
+# Buffers of these types are tables and counters more often than they are statistics.
+DISCRETE_TYPES = {
+    torch.int64: "I64 exact",
+    torch.int32: "I32",
+    torch.int16: "I16",
+    torch.int8: "I8",
+    torch.uint8: "U8",
+    torch.bool: "BOOL",
+    torch.float8_e4m3fn: "F8_E4M3",
+    torch.float8_e5m2: "F8_E5M2",
+}
+# Buffers travel uncompressed in every version. From this size on, a discrete one is taken for a
+# mask or for packed weights, and treated like a frozen parameter.
+TABLE_BYTES = 2**20
+
+MATRIX_MODULES = (nn.Linear, nn.Embedding, nn.EmbeddingBag, nn.modules.conv._ConvNd)
+PLAIN_MODULES = (nn.LayerNorm, nn.RMSNorm)
+
+Patterns = Collection[str | torch.Tensor]
 
 
-@dataclass
-class SharedTensor:
+class Role(enum.Enum):
+    PARAMETER = enum.auto()  # Trained, and shared under the update rule.
+    STATISTIC = enum.auto()  # Shared, and averaged.
+    DISCRETE = enum.auto()  # Shared for as long as an average of it is a valid value.
+    FROZEN = enum.auto()  # Stays here, must equal the run's, and may not change.
+    UNSAVED = enum.auto()  # Stays here, and must equal the run's at joining.
+    LOCAL = enum.auto()  # Stays here, and is nobody else's business.
+
+
+@dataclass(eq=False)
+class ModelTensor:
     name: str  # As in the state_dict of the model without its wrappers.
     owner: nn.Module
     attribute: str
-    parameter: nn.Parameter | None  # None for a buffer.
+    found: torch.Tensor
+    role: Role = Role.LOCAL
     aliases: list[str] = field(default_factory=list)
 
     @property
-    def whole(self) -> torch.Tensor:
+    def value(self) -> torch.Tensor:
         """A buffer is looked up each time, since a forward pass may replace it."""
-        if self.parameter is not None:
-            return self.parameter.detach()
-        return self.owner.get_buffer(self.attribute).detach()
+        buffer = self.owner._buffers.get(self.attribute)
+        return self.found if buffer is None else buffer
 
     @property
-    def sent_type(self) -> torch.dtype:
-        whole = self.whole
-        if whole.dtype in PARAMETER_TYPES:
-            return whole.dtype
-        return torch.float32 if whole.is_floating_point() else torch.int64
+    def sent_type(self) -> tuple[torch.dtype, str]:
+        """In torch's terms, and in the library's."""
+        dtype = self.value.dtype
+        if dtype in PARAMETER_TYPES:
+            return dtype, PARAMETER_TYPES[dtype]
+        if self.role is Role.DISCRETE:
+            return dtype, DISCRETE_TYPES[dtype]
+        return (dtype, "F64") if dtype == torch.float64 else (torch.int64, "I64")
+
+    @property
+    def kind(self) -> str:
+        """TensorKind of include/headwater/types.h."""
+        if self.value.ndim < 2 or isinstance(self.owner, PLAIN_MODULES):
+            return "plain"
+        if isinstance(self.owner, MATRIX_MODULES):
+            return "matrix"
+        return "stack" if self.value.ndim == 3 and "expert" in self.name else "by shape"
 
 
-def shared_tensors(model: nn.Module) -> list[SharedTensor]:
-    """Trainable parameters and saved buffers. A tied tensor comes once."""
-    shared: dict[int, SharedTensor] = {}
-    for prefix, module in _modules(model, ""):
-        for attribute, tensor in _own_tensors(module):
-            name = prefix + attribute
-            if id(tensor) in shared:
-                shared[id(tensor)].aliases.append(name)
-            elif _is_shared(name, tensor):
-                parameter = tensor if isinstance(tensor, nn.Parameter) else None
-                shared[id(tensor)] = SharedTensor(name, module, attribute, parameter)
-    if not any(tensor.parameter is not None for tensor in shared.values()):
-        raise HeadwaterError("the model has no parameter with requires_grad=True")
-    return list(shared.values())
+class Inventory:
+    """All of a model's tensors. One that is tied comes once. `buffers` and `local` are `join`'s."""
+
+    def __init__(self, model: nn.Module, buffers: Patterns, local: Patterns) -> None:
+        self.model = model
+        self._buffers, self._local = buffers, local
+        found = list(_walk(model, ""))
+        for option, patterns in {"buffers": buffers, "local": local}.items():
+            _check_patterns(option, patterns, found)
+        self._by_name: dict[str, ModelTensor] = {}
+        by_memory: dict[object, ModelTensor] = {}
+        for each in found:
+            each.role = self._role_of(each)
+            first = self._by_name[each.name] = by_memory.setdefault(_memory_of(each.found), each)
+            if first is not each:
+                first.aliases.append(each.name)
+                first.role = min(first.role, each.role, key=lambda role: role.value)
+        self.tensors = list(by_memory.values())
+        self._by_id = {id(each.found): self._by_name[each.name] for each in found}
+        if not self.having(Role.PARAMETER):
+            raise HeadwaterError("the model has no parameter with requires_grad=True")
+        _check_apart(self.shared)
+
+    @property
+    def shared(self) -> list[ModelTensor]:
+        return self.having(Role.PARAMETER, Role.STATISTIC, Role.DISCRETE)
+
+    def having(self, *roles: Role) -> list[ModelTensor]:
+        return [tensor for tensor in self.tensors if tensor.role in roles]
+
+    def find(self, tensor: torch.Tensor) -> ModelTensor | None:
+        return self._by_id.get(id(tensor))
+
+    def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
+        return _matches(self._local, name, tensor)
+
+    def refresh(self) -> None:
+        """Follows tensors that were replaced by others of the same name, as a load may do."""
+        missing = set(self._by_name)
+        for each in _walk(self.model, ""):
+            missing.discard(each.name)
+            known = self._by_name.get(each.name)
+            if known is None:
+                if self._role_of(each) not in (Role.UNSAVED, Role.LOCAL):
+                    raise HeadwaterError(
+                        f"{each.name!r} was added after joining; give the model its last form "
+                        "before headwater.join"
+                    )
+                continue
+            self._by_id[id(each.found)] = known
+            # Between its passes, FSDP may show a gathered copy in a parameter's place.
+            if known.name == each.name and not isinstance(known.found, DTensor):
+                known.owner, known.found = each.owner, each.found
+        for name in sorted(missing):
+            if self._by_name[name].role not in (Role.UNSAVED, Role.LOCAL):
+                raise HeadwaterError(
+                    f"{name!r} was removed after joining; give the model its last form before "
+                    "headwater.join"
+                )
+
+    def _role_of(self, tensor: ModelTensor) -> Role:
+        name, value = tensor.name, tensor.found
+        if self.is_local(name, value):
+            return Role.LOCAL
+        is_parameter = tensor.attribute in tensor.owner._parameters
+        if _matches(self._buffers, name, value) or tensor.attribute == "num_batches_tracked":
+            role = Role.STATISTIC
+        elif is_parameter:
+            role = Role.PARAMETER if value.requires_grad else Role.FROZEN
+        elif tensor.attribute in tensor.owner._non_persistent_buffers_set:
+            role = Role.UNSAVED
+        elif value.dtype in (*PARAMETER_TYPES, torch.float64) and value.layout == torch.strided:
+            role = Role.STATISTIC
+        elif value.dtype in DISCRETE_TYPES and value.numel() * value.itemsize < TABLE_BYTES:
+            role = Role.DISCRETE
+        else:
+            role = Role.FROZEN
+        if role in (Role.FROZEN, Role.UNSAVED):
+            return role if _has_values(value) else Role.LOCAL
+        if not _has_values(value):
+            raise HeadwaterError(f"{name!r} has no values yet; initialize the model before joining")
+        if value.device.type not in ("cpu", "cuda") or value.layout != torch.strided:
+            raise HeadwaterError(f"{name!r} must be a dense tensor on the CPU or a CUDA device")
+        if value.is_complex() or (role is Role.PARAMETER and value.dtype not in PARAMETER_TYPES):
+            raise HeadwaterError(f"{name!r} is {value.dtype}; use float32, bfloat16 or float16")
+        return role
 
 
-def _modules(module: nn.Module, prefix: str) -> list[tuple[str, nn.Module]]:
+def _walk(module: nn.Module, prefix: str) -> Iterator[ModelTensor]:
     """Leaves wrappers out of the names, so that sites may wrap one model differently."""
     if type(module).__name__ == "FullyShardedDataParallel":
         raise HeadwaterError(
             "FSDP1 is not supported; shard with torch.distributed.fsdp.fully_shard"
         )
+    for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
+        if tensor is not None:
+            yield ModelTensor(prefix + attribute, module, attribute, tensor)
     is_replicator = isinstance(module, nn.parallel.DistributedDataParallel | nn.DataParallel)
-    found = [(prefix, module)]
     for name, child in module._modules.items():
         if child is not None:
             is_wrapped = is_replicator or name in ("_orig_mod", "_checkpoint_wrapped_module")
-            found += _modules(child, prefix if is_wrapped else f"{prefix}{name}.")
-    return found
+            yield from _walk(child, prefix if is_wrapped else f"{prefix}{name}.")
 
 
-def _own_tensors(module: nn.Module) -> list[tuple[str, torch.Tensor]]:
-    unsaved = module._non_persistent_buffers_set
-    tensors = [*module._parameters.items(), *module._buffers.items()]
-    return [(name, each) for name, each in tensors if each is not None and name not in unsaved]
+def _has_values(tensor: torch.Tensor) -> bool:
+    return not nn.parameter.is_lazy(tensor) and not tensor.is_meta
 
 
-def _is_shared(name: str, tensor: torch.Tensor) -> bool:
-    is_parameter = isinstance(tensor, nn.Parameter)
-    if is_parameter and not tensor.requires_grad:
-        return False
-    if nn.parameter.is_lazy(tensor) or tensor.is_meta:
-        raise HeadwaterError(f"{name!r} has no values yet; initialize the model before joining")
-    if tensor.device.type not in ("cpu", "cuda") or tensor.layout != torch.strided:
-        raise HeadwaterError(f"{name!r} must be a dense tensor on the CPU or a CUDA device")
-    if is_parameter:
-        if tensor.dtype not in PARAMETER_TYPES:
-            raise HeadwaterError(f"{name!r} is {tensor.dtype}; use float32, bfloat16 or float16")
-        return True
-    if tensor.dtype == torch.bool or tensor.is_complex() or not tensor.isfinite().all():
-        say(logging.DEBUG, f"the buffer {name!r} can't be averaged, so it stays local")
-        return False
-    return True
+def _matches(patterns: Patterns, name: str, tensor: torch.Tensor | None) -> bool:
+    """A pattern is a tensor, or the name of a tensor or of a module, with wildcards or not."""
+    return any(
+        fnmatchcase(name, each) or fnmatchcase(name, f"{each}.*")
+        if isinstance(each, str)
+        else each is tensor
+        for each in patterns
+    )
+
+
+def _check_patterns(option: str, patterns: Patterns, tensors: list[ModelTensor]) -> None:
+    if isinstance(patterns, str):
+        raise HeadwaterError(f"{option}= takes a list, such as [{patterns!r}]")
+    for pattern in patterns:
+        if isinstance(pattern, str) and not any(_matches([pattern], t.name, None) for t in tensors):
+            raise HeadwaterError(
+                f"{option}= has {pattern!r}, which names none of the model's tensors"
+            )
+
+
+def _memory_of(tensor: torch.Tensor) -> object:
+    """The same for two tensors that are one, whether or not they are one object."""
+    if isinstance(tensor, DTensor) or not _has_values(tensor) or tensor.numel() == 0:
+        return id(tensor)
+    values = plain(tensor)
+    if values.shape != tensor.shape or tensor.layout != torch.strided or tensor.is_quantized:
+        return id(tensor)
+    return values.device, values.data_ptr(), values.dtype, values.shape, values.stride()
+
+
+def _check_apart(tensors: list[ModelTensor]) -> None:
+    """Values under two names would get two different merges."""
+    dense = [(in_memory_order(plain(tensor.value)), tensor.name) for tensor in tensors]
+    spans = sorted(
+        (values.data_ptr(), values.data_ptr() + values.nbytes, name)
+        for values, name in dense
+        if values.is_contiguous() and values.numel()
+    )
+    for (_, end, name), (first, _, other) in itertools.pairwise(spans):
+        if first < end:
+            raise HeadwaterError(
+                f"{name!r} and {other!r} share memory but aren't the same tensor; keep one of "
+                "them, and take the other as a view of it in forward()"
+            )

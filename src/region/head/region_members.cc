@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/convert.h"
 #include "base/try.h"
 #include "region/head/region.h"
 #include "region/head/screen.h"
@@ -142,8 +143,14 @@ void Region::Review() {
 
 void Region::Admit(SiteEntry& site) {
   site.admitted = true;
+  std::vector<TensorSpec> constants;
+  std::ranges::copy_if(admission_.layout()->tensors(), std::back_inserter(constants),
+                       [](const TensorSpec& tensor) { return !tensor.fingerprint.empty(); });
+  proto::ToSite message;
+  *message.mutable_constants() = ToProto(constants);
   for (auto& [index, rank] : site.ranks) {
     rank.hello.layout = admission_.layout();
+    driver_.Send(rank.connection, message);
     feed_.Subscribe(rank.connection, rank.hello);
   }
 }

@@ -37,9 +37,10 @@ def assert_replicas_are_identical(model, how):
 
 def main(how, task):
     dist.init_process_group("gloo")
-    torch.manual_seed(dist.get_rank())
+    torch.manual_seed(0)
     device = "cuda" if how == "ddp" and torch.cuda.is_available() else "cpu"
     model = wrap(make_model().to(device), how)
+    torch.manual_seed(dist.get_rank())
     optimizer = torch.optim.SGD(model.parameters(), 0.02 if task == "train" else 0.0)
     dist.new_group([0])  # Rank 0 is now in more groups than the others.
     with torch.no_grad():  # This leaves the root's parameters gathered.
@@ -68,6 +69,7 @@ def main(how, task):
     if task == "lose-a-rank":
         for parameter in model.parameters():
             parameter.data += 1
+        site._memory.pull()
         site._native.step(1, (False, False, 0))
         if dist.get_rank() == 1:
             time.sleep(1)  # Rank 0 offers its half meanwhile.

@@ -72,6 +72,7 @@ def test_changes_below_one_bf16_step_add_up(run, device):
     model = nn.ParameterList([torch.ones(200)])
     leader = Loop(run, model)
     follower = Loop(run, nn.ParameterList([torch.zeros(200)]).to(device, torch.bfloat16))
+    leader.optimizer.step()  # A change before the first step would be a load.
     for _ in range(16):  # Each is a sixteenth of bf16's step at 1, and lands in a round of its own.
         receipts = len(leader.site.receipts)
         model[0].data += 2**-11
@@ -131,7 +132,7 @@ def test_tied_weights_stay_tied_and_frozen_ones_stay_home(run, device):
     def make():
         model = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8)).to(device)
         model[1].weight = model[0].weight
-        model[0].bias.requires_grad = False
+        model[0].bias.requires_grad_(False).fill_(0.5)
         return model
 
     first, second = make(), make()
@@ -152,8 +153,8 @@ def test_buffers_are_averaged_with_no_outer_momentum(tmp_path, device):
         leader, follower = Loop(run, norm), Loop(run, other, region="south")
         for _ in range(12):
             norm(torch.randn(4096, 8, device=device) * 2 + 3)
-            norm.bias.data += 0.01
             leader.optimizer.step()
+            norm.bias.data += 0.01
         step_until(lambda: follower.site.version.number >= 8, leader.optimizer.step, follower.idle)
         assert other.bias.min() > 0.2  # Momentum has carried the parameter past 0.12.
         assert torch.allclose(other.running_mean, torch.tensor(3.0), atol=0.2)
@@ -174,14 +175,15 @@ class Odd(nn.Module):
 def test_channels_last_scalars_masks_and_replaced_buffers(run, device):
     model = Odd().to(device)
     loop = Loop(run, model)
-    model.convolve.weight.data += torch.randn(5, 3, 3, 3, device=device)
-    model.count = model.count + 5
-    loop.optimizer.step()
+    model.convolve.weight.grad = torch.randn_like(model.convolve.weight)
+    for _ in range(5):
+        model.count = model.count + 1
+        loop.optimizer.step()
     loop.site.leave(PATIENCE_S)
     other = Odd().to(device, memory_format=torch.contiguous_format)
     follower = Loop(run, other)
     step_until(lambda: other.count == 5, follower.idle)
-    assert torch.allclose(other.convolve.weight, model.convolve.weight, atol=0.05)
+    assert torch.allclose(other.convolve.weight, model.convolve.weight, atol=0.02)
     assert torch.equal(other.mask, model.mask)
 
 
@@ -287,11 +289,12 @@ def test_an_export_loads_into_the_model_and_starts_a_new_run(run, tmp_path):
         torch.testing.assert_close(started.model.state_dict(), loaded.state_dict(), atol=0, rtol=0)
 
 
-def test_a_parameter_that_moves_after_joining_is_named(run):
-    loop = Loop(run, nn.Linear(8, 8))
-    loop.model.weight.data = loop.model.weight.data.clone()
-    with pytest.raises(headwater.HeadwaterError, match="'weight' was moved"):
-        step_until(lambda: False, loop.step)
+def test_a_parameter_may_move_to_other_memory(run, device):
+    def train(loop):
+        loop.model.weight.data = loop.model.weight.data.clone()
+        loop.step()
+
+    assert_a_follower_learns(run, lambda: nn.Linear(8, 8).to(device), train)
 
 
 @pytest.mark.parametrize(

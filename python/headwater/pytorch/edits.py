@@ -1,0 +1,153 @@
+"""Tells training from loading, by what happens to the weights between optimizer steps.
+
+A loop may edit its weights there, as by clamping them, and that is work. It may also replace them
+with a checkpoint or an average, and that isn't. `load_state_dict` says so itself, but
+`.data.copy_` fires no hook. So an edit also counts as a load if it changes most of a trained tensor
+by more than a step does, unless it comes back at every step.
+"""
+
+import logging
+
+import numpy as np
+from torch import nn
+
+from headwater.errors import HeadwaterError
+from headwater.events import say
+from headwater.pytorch.samples import Sampler, Values, differ
+from headwater.pytorch.tensors import ModelTensor
+
+# A clamp takes back at most what the step and the merge before it did.
+TIMES_USUAL = 1.5
+ROUNDING = 1e-6  # Of the weights. Adding a change and subtracting it again leaves this much.
+FADING = 0.9  # Of the usual size, at each step.
+HABIT_STEPS = 3
+MOST_UNEXPLAINED_LOADS = 2
+
+
+class Edits:
+    def __init__(self, model: nn.Module, parameters: list[ModelTensor]) -> None:
+        self.parameters = parameters
+        self.sampler = Sampler()
+        self.latest = self.before_step = self._take()
+        self.usual = np.zeros(len(parameters))  # How far each tensor's sample moves in a step.
+        self._merged = np.zeros(len(parameters))
+        self._edited = np.zeros(len(parameters), bool)  # Before the last step.
+        self._trained = np.zeros(len(parameters), bool)
+        self._moving = np.zeros(len(self.latest), bool)  # The places that steps have changed.
+        self._before_load: Values | None = None
+        self._replaced: str | None = None  # A tensor that was replaced during this site step.
+        self._announced = False  # By load_state_dict.
+        self._streak = 0  # Of steps that were dropped, for changes of `_suspect`.
+        self._suspect = ""
+        self._unexplained = 0
+        self._steps = 0
+        hook = _LoadHook(self)
+        self._hooks = [each.register_load_state_dict_pre_hook(hook) for each in model.modules()]
+
+    def close(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
+
+    @property
+    def loaded(self) -> bool:
+        """Whether the step that is under way began from loaded weights."""
+        return self._replaced is not None
+
+    def note_load(self) -> None:
+        if self._before_load is None:
+            self._before_load = self._take()
+
+    def look(self) -> None:
+        """Comes before each optimizer step, and judges what happened since the last."""
+        now = self.before_step = self._take()
+        before_load, self._before_load = self._before_load, None
+        sums, changed = self.sampler.sums, differ(now, self.latest)
+        size = self.sampler.distances(now, self.latest)
+        if before_load is not None and differ(now, before_load).any() and changed.any():
+            replaced, self._announced = sums(changed) > 0, True
+        else:
+            limit = TIMES_USUAL * (self.usual + self._edited * self._merged)
+            limit += ROUNDING * np.nan_to_num(self.sampler.distances(now, np.zeros_like(now)))
+            # Rows with no gradient, and values that bf16 holds still, are the same in a checkpoint.
+            most = 2 * sums(changed & self._moving) >= sums(self._moving)
+            replaced = most & ~(size <= limit) & (self._trained | (self._steps == 0))
+            replaced &= self._streak < HABIT_STEPS - 1
+        if replaced.any():
+            self._replaced = self.parameters[replaced.argmax()].name
+        else:
+            self._edited = size > 0
+            self._learn(size)
+        self.latest = now
+
+    def after_step(self, trained: list[int]) -> None:
+        """`trained` are the indexes of the parameters that had a gradient."""
+        self.latest = self._take()
+        if not self.loaded:
+            self._trained[trained] = True
+            self._moving |= differ(self.latest, self.before_step)
+            self.usual[trained] *= FADING
+            self._learn(self.sampler.distances(self.latest, self.before_step))
+
+    def after_writing(self) -> None:
+        """The library has changed the weights."""
+        before, self.latest = self.latest, self._take()
+        self._merged = np.nan_to_num(self.sampler.distances(self.latest, before), posinf=0)
+
+    def end_step(self, dropped: bool, run_is_new: bool) -> None:
+        """Raises if the loop can't have what it asked for by loading."""
+        name, self._replaced = self._replaced or "a parameter on another rank", None
+        announced, self._announced = self._announced, False
+        if dropped and not announced:
+            self._streak += 1  # The next steps will show whether it is a habit.
+            self._suspect = name
+            return
+        streak, self._streak = self._streak, 0
+        if dropped:
+            self._on_load(name, run_is_new)
+        elif 0 < streak < HABIT_STEPS - 1 or (streak and not self._edited.any()):
+            self._on_load(self._suspect, run_is_new)
+            self._unexplained += self._steps > 0
+            if self._unexplained > MOST_UNEXPLAINED_LOADS:
+                raise HeadwaterError(
+                    f"the loop keeps replacing {self._suspect!r} between steps, which is undone "
+                    "like a load. If it is part of training, do it after every step. If it is a "
+                    "load, use load_state_dict"
+                )
+        self._steps += not dropped
+
+    def check_steps_were_seen(self) -> None:
+        if self._steps == 0 and self.loaded and not self._announced:
+            raise HeadwaterError(
+                f"{self._replaced!r} changed, but no torch optimizer made a step with it, so "
+                "nothing was sent; train through optimizer.step()"
+            )
+
+    def _on_load(self, name: str, run_is_new: bool) -> None:
+        if run_is_new and self._steps == 0:
+            raise HeadwaterError(
+                f"{name!r} was loaded after headwater.join, but this new run already has other "
+                "weights as its version 0. Load the weights before joining, and start a new run"
+            )
+        say(
+            logging.WARNING,
+            f"{name!r} was replaced outside an optimizer step. A load is not work, so this site "
+            "goes on from the run's weights",
+        )
+
+    def _learn(self, size: Values) -> None:
+        self.usual = np.maximum(self.usual, np.nan_to_num(size, posinf=0))
+
+    def _take(self) -> Values:
+        return self.sampler.take([parameter.found for parameter in self.parameters])
+
+
+class _LoadHook:
+    def __init__(self, edits: Edits) -> None:
+        self._edits = edits
+
+    def __call__(self, *_: object) -> None:
+        self._edits.note_load()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """A copy or a pickle of the model gets a built-in that does nothing in its place."""
+        return getattr, ("", "format")

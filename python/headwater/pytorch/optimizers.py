@@ -1,0 +1,178 @@
+"""Follows every optimizer that steps the model, whenever it was made."""
+
+import functools
+import inspect
+import traceback
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+from weakref import WeakKeyDictionary
+
+import torch
+from torch import optim
+from torch.optim import Optimizer
+from torch.optim.optimizer import (
+    register_optimizer_step_post_hook,
+    register_optimizer_step_pre_hook,
+)
+
+from headwater.errors import HeadwaterError
+from headwater.pytorch.samples import plain
+from headwater.pytorch.tensors import Inventory, Role
+
+HOOKED_STEP = Optimizer.profile_hook_step(Optimizer.step).__code__
+# These add their weight decay to the gradient, and then normalize it.
+COUPLED = (optim.Adadelta, optim.Adagrad, optim.Adamax, optim.RMSprop)
+DECOUPLING_KEYS = ("decoupled_weight_decay", "weight_decouple", "decouple")
+
+
+class Follower(Protocol):
+    def before_step(self, optimizer: Optimizer) -> None: ...
+    def after_step(self, optimizer: Optimizer) -> None: ...
+
+
+@dataclass
+class _Seen:
+    parameters: list[int] = field(default_factory=list)  # Their ids, to notice a new group.
+    steps_model: bool = False
+    steps: int = 0
+    last_turn: int = 0
+
+
+class Optimizers:
+    def __init__(self, inventory: Inventory, given: list[object]) -> None:
+        self.given = given
+        self._inventory = inventory
+        self._index = {tensor: at for at, tensor in enumerate(inventory.having(Role.PARAMETER))}
+        self._seen: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
+        self._order: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
+        self._turn = 0
+        for optimizer in map(_innermost, given):
+            if self._look_at(optimizer).steps_model:
+                self._order[optimizer] = self._seen[optimizer]
+        if not self._order and given:
+            raise HeadwaterError(
+                "the optimizer holds none of this model's parameters; make it from "
+                "model.parameters() after the model is copied or sharded"
+            )
+
+    def listen(self, follower: Follower) -> None:
+        _hook_all_optimizers()
+        _listeners[self] = follower
+
+    def close(self) -> None:
+        _listeners.pop(self, None)
+
+    def concerns(self, optimizer: Optimizer) -> bool:
+        """A step inside another, as when a class calls its parent's, is a part of that one."""
+        if not self._look_at(optimizer).steps_model:
+            return False
+        frames = (frame for frame, _ in traceback.walk_stack(inspect.currentframe()))
+        stepping = [frame.f_locals["self"] for frame in frames if frame.f_code is HOOKED_STEP]
+        return sum(self._look_at(each).steps_model for each in stepping) <= 1
+
+    def take_turn(self, optimizer: Optimizer) -> tuple[bool, bool]:
+        """Whether this step showed that a site's step was over before it, and whether it ends one.
+
+        A site's step is over when no optimizer is due that comes later in the order. One is due
+        if it has stepped since this one last did, so any of them may sit out.
+        """
+        seen = self._order.setdefault(optimizer, self._seen[optimizer])
+        order = list(self._order.values())
+        later = order[next(at for at, each in enumerate(order) if each is seen) + 1 :]
+        is_due = any(each.last_turn >= seen.last_turn for each in later)
+        repeats = seen.last_turn == self._turn > 0
+        self._turn += 1
+        seen.last_turn = self._turn
+        seen.steps += 1
+        return repeats, not is_due
+
+    def steps_of(self, optimizer: Optimizer) -> int:
+        return self._seen[optimizer].steps
+
+    def stepped(self, optimizer: Optimizer) -> dict[int, float]:
+        """The indexes of the parameters that had a gradient, each with its weight decay."""
+        decays = {}
+        for group in optimizer.param_groups:
+            decay = _decay_of(optimizer, group)
+            for parameter in group["params"]:
+                if parameter.grad is None:
+                    continue
+                tensor = self._inventory.find(parameter)
+                if tensor in self._index:
+                    decays[self._index[tensor]] = decay
+                elif tensor is None and not self._inventory.is_local("", parameter):
+                    raise HeadwaterError(
+                        f"the optimizer also trains a tensor of shape {list(parameter.shape)} that "
+                        "isn't in the model. Put it in the module that you give to headwater.join, "
+                        "or pass the tensor in local=. Master copies of weights aren't supported"
+                    )
+        return decays
+
+    def mend(self) -> None:
+        """After a refusal. A moment that isn't finite would spoil the clean weights again."""
+        for optimizer in list(self._order):
+            for parameter, state in list(optimizer.state.items()):
+                moments = list(tensors_in(state))
+                for moment in map(plain, moments):
+                    if moment.is_floating_point() and moment.itemsize > 1:
+                        moment.nan_to_num_(0, 0, 0)
+                # A quantized moment can't be mended in place. Its optimizer will make another.
+                is_packed = any(plain(moment).dtype != moment.dtype for moment in moments)
+                if is_packed and not plain(parameter).isfinite().all():
+                    state.clear()
+
+    def _look_at(self, optimizer: Optimizer) -> _Seen:
+        seen = self._seen.setdefault(optimizer, _Seen())
+        parameters = [each for group in optimizer.param_groups for each in group["params"]]
+        if (ids := list(map(id, parameters))) != seen.parameters:
+            if not all(map(self._inventory.find, parameters)):
+                self._inventory.refresh()
+            found = map(self._inventory.find, parameters)
+            seen.parameters = ids
+            seen.steps_model = any(each and each.role is not Role.LOCAL for each in found)
+        return seen
+
+
+_listeners: dict[Optimizers, Follower] = {}
+
+
+@functools.cache
+def _hook_all_optimizers() -> None:
+    """Once for the process, since torch's hooks may not change while another thread runs them."""
+
+    def tell(after: bool, optimizer: Optimizer, *_: object) -> None:
+        for optimizers, follower in _listeners.copy().items():
+            if optimizers.concerns(optimizer):
+                (follower.after_step if after else follower.before_step)(optimizer)
+
+    register_optimizer_step_pre_hook(torch.compiler.disable(lambda *given: tell(False, *given)))
+    register_optimizer_step_post_hook(torch.compiler.disable(lambda *given: tell(True, *given)))
+
+
+def tensors_in(thing: object, depth: int = 4) -> Iterator[torch.Tensor]:
+    if isinstance(thing, torch.Tensor):
+        yield thing
+    elif depth and isinstance(thing, Mapping | list | tuple):
+        for each in thing.values() if isinstance(thing, Mapping) else thing:
+            yield from tensors_in(each, depth - 1)
+
+
+def _innermost(optimizer: object) -> Optimizer:
+    """Accelerate and Lightning wrap the optimizer that runs the hooks."""
+    while hasattr(optimizer, "optimizer"):
+        optimizer = optimizer.optimizer
+    if not isinstance(optimizer, Optimizer):
+        raise HeadwaterError(f"optimizer is a {type(optimizer).__name__}; give a torch optimizer")
+    return optimizer
+
+
+def _decay_of(optimizer: Optimizer, group: dict[str, Any]) -> float:
+    """The share of a parameter that one step takes away, whatever its gradient is."""
+    is_decoupled = all(group.get(key, True) for key in DECOUPLING_KEYS)
+    if not group.get("weight_decay") or not is_decoupled or isinstance(optimizer, COUPLED):
+        return 0
+    share = float(group.get("lr") or 0) * float(group["weight_decay"])
+    if isinstance(optimizer, optim.SGD) and 0 < group["momentum"] < 1:  # It adds up there.
+        share *= (1 - group["dampening"]) / (1 - group["momentum"])
+    return min(max(share, 0), 1)

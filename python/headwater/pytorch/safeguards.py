@@ -1,0 +1,86 @@
+"""Finds setups in which a merge wouldn't stay merged, and stops them before anything is sent."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+import torch
+from torch.distributed.tensor import DTensor
+
+from headwater.errors import HeadwaterError
+from headwater.pytorch.edits import Edits
+from headwater.pytorch.optimizers import tensors_in
+from headwater.pytorch.ranks import Ranks
+from headwater.pytorch.samples import Values, as_values, plain, spread_over
+
+NEAR = 0.1  # Of the spread of a tensor's values.
+FEWEST_VALUES = 16  # Fewer could be near by chance.
+
+
+def check_no_own_weights(optimizers: list[object], edits: Edits) -> None:
+    """An optimizer that keeps master, slow or first weights pulls the model back to them."""
+    weights = [plain(parameter.found) for parameter in edits.parameters]
+    by_size = defaultdict(list)
+    for index, weight in enumerate(weights):
+        by_size[weight.numel()].append(index)
+    for optimizer, held in _held_by(optimizers, weights):
+        for dtype in {weights[index].dtype for index in by_size[held.numel()]}:
+            copy = as_values(spread_over(held).to(dtype))
+            for index in by_size[held.numel()]:
+                before, after = (
+                    edits.sampler.of(index, x) for x in (edits.before_step, edits.latest)
+                )
+                if _is_copy(copy, before, after):
+                    raise HeadwaterError(
+                        f"{type(optimizer).__name__} keeps its own copy of "
+                        f"{edits.parameters[index].name!r}, which would undo every merge; "
+                        "use an optimizer that changes the parameters themselves"
+                    )
+
+
+def _held_by(
+    optimizers: list[object], weights: list[torch.Tensor]
+) -> Iterator[tuple[object, torch.Tensor]]:
+    """The floats that optimizers other than torch's own hold, apart from the model's memory."""
+    models = {weight.untyped_storage().data_ptr() for weight in weights}
+    sizes = [weight.numel() for weight in weights]
+    for optimizer in optimizers:
+        if type(optimizer).__module__.startswith("torch."):
+            continue
+        for held in map(plain, tensors_in(getattr(optimizer, "__dict__", {}))):
+            if held.is_floating_point() and held.untyped_storage().data_ptr() not in models:
+                parts = held.flatten().split(sizes) if held.numel() == sum(sizes) else [held]
+                yield from ((optimizer, part) for part in parts)
+
+
+def _is_copy(copy: Values, before: Values, after: Values) -> bool:
+    # One of the weights before the step is made anew at each step, as SAM's is.
+    if copy.shape != after.shape or np.array_equal(copy, before) or np.array_equal(before, after):
+        return False
+    with np.errstate(all="ignore"):
+        is_near = len(copy) >= FEWEST_VALUES and np.std(copy - after) < NEAR * np.std(after)
+    return bool(is_near) or np.array_equal(copy, after)
+
+
+def check_replicas(ranks: Ranks, edits: Edits) -> None:
+    """A plain tensor must be the same on every rank, since each sends only a part of it."""
+    if ranks.count == 1:
+        return
+    ours = {
+        parameter.name: (index, edits.sampler.of(index, edits.latest))
+        for index, parameter in enumerate(edits.parameters)
+        if not isinstance(parameter.found, DTensor)
+    }
+    theirs = ranks.first_ranks(ours)
+    apart = sorted(ours.keys() ^ theirs.keys()) or [
+        name
+        for name, (index, values) in ours.items()
+        if values.shape != theirs[name][1].shape
+        or np.linalg.norm(values - theirs[name][1]) > edits.usual[index] / 2
+    ]
+    if (rank := ranks.most(ranks.rank if apart else 0)) > 0:
+        raise HeadwaterError(
+            f"{ranks.first_ranks(apart, rank)[0]!r} differs between ranks 0 and {rank}. Ranks must "
+            "hold the same plain tensors, as under DDP, or shard them with fully_shard. For ranks "
+            "that train apart, give each its own group="
+        )

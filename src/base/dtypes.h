@@ -1,0 +1,36 @@
+// What each DType is, in memory and in the flat vector.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "headwater/types.h"
+
+namespace headwater {
+
+struct TypeFacts {
+  std::string_view name;  // As in a safetensors file.
+  std::uint64_t bytes;
+  // A value is the sum of this many floats of the vector, which is enough to hold it exactly.
+  std::uint64_t terms = 1;
+};
+
+// In the order of DType, whose numbers are stored.
+inline constexpr std::array<TypeFacts, 13> kTypes{{{"F32", 4},
+                                                   {"BF16", 2},
+                                                   {"F16", 2},
+                                                   {"I64", 8},
+                                                   {"I64", 8, 3},
+                                                   {"F64", 8, 3},
+                                                   {"I32", 4, 2},
+                                                   {"I16", 2},
+                                                   {"I8", 1},
+                                                   {"U8", 1},
+                                                   {"BOOL", 1},
+                                                   {"F8_E4M3", 1},
+                                                   {"F8_E5M2", 1}}};
+
+inline const TypeFacts& FactsOf(DType dtype) { return kTypes.at(static_cast<std::size_t>(dtype)); }
+
+}  // namespace headwater

@@ -1,0 +1,140 @@
+#include "numeric/buffer_values.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <numeric>
+
+#include "base/dtypes.h"
+#include "numeric/kernels.h"
+
+namespace headwater {
+namespace {
+
+// It holds every int64 and every double.
+using Exact = long double;
+static_assert(std::numeric_limits<Exact>::digits >= 64);
+
+struct StandIn {
+  float term;
+  Exact value;
+};
+// Runs store these.
+constexpr Exact kInfinity = std::numeric_limits<Exact>::infinity();
+constexpr std::array<StandIn, 4> kStandIns{
+    {{0x1.000102p-100F, kInfinity},
+     {0x1.000104p-100F, -kInfinity},
+     {0x1.000106p-100F, std::numeric_limits<Exact>::quiet_NaN()},
+     {0x1.000108p-100F, -0.0L}}};
+
+// Calls use(a value of the C++ type). The 8-bit floats are never averaged, so they go as bytes.
+template <typename Use>
+auto WithType(DType dtype, const Use& use) {
+  switch (dtype) {
+    case DType::kFloat32:
+      return use(float{});
+    case DType::kFloat64:
+      return use(double{});
+    case DType::kInt64:
+    case DType::kExactInt64:
+      return use(std::int64_t{});
+    case DType::kInt32:
+      return use(std::int32_t{});
+    case DType::kInt16:
+      return use(std::int16_t{});
+    case DType::kInt8:
+      return use(std::int8_t{});
+    default:
+      return use(std::uint8_t{});
+  }
+}
+
+bool IsHalf(DType dtype) { return dtype == DType::kBFloat16 || dtype == DType::kFloat16; }
+
+Exact Load(DType dtype, const std::byte* from) {
+  if (float wide = 0; IsHalf(dtype)) {
+    Widen(dtype, from, {&wide, 1});
+    return wide;
+  }
+  return WithType(dtype, [from](auto value) {
+    std::memcpy(&value, from, sizeof value);
+    return static_cast<Exact>(value);
+  });
+}
+
+void Store(Exact value, DType dtype, std::byte* to) {
+  if (const auto wide = static_cast<float>(value); IsHalf(dtype)) {
+    Narrow({&wide, 1}, dtype, to);
+    return;
+  }
+  WithType(dtype, [&]<typename T>(T stored) {
+    if constexpr (std::is_integral_v<T>) {
+      const Exact most = dtype == DType::kBool ? 1 : std::numeric_limits<T>::max();
+      value = std::fmin(std::fmax(std::rint(value), Exact{std::numeric_limits<T>::min()}), most);
+    }
+    stored = static_cast<T>(value);
+    std::memcpy(to, &stored, sizeof stored);
+  });
+}
+
+Exact Sum(std::span<const float> terms) {
+  return std::accumulate(terms.begin(), terms.end(), Exact{0});
+}
+
+void Split(Exact value, std::span<float> terms) {
+  for (const StandIn& each : kStandIns) {
+    const bool same = value == each.value && std::signbit(value) == std::signbit(each.value);
+    if (same || (std::isnan(value) && std::isnan(each.value))) value = each.term;
+  }
+  for (float& term : terms) {
+    term = static_cast<float>(value);
+    value -= term;
+  }
+}
+
+Exact Join(std::span<const float> terms) {
+  const Exact sum = Sum(terms);
+  const auto* stand_in = std::ranges::find(kStandIns, sum, &StandIn::term);
+  return stand_in == kStandIns.end() ? sum : stand_in->value;
+}
+
+}  // namespace
+
+void ToTerms(DType dtype, const std::byte* values, std::span<float> terms) {
+  const TypeFacts& type = FactsOf(dtype);
+  for (std::size_t at = 0; at < terms.size(); at += type.terms, values += type.bytes) {
+    Split(Load(dtype, values), terms.subspan(at, type.terms));
+  }
+}
+
+void FromTerms(std::span<const float> terms, DType dtype, std::byte* values) {
+  const TypeFacts& type = FactsOf(dtype);
+  for (std::size_t at = 0; at < terms.size(); at += type.terms, values += type.bytes) {
+    Store(Join(terms.subspan(at, type.terms)), dtype, values);
+  }
+}
+
+void AddChange(DType dtype, const std::byte* before, const std::byte* now, std::span<float> terms) {
+  const Exact old = Load(dtype, before);
+  // What the type couldn't hold stays, so that rounding never looks like a change.
+  const Exact remainder = std::isfinite(old) ? Sum(terms) - old : 0;
+  // The other terms keep the first value's high bits, which averaging would round.
+  terms.back() =
+      static_cast<float>(Load(dtype, now) - Sum(terms.first(terms.size() - 1)) + remainder);
+}
+
+void MendVariances(const TensorSpec& buffer, std::span<float> terms) {
+  const std::string_view name = std::string_view(buffer.name).substr(buffer.name.rfind('.') + 1);
+  const std::string_view word = name.substr(name.rfind('_') + 1);
+  if ((word != "var" && word != "variance") || name.find("log") != std::string_view::npos) return;
+  const std::size_t count = FactsOf(buffer.dtype).terms;
+  for (std::size_t at = 0; at < terms.size(); at += count) {
+    const std::span<float> value = terms.subspan(at, count);
+    // Not zero, which would blow the layer's output up.
+    if (const Exact sum = Sum(value); sum < 0) value.back() -= static_cast<float>(2 * sum);
+  }
+}
+
+}  // namespace headwater
