@@ -4,6 +4,7 @@
 
 #include "numeric/bit_stream.h"
 #include "numeric/entropy_frame.h"
+#include "numeric/kernels.h"
 #include "numeric/rate_control.h"
 
 namespace headwater::entropy {
@@ -15,6 +16,8 @@ constexpr double kTargetBitsMin = 64;
 // Past this multiple of the target, blocks wait for the next run.
 constexpr double kOvershootMax = 1.125;
 constexpr std::size_t kOneBlockBytes = 80;
+// With no more than this, each value's error stays under one step, and error feedback dies away.
+constexpr double kLiftStepsMax = 0.4;
 
 double TargetBits(double bits, std::size_t count) {
   return std::max(bits * static_cast<double>(count) - 8 * kFixedBytes, kTargetBitsMin);
@@ -39,12 +42,16 @@ class FrameEncoder {
     plain_writer_ = BitWriter(plain_.data());
     symbol_count_ = 0;
     sent_count_ = 0;
+    waiting_squares_ = 0;
     QuantizedBlock block;
     int previous = kEmptyModel;
     for (std::size_t index = 0; index < chosen_.size(); ++index) {
       Quantize(&values_[index * kBlockValues], quantizer_, block);
       const Choice choice = ChooseModel(block, previous);
-      previous = choice.bits <= budget_bits ? choice.model : kEmptyModel;
+      const bool fits = choice.bits <= budget_bits;
+      if (!fits)
+        waiting_squares_ += SumOfSquares(values_.subspan(index * kBlockValues, kBlockValues));
+      previous = fits ? choice.model : kEmptyModel;
       chosen_[index] = static_cast<std::uint8_t>(previous);
       if (previous == kEmptyModel) continue;
       budget_bits -= choice.bits;
@@ -56,7 +63,7 @@ class FrameEncoder {
 
   // Writes the last try, and takes what it carries out of the values.
   void Commit(std::byte* out) {
-    const FrameHeader header{.levels = Centroids(),
+    const FrameHeader header{.levels = AtFullSize(Centroids()),
                              .coded_bytes = static_cast<std::uint16_t>(coded_stream_.size()),
                              .plain_bytes = static_cast<std::uint16_t>(plain_stream().size())};
     std::memcpy(out, &header, sizeof header);
@@ -131,6 +138,27 @@ class FrameEncoder {
             .step = quantizer_.step};
   }
 
+  // Centroids have the least error, but they shrink the frame by all that fell into the bin of
+  // zero. That part of the work would arrive a version late, which slows training more than noise
+  // does. So all levels are raised alike, until the decoded frame has the values' whole length
+  // along them.
+  [[nodiscard]] Levels AtFullSize(const Levels& centroids) const {
+    const LevelTable levels(centroids);
+    double missing = SumOfSquares(values_) - waiting_squares_;
+    double sent = 0;
+    for (const auto [at, magnitude] : std::span(sent_).first(sent_count_)) {
+      const double size = std::abs(values_[at]);
+      missing -= size * levels.Of(magnitude);
+      sent += size;
+    }
+    if (sent == 0) return centroids;
+    const double lift = std::clamp(missing / sent, 0.0, kLiftStepsMax * centroids.step);
+    const auto raised = [&](float level) {
+      return static_cast<float>(std::min<double>(level + lift, std::numeric_limits<float>::max()));
+    };
+    return {raised(centroids.one), raised(centroids.two), centroids.step};
+  }
+
   const Models& models_ = TheModels();
   std::span<float> values_;
   DeadZone quantizer_;
@@ -141,6 +169,7 @@ class FrameEncoder {
   Bytes plain_;
   std::size_t symbol_count_ = 0;
   std::size_t sent_count_ = 0;
+  double waiting_squares_ = 0;  // Of the blocks that wait for the next run.
   BitWriter plain_writer_{nullptr};
   ByteView coded_stream_;
 };

@@ -19,7 +19,7 @@ inline constexpr std::size_t kFrameValuesMax = 512 * kBlockValues;
 // The most of a frame's two streams that one block can use, whatever their bytes are.
 inline constexpr std::size_t kBlockBytesMax = 1280;
 
-// What the magnitudes decode to. Those of 1 and 2 are the centroids of their bins.
+// What the magnitudes decode to.
 struct Levels {
   float one = 0;
   float two = 0;
