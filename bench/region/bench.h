@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -13,6 +14,30 @@
 #include "base/time.h"
 
 namespace headwater::bench {
+
+// Layers of a 13B transformer, narrowed for a small model. The last matrix is cut
+// short, and a vector takes what is left.
+inline std::vector<TensorSpec> TransformerOf(std::uint64_t values) {
+  std::uint64_t width = 5120;
+  while (width > 20 && 4 * width * width > values / 2) width /= 2;
+  const std::uint64_t hidden = width * 27 / 10;
+  const std::array<std::pair<std::uint64_t, std::uint64_t>, 7> layer{{{width, width},
+                                                                      {hidden, width},
+                                                                      {width, hidden},
+                                                                      {width, width},
+                                                                      {hidden, width},
+                                                                      {width, width},
+                                                                      {width, width}}};
+  std::vector<TensorSpec> tensors;
+  while (values >= hidden) {
+    auto [rows, columns] = layer.at(tensors.size() % layer.size());
+    rows = std::min(rows, values / columns);
+    tensors.push_back({.name = std::to_string(tensors.size()), .shape = {rows, columns}});
+    values -= rows * columns;
+  }
+  if (values > 0) tensors.push_back({.name = "rest", .shape = {values}});
+  return tensors;
+}
 
 struct Options {
   std::uint32_t stripes = 1;
@@ -28,9 +53,7 @@ struct Options {
   double slowdown = 1.5;  // Of the first site.
   double duration_s = 30;
 
-  [[nodiscard]] std::vector<TensorSpec> model() const {
-    return {{.name = "weights", .shape = {values}}};
-  }
+  [[nodiscard]] std::vector<TensorSpec> model() const { return TransformerOf(values); }
   [[nodiscard]] std::string site_address(StripeId stripe) const {
     return fmt::format("{}:{}", hosts[stripe % hosts.size()], port + stripe);
   }

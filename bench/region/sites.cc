@@ -42,10 +42,12 @@ class SleepingSite {
 
  private:
   void Join(Samples& times) {
-    SiteOptions site{.hub = hub_,
-                     .name = std::to_string(index_),
-                     .tensors = {{options_.model()[0], weights_.data(), 0, weights_.size()}},
-                     .overlap = true};
+    SiteOptions site{.hub = hub_, .name = std::to_string(index_), .overlap = true};
+    const Layout layout = *Layout::Of(options_.model());
+    for (std::size_t index = 0; index < layout.tensors().size(); ++index) {
+      const Range range = layout.tensor(index);
+      site.tensors.push_back({layout.tensors()[index], &weights_[range.first], 0, range.count});
+    }
     site.events.on_update = [this](auto...) { sealed_at_ = stepped_at_; };
     site.events.on_receipt = [this](const Receipt& /*receipt*/) {
       figures_.seal_to_fold.Add(Clock::now() - sealed_at_);

@@ -1,6 +1,7 @@
 #include "numeric/block_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -104,28 +105,35 @@ struct Blocks {
     }
   }
 
+  // Calls visit(row, levels) for the vector of each row that begins at `column`.
+  template <typename Visit>
+  static HWY_INLINE void ForEachLevelIn(const std::uint8_t* planes, std::size_t column,
+                                        const Visit& visit) {
+    const auto load = [&](int plane) HWY_ATTR {
+      return hn::PromoteTo(kInt, hn::LoadU(kByte, planes + plane * kColumns + column));
+    };
+    auto word = hn::Zero(kInt);
+    if constexpr (kBits != 8) {
+      HWY_UNROLL(4)
+      for (int plane = 0; plane < kBits; ++plane) {
+        word = hn::Or(word, hn::ShiftLeftSame(load(plane), 8 * plane));
+      }
+    }
+    HWY_UNROLL(8)
+    for (int row = 0; row < kRows; ++row) {
+      const Ints codes =
+          kBits == 8 ? load(row)
+                     : hn::And(hn::ShiftRightSame(word, row * kBits), hn::Set(kInt, kTopCode));
+      visit(row, hn::Sub(hn::ConvertTo(kFloat, codes), hn::Set(kFloat, kCenter)));
+    }
+  }
+
   // Calls visit(index, levels) for each vector of a block.
   template <typename Visit>
   static HWY_INLINE void ForEachLevel(const std::uint8_t* planes, const Visit& visit) {
     for (std::size_t column = 0; column < kColumns; column += hn::Lanes(kFloat)) {
-      const auto load = [&](int plane) HWY_ATTR {
-        return hn::PromoteTo(kInt, hn::LoadU(kByte, planes + plane * kColumns + column));
-      };
-      auto word = hn::Zero(kInt);
-      if constexpr (kBits != 8) {
-        HWY_UNROLL(4)
-        for (int plane = 0; plane < kBits; ++plane) {
-          word = hn::Or(word, hn::ShiftLeftSame(load(plane), 8 * plane));
-        }
-      }
-      HWY_UNROLL(8)
-      for (int row = 0; row < kRows; ++row) {
-        const Ints codes =
-            kBits == 8 ? load(row)
-                       : hn::And(hn::ShiftRightSame(word, row * kBits), hn::Set(kInt, kTopCode));
-        visit(row * kColumns + column,
-              hn::Sub(hn::ConvertTo(kFloat, codes), hn::Set(kFloat, kCenter)));
-      }
+      ForEachLevelIn(planes, column,
+                     [&](int row, Reals level) HWY_ATTR { visit(row * kColumns + column, level); });
     }
   }
 
@@ -159,6 +167,39 @@ struct Blocks {
       total += double{step} * step * hn::GetLane(hn::SumOfLanes(kFloat, squares));
     }
     return total;
+  }
+
+  static void AddToSums(std::span<const WeightedBlocks> updates, std::span<float> values,
+                        std::span<float> squares) {
+    // The processor follows only a few streams by itself, and there may be dozens.
+    constexpr std::size_t kPrefetchBytes = 8 * kBytes;
+    for (std::size_t at = 0, offset = 0; at < values.size(); at += kBlockValues, offset += kBytes) {
+      for (std::size_t column = 0; column < kColumns; column += hn::Lanes(kFloat)) {
+        std::array<Reals, kRows> sums;
+        std::array<Reals, kRows> square_sums;
+        HWY_UNROLL(8)
+        for (int row = 0; row < kRows; ++row) {
+          sums[row] = hn::LoadU(kFloat, &values[at + row * kColumns + column]);
+          square_sums[row] = hn::LoadU(kFloat, &squares[at + row * kColumns + column]);
+        }
+        for (const WeightedBlocks& update : updates) {
+          const auto* block = reinterpret_cast<const std::uint8_t*>(update.body) + offset;
+          __builtin_prefetch(block + kPrefetchBytes);
+          const float step = update.scale * LoadStep(block);
+          const auto on_level = hn::Set(kFloat, update.weight * step);
+          const auto on_square = hn::Set(kFloat, update.weight * step * step);
+          ForEachLevelIn(block + kStepBytes, column, [&](int row, Reals level) HWY_ATTR {
+            sums[row] = hn::MulAdd(on_level, level, sums[row]);
+            square_sums[row] = hn::MulAdd(on_square, hn::Mul(level, level), square_sums[row]);
+          });
+        }
+        HWY_UNROLL(8)
+        for (int row = 0; row < kRows; ++row) {
+          hn::StoreU(sums[row], kFloat, &values[at + row * kColumns + column]);
+          hn::StoreU(square_sums[row], kFloat, &squares[at + row * kColumns + column]);
+        }
+      }
+    }
   }
 
   static void Add(const std::uint8_t* block, float weight, std::span<float> sum) {
@@ -199,6 +240,11 @@ void AddKernel(int format, const std::uint8_t* body, float weight, std::span<flo
   WithWidth(format, [=](auto blocks) { decltype(blocks)::Add(body, weight, sum); });
 }
 
+void AddToSumsKernel(int format, std::span<const WeightedBlocks> updates, std::span<float> values,
+                     std::span<float> squares) {
+  WithWidth(format, [=](auto blocks) { decltype(blocks)::AddToSums(updates, values, squares); });
+}
+
 }  // namespace
 }  // namespace headwater::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -210,6 +256,7 @@ HWY_EXPORT(BlockBytesKernel);
 HWY_EXPORT(EncodeKernel);
 HWY_EXPORT(InspectKernel);
 HWY_EXPORT(AddKernel);
+HWY_EXPORT(AddToSumsKernel);
 
 std::size_t BlockBodyBytes(int format, std::size_t count) {
   return count / kBlockValues * HWY_DYNAMIC_DISPATCH(BlockBytesKernel)(format);
@@ -227,6 +274,11 @@ std::optional<double> InspectBlocks(int format, ByteView body, std::size_t count
 
 void AddBlocks(int format, const std::byte* body, float weight, std::span<float> sum) {
   HWY_DYNAMIC_DISPATCH(AddKernel)(format, reinterpret_cast<const std::uint8_t*>(body), weight, sum);
+}
+
+void AddBlocksToSums(int format, std::span<const WeightedBlocks> updates, std::span<float> values,
+                     std::span<float> squares) {
+  HWY_DYNAMIC_DISPATCH(AddToSumsKernel)(format, updates, values, squares);
 }
 
 }  // namespace headwater

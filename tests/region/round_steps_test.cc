@@ -70,6 +70,35 @@ TEST_F(RoundStepsTest, AppliesTheRuleToEachPanelWithItsTensorsDecay) {
   EXPECT_LT(Distance(Step(updates), expected), 1e-3);
 }
 
+// Sites cut the vector among their ranks at different places, and panels begin inside blocks.
+TEST_F(RoundStepsTest, CodesOfAnyWidthAndAnyRanksGiveTheStepOfWhatTheyDecodeTo) {
+  for (const Codec codec : {Codec{4, true}, Codec{8}}) {
+    std::vector<WeightedUpdate> coded;
+    std::vector<WeightedUpdate> lossless;
+    for (const std::uint64_t cut : {1'000U, 70'001U, 147'100U, 150'000U}) {
+      const Floats values = Noise();
+      WeightedUpdate update = Coded(values, 0.25F);
+      update.parts.clear();
+      for (const Range& held : {Range{0, cut}, Range{cut, layout_.values() - cut}}) {
+        Floats own(layout_.values());
+        std::ranges::copy(held.Of(values), held.Of(own).begin());
+        StagedPart& part = update.parts.emplace_back();
+        for (const Range& run : RunsOf(layout_, {held})) {
+          Bytes body = Encode(codec, run.Of(own));
+          part.chunks.push_back({{{run, {0, body.size()}}}, std::move(body)});
+        }
+      }
+      Floats decoded(layout_.values());
+      Decode(update, {0, layout_.values()}, decoded);
+      lossless.push_back(Coded(decoded, 0.25F));
+      coded.push_back(std::move(update));
+    }
+    coded[1].scale = lossless[1].scale = 3;
+    coded[2].plain = lossless[2].plain = true;
+    EXPECT_LT(Distance(Step(coded), Step(lossless)), 2e-3) << codec.bits;
+  }
+}
+
 TEST_F(RoundStepsTest, AddsAPlainUpdateAfterWhiteningWithExactlyItsWeight) {
   const Floats late = Noise();
   std::vector updates{Coded(Noise(), 0.5F)};

@@ -98,10 +98,13 @@ EncodedModel RegionalVectors::EncodeRuns(Codec codec, const RunWork& work) const
 void RegionalVectors::ForEachChunk(
     const std::function<void(std::size_t, std::span<const Range>)>& work) const {
   const std::size_t chunks = CountChunks(runs_);
-  ParallelFor(ThreadsForPass(range_.count), chunks, [&](std::size_t index) {
-    const auto rest = std::span(runs_).subspan(index * kRunsPerChunk);
-    work(index, rest.first(std::min(kRunsPerChunk, rest.size())));
-  });
+  ParallelFor(
+      ThreadsForPass(range_.count), chunks,
+      [&](std::size_t index) {
+        const auto rest = std::span(runs_).subspan(index * kRunsPerChunk);
+        work(index, rest.first(std::min(kRunsPerChunk, rest.size())));
+      },
+      Urgency::kUrgent);
 }
 
 }  // namespace headwater::regional

@@ -1,17 +1,21 @@
 #include "region/stripe/round_steps.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "base/check.h"
 #include "base/parallel.h"
 #include "base/runs.h"
+#include "numeric/block_codec.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
+#include "numeric/tiles.h"
 
 namespace headwater::regional {
 namespace {
 
-// A run at the edge between two bands is decoded for both, so a band is several runs long.
+// Shorter bands would cost more to hand out than to sum.
 constexpr std::uint64_t kLeastBandValues = 8 * kRunValues;
 
 // Calls visit(range, codes) on each run of the update that intersects `range`.
@@ -31,10 +35,58 @@ void ForEachRun(const WeightedUpdate& update, const Range& range, const Visit& v
   }
 }
 
-// Makes `sum` `count` values long if it is needed: zeros, or `weight` times part of `earlier`.
-void Begin(bool needed, const Floats& earlier, const Range& part, float weight, Floats& sum) {
-  sum.assign(needed ? part.count : 0, 0.0F);
-  if (needed && weight != 0 && !earlier.empty()) AddScaled(part.Of(earlier), weight, sum);
+// The same values, in a vector that begins at `first`.
+Range From(std::uint64_t first, const Range& range) { return {range.first - first, range.count}; }
+
+// Calls visit(piece) on the parts of `blocks` that lie in different runs.
+template <typename Visit>
+void ForEachPiece(const Range& blocks, const Visit& visit) {
+  for (Range piece{blocks.first, 0}; piece.end() < blocks.end();) {
+    piece.first = piece.end();
+    piece.count = std::min(blocks.end() - piece.first, kRunValues - piece.first % kRunValues);
+    visit(piece);
+  }
+}
+
+// One rank's codes for some whole blocks.
+struct Codes {
+  [[nodiscard]] CodedTile Of(const Range& blocks) const {
+    const std::size_t block_bytes = (run.size() - 1) / (range.count / kBlockValues);
+    return {run.front(), run.subspan(1 + (blocks.first - range.first) / kBlockValues * block_bytes,
+                                     blocks.count / kBlockValues * block_bytes)};
+  }
+
+  const WeightedUpdate* update;
+  Range range;
+  ByteView run;
+};
+
+// Adds the runs that cover `blocks`. They have the codec of the hub, so all have one format.
+void AddRunsToSums(std::span<const Codes> runs, const Range& blocks, std::span<float> values,
+                   std::span<float> squares) {
+  thread_local std::vector<WeightedBlocks> together;
+  together.clear();
+  int format = 0;
+  for (const Codes& codes : runs) {
+    if (codes.range.first > blocks.first || codes.range.end() < blocks.end()) continue;
+    const CodedTile tile = codes.Of(blocks);
+    if (tile.body.size() < values.size_bytes()) {
+      HW_CHECK(together.empty() || format == std::to_integer<int>(tile.format));
+      format = std::to_integer<int>(tile.format);
+      together.push_back({tile.body.data(), codes.update->scale, codes.update->weight});
+      continue;
+    }
+    const TileScratch lossless(blocks.count);
+    AddDecoded(tile, codes.update->scale, *lossless);
+    AddToSums(*lossless, codes.update->weight, values, squares);
+  }
+  if (!together.empty()) AddBlocksToSums(format, together, values, squares);
+}
+
+// Zeros, or `weight` times part of `earlier`.
+void Begin(const Floats& earlier, const Range& part, float weight, std::span<float> sum) {
+  std::ranges::fill(sum, 0.0F);
+  if (weight != 0 && !earlier.empty()) AddScaled(part.Of(earlier), weight, sum);
 }
 
 }  // namespace
@@ -72,7 +124,12 @@ void RoundSteps::Gather(std::span<const WeightedUpdate> updates) {
     gathered_.values.resize(stripe_.count);
     gathered_.squares.resize(stripe_.count);
   }
-  ForEachBand([&](const Band& band) { Sum(updates, band.values, stripe_.first, gathered_); });
+  std::vector<Range> pieces;
+  ForEachPiece(stripe_, [&](const Range& piece) { pieces.push_back(piece); });
+  ParallelFor(
+      ThreadsForPass(stripe_.count), pieces.size(),
+      [&](std::size_t index) { Sum(updates, pieces[index], stripe_.first, gathered_); },
+      Urgency::kUrgent);
 }
 
 void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_weight, float gain,
@@ -86,24 +143,38 @@ void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_we
   const bool reshapes = totals.weight > 0;
   if (!reshapes && !totals.any_plain) return;
 
-  ForEachBand([&](const Band& band) {
+  const auto make_band = [&](std::size_t index) {
+    const Band& band = bands_[index];
+    const Range blocks = BlocksOf({band.values}).front();
     thread_local Vectors sums;
-    const Range local{band.values.first - stripe_.first, band.values.count};
-    Begin(reshapes, gathered_.values, local, gathered_weight, sums.values);
-    Begin(reshapes, gathered_.squares, local, gathered_weight, sums.squares);
-    Begin(totals.any_plain, gathered_.plain, local, gathered_weight, sums.plain);
-    Sum(updates, band.values, band.values.first, sums);
+    const auto used = {std::tuple(reshapes, &gathered_.values, &sums.values),
+                       std::tuple(reshapes, &gathered_.squares, &sums.squares),
+                       std::tuple(totals.any_plain, &gathered_.plain, &sums.plain)};
+    for (const auto& [needed, earlier, sum] : used) {
+      if (needed && sum->size() < blocks.count) *sum = Floats(blocks.count);
+    }
+    // Piece by piece, so that the sums stay in the nearest caches while the updates pass.
+    ForEachPiece(blocks, [&](const Range& piece) {
+      for (const auto& [needed, earlier, sum] : used) {
+        if (needed)
+          Begin(*earlier, From(stripe_.first, piece), gathered_weight,
+                From(blocks.first, piece).Of(*sum));
+      }
+      Sum(updates, piece, blocks.first, sums);
+    });
+    const Range own = From(blocks.first, band.values);
     if (reshapes) {
       for (const Panel& panel : band.panels) {
-        const Range in_band{panel.values.first - band.values.first, panel.values.count};
-        MakeStep(rule_.value(), panel, in_band.Of(local.Of(regional)), gain,
-                 {in_band.Of(sums.values), in_band.Of(sums.squares), totals.weight,
+        const Range in_sums = From(blocks.first, panel.values);
+        MakeStep(rule_.value(), panel, From(stripe_.first, panel.values).Of(regional), gain,
+                 {in_sums.Of(sums.values), in_sums.Of(sums.squares), totals.weight,
                   totals.decay[panel.tensor]});
       }
-      if (totals.any_plain) AddScaled(sums.plain, 1, sums.values);
+      if (totals.any_plain) AddScaled(own.Of(sums.plain), 1, own.Of(sums.values));
     }
-    take(band.values, reshapes ? sums.values : sums.plain);
-  });
+    take(band.values, own.Of(reshapes ? sums.values : sums.plain));
+  };
+  ParallelFor(ThreadsForPass(stripe_.count), bands_.size(), make_band, Urgency::kUrgent);
 }
 
 void RoundSteps::Count(std::span<const WeightedUpdate> updates, Totals& totals) const {
@@ -120,34 +191,33 @@ void RoundSteps::Count(std::span<const WeightedUpdate> updates, Totals& totals) 
   }
 }
 
-void RoundSteps::Sum(std::span<const WeightedUpdate> updates, const Range& range,
+void RoundSteps::Sum(std::span<const WeightedUpdate> updates, const Range& piece,
                      std::uint64_t first, Vectors& sums) const {
-  thread_local Floats decoded;
-  // Run by run, so that the sums stay in the nearest caches while the updates pass.
-  for (Range piece{range.first, 0}; piece.end() < range.end();) {
-    piece.first = piece.end();
-    piece.count = std::min(range.end() - piece.first, kRunValues - piece.first % kRunValues);
-    for (const WeightedUpdate& update : updates) {
-      if (update.weight == 0) continue;
-      ForEachRun(update, piece, [&](const Range& run, ByteView codes) {
-        decoded.assign(run.count, 0.0F);
-        AddDecoded(codes, update.scale, decoded);
-        const std::uint64_t from = std::max(run.first, piece.first);
-        const Range to{from - first, std::min(run.end(), piece.end()) - from};
-        const auto values = std::span(decoded).subspan(from - run.first, to.count);
-        if (IsPlain(update)) {
-          AddScaled(values, update.weight, to.Of(sums.plain));
-        } else {
-          AddToSums(values, update.weight, to.Of(sums.values), to.Of(sums.squares));
-        }
-      });
-    }
+  thread_local std::vector<Codes> reshaped;
+  thread_local std::vector<std::uint64_t> edges;  // Where a rank's run begins or ends.
+  reshaped.clear();
+  edges.clear();
+  for (const WeightedUpdate& update : updates) {
+    if (update.weight == 0) continue;
+    ForEachRun(update, piece, [&](const Range& run, ByteView bytes) {
+      const Codes codes{&update, run, bytes};
+      const std::uint64_t from = std::max(run.first, piece.first);
+      const Range part{from, std::min(run.end(), piece.end()) - from};
+      if (IsPlain(update)) {
+        AddDecoded(codes.Of(part), update.weight * update.scale, From(first, part).Of(sums.plain));
+        return;
+      }
+      reshaped.push_back(codes);
+      edges.insert(edges.end(), {part.first, part.end()});
+    });
   }
-}
-
-void RoundSteps::ForEachBand(const std::function<void(const Band&)>& work) const {
-  ParallelFor(ThreadsForPass(stripe_.count), bands_.size(),
-              [&](std::size_t index) { work(bands_[index]); });
+  std::ranges::sort(edges);
+  for (std::size_t edge = 1; edge < edges.size(); ++edge) {
+    const Range blocks{edges[edge - 1], edges[edge] - edges[edge - 1]};
+    if (blocks.count == 0) continue;
+    AddRunsToSums(reshaped, blocks, From(first, blocks).Of(sums.values),
+                  From(first, blocks).Of(sums.squares));
+  }
 }
 
 }  // namespace headwater::regional

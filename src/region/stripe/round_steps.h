@@ -53,10 +53,9 @@ class RoundSteps {
 
   [[nodiscard]] bool IsPlain(const WeightedUpdate& update) const { return !rule_ || update.plain; }
   void Count(std::span<const WeightedUpdate> updates, Totals& totals) const;
-  // `sums` begins at the value `first`.
-  void Sum(std::span<const WeightedUpdate> updates, const Range& range, std::uint64_t first,
+  // `piece` is whole blocks of one run. `sums` begins at the value `first`.
+  void Sum(std::span<const WeightedUpdate> updates, const Range& piece, std::uint64_t first,
            Vectors& sums) const;
-  void ForEachBand(const std::function<void(const Band&)>& work) const;
 
   Range stripe_;
   std::size_t tensors_;

@@ -37,7 +37,9 @@ Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
 
   for (const EncodedChunk::Run& run : staged.runs) {
     const Result<double> squares = Inspect(run.bytes.Of(body), run.range.count);
-    if (!squares.ok()) {
+    // The fold finds a run's blocks by their size, so it must have the codec that was asked for.
+    const Codec codec = LanCodec(codec_, run.range.first >= parameter_values_);
+    if (!squares.ok() || body[run.bytes.first] != Encode(codec, {}).front()) {
       part_.squares.finite = false;
     } else if (run.range.first < parameter_values_) {
       part_.squares.parameters += *squares;
