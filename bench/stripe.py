@@ -74,7 +74,9 @@ def measure(options: argparse.Namespace, cores: int, run: Path) -> tuple[Sample,
     """Returns the first and the last sample, and the hub's peak memory."""
     allowed = sorted(os.sched_getaffinity(0))
     own, others = allowed[:cores], allowed[cores:] or allowed
-    write_cluster(options, run, options.round_s or options.values * GUESSED_NS_A_VALUE / 1e9 / cores)
+    write_cluster(
+        options, run, options.round_s or options.values * GUESSED_NS_A_VALUE / 1e9 / cores
+    )
     replay = [str(ROOT / "build/bin/bench-replay")] + flags(
         hub=f"127.0.0.1:{options.port + 1}",
         credentials=run / "credentials/site-r0.pem",
@@ -121,7 +123,9 @@ def main() -> None:
 
     print(
         "| Cores | Round, s | Updates a round | Rounds a version | Intake, M values/s | Efficiency "
-        "| CPU, ns a value and round | Cores for Halvard | Peak bytes a value |\n" + "|---" * 9 + "|"
+        "| CPU, ns a value and round | Cores for Halvard | Peak bytes a value |\n"
+        + "|---" * 9
+        + "|"
     )
     first_per_core = None
     for cores in options.cores:
