@@ -77,7 +77,8 @@ def measure(options: argparse.Namespace, cores: int, run: Path) -> tuple[Sample,
     write_cluster(
         options, run, options.round_s or options.values * GUESSED_NS_A_VALUE / 1e9 / cores
     )
-    replay = [str(ROOT / "build/bin/bench-replay")] + flags(
+    program = str(ROOT / "build/bin/bench-replay")
+    replay = flags(
         hub=f"127.0.0.1:{options.port + 1}",
         credentials=run / "credentials/site-r0.pem",
         values=int(options.values),
@@ -94,7 +95,7 @@ def measure(options: argparse.Namespace, cores: int, run: Path) -> tuple[Sample,
             serve += flags(region=f"r{index}", runtime=run / f"runtime{index}")
             log = run / f"r{index}.log"
             hubs.append(stack.enter_context(running(serve, others if index else own, log)))
-        sites = stack.enter_context(running(replay, others, run / "sites.log"))
+        sites = stack.enter_context(running([program, *replay], others, run / "sites.log"))
         samples: list[Sample] = []
         for line in sites.stdout or ():
             sample = Sample(time.monotonic(), cpu_s(hubs[0].pid), *map(int, line.split()))
