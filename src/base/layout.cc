@@ -91,6 +91,7 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
     for (std::size_t index = 0; index < tensors.size(); ++index) {
       if (tensors[index].buffer != buffers) continue;
       layout.ranges_[index] = {values, CountValues(tensors[index])};
+      if (!buffers && layout.ranges_[index].count > 0) layout.seams_.push_back(values);
       values = layout.ranges_[index].end();
     }
     values = WholeBlocks(values);
@@ -130,6 +131,9 @@ Layout Layout::Stripe(StripeId stripe, std::uint32_t stripes) const {
   Layout part;
   for (const Range& shard : StripeShards(stripe, stripes).Of(shards_)) {
     part.shards_.push_back({shard.first - values.first, shard.count});
+  }
+  for (const std::uint64_t seam : seams_) {
+    if (values.first <= seam && seam < values.end()) part.seams_.push_back(seam - values.first);
   }
   part.parameter_values_ = std::clamp(parameter_values_, values.first, values.end()) - values.first;
   return part;

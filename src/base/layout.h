@@ -49,6 +49,9 @@ class Layout {
   // Where the buffers begin.
   [[nodiscard]] std::uint64_t parameter_values() const { return parameter_values_; }
 
+  // Where the parameters begin, ascending. A stripe's layout has them too.
+  [[nodiscard]] std::span<const std::uint64_t> seams() const { return seams_; }
+
   [[nodiscard]] std::uint32_t shards() const { return static_cast<std::uint32_t>(shards_.size()); }
   [[nodiscard]] Range shard(std::uint32_t index) const { return shards_[index]; }
   [[nodiscard]] bool holds_buffers(std::uint32_t index) const {
@@ -74,6 +77,7 @@ class Layout {
 
   std::vector<TensorSpec> tensors_;
   std::vector<Range> ranges_;
+  std::vector<std::uint64_t> seams_;
   std::vector<Range> shards_;
   std::uint64_t parameter_values_ = 0;
 };

@@ -16,6 +16,8 @@
 #include "numeric/block_codec.h"
 #include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
+#include "numeric/quiet_stretches.h"
+#include "numeric/tiles.h"
 
 namespace headwater {
 namespace {
@@ -25,6 +27,7 @@ static_assert(std::endian::native == std::endian::little, "encoded runs are litt
 // A run starts with its format in one byte: the bits a value, for the fixed widths.
 constexpr std::size_t kHeaderBytes = 1;
 constexpr int kEntropyFormat = 1;
+constexpr int kLeveledFormat = 6;  // Each frame comes after its QuietStretches.
 constexpr int kRawFormat = 32;
 constexpr std::size_t kRunValuesMax = std::size_t{1} << 48;  // Keeps sizes from overflowing.
 static_assert(kTileValues == entropy::kFrameValuesMax, "a tile is one frame of the entropy codec");
@@ -62,16 +65,41 @@ std::size_t SumOverFrames(std::size_t count, const SizeOf& size_of) {
   return size;
 }
 
-std::optional<double> InspectFrames(ByteView body, std::size_t count) {
+bool IsEntropyFormat(int format) { return format == kEntropyFormat || format == kLeveledFormat; }
+
+std::optional<QuietStretches> ReadStretches(int format, ByteView& bytes, std::size_t count) {
+  return format == kLeveledFormat ? QuietStretches::Read(bytes, count) : QuietStretches();
+}
+
+// Takes a frame off the front of `bytes`, and gives `use` its values.
+template <typename Use>
+bool DecodeLeveled(const QuietStretches& quiet, ByteView& bytes, std::size_t count,
+                   const Use& use) {
+  const TileScratch values(count);
+  if (!entropy::AddFrame(bytes, 1, *values)) return false;
+  quiet.Restore(*values);
+  use(*values);
+  return true;
+}
+
+std::optional<double> InspectFrames(int format, ByteView body, std::size_t count) {
   double total = 0;
-  const bool valid = ForEachFrame(
-      count, [&](Range frame) { return entropy::InspectFrame(body, frame.count, total); });
+  const bool valid = ForEachFrame(count, [&](Range frame) {
+    const auto quiet = ReadStretches(format, body, frame.count);
+    if (!quiet || quiet->empty()) return quiet && entropy::InspectFrame(body, frame.count, total);
+    return DecodeLeveled(*quiet, body, frame.count,
+                         [&](auto values) { total += SumOfSquares(values); });
+  });
   return valid && body.empty() ? std::optional(total) : std::nullopt;
 }
 
-bool AddFrames(ByteView body, float weight, std::span<float> sum) {
-  const bool valid = ForEachFrame(
-      sum.size(), [&](Range frame) { return entropy::AddFrame(body, weight, frame.Of(sum)); });
+bool AddFrames(int format, ByteView body, float weight, std::span<float> sum) {
+  const bool valid = ForEachFrame(sum.size(), [&](Range frame) {
+    const auto quiet = ReadStretches(format, body, frame.count);
+    if (!quiet || quiet->empty()) return quiet && entropy::AddFrame(body, weight, frame.Of(sum));
+    return DecodeLeveled(*quiet, body, frame.count,
+                         [&](auto values) { AddScaled(values, weight, frame.Of(sum)); });
+  });
   return valid && body.empty();
 }
 
@@ -106,7 +134,7 @@ bool IsBlockFormat(int format) { return IsBlockWidth(format) || format == kFourB
 
 std::optional<double> InspectBody(int format, ByteView body, std::size_t count) {
   if (format == kRawFormat) return InspectRaw(body, count);
-  if (format == kEntropyFormat) return InspectFrames(body, count);
+  if (IsEntropyFormat(format)) return InspectFrames(format, body, count);
   if (IsBlockFormat(format)) return InspectBlocks(format, body, count);
   return std::nullopt;
 }
@@ -131,7 +159,9 @@ std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
 // Of the tile of `count` values at the front of `rest`. It may be more than `rest` holds.
 std::optional<std::size_t> TileBytes(int format, ByteView rest, std::size_t count) {
   if (format == kRawFormat) return count * sizeof(float);
-  if (format == kEntropyFormat) return entropy::FrameBytes(rest);
+  if (ByteView frame = rest; IsEntropyFormat(format) && ReadStretches(format, frame, count)) {
+    return rest.size() - frame.size() + entropy::FrameBytes(frame);
+  }
   if (IsBlockFormat(format)) return BlockBodyBytes(format, count);
   return std::nullopt;
 }
@@ -172,6 +202,23 @@ Bytes Encode(Codec codec, std::span<float> values) {
   return encoded;
 }
 
+Bytes EncodeTensors(Codec codec, std::span<float> values, std::span<const std::uint64_t> seams,
+                    std::uint64_t first) {
+  if (FormatOf(codec) != kEntropyFormat) return Encode({codec.bits, /*keeps_zero=*/true}, values);
+  Bytes encoded(kHeaderBytes, std::byte{kLeveledFormat});
+  ForEachFrame(values.size(), [&](Range frame) {
+    const auto quiet = QuietStretches::Find(frame.Of(values), first + frame.first, seams);
+    quiet.AppendTo(encoded);
+    const std::size_t before = encoded.size();
+    encoded.resize(before + entropy::MaxFrameBytes(codec.bits, frame.count));
+    quiet.Amplify(frame.Of(values));
+    encoded.resize(before + entropy::EncodeFrame(codec.bits, frame.Of(values), &encoded[before]));
+    quiet.Restore(frame.Of(values));
+    return true;
+  });
+  return encoded;
+}
+
 Result<double> Inspect(ByteView encoded, std::size_t count) {
   if (const auto squares = InspectRun(encoded, count)) return *squares;
   return Error{ErrorCode::kInvalid, std::to_string(encoded.size()) + " bytes don't decode to " +
@@ -187,9 +234,9 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
 void AddDecoded(CodedTile tile, float weight, std::span<float> sum) {
   const int format = std::to_integer<int>(tile.format);
   const ByteView body = tile.body;
-  if (format == kEntropyFormat) {
+  if (IsEntropyFormat(format)) {
     // If it fails, Encode was given values that aren't finite.
-    if (!AddFrames(body, weight, sum)) {
+    if (!AddFrames(format, body, weight, sum)) {
       std::ranges::fill(sum, std::numeric_limits<float>::quiet_NaN());
     }
     return;
@@ -211,7 +258,7 @@ bool AddIfValid(ByteView encoded, float weight, std::span<float> sum) {
 
 bool AddIfValid(CodedTile tile, float weight, std::span<float> sum) {
   const int format = std::to_integer<int>(tile.format);
-  if (format == kEntropyFormat) return AddFrames(tile.body, weight, sum);
+  if (IsEntropyFormat(format)) return AddFrames(format, tile.body, weight, sum);
   if (!InspectBody(format, tile.body, sum.size())) return false;
   AddDecoded(tile, weight, sum);
   return true;

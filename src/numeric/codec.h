@@ -44,6 +44,13 @@ std::size_t MaxEncodedBytes(Codec codec, std::size_t count);
 std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out);
 Bytes Encode(Codec codec, std::span<float> values);
 
+// Encode, for a step or a delta, whose `values` begin at `first` of a vector in which
+// tensors begin at `seams`. It keeps zeros at 4 bits, and
+// keeps the entropy codec from starving a tensor whose neighbours are far larger. The run may be 5
+// bytes for each 1,024 values longer than MaxEncodedBytes.
+Bytes EncodeTensors(Codec codec, std::span<float> values, std::span<const std::uint64_t> seams,
+                    std::uint64_t first);
+
 // Checks bytes from a peer: they must decode to exactly `count` finite values. Returns the sum of
 // their squares.
 Result<double> Inspect(ByteView encoded, std::size_t count);

@@ -91,10 +91,11 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   context_.jobs.Run(
       Queue::kCombine,
-      [this, step = task.step.name, shard, values = layout->shard(shard).count,
+      [this, step = task.step.name, shard, layout, range = layout->shard(shard),
        codec = WanCodec(*layout, shard, task.cut.bits()), pieces = std::move(pieces),
        shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
-        return mixer_.Mix(step, shard, values, codec, pieces, shares);
+        return mixer_.Mix(step, shard, range.count, codec, pieces, shares, layout->seams(),
+                          range.first);
       },
       [this, step = task.step.name, shard](const auto& mixed) { OnMixed(step, shard, mixed); });
 }

@@ -21,7 +21,8 @@ DeltaMaker::Sealed DeltaMaker::Seal(const proto::Task::Seal& seal) {
     ParallelFor(ThreadsForPass(layout.values()), layout.shards(), [&](std::uint32_t shard) {
       const std::span<float> values = layout.shard(shard).Of(progress);
       if (!layout.holds_buffers(shard)) squares[shard] = SumOfSquares(values);
-      pieces[shard] = MakeBlob(Encode(WanCodec(layout, shard, seal.bits()), values));
+      pieces[shard] = MakeBlob(EncodeTensors(WanCodec(layout, shard, seal.bits()), values,
+                                             layout.seams(), layout.shard(shard).first));
     });
   });
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), pieces);

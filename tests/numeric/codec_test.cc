@@ -171,6 +171,79 @@ TEST(Codec, ThoseInsideARegionKeepEachZeroAndLeaveWhatTheyMiss) {
   EXPECT_EQ(LanCodec({4}, true).bits, 32);
 }
 
+// The widths that a leader picks by itself, and the least that can be set.
+constexpr std::array<double, 7> kWanBits{0.25, 1.2, 1.75, 2.5, 3.5, 4, 8};
+
+TEST(Codec, BetweenRegionsAValueThatNoSiteMovedStaysStill) {
+  for (const double bits : kWanBits) {
+    std::vector<float> values = Gaussian(kCount, 7);
+    for (std::size_t at = 0; at < kCount; at += 3) values[at] = 0;
+    const std::vector<float> decoded = Decode(EncodeTensors({bits}, values, {}, 0), kCount);
+    for (std::size_t at = 0; at < kCount; at += 3) ASSERT_EQ(decoded[at], 0) << bits;
+  }
+}
+
+// Two frames of a vector from value 1,000 on. Each slow tensor shares its blocks with fast ones.
+struct MixedPace {
+  static constexpr std::size_t kValues = 2 * kTileValues;
+  static constexpr std::uint64_t kFirst = 1000;
+  static constexpr float kSlowStep = 1e-3F;
+
+  MixedPace() {
+    for (std::size_t at = 1; at < kValues; ++at) {
+      if (IsSlow(at) != IsSlow(at - 1)) seams.push_back(kFirst + at);
+    }
+  }
+  static bool IsSlow(std::size_t at) { return at % 5000 >= 4900; }
+  Bytes Step(double bits, unsigned seed) {
+    const std::vector<float> noise = Gaussian(kValues, seed);
+    for (std::size_t at = 0; at < kValues; ++at) {
+      const float step = IsSlow(at) ? kSlowStep : noise[at];
+      unsent[at] += step;
+      made[at] += step;
+    }
+    return EncodeTensors({bits}, unsent, seams, kFirst);
+  }
+
+  std::vector<std::uint64_t> seams;
+  std::vector<float> unsent = std::vector<float>(kValues);
+  std::vector<float> made = std::vector<float>(kValues);
+};
+
+TEST(Codec, ATensorWithSmallStepsArrivesBesideOnesWithLargeSteps) {
+  constexpr unsigned kSteps = 20;
+  for (const double bits : {0.25, 1.2, 3.5}) {
+    MixedPace pace;
+    std::vector<float> arrived(MixedPace::kValues);
+    for (unsigned step = 0; step < kSteps; ++step) {
+      const Bytes encoded = pace.Step(bits, step);
+      ASSERT_LT(8.0 * static_cast<double>(encoded.size()), 1.15 * bits * MixedPace::kValues);
+      ASSERT_NEAR(*Inspect(encoded, arrived.size()), SumOfSquares(Decode(encoded, arrived.size())),
+                  1);
+      AddDecoded(encoded, 1, arrived);
+    }
+    for (std::size_t at = 0; at < arrived.size(); ++at) {
+      const bool slow = MixedPace::IsSlow(at);
+      ASSERT_NEAR(arrived[at] + pace.unsent[at], pace.made[at], slow ? 1e-7 : 1e-4);
+      ASSERT_TRUE(!slow || arrived[at] > (kSteps - 2) * MixedPace::kSlowStep) << bits;
+    }
+  }
+}
+
+TEST(Codec, ADamagedListOfQuietStretchesIsRefused) {
+  const Bytes encoded = MixedPace().Step(1.2, 1);
+  const auto passes_with = [&](std::size_t at, int value) {
+    Bytes damaged = encoded;
+    damaged[at] = static_cast<std::byte>(value);
+    return Inspect(damaged, MixedPace::kValues).ok();
+  };
+  EXPECT_TRUE(passes_with(6, 1));
+  EXPECT_FALSE(passes_with(6, 200));  // The first stretch's shift.
+  EXPECT_FALSE(passes_with(3, 255));  // It begins after its end.
+  EXPECT_FALSE(passes_with(1, 255));  // The list's length.
+  EXPECT_FALSE(Inspect(ByteView(encoded).first(4), kBlockValues).ok());
+}
+
 TEST(Codec, LosslessLosesNothing) {
   const std::vector<float> values = EveryMagnitude(kCount, 8);
   std::vector<float> residual = values;
