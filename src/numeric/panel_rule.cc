@@ -137,14 +137,17 @@ void MakeStepKernel(const PanelRule& rule, const Panel& panel, In weights, float
     if (sums.decay != 0) AddWhereMoved(weights, sums.decay * (1 - 1 / gain), sums);
     return;
   }
+  const RowSums mean_sizes = SquaresOfRows(x);
   Scale(static_cast<float>(1 / std::sqrt(squares)), x.values());
   Whiten(x, rule.iterations);
 
   const RowSums white_sizes = SquaresOfRows(x);
   std::vector<float> factors(panel.rows);
   for (std::size_t row = 0; row < panel.rows; ++row) {
-    const auto ratio = static_cast<float>(std::sqrt(site_sizes.Of(row) / white_sizes.Of(row)));
-    factors[row] = std::isfinite(ratio) ? rule.white * ratio : 0;
+    const double size =
+        rule.white * std::sqrt(site_sizes.Of(row)) - rule.agreed * std::sqrt(mean_sizes.Of(row));
+    const auto factor = static_cast<float>(size / std::sqrt(white_sizes.Of(row)));
+    factors[row] = std::isfinite(factor) ? factor : 0;
   }
   const float on_weights = sums.decay * (rule.plain - 1 / gain);
   ForEachSegment(panel, [&](const Segment& segment) HWY_ATTR {

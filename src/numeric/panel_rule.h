@@ -8,10 +8,12 @@
 
 namespace headwater {
 
-// journal/whitening.md has the study behind these.
+// journal/whitening.md has the study behind these. Where sites agree, the step is plain + white -
+// agreed times their update. Above 1.1, that late push makes sites with momentum ring.
 struct PanelRule {
-  float plain = 0.3F;   // How much of the mean update stays as it is.
-  float white = 1.25F;  // The size of its whitened form, in units of one site's update.
+  float plain = 0.3F;    // How much of the mean update stays as it is.
+  float white = 1.45F;   // The size of its whitened form, in units of one site's update,
+  float agreed = 0.65F;  // less this many times the size of the mean.
   int iterations = 4;
 };
 

@@ -88,8 +88,10 @@ TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
     squares += update.cwiseAbs2() / 16;
   }
   const PanelRule rule;
-  const Matrix white = (round.Step() - rule.plain * mean) / rule.white;
-  EXPECT_TRUE(white.rowwise().squaredNorm().isApprox(squares.rowwise().sum(), 1e-3F));
+  const Matrix white = round.Step() - rule.plain * mean;
+  const Eigen::VectorXf sizes =
+      rule.white * squares.rowwise().sum().cwiseSqrt() - rule.agreed * mean.rowwise().norm();
+  EXPECT_TRUE(white.rowwise().norm().isApprox(sizes, 1e-3F));
   const auto spread = [](const Matrix& matrix) {
     const Eigen::VectorXf strengths =
         Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf>(matrix * matrix.transpose()).eigenvalues();
@@ -97,6 +99,11 @@ TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
   };
   EXPECT_GT(spread(mean), 5);
   EXPECT_LT(spread(white), 2.2);
+}
+
+TEST(PanelRuleTest, AddsAtMostATenthWhereSitesAgree) {
+  const Matrix update = Noise(32, 400, 1);
+  EXPECT_LE((Round{.updates = {update, update}}.Step().norm()), 1.1 * update.norm());
 }
 
 TEST(PanelRuleTest, LeavesAloneEachValueThatNoSiteMoved) {
