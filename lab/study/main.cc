@@ -17,20 +17,27 @@ void DeclareRule(CLI::App& app, RuleSettings& rule) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--preview-steps", rule.preview_steps, "From a seal to its step's first shard")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--fragments", rule.fragments, "Sealed in turn")->check(CLI::Range(1, 64));
+  app.add_flag_callback("--adaptive-beat", [&rule] { rule.hub.beat = BeatKind::kAdaptive; });
   app.add_option("--eta", rule.hub.outer_rate, "The outer rate");
   app.add_option("--mu", rule.hub.outer_momentum, "The outer momentum");
   app.add_option("--beta", rule.hub.own_share, "What a region keeps of its work in flight");
-  app.add_option("--look-ahead", rule.look_ahead, "On the outer momentum");
+  app.add_option("--memory-steps", rule.outer.memory_steps, "See OuterTuning for these six");
+  app.add_option("--gain-power", rule.outer.gain_power);
+  app.add_option("--most-lead", rule.outer.most_lead);
+  app.add_option("--most-age", rule.outer.most_age);
+  app.add_option("--pull-steps", rule.outer.pull_steps);
+  app.add_option("--most-pull", rule.outer.most_pull);
   app.add_option("--whitens", rule.whitens, "false only averages a round's updates");
   app.add_option("--plain", rule.panel.plain, "How much of the mean update stays as it is");
   app.add_option("--white", rule.panel.white, "The size of its whitened form");
+  app.add_option("--agreed", rule.panel.agreed, "Less this many times the size of the mean");
   app.add_option("--iterations", rule.panel.iterations)->check(CLI::Range(1, 8));
   app.add_option("--panel-rows", rule.panel_rows)->check(CLI::Range(2, 65'536));
 }
 
 void Declare(CLI::App& app, StudySettings& settings) {
-  app.description("Trains the stand-in in virtual time, and prints [step, validation loss] pairs.");
+  app.description(
+      "Trains the stand-in in virtual time, and prints [step, validation loss, WAN bits a value].");
   app.add_option("--values", settings.values);
   app.add_option("--seed", settings.seed);
   app.add_option("--sites", settings.sites, "Of each region, such as 12,12,4")
@@ -61,7 +68,7 @@ Status Run(const StudySettings& settings) {
   const auto curve = RunStudy(settings);
   if (!curve.ok()) return curve.error();
   auto points = nlohmann::json::array();
-  for (const LossPoint& point : *curve) points.push_back({point.step, point.loss});
+  for (const LossPoint& point : *curve) points.push_back({point.step, point.loss, point.bits});
   std::cout << points << '\n';
   return {};
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/config.h"
+#include "global/update_rule.h"
 #include "numeric/panel_rule.h"
 
 namespace headwater::lab {
@@ -20,12 +21,17 @@ struct RuleSettings {
   // From a seal until regions see the first shard of its step. The others follow evenly over
   // version_steps, and none later than delay_steps.
   double preview_steps = 1.3;
-  std::size_t fragments = 1;  // Parts of the model that are sealed in turn.
-  ClusterConfig hub;          // Its outer_rate, outer_momentum and own_share.
-  std::optional<float> look_ahead;
+  // Its outer_rate, outer_momentum and own_share. An adaptive beat stretches version_steps.
+  ClusterConfig hub{.beat = BeatKind::kFastest};
+  OuterTuning outer;
   PanelRule panel;  // As in a hub, it is off with an outer_rate or an outer_momentum.
   std::uint64_t panel_rows = kPanelRows;
-  bool whitens = true;  // False is the rule of release 0.1, to compare with.
+  bool whitens = true;
+  // The first region has no WAN between these two times.
+  double cut_from = 0;
+  double cut_until = 0;
+  // What it did meanwhile is multiplied by this, in place of the product's discount.
+  std::optional<double> cut_discount;
 };
 
 struct StudySettings {

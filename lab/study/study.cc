@@ -54,8 +54,14 @@ class Study {
       rule.CloseRound(now, steps);
       ParallelFor(settings_.threads, published.size(),
                   [&](std::size_t region) { Publish(rule.regional(region), published[region]); });
-      if (!Record(now, rule.acknowledged_at(), rule.acknowledged())) break;
+      if (!Record(now, {.step = rule.acknowledged_at(), .bits = rule.bits()},
+                  rule.acknowledged())) {
+        return curve_;
+      }
     }
+    rule.Close();
+    Record(settings_.steps, {.step = rule.acknowledged_at(), .bits = rule.bits()},
+           rule.acknowledged());
     return curve_;
   }
 
@@ -66,7 +72,7 @@ class Study {
     for (int now = 1; now <= settings_.steps; ++now) {
       ForEachSite([&](Site& site) { StoreGradient(now, weights, site); });
       ApplyMeanGradient(optimizer.Step(schedule_.RateAt(now - 1), weights));
-      if (!Record(now, now, weights)) break;
+      if (!Record(now, {.step = static_cast<double>(now)}, weights)) break;
     }
     return curve_;
   }
@@ -200,12 +206,12 @@ class Study {
   }
 
   // False once the model has diverged.
-  bool Record(int now, double acknowledged_at, const Floats& weights) {
+  bool Record(int now, LossPoint point, const Floats& weights) {
     if (now < next_loss_at_ && now < settings_.steps) return true;
     next_loss_at_ = now + settings_.loss_every;
-    const double loss = ValidationLoss(architecture_, corpus_, weights, settings_.threads);
-    curve_.push_back({acknowledged_at, loss});
-    return loss < kDivergedLoss;
+    point.loss = ValidationLoss(architecture_, corpus_, weights, settings_.threads);
+    curve_.push_back(point);
+    return point.loss < kDivergedLoss;
   }
 
   const StudySettings& settings_;

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
+#include "base/median.h"
 #include "base/parallel.h"
-#include "global/update_rule.h"
+#include "global/beat.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
+#include "work/lateness.h"
 
 namespace headwater::lab {
 namespace {
@@ -16,101 +19,150 @@ constexpr std::uint64_t kShards = 256;
 // Small models get fewer shards than in the product, so that they show the codec of large ones.
 constexpr std::uint64_t kLeastShardValues = 64 * kBlockValues;
 
-// Takes from `values` what the codec can carry.
-std::vector<float> Quantize(double bits, std::vector<float>& values) {
-  std::vector<float> decoded(values.size());
-  AddDecoded(Encode(Codec{bits}, values), 1, decoded);
-  return decoded;
-}
-
 }  // namespace
 
 UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
                        const std::vector<float>& shares, std::size_t threads)
     : settings_(settings),
-      shares_(shares),
       threads_(threads),
-      regional_(shares.size(), weights),
-      acknowledged_(weights) {
+      weights_(weights),
+      velocity_(weights.size(), 0.0F),
+      uncombined_(velocity_),
+      acknowledged_(weights),
+      sealed_at_(settings.seal_lag_steps),
+      next_seal_(sealed_at_ + settings.version_steps) {
+  for (const float share : shares) regions_.push_back({share, weights, velocity_});
   const std::uint64_t most =
       std::max(kLeastShardValues, weights.size() / kShards / kBlockValues * kBlockValues);
   for (std::uint64_t first = 0; first < weights.size(); first += most) {
-    const Range run{first, std::min(most, weights.size() - first)};
-    const double position = static_cast<double>(first) / static_cast<double>(weights.size());
-    const auto fragments = static_cast<double>(settings.fragments);
-    const double turn = (std::floor(position * fragments) + 1) / fragments;
-    const double preview = settings.preview_steps + position * settings.version_steps;
-    const Values zeros(run.count);
-    shards_.push_back({.run = run,
-                       .next_seal = settings.seal_lag_steps + turn * settings.version_steps,
-                       .seen_after = std::min(preview, settings.delay_steps),
-                       .weights = Values(run.Of(weights).begin(), run.Of(weights).end()),
-                       .velocity = zeros,
-                       .uncombined = zeros,
-                       .unsealed = std::vector(shares.size(), zeros)});
+    shards_.push_back({first, std::min(most, weights.size() - first)});
   }
 }
 
 void UpdateRule::CloseRound(double now, const std::vector<Floats>& steps) {
-  ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
-    Shard& shard = shards_[index];
-    AdvanceTo(shard, std::nextafter(now, 0.0));
-    for (std::size_t region = 0; region < shares_.size(); ++region) {
-      AddScaled(shard.run.Of(steps[region]), 1, shard.run.Of(regional_[region]));
-      AddScaled(shard.run.Of(steps[region]), 1, shard.unsealed[region]);
-    }
-    AdvanceTo(shard, now);
+  AdvanceTo(std::nextafter(now, 0.0));
+  ParallelFor(threads_, regions_.size(), [&](std::size_t region) {
+    AddScaled(steps[region], 1, regions_[region].model);
+    AddScaled(steps[region], 1, regions_[region].unsealed);
   });
+  AdvanceTo(now);
 }
 
-double UpdateRule::acknowledged_at() const {
-  return std::ranges::max_element(shards_, {}, &Shard::acknowledged_at)->acknowledged_at;
-}
-
-void UpdateRule::AdvanceTo(Shard& shard, double now) {
-  while (shard.next_seal <= now) Seal(shard);
-  while (!shard.unseen.empty() && shard.unseen.front().sealed_at + shard.seen_after <= now) {
-    See(shard);
-  }
-  for (auto& waiting = shard.unacknowledged;
-       !waiting.empty() && waiting.front().sealed_at + settings_.delay_steps <= now;
-       waiting.pop_front()) {
-    std::ranges::copy(waiting.front().values, shard.run.Of(acknowledged_).begin());
-    shard.acknowledged_at = waiting.front().sealed_at + settings_.delay_steps;
+void UpdateRule::Close() {
+  next_seal_ = std::numeric_limits<double>::infinity();
+  for (const bool closing : {false, true}) {
+    if (closing || now_ > sealed_at_) Seal(now_, closing);
+    AdvanceTo(now_ + settings_.delay_steps);
   }
 }
 
-void UpdateRule::Seal(Shard& shard) const {
-  Flight flight{.sealed_at = shard.next_seal};
-  for (std::size_t region = 0; region < shares_.size(); ++region) {
-    flight.deltas.push_back(Quantize(settings_.bits, shard.unsealed[region]));
-    AddScaled(flight.deltas.back(), shares_[region], shard.uncombined);
-  }
-  flight.values = Quantize(settings_.bits, shard.uncombined);
-  shard.unseen.push_back(std::move(flight));
-  shard.next_seal += settings_.version_steps;
+bool UpdateRule::CutOff(std::size_t region, double now) const {
+  return region == 0 && now > settings_.cut_from && now <= settings_.cut_until;
 }
 
-void UpdateRule::See(Shard& shard) {
-  const Flight seen = std::move(shard.unseen.front());
-  shard.unseen.pop_front();
-  // The ledger is as far behind a cut as a version is behind its seal.
-  const double earlier_steps = std::max(0.0, seen.sealed_at - settings_.delay_steps);
-  const proto::OuterRule rule =
-      OuterRuleFor(settings_.hub, shares_, settings_.version_steps, earlier_steps);
-  shard.gain = rule.rate() / (1 - rule.momentum());
-  OuterStep(seen.values, rule.rate(), rule.momentum(), shard.velocity, shard.weights);
-  shard.unacknowledged.push_back({seen.sealed_at, {}, shard.weights});
+void UpdateRule::AdvanceTo(double now) {
+  now_ = now;
+  while (next_seal_ <= now) {
+    Seal(next_seal_, false);
+    const double period = settings_.version_steps;
+    next_seal_ += std::max(period, BeatS(settings_.hub, period, run_.drift));
+  }
+  for (std::size_t index = 0; index < flights_.size(); ++index) {
+    Flight& flight = flights_[index];
+    const auto arrived = [&](const Range& shard) {
+      const double place = static_cast<double>(shard.first) / static_cast<double>(weights_.size());
+      const double preview = settings_.preview_steps + place * settings_.version_steps;
+      return flight.sealed_at + std::min(preview, settings_.delay_steps) <= now;
+    };
+    const auto seen = static_cast<std::size_t>(std::ranges::count_if(shards_, arrived));
+    ParallelFor(threads_, seen - flight.shards_seen,
+                [&](std::size_t next) { See(index, shards_[flight.shards_seen + next]); });
+    flight.shards_seen = seen;
+  }
+  while (!flights_.empty() && flights_.front().sealed_at + settings_.delay_steps <= now) {
+    Flight& flight = flights_.front();
+    acknowledged_ = std::move(flight.values);
+    acknowledged_at_ = flight.sealed_at + settings_.delay_steps;
+    gain_ = flight.rule.rate() / (1 - flight.rule.momentum());
+    run_ = runs_in_flight_.front();
+    runs_in_flight_.pop_front();
+    flights_.pop_front();
+  }
+}
 
-  for (std::size_t region = 0; region < shares_.size(); ++region) {
-    const std::span<float> regional = shard.run.Of(regional_[region]);
-    std::ranges::copy(shard.weights, regional.begin());
-    AddScaled(shard.velocity, settings_.look_ahead.value_or(rule.look_ahead()), regional);
-    AddScaled(shard.unsealed[region], settings_.hub.own_share, regional);
-    for (const Flight& flight : shard.unseen) {
-      AddScaled(flight.deltas[region], settings_.hub.own_share, regional);
+// The region starts again from the newest version, and its work is rebased onto that.
+void UpdateRule::Rejoin(Region& region) {
+  const std::uint64_t age = std::exchange(region.versions_missed, 0);
+  const double discount =
+      settings_.cut_discount.value_or(Discount(age, settings_.hub.max_staleness));
+  Scale(static_cast<float>(discount), region.unsealed);
+  region.model = weights_;
+  AddScaled(velocity_, last_rule_.look_ahead(), region.model);
+}
+
+void UpdateRule::Seal(double now, bool closing) {
+  const double steps = now - std::exchange(sealed_at_, now);
+  const double bits = closing ? std::max(settings_.bits, kClosingBits) : settings_.bits;
+  const auto values = static_cast<double>(weights_.size());
+  const float missing_share = CutOff(0, now) ? regions_[0].share : 0;
+  Flight flight{.sealed_at = now, .deltas = std::vector<Floats>(regions_.size())};
+  std::vector<float> shares;
+  std::vector<double> drifts;
+  for (std::size_t index = 0; index < regions_.size(); ++index) {
+    Region& region = regions_[index];
+    if (CutOff(index, now)) {
+      ++region.versions_missed;
+      continue;
+    }
+    if (region.versions_missed > 0) Rejoin(region);
+    drifts.push_back(std::sqrt(SumOfSquares(region.unsealed) / values));
+    shares.push_back(region.share / (1 - missing_share));
+    flight.deltas[index] = Quantize(bits, region.unsealed);
+    AddScaled(flight.deltas[index], shares.back(), uncombined_);
+  }
+  flight.values = Quantize(bits, uncombined_);
+  flight.rule = closing ? ClosingRule(settings_.hub, last_rule_, run_)
+                        : OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
+  last_rule_ = flight.rule;
+  flights_.push_back(std::move(flight));
+  bits_ += bits;
+  const RunSoFar before = runs_in_flight_.empty() ? run_ : runs_in_flight_.back();
+  runs_in_flight_.push_back(
+      {before.steps + steps, FollowDrift(before.drift, LowerMedian(drifts), steps)});
+}
+
+void UpdateRule::See(std::size_t flight, const Range& shard) {
+  Flight& seen = flights_[flight];
+  const proto::OuterRule& rule = seen.rule;
+  const std::span<float> weights = shard.Of(weights_);
+  const std::span<float> velocity = shard.Of(velocity_);
+  AddScaled(velocity, rule.carry(), weights);
+  OuterStep(shard.Of(seen.values), rule.rate(), rule.momentum(), velocity, weights);
+  std::ranges::copy(weights, shard.Of(seen.values).begin());
+
+  const float pull = 1 - rule.hold();
+  for (std::size_t region = 0; region < regions_.size(); ++region) {
+    if (seen.deltas[region].empty()) continue;
+    const std::span<float> model = shard.Of(regions_[region].model);
+    Scale(rule.hold(), model);
+    AddScaled(weights, pull, model);
+    AddScaled(velocity, pull * rule.look_ahead(), model);
+    const float own_share = pull * settings_.hub.own_share;
+    AddScaled(shard.Of(regions_[region].unsealed), own_share, model);
+    for (std::size_t later = flight + 1; later < flights_.size(); ++later) {
+      const Floats& delta = flights_[later].deltas[region];
+      if (!delta.empty()) AddScaled(shard.Of(delta), own_share, model);
     }
   }
+}
+
+Floats UpdateRule::Quantize(double bits, Floats& values) const {
+  Floats decoded(values.size(), 0.0F);
+  ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
+    const Range& shard = shards_[index];
+    AddDecoded(Encode(Codec{bits}, shard.Of(values)), 1, shard.Of(decoded));
+  });
+  return decoded;
 }
 
 }  // namespace headwater::lab

@@ -1,4 +1,4 @@
-// The update rule of every hub of a run, in virtual time, with the product's codec.
+// The global tier of every hub of a run, in virtual time, with the product's constants and codec.
 #pragma once
 
 #include <deque>
@@ -18,46 +18,59 @@ class UpdateRule {
 
   // Closes a round in every region at `now`, after all that the hubs did since the last one.
   void CloseRound(double now, const std::vector<Floats>& steps);
+  // The sites have left. Acknowledges their last work, and then the closing version.
+  void Close();
 
-  [[nodiscard]] const Floats& regional(std::size_t region) const { return regional_[region]; }
+  [[nodiscard]] const Floats& regional(std::size_t region) const { return regions_[region].model; }
   [[nodiscard]] const Floats& acknowledged() const { return acknowledged_; }
-  [[nodiscard]] double acknowledged_at() const;
-  [[nodiscard]] float gain() const { return shards_.front().gain; }
+  [[nodiscard]] double acknowledged_at() const { return acknowledged_at_; }
+  [[nodiscard]] float gain() const { return gain_; }
+  // A value, in all the steps so far.
+  [[nodiscard]] double bits() const { return bits_; }
 
  private:
-  using Values = std::vector<float>;
-
-  // One seal's work on one shard.
+  struct Region {
+    float share = 0;
+    Floats model;
+    Floats unsealed;
+    std::uint64_t versions_missed = 0;
+  };
+  // A version, from its seal until it is acknowledged.
   struct Flight {
     double sealed_at = 0;
-    std::vector<Values> deltas;
-    Values values;  // The step, and the global weights once regions have seen it.
-  };
-  // The shards never depend on each other.
-  struct Shard {
-    Range run;
-    double next_seal = 0;
-    double seen_after = 0;
-    double acknowledged_at = 0;
-    float gain = 1;
-    Values weights;
-    Values velocity;
-    Values uncombined;             // What the steps' codec has missed so far.
-    std::vector<Values> unsealed;  // Of each region.
-    std::deque<Flight> unseen;
-    std::deque<Flight> unacknowledged;
+    proto::OuterRule rule;
+    std::vector<Floats> deltas;  // Empty for a region that is cut off.
+    Floats values;               // The step. A shard that regions have seen holds G instead.
+    std::size_t shards_seen = 0;
   };
 
-  void AdvanceTo(Shard& shard, double now);
-  void Seal(Shard& shard) const;
-  void See(Shard& shard);
+  [[nodiscard]] bool CutOff(std::size_t region, double now) const;
+  void AdvanceTo(double now);
+  void Rejoin(Region& region);
+  void Seal(double now, bool closing);
+  void See(std::size_t flight, const Range& shard);
+  // Takes from `values` what the codec can carry.
+  [[nodiscard]] Floats Quantize(double bits, Floats& values) const;
 
   RuleSettings settings_;
-  std::vector<float> shares_;
   std::size_t threads_;
-  std::vector<Shard> shards_;
-  std::vector<Floats> regional_;
+  std::vector<Range> shards_;
+  std::vector<Region> regions_;
+  Floats weights_;
+  Floats velocity_;
+  Floats uncombined_;  // What the steps' codec has missed so far.
+  std::deque<Flight> flights_;
   Floats acknowledged_;
+
+  double now_ = 0;
+  double sealed_at_;
+  double next_seal_;
+  double acknowledged_at_ = 0;
+  proto::OuterRule last_rule_;
+  RunSoFar run_;
+  std::deque<RunSoFar> runs_in_flight_;
+  float gain_ = 1;
+  double bits_ = 0;
 };
 
 }  // namespace headwater::lab

@@ -9,19 +9,11 @@ namespace {
 // A delta sealed on the beat began before the two versions ahead of it were chosen.
 constexpr double kUsualStaleness = 2;
 
-// Momentum fades with the steps that pass, however they are divided into versions.
-constexpr double kMemorySteps = 45;
 constexpr double kLeastMomentum = 0.7;
-// A step moves the model by `gain` times itself in the end, and the regions by `lead` times at
-// once. The mean of more regions is less noisy and bears more of both, until the delay limits them.
+// With more regions than this, the delay limits the gain, and not the noise.
 constexpr double kMostRegions = 8;
-constexpr double kLeadPerGain = 0.35;
-// A run's first steps are large and all alike. Overshooting them sets a transformer back for good.
-constexpr double kWarmUpSteps = 200;
-constexpr double kFirstLead = 0.6;
-// After that, what is left to learn is ever slower and noisier. The memory grows in proportion to
-// the run, up to this many times, and the gain with its root.
-constexpr double kMostAge = 6;
+// Below this Vigor, the sites' learning rate is running out.
+constexpr double kSpentVigor = 0.7;
 
 double VersionsLate(const proto::DeltaHeader& delta, std::uint64_t version) {
   const auto now = static_cast<double>(version);
@@ -39,6 +31,36 @@ double EffectiveRegions(std::span<const float> shares) {
     squares += share * share;
   }
   return squares > 0 ? sum * sum / squares : 1;
+}
+
+// The size of the sites' steps as a share of those that the momentum holds, up to one.
+double Vigor(const proto::Drift& drift) {
+  return drift.lasting() > drift.recent() ? drift.recent() / drift.lasting() : 1;
+}
+
+double MomentumFor(double steps, double memory_steps) {
+  return std::max(kLeastMomentum, std::exp(-std::max(1.0, steps) / memory_steps));
+}
+
+proto::OuterRule RuleOf(double rate, double momentum, double look_ahead) {
+  proto::OuterRule rule;
+  rule.set_rate(static_cast<float>(rate));
+  rule.set_momentum(static_cast<float>(momentum));
+  rule.set_look_ahead(static_cast<float>(look_ahead));
+  return rule;
+}
+
+bool UserChose(const ClusterConfig& config) { return config.outer_rate || config.outer_momentum; }
+
+// These runs aren't whitened, and bear less gain. Regions look ahead only by what the next step is
+// known to hold.
+proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double steps,
+                           double warmth) {
+  const double momentum =
+      config.outer_momentum.value_or(MomentumFor(steps, OuterTuning().memory_steps));
+  const double gain = std::lerp(1.0, std::cbrt(regions), warmth);
+  const double rate = config.outer_rate.value_or(gain * (1 - momentum));
+  return RuleOf(rate, momentum, rate * momentum * momentum);
 }
 
 }  // namespace
@@ -70,27 +92,47 @@ float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float>
 }
 
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
-                              double steps, double earlier_steps) {
-  const double warmth = std::min(1.0, earlier_steps / kWarmUpSteps);
-  const double full_gain = std::cbrt(std::min(kMostRegions, EffectiveRegions(shares)));
-  const bool chosen = config.outer_rate || config.outer_momentum;
-  const double age = chosen ? 1 : std::clamp(earlier_steps / kWarmUpSteps, 1.0, kMostAge);
-  const double lead = std::lerp(kFirstLead, 1 + kLeadPerGain * (full_gain - 1), warmth);
-  const double momentum = config.outer_momentum.value_or(
-      std::max(kLeastMomentum, std::exp(-std::max(1.0, steps) / (age * kMemorySteps))));
-  // The gain grows only while a version itself makes up at most half of the lead.
-  const double young_gain = std::lerp(1.0, full_gain, warmth);
-  const double gain =
-      std::clamp(lead / 2 / (1 - momentum * momentum), young_gain, young_gain * std::sqrt(age));
-  const double rate = gain * (1 - momentum);
+                              double steps, const RunSoFar& run, const OuterTuning& tuning) {
+  const double regions = std::min(kMostRegions, EffectiveRegions(shares));
+  const double warmth = std::min(1.0, run.steps / tuning.warm_up_steps);
+  if (UserChose(config)) return UsersRule(config, regions, steps, warmth);
 
-  proto::OuterRule rule;
-  rule.set_rate(config.outer_rate.value_or(static_cast<float>(rate)));
-  rule.set_momentum(static_cast<float>(momentum));
-  // For constants that the user chose, regions look ahead only by what the next step is known to
-  // hold.
-  rule.set_look_ahead(chosen ? rule.rate() * rule.momentum() * rule.momentum()
-                             : static_cast<float>(std::max(0.0, lead - rate * (1 + momentum))));
+  const double age = std::clamp(run.steps / tuning.warm_up_steps, 1.0, tuning.most_age);
+  const double lead = std::min(tuning.most_lead, std::sqrt(regions));
+  const double full_momentum = MomentumFor(steps, age * tuning.memory_steps);
+  // The share of a step's final effect that its own version holds.
+  const double first_share = 1 - full_momentum * full_momentum;
+  const double young_gain =
+      std::max(lead, std::lerp(1.0, std::pow(regions, tuning.gain_power), warmth));
+  // The gain grows with age only while a version itself makes up at most half of the lead.
+  const double full_gain =
+      std::clamp(lead / 2 / first_share, young_gain, young_gain * std::sqrt(age));
+  const double at_once = full_gain * first_share;
+  const double look_ahead = std::max(0.0, lead - at_once);
+
+  // Gain beyond the lead keeps the prediction moving, and only the sites' next steps correct it. So
+  // that part fades as their steps shrink. A shorter memory does it and leaves the prediction
+  // still.
+  const double gain = std::lerp(at_once + look_ahead, full_gain, Vigor(run.drift));
+  const double momentum = std::sqrt(std::max(0.0, 1 - at_once / gain));
+  proto::OuterRule rule = RuleOf(gain * (1 - momentum), momentum, look_ahead);
+  const double pull = std::min(tuning.most_pull, std::max(1.0, steps) / tuning.pull_steps);
+  rule.set_hold(static_cast<float>(1 - pull));
+  return rule;
+}
+
+proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
+                             const RunSoFar& run) {
+  // G is a running mean of the models that sites trained from. While they move at a steady rate,
+  // that mean is better than the newest of them, and the momentum is of use if the run goes on.
+  const bool mean_is_better =
+      run.steps > OuterTuning().warm_up_steps && Vigor(run.drift) > kSpentVigor;
+  proto::OuterRule rule = last;
+  if (!mean_is_better && !UserChose(config)) {
+    rule = RuleOf(1, 0, 0);
+    rule.set_carry(last.look_ahead());
+  }
+  rule.set_closing(true);
   return rule;
 }
 

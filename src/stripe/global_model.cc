@@ -46,6 +46,7 @@ void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule&
   }
   const TileScratch step(weights.size());
   slice.AddDecoded(tile, 1, *step);
+  if (rule.carry() != 0) AddScaled(momentum, rule.carry(), weights);
   OuterStep(*step, rule.rate(), rule.momentum(), momentum, weights);
 }
 

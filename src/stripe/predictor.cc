@@ -1,6 +1,7 @@
 #include "stripe/predictor.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "global/update_rule.h"
 #include "numeric/kernels.h"
@@ -15,10 +16,12 @@ void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, const Shard
 }
 
 void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version) {
-  std::erase_if(previews_, [&](const auto& entry) {
+  const auto abandoned = std::erase_if(previews_, [&](const auto& entry) {
     const Digest& name = entry.second.step.name;
     return entry.first > chosen_version && std::ranges::count(coming, name, &ComingStep::name) == 0;
   });
+  // No trace of such a step may stay in R, since it may have been abandoned for its values.
+  if (abandoned > 0) Forget();
   // A hub that is far behind has no use for the newest steps.
   constexpr std::uint64_t kMostAhead = 3;
   for (const ComingStep& step : coming) {
@@ -39,9 +42,12 @@ void Predictor::AddSlice(const ArrivedSlice& slice) {
 void Predictor::Follow(const Digest& step, const proto::OuterRule& rule,
                        std::uint64_t settled_sequence) {
   const std::uint64_t version = model_.version().value().number;
-  if (version != version_ + 1) Forget();
+  const auto preview = previews_.find(version);
+  if (version <= version_ || (preview != previews_.end() && preview->second.step.name != step)) {
+    Forget();
+  }
   version_ = version;
-  basis_ = {step, settled_sequence};
+  basis_ = {step, version, settled_sequence};
   rule_ = rule;
   previews_.erase(previews_.begin(), previews_.upper_bound(version));
   while (!in_flight_.empty() &&
@@ -68,25 +74,36 @@ void Predictor::Revise(std::span<const float> progress, std::span<float> regiona
   const bool all = shown_.empty();
   shown_.resize(layout.shards());
   std::vector<Tile> changed;
+  std::vector<float> holds(layout.shards());
   for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
     Basis basis = basis_;
+    float hold = rule_.hold();
     for (const Preview* preview : PreviewsOf(shard)) {
-      basis = {preview->step.name, std::max(basis.settled_sequence, preview->step.own_sequence)};
+      const ComingStep& step = preview->step;
+      basis = {step.name, step.version, std::max(basis.settled_sequence, step.own_sequence)};
+      hold = step.rule.hold();
     }
-    if (std::exchange(shown_[shard], basis) == basis && !all) continue;
+    const Basis before = std::exchange(shown_[shard], basis);
+    if (before == basis && !all) continue;
+    if (!all && !layout.holds_buffers(shard)) {
+      const double versions =
+          static_cast<double>(basis.version) - static_cast<double>(before.version);
+      holds[shard] = static_cast<float>(std::pow(hold, std::max(1.0, versions)));
+    }
     std::ranges::copy(TilesOf(layout, shard), std::back_inserter(changed));
   }
   ForEachTile(changed, [&](const Tile& tile) {
-    Predict(tile, tile.values.Of(progress), tile.values.Of(regional));
+    Predict(tile, holds[tile.shard], tile.values.Of(progress), tile.values.Of(regional));
   });
 }
 
-// R = G + look-ahead * M + beta * (A + the deltas in flight), with G and M as the previews leave
-// them.
-void Predictor::Predict(const Tile& tile, std::span<const float> progress,
+// The guess is G + look-ahead * M + beta * (A + the deltas in flight), with G and M as the previews
+// leave them.
+void Predictor::Predict(const Tile& tile, float hold, std::span<const float> progress,
                         std::span<float> regional) const {
   const std::vector<const Preview*> previews = PreviewsOf(tile.shard);
   const bool buffers = model_.layout()->holds_buffers(tile.shard);
+  const TileScratch gap(regional);
   std::ranges::copy(tile.values.Of(model_.weights()), regional.begin());
   const TileScratch momentum(tile.values.Of(model_.momentum()));
   for (const Preview* preview : previews) {
@@ -101,6 +118,9 @@ void Predictor::Predict(const Tile& tile, std::span<const float> progress,
     if (delta.sequence <= shown_[tile.shard].settled_sequence) continue;
     delta.pieces[tile.shard].AddDecoded(tile.index, own_share, regional);
   }
+  if (hold == 0) return;
+  Subtract(*gap, regional, *gap);
+  AddScaled(*gap, hold, regional);
 }
 
 }  // namespace headwater

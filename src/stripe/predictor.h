@@ -5,6 +5,8 @@
 // shard takes in its slice at once, which halves the age of what sites know of the other regions.
 // Like the region's own unjudged work, that is only ever part of R. No version holds it until
 // chosen.
+//
+// R moves only part of the way to each new guess, as the rule's `hold` says.
 #pragma once
 
 #include <cstdint>
@@ -43,7 +45,7 @@ class Predictor {
   // The model is now at the version that `step` made. Deltas up to `settled_sequence` are in it, or
   // refused.
   void Follow(const Digest& step, const proto::OuterRule& rule, std::uint64_t settled_sequence);
-  // Makes the next Revise write all of R.
+  // Makes the next Revise write all of R, with no hold.
   void Forget() { shown_.clear(); }
 
   // Writes the shards of R whose guess has changed, given the progress A that no delta holds yet.
@@ -62,12 +64,14 @@ class Predictor {
   // What a shard's guess rests on.
   struct Basis {
     Digest step;
+    std::uint64_t version = 0;
     std::uint64_t settled_sequence = 0;
     friend bool operator==(const Basis&, const Basis&) = default;
   };
 
   [[nodiscard]] std::vector<const Preview*> PreviewsOf(std::uint32_t shard) const;
-  void Predict(const Tile& tile, std::span<const float> progress, std::span<float> regional) const;
+  void Predict(const Tile& tile, float hold, std::span<const float> progress,
+               std::span<float> regional) const;
 
   const ClusterConfig& config_;
   const GlobalModel& model_;

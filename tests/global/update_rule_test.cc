@@ -18,17 +18,30 @@ std::vector<float> EqualShares(std::size_t regions) {
 
 double Gain(const proto::OuterRule& rule) { return rule.rate() / (1 - rule.momentum()); }
 
+double FullGain() { return std::pow(8, OuterTuning().gain_power); }
+
+// Of a run whose steps have shrunk to this share of their usual size.
+proto::Drift DriftAt(float share) {
+  proto::Drift drift;
+  drift.set_lasting(1);
+  drift.set_recent(share);
+  return drift;
+}
+
 // What is left of an error of 1, in a direction where a period of training removes the share
 // `stiffness` of it, and a step lands `late` periods after its seal.
 double ErrorLeft(const proto::OuterRule& rule, double own_share, double stiffness,
                  std::size_t late) {
   double weights = 1;
   double velocity = 0;
+  double regional = weights;
   std::deque<double> in_flight(late, 0.0);
   for (int version = 0; version < 20'000; ++version) {
-    double regional = weights + rule.look_ahead() * velocity;
-    for (const double delta : in_flight) regional += own_share * delta;
+    double guess = weights + rule.look_ahead() * velocity;
+    for (const double delta : in_flight) guess += own_share * delta;
+    regional = std::lerp(guess, regional, rule.hold());
     in_flight.push_back(-stiffness * regional);
+    regional += in_flight.back();
     velocity = rule.momentum() * velocity + in_flight.front();
     weights += rule.rate() * (in_flight.front() + rule.momentum() * velocity);
     in_flight.pop_front();
@@ -41,7 +54,8 @@ TEST(OuterRuleTest, ConvergesOnAQuadraticForAnyPeriodAndAnyRegions) {
   for (const double steps : {0.0, 2.0, 8.0, 27.0, 200.0, 1e5}) {
     for (const std::size_t regions : {1, 2, 8, 32}) {
       for (const double age : {kWarm, 3 * kWarm, kOld}) {
-        const proto::OuterRule rule = OuterRuleFor(config, EqualShares(regions), steps, age);
+        const proto::OuterRule rule =
+            OuterRuleFor(config, EqualShares(regions), steps, RunSoFar{age});
         for (const double stiffness : {0.01, 0.3, 1.0}) {
           for (const std::size_t late : {0, 1}) {
             EXPECT_LT(ErrorLeft(rule, config.own_share, stiffness, late), 1e-6)
@@ -56,35 +70,53 @@ TEST(OuterRuleTest, ConvergesOnAQuadraticForAnyPeriodAndAnyRegions) {
 
 TEST(OuterRuleTest, GainsOnlyFromRegionsThatCount) {
   const std::vector<float> lopsided{0.98F, 0.01F, 0.01F};
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(1), 8, kWarm)), 1, 1e-4);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, lopsided, 8, kWarm)), 1, 0.02);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, kWarm)), 2, 1e-4);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(32), 200, kWarm)), 2, 1e-4);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(1), 8, RunSoFar{kWarm})), 1, 1e-4);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, lopsided, 8, RunSoFar{kWarm})), 1, 0.03);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kWarm})), FullGain(), 1e-4);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(32), 200, RunSoFar{kWarm})), FullGain(), 1e-4);
 }
 
 TEST(OuterRuleTest, GainsWithAgeOnlyWhereVersionsAreShort) {
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, 4 * kWarm)), 4, 1e-3);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, kOld)), 2 * std::sqrt(6), 1e-3);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 100, kOld)), 2, 1e-3);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{4 * kWarm})), 2 * FullGain(), 1e-3);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kOld})), std::sqrt(6) * FullGain(),
+              1e-3);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 100, RunSoFar{kOld})), FullGain(), 1e-3);
 }
 
-TEST(OuterRuleTest, NeverOvershootsTheFirstStep) {
+TEST(OuterRuleTest, OnceTheSitesStandStillSoDoesThePrediction) {
   for (const double steps : {2, 8, 200}) {
-    const proto::OuterRule rule = OuterRuleFor({}, EqualShares(8), steps, 0);
-    EXPECT_NEAR(Gain(rule), 1, 1e-4);
-    EXPECT_LT(rule.rate() * (1 + rule.momentum()) + rule.look_ahead(), 1);
+    const proto::OuterRule moving = OuterRuleFor({}, EqualShares(8), steps, RunSoFar{kOld});
+    const proto::OuterRule still = OuterRuleFor({}, EqualShares(8), steps, {kOld, DriftAt(0)});
+    EXPECT_EQ(still.look_ahead(), moving.look_ahead());
+    // For each unit of M, G gains as much as the look-ahead loses.
+    EXPECT_NEAR(still.rate() * still.momentum() * still.momentum(),
+                still.look_ahead() * (1 - still.momentum()), 1e-6);
+  }
+}
+
+TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortOrItsRateRanOut) {
+  const proto::OuterRule last = OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kOld});
+  EXPECT_EQ(ClosingRule({}, last, {100, DriftAt(1)}).carry(), last.look_ahead());
+  EXPECT_EQ(ClosingRule({}, last, {kOld, DriftAt(0.3F)}).carry(), last.look_ahead());
+  for (const proto::OuterRule& rule : {ClosingRule({}, last, {kOld, DriftAt(1)}),
+                                       ClosingRule({.outer_momentum = 0.9F}, last, {100})}) {
+    EXPECT_TRUE(rule.closing());
+    EXPECT_EQ(rule.carry(), 0);
+    EXPECT_EQ(rule.momentum(), last.momentum());
   }
 }
 
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {
   const proto::OuterRule both =
-      OuterRuleFor({.outer_rate = 0.5F, .outer_momentum = 0.5F}, EqualShares(8), 8, 0);
+      OuterRuleFor({.outer_rate = 0.5F, .outer_momentum = 0.5F}, EqualShares(8), 8, RunSoFar{0});
   EXPECT_EQ(both.rate(), 0.5F);
   EXPECT_EQ(both.momentum(), 0.5F);
   EXPECT_EQ(both.look_ahead(), 0.125F);
-  EXPECT_NEAR(Gain(OuterRuleFor({.outer_momentum = 0.99F}, EqualShares(8), 27, kOld)), 2, 1e-3);
-  EXPECT_EQ(OuterRuleFor({.outer_rate = 0.3F}, EqualShares(8), 8, kOld).momentum(),
-            OuterRuleFor({}, EqualShares(8), 8, kWarm).momentum());
+  EXPECT_EQ(both.hold(), 0);
+  EXPECT_NEAR(Gain(OuterRuleFor({.outer_momentum = 0.99F}, EqualShares(8), 27, RunSoFar{kOld})), 2,
+              1e-3);
+  EXPECT_NEAR(OuterRuleFor({.outer_rate = 0.3F}, EqualShares(8), 8, RunSoFar{kOld}).momentum(),
+              std::exp(-8.0 / 45), 1e-6);
 }
 
 }  // namespace

@@ -89,6 +89,28 @@ TEST_F(PredictorTest, DropsAPreviewOfAStepThatLostToAnother) {
   EXPECT_THAT(Revised(0), Each(FloatEq(kAfter)));
 }
 
+TEST_F(PredictorTest, MovesPartOfTheWayForEachVersionButDropsAnAbandonedStepAtOnce) {
+  rule_.set_hold(0.75F);
+  predictor_.Expect({{{1, 2}, 1, rule_, /*own_sequence=*/1}}, 0);
+  Revised(0);
+  for (const std::uint32_t shard : {0, 2}) predictor_.AddSlice({{1, 2}, shard, Constant(4)});
+  EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
+  EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
+  EXPECT_THAT(Revised(2), Each(FloatEq(1 + 4 + 8)));
+  predictor_.Expect({}, 0);
+  EXPECT_THAT(Revised(0), Each(FloatEq(kBefore)));
+}
+
+TEST_F(PredictorTest, AClosingVersionBecomesTheModelThatSitesTrainedFrom) {
+  model_.Apply(Shards(3, Constant(4)), rule_);
+  proto::OuterRule closing;
+  closing.set_rate(1);
+  closing.set_carry(rule_.look_ahead());
+  model_.Apply(Shards(3, Constant(8)), closing);
+  EXPECT_THAT(model_.layout()->shard(0).Of(model_.weights()), Each(4 + 0.25F * 4 + 8));
+  EXPECT_THAT(model_.layout()->shard(2).Of(model_.weights()), Each(1 + 4 + 8));
+}
+
 TEST(SliceMixer, ChosenSlicesAddUpToTheirPiecesWhateverIsAbandoned) {
   std::mt19937 random(1);
   std::normal_distribution<float> normal;

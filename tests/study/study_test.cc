@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "study/update_rule.h"
 
 namespace headwater::lab {
@@ -13,8 +15,7 @@ TEST(UpdateRuleTest, FollowsTheRuleWithADeltaInFlight) {
       .version_steps = 1,
       .seal_lag_steps = 0,
       .delay_steps = 1,
-      .hub = {.outer_rate = 0.5F, .outer_momentum = 0.5F, .own_share = 0.25F},
-      .look_ahead = 0.25F};
+      .hub = {.outer_rate = 0.5F, .outer_momentum = 0.5F, .own_share = 0.25F}};
   UpdateRule rule(settings, Floats(kBlockValues), {0.75F, 0.25F}, 1);
   const auto round = [&](double now, float first, float second) {
     rule.CloseRound(now, {Floats(kBlockValues, first), Floats(kBlockValues, second)});
@@ -24,11 +25,11 @@ TEST(UpdateRuleTest, FollowsTheRuleWithADeltaInFlight) {
   EXPECT_EQ(rule.acknowledged()[0], 0);
   EXPECT_EQ(rule.regional(1)[0], 20);
 
-  // The first step is 8, so G = 0.5 (8 + 0.5 * 8), and the look-ahead is 0.25 * 8.
+  // The first step is 8, so G = 0.5 (8 + 0.5 * 8), and the look-ahead is 0.125 * 8.
   round(2, 12, 0);
   EXPECT_EQ(rule.acknowledged()[0], 6);
-  EXPECT_EQ(rule.regional(0)[0], 6 + 2 + 0.25 * 12);
-  EXPECT_EQ(rule.regional(1)[0], 6 + 2);
+  EXPECT_EQ(rule.regional(0)[0], 6 + 1 + 0.25 * 12);
+  EXPECT_EQ(rule.regional(1)[0], 6 + 1);
 }
 
 TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {
@@ -48,6 +49,53 @@ TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {
   EXPECT_EQ(rule.acknowledged().front(), 0);
 }
 
+// Two regions of one site run SGD with a momentum of 0.9 from different errors. Each value has its
+// own curvature, which times the rate is up to 0.9. Returns the largest error that is left.
+float ErrorLeftWithMomentum(const RuleSettings& settings) {
+  constexpr int kSteps = 3000;
+  const Floats zeros(kBlockValues, 0.0F);
+  UpdateRule rule(settings, zeros, {0.5F, 0.5F}, 1);
+  std::vector sites(2, zeros);
+  std::vector bases(2, zeros);
+  std::vector velocities{Floats(kBlockValues, 1), zeros};
+  for (int now = 1; now <= kSteps; ++now) {
+    for (std::size_t site = 0; site < 2; ++site) {
+      for (std::size_t at = 0; at < kBlockValues; ++at) {
+        const float stiffness = 0.9F * static_cast<float>(at + 1) / kBlockValues;
+        velocities[site][at] = 0.9F * velocities[site][at] - stiffness * sites[site][at];
+        sites[site][at] += velocities[site][at];
+        // A round closes after each even step, and its model comes one step later.
+        if (now % 2 == 1) sites[site][at] += rule.regional(site)[at] - bases[site][at];
+        bases[site][at] =
+            now % 2 == 1 ? rule.regional(site)[at] : sites[site][at] - bases[site][at];
+      }
+    }
+    if (now % 2 == 1) continue;
+    rule.CloseRound(now, bases);
+    bases = sites;
+  }
+  float most = 0;
+  for (const float error : sites[0])
+    most = std::isnan(error) ? INFINITY : std::max(most, std::abs(error));
+  return most;
+}
+
+TEST(UpdateRuleTest, SitesWithMomentumSettleAtAnyPeriodAndDelayButRingWithoutTheHold) {
+  for (const double period : {2, 4, 6, 8, 12, 24}) {
+    for (const double delay : {0.0, 2.0, 4.0, period, period + 4}) {
+      const RuleSettings settings{
+          .bits = 32, .version_steps = period, .delay_steps = delay, .preview_steps = delay};
+      EXPECT_LT(ErrorLeftWithMomentum(settings), 0.01) << period << " steps, " << delay << " late";
+    }
+  }
+  const RuleSettings no_hold{.bits = 32,
+                             .version_steps = 4,
+                             .delay_steps = 2,
+                             .preview_steps = 2,
+                             .outer = {.pull_steps = 1, .most_pull = 1}};
+  EXPECT_GT(ErrorLeftWithMomentum(no_hold), 100);
+}
+
 TEST(StudyTest, LearnsAndDoesNotDependOnTheThreads) {
   for (const bool synchronous : {false, true}) {
     StudySettings settings{.values = 50'000,
@@ -56,7 +104,7 @@ TEST(StudyTest, LearnsAndDoesNotDependOnTheThreads) {
                            .loss_every = 60,
                            .synchronous = synchronous};
     const std::vector<LossPoint> curve = *RunStudy(settings);
-    ASSERT_EQ(curve.size(), 2);
+    ASSERT_EQ(curve.size(), synchronous ? 2 : 3);
     EXPECT_LT(curve[1].loss, 3.3);
     settings.threads = 3;
     EXPECT_EQ(*RunStudy(settings), curve);
