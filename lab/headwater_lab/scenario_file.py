@@ -20,6 +20,7 @@ from headwater_lab.scenario import (
 from headwater_lab.table import Table, shown
 
 MAX_FILE_BYTES = 1 << 20
+MAX_KEY_DOTS = 5000
 MAX_REGIONS = 32
 MAX_SITES = 1000
 MAX_STRIPES = 64
@@ -76,13 +77,29 @@ def read_toml(file: Path) -> dict[str, Any]:
             data = stream.read(MAX_FILE_BYTES + 1)
         if len(data) > MAX_FILE_BYTES:
             raise UsageError("it is over 1 MiB; give a scenario file")
-        return tomllib.loads(data.decode("utf-8-sig"))
+        return parse_toml(data.decode("utf-8-sig"))
     except OSError as error:
         raise UsageError(f"{error.strerror}; give the path of a scenario file") from None
     except UnicodeDecodeError:
         raise UsageError("it is not UTF-8; save it in that encoding") from None
     except (ValueError, RecursionError) as error:
         raise UsageError(f"it is not valid TOML: {error}") from None
+
+
+def parse_toml(text: str) -> dict[str, Any]:
+    # tomllib takes time and memory by the square of a dotted key's parts. A key ends before a `=`
+    # or a `]` on its line, so this counts every such dot and some others.
+    lines = text.split("\n")
+    if sum(line.count(".", 0, max(*map(line.rfind, "=]"), 0)) for line in lines) > MAX_KEY_DOTS:
+        raise UsageError(f"its keys and lists have over {MAX_KEY_DOTS} dots; give a scenario file")
+    try:
+        return tomllib.loads(text)
+    except tomllib.TOMLDecodeError as error:
+        # The cause may be a character that can't be seen, such as a no-break space.
+        if place := re.search(r"line (\d+), column (\d+)", str(error)):
+            rest = lines[int(place[1]) - 1][int(place[2]) - 1 :]
+            raise ValueError(f"{error}, where it has {rest[:20]!a}") from None
+        raise
 
 
 def apply_override(source: dict[str, Any], override: str) -> None:

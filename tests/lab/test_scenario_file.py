@@ -97,6 +97,17 @@ def test_a_file_saved_on_windows_reads_the_same(tmp_path):
     assert load_scenario(tmp_path / "s.toml") == load_scenario(SMOKE)
 
 
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [("a." * 300_000 + "b = 1", "over 5000 dots"), ("seed =\u00a01", "has '\\xa01'")],
+    ids=["deep key", "no-break space"],
+)
+def test_text_that_is_no_scenario_is_refused_with_its_cause(tmp_path, text, cause):
+    (tmp_path / "s.toml").write_text(text, encoding="utf-8")
+    with pytest.raises(UsageError, match=re.escape(cause)):
+        load_scenario(tmp_path / "s.toml")
+
+
 def test_chaos_draws_valid_scenarios_that_lose_at_most_r_disks():
     kinds, sizes = set(), set()
     for seed in range(300):
