@@ -52,6 +52,15 @@ class Rebuilder {
     for (const auto& [number, digests] : shard_digests_) {
       if (digests.size() != ledger_.layout()->shards()) continue;
       const Version version{number, DigestOfParts(digests)};
+      if (ledger_.Attested(number).value_or(version.digest) != version.digest) {
+        result_.problems.push_back(fmt::format(
+            "the payloads give other weights for version {} than the ledger records; they may be "
+            "another stripe's",
+            number));
+        result_.versions.clear();
+        result_.model.reset();
+        break;
+      }
       result_.versions.push_back(version);
       if (number == to_export) result_.model = ModelOf(version, *ledger_.layout(), weights_);
     }

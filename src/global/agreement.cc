@@ -7,6 +7,8 @@
 #include "global/paxos/acceptor.h"
 #include "global/paxos/campaign.h"
 #include "global/paxos/follower.h"
+#include "global/paxos/kinship.h"
+#include "global/paxos/ledger_scrub.h"
 #include "global/paxos/ledger_sync.h"
 #include "global/paxos/proposer.h"
 #include "global/paxos/recovery.h"
@@ -54,12 +56,17 @@ class Agreement::Roles {
         follower(acceptor, now),
         campaign(acceptor, follower),
         sync(acceptor),
+        kinship(acceptor),
+        scrub(acceptor, journal, contents.damage, now),
         replaceable(config.machine.has_value()) {
     CheckRecovered();
   }
 
   void Deliver(RegionId from, const Message& message, Instant now) {
     const std::optional<paxos::Rank> rank = acceptor.quorum().RankOf(from);
+    if (!kinship.Admit(from, message)) return;
+    scrub.OnEntries(message.entries().manifests());
+    if (acceptor.mending()) return sync.OnMessage(from, message);
     acceptor.Observe(message);
     recovery.NoticeOwnPast(recovered);
     sync.OnMessage(from, message);
@@ -69,6 +76,8 @@ class Agreement::Roles {
   }
 
   void Advance(Instant now) {
+    scrub.Advance(now);
+    if (acceptor.mending()) return sync.Advance(/*leaderless=*/true, now);
     recovery.Advance(now);
     follower.Advance(now);
     if (proposer && (follower.ballot() > proposer->ballot() || !proposer->Advance(now))) {
@@ -98,6 +107,8 @@ class Agreement::Roles {
   paxos::Follower follower;
   paxos::Campaign campaign;
   paxos::LedgerSync sync;
+  paxos::Kinship kinship;
+  paxos::LedgerScrub scrub;
   std::optional<paxos::Proposer> proposer;
   std::uint64_t ballot = 0;
   bool recovered = false;
@@ -211,7 +222,17 @@ const proto::Manifest* Agreement::pinned() const {
   return vote != nullptr && vote->manifest().has_payload() ? &vote->manifest() : nullptr;
 }
 
+const std::set<RegionId>& Agreement::strangers() const { return roles_->kinship.strangers(); }
+
+bool Agreement::outvoted() const { return roles_->kinship.outvoted(); }
+
+proto::Damage Agreement::damage() const { return roles_->scrub.damage(); }
+
 std::string Agreement::waiting_for() const {
+  if (roles_->acceptor.mending()) {
+    return "its disk has lost " + damage().unrepaired() +
+           ", and it waits for a hub that has a good copy";
+  }
   if (std::string reason = roles_->recovery.waiting_for(); !reason.empty()) return reason;
   if (!leader()) {
     const paxos::Quorum& quorum = roles_->acceptor.quorum();

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -83,6 +84,11 @@ class Agreement {
   // The manifest that this hub has accepted and not seen decided, if it has a payload. That must be
   // kept.
   [[nodiscard]] const proto::Manifest* pinned() const;
+  // The hubs whose ledgers are of another history. Nothing that they say counts.
+  [[nodiscard]] const std::set<RegionId>& strangers() const;
+  // Whether they are a majority of the replicas.
+  [[nodiscard]] bool outvoted() const;
+  [[nodiscard]] proto::Damage damage() const;
   // A sentence for status: what keeps this hub from taking part, or from agreeing. Empty if
   // nothing.
   [[nodiscard]] std::string waiting_for() const;

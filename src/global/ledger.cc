@@ -44,6 +44,13 @@ Status Advance(LedgerTip& next, const proto::Manifest& manifest, const Digest& d
     return Refusal(manifest, "does not follow manifest " + std::to_string(next.size));
   }
   HW_TRY(CheckVersion(manifest, next.versions));
+  for (const proto::Version& version : manifest.attested()) {
+    if (version.number() < next.attested || version.number() >= next.versions) {
+      return Refusal(manifest,
+                     "attests version " + std::to_string(version.number()) + " out of turn");
+    }
+    next.attested = version.number() + 1;
+  }
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const DeltaId delta = FromProto(judgement.delta());
     RegionStanding& standing = next.standings[delta.region];
@@ -155,6 +162,11 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
     version_runs_[manifest.version()] = index;
   }
   HW_CHECK(Advance(tip_, manifest, digest).ok());
+  if (index == 1) origin_ = digest;
+  for (const proto::Version& version : manifest.attested()) {
+    attested_.resize(version.number());
+    attested_.push_back(FromProto(version.digest()));
+  }
 
   const Progress before = recent_.empty() ? Progress{} : recent_.back().progress;
   if ((index - 1) % kBlockEntries == 0) progress_before_.push_back(before);
@@ -187,13 +199,16 @@ const Ledger::Entry* Ledger::Recent(std::uint64_t index) const {
 Result<std::string> Ledger::ReadBytes(std::uint64_t index) const {
   if (const Entry* recent = Recent(index)) return recent->manifest;
   const std::uint64_t first = index - (index - 1) % kBlockEntries;
-  if (cached_first_ != first) {
-    auto block = source_(first, kBlockEntries);
-    HW_TRY(block);
-    cached_ = *std::move(block);
+  if (cached_first_ != first || cached_[index - first].empty()) {
+    cached_ = source_(first, kBlockEntries);
     cached_first_ = first;
   }
-  return cached_[index - first];
+  if (!cached_[index - first].empty()) return cached_[index - first];
+  unreadable_.insert(index);
+  return Error{
+      ErrorCode::kCorrupt,
+      "entry " + std::to_string(index) +
+          " of the ledger is damaged on this hub's disk, until it is repaired from the others"};
 }
 
 Result<proto::Manifest> Ledger::Read(std::uint64_t index) const {
@@ -209,6 +224,11 @@ proto::Manifest Ledger::at(std::uint64_t index) const {
   if (manifest.ok()) return *std::move(manifest);
   spdlog::critical("{}", manifest.error().message);
   std::_Exit(EXIT_FAILURE);
+}
+
+std::optional<Digest> Ledger::Attested(std::uint64_t version) const {
+  if (version >= attested_.size() || attested_[version] == Digest()) return std::nullopt;
+  return attested_[version];
 }
 
 std::optional<std::uint64_t> Ledger::version() const {

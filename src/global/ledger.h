@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -32,6 +33,7 @@ struct LedgerTip {
   std::uint64_t size = 0;
   Digest head;
   std::uint64_t versions = 0;
+  std::uint64_t attested = 0;  // No version below this one may be attested any more.
   std::map<RegionId, RegionStanding> standings;
 
   // The tip after `manifest`, or why it may not come next.
@@ -56,11 +58,21 @@ class Ledger {
   [[nodiscard]] const LedgerTip& tip() const { return tip_; }
   [[nodiscard]] std::uint64_t size() const;  // Also the last index.
   [[nodiscard]] Digest head() const;         // The last manifest's digest. Zero if there is none.
+  // The first manifest's digest, which names the history: it holds random nonces. Zero if none.
+  [[nodiscard]] Digest origin() const { return origin_; }
   // Fails only if an old manifest was damaged on the disk while this process ran.
   [[nodiscard]] Result<proto::Manifest> Read(std::uint64_t index) const;
   [[nodiscard]] Result<std::string> ReadBytes(std::uint64_t index) const;
   // Ends the process on such damage, which the next start repairs from the other hubs.
   [[nodiscard]] proto::Manifest at(std::uint64_t index) const;
+
+  // The indexes that have failed to be read since this was last asked.
+  [[nodiscard]] std::set<std::uint64_t> TakeUnreadable() const {
+    return std::exchange(unreadable_, {});
+  }
+
+  // The digest that a majority computed, if a manifest has recorded it.
+  [[nodiscard]] std::optional<Digest> Attested(std::uint64_t version) const;
 
   // The newest version's number, and the model's layout. Empty before version 0.
   [[nodiscard]] std::optional<std::uint64_t> version() const;
@@ -94,6 +106,8 @@ class Ledger {
   [[nodiscard]] const Entry* Recent(std::uint64_t index) const;
 
   LedgerTip tip_;
+  Digest origin_;
+  std::deque<Digest> attested_;  // By version. Zero where there is none.
   ManifestSource source_;
   std::deque<Entry> recent_;
   std::vector<Progress> progress_before_;  // For each block.
@@ -104,6 +118,7 @@ class Ledger {
 
   mutable std::uint64_t cached_first_ = 0;  // The first index of the block in `cached_`.
   mutable std::vector<std::string> cached_;
+  mutable std::set<std::uint64_t> unreadable_;
 };
 
 Digest DigestOf(const proto::Manifest& manifest);

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kSeekEvery = 50ms;
 // A small model on fast links makes ten versions a second. The ledger has them all.
 constexpr Duration kLogVersionEvery = 60s;
+constexpr Duration kAttestWhenIdle = 1s;
+constexpr Duration kAttestAtLast = 10s;
 // A hub further behind than this needs its link for catching up.
 constexpr std::uint64_t kMostVersionsBehind = 2;
 
@@ -107,6 +109,7 @@ void Head::Leave() {
 void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
+    LogDamage();
     SeekFirstWeights();
     MoveModel();
     Lead();
@@ -124,18 +127,39 @@ void Head::SeekFirstWeights() {
 }
 
 void Head::MoveModel() {
+  lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
   ServeIfCaughtUp();
   const bool has_leader = agreement_.leader() && agenda_.ballot() == agreement_.ballot();
   const bool on_offer = serving() && lockstep_.level();
   if (contributor_.Advance(has_leader, on_offer ? applied() : std::nullopt)) return;
-  if (agenda_.has_agreed()) {
-    const Version agreed = FromProto(agenda_.agreed());
-    if (const std::optional<Digest> own = lockstep_.Compare(agreed)) {
-      context_.log.error("version {} is {} here but {} on a majority; rebuilding it", agreed.number,
-                         own->Hex(), agreed.digest.Hex());
-    }
+  if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
+    context_.log.error("version {} is {} here but {} on a majority; rebuilding it", wrong->number,
+                       wrong->digest.Hex(), AgreedDigest(wrong->number).value_or(Digest()).Hex());
   }
   lockstep_.Advance();
+}
+
+// The leader knows sooner than the ledger does.
+std::optional<Digest> Head::AgreedDigest(std::uint64_t version) const {
+  if (version < context_.ledger.tip().attested) return context_.ledger.Attested(version);
+  std::optional<Version> agreed = coordinator_ ? coordinator_->agreed() : std::nullopt;
+  if (!agreed && agenda_.has_agreed()) agreed = FromProto(agenda_.agreed());
+  return agreed && agreed->number == version ? std::optional(agreed->digest) : std::nullopt;
+}
+
+// Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
+// that has loaded a checkpoint may be waiting for them.
+void Head::Attest(std::optional<proto::Manifest>& proposal) {
+  const std::vector<Version> versions = lockstep_.Matched(context_.ledger.tip().attested);
+  if (versions.empty()) {
+    attest_since_ = context_.now();
+    return;
+  }
+  const Duration patience = agenda_.cuts().empty() ? kAttestWhenIdle : kAttestAtLast;
+  if (!proposal && context_.now() - attest_since_ < patience) return;
+  if (!proposal) proposal.emplace();
+  for (const Version& version : versions) *proposal->add_attested() = ToProto(version);
+  attest_since_ = context_.now();
 }
 
 void Head::SendOrders() {
@@ -193,7 +217,7 @@ void Head::OnApplied() {
 }
 
 void Head::ServeIfCaughtUp() {
-  if (!agreement_.recovered() || !applied()) return;
+  if (!agreement_.recovered() || !lockstep_.sound()) return;
   if (!must_reach_) must_reach_ = context_.ledger.version();
   const bool was_serving = std::exchange(serving_, applied()->number >= must_reach_);
   if (!serving_) return;
@@ -229,6 +253,7 @@ void Head::Lead() {
     context_.log.info("handing over to {}", context_.config.regions[*effects.successor].name);
     agreement_.HandOver(*effects.successor);
   }
+  if (!effects.successor && agreement_.can_propose()) Attest(effects.proposal);
   if (effects.proposal) agreement_.Propose(*std::move(effects.proposal), context_.now());
 }
 
@@ -283,13 +308,41 @@ void Head::Report() {
   }
 }
 
+proto::Damage Head::damage() const {
+  proto::Damage damage = agreement_.damage();
+  reports_.AddDamage(damage);
+  return damage;
+}
+
+std::string Head::Estrangement() const {
+  if (agreement_.strangers().empty()) return "";
+  std::vector<std::string_view> names;
+  for (const RegionId region : agreement_.strangers())
+    names.push_back(config_.regions[region].name);
+  return fmt::format(
+      "its ledger is of another history than that of {}: one side is from before the run was "
+      "started over, or before disks were put back from a backup",
+      fmt::join(names, ", "));
+}
+
+void Head::LogDamage() {
+  const proto::Damage damage = agreement_.damage();
+  if (std::exchange(logged_damage_, damage.found()) == damage.found()) return;
+  context_.log.error("on this disk, {}; it will be repaired from a good copy", damage.newest());
+}
+
 std::string Head::waiting_for() const {
+  if (!agreement_.leader() && !agreement_.strangers().empty()) return Estrangement();
   if (std::string reason = agreement_.waiting_for(); !reason.empty()) return reason;
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
   const std::optional<std::uint64_t> newest = context_.ledger.version();
   if (!newest) return "the run has no version 0 yet; the first site to join gives it";
   if (!applied() || applied()->number + kMostVersionsBehind < *newest) {
     return fmt::format("it is catching up to version {}", *newest);
+  }
+  if (!lockstep_.sound()) {
+    return fmt::format("it has yet to check its version {} against a majority's",
+                       applied()->number);
   }
   if (departure_.begun()) return "it is stopping";
   if (contributor_.intake() != Intake::kAll) {

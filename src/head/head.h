@@ -67,8 +67,9 @@ class Head : private AgreementHost {
   [[nodiscard]] Stripe& stripe() { return stripe_; }
   // The last version that all stripes held at once.
   [[nodiscard]] const std::optional<Version>& applied() const { return lockstep_.applied(); }
-  // Whether the applied version is at least as new as any that this hub showed before it started.
-  [[nodiscard]] bool serving() const { return serving_ && applied(); }
+  // Whether the applied version is known to be right, and is at least as new as any that this hub
+  // showed before it started.
+  [[nodiscard]] bool serving() const { return serving_ && lockstep_.sound(); }
   // Zero until the ledger has granted it.
   [[nodiscard]] std::uint64_t incarnation() const { return contributor_.incarnation(); }
   [[nodiscard]] bool superseded() const {
@@ -77,6 +78,9 @@ class Head : private AgreementHost {
   [[nodiscard]] Instant applied_at() const { return applied_at_; }
   // Of all stripes together, at the pace of the slowest.
   [[nodiscard]] double link_bytes_per_s() const { return reports_.bytes_per_s(); }
+  [[nodiscard]] proto::Damage damage() const;
+  // Names the hubs of another history, in a sentence. Empty if none is heard.
+  [[nodiscard]] std::string Estrangement() const;
   // Why the model isn't advancing here, in a sentence. Empty if nothing is known to be wrong.
   [[nodiscard]] std::string waiting_for() const;
 
@@ -92,6 +96,9 @@ class Head : private AgreementHost {
   void Advance();
   void SeekFirstWeights();
   void MoveModel();
+  [[nodiscard]] std::optional<Digest> AgreedDigest(std::uint64_t version) const;
+  void Attest(std::optional<proto::Manifest>& proposal);
+  void LogDamage();
   void SendOrders();
   void Lead();
   [[nodiscard]] bool IsCurrent() const;
@@ -124,6 +131,8 @@ class Head : private AgreementHost {
   bool current_ = false;
   Instant applied_at_;
   Instant log_version_at_;
+  Instant attest_since_;
+  std::uint64_t logged_damage_ = 0;
 
   std::optional<RegionId> leader_;
   ReportPacer pacer_;

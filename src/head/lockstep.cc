@@ -18,6 +18,7 @@ bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
   position.next_move = report.has_next_move() ? std::optional(report.next_move()) : std::nullopt;
   if (report.shard_digests().empty()) return false;
   position.version = report.applied();
+  position.loaded = report.loaded();
   position.shard_digests.clear();
   for (const auto& digest : report.shard_digests()) {
     position.shard_digests.push_back(FromProto(digest));
@@ -29,7 +30,9 @@ bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
     digests.insert(digests.end(), each.shard_digests.begin(), each.shard_digests.end());
   }
   applied_ = {report.applied(), DigestOfParts(digests)};
-  if (!trusted_through_) trusted_through_ = applied_->number;
+  loaded_ = std::ranges::max_element(stripes_, {}, &Position::loaded)->loaded;
+  // A later match says nothing about the versions before a checkpoint.
+  recent_digests_.erase(recent_digests_.begin(), recent_digests_.lower_bound(loaded_));
   recent_digests_[applied_->number] = applied_->digest;
   if (recent_digests_.size() > kDigestsKept) recent_digests_.erase(recent_digests_.begin());
   return true;
@@ -48,27 +51,53 @@ void Lockstep::Advance() {
   }
 }
 
-std::optional<Digest> Lockstep::Compare(const Version& agreed) {
-  const auto found = recent_digests_.find(agreed.number);
-  if (found == recent_digests_.end()) return std::nullopt;
-  const Digest own = found->second;
-  if (own == agreed.digest) {
-    trusted_through_ = agreed.number;
-    rebuilding_ = false;
-    return std::nullopt;
+void Lockstep::Compare(const Truth& truth) {
+  auto next = matched_ ? recent_digests_.upper_bound(*matched_) : recent_digests_.begin();
+  for (; next != recent_digests_.end() && !wrong_; ++next) {
+    const auto& [version, own] = *next;
+    const std::optional<Digest> right = truth(version);
+    if (!right) continue;
+    if (*right == own) {
+      matched_ = version;
+    } else {
+      wrong_ = {version, own};
+    }
   }
-  // If replaying from a trusted checkpoint didn't help, that checkpoint is wrong too.
-  rebuild_from_ = std::exchange(rebuilding_, true) ? 0 : trusted_through_.value_or(0);
+  if (matched_ >= last_wrong_) last_wrong_.reset();
+}
+
+// A digest is of the weights alone. Wrong momentum shows in the version after the checkpoint.
+bool Lockstep::sound() const {
+  return applied_ && !wrong_ &&
+         (loaded_ == 0 || matched_ > loaded_ || matched_ == applied_->number);
+}
+
+std::vector<Version> Lockstep::Matched(std::uint64_t first) const {
+  std::vector<Version> versions;
+  for (const auto& [version, digest] : recent_digests_) {
+    if (version >= first && version <= matched_) versions.push_back({version, digest});
+  }
+  return versions;
+}
+
+std::optional<Version> Lockstep::RebuildIfWrong() {
+  if (!wrong_) return std::nullopt;
+  // The checkpoint is to blame if it never gave a match, or if replaying from it didn't help.
+  const bool proven = matched_ > loaded_ && !last_wrong_;
+  rebuild_from_ = proven ? matched_.value() : std::max<std::uint64_t>(loaded_, 1) - 1;
+  last_wrong_ = wrong_->number;
   ++rebuilds_;
   std::ranges::fill(stripes_, Position{});
   target_.reset();
   applied_.reset();
+  matched_.reset();
   recent_digests_.clear();
-  return own;
+  return std::exchange(wrong_, std::nullopt);
 }
 
 void Lockstep::Describe(proto::Course& course) const {
   if (target_) course.set_target(*target_);
+  if (sound()) course.set_sound_through(applied_.value().number);
   course.set_rebuilds(rebuilds_);
   course.set_trusted_through(rebuild_from_);
 }

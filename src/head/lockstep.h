@@ -2,6 +2,7 @@
 // machine.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -19,21 +20,29 @@ class Lockstep {
   bool Take(StripeId stripe, const proto::StripeReport& report);
   // Lets the stripes go on, if they can.
   void Advance();
-  // A majority computed this digest. If the hub's own differs, it is returned, and the stripes
-  // rebuild the model.
-  std::optional<Digest> Compare(const Version& agreed);
+  // Gives the digest that a majority computed for a version, if that is known.
+  using Truth = std::function<std::optional<Digest>(std::uint64_t version)>;
+  void Compare(const Truth& truth);
+  // If a version was wrong here, it is returned, and the stripes rebuild the model.
+  std::optional<Version> RebuildIfWrong();
   void Describe(proto::Course& course) const;
 
   // The last version that all stripes held at once.
   [[nodiscard]] const std::optional<Version>& applied() const { return applied_; }
-  // Whether they still hold it. They stay on it until the next Advance or Compare.
+  // Whether they still hold it. They stay on it until the next Advance or RebuildIfWrong.
   [[nodiscard]] bool level() const { return applied_ && applied_->number == target_; }
+  // Whether `applied` is known to be right. The ledger has the digest of every step but of no
+  // checkpoint, so a model that was loaded from one is in doubt until it matches a majority's.
+  [[nodiscard]] bool sound() const;
+  // The recent versions from `first` on that a match has shown to be right.
+  [[nodiscard]] std::vector<Version> Matched(std::uint64_t first) const;
 
  private:
   struct Position {
     std::optional<std::uint64_t> version;
     std::vector<Digest> shard_digests;
     std::optional<std::uint64_t> next_move;
+    std::uint64_t loaded = 0;
   };
 
   std::vector<Position> stripes_;
@@ -41,9 +50,10 @@ class Lockstep {
   std::optional<Version> applied_;
 
   std::map<std::uint64_t, Digest> recent_digests_;
-  // Checkpoints up to this version aren't suspected when a digest differs.
-  std::optional<std::uint64_t> trusted_through_;
-  bool rebuilding_ = false;
+  std::uint64_t loaded_ = 0;  // The newest checkpoint that any stripe of `applied` was built from.
+  std::optional<std::uint64_t> matched_;
+  std::optional<Version> wrong_;
+  std::optional<std::uint64_t> last_wrong_;  // Until a version as new has matched.
   std::uint64_t rebuilds_ = 0;
   std::uint64_t rebuild_from_ = 0;
 };

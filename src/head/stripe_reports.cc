@@ -17,6 +17,7 @@ void AddCounts(const Counts& counts, Counts& sums) {
 }  // namespace
 
 void StripeReports::Take(std::uint32_t stripe, const proto::StripeReport& report) {
+  if (report.damage().found() > reports_.at(stripe).damage().found()) newest_damage_ = stripe;
   reports_.at(stripe) = report;
   if (report.has_done()) results_.push_back(report.done());
 }
@@ -46,6 +47,16 @@ bool StripeReports::Rebuild(std::uint64_t version) const {
 
 bool StripeReports::disk_failing() const {
   return std::ranges::any_of(reports_, &Report::disk_failing);
+}
+
+void StripeReports::AddDamage(proto::Damage& damage) const {
+  for (StripeId stripe = 0; stripe < reports_.size(); ++stripe) {
+    const proto::Damage& own = reports_[stripe].damage();
+    const std::string where = reports_.size() == 1 ? "" : " on stripe " + std::to_string(stripe);
+    damage.set_found(damage.found() + own.found());
+    if (own.found() > 0 && stripe == newest_damage_) damage.set_newest(own.newest() + where);
+    if (!own.unrepaired().empty()) damage.set_unrepaired(own.unrepaired() + where);
+  }
 }
 
 bool StripeReports::want_first_weights() const {

@@ -21,6 +21,8 @@ class StripeReports {
   [[nodiscard]] bool Hold(const proto::PayloadRef& payload, std::uint64_t course) const;
   [[nodiscard]] bool Rebuild(std::uint64_t version) const;
   [[nodiscard]] bool disk_failing() const;
+  // Adds what the stripes have found to `damage`.
+  void AddDamage(proto::Damage& damage) const;
   [[nodiscard]] bool want_first_weights() const;
   [[nodiscard]] std::optional<proto::FirstOffer> offer() const;
 
@@ -45,6 +47,7 @@ class StripeReports {
 
   std::vector<proto::StripeReport> reports_;
   std::vector<proto::TaskResult> results_;
+  std::uint32_t newest_damage_ = 0;  // The stripe that last found some.
 };
 
 }  // namespace headwater

@@ -24,15 +24,25 @@ DiskTrust TrustOf(const DiskHead& head, std::optional<std::uint64_t> counter) {
                                                                  : DiskTrust::kMaybeOld;
 }
 
+JournalContents ContentsOf(JournalScan scan, DiskTrust trust) {
+  return {.trust = trust,
+          .manifests = std::move(scan.ledger.manifests),
+          .acceptor = trust == DiskTrust::kNone ? "" : std::move(scan.acceptor),
+          .fsynced_entries = scan.head.entries,
+          .salvaged = std::move(scan.ledger.salvaged),
+          .damage = std::move(scan.damage)};
+}
+
 DiskJournal::DiskJournal(FileSystem& files, Path folder, DiskOwner owner, Path counter)
     : files_(files),
       folder_(std::move(folder)),
       owner_(std::move(owner)),
-      counter_(std::move(counter)) {}
+      counter_(std::move(counter)),
+      ledger_(files, folder_, owner_) {}
 
 Status DiskJournal::Format() {
   head_ = {.standing = DiskStanding::kFormatted};
-  HW_TRY(RewriteLedger({}));
+  HW_TRY(ledger_.Rewrite({}));
   return WriteHead();
 }
 
@@ -40,34 +50,33 @@ Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
   const std::optional<std::uint64_t> counter = ReadCounter(files_, counter_);
   const DiskTrust trust = TrustOf(scan.head, counter);
   head_ = scan.head;
-  ledger_bytes_ = scan.ledger_bytes;
-  if (trust != DiskTrust::kNone) acceptor_ = std::move(scan.acceptor);
+  if (trust != DiskTrust::kNone) acceptor_ = scan.acceptor;
 
   // A counter that doesn't match goes, or a later swap of disks could make it match.
   counting_ = trust == DiskTrust::kCurrent;
   if (!counting_) HW_TRY(files_.Remove(counter_));
   if (counting_) head_.stamp = counter.value_or(0);
 
-  // With an intact head, the entries that it counts are known to be fsynced. Without one, they may
-  // be pages that a failed fsync left in the cache. The head itself is always written again, since
-  // its rename may not be durable.
-  if (trust == DiskTrust::kNone) HW_TRY(RewriteLedger(scan.manifests));
+  // Entries that the head doesn't count may be pages that a failed fsync left in the cache, so they
+  // are written again. A ledger that has lost entries stays as it is until one is to be added.
+  HW_TRY(ledger_.Open(scan.ledger));
+  if (ledger_.size() > head_.entries ||
+      (!ledger_.appendable() && ledger_.size() == head_.entries && scan.ledger.salvaged.empty())) {
+    HW_TRY(ledger_.Rewrite({}));
+  }
+  head_.entries = std::max(head_.entries, ledger_.size());
+  // The head is always written again, since its rename may not be durable.
   Restamp();
   HW_TRY(WriteHead());
-  HW_TRY(index_.Open(files_, folder_ / kLedgerFile, LedgerStart(owner_).size()));
-  index_.Add(scan.manifests);
-  return JournalContents{trust, std::move(scan.manifests), acceptor_,
-                         std::bind_front(&LedgerIndex::Read, &index_)};
+  JournalContents contents = ContentsOf(std::move(scan), trust);
+  contents.read_back = std::bind_front(&LedgerFile::Read, &ledger_);
+  return contents;
 }
 
 void DiskJournal::AppendManifests(std::span<const std::string> manifests) {
   if (manifests.empty()) return;
-  Bytes entries;
-  AppendEntries(head_.entries + 1, manifests, entries);
-  Persist([&] { return ExtendLedger(entries); });
-  ledger_bytes_ += entries.size();
-  head_.entries += manifests.size();
-  index_.Add(manifests);
+  Persist([&] { return ledger_.Append(manifests); });
+  head_.entries = std::max(head_.entries, ledger_.size());
   Restamp();
   Persist([this] { return WriteHead(); });
 }
@@ -87,20 +96,18 @@ std::string DiskJournal::trouble() const {
   return trouble_;
 }
 
-Status DiskJournal::RewriteLedger(std::span<const std::string> manifests) {
-  Bytes ledger = LedgerStart(owner_);
-  AppendEntries(1, manifests, ledger);
-  ledger_bytes_ = ledger.size();
-  return ReplaceFile(files_, folder_ / kLedgerFile, ledger);
+JournalDamage DiskJournal::Scrub() {
+  const Path path = folder_ / kAcceptorFile;
+  auto reader = RecordReader::Open(files_, path, kAcceptorKind, RecordReader::Cache::kBypass);
+  if (!reader.ok() || reader->StartsWith(AcceptorFile(owner_, head_, acceptor_))) {
+    return ledger_.Scrub();
+  }
+  Persist([this] { return WriteHead(); });
+  return {.repaired = std::string(kAcceptorFile)};
 }
 
-// Truncating drops a torn tail, and any pages that a failed fsync left looking clean.
-Status DiskJournal::ExtendLedger(ByteView entries) {
-  const auto file = files_.Open(folder_ / kLedgerFile, OpenMode::kWrite);
-  HW_TRY(file);
-  HW_TRY((*file)->Truncate(ledger_bytes_));
-  HW_TRY((*file)->Write(ledger_bytes_, entries));
-  return (*file)->Sync();
+void DiskJournal::Mend(const LedgerEntries& entries) {
+  Persist([&] { return ledger_.Rewrite(entries); });
 }
 
 void DiskJournal::Restamp() { head_.previous_stamp = std::exchange(head_.stamp, RandomNonce()); }

@@ -8,12 +8,13 @@
 #include <string>
 
 #include "store/journal_files.h"
-#include "store/ledger_index.h"
 #include "store/storage.h"
 
 namespace headwater {
 
 DiskTrust TrustOf(const DiskHead& head, std::optional<std::uint64_t> counter);
+// With no way to read entries back.
+JournalContents ContentsOf(JournalScan scan, DiskTrust trust);
 
 // Thrown out of a write that was given up. Its caller may not go on as if it were durable, and a
 // return value could be ignored.
@@ -27,11 +28,13 @@ class DiskJournal final : public Journal {
 
   // Makes the folder a new run's.
   Status Format();
-  // Judges what `scan` found, repairs the folder to hold just that, and goes on from there.
+  // Judges what `scan` found, and goes on from there. It drops no good entry.
   Result<JournalContents> Resume(JournalScan scan);
 
   void AppendManifests(std::span<const std::string> manifests) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
+  JournalDamage Scrub() override;
+  void Mend(const LedgerEntries& entries) override;
 
   // These two are for any thread.
   // Why the disk refuses the write that is under way. Empty if it doesn't.
@@ -40,8 +43,6 @@ class DiskJournal final : public Journal {
   void StopRetrying() { retrying_ = false; }
 
  private:
-  Status RewriteLedger(std::span<const std::string> manifests);
-  Status ExtendLedger(ByteView entries);
   void Restamp();
   Status WriteHead();
   void Persist(const std::function<Status()>& write);
@@ -53,8 +54,7 @@ class DiskJournal final : public Journal {
 
   DiskHead head_;
   std::string acceptor_;
-  std::uint64_t ledger_bytes_ = 0;
-  LedgerIndex index_;
+  LedgerFile ledger_;
   bool counting_ = false;  // Whether the counter vouches for this disk.
 
   std::atomic<bool> retrying_ = true;

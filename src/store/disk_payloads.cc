@@ -7,16 +7,18 @@
 
 #include "base/digest.h"
 #include "base/try.h"
-#include "store/records.h"
 
 namespace headwater {
 namespace {
 
 constexpr std::string_view kPart = ".part";
 constexpr std::string_view kSealed = ".sealed";
+constexpr std::string_view kAside = ".aside";
 constexpr std::uint32_t kMaxShards = 1 << 16;
+constexpr std::uint64_t kScrubBytes = std::uint64_t{1} << 20U;
 // A shard's tag is its number.
-constexpr std::uint64_t kIdTag = ~std::uint64_t{0};
+constexpr std::uint64_t kIdTag = TagFromTop(1);
+constexpr std::uint64_t kMarkTag = TagFromTop(2);
 
 struct StoredId {
   Digest name;
@@ -31,15 +33,7 @@ StoredId ToStored(const PayloadId& id) {
   return {id.name, id.version, static_cast<std::uint32_t>(id.kind), id.shards};
 }
 
-struct Place {
-  std::uint64_t offset = 0;
-  std::uint64_t bytes = 0;
-  Digest digest;
-};
-
-bool IsPayloadFile(const Path& path) {
-  return path.extension() == kPart || path.extension() == kSealed;
-}
+using Place = ShardPlace;
 
 Error Refusal(ErrorCode code, const Digest& name, std::string_view what) {
   return {code, fmt::format("payload {} {}", name.Hex(), what)};
@@ -74,68 +68,120 @@ struct DiskPayloads::Payload {
     return summary;
   }
 
+  [[nodiscard]] StoredPayload Describe() const {
+    StoredPayload stored{id, {}, sealed, damaged};
+    for (const auto& place : shards) stored.present.push_back(place.has_value());
+    return stored;
+  }
+
   const PayloadId id;
+  Digest mark;
   // Taken first, by whoever changes the file. Get takes only the other, so that serving a shard
   // doesn't wait for an fsync.
   std::mutex writing;
   std::unique_ptr<File> writer;
-  std::uint64_t end = 0;
-  bool closed = false;  // Removed, or its fsync failed.
+  std::uint64_t end = 0;  // Of the file that is being written, or was sealed.
+  bool closed = false;    // Removed, or its fsync failed.
 
   std::mutex mutex;  // Changing the fields below takes both locks.
-  Path path;
   std::vector<std::optional<Place>> shards;
   std::optional<SealedPayload> sealed;
+  bool damaged = false;
 };
 
-DiskPayloads::DiskPayloads(FileSystem& files, Path folder, Access access)
-    : files_(files), folder_(std::move(folder)), access_(access) {}
+DiskPayloads::DiskPayloads(FileSystem& files, Path folder, const Digest& mark, Access access)
+    : files_(files), folder_(std::move(folder)), mark_(mark), access_(access) {}
 
-Status DiskPayloads::Load() {
+Status DiskPayloads::Load(bool only_marked) {
   const auto names = files_.List(folder_);
   if (!names.ok() && names.error().code == ErrorCode::kNotFound) return {};
   HW_TRY(names);
-  for (const std::string& name : *names) {
-    if (IsPayloadFile(name)) HW_TRY(LoadFile(folder_ / name));
+  for (const std::string_view extension : {kSealed, kPart}) {
+    for (const std::string& name : *names) {
+      if (name.ends_with(extension)) HW_TRY(LoadFile(folder_ / name, only_marked));
+    }
   }
   // A sealed name proves that its bytes were fsynced, but the name itself may not have been.
   return access_ == Access::kReadWrite ? files_.SyncFolder(folder_) : Status();
 }
 
 Status DiskPayloads::Clear() {
-  const auto names = files_.List(folder_);
-  HW_TRY(names);
-  for (const std::string& name : *names) {
-    if (IsPayloadFile(name)) HW_TRY(files_.Remove(folder_ / name));
-  }
+  HW_TRY(RemoveAll({kPart, kSealed, kAside}));
   return files_.SyncFolder(folder_);
 }
 
-Status DiskPayloads::LoadFile(const Path& path) {
+void DiskPayloads::ClearAside() {
+  if (access_ == Access::kReadWrite) std::ignore = RemoveAll({kAside});
+}
+
+Status DiskPayloads::RemoveAll(std::initializer_list<std::string_view> extensions) {
+  const auto names = files_.List(folder_);
+  HW_TRY(names);
+  for (const std::string& name : *names) {
+    if (std::ranges::count(extensions, Path(name).extension().string()) == 0) continue;
+    HW_TRY(files_.Remove(folder_ / name));
+  }
+  return {};
+}
+
+Result<std::shared_ptr<DiskPayloads::Payload>> DiskPayloads::ReadFile(const Path& path) {
   auto reader = RecordReader::Open(files_, path, PayloadFileKind(path));
   HW_TRY(reader);
   const bool named_sealed = path.extension() == kSealed;
-  const auto id = ValueOf<StoredId>(reader->Expect(kIdTag).value_or(Bytes()));
-  if (!id || id->shards > kMaxShards || path != PathOf(id->name, named_sealed)) {
-    if (named_sealed) damage_.push_back(fmt::format("{} has a bad header", path.string()));
-    return access_ == Access::kReadWrite ? files_.Remove(path) : Status();
+  Records label;
+  std::map<std::uint64_t, Place> places;
+  std::size_t label_records = 0;
+  while (std::optional<Record> record = reader->Next()) {
+    const RecordHeader& header = record->header;
+    if (header.tag < kMaxShards) {
+      places[header.tag] = {record->offset + sizeof(header), header.bytes, header.digest,
+                            named_sealed};
+    } else {
+      label.try_emplace(header.tag, std::move(record->body));
+      ++label_records;
+    }
   }
-
+  const auto id = ValueOf<StoredId>(label, kIdTag);
+  if (!id || id->shards > kMaxShards || path != PathOf(id->name, named_sealed)) {
+    return std::shared_ptr<Payload>();
+  }
   const auto payload = std::make_shared<Payload>(
       PayloadId{id->name, static_cast<PayloadKind>(id->kind), id->version, id->shards});
-  payload->path = path;
-  while (const std::optional<Record> record = reader->Next()) {
-    if (!record->body || record->header.tag >= id->shards) continue;
-    payload->shards[record->header.tag] = {record->body_offset, record->header.bytes,
-                                           record->header.digest};
+  payload->mark = ValueOf<Digest>(label, kMarkTag).value_or(Digest());
+  payload->end = reader->size();
+  for (const auto& [shard, place] : places) {
+    if (shard < id->shards) payload->shards[shard] = place;
   }
-  if (named_sealed) payload->sealed = payload->Summary();
-  if (named_sealed && !payload->sealed) {
-    damage_.push_back(fmt::format("{} has shards that fail their checksums", path.string()));
+  if (!named_sealed) return payload;
+  // Format 1 has no mark, and no second label.
+  const bool labelled = label_records == (reader->version() == 1 ? 1 : 4);
+  if (labelled && !reader->TakeDamage()) payload->sealed = payload->Summary();
+  payload->damaged = !payload->sealed;
+  return payload;
+}
+
+Status DiskPayloads::LoadFile(const Path& path, bool only_marked) {
+  const auto found = ReadFile(path);
+  HW_TRY(found);
+  const std::shared_ptr<Payload>& payload = *found;
+  const bool named_sealed = path.extension() == kSealed;
+  if (named_sealed && (!payload || payload->damaged)) {
+    damage_.push_back(fmt::format("{} fails its checksums", path.string()));
   }
-  if (!payload->sealed && access_ == Access::kReadWrite) return Rewrite(path, *payload);
-  if (payload->sealed || !payloads_.contains(id->name)) payloads_[id->name] = payload;
+  if (!payload || (only_marked && payload->mark != mark_) || payloads_.contains(payload->id.name)) {
+    if (access_ == Access::kReadOnly) return {};
+    return named_sealed ? MoveAside(path) : files_.Remove(path);
+  }
+  if (!named_sealed && access_ == Access::kReadWrite) return Rewrite(path, *payload);
+  payloads_[payload->id.name] = payload;
   return {};
+}
+
+// The first that was set aside under a name is the one that this disk had. Later ones were fetched.
+Status DiskPayloads::MoveAside(const Path& path) {
+  const Path aside = Path(path).replace_extension(kAside);
+  if (files_.Open(aside, OpenMode::kRead).ok()) return files_.Remove(path);
+  return files_.Rename(path, aside);
 }
 
 // Copies the good shards to a new file. The old one's bytes may be only in the page cache, left by
@@ -160,8 +206,7 @@ std::vector<StoredPayload> DiskPayloads::List() {
   lock.unlock();
   for (const auto& [name, payload] : payloads) {
     const std::lock_guard payload_lock(payload->mutex);
-    StoredPayload& stored = list.emplace_back(StoredPayload{payload->id, {}, payload->sealed});
-    for (const auto& place : payload->shards) stored.present.push_back(place.has_value());
+    list.push_back(payload->Describe());
   }
   return list;
 }
@@ -180,22 +225,37 @@ Status DiskPayloads::Put(const PayloadId& id, std::uint32_t shard, ByteView byte
   }
   if (payload->closed) return Refusal(ErrorCode::kIo, id.name, "was given up");
   if (payload->shards[shard]) return {};
-  if (!payload->writer) HW_TRY(Create(*payload));
-
-  const std::uint64_t offset = payload->end + sizeof(header);
-  HW_TRY(payload->writer->Write(payload->end, ViewOf(header)));
-  HW_TRY(payload->writer->Write(offset, bytes));
-  payload->end = offset + bytes.size();
+  const Result<Place> place = Write(*payload, header, bytes);
+  HW_TRY(place);
   const std::lock_guard lock(payload->mutex);
-  payload->shards[shard] = {offset, bytes.size(), header.digest};
+  payload->shards[shard] = *place;
   return {};
 }
 
+Result<ShardPlace> DiskPayloads::Write(Payload& payload, const RecordHeader& header,
+                                       ByteView bytes) {
+  if (!payload.writer) HW_TRY(Create(payload));
+  const std::uint64_t offset = payload.end + sizeof(header);
+  HW_TRY(payload.writer->Write(payload.end, ViewOf(header)));
+  HW_TRY(payload.writer->Write(offset, bytes));
+  payload.end = offset + bytes.size();
+  return Place{offset, bytes.size(), header.digest};
+}
+
+// It stands at both ends of the file, since the shards are of no use without it.
+Bytes DiskPayloads::Label(const Payload& payload) const {
+  const FileKind kind = PayloadFileKind(PathOf(payload.id.name, false));
+  Bytes label;
+  AppendRecord(kind, kIdTag, ViewOf(ToStored(payload.id)), label);
+  AppendRecord(kind, kMarkTag, ViewOf(mark_), label);
+  return label;
+}
+
 Status DiskPayloads::Create(Payload& payload) {
-  const FileKind kind = PayloadFileKind(payload.path);
-  Bytes start = Preamble(kind);
-  AppendRecord(kind, kIdTag, ViewOf(ToStored(payload.id)), start);
-  auto file = files_.Open(payload.path, OpenMode::kCreate);
+  const Path path = PathOf(payload.id.name, false);
+  Bytes start = Preamble(PayloadFileKind(path));
+  std::ranges::copy(Label(payload), std::back_inserter(start));
+  auto file = files_.Open(path, OpenMode::kCreate);
   HW_TRY(file);
   HW_TRY((*file)->Write(0, start));
   payload.writer = *std::move(file);
@@ -219,15 +279,32 @@ Result<SealedPayload> DiskPayloads::Seal(const Digest& name) {
   HW_TRY(synced);
   const std::lock_guard lock(payload->mutex);
   payload->sealed = summary;
+  payload->damaged = false;
   return *summary;
 }
 
 Status DiskPayloads::Sync(Payload& payload) {
+  const Digest& name = payload.id.name;
+  std::vector<std::optional<Place>> places = payload.shards;
+  for (std::uint32_t shard = 0; shard < payload.id.shards; ++shard) {
+    if (!payload.shards[shard].value().durable) continue;
+    const Result<Bytes> kept = Get(name, shard);
+    HW_TRY(kept);
+    const auto place = Write(
+        payload, RecordHeader::For(PayloadFileKind(PathOf(name, false)), shard, *kept), *kept);
+    HW_TRY(place);
+    places[shard] = *place;
+  }
+  const Bytes label = Label(payload);
+  HW_TRY(payload.writer->Write(payload.end, label));
+  payload.end += label.size();
+  HW_TRY(payload.writer->Truncate(payload.end));
   HW_TRY(payload.writer->Sync());
   {
     const std::lock_guard lock(payload.mutex);
-    HW_TRY(files_.Rename(payload.path, PathOf(payload.id.name, true)));
-    payload.path = PathOf(payload.id.name, true);
+    HW_TRY(files_.Rename(PathOf(name, false), PathOf(name, true)));
+    for (std::optional<Place>& place : places) place.value().durable = true;
+    payload.shards = std::move(places);
   }
   return files_.SyncFolder(folder_);
 }
@@ -238,25 +315,75 @@ Result<Bytes> DiskPayloads::Get(const Digest& name, std::uint32_t shard) {
   std::unique_lock lock(payload->mutex);
   const auto place = shard < payload->id.shards ? payload->shards[shard] : std::nullopt;
   if (!place) return Refusal(ErrorCode::kNotFound, name, fmt::format("lacks shard {}", shard));
-  const auto file = files_.Open(payload->path, OpenMode::kRead);
+  const auto file = files_.Open(PathOf(name, place->durable), OpenMode::kRead);
   lock.unlock();
   HW_TRY(file);
   return ReadShard(**file, *place, name);
 }
 
-// The name stays taken until the file is gone, so that a new Put of it can't lose its file.
-void DiskPayloads::Remove(const Digest& name) {
+// The name stays taken until the files are gone, so that a new Put of it can't lose its file.
+void DiskPayloads::Close(const Digest& name, const std::function<Status()>& with_files) {
   const std::shared_ptr<Payload> payload = Find(name);
   if (!payload || access_ == Access::kReadOnly) return;
   const std::lock_guard writing(payload->writing);
   if (Find(name) != payload) return;
   payload->closed = true;
   payload->writer.reset();
-  if (const Status removed = files_.Remove(payload->path); !removed.ok()) {
-    spdlog::warn("{}", removed.error().message);
+  for (const Status& status : {files_.Remove(PathOf(name, false)), with_files()}) {
+    if (!status.ok()) spdlog::warn("{}", status.error().message);
   }
   const std::lock_guard lock(mutex_);
-  payloads_.erase(name);
+  if (payloads_.at(name) == payload) payloads_.erase(name);
+}
+
+void DiskPayloads::Remove(const Digest& name) {
+  Close(name, [&] { return files_.Remove(PathOf(name, true)); });
+}
+
+void DiskPayloads::SetAside(const Digest& name) {
+  Close(name, [&] { return MoveAside(PathOf(name, true)); });
+}
+
+std::optional<StoredPayload> DiskPayloads::Recheck(const Digest& name) {
+  const std::shared_ptr<Payload> before = Find(name);
+  Close(name, [&]() -> Status {
+    const auto found = ReadFile(PathOf(name, true));
+    // The file's name may not be durable if its seal failed, so it is written again in any case.
+    const auto next = std::make_shared<Payload>(before->id);
+    next->damaged = true;
+    if (!found.ok()) {
+      std::ranges::replace_copy_if(
+          before->shards, next->shards.begin(),
+          [](const auto& place) { return place && !place->durable; }, std::optional<Place>());
+    } else if (*found && ToStored((*found)->id) == ToStored(before->id)) {
+      next->shards = (*found)->shards;
+    }
+    const std::lock_guard lock(mutex_);
+    payloads_[name] = next;
+    return {};
+  });
+  const std::shared_ptr<Payload> payload = Find(name);
+  if (!payload) return std::nullopt;
+  const std::lock_guard lock(payload->mutex);
+  return payload->Describe();
+}
+
+Result<Scrubbed> DiskPayloads::Scrub(const Digest& name, std::uint64_t from) {
+  const std::shared_ptr<Payload> payload = Find(name);
+  if (!payload) return Refusal(ErrorCode::kNotFound, name, "is not stored");
+  const std::lock_guard writing(payload->writing);
+  if (!payload->sealed) return Scrubbed();
+  const Path path = PathOf(name, true);
+  auto reader =
+      RecordReader::Open(files_, path, PayloadFileKind(path), RecordReader::Cache::kBypass);
+  HW_TRY(reader);
+  if (reader->size() != payload->end)
+    return Refusal(ErrorCode::kCorrupt, name, "is gone, or has changed its size");
+  HW_TRY(reader->Seek(from));
+  while (reader->offset() < from + kScrubBytes && reader->Next()) {
+  }
+  if (reader->TakeDamage()) return Refusal(ErrorCode::kCorrupt, name, "fails its checksums");
+  return Scrubbed{reader->offset() - from, reader->offset() < payload->end ? reader->offset() : 0};
 }
 
 std::shared_ptr<DiskPayloads::Payload> DiskPayloads::Find(const Digest& name) {
@@ -270,7 +397,6 @@ std::shared_ptr<DiskPayloads::Payload> DiskPayloads::FindOrAdd(const PayloadId& 
   std::shared_ptr<Payload>& payload = payloads_[id.name];
   if (!payload) {
     payload = std::make_shared<Payload>(id);
-    payload->path = PathOf(id.name, false);
   }
   return payload;
 }

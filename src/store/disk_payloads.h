@@ -7,20 +7,29 @@
 #include <string>
 #include <vector>
 
-#include "store/file_system.h"
+#include "store/records.h"
 #include "store/storage.h"
 
 namespace headwater {
 
-// A file is NAME.part until its bytes are fsynced, and NAME.sealed from then on.
+struct ShardPlace {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+  Digest digest;
+  bool durable = false;  // In the .sealed file, and not in the .part.
+};
+
+// A file is NAME.part until its bytes are fsynced, and NAME.sealed from then on. A repair writes
+// NAME.part beside the damaged file, and replaces that only once it is whole.
 class DiskPayloads final : public PayloadStore {
  public:
   enum class Access { kReadOnly, kReadWrite };
 
-  DiskPayloads(FileSystem& files, Path folder, Access access);
+  // `mark` names the run.
+  DiskPayloads(FileSystem& files, Path folder, const Digest& mark, Access access);
 
-  // Checks every file. With write access, it keeps only the shards that pass.
-  Status Load();
+  // Checks every file. With `only_marked`, it sets aside those that don't name this run.
+  Status Load(bool only_marked);
   // Deletes every payload, in place of Load.
   Status Clear();
   // What Load found wrong in sealed payloads.
@@ -31,11 +40,23 @@ class DiskPayloads final : public PayloadStore {
   Result<SealedPayload> Seal(const Digest& name) override;
   Result<Bytes> Get(const Digest& name, std::uint32_t shard) override;
   void Remove(const Digest& name) override;
+  Result<Scrubbed> Scrub(const Digest& name, std::uint64_t from) override;
+  std::optional<StoredPayload> Recheck(const Digest& name) override;
+  void SetAside(const Digest& name) override;
+  void ClearAside() override;
 
  private:
   struct Payload;
 
-  Status LoadFile(const Path& path);
+  // Null if the file doesn't say which payload it is.
+  Result<std::shared_ptr<Payload>> ReadFile(const Path& path);
+  Status LoadFile(const Path& path, bool only_marked);
+  Status MoveAside(const Path& path);
+  Status RemoveAll(std::initializer_list<std::string_view> extensions);
+  // Calls `with_files` when no other call can change the payload, and then forgets the payload.
+  void Close(const Digest& name, const std::function<Status()>& with_files);
+  [[nodiscard]] Bytes Label(const Payload& payload) const;
+  Result<ShardPlace> Write(Payload& payload, const RecordHeader& header, ByteView bytes);
   Status Rewrite(const Path& path, const Payload& found);
   Status Create(Payload& payload);
   Status Sync(Payload& payload);
@@ -45,6 +66,7 @@ class DiskPayloads final : public PayloadStore {
 
   FileSystem& files_;
   const Path folder_;
+  const Digest mark_;
   const Access access_;
   std::vector<std::string> damage_;
 

@@ -56,6 +56,7 @@ class RealFile final : public File {
     return Check(::ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
   }
   Status Sync() override { return Check(::fsync(descriptor_), "fsync", path_); }
+  void Uncache() override { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
  private:
   template <typename Call, typename Span>

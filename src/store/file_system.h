@@ -27,6 +27,8 @@ class File {
   virtual Status Truncate(std::uint64_t size) = 0;
   // After a failure, a later success says nothing about earlier writes: write them again.
   virtual Status Sync() = 0;
+  // Makes the next reads of fsynced bytes come from the disk itself.
+  virtual void Uncache() {}
 };
 
 enum class OpenMode {

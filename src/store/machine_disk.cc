@@ -33,11 +33,12 @@ Path StoreFolder(const Path& data_dir, MachineId machine, StripeId stripe) {
 Result<std::optional<ClaimRecord>> ReadClaim(FileSystem& files, const Path& data_dir) {
   auto reader = RecordReader::Open(files, data_dir / kClaimFile, kClaimKind);
   HW_TRY(reader);
-  const std::optional<DiskOwner> owner = ReadOwner(*reader);
-  const std::optional<Bytes> body = reader->Expect(kClaimTag);
-  if (!owner || !body) return std::optional<ClaimRecord>();
+  const Records records = reader->Rest();
+  const std::optional<DiskOwner> owner = DiskOwner::From(records);
+  if (!owner || !records.contains(kClaimTag)) return std::optional<ClaimRecord>();
   ClaimRecord record{.owner = *owner};
-  if (const auto stored = ValueOf<StoredClaim>(*body); stored && stored->stripe < owner->stripes) {
+  if (const auto stored = ValueOf<StoredClaim>(records, kClaimTag);
+      stored && stored->stripe < owner->stripes) {
     record.claim = Claim{static_cast<StripeId>(stored->stripe), stored->term};
   }
   return std::optional(record);
@@ -67,8 +68,8 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
 
 Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId region,
                                       MachineId machine, Path data_dir, Path runtime_dir,
-                                      FileSystem& files) {
-  MachineDisk disk(files, DiskOwner::Of(config, region, machine), std::move(data_dir),
+                                      FileSystem& files, const DiskOrigin& origin) {
+  MachineDisk disk(files, DiskOwner::Of(config, region, machine, origin), std::move(data_dir),
                    std::move(runtime_dir));
   const auto record = ReadClaim(files, disk.data_dir_);
   HW_TRY(record);

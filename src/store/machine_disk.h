@@ -29,7 +29,8 @@ class MachineDisk {
   // Writes nothing. Refuses the folder of another machine, region or run, or of another K.
   static Result<MachineDisk> Open(const ClusterConfig& config, RegionId region, MachineId machine,
                                   Path data_dir, Path runtime_dir,
-                                  FileSystem& files = FileSystem::Real());
+                                  FileSystem& files = FileSystem::Real(),
+                                  const DiskOrigin& origin = {});
 
   // With no record, a machine has its home stripe and term 0.
   [[nodiscard]] const std::optional<Claim>& claim() const { return claim_; }

@@ -49,53 +49,91 @@ void AppendRecord(const FileKind& kind, std::uint64_t tag, ByteView body, Bytes&
     out.insert(out.end(), part.begin(), part.end());
 }
 
-Result<RecordReader> RecordReader::Open(FileSystem& files, const Path& path, const FileKind& kind) {
+Result<RecordReader> RecordReader::Open(FileSystem& files, const Path& path, const FileKind& kind,
+                                        Cache cache) {
   RecordReader reader;
   reader.kind_ = kind;
   auto file = files.Open(path, OpenMode::kRead);
   if (!file.ok() && file.error().code == ErrorCode::kNotFound) return reader;
   HW_TRY(file);
   reader.file_ = *std::move(file);
-  const auto size = reader.file_->Size();
-  HW_TRY(size);
+  if (cache == Cache::kBypass) reader.file_->Uncache();
+  HW_TRY(reader.Seek(0));
 
   StoredPreamble preamble;
-  if (!ReadValue(*reader.file_, 0, preamble) ||
-      !std::ranges::equal(ViewOf(preamble), Preamble(kind, preamble.version))) {
-    return reader;
-  }
-  if (preamble.version != kFormatVersion) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("{} has format version {}, and this program reads {}; run the "
-                             "release of Headwater that wrote it",
-                             path.string(), preamble.version, kFormatVersion)};
-  }
-  reader.size_ = *size;
-  reader.offset_ = sizeof(preamble);
-  return reader;
+  reader.damaged_ = !ReadValue(*reader.file_, 0, preamble) ||
+                    !std::ranges::equal(ViewOf(preamble), Preamble(kind, preamble.version));
+  if (!reader.damaged_) reader.version_ = preamble.version;
+  if (reader.version_ <= kFormatVersion) return reader;
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} has format version {}, and this program reads up to {}; run the "
+                           "release of Headwater that wrote it",
+                           path.string(), preamble.version, kFormatVersion)};
 }
 
+// The cheap tests come first, since a search makes one for each byte.
+bool RecordReader::Fits(const RecordHeader& header, std::uint64_t offset) const {
+  return header.bytes <= size_ - offset - sizeof(header) && header.digest != Digest() &&
+         header.check == CheckOf(kind_, header);
+}
+
+std::uint64_t RecordReader::FindHeader() {
+  constexpr std::uint64_t kSectorBytes = 4096;
+  Bytes window;  // Ends at `end`. It keeps enough of the last sector for a header that spans two.
+  for (std::uint64_t end = offset_ + 1; end < size_;) {
+    const std::uint64_t count = std::min(size_ - end, kSectorBytes - end % kSectorBytes);
+    window.erase(window.begin(), window.end() - std::min<std::ptrdiff_t>(std::ssize(window),
+                                                                         sizeof(RecordHeader) - 1));
+    window.resize(window.size() + count);
+    if (!file_->Read(end, std::span(window).last(count)).ok()) window.clear();
+    end += count;
+    for (std::size_t at = 0; at + sizeof(RecordHeader) <= window.size(); ++at) {
+      RecordHeader header;
+      std::memcpy(&header, &window[at], sizeof(header));
+      if (Fits(header, end - window.size() + at)) return end - window.size() + at;
+    }
+  }
+  return size_;
+}
+
+// A header that has strayed here may claim good records as its body, so the search for the next
+// one never trusts the length of a bad record.
 std::optional<Record> RecordReader::Next() {
-  Record record{.body_offset = offset_ + sizeof(RecordHeader)};
-  if (record.body_offset > size_ ||
-      !Read(offset_, std::as_writable_bytes(std::span(&record.header, 1))) ||
-      record.header.check != CheckOf(kind_, record.header) ||
-      record.header.bytes > size_ - record.body_offset) {
-    return std::nullopt;
+  for (; offset_ < size_; offset_ = FindHeader()) {
+    Record record{.offset = offset_};
+    const std::uint64_t body_offset = offset_ + sizeof(RecordHeader);
+    if (body_offset <= size_ &&
+        Read(offset_, std::as_writable_bytes(std::span(&record.header, 1))) &&
+        Fits(record.header, offset_)) {
+      record.body.resize(record.header.bytes);
+      if (Read(body_offset, record.body) && DigestOf(record.body) == record.header.digest) {
+        offset_ = body_offset + record.header.bytes;
+        return record;
+      }
+    }
+    damaged_ = true;
   }
-  offset_ = record.body_offset + record.header.bytes;
-  Bytes body(record.header.bytes);
-  if (Read(record.body_offset, body) && DigestOf(body) == record.header.digest) {
-    record.body = std::move(body);
+  return std::nullopt;
+}
+
+Records RecordReader::Rest() {
+  Records records;
+  while (std::optional<Record> record = Next()) {
+    records.try_emplace(record->header.tag, std::move(record->body));
   }
-  return record;
+  return records;
+}
+
+bool RecordReader::StartsWith(ByteView bytes) {
+  Bytes found(bytes.size());
+  return exists() && file_->Read(0, found).ok() && std::ranges::equal(found, bytes);
 }
 
 Status RecordReader::Seek(std::uint64_t offset) {
   const auto size = file_->Size();
   HW_TRY(size);
   size_ = *size;
-  offset_ = offset;
+  offset_ = std::max<std::uint64_t>(offset, sizeof(StoredPreamble));
   ahead_.clear();
   return {};
 }
@@ -114,12 +152,6 @@ bool RecordReader::Read(std::uint64_t offset, std::span<std::byte> out) {
   }
   std::copy_n(ahead_.data() + (offset - ahead_offset_), out.size(), out.data());
   return true;
-}
-
-std::optional<Bytes> RecordReader::Expect(std::uint64_t tag) {
-  std::optional<Record> record = Next();
-  if (!record || record->header.tag != tag) return std::nullopt;
-  return std::move(record->body);
 }
 
 }  // namespace headwater

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <cstring>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,7 +15,7 @@
 
 namespace headwater {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;  // Files of every earlier one are read too.
 
 // It enters each record's check, so that a record which strays into another file is invalid there.
 struct FileKind {
@@ -26,6 +27,9 @@ inline const FileKind kLedgerKind{"HWLEDGER"};
 inline const FileKind kAcceptorKind{"HWACCEPT"};
 inline const FileKind kCounterKind{"HWCOUNTR"};
 inline FileKind PayloadFileKind(const Path& path) { return {"HWPAYLOD", path.stem()}; }
+
+// Entries and shards are tagged with their numbers, so other tags count down: -1, -2 and so on.
+constexpr std::uint64_t TagFromTop(std::uint64_t place) { return std::uint64_t{0} - place; }
 
 // Comes before each record's body.
 struct RecordHeader {
@@ -55,36 +59,57 @@ void AppendRecord(const FileKind& kind, std::uint64_t tag, ByteView body, Bytes&
 
 struct Record {
   RecordHeader header;
-  std::uint64_t body_offset = 0;
-  std::optional<Bytes> body;  // Empty if it is unreadable or fails its checksum.
+  std::uint64_t offset = 0;  // Of the header.
+  Bytes body;
 };
 
-// Reads a file's records in order. A missing file, or one with a damaged preamble, has none.
+// The first good body of each tag.
+using Records = std::map<std::uint64_t, Bytes>;
+
+template <typename T>
+std::optional<T> ValueOf(const Records& records, std::uint64_t tag) {
+  return records.contains(tag) ? ValueOf<T>(records.at(tag)) : std::nullopt;
+}
+
+// Reads a file's good records in order, and passes over any damage. A missing file has none.
 class RecordReader {
  public:
-  // Fails if the file can't be opened, or is of another format version.
-  static Result<RecordReader> Open(FileSystem& files, const Path& path, const FileKind& kind);
+  enum class Cache { kUse, kBypass };
 
-  // Gives nothing at the end, or at a damaged header.
+  // Fails if the file can't be opened, or is of a later format.
+  static Result<RecordReader> Open(FileSystem& files, const Path& path, const FileKind& kind,
+                                   Cache cache = Cache::kUse);
+
+  // Gives nothing at the end.
   std::optional<Record> Next();
-  // The next record's body, if it is whole and has this tag.
-  std::optional<Bytes> Expect(std::uint64_t tag);
+  Records Rest();
+  // Whether it has passed over any bytes since this was last asked.
+  bool TakeDamage() { return std::exchange(damaged_, false); }
+  [[nodiscard]] bool StartsWith(ByteView bytes);
 
-  // Goes on from the record at `offset`, and sees what was appended since.
+  // Goes on from the record at `offset`, or from the first, and sees what was appended since.
   Status Seek(std::uint64_t offset);
   // Reads this much at once. For small records, which then cost no system call each.
   void ReadAhead(std::size_t bytes) { ahead_bytes_ = bytes; }
 
   [[nodiscard]] bool exists() const { return file_ != nullptr; }
+  // Zero if the preamble is damaged.
+  [[nodiscard]] std::uint32_t version() const { return version_; }
   [[nodiscard]] std::uint64_t offset() const { return offset_; }
+  [[nodiscard]] std::uint64_t size() const { return size_; }
 
  private:
   bool Read(std::uint64_t offset, std::span<std::byte> out);
+  [[nodiscard]] bool Fits(const RecordHeader& header, std::uint64_t offset) const;
+  // The offset of the first good header after `offset_`, or else the file's size.
+  std::uint64_t FindHeader();
 
   FileKind kind_;
   std::unique_ptr<File> file_;
+  std::uint32_t version_ = 0;
   std::uint64_t size_ = 0;
   std::uint64_t offset_ = 0;
+  bool damaged_ = false;
   std::size_t ahead_bytes_ = 0;
   std::uint64_t ahead_offset_ = 0;
   Bytes ahead_;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,6 +14,15 @@
 #include "headwater/types.h"
 
 namespace headwater {
+
+// Serialized manifests, by index.
+using LedgerEntries = std::map<std::uint64_t, std::string>;
+
+// What a scrub of a Journal found.
+struct JournalDamage {
+  std::vector<std::uint64_t> entries;  // Of the ledger. Each needs a good copy.
+  std::string repaired;                // Names anything that needed none.
+};
 
 // The small records of agreement. A write returns only once it is durable. If the disk is full or
 // failing it keeps trying, so that the hub pauses rather than makes a false promise.
@@ -25,18 +35,24 @@ class Journal {
   // promised. From the first such call on, the disk no longer counts as empty, and each call also
   // advances the counter that proves it current after a restart on the same boot.
   virtual void SaveAcceptor(const std::string& record, bool recovered) = 0;
+
+  // Checks the next few records on the disk. Calls go round the whole journal.
+  virtual JournalDamage Scrub() = 0;
+  // Puts good copies in the place of damaged entries.
+  virtual void Mend(const LedgerEntries& entries) = 0;
 };
 
 enum class DiskTrust {
-  kNone,       // Empty or damaged. It counts as no reply in recovery.
+  kNone,       // Empty, or without its acceptor's record. It counts as no reply in recovery.
   kFormatted,  // Explicitly formatted for a new run, and its acceptor was never saved.
   kMaybeOld,   // Valid, but it may be an old copy.
   kCurrent,    // Proven by the counter to be as the last recovered process left it.
 };
 
-// Gives `count` manifests that a Journal holds. For the thread that writes to that Journal.
+// Gives `count` manifests that a Journal holds, and an empty text for each that is damaged. For the
+// thread that writes to that Journal.
 using ManifestSource =
-    std::function<Result<std::vector<std::string>>(std::uint64_t first_index, std::uint64_t count)>;
+    std::function<std::vector<std::string>(std::uint64_t first_index, std::uint64_t count)>;
 
 // What a Journal held at the start, fsynced again.
 struct JournalContents {
@@ -44,6 +60,10 @@ struct JournalContents {
   std::vector<std::string> manifests;  // The longest valid prefix.
   std::string acceptor;                // Empty if there is none.
   ManifestSource read_back;            // Covers later manifests too. May be empty.
+  // With damage, the ledger has been longer than that prefix, and may have good entries after it.
+  std::uint64_t fsynced_entries = 0;
+  LedgerEntries salvaged;
+  std::vector<std::string> damage;  // A sentence for each file that failed its checks.
 };
 
 enum class PayloadKind : std::uint8_t {
@@ -67,6 +87,13 @@ struct StoredPayload {
   PayloadId id;
   std::vector<bool> present;  // For each shard.
   std::optional<SealedPayload> sealed;
+  // It was sealed, and has failed a check. Its present shards are still durable.
+  bool damaged = false;
+};
+
+struct Scrubbed {
+  std::uint64_t bytes = 0;
+  std::uint64_t next = 0;  // Where to go on. Zero at the end.
 };
 
 // Steps and checkpoints, which arrive shard by shard in any order. Safe to call from any thread.
@@ -79,12 +106,22 @@ class PayloadStore {
   virtual std::vector<StoredPayload> List() = 0;
   // Adds a shard, not yet durably. Does nothing if it is there already.
   virtual Status Put(const PayloadId& id, std::uint32_t shard, ByteView bytes) = 0;
-  // Makes a payload that has all its shards durable. After a failure, Remove it.
+  // Makes a payload that has all its shards durable. After a failure, Recheck it.
   virtual Result<SealedPayload> Seal(const Digest& name) = 0;
   // Works before Seal too. Fails with kNotFound, or with kCorrupt if the checksum is wrong.
   // kUnavailable says nothing about the payload.
   virtual Result<Bytes> Get(const Digest& name, std::uint32_t shard) = 0;
   virtual void Remove(const Digest& name) = 0;
+
+  // Checks some of a sealed payload on the disk itself, first from zero. Fails as Get does.
+  virtual Result<Scrubbed> Scrub(const Digest& name, std::uint64_t from) = 0;
+  // Forgets what is not durable, and reads the rest again. Empty if there is no such payload. Put
+  // and Seal then repair it, and its good shards stay durable meanwhile.
+  virtual std::optional<StoredPayload> Recheck(const Digest& name) = 0;
+  // Removes a payload that seems to be wrong, but keeps its bytes for the operator until
+  // ClearAside.
+  virtual void SetAside(const Digest& name) = 0;
+  virtual void ClearAside() = 0;
 };
 
 }  // namespace headwater

@@ -17,11 +17,13 @@ struct ClaimedFolder {
 };
 
 Result<DiskOwner> CheckOwner(const Path& folder, const JournalScan& scan, const DiskOwner& owner) {
-  const DiskOwner found = scan.owner.value_or(owner);
+  DiskOwner found = scan.owner.value_or(owner);
   HW_TRY(CheckPlace(folder, found, owner));
+  HW_TRY(CheckPlace(folder / kLedgerFile, scan.ledger.owner.value_or(owner), owner));
   // An empty disk that was served with a wrong file has promised nothing by it.
-  const bool unused = scan.head.standing == DiskStanding::kUntrusted && scan.manifests.empty();
+  const bool unused = scan.head.standing == DiskStanding::kUntrusted && scan.ledger.offsets.empty();
   if (unused) return owner;
+  if (found.origin.authority == Digest()) found.origin.authority = owner.origin.authority;
   if (found.SameVoters(owner)) return found;
   return Error{ErrorCode::kRefused,
                fmt::format("{} is from a run with the regions [{}], and the cluster file now has "
@@ -46,11 +48,11 @@ Result<ClaimedFolder> ClaimFolder(FileSystem& files, const Path& folder, const D
 
 }  // namespace
 
-Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir, DiskOwner owner,
-             const Path& runtime_dir)
+Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir,
+             const DiskOwner& owner, const Path& runtime_dir)
     : lock_(std::move(lock)),
-      journal_(files, data_dir, std::move(owner), runtime_dir / kCounterFile),
-      payloads_(files, data_dir / kPayloadFolder, DiskPayloads::Access::kReadWrite) {}
+      journal_(files, data_dir, owner, runtime_dir / kCounterFile),
+      payloads_(files, data_dir / kPayloadFolder, owner.Mark(), DiskPayloads::Access::kReadWrite) {}
 
 Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& files) {
   auto claimed = ClaimFolder(files, data_dir, owner);
@@ -60,10 +62,11 @@ Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& f
   // A hub that was served before it was formatted has left files, but nothing of a run. A worker
   // has no ledger, so there its payloads tell.
   const JournalScan& scan = claimed->scan;
-  if (scan.head.standing != DiskStanding::kUntrusted || !scan.manifests.empty() ||
+  if (scan.head.standing != DiskStanding::kUntrusted || !scan.ledger.offsets.empty() ||
       !scan.damage.empty() || (owner.stripe != 0 && !payloads->empty())) {
     return Error{ErrorCode::kRefused,
-                 fmt::format("{} already holds run {:?}; use `headwater serve` to go on with it",
+                 fmt::format("{} already holds a run named {:?}; use `headwater serve` to go on "
+                             "with it, or move the folder away if it is left from an earlier run",
                              data_dir.string(), owner.run)};
   }
   Store store(files, std::move(claimed->lock), data_dir, owner, {});
@@ -80,7 +83,7 @@ Result<std::unique_ptr<Store>> Store::Open(const Path& data_dir, const Path& run
       new Store(files, std::move(claimed->lock), data_dir, claimed->owner, runtime_dir));
 
   // Payloads with no owner on record may be another run's.
-  HW_TRY(claimed->scan.owner ? store->payloads_.Load() : store->payloads_.Clear());
+  HW_TRY(store->payloads_.Load(/*only_marked=*/!claimed->scan.owner));
   for (const auto& damage : {claimed->scan.damage, store->payloads_.damage()}) {
     for (const std::string& what : damage)
       spdlog::warn("damage in {}: {}", data_dir.string(), what);
@@ -103,16 +106,15 @@ Result<StoppedDisk> Store::Inspect(const Path& data_dir, FileSystem& files) {
                              "DIR/data/REGION",
                              data_dir.string(), kLedgerFile)};
   }
-  auto payloads = std::make_unique<DiskPayloads>(files, data_dir / kPayloadFolder,
-                                                 DiskPayloads::Access::kReadOnly);
-  HW_TRY(payloads->Load());
-  scan.damage.insert(scan.damage.end(), payloads->damage().begin(), payloads->damage().end());
-  return StoppedDisk{.lock = *std::move(lock),
-                     .owner = *scan.owner,
-                     .contents = {TrustOf(scan.head, std::nullopt), std::move(scan.manifests),
-                                  std::move(scan.acceptor)},
-                     .payloads = std::move(payloads),
-                     .damage = std::move(scan.damage)};
+  auto payloads = std::make_unique<DiskPayloads>(
+      files, data_dir / kPayloadFolder, scan.owner->Mark(), DiskPayloads::Access::kReadOnly);
+  HW_TRY(payloads->Load(/*only_marked=*/false));
+  StoppedDisk disk{.lock = *std::move(lock), .owner = *scan.owner, .damage = scan.damage};
+  disk.damage.insert(disk.damage.end(), payloads->damage().begin(), payloads->damage().end());
+  disk.payloads = std::move(payloads);
+  const DiskTrust trust = TrustOf(scan.head, std::nullopt);
+  disk.contents = ContentsOf(std::move(scan), trust);
+  return disk;
 }
 
 }  // namespace headwater

@@ -42,7 +42,7 @@ class Store {
   JournalContents TakeContents() { return std::move(contents_); }
 
  private:
-  Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir, DiskOwner owner,
+  Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir, const DiskOwner& owner,
         const Path& runtime_dir);
 
   std::unique_ptr<File> lock_;

@@ -40,6 +40,7 @@ class WatchedFiles::WatchedFile final : public File {
   Status Sync() override {
     return watch_.Watch(folder_, [&] { return file_->Sync(); });
   }
+  void Uncache() override { file_->Uncache(); }
 
  private:
   WatchedFiles& watch_;

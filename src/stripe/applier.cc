@@ -33,6 +33,7 @@ void Applier::Advance(const proto::Course& course) {
 void Applier::Describe(proto::StripeReport& report) {
   report.set_rebuilds(rebuilds_);
   if (held_) report.set_applied(held_->version);
+  report.set_loaded(loaded_);
   if (const std::optional<std::uint64_t> newest = context_.book.version()) {
     if (const auto payload = NextMove(*newest)) report.set_next_move(payload->version);
   }
@@ -68,6 +69,7 @@ void Applier::Move(const PayloadId& payload) {
         context_.wake();
         if (digests.ok()) {
           held_ = {payload.version, *std::move(digests)};
+          if (!IsStep(payload)) loaded_ = payload.version;
           reported_ = false;
           return;
         }
@@ -77,9 +79,11 @@ void Applier::Move(const PayloadId& payload) {
           context_.log.error("{}; trying again", digests.error().message);
           read_at_ = context_.now() + kReadAgain;
         } else {
-          context_.log.error("can't read a payload of version {}, and will get it again: {}",
-                             payload.version, digests.error().message);
-          archive_.Drop(payload.name);
+          context_.log.error("can't read a payload of version {}: {}", payload.version,
+                             digests.error().message);
+          // A payload that passes its checksums and doesn't fit the model is another's.
+          digests.error().code == ErrorCode::kInvalid ? archive_.SetAside(payload.name)
+                                                      : archive_.Recheck(payload.name);
         }
       });
 }
@@ -87,12 +91,16 @@ void Applier::Move(const PayloadId& payload) {
 Status Applier::Take(const PayloadId& payload, std::shared_ptr<const Layout> layout,
                      const proto::OuterRule& rule) {
   if (!IsStep(payload)) {
-    return model_.Load(std::move(layout), payload.version,
-                       [&](std::uint32_t shard) -> Result<Blob> {
-                         Result<Bytes> bytes = archive_.store().Get(payload.name, shard);
-                         HW_TRY(bytes);
-                         return MakeBlob(*std::move(bytes));
-                       });
+    bool readable = true;
+    Status loaded =
+        model_.Load(std::move(layout), payload.version, [&](std::uint32_t shard) -> Result<Blob> {
+          Result<Bytes> bytes = archive_.store().Get(payload.name, shard);
+          readable = bytes.ok();
+          HW_TRY(bytes);
+          return MakeBlob(*std::move(bytes));
+        });
+    if (loaded.ok() || !readable) return loaded;
+    return Error{ErrorCode::kInvalid, loaded.error().message};
   }
   // All of a step is read first, so that a bad shard leaves the model as it was.
   const Result<Shards> step = ReadPayload(archive_.store(), payload);
@@ -109,7 +117,7 @@ void Applier::Distrust(std::uint64_t trusted_through) {
       suspect.push_back(name);
     }
   }
-  for (const Digest& name : suspect) archive_.Drop(name);
+  for (const Digest& name : suspect) archive_.SetAside(name);
   held_.reset();
 }
 

@@ -45,6 +45,7 @@ class Applier {
   Checkpointer checkpointer_{context_, archive_, chain_, versions_};
   std::optional<Checkpointer::Held> held_;
   bool reported_ = false;  // The digests of `held_`.
+  std::uint64_t loaded_ = 0;
   std::uint64_t rebuilds_ = 0;
   bool busy_ = false;
   Instant read_at_;

@@ -1,5 +1,7 @@
 #include "stripe/archive.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/convert.h"
@@ -15,6 +17,11 @@ constexpr std::uint64_t kMostQueuedBytesPerValue = 24;
 
 Queue QueueOf(const PayloadId& id) {
   return id.kind == PayloadKind::kCheckpoint ? Queue::kCheckpoints : Queue::kSteps;
+}
+
+std::string NameOf(const PayloadId& id) {
+  return fmt::format("the {} of version {}", id.kind == PayloadKind::kStep ? "step" : "checkpoint",
+                     id.version);
 }
 
 bool SamePayload(const PayloadId& left, const PayloadId& right) {
@@ -62,10 +69,32 @@ Result<Shards> ReadPayload(PayloadStore& store, const PayloadId& id) {
 Archive::Archive(const StripeContext& context, PayloadStore& store, OnSlice on_slice)
     : context_(context), store_(store), on_slice_(std::move(on_slice)) {
   for (StoredPayload& found : store.List()) {
-    const auto missing = static_cast<std::uint32_t>(std::ranges::count(found.present, false));
-    const Entry& entry = entries_[found.id.name] = {found.id, std::move(found.present), missing,
-                                                    found.sealed, ++generations_};
-    if (missing == 0 && !entry.sealed) Seal(entry);
+    if (found.damaged) Note(NameOf(found.id) + " is damaged");
+    Enter(std::move(found));
+  }
+}
+
+void Archive::Enter(StoredPayload found) {
+  const auto missing = static_cast<std::uint32_t>(std::ranges::count(found.present, false));
+  Entry& entry = entries_[found.id.name] = {.id = found.id,
+                                            .present = std::move(found.present),
+                                            .missing = missing,
+                                            .sealed = found.sealed,
+                                            .generation = ++generations_,
+                                            .damaged = found.damaged};
+  if (missing == 0 && !entry.sealed && !entry.damaged) Seal(entry);
+}
+
+void Archive::Note(const std::string& damage) {
+  context_.log.error("on this disk, {}; it will be repaired from the other hubs", damage);
+  damage_.set_found(damage_.found() + 1);
+  damage_.set_newest(damage);
+}
+
+void Archive::Advance() {
+  if (failing()) return;
+  for (auto& [name, entry] : entries_) {
+    if (entry.damaged && entry.missing == 0 && !entry.busy) Seal(entry);
   }
 }
 
@@ -112,14 +141,17 @@ void Archive::AddAll(const PayloadId& id, const Shards& payload) {
   }
 }
 
-void Archive::Seal(const Entry& entry) {
+void Archive::Seal(Entry& entry) {
+  entry.busy = true;
   context_.jobs.Run(
       QueueOf(entry.id), [&store = store_, name = entry.id.name] { return store.Seal(name); },
       [this, name = entry.id.name, generation = entry.generation](Result<SealedPayload> sealed) {
         if (!sealed.ok()) {
           Fail(name, generation, sealed.error());
         } else if (Entry* current = Current(name, generation)) {
+          if (current->damaged) context_.log.info("repaired {}", NameOf(current->id));
           current->sealed = *sealed;
+          current->damaged = current->busy = false;
           context_.wake();
         }
       });
@@ -133,6 +165,54 @@ void Archive::Drop(const Digest& name) {
   context_.wake();
 }
 
+void Archive::Abandon(const Digest& name) {
+  if (const Entry* entry = Find(name); entry != nullptr && !entry->damaged) Drop(name);
+}
+
+void Archive::SetAside(const Digest& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return;
+  Note(NameOf(found->second.id) + " doesn't match the ledger");
+  may_have_aside_ = true;
+  context_.jobs.Run(QueueOf(found->second.id), [&store = store_, name] { store.SetAside(name); });
+  entries_.erase(found);
+  context_.wake();
+}
+
+void Archive::ClearAside() {
+  if (!std::exchange(may_have_aside_, false)) return;
+  context_.jobs.Run(Queue::kCheckpoints, [&store = store_] { store.ClearAside(); });
+}
+
+void Archive::Recheck(const Digest& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  if (!entry.sealed && !entry.damaged) return Drop(name);
+  if (entry.busy) return;
+  Note(NameOf(entry.id) + " is damaged");
+  Reload(entry);
+}
+
+// Meanwhile it counts as having every shard, so that none is fetched or added.
+void Archive::Reload(Entry& entry) {
+  entry = {.id = entry.id,
+           .present = std::vector<bool>(entry.id.shards, true),
+           .generation = ++generations_,
+           .damaged = true,
+           .busy = true};
+  context_.jobs.Run(
+      QueueOf(entry.id), [&store = store_, name = entry.id.name] { return store.Recheck(name); },
+      [this, name = entry.id.name,
+       generation = entry.generation](std::optional<StoredPayload> found) {
+        if (Current(name, generation) == nullptr) return;
+        entries_.erase(name);
+        if (found) Enter(*std::move(found));
+        context_.wake();
+      });
+  context_.wake();
+}
+
 Archive::Entry* Archive::Current(const Digest& name, std::uint64_t generation) {
   const auto found = entries_.find(name);
   return found != entries_.end() && found->second.generation == generation ? &found->second
@@ -140,12 +220,11 @@ Archive::Entry* Archive::Current(const Digest& name, std::uint64_t generation) {
 }
 
 void Archive::Fail(const Digest& name, std::uint64_t generation, const Error& error) {
-  const Entry* entry = Current(name, generation);
+  Entry* entry = Current(name, generation);
   if (entry == nullptr) return;
-  context_.log.error("dropped a payload of version {}, and will get it again: {}",
-                     entry->id.version, error.message);
+  context_.log.error("can't store {}, and will get it again: {}", NameOf(entry->id), error.message);
   failed_at_ = context_.now();
-  Drop(name);
+  entry->damaged ? Reload(*entry) : Drop(name);
 }
 
 void Archive::Serve(RegionId to, const proto::WantShards& want) {
@@ -164,8 +243,9 @@ void Archive::Serve(RegionId to, const proto::WantShards& want) {
          live = want.live()](Result<Bytes> bytes) {
           if (bytes.ok()) {
             context_.wan.Send(to, ShardParcel(id, shard, MakeBlob(*std::move(bytes)), !live));
-          } else if (bytes.error().code != ErrorCode::kUnavailable) {
-            Fail(id.name, generation, bytes.error());
+          } else if (bytes.error().code != ErrorCode::kUnavailable &&
+                     Current(id.name, generation) != nullptr) {
+            Recheck(id.name);
           }
         });
   }
@@ -201,6 +281,14 @@ std::optional<proto::PayloadRef> Archive::Sealed(const Digest& name) const {
 
 bool Archive::failing() const {
   return backlogged() || (failed_at_ && context_.now() - *failed_at_ < kRestAfterFailure);
+}
+
+proto::Damage Archive::damage() const {
+  proto::Damage damage = damage_;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.damaged) damage.set_unrepaired(NameOf(entry.id));
+  }
+  return damage;
 }
 
 bool Archive::backlogged() const {

@@ -31,6 +31,9 @@ class Archive {
     std::optional<SealedPayload> sealed;  // Set once all of it is fsynced.
     std::uint64_t generation = 0;         // Tells it from an earlier entry of the same name.
     std::optional<Instant> pushed_at;     // When an owner's slice last came.
+    // It was sealed, and has failed a check. Its good shards are kept until it is sealed again.
+    bool damaged = false;
+    bool busy = false;  // It is being read again, or sealed.
   };
 
   enum class Source {
@@ -44,11 +47,21 @@ class Archive {
 
   Archive(const StripeContext& context, PayloadStore& store, OnSlice on_slice);
 
-  // Writes the shard, and seals the payload once it is whole. If the disk fails, the payload is
-  // dropped, to be fetched again. So is an owner's slice while the disk is far behind.
+  // Writes the shard, and seals the payload once it is whole. If the disk fails, what is not
+  // durable is dropped, to be fetched again. So is an owner's slice while the disk is far behind.
   void Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source);
   void AddAll(const PayloadId& id, const Shards& payload);
   void Drop(const Digest& name);
+  // The same, unless it is damaged: its good shards may be the last ones anywhere.
+  void Abandon(const Digest& name);
+  // Call when a read of it has failed. Only the shards that fail again are given up.
+  void Recheck(const Digest& name);
+  // Drops a payload that seems to be wrong. Its bytes stay on the disk until ClearAside, which is
+  // for when the stripe is known not to need them.
+  void SetAside(const Digest& name);
+  void ClearAside();
+  // Seals the damaged payloads that have all their shards again.
+  void Advance();
 
   void Serve(RegionId to, const proto::WantShards& want);
 
@@ -61,11 +74,15 @@ class Archive {
   // Whether a write failed so lately, or so many wait, that fetching or checkpointing would be a
   // waste.
   [[nodiscard]] bool failing() const;
+  [[nodiscard]] proto::Damage damage() const;
   [[nodiscard]] PayloadStore& store() const { return store_; }
 
  private:
   [[nodiscard]] bool backlogged() const;
-  void Seal(const Entry& entry);
+  void Enter(StoredPayload found);
+  void Note(const std::string& damage);
+  void Reload(Entry& entry);
+  void Seal(Entry& entry);
   Entry* Current(const Digest& name, std::uint64_t generation);
   void Fail(const Digest& name, std::uint64_t generation, const Error& error);
 
@@ -76,6 +93,8 @@ class Archive {
   std::uint64_t generations_ = 0;
   std::uint64_t queued_bytes_ = 0;
   std::optional<Instant> failed_at_;
+  proto::Damage damage_;
+  bool may_have_aside_ = true;
 };
 
 }  // namespace headwater

@@ -24,7 +24,8 @@ std::vector<std::uint64_t> Chain::Checkpoints() const {
   std::vector<std::uint64_t> versions;
   for (const auto& [name, entry] : archive_.entries()) {
     if (entry.id.kind == PayloadKind::kCheckpoint && entry.sealed &&
-        entry.id.version <= context_.book.version()) {
+        entry.id.version <= context_.book.version() &&
+        name == context_.book.at(entry.id.version).checkpoint) {
       versions.push_back(entry.id.version);
     }
   }
@@ -41,6 +42,24 @@ bool Chain::Rebuilds(std::uint64_t version) const {
     if (!HoldsStep(step)) return false;
   }
   return true;
+}
+
+// A checkpoint's name comes from its manifest, so the shards that peers have under it are the right
+// ones. Its digest is not in the ledger, but that of the model which it gives is.
+std::vector<WantedPayload> Chain::Repairs() const {
+  const StepBook& book = context_.book;
+  std::vector<WantedPayload> repairs;
+  for (const auto& [name, entry] : archive_.entries()) {
+    if (!entry.damaged || entry.missing == 0 || entry.id.version > book.version()) continue;
+    WantedPayload repair = book.Step(entry.id.version);
+    if (entry.id.kind == PayloadKind::kCheckpoint) {
+      repair = {.id = book.Checkpoint(entry.id.version)};
+      repair.payload.set_bytes(2 * sizeof(float) * book.layout()->values());
+    }
+    repair.repair = true;
+    if (repair.id.name == name) repairs.push_back(std::move(repair));
+  }
+  return repairs;
 }
 
 proto::Inventory Chain::Lease(RegionId peer, std::uint64_t from_version) {
@@ -87,7 +106,7 @@ void Chain::Truncate(std::uint64_t applied, const std::vector<Digest>& needed) {
     const bool needless = entry.id.kind == PayloadKind::kStep
                               ? version < first_step || name != context_.book.at(version).name
                               : (version < floor && !leased.contains(version)) ||
-                                    (entry.missing > 0 && version <= applied);
+                                    (entry.missing > 0 && !entry.damaged && version <= applied);
     if (needless) drop.push_back(name);
   }
   for (const Digest& name : drop) archive_.Drop(name);

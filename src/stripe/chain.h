@@ -20,6 +20,9 @@ class Chain {
   // Whether the disk alone rebuilds `version`.
   [[nodiscard]] bool Rebuilds(std::uint64_t version) const;
 
+  // The damaged payloads that lack shards.
+  [[nodiscard]] std::vector<WantedPayload> Repairs() const;
+
   // Keeps what the peer is about to fetch, for a while, and says what there is.
   proto::Inventory Lease(RegionId peer, std::uint64_t from_version);
   // Drops what is behind this hub's own checkpoints, and the steps that lost.

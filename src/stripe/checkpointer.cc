@@ -67,7 +67,7 @@ bool Checkpointer::AwaitsSeal() const {
 
 void Checkpointer::Begin(const Held& due, bool from_memory) {
   const PayloadId id = context_.book.Checkpoint(due.version);
-  archive_.Drop(id.name);
+  archive_.Abandon(id.name);
   distrusts_disk_ = false;
   writing_ = std::make_shared<const Writing>(
       Writing{id, due.shard_digests, *source_.Open(due.version), from_memory});
@@ -112,7 +112,7 @@ void Checkpointer::Check(std::uint32_t first, const Shards& shards) {
 }
 
 void Checkpointer::GiveUp() {
-  archive_.Drop(std::exchange(writing_, nullptr)->id.name);
+  archive_.Abandon(std::exchange(writing_, nullptr)->id.name);
   begin_at_ = context_.now() + kRestAfterFailure;
   context_.wake();
 }

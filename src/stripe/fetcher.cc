@@ -21,6 +21,8 @@ constexpr double kSlowestShare = 0.05;
 constexpr double kLongWaitS = 10;
 constexpr Duration kRest = std::chrono::seconds(2);
 constexpr Duration kLackLasts = std::chrono::milliseconds(700);
+// Repairs go first, so those that a peer can't help with must leave it time for the rest.
+constexpr Duration kLackOfRepairLasts = std::chrono::seconds(5);
 
 template <typename Asked>
 std::uint64_t Owed(const Asked& asked) {
@@ -75,12 +77,11 @@ void Fetcher::DropWrongPayloads() {
 }
 
 bool Fetcher::DropIfWrong(const proto::PayloadRef& payload) {
+  if (!payload.has_name()) return false;
   const Digest name = FromProto(payload.name());
   const Archive::Entry* entry = archive_.Find(name);
   if (entry == nullptr || !entry->sealed || archive_.Holds(payload)) return false;
-  context_.log.error("a payload of version {} has the wrong digest; fetching it again",
-                     entry->id.version);
-  archive_.Drop(name);
+  archive_.SetAside(name);
   return true;
 }
 
@@ -175,7 +176,8 @@ void Fetcher::OnLack(RegionId from, const proto::LackShards& lack) {
   const Digest name = FromProto(lack.name());
   if (!wanted_.contains(name)) return;
   for (const std::uint32_t shard : lack.shards()) peers_[from].asked.erase({name, shard});
-  peers_[from].lacks_until[name] = context_.now() + kLackLasts;
+  peers_[from].lacks_until[name] =
+      context_.now() + (wanted_.at(name).repair ? kLackOfRepairLasts : kLackLasts);
   peers_[from].failed_at = context_.now();
 }
 

@@ -16,7 +16,8 @@ LocalFirstWeights::LocalFirstWeights(const StripeContext& context, Archive& arch
 void LocalFirstWeights::Seek() {
   const StepBook& book = context_.book;
   // If the disk lost them before any were chosen, they are asked for again.
-  const bool settled = found_ && (book.version() || archive_.Find(found_->id.name) != nullptr);
+  const Archive::Entry* stored = found_ ? archive_.Find(found_->id.name) : nullptr;
+  const bool settled = found_ && (book.version() || (stored != nullptr && stored->missing == 0));
   if (settled || seeking_ || context_.now() < seek_at_ || archive_.failing()) return;
   seeking_ = true;
   seek_at_ = context_.now() + kSeekEvery;

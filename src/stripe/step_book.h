@@ -15,7 +15,8 @@ namespace headwater {
 
 struct WantedPayload {
   PayloadId id;
-  proto::PayloadRef payload;
+  proto::PayloadRef payload;  // It has no name if its digest is not known.
+  bool repair = false;        // Of damage. It may be that no peer has it.
 };
 
 class StepBook {

@@ -91,14 +91,23 @@ void Stripe::Advance() {
   if (lacks_first_weights()) first_weights_.Seek();
   region_work_.Advance();
   applier_.Advance(course_);
-  if (const std::optional<std::uint64_t> applied = applier_.applied()) {
-    std::vector<Digest> kept = needed;
-    applier_.ListInUse(kept);
-    chain_.Truncate(*applied, kept);
-  }
+  Tidy(needed);
   combiner_.Advance(needed);
+  archive_.Advance();
+  scrubber_.Advance();
   Fetch();
   Report();
+}
+
+// A checkpoint makes older payloads needless only once it has given the right model.
+void Stripe::Tidy(std::vector<Digest> needed) {
+  const std::optional<std::uint64_t> applied = applier_.applied();
+  if (!applied || !course_.has_sound_through()) return;
+  applier_.ListInUse(needed);
+  chain_.Truncate(std::min(*applied, course_.sound_through()), needed);
+  if (course_.sound_through() == book_.version() && chain_.Rebuilds(course_.sound_through())) {
+    archive_.ClearAside();
+  }
 }
 
 bool Stripe::lacks_first_weights() const {
@@ -118,6 +127,12 @@ void Stripe::Fetch() {
         {{FromProto(each.part().name()), PayloadKind::kStep, each.version(), each.shards()},
          each.part()});
   }
+  std::vector<WantedPayload> repairs = chain_.Repairs();
+  std::erase_if(repairs, [&](const WantedPayload& repair) {
+    return std::ranges::any_of(wanted,
+                               [&](const auto& each) { return each.id.name == repair.id.name; });
+  });
+  wanted.insert(wanted.begin(), repairs.begin(), repairs.end());
   fetcher_.Pursue(wanted);
 }
 
@@ -131,6 +146,7 @@ void Stripe::Report() {
   if (newest && chain_.Rebuilds(*newest)) report.set_rebuilds_version(*newest);
   report.set_regions(context_.regions());
   report.set_disk_failing(archive_.failing());
+  *report.mutable_damage() = archive_.damage();
 
   const LinkState link = context_.wan.link();
   report.set_bytes_per_s(static_cast<float>(link.bytes_per_s));

@@ -11,6 +11,7 @@
 #include "stripe/catch_up.h"
 #include "stripe/first_weights.h"
 #include "stripe/region_work.h"
+#include "stripe/scrubber.h"
 
 namespace headwater {
 
@@ -57,6 +58,7 @@ class Stripe {
 
  private:
   void Advance();
+  void Tidy(std::vector<Digest> needed);
   void Fetch();
   [[nodiscard]] bool lacks_first_weights() const;
   void Report();
@@ -69,6 +71,7 @@ class Stripe {
   Chain chain_;
   Fetcher fetcher_;
   CatchUp catch_up_;
+  Scrubber scrubber_{context_, archive_};
   Applier applier_;
   Combiner combiner_;
   RegionWork region_work_;

@@ -109,8 +109,7 @@ void VersionSource::Replay(const std::shared_ptr<const Recipe>& recipe, Range sh
       },
       [this, reading, done = std::move(done)](Result<Shards> made) {
         if (!made.ok() && made.error().code == ErrorCode::kCorrupt) {
-          context_.log.error("can't read a payload, and will replace it: {}", made.error().message);
-          archive_.Drop(*reading);
+          archive_.Recheck(*reading);
         }
         done(std::move(made));
       });

@@ -124,12 +124,12 @@ TEST_F(Big, AStoredShardAndTheOneAfterItReadBackAfterARestart) {
   Fill(0, values);
   const ByteView huge = std::as_bytes(std::span(values));
   {
-    DiskPayloads store(FileSystem::Real(), folder_, DiskPayloads::Access::kReadWrite);
+    DiskPayloads store(FileSystem::Real(), folder_, {}, DiskPayloads::Access::kReadWrite);
     ASSERT_TRUE(store.Put(id, 0, huge).ok() && store.Put(id, 1, huge.last(100)).ok());
     EXPECT_EQ(store.Seal(id.name)->bytes, kValues + 100);
   }
-  DiskPayloads store(FileSystem::Real(), folder_, DiskPayloads::Access::kReadOnly);
-  ASSERT_TRUE(store.Load().ok() && store.damage().empty());
+  DiskPayloads store(FileSystem::Real(), folder_, {}, DiskPayloads::Access::kReadOnly);
+  ASSERT_TRUE(store.Load(false).ok() && store.damage().empty());
   EXPECT_EQ(DigestOf(*store.Get(id.name, 0)), DigestOf(huge));
   EXPECT_EQ(*store.Get(id.name, 1), CopyBytes(huge.last(100)));
 }

@@ -18,7 +18,7 @@ std::map<Path, Bytes> FilesOf(ByteView input) {
       {{Path("/data") / kLedgerFile, kLedgerKind},
        {Path("/data") / kAcceptorFile, kAcceptorKind},
        {payload, PayloadFileKind(payload)}}};
-  std::map<Path, Bytes> files{{kinds[0].first, LedgerStart({"run", "north"})}};
+  std::map<Path, Bytes> files{{kinds[0].first, FileStart(kLedgerKind, {"run", "north"})}};
   while (input.size() >= 3) {
     const auto& [path, kind] = kinds.at(static_cast<std::size_t>(input[0]) % kinds.size());
     Bytes& file = files.try_emplace(path, Preamble(kind)).first->second;

@@ -122,8 +122,8 @@ class LongLedgerTest : public LedgerTest {
   }
 
   ManifestSource Source() {
-    return [this](std::uint64_t first, std::uint64_t count) -> Result<std::vector<std::string>> {
-      if (damaged_) return Error{ErrorCode::kCorrupt, "damaged"};
+    return [this](std::uint64_t first, std::uint64_t count) {
+      if (damaged_) return std::vector<std::string>(count);
       const auto wanted = std::span(stored_).subspan(first - 1, count);
       return std::vector(wanted.begin(), wanted.end());
     };

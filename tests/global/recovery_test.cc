@@ -166,8 +166,16 @@ TEST(Recovery, ALedgerShorterThanItsRecordSaysIsNoProof) {
   cluster.Run(1);
   cluster.hub(1).disk.manifests.clear();
   cluster.Start(1, DiskTrust::kCurrent);
+  cluster.loses = [](RegionId from, RegionId, const auto& message) {
+    EXPECT_TRUE(from != 1 || message.has_fetch());
+    return message.has_entries();
+  };
   cluster.Run(5);
   EXPECT_FALSE(cluster[1].voting());
+  cluster.loses = nullptr;
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].voting());
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7, 8));
 }
 
 TEST(Recovery, SurvivesAPowerCutThatDestroysOneDiskOfThree) {

@@ -32,6 +32,10 @@ class ScriptedCluster {
       disk.acceptor = record;
       Note("fsyncs its record");
     }
+    JournalDamage Scrub() override { return {.entries = std::exchange(rotten, {})}; }
+    void Mend(const LedgerEntries& entries) override {
+      mended.insert(entries.begin(), entries.end());
+    }
     void Send(RegionId to, const Message& message) override { cluster_.Post(self_, to, message); }
     bool Holds(const proto::Manifest* next) override {
       return holds_base && (next == nullptr || !lacks.contains(NameOf(*next)));
@@ -42,6 +46,8 @@ class ScriptedCluster {
 
     JournalContents disk;
     std::unique_ptr<Agreement> agreement;  // Null while it is down.
+    std::vector<std::uint64_t> rotten;     // The entries that the next scrub finds.
+    LedgerEntries mended;
     bool holds_base = true;
     std::set<std::uint64_t> lacks;  // The manifests whose payloads it can't get.
 

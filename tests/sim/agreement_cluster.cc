@@ -38,7 +38,7 @@ class BareHub : public Process, private AgreementHost {
         journal_(world, host),
         agreement_({self_, world.regions(), world.quorum().replicas(), world.random().Next(),
                     world.MachineOf(host)},
-                   disk().journal, journal_, *this, world.now()) {
+                   disk().Contents(), journal_, *this, world.now()) {
     chain_.Follow(agreement_.ledger());
   }
 

@@ -4,6 +4,28 @@
 
 namespace headwater::sim {
 
+StoredPayload Disk::Payload::Check() {
+  StoredPayload found{.id = id};
+  for (Shard& shard : shards) {
+    shard.repair = nullptr;
+    found.present.push_back(shard.bytes && !shard.flipped);
+    found.damaged = found.damaged || shard.flipped;
+  }
+  if (!found.damaged) found.sealed = sealed;
+  return found;
+}
+
+JournalContents Disk::Contents() const {
+  JournalContents contents = journal;
+  if (flipped_entries.empty()) return contents;
+  contents.fsynced_entries = journal.manifests.size();
+  contents.manifests.resize(*flipped_entries.begin() - 1);
+  for (std::uint64_t index = *flipped_entries.begin(); index <= journal.manifests.size(); ++index) {
+    if (!flipped_entries.contains(index)) contents.salvaged[index] = journal.manifests[index - 1];
+  }
+  return contents;
+}
+
 void Disk::SaveAcceptor(const std::string& record, bool recovered) {
   if (recovered) journal.trust = DiskTrust::kCurrent;
   if (journal.trust == DiskTrust::kFormatted) journal.trust = DiskTrust::kMaybeOld;
@@ -17,6 +39,7 @@ void Disk::LosePower(StripeId stripe) {
 
 void Disk::Replace(StripeId stripe, const Disk& other) {
   if (stripe == 0) journal = other.journal;
+  if (stripe == 0) flipped_entries = other.flipped_entries;
   stripes.at(stripe) = other.stripes.at(stripe);
 }
 
@@ -29,7 +52,8 @@ proto::AcceptorRecord Disk::Record() const {
 bool Disk::Flipped() const {
   return std::ranges::any_of(stripes, [](const Payloads& payloads) {
     return std::ranges::any_of(payloads, [](const auto& entry) {
-      return std::ranges::any_of(entry.second.shards, &Shard::flipped);
+      return std::ranges::any_of(entry.second.shards,
+                                 [](const Shard& shard) { return shard.flipped || shard.forged; });
     });
   });
 }

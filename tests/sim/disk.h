@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,19 +20,26 @@ struct Disk {
   struct Shard {
     Blob bytes;  // Null until it is put.
     bool flipped = false;
+    Blob repair;          // Takes the place of flipped bytes once the payload is sealed again.
+    bool forged = false;  // Wrong bytes, with a checksum that fits them.
   };
   struct Payload {
     PayloadId id;
     std::vector<Shard> shards;
     std::optional<SealedPayload> sealed;
+
+    // Forgets a repair that was under way.
+    StoredPayload Check();
   };
 
   using Payloads = std::map<Digest, Payload>;
 
-  // What the next start will be told.
   JournalContents journal{.trust = DiskTrust::kFormatted};
+  std::set<std::uint64_t> flipped_entries;  // Of the ledger.
   std::array<Payloads, kMostStripes> stripes;
 
+  // What the next start will be told.
+  [[nodiscard]] JournalContents Contents() const;
   void SaveAcceptor(const std::string& record, bool recovered);
   // Drops what was not fsynced, and the counter that proves the disk current.
   void LosePower(StripeId stripe);

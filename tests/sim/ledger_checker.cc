@@ -34,7 +34,8 @@ void LedgerChecker::Check(HostId host) {
   const Agreement& agreement = machine.process->agreement();
   const std::uint64_t size = agreement.ledger().size();
   Learn(agreement.ledger());
-  World::Require(machine.disk.journal.manifests.size() == size,
+  World::Require(machine.disk.journal.manifests.size() == size ||
+                     machine.disk.flipped_entries.contains(size + 1),
                  "a ledger differs from its journal");
 
   Seen& seen = seen_[host];

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sim/rot.h"
+
 namespace headwater::sim {
 namespace {
 
@@ -36,6 +38,11 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
     faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 0, 2, 6}), fault);
   }
   if (faults_.empty() || random_.Chance(0.3)) faults_.push_back(&Nemesis::RestartEverything);
+  if (world.rot()) {
+    for (const Fault fault : {&Nemesis::Rot, &Nemesis::RotAndRestart, &Nemesis::ForgeCheckpoint}) {
+      faults_.insert(faults_.end(), random_.OneOf<std::size_t>({1, 3, 8}), fault);
+    }
+  }
   if (world.spares()) {
     world.weather().misrouting = random_.OneOf({0.0, 0.1, 0.5});
     whole_hubs_move_ = random_.Chance(0.5);
@@ -249,6 +256,21 @@ void Nemesis::FlipBit() {
   machine.rotten = true;
 }
 
+void Nemesis::Rot() { RotEveryReplica(world_); }
+
+// Before any scrub can find it.
+void Nemesis::RotAndRestart() {
+  RotEveryReplica(world_);
+  RestartEverything();
+}
+
+void Nemesis::ForgeCheckpoint() {
+  const HostId host = Victim();
+  if (world_.sound_disks() || !MayLoseDisk(host) || !ForgeNewestCheckpoint(world_, host)) return;
+  world_.machine(host).rotten = true;
+  Crash(host, Loss::kProcess);
+}
+
 void Nemesis::RestartEverything() {
   for (RegionId region = 0; region < world_.regions(); ++region) {
     Crash(world_.region(region).holder,
@@ -298,6 +320,7 @@ void Nemesis::Damage(HostId host, Loss loss) {
 }
 
 bool Nemesis::MayLoseDisk(HostId host) {
+  if (world_.rot() && AnyRot(world_)) return false;  // It might have the last good copy.
   const RegionId region = world_.RegionOf(host);
   const paxos::Quorum& quorum = world_.quorum();
   const auto others = std::ranges::count_if(quorum.replicas(), [&](RegionId replica) {
@@ -320,7 +343,7 @@ void Nemesis::Boot(HostId host) {
 // A copy of a disk that was only formatted is another format, which is the operator's to avoid.
 void Nemesis::CopyDisk(HostId host) {
   const Disk& disk = world_.machine(host).disk;
-  if (disk.journal.trust == DiskTrust::kFormatted) return;
+  if (disk.journal.trust == DiskTrust::kFormatted || (world_.rot() && AnyRot(world_))) return;
   std::vector<Disk>& old = old_disks_[host];
   if (old.size() == kOldDisksKept) old.erase(old.begin() + random_.Below(old.size()));
   old.push_back(disk);

@@ -44,6 +44,10 @@ class Nemesis {
   void FlipBit();
   void RestartEverything();
 
+  void Rot();
+  void RotAndRestart();
+  void ForgeCheckpoint();
+
   // These are in takeovers.cc.
   void TakeOver();
   void TakeOverEverywhere();

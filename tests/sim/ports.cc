@@ -71,18 +71,26 @@ void Place::Transmit(RegionId to, Action arrival) const {
 
 std::vector<StoredPayload> SimStore::List() {
   std::vector<StoredPayload> found;
-  for (auto& [name, payload] : payloads()) {
-    std::vector<bool> present;
-    for (Disk::Shard& shard : payload.shards) {
-      if (shard.flipped) {
-        shard = {};
-        payload.sealed.reset();
-      }
-      present.push_back(shard.bytes != nullptr);
-    }
-    found.push_back({payload.id, std::move(present), payload.sealed});
-  }
+  for (auto& [name, payload] : payloads()) found.push_back(payload.Check());
   return found;
+}
+
+std::optional<StoredPayload> SimStore::Recheck(const Digest& name) {
+  const auto found = payloads().find(name);
+  if (found == payloads().end()) return std::nullopt;
+  StoredPayload stored = found->second.Check();
+  stored.sealed.reset();
+  stored.damaged = true;
+  return stored;
+}
+
+Result<Scrubbed> SimStore::Scrub(const Digest& name, std::uint64_t /*from*/) {
+  const auto found = payloads().find(name);
+  if (found != payloads().end() &&
+      std::ranges::none_of(found->second.shards, &Disk::Shard::flipped)) {
+    return Scrubbed();
+  }
+  return Error{ErrorCode::kCorrupt, "a bit has flipped"};
 }
 
 bool SimStore::WriteFails() {
@@ -95,7 +103,8 @@ Status SimStore::Put(const PayloadId& id, std::uint32_t shard, ByteView bytes) {
   const auto [found, added] = payloads().try_emplace(id.name);
   Disk::Payload& payload = found->second;
   if (added) payload = {id, std::vector<Disk::Shard>(id.shards)};
-  Blob& stored = payload.shards.at(shard).bytes;
+  Disk::Shard& place = payload.shards.at(shard);
+  Blob& stored = place.flipped ? place.repair : place.bytes;
   if (!stored) stored = MakeBlob(CopyBytes(bytes));
   return {};
 }
@@ -106,7 +115,9 @@ Result<SealedPayload> SimStore::Seal(const Digest& name) {
   if (WriteFails()) return Error{ErrorCode::kIo, "fsync failed"};
   std::vector<Digest> parts;
   std::uint64_t bytes = 0;
-  for (const Disk::Shard& shard : found->second.shards) {
+  for (Disk::Shard& shard : found->second.shards) {
+    if (shard.flipped && !shard.repair) return Error{ErrorCode::kCorrupt, "a bit has flipped"};
+    if (shard.flipped) shard = {.bytes = shard.repair};
     if (!shard.bytes) return Error{ErrorCode::kInvalid, "a shard is missing"};
     parts.push_back(DigestOf(*shard.bytes));
     bytes += shard.bytes->size();
@@ -120,6 +131,7 @@ Result<Bytes> SimStore::Get(const Digest& name, std::uint32_t shard) {
     return Error{ErrorCode::kNotFound, "no such shard"};
   }
   const Disk::Shard& stored = found->second.shards[shard];
+  if (stored.repair) return *stored.repair;
   if (stored.flipped) return Error{ErrorCode::kCorrupt, "a bit has flipped"};
   return *stored.bytes;
 }

@@ -53,6 +53,10 @@ class SimStore : public PayloadStore {
   Result<SealedPayload> Seal(const Digest& name) override;
   Result<Bytes> Get(const Digest& name, std::uint32_t shard) override;
   void Remove(const Digest& name) override;
+  Result<Scrubbed> Scrub(const Digest& name, std::uint64_t from) override;
+  std::optional<StoredPayload> Recheck(const Digest& name) override;
+  void SetAside(const Digest& name) override { Remove(name); }
+  void ClearAside() override {}
 
  private:
   Disk::Payloads& payloads() {

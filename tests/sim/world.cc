@@ -40,6 +40,7 @@ World::World(std::uint64_t seed, Shape shape, bool trace)
       regions_(shape.regions > 0 ? shape.regions : DrawRegions(random_)),
       machines_(regions_.size() * (shape.spares ? random_.OneOf<std::size_t>({2, 2, 3}) : 1)),
       sound_disks_(shape.spares && random_.Chance(0.5)),
+      rot_(shape.rot),
       quorum_(DrawReplicas(random_, regions_.size(), shape.replicas)),
       links_(machines_.size() * machines_.size()),
       now_(kEpoch) {
@@ -166,10 +167,28 @@ void World::Require(bool condition, const char* what) {
   if (!condition) throw Violation{what};
 }
 
+SimJournal::SimJournal(World& world, HostId host)
+    : world_(world), host_(host), size_(world.machine(host).disk.Contents().manifests.size()) {}
+
 void SimJournal::AppendManifests(std::span<const std::string> manifests) {
+  LedgerEntries entries;
+  for (const std::string& manifest : manifests) entries[++size_] = manifest;
+  Mend(entries);
+}
+
+JournalDamage SimJournal::Scrub() {
+  const std::set<std::uint64_t>& flipped = world_.machine(host_).disk.flipped_entries;
+  return {.entries = {flipped.begin(), flipped.upper_bound(size_)}};
+}
+
+void SimJournal::Mend(const LedgerEntries& entries) {
   world_.Effect(host_);
-  std::vector<std::string>& stored = world_.machine(host_).disk.journal.manifests;
-  stored.insert(stored.end(), manifests.begin(), manifests.end());
+  Disk& disk = world_.machine(host_).disk;
+  for (const auto& [index, manifest] : entries) {
+    if (index > disk.journal.manifests.size()) disk.journal.manifests.push_back(manifest);
+    World::Require(disk.journal.manifests[index - 1] == manifest, "a repair changed a ledger");
+    disk.flipped_entries.erase(index);
+  }
 }
 
 void SimJournal::SaveAcceptor(const std::string& record, bool recovered) {

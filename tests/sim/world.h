@@ -69,6 +69,7 @@ struct Region {
 struct Shape {
   bool striped = false;
   bool spares = false;
+  bool rot = false;  // Any number of disks may be damaged, while each record has a good copy.
   std::size_t regions = 0;   // Drawn if zero.
   std::size_t replicas = 0;  // The first regions. Drawn if zero.
 };
@@ -103,6 +104,7 @@ class World {
   [[nodiscard]] bool spares() const { return hosts() > regions(); }
   // Whether no disk is ever lost or damaged. Then any number of takeovers may be under way.
   [[nodiscard]] bool sound_disks() const { return sound_disks_; }
+  [[nodiscard]] bool rot() const { return rot_; }
   [[nodiscard]] RegionId RegionOf(HostId host) const { return host % regions(); }
   [[nodiscard]] std::vector<HostId> HostsOf(RegionId region) const;
   // As in AgreementConfig.
@@ -156,6 +158,7 @@ class World {
   std::vector<Region> regions_;
   std::vector<Machine> machines_;
   bool sound_disks_;
+  bool rot_;
   paxos::Quorum quorum_;
   std::vector<Link> links_;
   Weather weather_;
@@ -168,14 +171,18 @@ class World {
 // A machine's Journal.
 class SimJournal : public Journal {
  public:
-  SimJournal(World& world, HostId host) : world_(world), host_(host) {}
+  SimJournal(World& world, HostId host);
 
   void AppendManifests(std::span<const std::string> manifests) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
+  JournalDamage Scrub() override;
+  void Mend(const LedgerEntries& entries) override;
 
  private:
   World& world_;
   HostId host_;
+  std::uint64_t
+      size_;  // Of the process's ledger, which damage may have left shorter than the disk's.
 };
 
 }  // namespace headwater::sim

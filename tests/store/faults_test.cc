@@ -1,4 +1,4 @@
-// The store on a disk that fails, loses power and rots.
+// The store on a disk that fails and loses power.
 #include <set>
 
 #include "store/fixture.h"
@@ -115,84 +115,6 @@ TEST_F(StoreTest, APayloadWhoseFsyncFailedIsWrittenAgainBeforeItIsSealed) {
   ASSERT_TRUE(store_->payloads().Seal(StepId(2).name).ok());
   Reboot();
   EXPECT_THAT(CheckPayloads(store_->payloads()), testing::ElementsAre(1, 2));
-}
-
-class DamageTest : public StoreTest {
- protected:
-  // Opens `files`, in which only `path` differs from what Populate wrote.
-  void ExpectNoticed(const std::map<Path, Bytes>& files, const Path& path) {
-    disk_.Restore(kData, files);
-    const auto stopped = Store::Inspect(kData, disk_);
-    ASSERT_TRUE(stopped.ok());
-    ASSERT_FALSE(stopped->damage.empty());
-    ASSERT_EQ(disk_.Copy(kData), files);
-
-    const JournalContents contents = Restart();
-    const bool in_journal = path.parent_path() == kData;
-    ASSERT_EQ(contents.trust == DiskTrust::kNone, in_journal);
-    ASSERT_EQ(contents.manifests, Manifests(contents.manifests.size()));
-    ASSERT_EQ(CheckPayloads(store_->payloads()).size(), in_journal ? 1 : 0);
-    ASSERT_TRUE(PutAndSeal(store_->payloads(), 1).ok());
-  }
-};
-
-TEST_F(DamageTest, EveryFlippedBitIsNoticed) {
-  Populate();
-  const auto whole = disk_.Copy(kData);
-  ASSERT_EQ(whole.size(), 3);
-  for (const auto& [path, bytes] : whole) {
-    for (std::size_t bit = 0; bit < bytes.size() * 8; ++bit) {
-      auto files = whole;
-      files[path][bit / 8] ^= std::byte{1} << (bit % 8);
-      ASSERT_NO_FATAL_FAILURE(ExpectNoticed(files, path)) << path << " bit " << bit;
-    }
-  }
-}
-
-TEST_F(DamageTest, EveryTruncationIsNoticed) {
-  Populate();
-  const auto whole = disk_.Copy(kData);
-  for (const auto& [path, bytes] : whole) {
-    for (std::size_t size = 0; size < bytes.size(); ++size) {
-      auto files = whole;
-      files[path].resize(size);
-      ASSERT_NO_FATAL_FAILURE(ExpectNoticed(files, path)) << path << " cut at " << size;
-    }
-  }
-}
-
-TEST_F(DamageTest, MisdirectedWritesNeverYieldWrongBytes) {
-  Populate();
-  const auto whole = disk_.Copy(kData);
-  std::mt19937_64 random(1);
-  const auto pick = [&](auto& files) -> auto& {
-    return std::next(files.begin(), static_cast<int>(random() % files.size()))->second;
-  };
-  for (int trial = 0; trial < 20'000 && !HasFailure(); ++trial) {
-    SCOPED_TRACE(trial);
-    auto files = whole;
-    for (std::uint64_t left = 1 + random() % 3; left > 0; --left) {
-      const Bytes& from = pick(whole);
-      Bytes& to = pick(files);
-      const ByteView run = ByteView(from).subspan(random() % from.size());
-      const std::size_t at = random() % (to.size() + 1);
-      const std::size_t size = random() % (run.size() + 1);
-      to.resize(std::max(to.size(), at + size));
-      std::ranges::copy(run.first(size), to.data() + at);
-    }
-    disk_.Restore(kData, files);
-    const JournalContents contents = Restart();
-    const bool trusted = contents.trust != DiskTrust::kNone;
-    EXPECT_EQ(contents.manifests, Manifests(trusted ? 3 : contents.manifests.size()));
-    EXPECT_EQ(contents.acceptor, trusted ? "vote" : "");
-    CheckPayloads(store_->payloads());
-  }
-}
-
-TEST_F(DamageTest, RotAfterTheStartFailsTheRead) {
-  Populate();
-  disk_.bytes(kData / "payloads" / (StepId(1).name.Hex() + ".sealed")).back() ^= std::byte{1};
-  EXPECT_EQ(store_->payloads().Get(StepId(1).name, 1).error().code, ErrorCode::kCorrupt);
 }
 
 }  // namespace

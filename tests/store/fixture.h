@@ -76,6 +76,23 @@ class StoreTest : public testing::Test {
     ASSERT_TRUE(PutAndSeal(store_->payloads(), 1).ok());
   }
 
+  // Flips a bit in the first place where the file has this text.
+  void Flip(const Path& path, const std::string& text) {
+    Bytes& bytes = disk_.bytes(path);
+    bytes.at(TextOf(bytes).find(text)) ^= std::byte{1};
+  }
+  // Returns whether `work` made more calls to the disk than that, and so was cut short.
+  bool CrashesAfter(int calls, const std::function<void()>& work) {
+    disk_.fails = [&](std::string_view) { return calls-- == 0 ? throw Crash() : false; };
+    try {
+      work();
+    } catch (const Crash&) {
+      calls = -1;
+    }
+    disk_.fails = [](std::string_view) { return false; };
+    return calls < 0;
+  }
+
   FakeDisk disk_;
   std::unique_ptr<Store> store_;
 };

@@ -28,17 +28,17 @@ TEST_F(RealDiskTest, OneProcessAtATimeHoldsAFolder) {
   EXPECT_EQ((*Open())->TakeContents().trust, DiskTrust::kCurrent);
 }
 
-TEST_F(RealDiskTest, ManifestsReadBackAcrossAStartAndDamageIsNamed) {
+TEST_F(RealDiskTest, ManifestsReadBackAcrossAStartAndDamagedOnesComeBackEmpty) {
   const std::vector<std::string> all = Manifests(20'000);
   (*Open())->journal().AppendManifests(std::span(all).first(15'000));
   const auto store = *Open();
   const ManifestSource read_back = store->TakeContents().read_back;
-  EXPECT_EQ(*read_back(1, 1), std::vector{all[0]});
+  EXPECT_EQ(read_back(1, 1), std::vector{all[0]});
   store->journal().AppendManifests(std::span(all).subspan(15'000));
-  EXPECT_EQ(*read_back(300, 19'701), std::vector(all.begin() + 299, all.end()));
+  EXPECT_EQ(read_back(300, 19'701), std::vector(all.begin() + 299, all.end()));
 
   std::filesystem::resize_file(data_ / kLedgerFile, 100'000);
-  EXPECT_THAT(read_back(19'000, 1).error().message, testing::HasSubstr("restart this hub"));
+  EXPECT_EQ(read_back(19'000, 1), std::vector{std::string()});
 }
 
 TEST_F(RealDiskTest, APartialPayloadResumesAndSealsToTheDigestOfItsShards) {

@@ -93,7 +93,7 @@ TEST_F(StoreTest, ATornTailIsCutButALostEntryIsDamage) {
   disk_.Restore(kData, files);
   for (int start = 0; start < 2; ++start) {
     const JournalContents contents = Restart();
-    EXPECT_EQ(contents.trust, DiskTrust::kNone);
+    EXPECT_EQ(contents.fsynced_entries, 3);
     EXPECT_EQ(contents.manifests, Manifests(2));
   }
 }
@@ -134,13 +134,59 @@ TEST_F(StoreTest, OtherRegionsOrReplicasAreRefusedOnceTheDiskIsInARun) {
   EXPECT_EQ(open({{"north"}, {"south"}}, 0), "");
 }
 
+TEST_F(StoreTest, ARunOfTheSameNameIsToldByItsAuthorityAndItsFormats) {
+  const auto open = [this](const DiskOrigin& origin) {
+    DiskOwner owner = kOwner;
+    owner.origin = origin;
+    const auto store = Store::Open(kData, kRuntime, owner, disk_);
+    return store.ok() ? "" : store.error().message;
+  };
+  Populate();
+  EXPECT_EQ(open({.authority = {1, 1}}), "");
+  const auto before = disk_.Copy(kData);
+  EXPECT_THAT(open({.authority = {2, 2}}), HasSubstr("another `headwater init`"));
+  EXPECT_THAT(open({.authority = {1, 1}, .restarts = 1}), HasSubstr("format --again"));
+  EXPECT_EQ(disk_.Copy(kData), before);
+}
+
+TEST_F(StoreTest, Format1OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
+  const Path stored = Path(HW_SOURCE_DIR) / "tests/cli/stored/format-1";
+  std::map<Path, Bytes> files;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(stored)) {
+    if (!entry.is_regular_file()) continue;
+    files[kData / entry.path().lexically_relative(stored)] = *ReadFile(FileSystem::Real(), entry);
+  }
+  disk_.Restore(kData, files);
+  const StoppedDisk old = *Store::Inspect(kData, disk_);
+  DiskOwner owner = old.owner;
+  owner.origin.authority = {1, 1};
+  bool crashed = true;
+  for (int calls = 0; crashed; ++calls) {
+    disk_.Restore(kData, files);
+    crashed =
+        CrashesAfter(calls, [&] { std::ignore = Store::Open(kData, kRuntime, owner, disk_); });
+    disk_.LosePower();
+    const auto store = *Store::Open(kData, kRuntime, owner, disk_);
+    const JournalContents contents = store->TakeContents();
+    EXPECT_EQ(contents.trust, DiskTrust::kMaybeOld);
+    EXPECT_EQ(contents.manifests, old.contents.manifests);
+    EXPECT_EQ(contents.acceptor, old.contents.acceptor);
+    EXPECT_EQ(std::ranges::count_if(store->payloads().List(),
+                                    [](const auto& each) { return each.sealed.has_value(); }),
+              16);
+    const StoppedDisk migrated = *Store::Inspect(kData, disk_);
+    EXPECT_EQ(migrated.owner, owner);
+    EXPECT_TRUE(migrated.damage.empty());
+  }
+}
+
 TEST_F(StoreTest, ALaterFormatIsRefusedAndLeftAlone) {
   Populate();
   std::ranges::copy(Preamble(kLedgerKind, kFormatVersion + 1),
                     disk_.bytes(kData / kLedgerFile).begin());
   const auto before = disk_.Copy(kData);
   EXPECT_THAT(Store::Open(kData, kRuntime, kOwner, disk_).error().message,
-              HasSubstr("format version 2"));
+              HasSubstr("format version 3"));
   EXPECT_EQ(disk_.Copy(kData), before);
 }
 

@@ -21,6 +21,7 @@ class DiskTroubleTest : public testing::Test, Wan, Jobs {
     RunJobs();
     proto::StripeOrders orders;
     *orders.add_steps()->mutable_part() = archive_.Sealed(first_.name).value();
+    *orders.mutable_steps(0)->mutable_checkpoint() = ToProto(Digest{2, 2});
     *orders.mutable_model() = ToProto(layout_.tensors());
     book_.Take(orders);
     course_.set_target(0);

@@ -66,6 +66,12 @@ class Hub : PayloadStore, Wan, Jobs {
     return shards_.at(shard);
   }
   void Remove(const Digest& /*name*/) override { shards_.clear(); }
+  Result<Scrubbed> Scrub(const Digest& /*name*/, std::uint64_t /*from*/) override {
+    return Scrubbed();
+  }
+  std::optional<StoredPayload> Recheck(const Digest& /*name*/) override { return std::nullopt; }
+  void SetAside(const Digest& name) override { Remove(name); }
+  void ClearAside() override {}
 
   std::deque<Hub>& hubs_;
   const ClusterConfig config_{.regions = std::vector<RegionConfig>(kHubs)};

@@ -1,8 +1,10 @@
 #include "global/paxos/acceptor.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/check.h"
+#include "base/convert.h"
 
 namespace headwater::paxos {
 
@@ -20,12 +22,15 @@ Acceptor::Acceptor(const AgreementConfig& config, const JournalContents& content
 
 void Acceptor::Load(const JournalContents& contents) {
   HW_CHECK(ledger_.Load(contents.manifests, contents.read_back).ok());
-  const bool damaged = contents.trust == DiskTrust::kNone ||
-                       !record_.ParseFromString(contents.acceptor) ||
-                       record_.ledger_size() > ledger_.size();
-  if (damaged) {
+  salvaged_ = contents.salvaged;
+  if (contents.trust == DiskTrust::kNone || !record_.ParseFromString(contents.acceptor)) {
     record_.Clear();
     record_.set_blank(true);
+  }
+  // Entries that were only learned bind no promise, but they may have been shown.
+  const std::uint64_t former_size = std::max(contents.fsynced_entries, record_.ledger_size());
+  if (former_size > ledger_.size()) {
+    record_.set_doubtful_index(std::max(record_.doubtful_index(), former_size));
   }
   if (contents.trust != DiskTrust::kCurrent) record_.set_recovered(false);
   record_.mutable_crash_vector()->Resize(static_cast<int>(quorum_.size()), 0);
@@ -38,6 +43,8 @@ Rank Acceptor::rank() const {
 
 void Acceptor::Stamp(Message& message) const {
   message.set_ledger_size(ledger_.size());
+  message.set_origin(ledger_.origin().low);
+  message.set_head(ledger_.head().low);
   message.set_promised(record_.promised());
   message.set_incarnation(record_.incarnation());
   *message.mutable_crash_vector() = record_.crash_vector();
@@ -138,8 +145,10 @@ void Acceptor::SaveTenure(std::uint64_t tenure) {
 }
 
 void Acceptor::Write(bool whole) {
+  HW_CHECK(!mending());
   if (open_vote() == nullptr) record_.clear_accepted();
   record_.set_ledger_size(ledger_.size());
+  *record_.mutable_ledger_head() = ToProto(ledger_.head());
   journal_.SaveAcceptor(record_.SerializeAsString(), whole);
   unsaved_ = false;
 }
@@ -148,15 +157,23 @@ void Acceptor::Learn(const Manifests& manifests) {
   LedgerTip tip = ledger_.tip();
   std::vector<const proto::Manifest*> fresh;
   std::vector<std::string> stored;
-  for (const proto::Manifest& manifest : manifests) {
-    if (manifest.index() <= tip.size) continue;
+  const auto follows = [&](const proto::Manifest& manifest) {
     Result<LedgerTip> next = tip.After(manifest);
-    if (!next.ok()) break;
+    if (!next.ok()) return false;
     tip = *std::move(next);
     fresh.push_back(&manifest);
     stored.push_back(manifest.SerializeAsString());
+    return true;
+  };
+  for (const proto::Manifest& manifest : manifests) {
+    if (manifest.index() > tip.size && !follows(manifest)) break;
   }
   if (fresh.empty()) return;
+  std::deque<proto::Manifest> own;
+  while (salvaged_.contains(tip.size + 1) &&
+         own.emplace_back().ParseFromString(salvaged_.at(tip.size + 1)) && follows(own.back())) {
+  }
+  salvaged_.erase(salvaged_.begin(), salvaged_.upper_bound(tip.size));
   journal_.AppendManifests(stored);
   for (const proto::Manifest* manifest : fresh) {
     ledger_.Append(*manifest);

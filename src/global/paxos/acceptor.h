@@ -39,6 +39,12 @@ class Acceptor {
   // Whether its promises and votes count.
   [[nodiscard]] bool voter() const { return replica() && record_.recovered(); }
 
+  // Whether damage has left its ledger shorter than it was at its last promise or vote. It must
+  // then take no part in agreement, as if it were down.
+  [[nodiscard]] bool mending() const { return ledger_.size() < record_.ledger_size(); }
+  // The good entries beyond the damage. They join the ledger when it reaches them.
+  [[nodiscard]] const LedgerEntries& salvaged() const { return salvaged_; }
+
   // Never zero.
   std::uint64_t Random() { return random_() | 1U; }
   bool Holds(const proto::Manifest* next) { return host_.Holds(next); }
@@ -87,6 +93,7 @@ class Acceptor {
   AgreementHost& host_;
   std::mt19937_64 random_;
   Ledger ledger_;
+  LedgerEntries salvaged_;
   proto::AcceptorRecord record_;
   bool unsaved_ = false;
 };

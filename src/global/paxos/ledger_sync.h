@@ -1,4 +1,5 @@
-// Copies chosen manifests from any hub that has more of them. It needs no leader.
+// Copies chosen manifests from any hub that has more of them. It needs no leader, and a damaged
+// ledger serves the entries that it still has.
 #pragma once
 
 #include <cstdint>
@@ -22,7 +23,8 @@ class LedgerSync {
   void Advance(bool leaderless, Instant now);
 
  private:
-  void Serve(RegionId to, std::uint64_t first_index);
+  void Serve(RegionId to, const Message::Fetch& fetch);
+  void Take(RegionId from, const Message::Entries& entries);
   void Ask(RegionId peer);
 
   Acceptor& acceptor_;
