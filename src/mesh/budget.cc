@@ -11,6 +11,8 @@ constexpr double kPaceShare = 0.985;
 // The rest covers what is counted late or not at all: the last poll's headers, SACK options, SYNs.
 constexpr double kBulkSpanShare = 0.988;
 constexpr double kUrgentSpanShare = 0.995;
+// Whatever is expected, there must be room for something.
+constexpr double kMostReserved = 0.5;
 constexpr double kDepthS = 0.015;  // Rides out a thread that wakes late.
 constexpr double kUrgentDebtBytes = 16 << 10;
 constexpr Duration kBinWidth = 5ms;
@@ -26,25 +28,35 @@ void Budget::Change(double budget_bytes_per_s) {
   seen_bytes_ *= scale;
   tokens_ *= scale;
   for (Bin& bin : bins_) bin.bytes *= scale;
+  for (Bin& bin : later_bins_) bin.bytes *= scale;
 }
 
 void Budget::Advance(Instant now, double link_bytes_per_s, Duration lead) {
   depth_bytes_ = link_bytes_per_s * kDepthS;
   tokens_ = std::min(depth_bytes_, tokens_ + kPaceShare * link_bytes_per_s * ToSeconds(now - now_));
   now_ = now;
-  while (!bins_.empty() && bins_.front().end <= now + lead - kBudgetSpan) {
-    seen_bytes_ -= bins_.front().bytes;
-    bins_.pop_front();
+  for (std::deque<Bin>* bins : {&bins_, &later_bins_}) {
+    while (!bins->empty() && bins->front().end <= now + lead - kBudgetSpan) {
+      seen_bytes_ -= bins->front().bytes;
+      bins->pop_front();
+    }
   }
 }
 
 bool Budget::Allows(double unseen_bytes) const {
-  return tokens_ > 0 && seen_bytes_ + unseen_bytes < kBulkSpanShare * span_bytes_;
+  const double reserved_bytes = std::min(reserved_bytes_, kMostReserved * span_bytes_);
+  return tokens_ > 0 && seen_bytes_ + unseen_bytes + reserved_bytes < kBulkSpanShare * span_bytes_;
 }
 
 bool Budget::AllowsUrgent() const {
   return tokens_ > -(depth_bytes_ + kUrgentDebtBytes) &&
          seen_bytes_ < kUrgentSpanShare * span_bytes_;
+}
+
+void Budget::SpendWithin(Duration delay, double bytes) {
+  Allow(bytes);
+  later_bins_.push_back({now_ + delay, bytes});
+  seen_bytes_ += bytes;
 }
 
 void Budget::See(double bytes) {

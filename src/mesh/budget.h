@@ -34,6 +34,10 @@ class Budget {
     Allow(bytes);
     See(bytes);
   }
+  // For bytes that reach the link at some time up to `delay` from now.
+  void SpendWithin(Duration delay, double bytes);
+  // Allows keeps this much of each span for bytes that come unasked.
+  void Reserve(double bytes) { reserved_bytes_ = bytes; }
 
  private:
   struct Bin {
@@ -46,7 +50,9 @@ class Budget {
   double tokens_ = 0;
   Instant now_;
   std::deque<Bin> bins_;
+  std::deque<Bin> later_bins_;  // Of SpendWithin.
   double seen_bytes_ = 0;
+  double reserved_bytes_ = 0;
 };
 
 }  // namespace headwater

@@ -73,11 +73,16 @@ void Granter::Report(RegionId peer, std::uint64_t spent_bytes, std::uint64_t wan
   account.wanted = spent_bytes + std::min(wanted_bytes, kMaxWantedBytes);
 }
 
-void Granter::Grant(std::uint64_t quantum_bytes, Budget& ingress) {
+std::uint64_t Granter::unseen_bytes() const {
   std::uint64_t unseen = 0;
   for (const Account& account : accounts_) {
     unseen += account.granted - std::min(account.granted, account.spent);
   }
+  return unseen;
+}
+
+void Granter::Grant(std::uint64_t quantum_bytes, Budget& ingress) {
+  std::uint64_t unseen = unseen_bytes();
   std::size_t satisfied = 0;
   while (satisfied < accounts_.size() &&
          ingress.Allows(static_cast<double>(unseen + quantum_bytes))) {

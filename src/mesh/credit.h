@@ -45,6 +45,8 @@ class Granter {
   void Grant(std::uint64_t quantum_bytes, Budget& ingress);
 
   [[nodiscard]] std::uint64_t granted_bytes(RegionId peer) const { return accounts_[peer].granted; }
+  // Granted to any sender, and not known to be spent.
+  [[nodiscard]] std::uint64_t unseen_bytes() const;
   // Whether a sender waits for the budget.
   [[nodiscard]] bool wanting() const;
 

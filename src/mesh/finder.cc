@@ -25,9 +25,10 @@ Finder::Finder(std::uint32_t stripe, std::uint32_t stripes, std::size_t machines
   HW_CHECK(machines >= stripes);
 }
 
-std::vector<MachineId> Finder::Due(Instant now, std::size_t open, std::size_t wanted) {
+std::vector<MachineId> Finder::Due(Instant now, std::size_t open, std::size_t wanted,
+                                   std::size_t allowed) {
   if (open > 0) vain_rounds_ = turn_ = 0;
-  if (now < dial_at_) return {};
+  if (now < dial_at_ || allowed == 0) return {};
   std::vector<MachineId> dials;
   if (const Machine& first = machines_[favourite_]; now >= first.avoid_until) {
     const bool answers = open + first.handshakes > 0;
@@ -35,8 +36,12 @@ std::vector<MachineId> Finder::Due(Instant now, std::size_t open, std::size_t wa
                  favourite_);
   }
   if (open == 0 && ++vain_rounds_ > kRoundsOfFavour) {
-    if (const auto other = NextOther(now)) dials.push_back(*other);
+    // With room for one dial, the favourite and the others take turns.
+    const bool has_room = dials.size() < allowed || vain_rounds_ % 2 == 0;
+    const auto other = has_room ? NextOther(now) : std::nullopt;
+    if (other) dials.insert(dials.size() < allowed ? dials.end() : dials.begin(), *other);
   }
+  dials.resize(std::min(dials.size(), allowed));
   if (open == 0 || !dials.empty()) dial_at_ = now + kDialGap;
   return dials;
 }

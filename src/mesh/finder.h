@@ -1,6 +1,7 @@
 // Decides which machines of one peer to dial, to find the one that holds this mesh's stripe.
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "base/config.h"
@@ -15,8 +16,10 @@ class Finder {
  public:
   Finder(std::uint32_t stripe, std::uint32_t stripes, std::size_t machines);
 
-  // `open` connections to the favourite work, and `wanted` should. Returns one entry for each dial.
-  std::vector<MachineId> Due(Instant now, std::size_t open, std::size_t wanted);
+  // `open` connections to the favourite work, and `wanted` should. Returns one entry for each dial,
+  // and at most `allowed`.
+  std::vector<MachineId> Due(Instant now, std::size_t open, std::size_t wanted,
+                             std::size_t allowed = SIZE_MAX);
   // TCP has connected. Returns whether to go on, and EndHandshake must then follow. Surplus
   // handshakes would bury a hub that is slow.
   bool BeginHandshake(MachineId machine, std::size_t open, std::size_t wanted);

@@ -30,10 +30,9 @@ class Greeter {
   void Dismiss(RegionId peer) { dismissed_.insert(peer); }
   [[nodiscard]] bool dismissed(RegionId peer) const { return dismissed_.contains(peer); }
 
-  // The caller must send HelloFrame first on the channel. `proceed` is as in Channel::Dial. Fails
+  // The caller must send HelloFrame first on the channel. `gate` is as in Channel::Dial. Fails
   // with kNotFound if the machine holds another stripe.
-  asio::awaitable<Result<Greeted>> Dial(RegionId peer, MachineId machine,
-                                        const std::function<bool()>* proceed);
+  asio::awaitable<Result<Greeted>> Dial(RegionId peer, MachineId machine, const Gate* gate);
   asio::awaitable<Result<Greeted>> Accept(std::shared_ptr<Channel> channel);
 
   [[nodiscard]] wire::Frame HelloFrame(std::uint32_t session) const;

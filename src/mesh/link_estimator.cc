@@ -28,6 +28,10 @@ constexpr Duration kCalmProbeGap = 500ms;
 constexpr Duration kLongQueue = 50ms;
 constexpr double kLongQueueFall = 0.4;
 constexpr double kShortQueueFall = 0.8;
+// A link with a queue delivers at least this share of the most that it lately did.
+constexpr double kQueueingShare = 0.7;
+constexpr double kEvenShare = 0.2;
+constexpr double kLeastBusyBytes = 200;
 constexpr double kMinBudgetShare = 0.01;
 constexpr double kLoadedShare = 0.05;
 constexpr double kFullShare = 0.7;
@@ -58,9 +62,9 @@ void LinkEstimator::Reconfigure(double budget_bytes_per_s, std::size_t peers) {
   peers_ = peers;
 }
 
-void LinkEstimator::OnDelivered(Instant now, double out_bytes, double in_bytes) {
+void LinkEstimator::OnDelivered(Instant now, Crossed out, Crossed in) {
   const Duration elapsed = std::min(now - now_, kDeliverySpan);
-  deliveries_.push_back({now_, out_bytes, in_bytes});
+  deliveries_.push_back({now_, {out, in}});
   now_ = now;
   while (deliveries_.size() > 1 && deliveries_.front().from < now - kDeliverySpan) {
     deliveries_.pop_front();
@@ -75,9 +79,15 @@ void LinkEstimator::OnDelivered(Instant now, double out_bytes, double in_bytes) 
 
 void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Duration delay,
                             bool probe) {
-  std::optional<LateRun>& run = late_[static_cast<std::size_t>(direction)];
+  Way& way = ways_[static_cast<std::size_t>(direction)];
+  way.route = std::clamp(delay, Duration{}, way.route);
+  delay -= way.route;
+  std::optional<LateRun>& run = way.late;
   const double chunk_s = static_cast<double>(ChunkBytes(capacity_)) / capacity_;
-  if (delay < kLateDelay + FromSeconds(kLateChunks * chunk_s) || now < drain_until_) {
+  const Duration late = kLateDelay + FromSeconds(kLateChunks * chunk_s);
+  // A lower capacity allows a longer delay, which says nothing of the queue.
+  if (delay < kLateDelay) way.decline.reset();
+  if (delay < late || now < drain_until_) {
     run.reset();
     return;
   }
@@ -89,7 +99,31 @@ void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Dur
   run->several_peers = run->several_peers || peer != run->first_peer;
   if (run->probes < kLateProbes || now - run->since < kLateSpan) return;
   if (!run->several_peers && peers_ > 1) return;
-  Fall(now, delivered_bytes_per_s(direction), run->least_delay);
+  Judge(now, direction, run->least_delay);
+}
+
+void LinkEstimator::Judge(Instant now, Direction direction, Duration delay) {
+  Way& way = ways_[static_cast<std::size_t>(direction)];
+  const double delivered = delivered_bytes_per_s(direction);
+  if (!way.decline) way.decline = {.capacity_before = capacity_};
+  double& most_delivered = way.decline->most_delivered_bytes_per_s;
+  most_delivered = std::max(most_delivered, delivered);
+  if (busy(direction) && delivered >= kQueueingShare * most_delivered) {
+    return Fall(now, delivered, delay);
+  }
+  capacity_ = std::clamp(way.decline->capacity_before, capacity_, budget_);
+  way = {.route = way.route + delay};
+}
+
+// Whether bulk data came in every part of the last span.
+bool LinkEstimator::busy(Direction direction) const {
+  std::array<double, 3> parts{};
+  for (const Delivery& delivery : deliveries_) {
+    const auto part = static_cast<std::size_t>((now_ - delivery.from) * 3 / kDeliverySpan);
+    parts.at(std::min<std::size_t>(part, 2)) +=
+        delivery.crossed.at(static_cast<std::size_t>(direction)).bulk_bytes;
+  }
+  return std::ranges::min(parts) >= std::max(kLeastBusyBytes, kEvenShare * std::ranges::max(parts));
 }
 
 void LinkEstimator::Fall(Instant now, double delivered_bytes_per_s, Duration delay) {
@@ -99,7 +133,7 @@ void LinkEstimator::Fall(Instant now, double delivered_bytes_per_s, Duration del
   drain_share_ = std::max(kMinDrainShare, 1 - ToSeconds(delay) / ToSeconds(kDrain));
   drain_until_ = now + kDrain;
   calm_s_ = 0;
-  late_ = {};
+  for (Way& way : ways_) way.late.reset();
 }
 
 double LinkEstimator::pace_bytes_per_s(Instant now) const {
@@ -107,7 +141,8 @@ double LinkEstimator::pace_bytes_per_s(Instant now) const {
 }
 
 std::optional<Duration> LinkEstimator::probe_gap(Instant now) const {
-  for (const auto& run : late_) {
+  for (const Way& way : ways_) {
+    const std::optional<LateRun>& run = way.late;
     if (run && run->last - run->since >= kSuspiciousSpan && now - run->last <= kMaxLateGap) {
       return kSuspiciousProbeGap;
     }
@@ -124,7 +159,7 @@ double LinkEstimator::delivered_bytes_per_s(Direction direction) const {
   if (deliveries_.empty() || deliveries_.front().from == now_) return 0;
   double bytes = 0;
   for (const Delivery& delivery : deliveries_) {
-    bytes += direction == Direction::kOut ? delivery.out_bytes : delivery.in_bytes;
+    bytes += delivery.crossed.at(static_cast<std::size_t>(direction)).wire_bytes;
   }
   return bytes / ToSeconds(now_ - deliveries_.front().from);
 }

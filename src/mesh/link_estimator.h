@@ -27,10 +27,19 @@ class DelayFloor {
 
 enum class Direction { kOut, kIn };
 
+// What crossed a link in one direction.
+struct Crossed {
+  double wire_bytes = 0;
+  double bulk_bytes = 0;  // Among those, the data of bulk connections.
+};
+
 // A standing queue at this hub's link delays every frame in that direction, whichever the peer. So
 // one frame that came in time clears the link, and a slow peer can't lower the estimate. When none
-// did for a while, the link was never idle, and what it delivered is its capacity. From there the
-// estimate climbs slowly, and then ever faster.
+// did for a while, what the link delivered is its capacity. From there the estimate climbs slowly,
+// and then ever faster.
+//
+// A longer route delays every frame too. But a queue stands only while the link is busy, and
+// delivers all that it can. A delay that outlasts that is the route's, and lowers nothing.
 class LinkEstimator {
  public:
   LinkEstimator(double budget_bytes_per_s, std::size_t peers, Instant now);
@@ -38,8 +47,8 @@ class LinkEstimator {
   // A link that was found to carry less than the old budget keeps its estimate.
   void Reconfigure(double budget_bytes_per_s, std::size_t peers);
 
-  // Wire bytes that crossed the link since the last call.
-  void OnDelivered(Instant now, double out_bytes, double in_bytes);
+  // Since the last call.
+  void OnDelivered(Instant now, Crossed out, Crossed in);
   // A frame to or from `peer` took `delay` longer than the floor of its path. Only a probe counts
   // against the link, since other frames may have waited in their own socket.
   void OnDelay(Instant now, Direction direction, RegionId peer, Duration delay, bool probe);
@@ -54,8 +63,7 @@ class LinkEstimator {
  private:
   struct Delivery {
     Instant from;
-    double out_bytes;
-    double in_bytes;
+    std::array<Crossed, 2> crossed;  // By direction.
   };
   // The frames since the last one that came in time.
   struct LateRun {
@@ -67,7 +75,19 @@ class LinkEstimator {
     bool several_peers = false;
     Duration least_delay = Duration::max();
   };
+  // The falls since a frame last came in time.
+  struct Decline {
+    double capacity_before = 0;
+    double most_delivered_bytes_per_s = 0;
+  };
+  struct Way {
+    std::optional<LateRun> late;
+    std::optional<Decline> decline;
+    Duration route{};  // What every path has gained, until their floors show it.
+  };
 
+  void Judge(Instant now, Direction direction, Duration delay);
+  [[nodiscard]] bool busy(Direction direction) const;
   [[nodiscard]] double delivered_bytes_per_s(Direction direction) const;
   [[nodiscard]] double used_share() const;
   void Fall(Instant now, double delivered_bytes_per_s, Duration delay);
@@ -77,7 +97,7 @@ class LinkEstimator {
   double capacity_;
   Instant now_;
   std::deque<Delivery> deliveries_;
-  std::array<std::optional<LateRun>, 2> late_;  // By direction.
+  std::array<Way, 2> ways_;  // By direction.
   double calm_s_ = 0;
   double drain_share_ = 1;
   Instant drain_until_;

@@ -35,9 +35,10 @@ class SocketMesh final : public Mesh {
   }
 
   Status Run(const TlsContext& tls, const std::string& address) {
-    auto listener = Listener::Open(io_, tls, address, [this](std::shared_ptr<Channel> channel) {
-      sessions_.Accept(std::move(channel));
-    });
+    auto listener = Listener::Open(
+        io_, tls, address,
+        [this](std::shared_ptr<Channel> channel) { sessions_.Accept(std::move(channel)); },
+        [this] { return sessions_.AdmitHandshake(); });
     if (!listener.ok()) return listener.error();
     listener_ = *std::move(listener);
     thread_ = std::thread([this] { io_.run(); });

@@ -148,6 +148,7 @@ void Sessions::WakeBy(Instant at) {
 void Sessions::Poll() {
   poll_at_ = now_ + Traffic::kPollGap;
   std::vector<Traffic::PeerUse> uses(peers_.size());
+  std::vector<std::size_t> missing(peers_.size());
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     const auto meter = [&](const Connections& connections, WireUse& sum) {
       for (const auto& connection : connections) {
@@ -161,11 +162,14 @@ void Sessions::Poll() {
     if (peer == self_ || greeter_.dismissed(peer)) continue;
     if (!HasLeft(peer)) {
       DialMissing(peer);
+      missing[peer] =
+          WantedConnections(peer) - std::min(WantedConnections(peer), peers_[peer].in.size());
     } else {
       greeter_.Dismiss(peer);
       Close(peer, "it was removed");
     }
   }
+  traffic_.handshakes().Expect(missing);
   for (const RegionId peer : traffic_.Poll(uses)) Close(peer, "it stopped answering");
   KeepAlive();
   Report();

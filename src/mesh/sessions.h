@@ -29,6 +29,8 @@ class Sessions final : private Carrier {
   Sessions(asio::io_context& io, const ClusterConfig& config, RegionId self, MeshPlace place,
            TlsContext tls, Outputs outputs);
 
+  // Whether the handshake of a connection that has come in may begin.
+  Turn AdmitHandshake();
   void Accept(std::shared_ptr<Channel> channel);
   void Submit(std::vector<Request> requests);
 

@@ -7,22 +7,26 @@
 namespace headwater {
 namespace {
 
-constexpr double kSynBytes = 180;         // With its retransmissions.
-constexpr double kHandshakeBytes = 1200;  // Certificates and hellos, each way.
 constexpr std::size_t kMaxInboundConnections = 128;
 
 }  // namespace
+
+Turn Sessions::AdmitHandshake() {
+  bool admitted = false;
+  Handle([&] { admitted = traffic_.AdmitHandshake(); });
+  return admitted ? Turn::kNow : Turn::kLater;
+}
 
 void Sessions::Accept(std::shared_ptr<Channel> channel) {
   Spawn(io_.get_executor(), Greet(std::move(channel)));
 }
 
 void Sessions::DialMissing(RegionId peer) {
-  if (!traffic_.MayDial()) return;
   const Peer& state = peers_[peer];
-  for (const MachineId machine :
-       state.finder->Due(now_, state.out.size(), WantedConnections(peer))) {
-    traffic_.Charge(kSynBytes, 0);
+  HandshakeBudget& budget = traffic_.handshakes();
+  for (const MachineId machine : state.finder->Due(now_, state.out.size(), WantedConnections(peer),
+                                                   budget.DialsAllowed(peer, now_))) {
+    budget.OnDial(peer, now_);
     Spawn(io_.get_executor(), Dial(peer, machine, state.finder));
   }
 }
@@ -32,19 +36,17 @@ asio::awaitable<void> Sessions::Dial(RegionId peer, MachineId machine,
   const Peer& state = peers_[peer];
   if (finder != state.finder) co_return;
   bool counted = false;
-  const std::function<bool()> proceed = [&] {
-    counted = finder->BeginHandshake(machine, state.out.size(), WantedConnections(peer));
-    if (counted) Handle([&] { traffic_.Charge(kHandshakeBytes, kHandshakeBytes); });
-    return counted;
+  const Gate gate = [&] {
+    counted = counted || finder->BeginHandshake(machine, state.out.size(), WantedConnections(peer));
+    return counted ? AdmitHandshake() : Turn::kNever;
   };
-  const Result<Greeted> greeted = co_await greeter_.Dial(peer, machine, &proceed);
+  const Result<Greeted> greeted = co_await greeter_.Dial(peer, machine, &gate);
   if (counted) finder->EndHandshake(machine);
   if (finder != state.finder || greeter_.dismissed(peer)) co_return;
   Handle([&] { OnDialled(peer, machine, greeted); });
 }
 
 asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
-  Handle([&] { traffic_.Charge(kHandshakeBytes, kHandshakeBytes); });
   const Result<Greeted> greeted = co_await greeter_.Accept(channel);
   if (greeted.ok() && !greeter_.dismissed(greeted->peer)) Handle([&] { OnAccepted(*greeted); });
 }

@@ -57,6 +57,7 @@ Traffic::Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, I
       max_queue_bytes_(MaxQueueBytes(config)),
       egress_(BytesPerSecond(config, self), now),
       ingress_(egress_),
+      handshakes_(self, egress_, ingress_),
       estimator_(BytesPerSecond(config, self), peers_.size() - 1, now),
       granter_(peers_.size()),
       routes_(self, peers_.size()),
@@ -68,9 +69,10 @@ Traffic::Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, I
 void Traffic::Reconfigure(const ClusterConfig& config) {
   HW_CHECK(config.regions.size() >= peers_.size());
   peers_.resize(config.regions.size());
+  std::vector<double> budgets;
   for (RegionId id = 0; id < peers_.size(); ++id) {
     Peer& peer = peers_[id];
-    peer.budget_bytes_per_s = BytesPerSecond(config, id);
+    peer.budget_bytes_per_s = budgets.emplace_back(BytesPerSecond(config, id));
     if (peer.out) {
       peer.out->told_cuts.reset();
     } else {
@@ -78,6 +80,7 @@ void Traffic::Reconfigure(const ClusterConfig& config) {
     }
   }
   max_queue_bytes_ = MaxQueueBytes(config);
+  handshakes_.Reconfigure(budgets);
   egress_.Change(budget_bytes_per_s());
   ingress_.Change(budget_bytes_per_s());
   const auto members = std::ranges::count(config.regions, false, &RegionConfig::removed);
@@ -101,7 +104,9 @@ void Traffic::Advance(Instant now) {
 void Traffic::NoteLag(Duration lag) { lag_ += (std::min(lag, kPaused) - lag_) / kLagMemory; }
 
 void Traffic::Pump() {
-  granter_.Grant(ChunkBytes(estimator_.capacity_bytes_per_s()), ingress_);
+  if (!handshakes_.waiting(now_)) {
+    granter_.Grant(ChunkBytes(estimator_.capacity_bytes_per_s()), ingress_);
+  }
   UpdateAsks();
   SendChunks();
   SendAsks();
@@ -156,11 +161,11 @@ std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
 
 void Traffic::Meter(std::span<const PeerUse> uses, Duration elapsed) {
   WireUse all;
+  WireUse control;
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     all += uses[peer].outbound;
     all += uses[peer].inbound;
-    report_.control_bytes_out += uses[peer].control.bytes_out();
-    report_.control_bytes_in += uses[peer].control.bytes_in();
+    control += uses[peer].control;
     auto& out = peers_[peer].out;
     if (!out) continue;
     // The receiver can't see what was lost on the way in, so it is told.
@@ -171,18 +176,29 @@ void Traffic::Meter(std::span<const PeerUse> uses, Duration elapsed) {
     out->recent_bytes_per_s =
         (out->recent_bytes_per_s * memory_s + bytes) / (memory_s + ToSeconds(elapsed));
   }
+  report_.control_bytes_out += control.bytes_out();
+  report_.control_bytes_in += control.bytes_in();
   report_.wire_bytes_out += all.bytes_out();
   report_.wire_bytes_in += all.bytes_in();
   unsent_bytes_ = all.unsent_bytes;
   Charge(static_cast<double>(all.header_bytes_out + all.retransmitted_bytes),
          static_cast<double>(all.header_bytes_in));
-  estimator_.OnDelivered(now_, static_cast<double>(all.acknowledged_bytes + all.header_bytes_out),
-                         static_cast<double>(all.received_bytes + all.header_bytes_in));
+  estimator_.OnDelivered(
+      now_,
+      {.wire_bytes = static_cast<double>(all.acknowledged_bytes + all.header_bytes_out),
+       .bulk_bytes = static_cast<double>(all.acknowledged_bytes - control.acknowledged_bytes)},
+      {.wire_bytes = static_cast<double>(all.received_bytes + all.header_bytes_in),
+       .bulk_bytes = static_cast<double>(all.received_bytes - control.received_bytes)});
 }
 
 void Traffic::Charge(double out_bytes, double in_bytes) {
   egress_.Spend(out_bytes);
   ingress_.Spend(in_bytes);
+}
+
+bool Traffic::AdmitHandshake() {
+  return handshakes_.Admit(static_cast<double>(unsent_bytes_),
+                           static_cast<double>(granter_.unseen_bytes()), now_);
 }
 
 bool Traffic::waiting() const {

@@ -9,6 +9,7 @@
 #include "headwater/result.h"
 #include "mesh/budget.h"
 #include "mesh/credit.h"
+#include "mesh/handshake_budget.h"
 #include "mesh/link_estimator.h"
 #include "mesh/mesh_report.h"
 #include "mesh/outbox.h"
@@ -80,9 +81,11 @@ class Traffic {
   };
   std::vector<RegionId> Poll(std::span<const PeerUse> uses);
 
-  // Bytes of handshakes, which no frame accounts for.
+  // Bytes that no frame accounts for.
   void Charge(double out_bytes, double in_bytes);
-  [[nodiscard]] bool MayDial() const { return egress_.AllowsUrgent(); }
+  HandshakeBudget& handshakes() { return handshakes_; }
+  // Whether a handshake may begin. If not, ask again soon.
+  bool AdmitHandshake();
 
   // Whether Pump has work that only time holds back.
   [[nodiscard]] bool waiting() const;
@@ -109,6 +112,7 @@ class Traffic {
     DelayFloor round_trip;
     Watchdog watchdog;
     std::optional<std::set<RegionId>> told_cuts;
+    Instant tell_cuts_at;
     std::optional<Packer> packer;
   };
   struct Inbound {
@@ -160,6 +164,7 @@ class Traffic {
   std::uint64_t max_queue_bytes_;
   Budget egress_;
   Budget ingress_;
+  HandshakeBudget handshakes_;
   LinkEstimator estimator_;
   Granter granter_;
   Routes routes_;

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 // Small messages may run this far ahead of their credit, so that they don't wait for a grant.
 constexpr std::uint64_t kOverdraftBytes = 8 << 10;
 constexpr Duration kAdvertiseGap = 200ms;
+constexpr double kAdvertiseBytes = 250;  // With its headers and its acknowledgement.
 
 }  // namespace
 
@@ -41,9 +42,9 @@ std::uint64_t Traffic::Room(RegionId peer, bool small_message) const {
     return room ? kSmallMessageBytes : 0;
   }
   const std::uint64_t bytes = chunk_bytes(peer);
-  const bool room = egress_.Allows(static_cast<double>(unsent_bytes_ + bytes)) &&
-                    out.spent_bytes + bytes <= out.granted_bytes &&
-                    carrier_.HasRoom(peer, Path::kBulk);
+  const bool room =
+      !handshakes_.waiting(now_) && egress_.Allows(static_cast<double>(unsent_bytes_ + bytes)) &&
+      out.spent_bytes + bytes <= out.granted_bytes && carrier_.HasRoom(peer, Path::kBulk);
   return room ? bytes : 0;
 }
 
@@ -109,11 +110,13 @@ void Traffic::AdvertiseCuts() {
   }
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     auto& out = peers_[peer].out;
-    if (!out || out->told_cuts == cuts || !egress_.AllowsUrgent() ||
+    if (!out || out->told_cuts == cuts || now_ < out->tell_cuts_at || !egress_.AllowsUrgent() ||
         !carrier_.HasRoom(peer, Path::kControl)) {
       continue;
     }
     out->told_cuts = cuts;
+    // When many peers come or go, every hub has news for every other at once.
+    out->tell_cuts_at = now_ + handshakes_.TimeFor(peer, kAdvertiseBytes);
     wire::Frame frame;
     frame.mutable_reach()->mutable_unreachable()->Add(cuts.begin(), cuts.end());
     frame.mutable_reach()->set_regions(peers_.size());

@@ -23,6 +23,19 @@ constexpr std::size_t kSiteHeaderQuotaBytes = 4 * kMaxHeaderBytes;
 constexpr Duration kAcceptRetry = 100ms;
 constexpr Duration kCrowdedPause = 50ms;
 constexpr Duration kWarningGap = 5s;
+constexpr Duration kAskGateAgain = 20ms;
+// A dialer soon gives up, and answering it would then be a waste.
+constexpr Duration kLongestAtGate = 3s;
+
+asio::awaitable<bool> PassGate(const Gate& gate) {
+  asio::steady_timer pause(co_await asio::this_coro::executor);
+  for (const Instant deadline = Clock::now() + kLongestAtGate; Clock::now() < deadline;) {
+    if (const Turn turn = gate(); turn != Turn::kLater) co_return turn == Turn::kNow;
+    pause.expires_after(kAskGateAgain);
+    co_await pause.async_wait(asio::use_awaitable);
+  }
+  co_return false;
+}
 
 // Debian's installer gives a machine's own name the address 127.0.1.1.
 void WarnIfHidden(const std::string& host, const asio::ip::address& address) {
@@ -53,11 +66,13 @@ class Door : public std::enable_shared_from_this<Door> {
  public:
   using OnChannel = std::function<void(std::shared_ptr<Channel>)>;
 
-  Door(asio::io_context& io, TlsContext tls, Tcp::acceptor acceptor, OnChannel on_channel)
+  Door(asio::io_context& io, TlsContext tls, Tcp::acceptor acceptor, OnChannel on_channel,
+       Gate gate)
       : io_(io),
         tls_(std::move(tls)),
         acceptor_(std::move(acceptor)),
-        on_channel_(std::move(on_channel)) {}
+        on_channel_(std::move(on_channel)),
+        gate_(std::move(gate)) {}
 
   void Open() {
     asio::co_spawn(acceptor_.get_executor(), Accept(shared_from_this()), asio::detached);
@@ -124,9 +139,24 @@ class Door : public std::enable_shared_from_this<Door> {
   asio::awaitable<void> Greet(std::shared_ptr<Door> /*self*/, std::shared_ptr<TlsChannel> channel,
                               asio::ip::address from) {
     channel->LimitHandshake(kHandshakeTimeout);
+    if (gate_) co_await AwaitTurn(*channel);
     const Status status = co_await channel->Answer(quotas_);
     if (!Conclude(channel, status, from)) co_return;
     std::ignore = co_await AnswerSwap(tls_, channel);  // The dialer reports a failure.
+  }
+
+  // Closes the channel if its turn doesn't come.
+  asio::awaitable<void> AwaitTurn(TlsChannel& channel) {
+    std::error_code error;
+    co_await channel.socket().async_wait(Tcp::socket::wait_read,
+                                         asio::redirect_error(asio::use_awaitable, error));
+    if (error || channel.socket().available(error) == 0) co_return;
+    const Gate gate = [&] {
+      const std::scoped_lock lock(mutex_);
+      return open_ && !channel.closed() ? gate_() : Turn::kNever;
+    };
+    const bool passed = co_await PassGate(gate);
+    if (!passed) channel.Close();
   }
 
   // Returns whether the peer is accepted, and came to swap revocations.
@@ -173,6 +203,7 @@ class Door : public std::enable_shared_from_this<Door> {
   std::recursive_mutex mutex_;  // `on_channel` may destroy its Listener.
   Tcp::acceptor acceptor_;
   OnChannel on_channel_;
+  Gate gate_;
   std::list<Pending> pending_;
   TlsChannel::SiteQuotas quotas_{std::make_shared<Quota>(kMaxSiteConnections),
                                  std::make_shared<Quota>(kSiteHeaderQuotaBytes)};
@@ -202,14 +233,15 @@ Status CheckAddress(const std::string& address) {
   return parts.ok() ? Status() : parts.error();
 }
 
-asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(
-    TlsContext tls, std::string address, Duration timeout, const std::function<bool()>* proceed) {
-  return DialFor(kProtocol, std::move(tls), std::move(address), timeout, proceed);
+asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(TlsContext tls, std::string address,
+                                                                Duration timeout,
+                                                                const Gate* gate) {
+  return DialFor(kProtocol, std::move(tls), std::move(address), timeout, gate);
 }
 
 asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view protocol, TlsContext tls,
                                                           std::string address, Duration timeout,
-                                                          const std::function<bool()>* proceed) {
+                                                          const Gate* gate) {
   const auto to = HostPort::Parse(address);
   if (!to.ok()) co_return to.error();
   std::ignore = tls.Refresh();  // If the file is half copied, say, the credential in hand serves.
@@ -220,8 +252,9 @@ asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view proto
   auto socket = co_await ConnectTcp(Names::System(), *to, deadline);
   if (!socket.ok()) co_return failure(socket.error());
   const auto channel = std::make_shared<TlsChannel>(tls, *std::move(socket));
-  if (proceed != nullptr && !(*proceed)()) {
-    co_return failure({ErrorCode::kCancelled, "the connection is no longer needed"});
+  if (gate != nullptr) {
+    const bool passed = co_await PassGate(*gate);
+    if (!passed) co_return failure({ErrorCode::kCancelled, "its turn did not come"});
   }
   channel->LimitHandshake(deadline - Clock::now());
   const Status status = co_await channel->Call(protocol);
@@ -232,7 +265,7 @@ asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view proto
 
 Result<std::unique_ptr<Listener>> Listener::Open(
     asio::io_context& io, TlsContext tls, const std::string& address,
-    std::function<void(std::shared_ptr<Channel>)> on_channel) {
+    std::function<void(std::shared_ptr<Channel>)> on_channel, Gate gate) {
   const auto at = HostPort::Parse(address);
   if (!at.ok()) return at.error();
   const std::string cannot = "can't listen on " + address + ": ";
@@ -248,7 +281,8 @@ Result<std::unique_ptr<Listener>> Listener::Open(
     CloseOnExec(acceptor.native_handle());
     const std::uint16_t port = acceptor.local_endpoint().port();
     return std::unique_ptr<Listener>(std::make_unique<TlsListener>(
-        std::make_shared<Door>(io, std::move(tls), std::move(acceptor), std::move(on_channel)),
+        std::make_shared<Door>(io, std::move(tls), std::move(acceptor), std::move(on_channel),
+                               std::move(gate)),
         port));
   } catch (const std::system_error& failure) {
     const bool foreign = failure.code().value() == EADDRNOTAVAIL;

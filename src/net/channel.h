@@ -30,6 +30,10 @@ inline constexpr std::size_t kMaxPendingHandshakes = 256;
 inline constexpr std::size_t kMaxSiteConnections = 16'000;
 inline constexpr std::size_t kMaxConnectionsOfNamedSite = 5'000;
 
+// Says when a handshake may begin. After kLater it is asked again, for a few seconds.
+enum class Turn { kNow, kLater, kNever };
+using Gate = std::function<Turn()>;
+
 // Use a Channel only on its executor, with at most one Read and one Write under way. After any
 // failure it is closed, and every later call fails. It fails at its next frame, either way, once
 // the peer's credential is revoked or has expired.
@@ -37,10 +41,10 @@ class Channel {
  public:
   // Connects to "host:port". Fails with kRefused if either side rejects the other's credential or
   // protocol version, and with kUnavailable if trying again may work. The peer must be a hub.
-  // If `proceed` is given, it is asked once TCP has connected, and false fails with kCancelled.
-  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(
-      TlsContext tls, std::string address, Duration timeout,
-      const std::function<bool()>* proceed = nullptr);
+  // If `gate` is given, it is asked once TCP has connected, and kNever fails with kCancelled.
+  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(TlsContext tls, std::string address,
+                                                                Duration timeout,
+                                                                const Gate* gate = nullptr);
 
   virtual ~Channel() = default;
 
@@ -65,10 +69,10 @@ class Channel {
 class Listener {
  public:
   // Each channel gets a strand of `io` as its executor, and `on_channel` runs on that strand. Port
-  // 0 takes any free port.
+  // 0 takes any free port. If `gate` is given, it is asked there too, once the peer has spoken.
   static Result<std::unique_ptr<Listener>> Open(
       asio::io_context& io, TlsContext tls, const std::string& address,
-      std::function<void(std::shared_ptr<Channel>)> on_channel);
+      std::function<void(std::shared_ptr<Channel>)> on_channel, Gate gate = {});
 
   virtual ~Listener() = default;
 

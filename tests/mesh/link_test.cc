@@ -19,13 +19,14 @@ class LinkEstimatorTest : public ::testing::Test {
     constexpr Duration kStep = 10ms;
     double delivered_bytes = 0;
     for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
-      queue_bytes_ += estimator_.pace_bytes_per_s(now_) * ToSeconds(kStep);
+      const bool sends = now_.time_since_epoch() % 1s < busy_each_second_;
+      if (sends) queue_bytes_ += used_share_ * estimator_.pace_bytes_per_s(now_) * ToSeconds(kStep);
       const double bytes = std::min(queue_bytes_, link_bytes_per_s * ToSeconds(kStep));
       queue_bytes_ = std::min(queue_bytes_ - bytes, 0.1 * link_bytes_per_s);
       delivered_bytes += bytes;
-      estimator_.OnDelivered(now_ + kStep, bytes, 0);
+      estimator_.OnDelivered(now_ + kStep, {bytes, bytes}, {});
       peer_ = (peer_ + 1) % peers;
-      const Duration delay = FromSeconds(queue_bytes_ / link_bytes_per_s);
+      const Duration delay = route_ + FromSeconds(queue_bytes_ / link_bytes_per_s);
       estimator_.OnDelay(now_, Direction::kOut, peer_, delay + (peer_ == 0 ? peer_0_delay : 0s),
                          true);
     }
@@ -36,6 +37,9 @@ class LinkEstimatorTest : public ::testing::Test {
   LinkEstimator estimator_{kBudget, 7, now_};
   double queue_bytes_ = 0;
   RegionId peer_ = 0;
+  Duration busy_each_second_ = 1s;
+  double used_share_ = 1;  // Of its pace.
+  Duration route_{};       // Beyond the paths' floors.
 };
 
 TEST_F(LinkEstimatorTest, FollowsALinkDownAndUpAgain) {
@@ -48,6 +52,27 @@ TEST_F(LinkEstimatorTest, FollowsALinkDownAndUpAgain) {
     Run(16s, kBudget);
     EXPECT_EQ(estimator_.capacity_bytes_per_s(), kBudget);
   }
+}
+
+TEST_F(LinkEstimatorTest, ALongerRouteLowersNothingOnALinkThatRests) {
+  route_ = 120ms;
+  for (const Duration busy : {Duration(), Duration(100ms)}) {
+    busy_each_second_ = busy;
+    Run(10s, kBudget);
+    EXPECT_EQ(estimator_.capacity_bytes_per_s(), kBudget);
+  }
+}
+
+// Credit that was sized for the shorter route leaves part of the pace unused.
+TEST_F(LinkEstimatorTest, WhatALongerRouteTookFromABusyLinkIsSoonGivenBack) {
+  route_ = 120ms;
+  used_share_ = 0.6;
+  Run(4s, kBudget);
+  EXPECT_EQ(estimator_.capacity_bytes_per_s(), kBudget);
+
+  used_share_ = 1;
+  Run(4s, kBudget / 2);
+  EXPECT_NEAR(estimator_.capacity_bytes_per_s() / kBudget, 0.5, 0.1);
 }
 
 TEST_F(LinkEstimatorTest, ASlowPeerLowersNothing) {
