@@ -1,0 +1,123 @@
+/* A head that has rebooted, and the other machines of its hub that vouch for its disk.
+ *
+ * agreement.pml lets a replica vote at once if its counter proves the disk current. This asserts that
+ * a disk that is vouched for is as good: it holds every write that its replica has acted on.
+ */
+
+#ifndef WORKERS
+#define WORKERS 2
+#endif
+#ifndef SPARES
+#define SPARES 1
+#endif
+#ifndef WRITES
+#define WRITES 5       /* Up to 7. Each has a stamp of its own, from 1. */
+#endif
+
+#define OTHERS (WORKERS + SPARES)
+#define BIT(stamp) (1 << (stamp))
+/* Rule: more machines must vouch than can have missed a write. */
+#ifdef ANY_WITNESS
+#define NEEDED 1
+#else
+#define NEEDED (SPARES + 1)
+#endif
+
+typedef Disk { byte stamp; byte previous; byte holds };
+
+Disk disk;
+Disk copy;               /* An old one, which may be put back. */
+byte witnessed[OTHERS];  /* In memory. Zero for none. */
+bool worker[OTHERS];
+byte stamps = 1;
+byte acted;              /* The writes that anyone has been told of. */
+bool running = true;
+bool trusted = true;     /* It was vouched for, or has recovered. */
+hidden byte x, count;
+
+inline assign(to, from) { to.stamp = from.stamp; to.previous = from.previous; to.holds = from.holds }
+
+/* The disk, then each worker, and only then the message. The head may die anywhere between. */
+inline write() {
+  stamps++;
+  disk.previous = disk.stamp; disk.stamp = stamps; disk.holds = disk.holds | BIT(stamps);
+  for (m : 0 .. OTHERS - 1) {
+    if
+    /* Rule: a head that doesn't trust its disk has the workers forget their stamp. */
+#ifdef KEEP_STAMP
+    :: worker[m] -> witnessed[m] = (trusted -> stamps : witnessed[m])
+#else
+    :: worker[m] -> witnessed[m] = (trusted -> stamps : 0)
+#endif
+    /* Rule: a write counts only once every worker has answered. */
+#ifdef NO_WAIT
+    :: worker[m] -> skip
+#endif
+    :: worker[m] -> running = false
+    :: else
+    fi
+  }
+  if
+  :: running -> acted = acted | BIT(stamps)
+  :: running = false
+  fi
+}
+
+inline start() {
+  count = 0;
+  for (x : 0 .. OTHERS - 1) {
+    count = count + (worker[x] && witnessed[x] > 0 &&
+                     (witnessed[x] == disk.stamp || witnessed[x] == disk.previous))
+  }
+  trusted = count >= NEEDED;
+  assert(!trusted || (acted & ~disk.holds) == 0);
+  running = true
+}
+
+/* Machine m becomes the head. If it was a worker, the old head takes its place. */
+inline rival_writes() {
+  stamps++; acted = acted | BIT(stamps);
+  for (x : 0 .. OTHERS - 1) {
+    if
+    :: worker[x] && x != m -> witnessed[x] = stamps
+    :: else
+    fi
+  }
+  /* Rule: a machine that takes another stripe forgets its stamp. */
+#ifndef KEEP_ON_TAKEOVER
+  witnessed[m] = 0;
+#endif
+  skip
+}
+
+init {
+  byte m, n;
+  d_step {
+    disk.stamp = 1; assign(copy, disk);
+    for (m : 0 .. WORKERS - 1) { worker[m] = true; witnessed[m] = 1 }
+    m = 0
+  }
+  do
+  :: atomic {
+       if
+       :: running && stamps < WRITES -> write()
+       :: running && !trusted -> disk.holds = disk.holds | acted; trusted = true;  /* Recovery. */
+          if :: stamps < WRITES -> write() :: else -> running = false fi
+       :: running -> running = false
+       :: !running -> d_step { start() }
+       :: assign(copy, disk)
+       :: !running -> assign(disk, copy)
+       :: select (m : 0 .. OTHERS - 1); witnessed[m] = 0                            /* A reboot. */
+       :: !running ->                /* A spare replaces a worker, which may not learn of it. */
+          select (m : 0 .. OTHERS - 1); select (n : 0 .. OTHERS - 1);
+          if
+          :: worker[m] && !worker[n] -> worker[m] = false; worker[n] = true
+          :: else
+          fi
+       :: !running && SPARES > 0 && stamps < WRITES ->
+          select (m : 0 .. OTHERS - 1); skip; d_step { rival_writes() }
+       fi;
+       m = 0; n = 0
+     }
+  od
+}
