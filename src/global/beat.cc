@@ -6,7 +6,8 @@
 namespace headwater {
 namespace {
 
-constexpr double kSmoothing = 0.3;
+constexpr double kRecentSteps = 22;
+constexpr double kLengthSmoothing = 0.2;
 // A peak must last for about this many steps. Drift is briefly high after a warm-up.
 constexpr double kLastingSteps = 100;
 // Drift varies somewhat even at a constant learning rate, while frequent versions still pay. The
@@ -24,12 +25,21 @@ double Stretch(const proto::Drift& drift) {
 
 }  // namespace
 
+double UsualSteps(const proto::Drift& before, double steps) {
+  if (before.version_steps() <= 0) return steps;
+  return std::lerp(before.version_steps(), steps, kLengthSmoothing);
+}
+
 proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps) {
+  if (steps <= 0) return before;
   const double sample = drift / std::sqrt(std::max(steps, 1.0));
   proto::Drift after;
-  after.set_recent(static_cast<float>(std::lerp(before.recent(), sample, kSmoothing)));
-  const double weight = 1 - std::exp(-steps / kLastingSteps);
-  after.set_lasting(static_cast<float>(std::lerp(before.lasting(), after.recent(), weight)));
+  const auto follow = [steps](double mean, double value, double memory_steps) {
+    return static_cast<float>(std::lerp(value, mean, std::exp(-steps / memory_steps)));
+  };
+  after.set_recent(follow(before.recent(), sample, kRecentSteps));
+  after.set_lasting(follow(before.lasting(), after.recent(), kLastingSteps));
+  after.set_version_steps(static_cast<float>(UsualSteps(before, steps)));
   after.set_peak(std::max(before.peak(), after.lasting()));
   return after;
 }

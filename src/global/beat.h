@@ -6,6 +6,8 @@
 
 namespace headwater {
 
+// The steps that a version usually holds, now that one more has `steps`.
+double UsualSteps(const proto::Drift& before, double steps);
 // Takes in a version whose deltas moved a typical weight by `drift` in `steps` steps.
 proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps);
 

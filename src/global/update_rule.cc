@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "global/beat.h"
+
 namespace headwater {
 namespace {
 
@@ -99,7 +101,8 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 
   const double age = std::clamp(run.steps / tuning.warm_up_steps, 1.0, tuning.most_age);
   const double lead = std::min(tuning.most_lead, std::sqrt(regions));
-  const double full_momentum = MomentumFor(steps, age * tuning.memory_steps);
+  // What M is worth depends on the momentum, so a version of odd length would jolt the prediction.
+  const double full_momentum = MomentumFor(UsualSteps(run.drift, steps), age * tuning.memory_steps);
   // The share of a step's final effect that its own version holds.
   const double first_share = 1 - full_momentum * full_momentum;
   const double young_gain =

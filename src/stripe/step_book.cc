@@ -18,7 +18,9 @@ void StepBook::Take(const proto::StripeOrders& orders) {
                         .checkpoint = FromProto(step.checkpoint()),
                         .rate = step.rule().rate(),
                         .momentum = step.rule().momentum(),
-                        .look_ahead = step.rule().look_ahead()});
+                        .look_ahead = step.rule().look_ahead(),
+                        .hold = step.rule().hold(),
+                        .carry = step.rule().carry()});
   }
   for (const proto::DeltaId& delta : orders.judged_through()) {
     judged_through_[delta.region()] = FromProto(delta);
@@ -44,6 +46,8 @@ proto::OuterRule StepBook::Rule(std::uint64_t version) const {
   rule.set_rate(at(version).rate);
   rule.set_momentum(at(version).momentum);
   rule.set_look_ahead(at(version).look_ahead);
+  rule.set_hold(at(version).hold);
+  rule.set_carry(at(version).carry);
   return rule;
 }
 

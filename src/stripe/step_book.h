@@ -28,6 +28,8 @@ class StepBook {
     float rate = 0;
     float momentum = 0;
     float look_ahead = 0;
+    float hold = 0;
+    float carry = 0;
   };
 
   StepBook(StripeId stripe, std::uint32_t stripes) : stripe_(stripe), stripes_(stripes) {}
