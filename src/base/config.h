@@ -87,6 +87,8 @@ struct ClusterConfig {
   std::optional<float> outer_rate;      // eta.
   std::optional<float> outer_momentum;  // mu.
   float own_share = 0.7F;               // beta.
+  // Outer constants of the user's own apply to the plain mean of the updates.
+  [[nodiscard]] bool whitens() const { return !outer_rate && !outer_momentum; }
 
   std::uint64_t checkpoint_every = 32;  // In versions.
   std::uint32_t stripes = 1;            // K.

@@ -8,6 +8,7 @@
 #include "base/convert.h"
 #include "global/manifests.h"
 #include "global/update_rule.h"
+#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -78,7 +79,7 @@ const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
   const DeltaId next{region, standing.incarnation, standing.judged + DeltasInCuts(region) + 1};
   for (const proto::DeltaHeader& delta : roster_.report(region).deltas()) {
     if (FromProto(delta.id()) != next) continue;
-    const bool stale = TooStale(delta.base(), next_version() - 1, config_.max_staleness);
+    const bool stale = TooOld(delta.base(), next_version() - 1, config_.max_staleness);
     return stale || delta.withdrawn() ? nullptr : &delta;
   }
   return nullptr;
@@ -194,7 +195,10 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
     deltas.push_back(*delta);
     *cut.add_deltas() = delta->id();
   }
-  const std::vector<float> shares = Shares(deltas, cut.version());
+  const auto working = [this](RegionId region) {
+    return roster_.live(region) && roster_.report(region).working();
+  };
+  const std::vector<float> shares = sharer_.Deal(deltas, cut.version() - 1, working, now);
   cut.mutable_shares()->Add(shares.begin(), shares.end());
   const double earlier_steps = ledger_.ProgressAt(ledger_.version().value_or(0)).steps;
   *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(deltas, shares), earlier_steps);

@@ -18,6 +18,7 @@
 #include "global/leavers.h"
 #include "global/ledger.h"
 #include "global/open_cut.h"
+#include "global/shares.h"
 
 namespace headwater {
 
@@ -78,6 +79,7 @@ class Coordinator {
   Leavers leavers_;
   FirstVersion first_;
   CutPolicy policy_;
+  Sharer sharer_{config_.max_staleness};
 
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;

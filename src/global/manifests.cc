@@ -4,8 +4,22 @@
 #include "base/median.h"
 #include "global/beat.h"
 #include "global/update_rule.h"
+#include "work/cutback.h"
+#include "work/lateness.h"
 
 namespace headwater {
+namespace {
+
+proto::Judgement& AddJudgement(const proto::DeltaHeader& delta, proto::Manifest& manifest) {
+  proto::Judgement& judgement = *manifest.add_judgements();
+  *judgement.mutable_delta() = delta.id();
+  judgement.set_base(delta.base());
+  judgement.set_tokens(delta.tokens());
+  *judgement.mutable_tally() = delta.tally();
+  return judgement;
+}
+
+}  // namespace
 
 proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
                              const proto::Drift& drift) {
@@ -16,12 +30,14 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
   std::vector<double> drifts;
   for (const proto::DeltaHeader& delta : cut.deltas()) {
     const float share = cut.cut().shares(manifest.judgements_size());
-    proto::Judgement& judgement = *manifest.add_judgements();
-    *judgement.mutable_delta() = delta.id();
+    proto::Judgement& judgement = AddJudgement(delta, manifest);
     judgement.set_applied(true);
-    judgement.set_base(delta.base());
-    judgement.set_tokens(delta.tokens());
     judgement.set_share(share);
+    if (IsCutBack(delta.cutback())) *judgement.mutable_cutback() = delta.cutback();
+    if (delta.cutback().has_discount()) {
+      judgement.set_trained_from(delta.base());
+      judgement.set_base(manifest.version() - 1);
+    }
 
     steps.push_back(delta.steps());
     drifts.push_back(delta.drift());
@@ -37,12 +53,9 @@ void AddRefusals(RegionId region, const proto::Report& report, const Ledger& led
   const RegionStanding standing = ledger.standing(region);
   DeltaId next{region, standing.incarnation, standing.judged + 1};
   for (const proto::DeltaHeader& delta : report.deltas()) {
-    const bool stale = TooStale(delta.base(), ledger.version().value_or(0), max_staleness);
+    const bool stale = TooOld(delta.base(), ledger.version().value_or(0), max_staleness);
     if (FromProto(delta.id()) != next || !(stale || delta.withdrawn())) continue;
-    proto::Judgement& judgement = *manifest.add_judgements();
-    *judgement.mutable_delta() = delta.id();
-    judgement.set_base(delta.base());
-    judgement.set_tokens(delta.tokens());
+    AddJudgement(delta, manifest);
     ++next.sequence;
   }
 }

@@ -5,7 +5,7 @@
 
 #include "base/convert.h"
 #include "global/open_cut.h"
-#include "global/update_rule.h"
+#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -40,7 +40,10 @@ Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, Region
       region_(region),
       orders_(orders),
       reports_(reports),
-      started_at_(context.now()) {}
+      started_at_(context.now()) {
+  FollowBooks();
+  region_.SetBooks(books_);
+}
 
 void Contributor::OnAgenda(const proto::Agenda& agenda) {
   agenda_ = agenda;
@@ -53,14 +56,31 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
     if (unjudged_.empty() || FromProto(unjudged_.front().id()) != id) continue;
     unjudged_.pop_front();
     settled_by_[context_.ledger.version().value_or(0)] = id.sequence;
-    const Verdict verdict = judgement.applied() ? Verdict::kApplied : Verdict::kRefusedStale;
     if (!judgement.applied()) context_.log.warn("delta {} was refused as stale", id.Text());
-    region_.Judged(id.sequence, verdict);
+    const std::uint64_t version = context_.ledger.version().value_or(0);
+    region_.Judged(judgement, judgement.applied() ? version - 1 : version);
   }
-  for (const proto::Grant& grant : manifest.grants()) {
-    if (grant.region() != context_.self || grant.nonce() != nonce_ || incarnation_ != 0) continue;
-    incarnation_ = grant.incarnation();
-    region_.Grant(incarnation_);
+  FollowBooks();
+}
+
+// The region's sites learn from the books what became of their work under earlier processes, so it
+// gets its grant only with them. A damaged entry holds both up until it has been repaired.
+void Contributor::FollowBooks() {
+  while (incarnation_ == 0 && entries_in_books_ < context_.ledger.size()) {
+    const Result<proto::Manifest> manifest = context_.ledger.Read(entries_in_books_ + 1);
+    if (!manifest.ok()) return;
+    ++entries_in_books_;
+    for (const proto::Judgement& judgement : manifest->judgements()) {
+      if (judgement.delta().region() == context_.self) books_.Take(judgement);
+    }
+    for (const proto::Grant& grant : manifest->grants()) {
+      if (grant.region() != context_.self) continue;
+      books_.Open(grant.incarnation());
+      if (grant.nonce() != nonce_) continue;
+      incarnation_ = grant.incarnation();
+      region_.SetBooks(std::exchange(books_, {}));
+      region_.Grant(incarnation_);
+    }
   }
 }
 
@@ -88,21 +108,21 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& on_offe
   return false;
 }
 
-// A hub that is still catching up would only be rebased again.
+// A hub that is still catching up would only start work that is old from the first.
 bool Contributor::AdoptionIsDue(const std::optional<Version>& version) const {
   return version && version != adopted_ && context_.now() >= adopt_at_ &&
          !TooStale(version->number, context_.ledger.version().value_or(0),
                    context_.config.max_staleness);
 }
 
-// Rebases if the open delta can no longer be applied.
+// Drops the open delta if it can no longer be applied.
 void Contributor::Adopt(const Version& version) {
   const Ledger& ledger = context_.ledger;
   const std::uint64_t next_parent =
       std::max(ledger.version().value_or(0) + 1, agenda_.next_version()) - 1;
-  const bool rebase = open_base_ && *open_base_ < version.number &&
-                      TooStale(*open_base_, next_parent, context_.config.max_staleness);
-  if (rebase && incarnation_ == 0) {
+  const bool discard = open_base_ && *open_base_ < version.number &&
+                       TooOld(*open_base_, next_parent, context_.config.max_staleness);
+  if (discard && incarnation_ == 0) {
     adopt_at_ = context_.now() + kAdoptAgain;
     return;
   }
@@ -115,10 +135,10 @@ void Contributor::Adopt(const Version& version) {
   const RegionalTier::Move move = region_.MoveOnto(*ledger.layout(), version);
   if (move == RegionalTier::Move::kNone) return;
 
-  task_ = {.closed = rebase ? std::optional(region_.Close()) : std::nullopt, .adopting = version};
+  task_ = {.closed = discard ? std::optional(region_.Close()) : std::nullopt, .adopting = version};
   proto::Task task;
   task.mutable_adopt()->set_settled_sequence(settled_sequence_);
-  task.mutable_adopt()->set_discard(rebase);
+  task.mutable_adopt()->set_discard(discard);
   task.mutable_adopt()->set_anew(move == RegionalTier::Move::kAnew);
   orders_.SetTask(std::move(task));
 }
@@ -127,7 +147,7 @@ bool Contributor::SealIsDue() const {
   const std::uint64_t version = agenda_.next_version();
   const std::uint64_t max_staleness = context_.config.max_staleness;
   if (incarnation_ == 0 || version == 0 || !adopted_ || !open_base_ || context_.now() < seal_at_ ||
-      TooStale(*open_base_, version - 1, max_staleness)) {
+      TooOld(*open_base_, version - 1, max_staleness)) {
     return false;
   }
   // A delta that waits for a cut makes the next one longer. It never builds a queue.
@@ -168,7 +188,8 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   if (const std::optional<Version>& version = task.adopting) {
     region_.Adopted(layout, *version, context_.ledger.ProgressAt(version->number));
     if (!task.closed) return;
-    context_.log.warn("rebased from version {} onto {}", task.closed->base, version->number);
+    context_.log.warn("dropped its work from version {}, which is too old for {}",
+                      task.closed->base, version->number);
     Announce(*task.closed).set_withdrawn(true);
     return;
   }
@@ -192,6 +213,10 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
   header.set_tokens(work.tokens);
   header.set_seconds(static_cast<float>(work.seconds));
   header.set_steps(static_cast<float>(work.steps));
+  header.set_step_seconds(static_cast<float>(work.stride.step_s));
+  header.set_batch(static_cast<float>(work.stride.batch));
+  header.set_noise(static_cast<float>(work.stride.noise));
+  *header.mutable_tally() = work.tally;
   open_base_.reset();
   // Its next round is due well within this time, unless its sites are gone.
   const double round_s = work.seconds / std::max(1.0, work.steps) * context_.config.round_steps;
@@ -213,8 +238,8 @@ void Contributor::Describe(proto::Report& report) const {
   if (incarnation_ == 0) {
     report.set_wants_incarnation(context_.ledger.standing(context_.self).incarnation + 1);
   }
-  const bool fresh = open_base_ && !TooStale(*open_base_, std::max(agenda_.next_version(), 1UL) - 1,
-                                             context_.config.max_staleness);
+  const bool fresh = open_base_ && !TooOld(*open_base_, std::max(agenda_.next_version(), 1UL) - 1,
+                                           context_.config.max_staleness);
   if (fresh) report.set_open_base(*open_base_);
   report.set_uptime_s(static_cast<float>(ToSeconds(context_.now() - started_at_)));
   report.set_resting(intake_ != Intake::kAll);

@@ -44,6 +44,7 @@ class Contributor {
     double bits = 0;
   };
 
+  void FollowBooks();
   [[nodiscard]] bool more_to_seal() const;
   [[nodiscard]] bool AdoptionIsDue(const std::optional<Version>& version) const;
   void Adopt(const Version& version);
@@ -62,6 +63,8 @@ class Contributor {
   proto::Agenda agenda_;
   Instant seal_at_;
   std::uint64_t incarnation_ = 0;
+  Books books_;  // Until the grant. The region then keeps them.
+  std::uint64_t entries_in_books_ = 0;
   std::deque<proto::DeltaHeader> unjudged_;
   // For each version not yet adopted, the last sequence that it or an earlier entry judged.
   std::map<std::uint64_t, std::uint64_t> settled_by_;

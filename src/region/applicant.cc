@@ -11,6 +11,9 @@
 namespace headwater::regional {
 namespace {
 
+// A site awaits a few deltas of each hub process that it has outlived.
+constexpr int kMostAwaited = 65'536;
+
 template <typename... Args>
 Error Refuse(fmt::format_string<Args...> format, Args&&... args) {
   return {ErrorCode::kRefused, fmt::format(format, std::forward<Args>(args)...)};
@@ -83,7 +86,12 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
                       .layout = std::make_shared<const Layout>(*std::move(layout)),
                       .holds = *std::move(holds),
                       .last_receipt = hello.last_receipt(),
+                      .launch = hello.launch(),
                       .revision = hello.revision()};
+  if (hello.awaits_size() > kMostAwaited) {
+    return Refuse("a site may await the verdicts on at most {} deltas", kMostAwaited);
+  }
+  for (const proto::DeltaId& delta : hello.awaits()) applicant.awaits.push_back(FromProto(delta));
   if (hello.has_newest_seen()) applicant.newest_seen = FromProto(hello.newest_seen());
   if (hello.has_weights() && hello.ranks() == 1) applicant.weights = FromProto(hello.weights());
   if (hello.has_held()) {

@@ -32,6 +32,8 @@ struct Applicant {
   std::optional<RegionalLabel> held;
   std::optional<Digest> weights;
   std::uint64_t last_receipt = 0;
+  std::vector<DeltaId> awaits;
+  std::uint64_t launch = 0;
   std::uint32_t revision = 0;
 };
 

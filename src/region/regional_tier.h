@@ -11,16 +11,20 @@
 #include "base/floats.h"
 #include "base/layout.h"
 #include "headwater/types.h"
+#include "work/books.h"
+#include "work/say.h"
 
 namespace headwater {
 
 // The work in a delta that has been closed. Receipts have named it by `sequence`.
 struct ClosedDelta {
   std::uint64_t sequence = 0;  // From 1, with no gaps.
-  std::uint64_t base = 0;      // The version that the region held when the delta began.
+  std::uint64_t base = 0;      // The oldest version that its work was trained from or rebased onto.
   std::uint64_t tokens = 0;
   double seconds = 0;  // The time that its rounds cover.
   double steps = 0;    // Optimizer steps of a typical site in that time.
+  Stride stride;
+  proto::Tally tally;
 };
 
 // One stripe of the weights that are offered as version 0.
@@ -46,10 +50,13 @@ class RegionalTier {
   // Makes the region ask one site for its weights, unless it has some. Every stripe gets its part
   // of the same site's.
   virtual void WantFirstWeights() = 0;
+  // The region's books in the ledger. Called at the start, and again just before Grant.
+  virtual void SetBooks(const Books& books) = 0;
   // The ledger granted this process its incarnation. Called once. Receipts are held back till then.
   virtual void Grant(std::uint64_t incarnation) = 0;
-  // The ledger judged one of this incarnation's deltas. Comes in order of sequence.
-  virtual void Judged(std::uint64_t sequence, Verdict verdict) = 0;
+  // The ledger judged one of this incarnation's deltas, against version `parent`. Comes in order of
+  // sequence.
+  virtual void Judged(const proto::Judgement& judgement, std::uint64_t parent) = 0;
 
   virtual void SetIntake(Intake intake) = 0;
   // Whether intake is limited, and all that was taken has been folded. Ask before OpenBase.

@@ -90,8 +90,12 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.OnGranted(incarnation); });
   }
 
-  void Judged(std::uint64_t sequence, Verdict verdict) override {
-    Tell([&](Instant) { region_.OnJudged(sequence, verdict); });
+  void SetBooks(const Books& books) override {
+    Tell([&](Instant) { region_.SetBooks(books); });
+  }
+
+  void Judged(const proto::Judgement& judgement, std::uint64_t parent) override {
+    Tell([&](Instant) { region_.OnJudged(judgement, parent); });
   }
 
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override {

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/layout.h"
 #include "headwater/types.h"
+#include "proto/common.pb.h"
 
 namespace headwater::regional {
 
@@ -75,15 +76,25 @@ struct UpdateSource {
 struct SiteUpdate {
   UpdateId id = 0;
   std::string site;
-  std::vector<UpdateSource> sources;
+  std::vector<UpdateSource> sources;  // The lowest rank's comes first.
   std::shared_ptr<const Layout> layout;
   std::uint64_t tokens = 0;
   std::uint64_t steps = 0;
   std::uint64_t base_version = 0;
-  std::uint64_t rounds_covered = 1;
+  double step_s = 1;
+  double noise = 0;               // As in proto::Offer.
+  std::uint64_t lost_tokens = 0;  // Likewise.
   Squares squares;
   std::vector<float> decay;  // As in proto::Offer.
 };
+
+// Past these, a site's figures are a mistake that would take all the say, and overflow the books.
+inline constexpr std::uint64_t kMostTokensAStep = std::uint64_t{1} << 32;
+inline constexpr std::uint64_t kMostSteps = std::uint64_t{1} << 24;
+
+inline bool Countable(const SiteUpdate& update) {
+  return update.steps <= kMostSteps && update.tokens <= kMostTokensAStep * update.steps;
+}
 
 // What became of an update.
 struct UpdateOutcome {
@@ -93,6 +104,7 @@ struct UpdateOutcome {
   std::string refusal;  // Empty if it was folded.
   std::uint64_t sequence = 0;
   float share = 0;
+  proto::Cutback cutback;
 };
 
 // One stripe of a regional model, whole or as the difference from the one before it.

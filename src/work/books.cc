@@ -1,7 +1,5 @@
 #include "work/books.h"
 
-#include <algorithm>
-
 #include "base/convert.h"
 
 namespace headwater {
@@ -61,11 +59,16 @@ std::optional<proto::Judged> Books::Lookup(const DeltaId& delta) const {
   return std::nullopt;
 }
 
+Account Books::AccountOf(const std::string& site) const {
+  const std::optional<std::size_t> index = reader_.Find(site);
+  return index ? sites_[*index].account : Account();
+}
+
 proto::Past Books::PastOf(const std::string& site) const {
   proto::Past past;
-  const auto name = std::ranges::find(names(), site);
-  if (name == names().end()) return past;
-  for (const Updates& recent : sites_[name - names().begin()].recent) {
+  const std::optional<std::size_t> index = reader_.Find(site);
+  if (!index) return past;
+  for (const Updates& recent : sites_[*index].recent) {
     proto::Past::Updates& updates = *past.add_updates();
     updates.set_session(recent.session);
     updates.set_first_update(recent.first);

@@ -39,7 +39,7 @@ class Books {
 
   // Every site that the ledger names.
   [[nodiscard]] const std::vector<std::string>& names() const { return reader_.names(); }
-  [[nodiscard]] const Account& account(std::size_t site) const { return sites_.at(site).account; }
+  [[nodiscard]] Account AccountOf(const std::string& site) const;
 
  private:
   struct Updates {

@@ -88,4 +88,9 @@ std::vector<TallyReader::Row> TallyReader::Read(const proto::Judgement& judgemen
   return rows;
 }
 
+std::optional<std::size_t> TallyReader::Find(const std::string& name) const {
+  const auto site = sites_.find(name);
+  return site == sites_.end() ? std::nullopt : std::optional(site->second);
+}
+
 }  // namespace headwater

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -63,6 +64,7 @@ class TallyReader {
 
   // Empty for a delta from before the ledger had tallies.
   std::vector<Row> Read(const proto::Judgement& judgement);
+  [[nodiscard]] std::optional<std::size_t> Find(const std::string& name) const;
   // Of all sites so far.
   [[nodiscard]] const std::vector<std::string>& names() const { return names_; }
 

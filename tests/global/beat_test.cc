@@ -40,25 +40,5 @@ TEST(Beat, SpendsSpareLinkTimeOnBits) {
   EXPECT_EQ(ChooseBits({.wan_bits = 3}, 0.01, 1.6), 3);
 }
 
-proto::DeltaHeader Header(std::uint64_t tokens, float seconds, std::uint64_t aimed_version) {
-  proto::DeltaHeader header;
-  header.set_tokens(tokens);
-  header.set_seconds(seconds);
-  header.set_aimed_version(aimed_version);
-  header.set_base(aimed_version - 2);
-  return header;
-}
-
-TEST(Shares, FollowTokenRatesNotTokens) {
-  EXPECT_EQ(Shares(std::vector{Header(100, 1, 9), Header(600, 2, 9)}, 9),
-            (std::vector{0.25F, 0.75F}));
-}
-
-TEST(Shares, ALateDeltaCountsLessEvenAlone) {
-  EXPECT_EQ(Shares(std::vector{Header(100, 1, 9), Header(100, 1, 7)}, 9),
-            (std::vector{0.75F, 0.25F}));
-  EXPECT_EQ(Shares(std::vector{Header(100, 1, 8)}, 9), std::vector{0.5F});
-}
-
 }  // namespace
 }  // namespace headwater

@@ -270,6 +270,7 @@ class Churn : RegionDriver {
     }
     proto::FromSite message;
     message.mutable_offer()->set_update(rank.untaken ? rank.marks.size() : 0);
+    message.mutable_offer()->set_steps(1);
     message.mutable_offer()->set_tokens(1 + random_() % 100);
     message.mutable_offer()->set_base_version(version_);
     region_.OnMessage(rank.connection, message, now_);

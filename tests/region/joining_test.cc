@@ -155,7 +155,7 @@ TEST_P(Joining, ARestartedHubResumesFromItsSitesAndAdmitsNewOnesOnceRecovered) {
   ASSERT_TRUE(high.Join().ok());
   ASSERT_TRUE(low.FinishJoin().ok());
   const auto train_until = [&](auto done) {
-    return Eventually([&] { return low.Step(), high.Step(), done(); });
+    return Eventually([&] { return StepTogether(low, high), done(); });
   };
   ASSERT_TRUE(train_until([&] { return !low.record().receipts.empty(); }));
 

@@ -6,6 +6,15 @@ namespace headwater::regional {
 namespace {
 
 constexpr std::uint64_t kSession = 9;
+const Applicant kRank{.name = "oslo-1", .session = kSession};
+
+std::vector<proto::Receipt> TakeReceipts(ReceiptBook& book) {
+  std::vector<proto::Receipt> receipts;
+  for (const proto::ToSite& message : book.TakeDue(kRank, {})) {
+    if (message.has_receipt()) receipts.push_back(message.receipt());
+  }
+  return receipts;
+}
 
 void Settle(ReceiptBook& book, std::uint64_t update, const std::string& refusal = "") {
   book.Settle({.sources = {{kSession, update}}, .refusal = refusal, .sequence = 1}, 10 * update);
@@ -13,26 +22,26 @@ void Settle(ReceiptBook& book, std::uint64_t update, const std::string& refusal 
 
 TEST(ReceiptBook, HoldsReceiptsButNotRefusalsBackUntilTheGrant) {
   ReceiptBook book(3);
-  book.Connect(kSession, 0);
+  book.Connect(kRank);
   Settle(book, 1);
   Settle(book, 2, "huge");
-  auto due = book.TakeDue(kSession);
+  auto due = TakeReceipts(book);
   ASSERT_EQ(due.size(), 1);
   EXPECT_EQ(due[0].refusal(), "huge");
   EXPECT_EQ(book.SettledBy(kSession, 19), 1);
   book.Grant(5);
-  due = book.TakeDue(kSession);
+  due = TakeReceipts(book);
   ASSERT_EQ(due.size(), 1);
   EXPECT_EQ(due[0].delta().ShortDebugString(), "region: 3 incarnation: 5 sequence: 1");
-  EXPECT_TRUE(book.TakeDue(kSession).empty());
+  EXPECT_TRUE(TakeReceipts(book).empty());
 }
 
 TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {
   ReceiptBook book(0);
-  book.Connect(kSession, 0);
+  book.Connect(kRank);
   for (std::uint64_t update = 1; update <= 5000; ++update) Settle(book, update);
   book.Grant(1);
-  const auto due = book.TakeDue(kSession);
+  const auto due = TakeReceipts(book);
   EXPECT_LE(due.size(), 1024);
   std::uint64_t covered = 0;
   for (const proto::Receipt& receipt : due) {
@@ -45,7 +54,7 @@ TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {
 TEST(ReceiptBook, ForgetsASessionOnlyAfterThousandsOfOthers) {
   ReceiptBook book(0);
   const auto visit = [&](std::uint64_t session) {
-    const bool known = book.Connect(session, 0);
+    const bool known = book.Connect({.session = session});
     book.Disconnect(session);
     return known;
   };

@@ -23,7 +23,7 @@ class RegionalModelTest : public testing::Test {
   void Start(int bits, std::uint64_t values = 40'064) {
     layout_ = std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {values}}}));
     const ClusterConfig config{.lan_bits = bits, .stripes = kStripes};
-    model_.emplace(config, 1);
+    model_.emplace(config, 1, [](const std::string&) { return false; });
     for (StripeId stripe = 0; stripe < kStripes; ++stripe) {
       stripes_.emplace_back(config, stripe).Reset(*layout_);
     }
@@ -33,10 +33,13 @@ class RegionalModelTest : public testing::Test {
 
   void Adopt(std::uint64_t version) { model_->Adopted(layout_, {version}, {}); }
 
-  SiteUpdate UpdateOf(std::vector<float> values, std::uint64_t tokens, std::uint64_t rounds = 1) {
-    SiteUpdate update{
-        .id = staged_.size(), .layout = layout_, .tokens = tokens, .steps = 4 * rounds};
-    update.rounds_covered = rounds;
+  SiteUpdate UpdateOf(std::vector<float> values, std::uint64_t tokens, std::uint64_t steps = 4) {
+    SiteUpdate update{.id = staged_.size(),
+                      .site = std::to_string(staged_.size()),
+                      .sources = {{1, 1}},
+                      .layout = layout_,
+                      .tokens = tokens,
+                      .steps = steps};
     staged_.emplace_back();
     for (StripeId stripe = 0; stripe < kStripes; ++stripe) {
       for (const Range& run : RunsOf(*layout_, {layout_->StripeValues(stripe, kStripes)})) {
@@ -63,9 +66,9 @@ class RegionalModelTest : public testing::Test {
     return model_->Finish(pass, result);
   }
 
-  void Gather(const SiteUpdate& update) { Run(model_->Gather(std::vector{update})); }
+  void Gather(const SiteUpdate& update) { Run(model_->Gather(std::vector{update}, {})); }
   Publication Fold(const std::vector<SiteUpdate>& updates, double seconds) {
-    return Run(model_->Fold(updates, seconds)).value();
+    return Run(model_->Fold(updates, seconds, {})).value();
   }
 
   std::vector<float> All(float value) { return std::vector(layout_->values(), value); }
@@ -91,18 +94,18 @@ class RegionalModelTest : public testing::Test {
   std::vector<std::array<StagedPart, kStripes>> staged_;  // By id.
 };
 
-TEST_F(RegionalModelTest, WeighsByTokensARoundWhetherGatheredOrNot) {
+TEST_F(RegionalModelTest, WeighsByTokensAStepWhetherGatheredOrNot) {
   Start(32);
   Gather(UpdateOf(All(1), 100));
   Gather(UpdateOf(All(2), 28));
-  const Publication folded = Fold({UpdateOf(All(4), 384, 3)}, 1.5);
+  const Publication folded = Fold({UpdateOf(All(4), 384, 12)}, 1.5);
   EXPECT_EQ(folded.outcomes.at(0).share, 100.0F / 256);
   EXPECT_EQ(folded.outcomes.at(2).share, 0.5F);
   std::vector<float> progress;
   const ClosedDelta delta = Close(progress);
   EXPECT_THAT(progress, Each((100 + 2 * 28 + 4 * 128) / 256.0F));
   EXPECT_EQ(delta.tokens, 512);
-  EXPECT_EQ(delta.steps, 4);
+  EXPECT_DOUBLE_EQ(delta.steps, 8);
   EXPECT_EQ(delta.seconds, 1.5);
 }
 
@@ -115,33 +118,17 @@ TEST_F(RegionalModelTest, ACloseSeesWholeRoundsOnly) {
   EXPECT_EQ(Close(progress).base, 0);
   EXPECT_THAT(progress, Each(1));
   EXPECT_EQ(Fold({}, 1).outcomes.at(0).sequence, 2);
-  EXPECT_EQ(Close(progress).base, 1);
+  EXPECT_EQ(Close(progress).sequence, 2);
   EXPECT_THAT(progress, Each(3));  // The first close left its progress in place.
 }
 
-TEST_F(RegionalModelTest, AnUpdateThatWentStaleAfterItWasGatheredIsRefused) {
+TEST_F(RegionalModelTest, AnUpdateThatAgedAfterItWasGatheredAgesItsDelta) {
   Start(32);
   Gather(UpdateOf(All(2), 1));
   Adopt(5);
-  SiteUpdate recent = UpdateOf(All(1), 1);
-  recent.base_version = 1;
-  const Publication folded = Fold({recent}, 1);
-  EXPECT_THAT(folded.outcomes.at(0).refusal, testing::HasSubstr("stale"));
+  Fold({}, 1);
   std::vector<float> progress;
-  Close(progress);
-  EXPECT_THAT(progress, Each(1));
-}
-
-TEST_F(RegionalModelTest, ASlowSitesUpdateWeighsLessButIsNotStale) {
-  Start(32);
-  Adopt(9);
-  SiteUpdate slow = UpdateOf(All(5), 1);
-  slow.rounds_covered = 3;
-  SiteUpdate recent = UpdateOf(All(1), 1);
-  recent.base_version = 9;
-  const Publication folded = Fold({slow, recent}, 1);
-  EXPECT_EQ(folded.outcomes.at(0).refusal, "");
-  EXPECT_FLOAT_EQ(folded.outcomes.at(0).share, 0.25F);
+  EXPECT_EQ(Close(progress).base, 0);
 }
 
 TEST_F(RegionalModelTest, DifferencesAddUpToTheBitsOfTheWholeAndTrackR) {
@@ -152,7 +139,7 @@ TEST_F(RegionalModelTest, DifferencesAddUpToTheBitsOfTheWholeAndTrackR) {
   for (int round = 0; round < 3; ++round) {
     std::vector<float> values = All(0);
     std::ranges::generate(values, [&] { return change(random); });
-    Run(model_->Fold(std::vector{UpdateOf(values, 1)}, 1), &followed);
+    Run(model_->Fold(std::vector{UpdateOf(values, 1)}, 1, {}), &followed);
   }
   std::vector<float> whole = All(0);
   Run(model_->Copy(), &whole);

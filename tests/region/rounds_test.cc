@@ -21,7 +21,8 @@ class Clockwork {
     std::optional<Instant> delivers_at;
     Instant sealed_at;
     int delivered = 0;
-    std::vector<std::uint64_t> rounds_covered;
+    std::size_t last_round = 0;
+    std::vector<std::uint64_t> rounds_covered;  // From each of its updates to the one before.
   };
 
   Clockwork(const std::vector<Duration>& steps, Duration transfer, std::size_t credit = 1000)
@@ -81,10 +82,11 @@ class Clockwork {
     rounds.Folded(now);
   }
 
-  void Take(const Rounds::Delivery& delivery) {
+  void Take(SiteId id) {
     --in_memory_;
-    sites[delivery.site].rounds_covered.push_back(delivery.rounds_covered);
-    if (delivery.site == 0) longest_wait = std::max(longest_wait, now - sites[0].sealed_at);
+    const std::size_t round = closes.size() + 1;
+    sites[id].rounds_covered.push_back(round - std::exchange(sites[id].last_round, round));
+    if (id == 0) longest_wait = std::max(longest_wait, now - sites[0].sealed_at);
   }
 
   [[nodiscard]] Instant NextEvent() const {
@@ -112,7 +114,7 @@ TEST(Rounds, LastAboutFourTypicalStepsHoweverLongThoseAre) {
   }
 }
 
-TEST(Rounds, AMuchSlowerSiteStretchesNoRoundAndIsWeightedByTheRoundsItCovers) {
+TEST(Rounds, AMuchSlowerSiteStretchesNoRoundAndDeliversEachOfItsSteps) {
   Clockwork region({100ms, 100ms, 4s}, 10ms);
   region.RunFor(40s);
   EXPECT_NEAR(static_cast<double>(region.closes.size()), 100, 1);
@@ -122,13 +124,25 @@ TEST(Rounds, AMuchSlowerSiteStretchesNoRoundAndIsWeightedByTheRoundsItCovers) {
   EXPECT_THAT(std::vector(covered.begin() + 2, covered.end()), testing::Each(10));
 }
 
-TEST(Rounds, ASlowSitesFirstUpdateCoversTheRoundsOfItsFirstStep) {
-  Clockwork region({100ms, 100ms}, 10ms);
-  region.RunFor(2s);
-  region.sites.push_back({4s, region.now});
-  region.rounds.Enter(2, region.now);
-  region.RunFor(5s);
-  EXPECT_THAT(region.sites[2].rounds_covered, testing::ElementsAre(testing::Ge(9)));
+TEST(Rounds, ThatVersionsCutShortTakeEachStepAsItEnds) {
+  Clockwork region({10s, 10s, 10s}, 10ms);
+  for (int version = 0; version < 50; ++version) {
+    region.rounds.WantModel();
+    region.rounds.CutShort();
+    region.RunFor(6s);
+  }
+  for (const auto& site : region.sites) EXPECT_NEAR(site.delivered, 30, 1);
+  EXPECT_LE(region.longest_wait, 6s);
+}
+
+TEST(Rounds, AreNotCutShortWhileTransfersTakeTheTime) {
+  Clockwork region({100ms, 100ms}, 5s);
+  region.RunFor(12s);
+  const std::size_t closes = region.closes.size();
+  region.rounds.WantModel();
+  region.rounds.CutShort();
+  region.RunFor(1s);
+  EXPECT_EQ(region.closes.size(), closes);
 }
 
 TEST(Rounds, ComeToRestWhateverTheyAreDoingAndTakeNothingMore) {

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/convert.h"
 #include "base/digest.h"
 #include "headwater/site.h"
 #include "net/credentials.h"
@@ -182,6 +183,14 @@ class TestHub {
     return closed;
   }
 
+  void Judge(const ClosedDelta& closed, bool applied, std::uint64_t incarnation = 1) {
+    proto::Judgement judgement;
+    *judgement.mutable_delta() = ToProto(DeltaId{0, incarnation, closed.sequence});
+    judgement.set_applied(applied);
+    *judgement.mutable_tally() = closed.tally;
+    head_->Judged(judgement, closed.base);
+  }
+
   SiteStatus StatusOf(const std::string& name) {
     for (const SiteStatus& site : head_->status().sites) {
       if (site.name == name) return site;
@@ -270,11 +279,12 @@ class TestSite {
     return FinishJoin();
   }
 
-  void Step(float change = 0, std::uint64_t tokens = 10) {
+  void Step(float change = 0, std::uint64_t tokens = 10) { Step(change, tokens, site->Plan()); }
+  void Step(float change, std::uint64_t tokens, const StepPlan& plan) {
     for (auto& part : values) {
       for (float& value : part) value += change;
     }
-    EXPECT_TRUE(site->Step(tokens).ok());
+    EXPECT_TRUE(site->Step(tokens, plan).ok());
   }
 
   [[nodiscard]] bool Holds(float expected, float tolerance = 0) const {
@@ -313,5 +323,16 @@ class TestSite {
  private:
   std::future<Result<std::unique_ptr<Site>>> joining_;
 };
+
+// Of the two ranks of one site.
+inline void StepTogether(TestSite& low, TestSite& high, float change = 0,
+                         std::uint64_t tokens = 10) {
+  const StepPlan one = low.site->Plan();
+  const StepPlan other = high.site->Plan();
+  const StepPlan plan{one.merge && other.merge, one.seal && other.seal,
+                      std::max(one.refused_update, other.refused_update)};
+  low.Step(change, tokens, plan);
+  high.Step(change, tokens, plan);
+}
 
 }  // namespace headwater::regional

@@ -68,8 +68,7 @@ TEST_P(AtEachWidth, TheDeltaIsWhatTheReceiptsSay) {
   std::uint64_t steps = 0;
   ASSERT_TRUE(Eventually([&] {
     small.Step(1.0F / 64, 10);
-    low.Step(1.0F / 32, 30);
-    high.Step(1.0F / 32, 30);
+    StepTogether(low, high, 1.0F / 32, 30);
     ++steps;
     return small.record().receipts.size() > 10 && low.record().receipts.size() > 10;
   }));
@@ -94,11 +93,13 @@ TEST_P(Training, LeavingWaitsForTheVerdict) {
   ASSERT_TRUE(site.Join().ok());
   for (int step = 0; step < 3; ++step) site.Step(1);
   auto leaving = std::async(std::launch::async, [&] { return site.site->Leave(60s); });
-  ASSERT_TRUE(Eventually([&] { return hub.StatusOf("site").tokens == 30; }));
+  ASSERT_TRUE(Eventually([&] { return hub->status().tokens == 30; }));
   EXPECT_EQ(leaving.wait_for(0s), std::future_status::timeout);
   std::vector<float> delta;
-  hub->Judged(hub.Seal(delta).sequence, Verdict::kApplied);
+  EXPECT_EQ(hub.StatusOf("site").tokens, 0);
+  hub.Judge(hub.Seal(delta), true);
   EXPECT_TRUE(leaving.get().ok());
+  EXPECT_EQ(hub.StatusOf("site").tokens, 30);
   ExpectAllNear(hub, delta, 3, 0);
 }
 
@@ -129,8 +130,8 @@ TEST_P(Training, WorkFromBeforeALongPauseIsRefused) {
   hub.Begin(1);
   TestSite site(hub, "paused");
   ASSERT_TRUE(site.Join().ok());
-  hub.Adopt(5, 2);
-  ASSERT_TRUE(Eventually([&] { return site.record().versions.back().number == 5; }));
+  hub.Adopt(20, 2);
+  ASSERT_TRUE(Eventually([&] { return site.record().versions.back().number == 20; }));
   site.Step(1);
   ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
   EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("stale"));

@@ -5,10 +5,15 @@
 #include "global/parts.h"
 #include "sim/cluster.h"
 #include "sim/ledger_checker.h"
+#include "sim/marking_region.h"
 #include "sim/whole_hub.h"
 
 namespace headwater::sim {
 namespace {
+
+struct RegionPlan {
+  std::optional<MarkingRegion::Sites> sites;
+};
 
 ClusterConfig DrawConfig(World& world) {
   Random& random = world.random();
@@ -68,8 +73,11 @@ class HubCluster : public Cluster {
 
   std::unique_ptr<Process> Boot(HostId host) override {
     ledger_checker_.OnBoot(host);
-    return std::make_unique<WholeHub>(world_, model_checker_, config_, host,
-                                      plans_[world_.RegionOf(host)]);
+    return std::make_unique<WholeHub>(
+        world_, model_checker_, config_, host, [this](SimRegion::Context context) {
+          const RegionPlan& plan = plans_[world_.RegionOf(context.host)];
+          return std::make_unique<MarkingRegion>(std::move(context), plan.sites);
+        });
   }
 
   void Check(HostId host) override {

@@ -3,34 +3,33 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <optional>
 
-#include "region/regional_tier.h"
-#include "sim/model_checker.h"
 #include "sim/ports.h"
+#include "sim/sim_region.h"
 
 namespace headwater::sim {
 
-class MarkingRegion : public RegionalTier {
+class MarkingRegion : public SimRegion {
  public:
   struct Sites {
     FirstWeights first;  // The whole vector.
     Duration round{};
   };
 
-  // `weights` gives the global weights of all stripes. Without `sites` the region does no work.
-  MarkingRegion(World& world, ModelChecker& checker, HostId host, std::optional<Sites> sites,
-                std::function<Floats()> weights);
+  // Without `sites` the region does no work.
+  MarkingRegion(Context context, std::optional<Sites> sites);
 
   // Folds a round, if one is due.
-  void Train();
-  [[nodiscard]] bool all_judged() const { return !open_ && judged_ == closed_; }
-  RegionalStripe& stripe(StripeId stripe) { return stripes_.at(stripe); }
+  void Train() override;
+  RegionalStripe& stripe(StripeId stripe) override { return stripes_.at(stripe); }
 
   void WantFirstWeights() override;
-  void Grant(std::uint64_t incarnation) override;
-  void Judged(std::uint64_t sequence, Verdict verdict) override;
+  void SetBooks(const Books& /*books*/) override {}
+  void Grant(std::uint64_t incarnation) override { NoteGrant(incarnation); }
+  void Judged(const proto::Judgement& judgement, std::uint64_t /*parent*/) override {
+    NoteJudged(judgement);
+  }
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
   void SetIntake(Intake intake) override { resting_ = intake != Intake::kAll; }
   [[nodiscard]] bool at_rest() const override { return resting_ && folds_under_way_ == 0; }
@@ -55,13 +54,7 @@ class MarkingRegion : public RegionalTier {
     Floats progress;
   };
 
-  World& world_;
-  ModelChecker& checker_;
-  HostId host_;
-  RegionId region_;
-  std::uint64_t shown_;  // No version that it adopts may be older.
   std::optional<Sites> sites_;
-  std::function<Floats()> weights_;
   std::deque<Vectors> stripes_;
 
   bool gave_first_weights_ = false;
@@ -73,9 +66,6 @@ class MarkingRegion : public RegionalTier {
   Floats marks_;  // What the open delta should hold.
   Instant round_at_;
   std::optional<ClosedDelta> open_;
-  std::uint64_t incarnation_ = 0;
-  std::uint64_t closed_ = 0;
-  std::uint64_t judged_ = 0;
 };
 
 }  // namespace headwater::sim

@@ -13,6 +13,17 @@ namespace {
 constexpr double kLosslessBits = 32;
 // Far above fp32's rounding, and far below a mark's effect at the smallest share.
 constexpr double kTolerance = 1e-4;
+constexpr double kMostWeight = 1.6;
+
+// The rule of docs/guarantees.md, written apart from the product's.
+void CheckAge(const proto::Judgement& judgement, std::uint64_t age, std::uint64_t max_staleness) {
+  if (age <= max_staleness) return;
+  const double discount = static_cast<double>(max_staleness + 1) / static_cast<double>(age + 1);
+  World::Require(discount >= 0.25, "a delta that is too old was applied");
+  World::Require(std::abs(judgement.cutback().discount() - discount) < kTolerance &&
+                     judgement.share() <= kMostWeight * discount + kTolerance,
+                 "a stale delta was applied without its discount");
+}
 
 }  // namespace
 
@@ -88,8 +99,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
     World::Require(!judged.empty(), "the ledger judges a delta that no region closed");
     if (!judgement.applied()) continue;
     const Delta& delta = judged.mapped();
-    World::Require(delta.work.base + config_.max_staleness >= manifest.version() - 1,
-                   "a stale delta was applied");
+    CheckAge(judgement, manifest.version() - 1 - delta.work.base, config_.max_staleness);
     World::Require(judgement.share() > 0 && judgement.tokens() == delta.work.tokens,
                    "an applied delta counts for nothing, or for the wrong tokens");
     contributed_[judged.key().region] = manifest.version();

@@ -3,9 +3,9 @@
 namespace headwater::sim {
 
 WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, HostId host,
-                   const RegionPlan& plan)
+                   const SimRegion::Maker& make_region)
     : journal_(world, host),
-      region_(world, checker, host, plan.sites, [this] { return Weights(); }),
+      region_(make_region({world, checker, host, [this] { return Weights(); }})),
       log_(MakeLog(world, host)) {
   const RegionId self = world.RegionOf(host);
   for (StripeId stripe = 0; stripe < config.stripes; ++stripe) {
@@ -18,12 +18,12 @@ WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& con
       config,
       HeadOptions{self, world.random().Next() | 1U, world.machine(host).disk.journal, std::nullopt,
                   world.MachineOf(host)},
-      HeadPorts{PortsOf(members_.front()), journal_, region_,
+      HeadPorts{PortsOf(members_.front()), journal_, *region_,
                 std::bind_front(&WholeHub::SendOrders, this)});
 }
 
 StripePorts WholeHub::PortsOf(Member& member) {
-  return {member.wan,  member.store, region_.stripe(member.place.stripe),
+  return {member.wan,  member.store, region_->stripe(member.place.stripe),
           member.jobs, log_,         [&world = member.place.world] { return world.now(); }};
 }
 
@@ -33,7 +33,7 @@ void WholeHub::OnTick() {
     if (member.stripe) {
       member.stripe->OnTick();
     } else {
-      region_.Train();
+      region_->Train();
       head_->OnTick();
     }
   }
@@ -56,7 +56,7 @@ void WholeHub::Settle(StripeId stripe) {
 
 bool WholeHub::Leave() {
   head_->Leave();
-  World::Require(!head_->at_rest() || region_.all_judged(), "a hub is at rest with work unjudged");
+  World::Require(!head_->at_rest() || region_->all_judged(), "a hub is at rest with work unjudged");
   return head_->left();
 }
 

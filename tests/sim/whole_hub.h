@@ -7,32 +7,29 @@
 #include <optional>
 
 #include "head/head.h"
-#include "sim/marking_region.h"
 #include "sim/ports.h"
+#include "sim/sim_region.h"
 
 namespace headwater::sim {
-
-struct RegionPlan {
-  std::optional<MarkingRegion::Sites> sites;
-};
 
 class WholeHub : public WanProcess {
  public:
   WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, HostId host,
-           const RegionPlan& plan);
+           const SimRegion::Maker& make_region);
 
   void OnTick() override;
   void OnMessage(StripeId stripe, RegionId from, const std::string& message) override;
   void OnParcel(StripeId stripe, RegionId from, const Parcel& parcel) override;
   void Settle(StripeId stripe) override;
   bool Leave() override;
-  [[nodiscard]] bool finished() const override { return region_.all_judged(); }
+  [[nodiscard]] bool finished() const override { return region_->all_judged(); }
   [[nodiscard]] bool superseded() const override { return head().superseded(); }
   void Drain(bool drained) override { head_->Drain(drained); }
 
   [[nodiscard]] const Agreement& agreement() const override { return head().agreement(); }
   [[nodiscard]] std::string waiting_for() const override { return head().waiting_for(); }
   [[nodiscard]] bool informed() const override;
+  SimRegion& region() { return *region_; }
   [[nodiscard]] const Head& head() const { return *head_; }
 
  private:
@@ -54,7 +51,7 @@ class WholeHub : public WanProcess {
   [[nodiscard]] Floats Weights() const;
 
   SimJournal journal_;
-  MarkingRegion region_;
+  std::unique_ptr<SimRegion> region_;
   spdlog::logger log_;
   std::deque<Member> members_;
   std::unique_ptr<Head> head_;

@@ -43,8 +43,8 @@ TEST(Books, CountEachSitesTokensThroughRestartsOfSitesAndHubs) {
   books.Take(Judge({0, 2, 1}, true, second));
 
   ASSERT_THAT(books.names(), ElementsAre("oslo", "bergen"));
-  EXPECT_THAT(books.account(0), FieldsAre(300, 7, 6, 1));
-  EXPECT_THAT(books.account(1), FieldsAre(140, 70, 2, 9));
+  EXPECT_THAT(books.AccountOf("oslo"), FieldsAre(300, 7, 6, 1));
+  EXPECT_THAT(books.AccountOf("bergen"), FieldsAre(140, 70, 2, 9));
   EXPECT_EQ(Lookup(books, {0, 1, 1}), Verdict::kApplied);
   EXPECT_EQ(Lookup(books, {0, 1, 2}), Verdict::kRefusedStale);
   EXPECT_EQ(Lookup(books, {0, 1, 3}), Verdict::kRefusedClosed);

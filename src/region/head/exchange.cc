@@ -1,5 +1,7 @@
 #include "region/head/exchange.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -8,7 +10,9 @@
 namespace headwater::regional {
 
 Exchange::Exchange(const SiteEntry& site, std::shared_ptr<const Layout> layout, bool last)
-    : last_(last), update_{.site = site.name, .layout = std::move(layout)} {
+    : last_(last),
+      steps_(site.ranks.size()),
+      update_{.site = site.name, .layout = std::move(layout)} {
   for (const auto& [index, rank] : site.ranks) unanswered_.insert(index);
 }
 
@@ -22,11 +26,15 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   update_.decay.resize(std::max<std::size_t>(update_.decay.size(), offer.decay_size()));
   std::transform(offer.decay().begin(), offer.decay().end(), update_.decay.begin(),
                  update_.decay.begin(), std::ranges::max);
-  // Ranks may seal at different steps. Always going by the lowest counts each step once.
+  steps_.at(rank.rank) = offer.steps();
   if (!counted_rank_ || rank.rank < *counted_rank_) {
     counted_rank_ = rank.rank;
     update_.tokens = offer.tokens();
     update_.steps = offer.steps();
+    update_.step_s = offer.step_seconds();
+    update_.noise = offer.noise();
+    update_.lost_tokens = std::min(offer.lost_tokens(), kMostTokensAStep * kMostSteps);
+    std::swap(update_.sources.front(), update_.sources.back());
   }
   return true;
 }
@@ -36,8 +44,25 @@ void Exchange::Stage(std::uint32_t rank, const Squares& squares) {
   update_.squares += squares;
 }
 
-SiteUpdate Exchange::Take() {
-  HW_CHECK(answered() && due_.empty());
+std::string Exchange::Fault() const {
+  const auto [fewest, most] = std::ranges::minmax_element(steps_);
+  if (*fewest != *most || update_.sources.size() != steps_.size()) {
+    return fmt::format(
+        "its ranks offered different steps: rank {} has {}, and rank {} has {}. One of them was "
+        "restarted or cut off, or they don't all take the same StepPlan",
+        fewest - steps_.begin(), *fewest, most - steps_.begin(), *most);
+  }
+  if (!Countable(update_)) {
+    return fmt::format(
+        "it claims {} tokens in {} steps, and the limits are 2^32 tokens a step and 2^24 steps; "
+        "check what the loop reports as a step's tokens",
+        update_.tokens, update_.steps);
+  }
+  return {};
+}
+
+const SiteUpdate& Exchange::update() const {
+  HW_CHECK(answered());
   return update_;
 }
 

@@ -1,5 +1,5 @@
 // One site's answer to a call or to a request for its weights, put together from its ranks'.
-// Nothing comes of it until every rank's part is in.
+// Nothing comes of it until every rank's part is in, and only if they hold the same steps.
 #pragma once
 
 #include <map>
@@ -33,13 +33,17 @@ class Exchange {
   // The ranks that have offered a part that isn't in yet, with their numbers for it.
   [[nodiscard]] const std::map<std::uint32_t, std::uint64_t>& due() const { return due_; }
 
-  SiteUpdate Take();
+  // Once all have answered: why the update is refused unseen. Empty if it isn't.
+  [[nodiscard]] std::string Fault() const;
+  // Requires that all have answered. Its squares are whole once none is due.
+  [[nodiscard]] const SiteUpdate& update() const;
 
  private:
   bool last_;
   std::set<std::uint32_t> unanswered_;
   std::map<std::uint32_t, std::uint64_t> due_;
   std::optional<std::uint32_t> counted_rank_;
+  std::vector<std::uint64_t> steps_;  // By rank.
   SiteUpdate update_;
 };
 

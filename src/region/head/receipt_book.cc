@@ -4,25 +4,29 @@
 #include <ranges>
 
 #include "base/convert.h"
+#include "work/cutback.h"
 
 namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kDepartedSessions = 4096;
-constexpr std::size_t kRecentVerdicts = 64;
 // More than the models that a site can be behind, each of which settles at most one update.
 constexpr std::size_t kRecentEntries = 16;
 constexpr std::size_t kHeldEntries = 1024;
 
 }  // namespace
 
-bool ReceiptBook::Connect(std::uint64_t session, std::uint64_t last_receipt) {
-  std::erase(departed_, session);
-  const auto [found, is_new] = sessions_.try_emplace(session);
-  ++found->second.connections;
-  for (Entry& entry : found->second.entries) {
-    entry.stage = entry.last_update > last_receipt ? Stage::kDue : Stage::kRead;
+bool ReceiptBook::Connect(const Applicant& rank) {
+  std::erase(departed_, rank.session);
+  const auto [found, is_new] = sessions_.try_emplace(rank.session);
+  Session& session = found->second;
+  ++session.connections;
+  for (Entry& entry : session.entries) {
+    entry.stage = entry.last_update > rank.last_receipt ? Stage::kDue : Stage::kRead;
   }
+  session.awaits = {rank.awaits.begin(), rank.awaits.end()};
+  std::erase_if(session.awaits, [this](const DeltaId& delta) { return delta.region != region_; });
+  session.knows_past = false;
   return !is_new;
 }
 
@@ -43,31 +47,29 @@ void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
   for (const UpdateSource& source : outcome.sources) {
     const auto session = sessions_.find(source.session);
     if (session == sessions_.end()) continue;
-    session->second.entries.push_back(
-        {source.update, source.update, round, outcome.sequence, outcome.share, outcome.refusal});
+    session->second.entries.push_back({source.update, source.update, round, outcome.sequence,
+                                       outcome.share, outcome.refusal, outcome.cutback});
     Trim(session->second.entries);
   }
 }
 
-proto::Judged ReceiptBook::Judge(std::uint64_t sequence, Verdict verdict) {
-  proto::Judged& judged = verdicts_.emplace_back();
-  *judged.mutable_delta() = IdOf(sequence);
-  judged.set_verdict(static_cast<std::uint32_t>(verdict));
-  if (verdicts_.size() > kRecentVerdicts) verdicts_.pop_front();
-  return verdicts_.back();
-}
-
-std::vector<proto::Receipt> ReceiptBook::TakeDue(std::uint64_t session) {
-  std::vector<proto::Receipt> due;
-  for (Entry& entry : sessions_.at(session).entries) {
+std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Books& books) {
+  Session& session = sessions_.at(rank.session);
+  std::vector<proto::ToSite> due;
+  for (Entry& entry : session.entries) {
     if (entry.stage != Stage::kDue || (entry.refusal.empty() && incarnation_ == 0)) continue;
     entry.stage = Stage::kSent;
-    proto::Receipt& receipt = due.emplace_back();
-    receipt.set_first_update(entry.first_update);
-    receipt.set_last_update(entry.last_update);
-    receipt.set_refusal(entry.refusal);
-    receipt.set_share(entry.share);
-    if (entry.refusal.empty()) *receipt.mutable_delta() = IdOf(entry.sequence);
+    const proto::Receipt& receipt = *due.emplace_back().mutable_receipt() = ReceiptOf(entry);
+    if (receipt.has_delta()) session.awaits.insert(FromProto(receipt.delta()));
+  }
+  // The ledger judges deltas in order.
+  for (; !session.awaits.empty(); session.awaits.erase(session.awaits.begin())) {
+    const std::optional<proto::Judged> judged = books.Lookup(*session.awaits.begin());
+    if (!judged) break;
+    *due.emplace_back().mutable_judged() = *judged;
+  }
+  if (incarnation_ != 0 && !std::exchange(session.knows_past, true)) {
+    *due.emplace_back().mutable_past() = books.PastOf(rank.name);
   }
   return due;
 }
@@ -110,11 +112,21 @@ void ReceiptBook::Trim(std::deque<Entry>& entries) {
   }
   std::next(pair)->first_update = pair->first_update;
   std::next(pair)->share = 0;
+  std::next(pair)->cutback.Clear();
   entries.erase(pair);
 }
 
-proto::DeltaId ReceiptBook::IdOf(std::uint64_t sequence) const {
-  return ToProto(DeltaId{region_, incarnation_, sequence});
+proto::Receipt ReceiptBook::ReceiptOf(const Entry& entry) const {
+  proto::Receipt receipt;
+  receipt.set_first_update(entry.first_update);
+  receipt.set_last_update(entry.last_update);
+  receipt.set_refusal(entry.refusal);
+  if (!entry.refusal.empty()) return receipt;
+  *receipt.mutable_delta() = ToProto(DeltaId{region_, incarnation_, entry.sequence});
+  receipt.set_share(entry.share);
+  if (entry.first_update == entry.last_update) receipt.set_round(entry.round);
+  if (IsCutBack(entry.cutback)) *receipt.mutable_cutback() = entry.cutback;
+  return receipt;
 }
 
 }  // namespace headwater::regional

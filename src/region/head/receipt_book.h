@@ -6,11 +6,14 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "proto/site.pb.h"
+#include "region/applicant.h"
 #include "region/update.h"
+#include "work/books.h"
 
 namespace headwater::regional {
 
@@ -18,8 +21,8 @@ class ReceiptBook {
  public:
   explicit ReceiptBook(RegionId region) : region_(region) {}
 
-  // Receipts after `last_receipt` become due again. Returns whether the session was known.
-  bool Connect(std::uint64_t session, std::uint64_t last_receipt);
+  // Whatever the rank has missed becomes due again. Returns whether its session was known.
+  bool Connect(const Applicant& rank);
   // The session is kept until several thousand others have gone after it.
   void Disconnect(std::uint64_t session);
 
@@ -30,15 +33,13 @@ class ReceiptBook {
   // The model of `round` is the first to account for this update.
   void Settle(const UpdateOutcome& outcome, std::uint64_t round);
   void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
-  proto::Judged Judge(std::uint64_t sequence, Verdict verdict);
 
-  // The receipts that can go out now. They then count as sent.
-  std::vector<proto::Receipt> TakeDue(std::uint64_t session);
+  // The receipts and verdicts that can go out now. They then count as sent.
+  std::vector<proto::ToSite> TakeDue(const Applicant& rank, const Books& books);
 
   [[nodiscard]] bool has_offered(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t last_taken(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t SettledBy(std::uint64_t session, std::uint64_t round) const;
-  [[nodiscard]] const std::deque<proto::Judged>& recent_verdicts() const { return verdicts_; }
 
  private:
   enum class Stage { kDue, kSent, kSentBeforeCall, kRead };
@@ -49,6 +50,7 @@ class ReceiptBook {
     std::uint64_t sequence = 0;
     float share = 0;
     std::string refusal;
+    proto::Cutback cutback;
     Stage stage = Stage::kDue;
   };
   struct Session {
@@ -56,17 +58,18 @@ class ReceiptBook {
     bool has_offered = false;
     std::uint64_t taken = 0;
     std::deque<Entry> entries;
+    std::set<DeltaId> awaits;
+    bool knows_past = false;
   };
 
   void Promote(std::uint64_t session, Stage from, Stage to);
   static void Trim(std::deque<Entry>& entries);
-  [[nodiscard]] proto::DeltaId IdOf(std::uint64_t sequence) const;
+  [[nodiscard]] proto::Receipt ReceiptOf(const Entry& entry) const;
 
   RegionId region_;
   std::uint64_t incarnation_ = 0;  // Zero until it is granted.
   std::map<std::uint64_t, Session> sessions_;
   std::deque<std::uint64_t> departed_;
-  std::deque<proto::Judged> verdicts_;
 };
 
 }  // namespace headwater::regional

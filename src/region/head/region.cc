@@ -13,10 +13,9 @@ namespace {
 // Sites dial again every quarter of a second at most.
 constexpr Duration kResumeWindow = std::chrono::milliseconds(400);
 
-// Past these, a site's figures are a mistake, and would overflow sums and durations.
+// Step times past these would overflow durations and rates.
+constexpr double kShortestStepSeconds = 1e-6;
 constexpr double kLongestStepSeconds = 86'400;
-constexpr std::uint64_t kMostTokens = std::uint64_t{1} << 48;
-constexpr std::uint64_t kMostSteps = std::uint64_t{1} << 32;
 
 Error Violation(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
@@ -34,7 +33,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       hub_nonce_(hub_nonce),
       driver_(driver),
       stripes_(config.stripes, driver),
-      model_(config, hub_nonce),
+      model_(config, hub_nonce, std::bind_front(&Region::Seated, this)),
       roster_(config.silence),
       admission_(kResumeWindow),
       rounds_(config.round_steps),
@@ -70,9 +69,7 @@ Status Region::OnOffer(const Roster::Place& place, const proto::Offer& offer, In
   const Applicant& rank = place.rank->hello;
   const auto found = exchanges_.find(site);
   if (found == exchanges_.end()) return Violation("it offered an update without a call");
-  if (offer.tokens() > kMostTokens || offer.steps() > kMostSteps) {
-    return Violation("it claimed more than 2^48 tokens or 2^32 steps in one update");
-  }
+  if (!(offer.noise() >= 0 && offer.noise() <= 1)) return Violation("its noise isn't from 0 to 1");
   const auto valid = [&](float share) { return share >= 0 && share <= offer.steps(); };
   if (!offer.decay().empty() &&
       (std::cmp_not_equal(offer.decay_size(), rank.layout->tensors().size()) ||
@@ -86,20 +83,31 @@ Status Region::OnOffer(const Roster::Place& place, const proto::Offer& offer, In
   }
   book_.Offered(rank.session);
   if (!is_new) place.rank->finished = exchange.last();
-  if (!is_new && offer.update() != 0) {
-    proto::ToSite message;
-    message.mutable_credit()->set_update(offer.update());
-    message.mutable_credit()->set_skip(true);
-    driver_.Send(place.rank->connection, std::move(message));
-  }
+  if (!is_new && offer.update() != 0) SendCredit(place.rank->connection, offer.update(), nullptr);
   if (!exchange.answered()) return {};
-  if (exchange.due().empty()) {
-    rounds_.Passed(site);
-    EndExchange(site);
-  } else {
-    rounds_.Offered(site, now);
+  if (!exchange.due().empty()) {
+    const std::string fault = exchange.Fault();
+    if (fault.empty()) {
+      rounds_.Offered(site, now);
+      return {};
+    }
+    RefuseUnseen(*place.site, fault);
   }
+  rounds_.Passed(site);
+  EndExchange(site);
   return {};
+}
+
+void Region::RefuseUnseen(const SiteEntry& site, const std::string& reason) {
+  const Exchange& exchange = exchanges_.at(site.id);
+  const UpdateOutcome outcome = model_.Refuse(exchange.update(), reason);
+  for (const UpdateSource& source : outcome.sources) book_.Taken(source);
+  book_.Settle(outcome, feed_.round() + 1);
+  log_.Settled(outcome);
+  for (const auto& [index, update] : exchange.due()) {
+    SendCredit(site.ranks.at(index).connection, update, nullptr);
+    SendReceipts(site.ranks.at(index));
+  }
 }
 
 void Region::OnUploaded(ConnectionId connection, const Squares& squares, Instant now) {
@@ -112,7 +120,7 @@ void Region::OnUploaded(ConnectionId connection, const Squares& squares, Instant
   Exchange& exchange = exchanges_.at(site);
   exchange.Stage(place.rank->hello.rank, squares);
   if (!exchange.due().empty()) return;
-  const SiteUpdate& update = delivered_[site] = exchange.Take();
+  const SiteUpdate& update = delivered_[site] = exchange.update();
   for (const UpdateSource& source : update.sources) book_.Taken(source);
   rounds_.Delivered(site, now);
   EndExchange(site);
@@ -141,9 +149,12 @@ void Region::SetIntake(Intake intake, Instant now) {
   for (const auto& [connection, place] : roster_.places()) SendDrained(connection);
 }
 
-void Region::OnJudged(std::uint64_t sequence, Verdict verdict) {
-  const proto::Judged judged = book_.Judge(sequence, verdict);
-  for (const auto& [connection, place] : roster_.places()) SendVerdict(connection, judged);
+void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
+  model_.Judged(parent);
+  for (const TallyReader::Row& row : books_.Take(judgement)) {
+    if (row.steps > 0) log_.Judged(books_.names()[row.site], judgement);
+  }
+  SendAllReceipts();
 }
 
 Instant Region::Advance(Instant now) {
@@ -161,7 +172,7 @@ Instant Region::Advance(Instant now) {
 }
 
 RegionStatus Region::status() const {
-  RegionStatus status = log_.Report(roster_, rounds_);
+  RegionStatus status = log_.Report(roster_, rounds_, books_);
   status.round = feed_.round();
   return status;
 }
@@ -205,8 +216,8 @@ void Region::RunRounds(Instant now) {
   const Rounds::Effects effects = rounds_.Advance(now);
   for (const SiteId site : effects.calls) Call(roster_.sites().at(site));
   for (const SiteId site : effects.credits) Credit(roster_.sites().at(site));
-  if (!effects.gather.empty()) Gather(Collect(effects.gather));
-  if (effects.close) Fold(Collect(effects.close->deliveries), effects.close->seconds);
+  if (!effects.gather.empty()) Gather(Collect(effects.gather), now);
+  if (effects.close) Fold(Collect(effects.close->deliveries), effects.close->seconds, now);
 }
 
 void Region::Call(SiteEntry& site) {
@@ -228,38 +239,46 @@ void Region::Credit(const SiteEntry& site) {
   for (const auto& [index, update] : exchange.due()) {
     const RankEntry& rank = site.ranks.at(index);
     stripes_.Expect(rank.connection, exchange.id(), false);
-    proto::ToSite message;
-    message.mutable_credit()->set_update(update);
-    driver_.Send(rank.connection, std::move(message));
+    SendCredit(rank.connection, update, &exchange.update().sources.front());
   }
 }
 
-std::vector<SiteUpdate> Region::Collect(const std::vector<Rounds::Delivery>& deliveries) {
+std::vector<SiteUpdate> Region::Collect(const std::vector<SiteId>& deliveries) {
   std::vector<SiteUpdate> updates;
-  for (const auto& [site, rounds_covered] : deliveries) {
-    updates.push_back(std::move(delivered_.extract(site).mapped()));
-    updates.back().rounds_covered = rounds_covered;
+  for (const SiteId site : deliveries) {
+    SiteUpdate& update = updates.emplace_back(std::move(delivered_.extract(site).mapped()));
+    if (update.step_s == 0) update.step_s = ToSeconds(rounds_.typical_step());
+    update.step_s = std::clamp(update.step_s, kShortestStepSeconds, kLongestStepSeconds);
   }
   return updates;
 }
 
+bool Region::Seated(const std::string& name) const {
+  const std::optional<SiteId> site = roster_.Named(name);
+  return site && rounds_.seated(*site);
+}
+
 void Region::SendAllReceipts() {
-  for (const auto& [connection, place] : roster_.places()) {
-    SendReceipts(connection, place.rank->hello.session);
+  for (const auto& [connection, place] : roster_.places()) SendReceipts(*place.rank);
+}
+
+void Region::SendReceipts(const RankEntry& rank) {
+  for (proto::ToSite& message : book_.TakeDue(rank.hello, books_)) {
+    driver_.Send(rank.connection, std::move(message));
   }
 }
 
-void Region::SendReceipts(ConnectionId connection, std::uint64_t session) {
-  for (proto::Receipt& receipt : book_.TakeDue(session)) {
-    proto::ToSite message;
-    *message.mutable_receipt() = std::move(receipt);
-    driver_.Send(connection, std::move(message));
-  }
-}
-
-void Region::SendVerdict(ConnectionId connection, const proto::Judged& verdict) {
+// Without `upload_as`, the rank is told to send no chunks.
+void Region::SendCredit(ConnectionId connection, std::uint64_t update,
+                        const UpdateSource* upload_as) {
   proto::ToSite message;
-  *message.mutable_judged() = verdict;
+  proto::Credit& credit = *message.mutable_credit();
+  credit.set_update(update);
+  credit.set_skip(upload_as == nullptr);
+  if (upload_as != nullptr) {
+    credit.set_site_session(upload_as->session);
+    credit.set_site_update(upload_as->update);
+  }
   driver_.Send(connection, std::move(message));
 }
 

@@ -57,8 +57,9 @@ class Region {
   ClosedDelta Close();
   void OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                  const Progress& progress);
+  void SetBooks(const Books& books) { books_ = books; }
   void OnGranted(std::uint64_t incarnation);
-  void OnJudged(std::uint64_t sequence, Verdict verdict);
+  void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
 
   // Returns when to call it again at the latest.
   Instant Advance(Instant now);
@@ -85,8 +86,8 @@ class Region {
   };
 
   // Passes and the stripes' reports, in region_passes.cc.
-  void Gather(std::vector<SiteUpdate> updates);
-  void Fold(std::vector<SiteUpdate> updates, double seconds);
+  void Gather(std::vector<SiteUpdate> updates, Instant now);
+  void Fold(std::vector<SiteUpdate> updates, double seconds, Instant closed_at);
   void CopyModel();
   // `label` is empty for first weights.
   void Seed(SiteUpdate weights, const std::optional<RegionalLabel>& label);
@@ -118,11 +119,13 @@ class Region {
   void RunRounds(Instant now);
   void Call(SiteEntry& site);
   void Credit(const SiteEntry& site);
+  void RefuseUnseen(const SiteEntry& site, const std::string& reason);
   void EndExchange(SiteId site);
-  std::vector<SiteUpdate> Collect(const std::vector<Rounds::Delivery>& deliveries);
+  std::vector<SiteUpdate> Collect(const std::vector<SiteId>& deliveries);
+  [[nodiscard]] bool Seated(const std::string& name) const;
   void SendAllReceipts();
-  void SendReceipts(ConnectionId connection, std::uint64_t session);
-  void SendVerdict(ConnectionId connection, const proto::Judged& verdict);
+  void SendReceipts(const RankEntry& rank);
+  void SendCredit(ConnectionId connection, std::uint64_t update, const UpdateSource* upload_as);
   void SendDrained(ConnectionId connection);
 
   Duration silence_;
@@ -137,6 +140,7 @@ class Region {
   Rounds rounds_;
   ModelFeed feed_;
   ReceiptBook book_;
+  Books books_;
   SiteLog log_;
 
   bool review_due_ = false;

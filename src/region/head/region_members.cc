@@ -23,7 +23,9 @@ void Region::OnHello(ConnectionId connection, Applicant applicant, Instant now) 
     return;
   }
   if (clash == Roster::Clash::kReplaces) {
-    Remove(roster_.Named(applicant.name).value(), "removed", "it dialed again");
+    const SiteEntry& old = roster_.sites().at(roster_.Named(applicant.name).value());
+    Remove(old.id, "removed",
+           old.first().launch == applicant.launch ? "it dialed again" : "it was launched again");
   }
   if (const Status status = CheckModel(applicant); !status.ok()) {
     OnBadHello(connection, applicant.name, status.error().message);
@@ -32,7 +34,9 @@ void Region::OnHello(ConnectionId connection, Applicant applicant, Instant now) 
   Welcome(connection, applicant);
   const bool attached = stripes_.Open(connection, applicant);
   const SiteEntry& site = roster_.Add(connection, std::move(applicant), now);
-  roster_.places().at(connection).rank->attached = attached;
+  RankEntry& rank = *roster_.places().at(connection).rank;
+  rank.attached = attached;
+  SendReceipts(rank);
   log_.Arrived(site.name);
   review_due_ = true;
   if (!site.complete()) return;
@@ -103,7 +107,7 @@ void Region::OnClosed(ConnectionId connection, const std::string& reason) {
 }
 
 void Region::Welcome(ConnectionId connection, const Applicant& hello) {
-  const bool known = book_.Connect(hello.session, hello.last_receipt);
+  const bool known = book_.Connect(hello);
   proto::ToSite message;
   proto::Welcome& welcome = *message.mutable_welcome();
   welcome.set_hub_nonce(hub_nonce_);
@@ -117,9 +121,6 @@ void Region::Welcome(ConnectionId connection, const Applicant& hello) {
   welcome.set_last_taken(book_.last_taken(hello.session));
   driver_.Send(connection, std::move(message));
   if (drained_) SendDrained(connection);
-  SendReceipts(connection, hello.session);
-  if (!known) return;
-  for (const proto::Judged& verdict : book_.recent_verdicts()) SendVerdict(connection, verdict);
 }
 
 void Region::Review() {
@@ -148,7 +149,10 @@ void Region::Admit(SiteEntry& site) {
                        [](const TensorSpec& tensor) { return !tensor.fingerprint.empty(); });
   proto::ToSite message;
   *message.mutable_constants() = ToProto(constants);
+  proto::ToSite crew;
+  crew.set_crew(site.crew());
   for (auto& [index, rank] : site.ranks) {
+    driver_.Send(rank.connection, crew);
     rank.hello.layout = admission_.layout();
     driver_.Send(rank.connection, message);
     feed_.Subscribe(rank.connection, rank.hello);
@@ -179,7 +183,7 @@ void Region::OnGiftPart(const Roster::Place& place, const Squares& squares) {
   Donation& donation = donation_.value();
   donation.exchange.Stage(place.rank->hello.rank, squares);
   if (!donation.exchange.due().empty()) return;
-  SiteUpdate weights = donation.exchange.Take();
+  SiteUpdate weights = donation.exchange.update();
   if (const std::string refusal = ScreenWeights(SizeOf(weights)); !refusal.empty()) {
     Refuse(place.site->id, refusal);
     return;

@@ -47,6 +47,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
   if (model_.must_start()) return;
   Recovered();
   rounds_.WantModel();
+  if (model_.versions_unpublished() > 1) rounds_.CutShort();
 }
 
 void Region::Recovered() {
@@ -54,13 +55,15 @@ void Region::Recovered() {
   review_due_ = true;
 }
 
-void Region::Gather(std::vector<SiteUpdate> updates) {
-  Queue({[this, updates = std::move(updates)] { return model_.Gather(updates); },
+void Region::Gather(std::vector<SiteUpdate> updates, Instant now) {
+  Queue({[this, updates = std::move(updates), now] { return model_.Gather(updates, now); },
          [this](const Pass& /*pass*/, Instant /*now*/) { rounds_.Gathered(); }});
 }
 
-void Region::Fold(std::vector<SiteUpdate> updates, double seconds) {
-  Queue({[this, updates = std::move(updates), seconds] { return model_.Fold(updates, seconds); },
+void Region::Fold(std::vector<SiteUpdate> updates, double seconds, Instant closed_at) {
+  Queue({[this, updates = std::move(updates), seconds, closed_at] {
+           return model_.Fold(updates, seconds, closed_at);
+         },
          [this, seconds](const Pass& pass, Instant now) {
            spdlog::debug("round {} took {:.3f} s", pass.round(), seconds);
            rounds_.Folded(now);

@@ -1,7 +1,5 @@
 #include "region/head/regional_model.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -9,7 +7,6 @@
 #include "base/check.h"
 #include "base/convert.h"
 #include "base/digest.h"
-#include "base/median.h"
 
 namespace headwater::regional {
 
@@ -18,11 +15,12 @@ namespace {
 using Pass = proto::RegionPass;
 using Move = RegionalTier::Move;
 
-void AddUpdate(Pass& pass, const SiteUpdate& update, float weight) {
+void AddUpdate(Pass& pass, const SiteUpdate& update, float weight, bool plain = false) {
   Pass::Weighted& weighted = *pass.add_updates();
   weighted.set_update(update.id);
   weighted.mutable_decay()->Add(update.decay.begin(), update.decay.end());
   weighted.set_weight(weight);
+  weighted.set_plain(plain);
 }
 
 Pass Discard(const SiteUpdate& update) {
@@ -33,8 +31,9 @@ Pass Discard(const SiteUpdate& update) {
 
 }  // namespace
 
-RegionalModel::RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonce)
-    : max_staleness_(config.max_staleness), label_{.hub_nonce = hub_nonce} {}
+RegionalModel::RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonce,
+                             Weigher::Expected seated)
+    : label_{.hub_nonce = hub_nonce}, delta_(config, std::move(seated)) {}
 
 Pass RegionalModel::KeepFirstWeights(const SiteUpdate& weights) {
   if (layout_) return Discard(weights);
@@ -64,26 +63,23 @@ Pass RegionalModel::Start() {
   return pass;
 }
 
-Pass RegionalModel::Gather(std::span<const SiteUpdate> updates) {
+Pass RegionalModel::Gather(std::span<const SiteUpdate> updates, Instant now) {
   Pass pass;
   pass.set_kind(Pass::GATHER);
-  Enter(updates, pass);
+  Enter(updates, now, pass);
   return pass;
 }
 
-Pass RegionalModel::Fold(std::span<const SiteUpdate> updates, double seconds) {
-  const bool has_gathered = RefuseGatheredIfStale();
+Pass RegionalModel::Fold(std::span<const SiteUpdate> updates, double seconds, Instant now) {
+  const bool has_gathered = delta_.round_has_work();
   Pass pass = Publish(Pass::FOLD);
-  Enter(updates, pass);
-  double total_weight = 0;
-  for (const Entry& entry : round_) {
-    if (entry.outcome.refusal.empty()) total_weight += entry.weight;
-  }
+  Enter(updates, now, pass);
+  OpenDelta::Round round = delta_.EndRound(version_.number, seconds, now);
   for (Pass::Weighted& update : *pass.mutable_updates()) {
-    update.set_weight(static_cast<float>(update.weight() / total_weight));
+    update.set_weight(static_cast<float>(update.weight() * round.scale));
   }
-  if (has_gathered) pass.set_gathered_weight(static_cast<float>(1 / total_weight));
-  coming_.value().outcomes = Account(total_weight, seconds);
+  if (has_gathered) pass.set_gathered_weight(static_cast<float>(round.scale));
+  coming_.value().outcomes = std::move(round.outcomes);
   return pass;
 }
 
@@ -97,7 +93,7 @@ Pass RegionalModel::Copy() const {
 std::optional<Publication> RegionalModel::Finish(const Pass& pass, const PassResult& result) {
   if (pass.measure()) {
     const auto count = static_cast<double>(std::max<std::uint64_t>(1, layout_->parameter_values()));
-    screen_.SetWeights(std::sqrt(result.parameter_squares / count));
+    delta_.SetWeights(std::sqrt(result.parameter_squares / count));
   }
   if (pass.digest()) coming_.value().digest = DigestOfParts(result.shards);
   return std::exchange(coming_, std::nullopt);
@@ -125,95 +121,20 @@ void RegionalModel::Adopted(const std::shared_ptr<const Layout>& layout, const V
   Hold(version, progress);
 }
 
-std::optional<std::uint64_t> RegionalModel::open_base() const {
-  if (!open_) return std::nullopt;
-  return open_->base;
-}
-
-ClosedDelta RegionalModel::Close() {
-  HW_CHECK(open_.has_value());
-  ++sequence_;
-  return std::exchange(open_, std::nullopt).value();
-}
-
-void RegionalModel::Enter(std::span<const SiteUpdate> updates, Pass& pass) {
-  std::vector<UpdateSize> sizes;
-  for (const SiteUpdate& update : updates) sizes.push_back(SizeOf(update));
-  std::vector<std::string> refusals = screen_.Judge(sizes);
-
+void RegionalModel::Enter(std::span<const SiteUpdate> updates, Instant now, Pass& pass) {
+  const auto weights = delta_.Enter(updates, version_.number, now);
   for (std::size_t index = 0; index < updates.size(); ++index) {
-    const SiteUpdate& update = updates[index];
-    std::string& refusal = refusals[index];
-    // A site that is slower than its region's rounds is not refused for it. It weighs less instead.
-    const std::optional<std::uint64_t> base =
-        update.rounds_covered > 1 ? std::nullopt : std::optional(update.base_version);
-    if (refusal.empty()) refusal = CheckBase(base);
-    if (update.layout != layout_) refusal = "the region's model was replaced";
-    const auto rounds = static_cast<double>(update.rounds_covered);
-    // Work that claims no tokens counts for almost nothing, but a round of it alone is not lost.
-    const auto weight =
-        static_cast<float>(static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / rounds);
-    if (refusal.empty()) {
-      AddUpdate(pass, update, weight);
+    if (const auto& weight = weights[index]) {
+      AddUpdate(pass, updates[index], weight->weight, weight->plain);
     } else {
-      pass.add_refused(update.id);
+      pass.add_refused(updates[index].id);
     }
-    round_.push_back({.outcome = {update.site, update.sources, update.tokens, std::move(refusal)},
-                      .weight = weight,
-                      .steps = static_cast<double>(update.steps) / rounds,
-                      .base_version = base});
   }
-}
-
-std::string RegionalModel::CheckBase(std::optional<std::uint64_t> base_version) const {
-  if (!base_version || !TooStale(*base_version, version_.number, max_staleness_)) return {};
-  return fmt::format("it is stale: it was trained from version {}, and the region holds {}",
-                     *base_version, version_.number);
-}
-
-// A version may have come since they were summed, and a sum can't be taken apart.
-bool RegionalModel::RefuseGatheredIfStale() {
-  const auto stale = std::ranges::find_if(round_, [this](const Entry& entry) {
-    return entry.outcome.refusal.empty() && !CheckBase(entry.base_version).empty();
-  });
-  if (stale == round_.end()) {
-    return std::ranges::any_of(round_,
-                               [](const Entry& entry) { return entry.outcome.refusal.empty(); });
-  }
-  const std::string refusal = fmt::format("it was summed with an update of \"{}\", and {}",
-                                          stale->outcome.site, CheckBase(stale->base_version));
-  for (Entry& entry : round_) {
-    if (entry.outcome.refusal.empty()) entry.outcome.refusal = refusal;
-  }
-  return false;
-}
-
-std::vector<UpdateOutcome> RegionalModel::Account(double total_weight, double seconds) {
-  std::vector<UpdateOutcome> outcomes;
-  std::vector<double> steps;
-  std::uint64_t tokens = 0;
-  for (Entry& entry : std::exchange(round_, {})) {
-    if (entry.outcome.refusal.empty()) {
-      entry.outcome.sequence = sequence_;
-      entry.outcome.share = static_cast<float>(entry.weight / total_weight);
-      tokens += entry.outcome.tokens;
-      steps.push_back(entry.steps);
-    }
-    outcomes.push_back(std::move(entry.outcome));
-  }
-  if (steps.empty()) return outcomes;
-  if (!open_) open_ = ClosedDelta{.sequence = sequence_, .base = version_.number};
-  open_->tokens += tokens;
-  open_->seconds += seconds;
-  open_->steps += LowerMedian(std::move(steps));
-  return outcomes;
 }
 
 void RegionalModel::Reset(const std::shared_ptr<const Layout>& layout) {
   layout_ = layout;
-  open_.reset();
-  screen_ = Screen();
-  for (Entry& entry : round_) entry.outcome.refusal = "the region's model was replaced";
+  delta_.Reset(layout);
 }
 
 void RegionalModel::Hold(const Version& version, const Progress& progress) {

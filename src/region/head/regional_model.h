@@ -1,5 +1,5 @@
-// The regional model and the open delta: which updates enter them, and with what weight. A pure
-// state machine: it plans the stripes' passes, and sees only sizes and ids.
+// The regional model: which version it rests on, and the passes that change it. A pure state
+// machine, which sees only sizes and ids.
 #pragma once
 
 #include <memory>
@@ -9,7 +9,7 @@
 
 #include "base/config.h"
 #include "proto/region_link.pb.h"
-#include "region/head/screen.h"
+#include "region/head/open_delta.h"
 #include "region/regional_tier.h"
 
 namespace headwater::regional {
@@ -33,7 +33,8 @@ struct PassResult {
 // before any other change.
 class RegionalModel {
  public:
-  RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonce);
+  // `seated` says whether a site is in the rounds.
+  RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonce, Weigher::Expected seated);
 
   // Keeps a site's weights for the global tier, unless there is a model by now.
   proto::RegionPass KeepFirstWeights(const SiteUpdate& weights);
@@ -42,8 +43,8 @@ class RegionalModel {
   // Makes the first P. It is the next pass whenever must_start().
   proto::RegionPass Start();
   // These three require a model. Gathered updates enter it with the next Fold.
-  proto::RegionPass Gather(std::span<const SiteUpdate> updates);
-  proto::RegionPass Fold(std::span<const SiteUpdate> updates, double seconds);
+  proto::RegionPass Gather(std::span<const SiteUpdate> updates, Instant now);
+  proto::RegionPass Fold(std::span<const SiteUpdate> updates, double seconds, Instant now);
   [[nodiscard]] proto::RegionPass Copy() const;
   // Returns the P that the pass made, if any.
   std::optional<Publication> Finish(const proto::RegionPass& pass, const PassResult& result);
@@ -52,33 +53,30 @@ class RegionalModel {
   [[nodiscard]] RegionalTier::Move MoveOnto(const Layout& layout, const Version& version) const;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress);
-  [[nodiscard]] std::optional<std::uint64_t> open_base() const;
-  ClosedDelta Close();
+  [[nodiscard]] std::optional<std::uint64_t> open_base() const { return delta_.base(); }
+  ClosedDelta Close() { return delta_.Close(); }
+  void Judged(std::uint64_t parent) { delta_.Judged(parent); }
 
+  // For an update that is never uploaded. It may come during a pass.
+  UpdateOutcome Refuse(const SiteUpdate& update, std::string reason) {
+    return delta_.Refuse(update, std::move(reason));
+  }
+
+  // How far the newest P is behind R.
+  [[nodiscard]] std::uint64_t versions_unpublished() const {
+    return version_.number - label_.version.number;
+  }
   [[nodiscard]] bool must_start() const { return must_start_; }
 
  private:
-  // An update of the open round.
-  struct Entry {
-    UpdateOutcome outcome;
-    double weight = 0;                          // Tokens a round.
-    double steps = 0;                           // A round.
-    std::optional<std::uint64_t> base_version;  // Empty if it has no bound.
-  };
-
-  // Makes entries of `updates`, and lists them in `pass`, weighted by tokens a round.
-  void Enter(std::span<const SiteUpdate> updates, proto::RegionPass& pass);
-  [[nodiscard]] std::string CheckBase(std::optional<std::uint64_t> base_version) const;
-  // Returns whether any gathered update is left.
-  bool RefuseGatheredIfStale();
-  std::vector<UpdateOutcome> Account(double total_weight, double seconds);
+  // Lists `updates` in `pass`, with their weights before the round's scale.
+  void Enter(std::span<const SiteUpdate> updates, Instant now, proto::RegionPass& pass);
   void Reset(const std::shared_ptr<const Layout>& layout);
   // R was just rewritten from this version.
   void Hold(const Version& version, const Progress& progress);
   // Labels the P that a pass of this kind will make.
   proto::RegionPass Publish(proto::RegionPass::Kind kind);
 
-  std::uint64_t max_staleness_;
   std::shared_ptr<const Layout> layout_;  // Null until there is a model.
   bool must_start_ = false;
   bool must_measure_ = false;
@@ -87,10 +85,7 @@ class RegionalModel {
   Version version_;  // Of R.
   Progress progress_;
   RegionalLabel label_;  // Of P.
-  Screen screen_;
-  std::vector<Entry> round_;
-  std::uint64_t sequence_ = 1;
-  std::optional<ClosedDelta> open_;
+  OpenDelta delta_;
 };
 
 }  // namespace headwater::regional

@@ -4,11 +4,18 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/digest.h"
 
 namespace headwater::regional {
 
 bool SiteEntry::attached() const {
   return std::ranges::all_of(ranks, [](const auto& rank) { return rank.second.attached; });
+}
+
+std::uint64_t SiteEntry::crew() const {
+  std::vector<std::uint64_t> sessions;
+  for (const auto& [index, rank] : ranks) sessions.push_back(rank.hello.session);
+  return DigestOf(std::as_bytes(std::span(sessions))).low;
 }
 
 std::optional<RegionalLabel> SiteEntry::held() const {
@@ -34,6 +41,12 @@ Roster::Clash Roster::ClashOf(const Applicant& applicant) const {
   const std::optional<SiteId> id = Named(applicant.name);
   if (!id) return Clash::kNone;
   const SiteEntry& site = sites_.at(*id);
+  if (site.first().launch != applicant.launch) {
+    // What is left of an earlier launch will never train again.
+    const auto connected = [](const auto& rank) { return rank.second.connected; };
+    const bool whole = site.complete() && std::ranges::all_of(site.ranks, connected);
+    return !whole && applicant.launch > site.first().launch ? Clash::kReplaces : Clash::kNameInUse;
+  }
   if (site.first().ranks != applicant.ranks) return Clash::kNameInUse;
   const auto rank = site.ranks.find(applicant.rank);
   if (rank == site.ranks.end()) return Clash::kNone;

@@ -71,8 +71,6 @@ void Rounds::Offered(SiteId site, Instant now) {
   HW_CHECK(seat.stage == Stage::kCalled);
   seat.stage = Stage::kQueued;
   seat.offered_at = now;
-  // A site that was called before its pace was known has had no earlier call to count from.
-  seat.rounds_covered = std::max(seat.rounds_covered, round_ - seat.called_in);
   queue_.push_back(site);
 }
 
@@ -88,7 +86,7 @@ void Rounds::Delivered(SiteId site, Instant now) {
   Seat& seat = seats_.at(site);
   HW_CHECK(seat.stage == Stage::kUploading);
   seat.stage = Stage::kDelivered;
-  staged_.push_back({site, seat.rounds_covered});
+  staged_.push_back(site);
   transfers_.push_back(now - seat.offered_at);
   has_work_ = true;
 }
@@ -102,6 +100,8 @@ void Rounds::Folded(Instant now) {
   }
 }
 
+void Rounds::CutShort() { cut_short_ = typical_transfer_ < typical_step_; }
+
 Rounds::Effects Rounds::Advance(Instant now) {
   if (std::exchange(paced_, false)) UpdateTypicalStep();
   Effects effects;
@@ -109,7 +109,6 @@ Rounds::Effects Rounds::Advance(Instant now) {
     const std::optional<Instant> time = call_time(seat);
     if (!time || *time > now) continue;
     seat.stage = Stage::kCalled;
-    seat.rounds_covered = std::max<std::uint64_t>(1, round_ - seat.called_in);
     seat.called_in = round_;
     effects.calls.push_back(site);
   }
@@ -131,6 +130,10 @@ std::optional<Instant> Rounds::next_wake(Instant now) const {
 bool Rounds::slow(SiteId site) const {
   const auto seat = seats_.find(site);
   return seat != seats_.end() && seat->second.step > typical_step_ * 5 / 4;
+}
+
+Duration Rounds::typical_step() const {
+  return typical_step_ > Duration::zero() ? typical_step_ : kShortestRound;
 }
 
 Duration Rounds::length() const { return std::max(kShortestRound, round_steps_ * typical_step_); }
@@ -158,7 +161,7 @@ bool Rounds::awaited(const Seat& seat) const {
 
 bool Rounds::ready_to_close(Instant now) const {
   if (folding_ || in_work_ > 0 || (!has_work_ && !model_wanted_)) return false;
-  return now >= end_of_grace() ||
+  return cut_short_ || now >= end_of_grace() ||
          std::ranges::none_of(seats_, [this](const auto& entry) { return awaited(entry.second); });
 }
 
@@ -201,6 +204,7 @@ Rounds::Closing Rounds::Close(Instant now) {
   last_deadline_ = now > end_of_grace() + typical_step_ + kShortestGrace
                        ? now
                        : std::min(deadline(), now + typical_step_);
+  if (std::exchange(cut_short_, false)) last_deadline_ = now + typical_step_ - length();
   last_close_ = now;
   if (!transfers_.empty()) typical_transfer_ = LowerMedian(std::exchange(transfers_, {}));
   ++round_;

@@ -24,19 +24,15 @@ std::uint64_t CreditFor(std::uint64_t part_bytes);
 // Folded. Call Advance after any other change, and at next_wake.
 class Rounds {
  public:
-  struct Delivery {
-    SiteId site = 0;
-    std::uint64_t rounds_covered = 1;
-  };
   struct Closing {
-    std::vector<Delivery> deliveries;
+    std::vector<SiteId> deliveries;
     double seconds = 0;  // Since the last close, while the region had sites.
   };
   struct Effects {
     std::vector<SiteId> calls;
     std::vector<SiteId> credits;
     // To be summed ahead of the close, which frees their credit. Answer with Gathered.
-    std::vector<Delivery> gather;
+    std::vector<SiteId> gather;
     std::optional<Closing> close;  // Answer with Folded.
   };
 
@@ -67,11 +63,17 @@ class Rounds {
   // Makes the open round close in time even if nothing is delivered, so that a model is published.
   void WantModel() { model_wanted_ = true; }
 
+  // Versions are passing the open round by, and its work grows old. It closes now, and the sites
+  // are called for whatever steps they have. That is no help if transfers are what takes the time.
+  void CutShort();
+
   Effects Advance(Instant now);
   [[nodiscard]] std::optional<Instant> next_wake(Instant now) const;
 
   [[nodiscard]] bool seated(SiteId site) const { return seats_.contains(site); }
   [[nodiscard]] bool slow(SiteId site) const;
+  // Positive, also before any site has said how long its steps take.
+  [[nodiscard]] Duration typical_step() const;
 
  private:
   enum class Stage { kIdle, kCalled, kQueued, kUploading, kDelivered, kFolding };
@@ -80,7 +82,6 @@ class Rounds {
     std::optional<Duration> step;
     bool hurried = false;
     std::uint64_t called_in = 0;  // The round of its last call.
-    std::uint64_t rounds_covered = 1;
     Instant offered_at;
   };
 
@@ -99,15 +100,16 @@ class Rounds {
   std::uint32_t round_steps_;
   std::size_t credit_ = 1;
   std::map<SiteId, Seat> seats_;
-  std::deque<SiteId> queue_;      // For credit. May name sites that have gone.
-  std::vector<Delivery> staged_;  // Delivered, and not yet handed on.
-  std::size_t in_work_ = 0;       // Handed on, and still in memory.
-  bool has_work_ = false;         // Something was delivered in the open round.
+  std::deque<SiteId> queue_;    // For credit. May name sites that have gone.
+  std::vector<SiteId> staged_;  // Delivered, and not yet handed on.
+  std::size_t in_work_ = 0;     // Handed on, and still in memory.
+  bool has_work_ = false;       // Something was delivered in the open round.
   bool folding_ = false;
   bool folding_work_ = false;
   Intake intake_ = Intake::kAll;
   Instant last_credit_by_;  // While intake is limited.
   bool model_wanted_ = false;
+  bool cut_short_ = false;
   bool paced_ = false;  // Since typical_step_ was worked out.
 
   std::uint64_t round_ = 1;

@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/convert.h"
+#include "work/cutback.h"
+
 namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kGoneSites = 256;
 constexpr std::size_t kReceiptsPerSite = 64;
+constexpr int kUpdatesOfANote = 100;
 
 // Returns whether it begins a receipt.
 bool AddTo(std::vector<SiteReceipt>& receipts, const UpdateOutcome& outcome) {
@@ -24,12 +28,23 @@ bool AddTo(std::vector<SiteReceipt>& receipts, const UpdateOutcome& outcome) {
   return begins;
 }
 
+void DescribePresent(const SiteEntry& site, const Rounds& rounds, SiteStatus& status) {
+  if (rounds.seated(site.id)) {
+    status.state = rounds.slow(site.id) ? "slow" : "training";
+  } else if (site.ranks.begin()->second.finished) {
+    status.state = "removed";
+    status.reason = "it left";
+  } else {
+    status.state = "joining";
+    status.reason = site.admitted ? "it is fetching the model" : "it waits for " + site.waiting_for;
+  }
+}
+
 }  // namespace
 
 void SiteLog::Arrived(const std::string& name) {
   std::erase(gone_, name);
-  SiteStatus& status = sites_[name].status;
-  status = {.name = name, .tokens = status.tokens};
+  sites_[name].status = {.name = name};
 }
 
 void SiteLog::Gone(const std::string& name, const std::string& state, const std::string& reason) {
@@ -38,7 +53,7 @@ void SiteLog::Gone(const std::string& name, const std::string& state, const std:
     spdlog::info("site \"{}\" {}: {}", name, state, reason);
   }
   std::erase(gone_, name);
-  status = {name, state, reason, status.tokens};
+  status = {name, state, reason};
   gone_.push_back(name);
   if (gone_.size() <= kGoneSites) return;
   sites_.erase(gone_.front());
@@ -51,15 +66,37 @@ void SiteLog::Settled(const UpdateOutcome& outcome) {
   if (!refused) totals_.tokens += outcome.tokens;
   const auto site = sites_.find(outcome.site);
   if (site == sites_.end()) return;
-  auto& [status, receipts] = site->second;
+  SiteStatus& status = site->second.status;
   // A site that has diverged is refused in every round, and one line covers them.
-  if (AddTo(receipts, outcome) && refused) {
+  if (AddTo(site->second.receipts, outcome) && refused) {
     spdlog::warn("refused an update of site \"{}\": {}", outcome.site, outcome.refusal);
   }
-  if (!refused) status.tokens += outcome.tokens;
+  site->second.note_lasts = std::max(0, site->second.note_lasts - 1);
+  if (IsCutBack(outcome.cutback)) {
+    Note(site->second, outcome.cutback.has_limit(),
+         fmt::format("update {} was {}", outcome.sources.at(0).update, Explain(outcome.cutback)));
+  }
   if (status.state.empty()) {
     status.reason = refused ? "its last update was refused: " + outcome.refusal : "";
   }
+}
+
+void SiteLog::Judged(const std::string& name, const proto::Judgement& judgement) {
+  const auto site = sites_.find(name);
+  if (site == sites_.end() || (judgement.applied() && !judgement.has_cutback())) return;
+  Note(site->second, judgement.cutback().has_limit(),
+       fmt::format("its work in delta {} was {}", FromProto(judgement.delta()).Text(),
+                   judgement.applied() ? Explain(judgement.cutback()) : "refused"));
+}
+
+void SiteLog::Note(Site& site, bool limited, std::string note) {
+  const bool was_limited = site.limited && site.note_lasts > 0;
+  // A limit points to a mistake, so no lesser note hides it.
+  if (was_limited && !limited) return;
+  if (limited && !was_limited) spdlog::warn("site \"{}\": {}", site.status.name, note);
+  site.note = std::move(note);
+  site.note_lasts = kUpdatesOfANote;
+  site.limited = limited;
 }
 
 std::vector<SiteReceipt> SiteLog::Receipts(const std::string& name) const {
@@ -67,23 +104,17 @@ std::vector<SiteReceipt> SiteLog::Receipts(const std::string& name) const {
   return site == sites_.end() ? std::vector<SiteReceipt>() : site->second.receipts;
 }
 
-RegionStatus SiteLog::Report(const Roster& roster, const Rounds& rounds) const {
+RegionStatus SiteLog::Report(const Roster& roster, const Rounds& rounds, const Books& books) const {
   RegionStatus report = totals_;
   for (const auto& [name, known] : sites_) {
     SiteStatus& status = report.sites.emplace_back(known.status);
-    const std::optional<SiteId> id = roster.Named(name);
-    if (!id) continue;
-    const SiteEntry& site = roster.sites().at(*id);
-    if (rounds.seated(*id)) {
-      status.state = rounds.slow(*id) ? "slow" : "training";
-    } else if (site.ranks.begin()->second.finished) {
-      status.state = "removed";
-      status.reason = "it left";
-    } else {
-      status.state = "joining";
-      status.reason =
-          site.admitted ? "it is fetching the model" : "it waits for " + site.waiting_for;
+    if (const std::optional<SiteId> id = roster.Named(name)) {
+      DescribePresent(roster.sites().at(*id), rounds, status);
     }
+    if (known.note_lasts > 0) status.reason += (status.reason.empty() ? "" : "; ") + known.note;
+    const Account account = books.AccountOf(name);
+    status.tokens = account.applied_tokens;
+    status.refused_tokens = account.refused_tokens;
   }
   return report;
 }

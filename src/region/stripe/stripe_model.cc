@@ -8,8 +8,7 @@ namespace headwater::regional {
 
 StripeModel::StripeModel(const ClusterConfig& config, StripeId stripe)
     : stripe_(stripe), stripes_(config.stripes), codec_{static_cast<double>(config.lan_bits)} {
-  // Outer constants of the user's own apply to the plain mean of the updates.
-  if (!config.outer_rate && !config.outer_momentum) rule_.emplace();
+  if (config.whitens()) rule_.emplace();
 }
 
 void StripeModel::Reset(const Layout& layout) {

@@ -1,0 +1,50 @@
+#include "global/shares.h"
+
+#include <algorithm>
+#include <cmath>
+#include <string>
+
+#include "base/check.h"
+#include "work/cutback.h"
+#include "work/lateness.h"
+
+namespace headwater {
+namespace {
+
+double Positive(float value) { return std::isnormal(value) && value > 0 ? value : 1; }
+
+Contribution ContributionOf(const proto::DeltaHeader& delta) {
+  const double steps = Positive(delta.steps());
+  return {.member = std::to_string(delta.id().region()),
+          .stride = {static_cast<double>(std::max<std::uint64_t>(delta.tokens(), 1)) / steps,
+                     Positive(delta.step_seconds()), Positive(delta.batch()),
+                     delta.noise() > 0 ? std::min(1.0F, delta.noise()) : 0},
+          // However few steps it has, a delta also holds what the codec left of the one before.
+          .steps = std::max(1.0, steps),
+          .size = delta.drift() > 0 ? Positive(delta.drift()) : 0};
+}
+
+}  // namespace
+
+std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas, std::uint64_t parent,
+                                const std::function<bool(RegionId)>& working, Instant now) {
+  HW_CHECK(!deltas.empty());
+  std::vector<Contribution> work;
+  for (const proto::DeltaHeader& delta : deltas) work.push_back(ContributionOf(delta));
+  const auto expected = [&](const std::string& region) {
+    return working(static_cast<RegionId>(std::stoul(region)));
+  };
+  const std::vector<Weight> weights = weigher_.Enter(work, expected, now);
+  const double scale = weigher_.Close(expected, now).value().scale();
+  std::vector<float> shares;
+  for (proto::DeltaHeader& delta : deltas) {
+    HW_CHECK(!TooOld(delta.base(), parent, max_staleness_));
+    const auto& [claim, cap, limit] = weights[shares.size()];
+    const double discount = Discount(AgeOf(delta.base(), parent), max_staleness_);
+    *delta.mutable_cutback() = MakeCutback(discount, cap, limit);
+    shares.push_back(static_cast<float>(scale * claim * cap * limit * discount));
+  }
+  return shares;
+}
+
+}  // namespace headwater

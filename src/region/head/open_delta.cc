@@ -1,0 +1,167 @@
+#include "region/head/open_delta.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/check.h"
+#include "base/panels.h"
+#include "work/cutback.h"
+#include "work/lateness.h"
+
+namespace headwater::regional {
+namespace {
+
+constexpr const char* kReplaced = "the region's model was replaced";
+
+// Work that claims no tokens counts for almost nothing, but a round of it alone is not lost.
+Contribution ContributionOf(const SiteUpdate& update) {
+  const auto steps = static_cast<double>(std::max<std::uint64_t>(1, update.steps));
+  const double batch = static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / steps;
+  return {
+      update.site, {batch, update.step_s, batch, update.noise}, steps, SizeOf(update).parameters};
+}
+
+Launch LaunchOf(const SiteUpdate& update) { return {update.site, update.sources.at(0).session}; }
+
+double ShareInMatrices(const Layout& layout) {
+  std::uint64_t values = 0;
+  for (const Panel& panel : PanelsOf(layout, {0, layout.parameter_values()})) {
+    if (panel.rows > 0) values += panel.values.count;
+  }
+  return static_cast<double>(values) /
+         static_cast<double>(std::max<std::uint64_t>(1, layout.parameter_values()));
+}
+
+}  // namespace
+
+float OpenDelta::Entry::factor() const {
+  return static_cast<float>(weight.claim * weight.cap * weight.limit * discount);
+}
+
+OpenDelta::OpenDelta(const ClusterConfig& config, Weigher::Expected seated)
+    : max_staleness_(config.max_staleness),
+      whitens_(config.whitens()),
+      seated_(std::move(seated)) {}
+
+void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
+  layout_ = layout;
+  whitened_share_ = whitens_ ? ShareInMatrices(*layout) : 0;
+  screen_ = Screen();
+  weigher_ = Weigher();
+  for (Entry& entry : round_) entry.refusal = kReplaced;
+  open_.reset();
+  tally_.RefuseAll();
+}
+
+std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
+    std::span<const SiteUpdate> updates, std::uint64_t version, Instant now) {
+  std::vector<UpdateSize> sizes;
+  for (const SiteUpdate& update : updates) sizes.push_back(SizeOf(update));
+  std::vector<std::string> refusals = screen_.Judge(sizes);
+
+  std::vector<Contribution> sound;
+  for (std::size_t index = 0; index < updates.size(); ++index) {
+    Entry& entry = round_.emplace_back(Entry{updates[index], std::move(refusals[index])});
+    if (entry.refusal.empty()) Age(entry, version);
+    if (entry.update.layout != layout_) entry.refusal = kReplaced;
+    if (entry.refusal.empty()) sound.push_back(ContributionOf(entry.update));
+  }
+  const std::vector<Weight> weights = weigher_.Enter(sound, seated_, now);
+  auto weight = weights.begin();
+  std::vector<std::optional<Weighted>> weighted;
+  for (Entry& entry : std::span(round_).last(updates.size())) {
+    weighted.emplace_back();
+    if (!entry.refusal.empty()) continue;
+    entry.weight = *weight++;
+    weighted.back() = {entry.factor(), entry.discount < 1 || entry.weight.limit < 1};
+  }
+  return weighted;
+}
+
+// The leader discounts a whole delta by its oldest work. So an update that would make the delta
+// older than S is discounted here, for the age that it is likely to reach, and then counts as new.
+void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
+  std::uint64_t& base = entry.update.base_version;
+  const std::uint64_t age = AgeOf(base, open_ ? began_at_ : version) + lag_;
+  if (age > OldestAge(max_staleness_)) {
+    entry.refusal = fmt::format(
+        "it is stale: it was trained from version {}, the region holds {}, and no version takes "
+        "work that is over {} versions old",
+        base, version, OldestAge(max_staleness_));
+  } else if (age > max_staleness_) {
+    entry.discount = Discount(age, max_staleness_);
+    base = version;
+  }
+}
+
+OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Instant now) {
+  const bool has_work = round_has_work();
+  const std::optional<Say> say = weigher_.Close(seated_, now);
+  HW_CHECK(say || !has_work);
+  unclaimed_s_ = say ? unclaimed_s_ + seconds : 0;
+  Round round{.scale = say ? say->scale() : 0};
+  for (Entry& entry : std::exchange(round_, {})) {
+    round.outcomes.push_back(entry.refusal.empty()
+                                 ? Take(entry, round.scale, version)
+                                 : Refuse(entry.update, std::move(entry.refusal)));
+  }
+  if (!has_work) return round;
+  open_.value().seconds += std::exchange(unclaimed_s_, 0);
+  Stride& stride = open_.value().stride = say.value().together();
+  // Whitening gives the mean the size of one update, as if one optimizer had all the sites' tokens.
+  stride.batch *= std::pow(stride.step_tokens / stride.batch, whitened_share_);
+  return round;
+}
+
+UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t version) {
+  const SiteUpdate& update = entry.update;
+  if (!open_) {
+    open_ = ClosedDelta{.sequence = sequence_, .base = version};
+    began_at_ = version;
+  }
+  open_->base = std::min(open_->base, update.base_version);
+  open_->tokens += update.tokens;
+  // The leader weighs a delta by its tokens a step. Counting the cutbacks here would undo them.
+  open_->steps += entry.weight.claim * scale * ContributionOf(update).steps;
+  tally_.Add(LaunchOf(update), update.sources.at(0).update, update.tokens, update.steps);
+  tally_.AddRefused(LaunchOf(update), update.sources.at(0).update, update.lost_tokens);
+  return {.site = update.site,
+          .sources = update.sources,
+          .tokens = update.tokens,
+          .sequence = sequence_,
+          .share = static_cast<float>(entry.factor() * scale),
+          .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit)};
+}
+
+UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
+  tally_.AddRefused(LaunchOf(update), update.sources.at(0).update,
+                    update.lost_tokens + (Countable(update) ? update.tokens : 0));
+  return {update.site, update.sources, update.tokens, std::move(reason)};
+}
+
+ClosedDelta OpenDelta::Close() {
+  ClosedDelta closed = std::exchange(open_, std::nullopt).value();
+  closed.tally = tally_.Close();
+  ++sequence_;
+  unjudged_.push_back(began_at_);
+  return closed;
+}
+
+void OpenDelta::Judged(std::uint64_t parent) {
+  HW_CHECK(!unjudged_.empty());
+  lag_ = std::min(AgeOf(unjudged_.front(), parent), max_staleness_ - 1);
+  unjudged_.pop_front();
+}
+
+bool OpenDelta::round_has_work() const {
+  return std::ranges::any_of(round_, [](const Entry& entry) { return entry.refusal.empty(); });
+}
+
+std::optional<std::uint64_t> OpenDelta::base() const {
+  return open_ ? std::optional(open_->base) : std::nullopt;
+}
+
+}  // namespace headwater::regional

@@ -1,0 +1,87 @@
+// The delta that a region is accumulating: which updates enter it, with what weight, and whose
+// tokens it holds. A pure state machine.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/config.h"
+#include "region/head/screen.h"
+#include "region/regional_tier.h"
+#include "work/tally.h"
+#include "work/weigher.h"
+
+namespace headwater::regional {
+
+// `version` is always the one that the region holds.
+class OpenDelta {
+ public:
+  struct Weighted {
+    float weight = 0;    // Before the round's scale.
+    bool plain = false;  // It is cut back, and whitening would undo that.
+  };
+  struct Round {
+    double scale = 0;
+    std::vector<UpdateOutcome> outcomes;
+  };
+
+  OpenDelta(const ClusterConfig& config, Weigher::Expected seated);
+
+  // Drops all work so far. Later updates must be of this layout.
+  void Reset(const std::shared_ptr<const Layout>& layout);
+  void SetWeights(double size) { screen_.SetWeights(size); }
+
+  // Adds updates to the open round. Those without a weight are refused.
+  std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
+                                             std::uint64_t version, Instant now);
+  // Takes the open round into the delta.
+  Round EndRound(std::uint64_t version, double seconds, Instant now);
+  UpdateOutcome Refuse(const SiteUpdate& update, std::string reason);
+
+  // Requires a base.
+  ClosedDelta Close();
+  // The oldest closed delta was judged against this version.
+  void Judged(std::uint64_t parent);
+
+  [[nodiscard]] bool round_has_work() const;
+  // Empty until it holds an update.
+  [[nodiscard]] std::optional<std::uint64_t> base() const;
+
+ private:
+  // An update of the open round.
+  struct Entry {
+    SiteUpdate update;
+    std::string refusal;
+    Weight weight;
+    double discount = 1;
+
+    [[nodiscard]] float factor() const;
+  };
+
+  void Age(Entry& entry, std::uint64_t version) const;
+  UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
+
+  std::uint64_t max_staleness_;
+  bool whitens_;
+  Weigher::Expected seated_;
+  std::shared_ptr<const Layout> layout_;
+  double whitened_share_ = 0;  // Of the parameters.
+  Screen screen_;
+  Weigher weigher_;
+  std::vector<Entry> round_;
+
+  std::uint64_t sequence_ = 1;
+  std::optional<ClosedDelta> open_;
+  std::uint64_t began_at_ = 0;  // The region's version when the open delta took its first update.
+  double unclaimed_s_ = 0;      // The time of rounds that had no update, while sites were working.
+  TallyWriter tally_;
+  std::deque<std::uint64_t> unjudged_;  // The began_at_ of each.
+  // How many versions the last delta aged from its beginning until it was judged, below S.
+  std::uint64_t lag_ = 1;
+};
+
+}  // namespace headwater::regional

@@ -1,0 +1,68 @@
+#include "global/shares.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace headwater {
+namespace {
+
+using testing::ElementsAre;
+using testing::FloatNear;
+
+class SharesTest : public testing::Test {
+ protected:
+  [[nodiscard]] proto::DeltaHeader Header(RegionId region, std::uint64_t tokens, float steps,
+                                          float step_s = 1, float drift = 1) const {
+    proto::DeltaHeader header;
+    header.mutable_id()->set_region(region);
+    header.set_base(parent_ - 2);
+    header.set_tokens(tokens);
+    header.set_steps(steps);
+    header.set_step_seconds(step_s);
+    header.set_drift(drift);
+    return header;
+  }
+
+  std::vector<float> Cut(std::vector<proto::DeltaHeader> deltas) {
+    deltas_ = std::move(deltas);
+    now_ += std::chrono::seconds(4);
+    return sharer_.Deal(
+        deltas_, parent_++, [](RegionId) { return true; }, now_);
+  }
+
+  Sharer sharer_{4};
+  std::vector<proto::DeltaHeader> deltas_;
+  std::uint64_t parent_ = 100;
+  Instant now_;
+};
+
+TEST_F(SharesTest, FollowTheTokensOfAStepHoweverLongTheDeltaIs) {
+  EXPECT_THAT(Cut({Header(0, 400, 4), Header(1, 2400, 8)}), ElementsAre(0.25F, 0.75F));
+}
+
+TEST_F(SharesTest, ARegionThatIsInEveryOtherVersionHasItsShareOfTheSay) {
+  Cut({Header(0, 400, 4), Header(1, 800, 2, 4)});
+  const std::vector<float> alone = Cut({Header(0, 400, 4)});
+  const std::vector<float> both = Cut({Header(0, 400, 4), Header(1, 800, 2, 4)});
+  EXPECT_FLOAT_EQ(4 * alone[0] + 4 * both[0], 2 * both[1]);
+}
+
+TEST_F(SharesTest, ADeltaOlderThanSKeepsItsDiscountEvenAlone) {
+  proto::DeltaHeader old = Header(0, 400, 4);
+  old.set_base(parent_ - 9);
+  EXPECT_THAT(Cut({old}), ElementsAre(0.5F));
+  EXPECT_EQ(deltas_[0].cutback().ShortDebugString(), "discount: 0.5");
+  old.set_base(parent_ - 4);
+  EXPECT_THAT(Cut({old}), ElementsAre(1.0F));
+  EXPECT_EQ(deltas_[0].cutback().ShortDebugString(), "");
+}
+
+TEST_F(SharesTest, ADeltaFarLargerThanItsPeersIsLimitedAndTheyGainNothing) {
+  for (int version = 0; version < 5; ++version) Cut({Header(0, 400, 4), Header(1, 400, 4)});
+  EXPECT_THAT(Cut({Header(0, 400, 4), Header(1, 400, 4, 1, 5)}),
+              ElementsAre(0.5F, FloatNear(0.1F, 1e-6F)));
+  EXPECT_FLOAT_EQ(deltas_[1].cutback().limit(), 0.2F);
+}
+
+}  // namespace
+}  // namespace headwater

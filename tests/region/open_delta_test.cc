@@ -1,0 +1,91 @@
+#include "region/head/open_delta.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace headwater::regional {
+namespace {
+
+using testing::HasSubstr;
+
+// S is 4, and a delta is expected to age by one version until it is judged.
+class OpenDeltaTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kValues = 1024;
+
+  OpenDeltaTest() { delta_.Reset(layout_); }
+
+  SiteUpdate UpdateOf(const std::string& site, std::uint64_t base, double size = 1e-3) {
+    return {.site = site,
+            .sources = {{1, ++updates_}},
+            .layout = layout_,
+            .tokens = 100,
+            .steps = 2,
+            .base_version = base,
+            .squares = {.parameters = size * size * kValues}};
+  }
+
+  std::vector<UpdateOutcome> Round(const std::vector<SiteUpdate>& updates, std::uint64_t version) {
+    plain_.clear();
+    for (const auto& weight : delta_.Enter(updates, version, {})) {
+      plain_.push_back(weight && weight->plain);
+    }
+    return delta_.EndRound(version, 1, {}).outcomes;
+  }
+
+  std::shared_ptr<const Layout> layout_ =
+      std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {32, 32}}}));
+  OpenDelta delta_{{}, [](const std::string&) { return true; }};
+  std::uint64_t updates_ = 0;
+  std::vector<bool> plain_;
+};
+
+TEST_F(OpenDeltaTest, ADeltaIsAsOldAsItsOldestWork) {
+  const auto outcomes = Round({UpdateOf("new", 50), UpdateOf("older", 47)}, 50);
+  EXPECT_EQ(outcomes[1].share, 0.5F);
+  EXPECT_EQ(delta_.Close().base, 47);
+}
+
+TEST_F(OpenDeltaTest, OldWorkIsDiscountedOutsideTheWhiteningAndAgesNobodyElses) {
+  const auto outcomes = Round({UpdateOf("new", 50), UpdateOf("old", 42)}, 50);
+  EXPECT_EQ(outcomes[0].share, 0.5F);
+  EXPECT_EQ(outcomes[1].share, 0.25F);
+  EXPECT_EQ(outcomes[1].cutback.discount(), 0.5F);
+  EXPECT_EQ(plain_, (std::vector{false, true}));
+  EXPECT_EQ(delta_.Close().base, 50);
+}
+
+TEST_F(OpenDeltaTest, ADiscountOutlivesBothNormalizationsOfALoneSite) {
+  EXPECT_EQ(Round({UpdateOf("old", 42)}, 50)[0].share, 0.5F);
+  EXPECT_EQ(delta_.Close().steps, 2);
+}
+
+TEST_F(OpenDeltaTest, WorkAgesSoonerWhereDeltasAreJudgedLate) {
+  Round({UpdateOf("site", 50)}, 50);
+  delta_.Close();
+  delta_.Judged(53);
+  EXPECT_FLOAT_EQ(Round({UpdateOf("site", 50)}, 53)[0].cutback.discount(), 5.0F / 7);
+}
+
+TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
+  EXPECT_THAT(Round({UpdateOf("hung", 12)}, 88)[0].refusal, HasSubstr("stale"));
+  EXPECT_FALSE(delta_.base());
+  Round({UpdateOf("hung", 88)}, 88);
+  EXPECT_THAT(delta_.Close().tally.refused_tokens(), testing::ElementsAre(100));
+}
+
+TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
+  const auto outcomes = Round({UpdateOf("sound", 0), UpdateOf("bad", 0, 20e-3)}, 0);
+  EXPECT_EQ(outcomes[0].share, 0.5F);
+  EXPECT_FLOAT_EQ(outcomes[1].share, 0.025F);
+  EXPECT_FLOAT_EQ(outcomes[1].cutback.limit(), 0.05F);
+  EXPECT_EQ(plain_, (std::vector{false, true}));
+}
+
+TEST_F(OpenDeltaTest, AWhitenedRegionCountsAsOneLargerBatch) {
+  Round({UpdateOf("one", 0), UpdateOf("two", 0)}, 0);
+  EXPECT_NEAR(delta_.Close().stride.batch, 100, 1e-6);
+}
+
+}  // namespace
+}  // namespace headwater::regional

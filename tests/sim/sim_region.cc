@@ -1,0 +1,44 @@
+#include "sim/sim_region.h"
+
+#include "base/convert.h"
+
+namespace headwater::sim {
+
+SimRegion::SimRegion(Context context)
+    : context_(std::move(context)), shown_(checker().adopted(region())) {}
+
+void SimRegion::NoteGrant(std::uint64_t incarnation) {
+  World::Require(incarnation_ == 0 && incarnation > 0, "a process was granted twice");
+  incarnation_ = incarnation;
+}
+
+DeltaId SimRegion::NoteClosed(const ClosedDelta& work, std::span<const float> values) {
+  World::Require(incarnation_ != 0, "a delta was closed with no grant");
+  World::Require(work.sequence == ++closed_, "a region skipped a sequence");
+  const DeltaId id{region(), incarnation_, closed_};
+  checker().OnClosed(id, work, values);
+  return id;
+}
+
+void SimRegion::NoteJudged(const proto::Judgement& judgement) {
+  const DeltaId id{region(), incarnation_, ++judged_};
+  World::Require(FromProto(judgement.delta()) == id, "a region's verdicts came out of order");
+  // The checker learns of a manifest when the step that chose it ends.
+  world().AfterOn(host(), {}, [this, id, verdict = VerdictOf(judgement)](Process&) {
+    checker().OnJudged(id, verdict);
+  });
+}
+
+void SimRegion::NoteAdopted(const Version& version) {
+  World::Require(held(), "a region adopted a version in the middle of a round");
+  World::Require(version.number >= shown_, "a region was given an older version");
+  shown_ = version.number;
+  checker().OnAdopted(region(), version, context_.weights());
+}
+
+FirstWeights StripeOf(const FirstWeights& whole, StripeId stripe, std::uint32_t stripes) {
+  const auto part = whole.layout->StripeValues(stripe, stripes).Of(*whole.weights);
+  return {whole.layout, std::make_shared<const Floats>(part.begin(), part.end())};
+}
+
+}  // namespace headwater::sim

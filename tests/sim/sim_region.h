@@ -1,0 +1,54 @@
+// The regional tier of a simulated hub.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "region/regional_tier.h"
+#include "sim/model_checker.h"
+#include "sim/world.h"
+
+namespace headwater::sim {
+
+// It shows the model's checker each delta, verdict and version.
+class SimRegion : public RegionalTier {
+ public:
+  struct Context {
+    World& world;
+    ModelChecker& checker;
+    HostId host = 0;
+    std::function<Floats()> weights;  // The global weights of all stripes.
+  };
+  using Maker = std::function<std::unique_ptr<SimRegion>(Context)>;
+
+  explicit SimRegion(Context context);
+
+  // At each tick of the head.
+  virtual void Train() = 0;
+  virtual RegionalStripe& stripe(StripeId stripe) = 0;
+  [[nodiscard]] bool all_judged() const { return !OpenBase() && judged_ == closed_; }
+
+ protected:
+  void NoteGrant(std::uint64_t incarnation);
+  DeltaId NoteClosed(const ClosedDelta& work, std::span<const float> values);
+  void NoteJudged(const proto::Judgement& judgement);
+  void NoteAdopted(const Version& version);
+
+  [[nodiscard]] World& world() const { return context_.world; }
+  [[nodiscard]] ModelChecker& checker() const { return context_.checker; }
+  [[nodiscard]] HostId host() const { return context_.host; }
+  [[nodiscard]] RegionId region() const { return world().RegionOf(host()); }
+  [[nodiscard]] std::uint64_t closed() const { return closed_; }
+
+ private:
+  Context context_;
+  std::uint64_t shown_;  // No version that it adopts may be older.
+  std::uint64_t incarnation_ = 0;
+  std::uint64_t closed_ = 0;
+  std::uint64_t judged_ = 0;
+};
+
+// One stripe's part of `whole`.
+FirstWeights StripeOf(const FirstWeights& whole, StripeId stripe, std::uint32_t stripes);
+
+}  // namespace headwater::sim
