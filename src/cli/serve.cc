@@ -191,15 +191,7 @@ Status RunFormat(const MachineArguments& arguments) {
 
 namespace {
 
-Status RunServe(const MachineArguments& arguments) {
-  const Signals stop{SIGTERM, SIGINT};
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
-  // It asks a daemon to read its files again, which a hub does by itself.
-  std::signal(SIGHUP, SIG_IGN);
-  const BackgroundLog log;
-  std::set_terminate(OnUncaught);
-  AllowManyConnections();
+Status Serve(const MachineArguments& arguments, const Signals& stop) {
   auto options = OptionsFor(arguments);
   HW_TRY(options);
   spdlog::set_pattern(
@@ -237,6 +229,21 @@ Status RunServe(const MachineArguments& arguments) {
     ::alarm(0);
     farewell();
   }
+  return outcome;
+}
+
+Status RunServe(const MachineArguments& arguments) {
+  const Signals stop{SIGTERM, SIGINT};
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  // It asks a daemon to read its files again, which a hub does by itself.
+  std::signal(SIGHUP, SIG_IGN);
+  BackgroundLog::Start();
+  std::set_terminate(OnUncaught);
+  AllowManyConnections();
+  Status outcome = Serve(arguments, stop);
+  // An ordinary exit would wait for stderr too.
+  if (!BackgroundLog::Flush()) std::_Exit(outcome.ok() ? 0 : 1);
   return outcome;
 }
 

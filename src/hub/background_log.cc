@@ -27,7 +27,7 @@ const Pool& Writer() {
 
 }  // namespace
 
-BackgroundLog::BackgroundLog() {
+void BackgroundLog::Start() {
   spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
       "hub", std::make_shared<spdlog::sinks::stderr_color_sink_st>(), Writer(),
       spdlog::async_overflow_policy::overrun_oldest));

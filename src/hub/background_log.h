@@ -5,15 +5,11 @@
 
 namespace headwater {
 
-// While it lives, spdlog's default logger hands its lines to a thread that writes them to stderr.
-// If that thread falls far behind, the oldest are dropped. A process has at most one.
 class BackgroundLog {
  public:
-  BackgroundLog();
-  BackgroundLog(const BackgroundLog&) = delete;
-  BackgroundLog& operator=(const BackgroundLog&) = delete;
-  ~BackgroundLog() { Flush(); }
-
+  // From now on spdlog's default logger hands its lines to a thread that writes them to stderr. If
+  // that thread falls far behind, the oldest are dropped.
+  static void Start();
   // Waits a little for the lines so far to be written. Returns whether they were.
   static bool Flush();
   // A sentence for `status` once lines were dropped. Otherwise empty.
