@@ -190,6 +190,13 @@ asio::awaitable<void> HubConnection::KeepAlive() {
       *frame.mutable_heartbeat() = handler_.Heartbeat();
       Send(std::move(frame));
     }
+    // A firewall would forget a stripe's connection while the site pauses, as for an evaluation.
+    for (std::size_t part = 1; part < lanes_.size(); ++part) {
+      Lane& lane = lanes_[part];
+      if (!lane.frames.empty() || !lane.uploads.empty()) continue;
+      lane.frames.emplace_back().mutable_heartbeat();
+      WakeWriter(lane);
+    }
   }
 }
 

@@ -155,6 +155,7 @@ asio::awaitable<void> SiteConnection::ReadLoop(std::shared_ptr<SiteConnection> s
 Status SiteConnection::Take(const proto::FromSite& message, Bytes& body) {
   if (!data_only_) owner_.OnHeard(id_);
   if (message.has_chunk()) return TakeChunk(message.chunk(), body);
+  if (data_only_ && message.has_heartbeat() && body.empty()) return {};
   if (data_only_) return Error{ErrorCode::kInvalid, "a data connection carries only chunks"};
   if (!body.empty()) return Error{ErrorCode::kInvalid, "only a chunk may have a body"};
   owner_.OnMessage(id_, message);
