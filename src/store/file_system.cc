@@ -145,6 +145,27 @@ Status Commit(FileSystem& files, File& file, Status filled, const Path& draft, c
   return status;
 }
 
+constexpr std::string_view kDraftPrefix = ".headwater-";
+constexpr std::string_view kDraftSuffix = ".new";
+
+// A writer locks its draft as soon as it has made it, so an old one that is free has none any more.
+void RemoveOrphanedDrafts(const Path& folder) {
+  constexpr std::time_t kOldS = 60;
+  const auto names = FileSystem::Real().List(folder);
+  if (!names.ok()) return;
+  for (const std::string& name : *names) {
+    if (!name.starts_with(kDraftPrefix) || !name.ends_with(kDraftSuffix)) continue;
+    const int descriptor = OpenDescriptor(folder / name, O_WRONLY | O_NOFOLLOW | O_NONBLOCK);
+    if (descriptor < 0) continue;
+    const RealFile closer(descriptor, folder / name);
+    if (struct stat facts{}; ::fstat(descriptor, &facts) == 0 &&
+                             facts.st_mtime + kOldS < std::time(nullptr) &&
+                             ::flock(descriptor, LOCK_EX | LOCK_NB) == 0) {
+      ::unlink((folder / name).c_str());
+    }
+  }
+}
+
 }  // namespace
 
 FileSystem& FileSystem::Real() {
@@ -193,12 +214,25 @@ Status PublishFile(const Path& path, Readers readers, const std::function<Status
     return Error{ErrorCode::kInvalid,
                  fmt::format("{} is not a regular file; name one that is", path.string())};
   }
-  const Path draft = FolderOf(path) / fmt::format(".headwater-{:016x}.new", RandomNonce());
-  const int descriptor = OpenDescriptor(draft, O_WRONLY | O_CREAT | O_EXCL);
+  const Path folder = FolderOf(path);
+  RemoveOrphanedDrafts(folder);
+  const Path draft = folder / fmt::format("{}{:016x}{}", kDraftPrefix, RandomNonce(), kDraftSuffix);
+  // A draft without a name goes with its process, however that ends. NFS can't make one.
+  int descriptor = OpenDescriptor(folder, O_WRONLY | O_TMPFILE);
+  const bool nameless = descriptor >= 0;
+  if (!nameless) descriptor = OpenDescriptor(draft, O_WRONLY | O_CREAT | O_EXCL);
   if (descriptor < 0) return Failure("write", path);
   RealFile file(descriptor, path);
+  ::flock(descriptor, LOCK_EX | LOCK_NB);
   Status filled = fill(file);
   if (filled.ok()) filled = SetReaders(descriptor, path, readers);
+  // The slow sync comes first, so that it has a name only for a moment.
+  if (filled.ok() && nameless) filled = file.Sync();
+  if (filled.ok() && nameless) {
+    const std::string self = fmt::format("/proc/self/fd/{}", descriptor);
+    filled = Check(::linkat(AT_FDCWD, self.c_str(), AT_FDCWD, draft.c_str(), AT_SYMLINK_FOLLOW),
+                   "write", path);
+  }
   return Commit(FileSystem::Real(), file, filled, draft, path);
 }
 

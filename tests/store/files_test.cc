@@ -1,6 +1,8 @@
 // Files that users name, and the watch on a disk.
 #include <sys/stat.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "store/fixture.h"
@@ -32,6 +34,28 @@ TEST_F(PublishTest, TwoWritersAtOnceLeaveOneWholeFile) {
   EXPECT_TRUE(PublishFile(file_, Readers::kOwner, fill).ok());
   EXPECT_EQ(Read(file_), text_);
   EXPECT_EQ(FileSystem::Real().List(root_)->size(), 1);
+}
+
+TEST_F(PublishTest, AKilledWriterLeavesNothingAndAnOldDraftIsRemoved) {
+  const auto die = [&](File& file) {
+    std::ignore = file.Write(0, AsBytes(text_));
+    std::raise(SIGKILL);
+    return Status();
+  };
+  const pid_t writer = ::fork();
+  if (writer == 0) std::_Exit(PublishFile(file_, Readers::kOwner, die).ok() ? 0 : 1);
+  int end = 0;
+  ASSERT_EQ(::waitpid(writer, &end, 0), writer);
+  ASSERT_TRUE(WIFSIGNALED(end));
+  EXPECT_TRUE(FileSystem::Real().List(root_)->empty());
+
+  const Path old = root_ / ".headwater-1.new";
+  const Path recent = root_ / ".headwater-2.new";
+  for (const Path& draft : {old, recent}) std::ofstream(draft) << "half";
+  last_write_time(old, last_write_time(old) - std::chrono::hours(1));
+  ASSERT_TRUE(PublishFile(file_, Readers::kOwner, AsBytes(text_)).ok());
+  EXPECT_FALSE(exists(old));
+  EXPECT_TRUE(exists(recent));
 }
 
 TEST_F(PublishTest, ItTouchesNoOtherFileAndASecretStaysPrivate) {
