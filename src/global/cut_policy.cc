@@ -93,7 +93,7 @@ void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
   const bool can_spare = static_cast<std::size_t>(current_voters) > config_.replicas().size() / 2;
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
-    const bool far = hub.live && !hub.current && can_spare &&
+    const bool far = !(hub.live && hub.current) && can_spare &&
                      hub.applied_version + config_.max_staleness + 1 < run.next_version;
     HubRole& role = terms_.hubs[region].role = far ? HubRole::kFarBehind : HubRole::kTrailing;
     if (reliable[region] && hub.current && keeps_up_[region]) role = HubRole::kPrompt;

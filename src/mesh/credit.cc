@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "mesh/wan.h"
+
 namespace headwater {
 namespace {
 
@@ -21,20 +23,49 @@ constexpr Duration kMinRound = 10ms;
 constexpr Duration kSlack = 80ms;
 constexpr std::uint64_t kMaxWantedBytes = std::uint64_t{1} << 40;
 
-}  // namespace
+constexpr double kHeaderBytes = 52;
+constexpr Duration kUsualRoundTrip = 140ms;
 
-std::uint64_t ChunkBytes(double link_bytes_per_s) {
+// Large chunks save headers. But each peer holds credit for one and for the time until it could get
+// more, and what is held counts against the budget.
+double ShareWith(double segments, double link_bytes_per_s, std::size_t peers) {
+  const double body = segments * kSegmentBytes - kFramingBytes;
+  const double wire =
+      segments * kSegmentBytes + (segments + std::ceil(segments / 2)) * kHeaderBytes;
+  // A grant waits for half a round of chunks.
+  const double held_s = 1.5 * body * static_cast<double>(peers) / link_bytes_per_s +
+                        ToSeconds(kSlack + kUsualRoundTrip / 2);
+  return body / wire * (1 - held_s / ToSeconds(kBudgetSpan));
+}
+
+double ChunkSegments(double link_bytes_per_s, std::size_t peers) {
   const double cheap_bytes =
       std::min(kCheapSegments * kSegmentBytes, link_bytes_per_s * kLongestChunkS);
   const double bytes = std::max(link_bytes_per_s * kChunkS, cheap_bytes);
   // An even number of packets, since TCP acknowledges them in pairs.
-  const double segments = 2 * std::round(bytes / kSegmentBytes / 2);
-  return static_cast<std::uint64_t>(std::clamp(segments, 1.0, kMaxChunkSegments) * kSegmentBytes) -
+  double segments = std::clamp(2 * std::round(bytes / kSegmentBytes / 2), 1.0, kMaxChunkSegments);
+  const auto share = [&](double count) { return ShareWith(count, link_bytes_per_s, peers); };
+  while (segments > 1 && segments <= kCheapSegments && share(segments / 2) > share(segments)) {
+    segments /= 2;
+  }
+  return segments;
+}
+
+}  // namespace
+
+std::uint64_t ChunkBytes(double link_bytes_per_s, std::size_t peers) {
+  return static_cast<std::uint64_t>(ChunkSegments(link_bytes_per_s, peers) * kSegmentBytes) -
          kFramingBytes;
 }
 
+double PayloadShare(double link_bytes_per_s, std::size_t peers) {
+  constexpr double kLeast = 0.2;
+  const double share = ShareWith(ChunkSegments(link_bytes_per_s, peers), link_bytes_per_s, peers);
+  return std::clamp(share, kLeast, kPayloadShare);
+}
+
 Duration ChunkRound(double link_bytes_per_s, std::size_t peers) {
-  const auto bytes = static_cast<double>(ChunkBytes(link_bytes_per_s) * peers);
+  const auto bytes = static_cast<double>(ChunkBytes(link_bytes_per_s, peers) * peers);
   return std::max(kMinRound, FromSeconds(bytes / link_bytes_per_s));
 }
 
@@ -59,7 +90,7 @@ std::vector<std::uint64_t> CreditToAsk(std::span<const Demand> demands, double l
         std::min(path_bytes_per_s, demand.recent_bytes_per_s + spare_each) * loop_s;
     const double ask =
         std::max(standing, std::min(usable, standing + static_cast<double>(demand.backlog_bytes)));
-    asks.push_back(static_cast<std::uint64_t>(ask) + ChunkBytes(path_bytes_per_s));
+    asks.push_back(static_cast<std::uint64_t>(ask) + ChunkBytes(path_bytes_per_s, demands.size()));
   }
   return asks;
 }

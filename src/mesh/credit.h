@@ -12,7 +12,10 @@
 namespace headwater {
 
 // The body of a full chunk: a few milliseconds of the link, ending where a packet ends.
-std::uint64_t ChunkBytes(double link_bytes_per_s);
+std::uint64_t ChunkBytes(double link_bytes_per_s, std::size_t peers);
+
+// The share of a link that is left for parcels, after headers and the credit that peers hold.
+double PayloadShare(double link_bytes_per_s, std::size_t peers);
 
 // The time in which a busy link carries one chunk for each peer. A grant waits this long for a
 // chunk to ride on.

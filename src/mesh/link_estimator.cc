@@ -83,7 +83,7 @@ void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Dur
   way.route = std::clamp(delay, Duration{}, way.route);
   delay -= way.route;
   std::optional<LateRun>& run = way.late;
-  const double chunk_s = static_cast<double>(ChunkBytes(capacity_)) / capacity_;
+  const double chunk_s = static_cast<double>(ChunkBytes(capacity_, 1)) / capacity_;
   const Duration late = kLateDelay + FromSeconds(kLateChunks * chunk_s);
   // A lower capacity allows a longer delay, which says nothing of the queue.
   if (delay < kLateDelay) way.decline.reset();

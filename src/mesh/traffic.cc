@@ -105,7 +105,7 @@ void Traffic::NoteLag(Duration lag) { lag_ += (std::min(lag, kPaused) - lag_) / 
 
 void Traffic::Pump() {
   if (!handshakes_.waiting(now_)) {
-    granter_.Grant(ChunkBytes(estimator_.capacity_bytes_per_s()), ingress_);
+    granter_.Grant(ChunkBytes(estimator_.capacity_bytes_per_s(), peers_.size() - 1), ingress_);
   }
   UpdateAsks();
   SendChunks();
@@ -209,7 +209,8 @@ bool Traffic::waiting() const {
 }
 
 LinkState Traffic::link() const {
-  return {.bytes_per_s = kPayloadShare * estimator_.capacity_bytes_per_s(),
+  const double capacity = estimator_.capacity_bytes_per_s();
+  return {.bytes_per_s = PayloadShare(capacity, peers_.size() - 1) * capacity,
           .live_backlog_bytes = outbox_.live_backlog_bytes()};
 }
 
@@ -224,7 +225,8 @@ MeshReport Traffic::report() const {
 }
 
 std::uint64_t Traffic::chunk_bytes(RegionId peer) const {
-  return ChunkBytes(std::min(estimator_.capacity_bytes_per_s(), peers_[peer].ingress_bytes_per_s));
+  return ChunkBytes(std::min(estimator_.capacity_bytes_per_s(), peers_[peer].ingress_bytes_per_s),
+                    peers_.size() - 1);
 }
 
 std::size_t Traffic::bulk_connections(RegionId peer) const {

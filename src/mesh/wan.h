@@ -9,7 +9,7 @@
 
 namespace headwater {
 
-// What is left of the wire after headers, acknowledgements and the margin of the budget.
+// The most that is left of the wire after headers, acknowledgements and the margin of the budget.
 inline constexpr double kPayloadShare = 0.9;
 
 enum class Lane {

@@ -98,9 +98,16 @@ TEST(CreditToAskTest, ALoneSenderAsksForTheWholeLinkAndIdleOnesForAShare) {
 }
 
 TEST(ChunkBytesTest, FollowsTheRateWithinLimits) {
-  EXPECT_GT(ChunkBytes(100), 1000);
-  EXPECT_LT(ChunkBytes(1e6), ChunkBytes(1e7));
-  EXPECT_LT(ChunkBytes(1e12), 256 << 10);
+  EXPECT_GT(ChunkBytes(100, 7), 1000);
+  EXPECT_LT(ChunkBytes(1e6, 7), ChunkBytes(1e7, 7));
+  EXPECT_LT(ChunkBytes(1e12, 7), 256 << 10);
+}
+
+TEST(ChunkBytesTest, ManyPeersOnAThinLinkGetSmallerChunksAndLeaveLessPayload) {
+  EXPECT_EQ(ChunkBytes(1e6, 7), ChunkBytes(1e6, 1));
+  EXPECT_LT(ChunkBytes(2e5, 27), ChunkBytes(2e5, 1));
+  EXPECT_NEAR(PayloadShare(1e6, 7), 0.88, 0.02);
+  EXPECT_LT(PayloadShare(1e5, 27), 0.78);
 }
 
 }  // namespace
