@@ -19,6 +19,7 @@ from headwater_lab.runner import RunOptions, run_scenario
 from headwater_lab.scenario_file import load_scenario
 from headwater_lab.summary import passed, summary_of
 from headwater_lab.toml_text import toml_of
+from headwater_lab.uneven import make_uneven
 
 MOST_SEEDS = 100_000
 INTERRUPTED = 130
@@ -77,6 +78,11 @@ def _parser() -> argparse.ArgumentParser:
         choices=range(1, 9),
         metavar="K",
         help="1 to 8; 1 also means no spares",
+    )
+    chaos.add_argument(
+        "--uneven",
+        action="store_true",
+        help="up to 32 unequal regions, with crash loops, hung loops and changing routes",
     )
     _add_run_options(chaos, out="out/chaos")
     chaos.set_defaults(command=_chaos, progress_s=10)
@@ -156,11 +162,13 @@ def _chaos(arguments: argparse.Namespace) -> int:
         options += [f"--bin={arguments.bin}"] if arguments.bin else []
         options += [f"--stripes={arguments.stripes}"] if arguments.stripes else []
         options += ["--keep-disks"] * arguments.keep_disks + ["--loopback"] * arguments.loopback
+        options += ["--uneven"] * arguments.uneven
         return run_seeds(arguments.seed, arguments.jobs, arguments.out, options, _say)
     seed = arguments.seed[0]
     file = arguments.out / "scenario.toml"
     file.parent.mkdir(parents=True, exist_ok=True)
-    file.write_text(toml_of(draw_scenario(seed, arguments.stripes)))
+    source = draw_scenario(seed, arguments.stripes)
+    file.write_text(toml_of(make_uneven(source) if arguments.uneven else source))
     return _run_file(file, arguments.out, arguments)
 
 

@@ -62,7 +62,7 @@ def conditions_under(scenario: Scenario, faults: Iterable[Fault]) -> Conditions:
         elif event.do == "poison":
             out.poison |= dict.fromkeys(sites, event.value)
         elif event.do == "link":
-            given = {"mbit_s": event.mbit_s, "loss_percent": event.loss_percent}
+            given = {key: getattr(event, key) for key in vars(out.links[0])}
             changes = {key: value for key, value in given.items() if value is not None}
             for region in fault.regions:
                 out.links[region] = replace(out.links[region], **changes)

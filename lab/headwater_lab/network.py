@@ -66,11 +66,23 @@ class Emulator:
         self.places = _emulated_places(scenario, greeting["regions"])
         self._copier = threading.Thread(target=self._copy_counters, args=(folder,), daemon=True)
         self._copier.start()
-        for (a, b), ms in scenario.round_trips_ms().items():
+        self._round_trips_ms = scenario.round_trips_ms()
+        self._detours_ms = [0.0] * len(scenario.regions)
+        for (a, b), ms in self._round_trips_ms.items():
             self._order(rtt={"a": a, "b": b, "ms": ms})
 
     def set_link(self, region: int, link: Link) -> None:
-        self._order(link={"region": region, **vars(link)})
+        self._order(
+            link={"region": region, "mbit_s": link.mbit_s, "loss_percent": link.loss_percent}
+        )
+        if self._detours_ms[region] == link.detour_ms:
+            return
+        self._detours_ms[region] = link.detour_ms
+        for (a, b), ms in self._round_trips_ms.items():
+            if region in (a, b):
+                self._order(
+                    rtt={"a": a, "b": b, "ms": ms + self._detours_ms[a] + self._detours_ms[b]}
+                )
 
     def set_cuts(self, cuts: list[tuple[int, int]]) -> None:
         self._order(cuts=cuts)

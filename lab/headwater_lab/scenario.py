@@ -12,6 +12,7 @@ BLOCK_VALUES = 128  # The codec shares one scale among this many.
 class Link:
     mbit_s: float
     loss_percent: float
+    detour_ms: float = 0  # Added to the round trip to every other region.
 
 
 @dataclass(frozen=True)
@@ -98,6 +99,7 @@ class Event:
     one_way: bool = False
     mbit_s: float | None = None
     loss_percent: float | None = None
+    detour_ms: float | None = None
     factor: float = 1
     value: str = "nan"
 

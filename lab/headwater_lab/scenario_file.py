@@ -51,7 +51,7 @@ EVENT_KEYS = {
     "old_disk": ("age_s",),
     "partition": ("one_way",),
     "cut": ("one_way",),
-    "link": ("mbit_s", "loss_percent"),
+    "link": ("mbit_s", "loss_percent", "detour_ms"),
     "slow": ("factor",),
     "poison": ("value",),
 }
@@ -246,8 +246,8 @@ def _event(table: Table, regions: Sequence[Region], sites: Sequence[Site], model
     for key in EVENT_OPTIONS:
         if key in table and key not in EVENT_KEYS[do]:
             table.refuse(key, f'it does not go with do = "{do}"; remove it')
-    if do == "link" and "mbit_s" not in table and "loss_percent" not in table:
-        table.refuse("mbit_s", "give the link's new mbit_s, loss_percent or both")
+    if do == "link" and not any(key in table for key in EVENT_KEYS[do]):
+        table.refuse("mbit_s", "give the link's new mbit_s, loss_percent or detour_ms")
     if do in SITE_EVENTS and model.kind == "script":
         table.refuse("do", 'a script does not obey that; use kind = "lm" or "synthetic"')
     written = table.texts("target", '["site:oslo/3"]')
@@ -267,6 +267,7 @@ def _event(table: Table, regions: Sequence[Region], sites: Sequence[Site], model
         one_way=table.flag("one_way", False),
         mbit_s=table.optional_number("mbit_s", 0.001, 1e6),
         loss_percent=table.optional_number("loss_percent", 0, 100),
+        detour_ms=table.optional_number("detour_ms", 0, 2000),
         factor=table.number("factor", 0.01, 1000, None if do == "slow" else 1),
         value=table.choice("value", ("nan", "huge"), "nan"),
     )

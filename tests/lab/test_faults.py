@@ -8,6 +8,7 @@ from headwater_lab.history import Phase
 from headwater_lab.hub_states import hub_lines
 from headwater_lab.scenario import Event, Link
 from headwater_lab.scenario_file import load_scenario, parse_scenario
+from headwater_lab.uneven import make_uneven
 from lab_testing import SMOKE
 
 SCENARIO = load_scenario(SMOKE)
@@ -100,3 +101,19 @@ def test_the_loss_curve_is_interpolated():
     assert time_to(curve, 0.5) is None
     assert loss_at(curve, 35) == pytest.approx(1.8)
     assert loss_at(curve, 41) is None
+
+
+def test_uneven_chaos_reaches_its_extremes():
+    scenarios = [parse_scenario(make_uneven(draw_scenario(seed))) for seed in range(60)]
+
+    def widest(measure):
+        return max(max(measure(s)) / min(measure(s)) for s in scenarios)
+
+    assert max(len(s.regions) for s in scenarios) == 32
+    assert widest(lambda s: [region.budget_mbit_s for region in s.regions]) >= 10
+    assert widest(lambda s: [site.step_ms for site in s.sites]) >= 25
+    events = [event for s in scenarios for event in s.events]
+    assert any(event.detour_ms for event in events)
+    assert any(event.do == "slow" and event.factor > 50 for event in events)
+    kills = [[e.targets for e in s.events if e.do == "kill"] for s in scenarios]
+    assert max(targets.count(target) for targets in kills for target in targets) > 15
