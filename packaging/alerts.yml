@@ -48,6 +48,22 @@ groups:
           summary: "The disk of machine {{ $labels.machine }} in {{ $labels.region }} is full, fails or hangs"
           action: "Its /healthz has the cause. It goes on by itself once the disk takes writes."
 
+      # A start finds damage before the first scrape, so the count itself is watched, not its rate.
+      - alert: HeadwaterDiskRots
+        expr: headwater_disk_damage_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The hub of {{ $labels.region }} has found damage on its disk"
+          action: "It repairs that from the others. `headwater status` names it. Check the disk; a restart clears this."
+
+      - alert: HeadwaterDamageUnrepaired
+        expr: headwater_disk_damaged == 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The hub of {{ $labels.region }} finds no good copy of a damaged record"
+          action: "Start the other hubs, and delete no data folder. `headwater status` names the record."
+
       - alert: HeadwaterNotReady
         expr: headwater_ready == 0
         for: 15m
@@ -94,6 +110,13 @@ groups:
         annotations:
           summary: "{{ $labels.region }} keeps refusing updates"
           action: "A site may have diverged. `headwater status` names it."
+
+      - alert: HeadwaterDiverged
+        expr: increase(headwater_diverged_deltas_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Training in {{ $labels.region }} has diverged, and its deltas are refused"
+          action: "Lower the sites' learning rate, and check the model."
 
       - alert: HeadwaterPeerRefused
         expr: rate(headwater_peer_refusals_total[5m]) > 0

@@ -114,6 +114,18 @@ Path ClusterFolder::format_mark(RegionId region, MachineId machine) const {
   return dir / "formatted" / MachineName(region, machine);
 }
 
+std::uint64_t ClusterFolder::Formats(RegionId region, MachineId machine) const {
+  const Result<Bytes> lines = ReadFile(FileSystem::Real(), format_mark(region, machine));
+  return lines.ok() ? std::ranges::count(*lines, std::byte{'\n'}) : 0;
+}
+
+Status ClusterFolder::NoteFormat(RegionId region, MachineId machine, const Path& data) const {
+  const Path mark = format_mark(region, machine);
+  const Result<Bytes> lines = ReadFile(FileSystem::Real(), mark);
+  return PublishFile(mark, Readers::kAnyone,
+                     AsBytes((lines.ok() ? TextOf(*lines) : "") + data.string() + "\n"));
+}
+
 bool ClusterFolder::AnyFormatted() const {
   for (RegionId region = 0; region < config.regions.size(); ++region) {
     for (MachineId machine = 0; machine < config.stripes; ++machine) {

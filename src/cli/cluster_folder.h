@@ -37,6 +37,9 @@ struct ClusterFolder {
   [[nodiscard]] Path data(RegionId region, MachineId machine, const std::string& chosen = "") const;
   // Lies outside the data folder, so that losing that disk doesn't make formatting look safe.
   [[nodiscard]] Path format_mark(RegionId region, MachineId machine) const;
+  // How often `format` has run for that machine. Its mark has a line for each time.
+  [[nodiscard]] std::uint64_t Formats(RegionId region, MachineId machine) const;
+  Status NoteFormat(RegionId region, MachineId machine, const Path& data) const;
   [[nodiscard]] bool AnyFormatted() const;
 
   // The region's name, and for any machine but its first, that machine's number.

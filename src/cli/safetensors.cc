@@ -6,6 +6,7 @@
 
 #include "base/digest.h"
 #include "base/dtypes.h"
+#include "base/limits.h"
 #include "base/try.h"
 #include "cli/output.h"
 #include "numeric/buffer_values.h"
@@ -23,6 +24,8 @@ constexpr std::uint64_t kMaxHeaderBytes = 100'000'000;  // The format's own limi
 constexpr std::size_t kPieceValues = std::size_t{6} << 18;  // Whole values of any type.
 constexpr const char* kMetadata = "__metadata__";
 constexpr const char* kTensorList = "headwater.tensors";
+constexpr const char* kVersionDigest = "headwater.digest";
+constexpr const char* kChecksum = "headwater.checksum";
 
 const TypeFacts& TypeOf(const TensorSpec& tensor) { return FactsOf(tensor.dtype); }
 
@@ -43,7 +46,8 @@ Header MetadataOf(const Model& model, const std::string& run) {
   return {{"format", "pt"},
           {"headwater.run", run},
           {"headwater.version", std::to_string(model.version.number)},
-          {"headwater.digest", model.version.digest.Hex()},
+          {kVersionDigest, model.version.digest.Hex()},
+          {kChecksum, Digest().Hex()},
           {kTensorList, tensors.dump()}};
 }
 
@@ -76,7 +80,7 @@ std::vector<Slot> SlotsOf(const Model& model) {
 Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
 Status WriteValues(const TensorSpec& tensor, std::span<const float> values, File& file,
-                   std::uint64_t offset) {
+                   std::uint64_t offset, Digester& checksum) {
   for (Bytes stored; !values.empty(); offset += stored.size()) {
     const std::span<const float> piece = values.first(std::min(values.size(), kPieceValues));
     stored.resize(BytesOf(tensor, piece.size()));
@@ -88,6 +92,7 @@ Status WriteValues(const TensorSpec& tensor, std::span<const float> values, File
       Narrow(piece, tensor.dtype, stored.data());
     }
     HW_TRY(file.Write(offset, stored));
+    checksum.Add(stored);
     values = values.subspan(piece.size());
   }
   return {};
@@ -201,8 +206,73 @@ Result<FirstWeights> ReadStripe(const OpenedFile& opened, StripeId stripe, std::
   return FirstWeights{layout, weights};
 }
 
+Result<Digest> DigestOfRange(File& file, Range range) {
+  constexpr std::uint64_t kPieceBytes = std::uint64_t{4} << 20U;
+  Digester digester;
+  Bytes piece;
+  for (std::uint64_t offset = range.first; offset < range.end(); offset += piece.size()) {
+    piece.resize(std::min(kPieceBytes, range.end() - offset));
+    HW_TRY(file.Read(offset, piece));
+    digester.Add(piece);
+  }
+  return digester.Finish();
+}
+
+// Exports of the first releases have no checksum. Those in fp32 hold the version's very values.
+Status CheckWhole(const OpenedFile& opened, std::uint32_t stripes) {
+  std::vector<Digest> shards;
+  bool exact = true;
+  double squares = 0;
+  std::uint64_t parameters = 0;
+  for (StripeId stripe = 0; stripe < stripes; ++stripe) {
+    const Result<FirstWeights> part = ReadStripe(opened, stripe, stripes);
+    HW_TRY(part);
+    exact = std::ranges::all_of(part->layout->tensors(), [](const TensorSpec& tensor) {
+      return tensor.dtype == DType::kFloat32;
+    });
+    parameters = part->layout->parameter_values();
+    const Layout layout = part->layout->Stripe(stripe, stripes);
+    for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+      const auto values = layout.shard(shard).Of(*part->weights);
+      shards.push_back(DigestOf(std::as_bytes(values)));
+      if (layout.holds_buffers(shard)) continue;
+      for (const double value : values) squares += value * value;
+    }
+  }
+  const Header metadata = Header::parse(opened.header).at(kMetadata);
+  const bool has_checksum = metadata.contains(kChecksum);
+  const Result<Digest> found =
+      has_checksum ? DigestOfRange(*opened.file, opened.data) : DigestOfParts(shards);
+  HW_TRY(found);
+  const char* key = has_checksum ? kChecksum : kVersionDigest;
+  if ((has_checksum || exact) && metadata.value(key, found->Hex()) != found->Hex()) {
+    return Invalid(fmt::format(
+        "its values don't match its {}, so it was damaged or edited after the export. Export or "
+        "copy it again. If you changed it on purpose, delete {} and {} from its metadata",
+        key, kChecksum, kVersionDigest));
+  }
+  if (squares <= kLargestWeight * kLargestWeight * static_cast<double>(parameters)) return {};
+  return Invalid(
+      fmt::format("its weights are huge: their root mean square is over {:g}", kLargestWeight));
+}
+
 Error CannotStart(const Path& path, const Error& cause) {
   return {cause.code, fmt::format("can't start a run from {}: {}", path.string(), cause.message)};
+}
+
+// Gives `read` the opened file, and puts the file's name into any error.
+template <typename Read>
+std::invoke_result_t<Read, const OpenedFile&> WithFile(const Path& path, const Read& read) {
+  const auto opened = OpenFile(path);
+  if (!opened.ok()) return CannotStart(path, opened.error());
+  try {
+    auto result = read(*opened);
+    if (result.ok()) return result;
+    return CannotStart(path, result.error());
+  } catch (const Header::exception& error) {
+    return CannotStart(
+        path, Invalid(fmt::format("its header is malformed: {}", Printable(error.what()))));
+  }
 }
 
 }  // namespace
@@ -230,25 +300,31 @@ Status WriteSafetensors(const Model& model, const std::string& run, const Path& 
   return PublishFile(path, Readers::kAsBefore, [&](File& file) -> Status {
     const std::uint64_t header_bytes = text.size();
     HW_TRY(file.Write(0, ViewOf(header_bytes)));
-    HW_TRY(file.Write(sizeof(header_bytes), AsBytes(text)));
+    Digester checksum;
     for (const Slot& slot : slots) {
       HW_TRY(WriteValues(model.tensors[slot.tensor], model.values[slot.tensor], file,
-                         sizeof(header_bytes) + header_bytes + slot.offset));
+                         sizeof(header_bytes) + header_bytes + slot.offset, checksum));
     }
-    return {};
+    header[kMetadata][kChecksum] = checksum.Finish().Hex();
+    text = header.dump();
+    text.resize(header_bytes, ' ');
+    return file.Write(sizeof(header_bytes), AsBytes(text));
   });
 }
 
 Result<FirstWeights> ReadSafetensors(const Path& path, StripeId stripe, std::uint32_t stripes) {
-  const auto opened = OpenFile(path);
-  if (!opened.ok()) return CannotStart(path, opened.error());
-  try {
-    auto weights = ReadStripe(*opened, stripe, stripes);
-    return weights.ok() ? weights : CannotStart(path, weights.error());
-  } catch (const Header::exception& error) {
-    return CannotStart(
-        path, Invalid(fmt::format("its header is malformed: {}", Printable(error.what()))));
-  }
+  return WithFile(path,
+                  [&](const OpenedFile& opened) { return ReadStripe(opened, stripe, stripes); });
+}
+
+Status CheckSafetensors(const Path& path, std::uint32_t stripes) {
+  return WithFile(path, [&](const OpenedFile& opened) { return CheckWhole(opened, stripes); });
+}
+
+Result<Digest> DigestOfSafetensors(const Path& path) {
+  return WithFile(path, [](const OpenedFile& opened) {
+    return DigestOfRange(*opened.file, {0, opened.data.end()});
+  });
 }
 
 Result<std::string> NameOfSafetensors(const Path& path) {

@@ -18,6 +18,10 @@ Status WriteSafetensors(const Model& model, const std::string& run, const Path& 
 // It reads only the values of that stripe.
 Result<FirstWeights> ReadSafetensors(const Path& path, StripeId stripe = 0,
                                      std::uint32_t stripes = 1);
+// Whether a run of that many stripes can start from it, and it is as it was exported.
+Status CheckSafetensors(const Path& path, std::uint32_t stripes);
+// Of all the file's bytes.
+Result<Digest> DigestOfSafetensors(const Path& path);
 // A digest of the file's header, which has the digest of an exported version.
 Result<std::string> NameOfSafetensors(const Path& path);
 

@@ -141,6 +141,7 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .tls = *tls,
       .data_dir = data,
       .runtime_dir = *runtime,
+      .restarts = std::max<std::uint64_t>(cluster->Formats(*self, *machine), 1) - 1,
       .first_weights = *first_weights,
       .fits = std::bind_front(FitsInMemory, cluster->config)};
 }
@@ -183,8 +184,9 @@ Status RunFormat(const MachineArguments& arguments) {
   }
   const Path data = cluster->data(*self, *machine, arguments.data);
   HW_TRY(MakeFolders(FileSystem::Real(), mark.parent_path()));
-  HW_TRY(Store::Format(data, DiskOwner::Of(cluster->config, *self, *machine)));
-  HW_TRY(PublishFile(mark, Readers::kOwner, AsBytes(data.string() + "\n")));
+  const DiskOrigin origin{.restarts = cluster->Formats(*self, *machine)};
+  HW_TRY(Store::Format(data, DiskOwner::Of(cluster->config, *self, *machine, origin)));
+  HW_TRY(cluster->NoteFormat(*self, *machine, data));
   fmt::print("formatted {}\n", data.string());
   return {};
 }

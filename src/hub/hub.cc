@@ -326,8 +326,9 @@ class Machine final : public Hub {
 
 Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
   auto files = std::make_unique<WatchedFiles>(FileSystem::Real());
-  auto disk = MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
-                                options.runtime_dir, *files);
+  auto disk =
+      MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
+                        options.runtime_dir, *files, {options.tls.authority(), options.restarts});
   HW_TRY(disk);
   std::error_code ignored;
   const bool gave_up = std::filesystem::remove(options.runtime_dir / kGaveUpFile, ignored);

@@ -28,6 +28,7 @@ struct HubOptions {
   TlsContext tls;
   std::filesystem::path data_dir;
   std::filesystem::path runtime_dir;  // In memory, so that a reboot empties it.
+  std::uint64_t restarts = 0;         // As in DiskOrigin.
   GivenWeights first_weights;
   // Fails if this machine is too small to begin a run with a model of so many values.
   std::function<Status(std::uint64_t values)> fits;

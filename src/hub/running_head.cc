@@ -60,6 +60,10 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
       station_.peers.Supersede(station_.tenure);
       return "another process has taken over this region";
     }
+    if (const std::string cause = WhyOutcast(); !cause.empty()) {
+      station_.options.on_fatal({ErrorCode::kRefused, cause});
+      return cause;
+    }
     if (left_) return left_cleanly_ ? "it was asked to" : "it was asked to, and no leader answers";
     if (leaving_ && host_.Stall()) return "it was asked to, and its disk holds it up";
     if (const std::uint64_t term = term_; std::exchange(told_term_, term) != term) {
@@ -108,6 +112,16 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
   }
 
  private:
+  // Why the other hubs will never work with this process. Empty if they may.
+  std::string WhyOutcast() {
+    const std::scoped_lock lock(status_mutex_);
+    if (estrangement_.empty()) return "";
+    return fmt::format(
+        "this hub can't go on, as {}. They are a majority. Move {} away and serve again, and it "
+        "will recover from them",
+        estrangement_, station_.options.data_dir.string());
+  }
+
   Status OpenSites() {
     const HubOptions& options = station_.options;
     SiteService::Options sites{
@@ -163,6 +177,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     HubStatus status = ControlStatus();
     const std::scoped_lock lock(status_mutex_);
     status_ = std::move(status);
+    if (head_->agreement().outvoted()) estrangement_ = head_->Estrangement();
   }
 
   void Settle() override { head_->Settle(); }
@@ -176,6 +191,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     const Agreement& agreement = head_->agreement();
     const std::optional<std::uint64_t> newest = agreement.ledger().version();
     const std::optional<Version>& applied = head_->applied();
+    const proto::Damage damage = head_->damage();
     return {.self = station_.options.self,
             .recovered = whole(),
             .voting = agreement.voting(),
@@ -191,7 +207,8 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
             .stopping = head_->intake() == Intake::kNone,
             .rebuilt_version = applied ? std::optional(applied->number) : std::nullopt,
             .fetched_share = head_->stripe().fetcher().share_done(),
-            .progress = newest ? agreement.ledger().ProgressAt(*newest) : Progress()};
+            .progress = newest ? agreement.ledger().ProgressAt(*newest) : Progress(),
+            .damage = {damage.found(), damage.newest(), damage.unrepaired()}};
   }
 
   proto::Picture Look(const proto::Look& look) override { return station_.monitor.Look(look); }
@@ -275,6 +292,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
   const std::unique_ptr<WorkerLinks> links_;
   std::mutex status_mutex_;
   HubStatus status_ = MachineStatusOf(station_.options, station_.peers);  // As of the last tick.
+  std::string estrangement_;
   std::atomic<bool> superseded_ = false;
   std::atomic<bool> leaving_ = false;
   std::atomic<bool> left_ = false;

@@ -19,6 +19,19 @@ struct MachineStatus {
   bool cut_off = false;                 // Its stripe has no link to any other region.
 };
 
+// On all of a hub's disks, since its head started.
+struct DiskDamage {
+  std::uint64_t found = 0;
+  std::string newest;
+  std::string unrepaired;  // Empty if nothing waits for a good copy.
+};
+
+// The region's deltas that were refused because they could have taken a weight past the limit.
+struct Divergence {
+  std::uint64_t deltas = 0;
+  std::uint64_t last_base = 0;
+};
+
 struct HubStatus {
   RegionId self = 0;
   bool recovered = false;
@@ -48,6 +61,8 @@ struct HubStatus {
   MeshReport mesh;             // Of this process's stripe.
   std::string refused_change;  // What its cluster file has that is not in force, and why.
   std::vector<std::string> host_troubles;  // What its machine denies this process.
+  DiskDamage damage;
+  Divergence divergence;
 
   [[nodiscard]] bool head() const { return machines.at(machine).stripe == 0; }
 };

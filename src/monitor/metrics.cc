@@ -51,6 +51,10 @@ void AddAgreement(const HubStatus& status, const ClusterConfig& config, Families
   out.Add("has_leader", "Whether the hub has heard a leader lately.", status.leader.has_value());
   out.Add("is_leader", "Whether the hub leads.", status.leader == status.self);
   out.Add("ledger_entries", "Entries in the hub's ledger.", status.ledger_size);
+  out.Add("disk_damage_total", "Times that the hub found damage on its disks.",
+          status.damage.found);
+  out.Add("disk_damaged", "Whether a damaged record waits for a good copy.",
+          !status.damage.unrepaired.empty());
 }
 
 void AddVersions(const HubStatus& status, const Rates& rates, Families& out) {
@@ -77,6 +81,8 @@ void AddRegion(const HubStatus& status, Families& out) {
           status.region.tokens);
   out.Add("refused_updates_total", "Updates that the region refused.",
           status.region.refused_updates);
+  out.Add("diverged_deltas_total", "The region's deltas that were refused as too large.",
+          status.divergence.deltas);
 }
 
 void AddMachines(const HubStatus& status, const ClusterConfig& config, Families& out) {

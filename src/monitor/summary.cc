@@ -75,6 +75,27 @@ void AddWarnings(const CredentialHealth& health, proto::HubSummary& hub) {
   }
 }
 
+void AddWarnings(const DiskDamage& damage, proto::HubSummary& hub) {
+  if (!damage.unrepaired.empty()) {
+    hub.add_warnings(
+        fmt::format("{} is damaged on its disk, and waits for a good copy from another hub; keep "
+                    "the others running",
+                    damage.unrepaired));
+  } else if (damage.found > 0) {
+    hub.add_warnings(
+        fmt::format("it has repaired damage on its disk ({} in all; the last: {}); check that disk",
+                    damage.found, damage.newest));
+  }
+}
+
+void AddWarnings(const Divergence& divergence, proto::HubSummary& hub) {
+  if (divergence.deltas == 0) return;
+  hub.add_warnings(fmt::format(
+      "its training diverged: {} of its deltas were refused as too large, the last at version {}; "
+      "lower the sites' learning rate",
+      divergence.deltas, divergence.last_base));
+}
+
 void AddSites(const RegionStatus& region, proto::HubSummary& hub) {
   hub.set_round(region.round);
   for (const std::uint32_t count : CountSites(region)) hub.add_site_counts(count);
@@ -116,6 +137,8 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   AddMachines(status, config.regions.at(status.self).machines, hub);
   if (status.credentials) AddWarnings(*status.credentials, hub);
   for (const std::string& trouble : status.host_troubles) hub.add_warnings(trouble);
+  AddWarnings(status.damage, hub);
+  AddWarnings(status.divergence, hub);
   AddVersions(status, hub);
   AddLink(status, rates, config, hub);
   AddSites(status.region, hub);

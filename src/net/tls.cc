@@ -13,6 +13,8 @@
 #include <mutex>
 #include <set>
 
+#include "base/check.h"
+#include "base/digest.h"
 #include "base/try.h"
 #include "net/openssl.h"
 #include "net/revocations.h"
@@ -276,6 +278,16 @@ const std::filesystem::path& TlsContext::file() const { return state_->file; }
 Identity TlsContext::identity() const {
   const std::scoped_lock lock(state_->mutex);
   return state_->credential.identity;
+}
+
+Digest TlsContext::authority() const {
+  const std::scoped_lock lock(state_->mutex);
+  unsigned char* encoded = nullptr;
+  const int size = i2d_PUBKEY(state_->credential.authority.get(), &encoded);
+  HW_CHECK(size > 0);
+  const Digest digest = DigestOf(std::as_bytes(std::span(encoded, static_cast<std::size_t>(size))));
+  OPENSSL_free(encoded);
+  return digest;
 }
 
 CredentialHealth TlsContext::health() const {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "headwater/result.h"
+#include "headwater/types.h"
 #include "net/authority.h"
 #include "net/identity.h"
 
@@ -60,6 +61,8 @@ class TlsContext {
   // Empty if the credential came as text.
   [[nodiscard]] const std::filesystem::path& file() const;
   [[nodiscard]] Identity identity() const;
+  // Of the authority's public key, which stays the same for a whole run.
+  [[nodiscard]] Digest authority() const;
   [[nodiscard]] CredentialHealth health() const;
   [[nodiscard]] std::shared_ptr<ssl_ctx_st> native() const;
 

@@ -102,3 +102,20 @@ tests:
         eval_time: 13m
         exp_samples:
           - {labels: '{alertname="HeadwaterAllDown"}', value: 1}
+
+  - name: damage warns at once and pages if it lasts, and divergence pages
+    interval: 1m
+    input_series:
+      - {series: 'headwater_disk_damage_total{region="bad"}', values: 2x20}
+      - {series: 'headwater_disk_damaged{region="bad"}', values: 1x20}
+      - {series: 'headwater_diverged_deltas_total{region="bad"}', values: 0x10 1x9}
+      - {series: 'headwater_disk_damage_total{region="good"}', values: 0x20}
+      - {series: 'headwater_disk_damaged{region="good"}', values: 1 0x19}
+      - {series: 'headwater_diverged_deltas_total{region="good"}', values: 3x20}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="HeadwaterDiskRots",region="bad"}', value: 1}
+          - {labels: '{alertname="HeadwaterDamageUnrepaired",region="bad"}', value: 1}
+          - {labels: '{alertname="HeadwaterDiverged",region="bad"}', value: 1}
