@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "numeric/kernels.h"
-#include "numeric/panel_rule.h"
 #include "numeric/samples.h"
 
 namespace headwater {
@@ -22,7 +21,7 @@ void WhitenPanel(benchmark::State& state) {
   x.Reshape(rows, columns);
   while (state.KeepRunning()) {
     std::ranges::copy(sample, x.values().begin());
-    Whiten(x, PanelRule().iterations, precision);
+    Whiten(x, precision);
   }
   using benchmark::Counter;
   state.counters["a_value"] = Counter(static_cast<double>(sample.size()),

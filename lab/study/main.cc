@@ -31,7 +31,6 @@ void DeclareRule(CLI::App& app, RuleSettings& rule) {
   app.add_option("--plain", rule.panel.plain, "How much of the mean update stays as it is");
   app.add_option("--white", rule.panel.white, "The size of its whitened form");
   app.add_option("--agreed", rule.panel.agreed, "Less this many times the size of the mean");
-  app.add_option("--iterations", rule.panel.iterations)->check(CLI::Range(1, 8));
   app.add_option("--panel-rows", rule.panel_rows)->check(CLI::Range(2, 65'536));
 }
 

@@ -139,7 +139,7 @@ void MakeStepKernel(const PanelRule& rule, const Panel& panel, In weights, float
   }
   const RowSums mean_sizes = SquaresOfRows(x);
   Scale(static_cast<float>(1 / std::sqrt(squares)), x.values());
-  Whiten(x, rule.iterations);
+  Whiten(x);
 
   const RowSums white_sizes = SquaresOfRows(x);
   std::vector<float> factors(panel.rows);

@@ -14,7 +14,6 @@ struct PanelRule {
   float plain = 0.3F;    // How much of the mean update stays as it is.
   float white = 1.45F;   // The size of its whitened form, in units of one site's update,
   float agreed = 0.65F;  // less this many times the size of the mean.
-  int iterations = 4;
 };
 
 // The sums over a round's updates d, each with its weight w, for the values of one panel.

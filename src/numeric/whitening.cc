@@ -1,5 +1,7 @@
 #include "numeric/whitening.h"
 
+#include <array>
+#include <cmath>
 #include <utility>
 
 #include "numeric/kernels.h"
@@ -7,46 +9,59 @@
 namespace headwater {
 namespace {
 
-// A Newton-Schulz iteration takes a singular value s to s (a + b s^2 + c s^4). These are the Muon
-// optimizer's coefficients: weak values grow fast, and strong ones stay between 0.7 and 1.2.
-constexpr float kLinear = 3.4445F;
-constexpr float kCubic = -4.775F;
-constexpr float kQuintic = 2.0315F;
+// A Newton-Schulz iteration takes a singular value s to s (linear + cubic s^2 + quintic s^4).
+struct Iteration {
+  float linear;
+  float cubic;
+  float quintic;
+};
+
+// Each is the polynomial that stays closest to one on the range that the one before it leaves.
+// Together they take all values from 0.01 to 1 to within 0.28 of one.
+constexpr std::array<Iteration, 3> kIterations{
+    {{8.0551F, -23.2774F, 17.0226F}, {3.6242F, -2.6867F, 0.5243F}, {2.6612F, -1.9611F, 0.4441F}}};
 
 // Every iteration multiplies x by a polynomial in its Gram matrix. So all of them can be done on
-// that small matrix, and x is read only twice. They need fp32: rounding errors grow twelvefold in
-// each.
-void WhitenWide(Strips& x, int iterations, Precision precision) {
+// that small matrix, and x is read only twice. They need fp32, since each amplifies rounding
+// errors.
+void WhitenWide(Strips& x, Precision precision) {
   thread_local Strips gram;
   thread_local Strips factor;
   thread_local Strips total;
   thread_local Strips spare;
   Gram(x, precision, gram);
-  for (int iteration = 0; iteration < iterations; ++iteration) {
-    SymmetricProduct(gram, gram, factor);
-    Scale(kQuintic, factor.values());
-    AddScaled(gram.values(), kCubic, factor.values());
-    for (std::size_t row = 0; row < factor.rows(); ++row) *factor.at(row, row) += kLinear;
-    if (iteration + 1 < iterations) {
+  SymmetricProduct(gram, gram, factor);
+  // A close bound on the largest squared singular value saves an iteration.
+  const auto top = static_cast<float>(std::pow(SumOfSquares(factor.values()), 0.25));
+  Scale(1 / top, gram.values());
+  Scale(1 / (top * top), factor.values());
+  for (const Iteration& iteration : kIterations) {
+    const bool first = &iteration == &kIterations.front();
+    if (!first) SymmetricProduct(gram, gram, factor);
+    Scale(iteration.quintic, factor.values());
+    AddScaled(gram.values(), iteration.cubic, factor.values());
+    for (std::size_t row = 0; row < factor.rows(); ++row) *factor.at(row, row) += iteration.linear;
+    if (&iteration != &kIterations.back()) {
       SymmetricProduct(factor, gram, spare);
       SymmetricProduct(spare, factor, gram);
     }
-    if (iteration > 0) SymmetricProduct(factor, total, spare);
-    std::swap(total, iteration > 0 ? spare : factor);
+    if (!first) SymmetricProduct(factor, total, spare);
+    std::swap(total, first ? factor : spare);
   }
+  Scale(1 / std::sqrt(top), total.values());
   MultiplyInPlace(total, precision, x);
 }
 
 }  // namespace
 
-void Whiten(Strips& x, int iterations, Precision precision) {
+void Whiten(Strips& x, Precision precision) {
   if (x.rows() <= x.columns()) {
-    WhitenWide(x, iterations, precision);
+    WhitenWide(x, precision);
     return;
   }
   thread_local Strips transposed;
   Transpose(x, transposed);
-  WhitenWide(transposed, iterations, precision);
+  WhitenWide(transposed, precision);
   Transpose(transposed, x);
 }
 

@@ -5,8 +5,9 @@
 
 namespace headwater {
 
-// Moves each singular value of `x` toward one, and keeps its singular vectors. Rows and columns of
-// zeros stay zero. The sum of its squares must be about one.
-void Whiten(Strips& x, int iterations, Precision precision = FastestPrecision());
+// Takes each singular value of `x` that is over a hundredth of the largest to about one, and keeps
+// its singular vectors. Rows and columns of zeros stay zero. The sum of its squares must be about
+// one.
+void Whiten(Strips& x, Precision precision = FastestPrecision());
 
 }  // namespace headwater

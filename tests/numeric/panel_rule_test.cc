@@ -23,16 +23,6 @@ Matrix Lopsided(int rows, int columns) {
   return Noise(rows, 3, 1) * Noise(3, columns, 2) + Noise(rows, columns, 3);
 }
 
-// The same iterations on the matrix itself, in double precision.
-Matrix SlowlyWhitened(const Matrix& matrix, int iterations) {
-  Eigen::MatrixXd x = matrix.cast<double>().normalized();
-  for (int iteration = 0; iteration < iterations; ++iteration) {
-    const Eigen::MatrixXd once = x * x.transpose() * x;
-    x = 3.4445 * x - 4.775 * once + 2.0315 * (x * x.transpose() * once);
-  }
-  return x.cast<float>();
-}
-
 std::span<float> ValuesOf(Matrix& matrix) { return {matrix.data(), matrix.data() + matrix.size()}; }
 
 struct Round {
@@ -57,20 +47,26 @@ struct Round {
   }
 };
 
-TEST(WhiteningTest, MatchesIterationsOnTheMatrixItselfInEachPrecision) {
+TEST(WhiteningTest, KeepsTheSingularVectorsAndEvensOutTheirValuesInEachPrecision) {
   for (const auto& [rows, columns] : {std::pair(2, 2), {5, 70}, {70, 5}, {96, 300}, {130, 64}}) {
     const Matrix matrix = Lopsided(rows, columns).normalized();
-    const Matrix expected = SlowlyWhitened(matrix, 4);
+    const Eigen::JacobiSVD<Eigen::MatrixXf> svd(matrix, Eigen::ComputeThinU | Eigen::ComputeThinV);
+    ASSERT_GT(svd.singularValues().minCoeff(), 0.012 * svd.singularValues().maxCoeff());
     for (const Precision precision : {Precision::kFloat32, FastestPrecision()}) {
       Strips x;
       x.Reshape(rows, columns);
       for (int at = 0; at < matrix.size(); ++at)
         *x.at(at / columns, at % columns) = matrix.data()[at];
-      Whiten(x, 4, precision);
+      Whiten(x, precision);
       const Matrix found =
           Matrix::NullaryExpr(rows, columns, [&](auto r, auto c) { return *x.at(r, c); });
-      EXPECT_LT((found - expected).norm() / expected.norm(),
-                precision == Precision::kFloat32 ? 2e-3 : 6e-2)
+      const Eigen::VectorXf strengths =
+          (svd.matrixU().transpose() * found * svd.matrixV()).diagonal();
+      const float rounding = precision == Precision::kFloat32 ? 2e-3F : 6e-2F;
+      EXPECT_LT((strengths.array() - 1).abs().maxCoeff(), 0.28 + rounding)
+          << rows << " x " << columns;
+      EXPECT_TRUE(found.isApprox(svd.matrixU() * strengths.asDiagonal() * svd.matrixV().transpose(),
+                                 rounding))
           << rows << " x " << columns;
     }
   }
