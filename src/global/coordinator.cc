@@ -6,8 +6,10 @@
 
 #include "base/check.h"
 #include "base/convert.h"
+#include "global/closing.h"
 #include "global/manifests.h"
 #include "global/update_rule.h"
+#include "work/cutback.h"
 #include "work/lateness.h"
 
 namespace headwater {
@@ -45,6 +47,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
   } else if (roster_.settled()) {
     RetireChosenCuts(now);
     WatchCuts(now);
+    MindClosing(now);
     policy_.Review(Facts(), now);
     if (!leavers_.handing_over()) CutIfDue(now);
     ListLateDeltas();
@@ -102,6 +105,10 @@ RunFacts Coordinator::Facts() const {
                .drift = drift_};
   for (RegionId region = 0; region < roster_.size(); ++region) {
     HubFacts& hub = run.hubs.emplace_back(roster_.facts(region));
+    if (closing_ == proto::Agenda::NOW && hub.live && hub.current &&
+        roster_.report(region).unclosed() && DeltasInCuts(region) == 0) {
+      hub.working = hub.has_work = true;
+    }
     if (const proto::DeltaHeader* delta = NextDelta(region)) {
       hub.delta = {.aimed_version = delta->aimed_version(), .held = AllOwnersHold(delta->id())};
     }
@@ -152,16 +159,25 @@ void Coordinator::WatchCuts(Instant now) {
     if (!roster_.live(region)) AbandonCutsThatNeed(region, "is silent");
   }
   if (cuts_.empty() || cuts_.front().cut().proposed()) return;
-  if (const auto laggard = cuts_.front().FindLaggard(roster_, policy_.version_s(), now)) {
+  const proto::Cut& cut = cuts_.front().cut();
+  const double slower = cut.rule().closing() ? cut.bits() / policy_.terms().step_bits : 1;
+  if (const auto laggard = cuts_.front().FindLaggard(roster_, slower * policy_.version_s(), now)) {
     policy_.OnHeldUp(*laggard, now);
     AbandonCutsThatNeed(*laggard, "holds it up");
   }
 }
 
+void Coordinator::MindClosing(Instant now) {
+  const proto::Agenda::Closing stage = ClosingStage(roster_);
+  if (std::exchange(closing_, stage) != stage) ++revision_;
+  if (closing_ != proto::Agenda::NOT_DUE && cuts_.empty()) policy_.SealNow(now);
+}
+
 void Coordinator::MindLeavers(Instant now) {
   // A region's last delta doesn't wait for a slow beat. All seal early, so the version is whole.
   if (cuts_.empty() && leavers_.HasLastDelta()) policy_.SealNow(now);
-  if (leavers_.Review(policy_.terms().owners, cuts_)) ++revision_;
+  if (leavers_.Review(policy_.terms().owners, cuts_, closing_ != proto::Agenda::NOT_DUE))
+    ++revision_;
 }
 
 void Coordinator::ListLateDeltas() {
@@ -188,20 +204,13 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   proto::Cut cut;
   cut.set_serial(++last_serial_);
   cut.set_version(next_version());
-  cut.set_bits(terms.step_bits);
   for (const RegionId region : regions) {
     const proto::DeltaHeader* delta = NextDelta(region);
     HW_CHECK(delta != nullptr);
     deltas.push_back(*delta);
-    *cut.add_deltas() = delta->id();
   }
-  const auto working = [this](RegionId region) {
-    return roster_.live(region) && roster_.report(region).working();
-  };
-  const std::vector<float> shares = sharer_.Deal(deltas, cut.version() - 1, working, now);
-  cut.mutable_shares()->Add(shares.begin(), shares.end());
-  const double earlier_steps = ledger_.ProgressAt(ledger_.version().value_or(0)).steps;
-  *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(deltas, shares), earlier_steps);
+  Weigh(deltas, cut, now);
+  cut.set_bits(std::max(terms.step_bits, cut.rule().closing() ? kClosingBits : 0));
   cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
   OpenCut& made = cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
   for (const RegionId region : regions) {
@@ -209,6 +218,33 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   }
   ++revision_;
   policy_.OnCut(Facts(), now);
+}
+
+// Puts the deltas into the cut, with their shares and the outer constants.
+void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now) {
+  const auto closing =
+      std::ranges::stable_partition(deltas, std::not_fn(&proto::DeltaHeader::has_closing_share));
+  const std::span work(deltas.begin(), closing.begin());
+  const std::uint64_t version = ledger_.version().value();
+  const RunSoFar run{ledger_.ProgressAt(version).steps, drift_};
+  if (work.empty()) {
+    const proto::OuterRule last =
+        cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
+    *cut.mutable_rule() = ClosingRule(config_, last, run);
+  } else {
+    const auto working = [this](RegionId region) {
+      return roster_.live(region) && roster_.report(region).working();
+    };
+    const std::vector<float> shares = sharer_.Deal(work, cut.version() - 1, working, now);
+    cut.mutable_shares()->Add(shares.begin(), shares.end());
+    *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(work, shares), run);
+  }
+  for (proto::DeltaHeader& delta : closing) {
+    const double discount = Discount(AgeOf(delta.base(), cut.version() - 1), config_.max_staleness);
+    *delta.mutable_cutback() = MakeCutback(discount, 1, 1);
+    cut.add_shares(static_cast<float>(discount * delta.closing_share()));
+  }
+  for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
 }
 
 std::optional<proto::Manifest> Coordinator::NextManifest() {
@@ -266,6 +302,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
     if (terms_.hubs[region].role == HubRole::kFarBehind) agenda.add_far_behind(region);
   }
   agenda.set_bits(terms_.hubs[to].delta_bits);
+  agenda.set_closing(closing_);
   agenda.set_off_beat(terms_.hubs[to].role != HubRole::kPrompt);
   agenda.set_left_behind(terms_.hubs[to].left_behind);
   return agenda;

@@ -63,8 +63,10 @@ class Coordinator {
                    const std::string& why);
   void WatchCuts(Instant now);
   void ListLateDeltas();
+  void MindClosing(Instant now);
   void MindLeavers(Instant now);
   void CutIfDue(Instant now);
+  void Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now);
   void Cut(const std::vector<RegionId>& regions, Instant now);
 
   std::optional<proto::Manifest> NextManifest();
@@ -85,6 +87,7 @@ class Coordinator {
   std::uint64_t last_serial_ = 0;
   std::vector<DeltaId> late_;
   proto::Drift drift_;
+  proto::Agenda::Closing closing_ = proto::Agenda::NOT_DUE;
 
   Terms terms_;  // As agendas of this revision have them.
   std::uint64_t revision_ = 1;

@@ -24,7 +24,8 @@ bool WellFormed(RegionId region, const proto::Report& report) {
          (!report.has_regions() || report.regions() > region) &&
          std::ranges::all_of(report.deltas(), [region](const proto::DeltaHeader& delta) {
            return delta.id().region() == region && Sensible(delta.seconds()) &&
-                  Sensible(delta.steps()) && Sensible(delta.drift());
+                  Sensible(delta.steps()) && Sensible(delta.drift()) &&
+                  Sensible(delta.closing_share());
          });
 }
 
@@ -52,6 +53,7 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
     if (ValidWanBits(delta.bits())) {
       member.bytes_per_bit = static_cast<double>(delta.bytes()) / delta.bits();
     }
+    if (delta.has_closing_share()) continue;
     const double seconds = std::max(1e-6F, delta.seconds());
     member.step_s = {seconds / std::max(1.0F, delta.steps()),
                      member.step_s[0] > 0 ? member.step_s[0] : kUnknownStepS};

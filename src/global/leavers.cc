@@ -28,9 +28,9 @@ bool Leavers::HasLastDelta() const {
   });
 }
 
-bool Leavers::Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts) {
+bool Leavers::Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, bool closing_is_due) {
   std::vector<RegionId> free;
-  if (roster_.settled()) free = FreeToGo(plan, cuts);
+  if (roster_.settled() && !closing_is_due) free = FreeToGo(plan, cuts);
   if (handing_over()) std::erase(free, *leaving_);
   return std::exchange(free_to_go_, free) != free;
 }

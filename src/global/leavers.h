@@ -23,8 +23,8 @@ class Leavers {
 
   // Whether a hub that takes no more updates has work to seal.
   [[nodiscard]] bool HasLastDelta() const;
-  // Returns whether `may_go` has changed for any hub.
-  bool Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts);
+  // Returns whether `may_go` has changed for any hub. None goes before a closing version.
+  bool Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, bool closing_is_due);
   [[nodiscard]] bool may_go(RegionId region) const;
 
  private:

@@ -45,11 +45,6 @@ struct RunSoFar {
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning = {});
 
-inline proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
-                                     float steps, double earlier_steps) {
-  return OuterRuleFor(config, shares, double{steps}, RunSoFar{earlier_steps});
-}
-
 // For the version that takes in what the codecs held back, once no site trains. `last` is the rule
 // of the version before it. journal/closing-version.md has the measurements.
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
