@@ -22,6 +22,8 @@ constexpr const char* VerdictName(Verdict verdict) {
       return "refused_stale";
     case Verdict::kRefusedClosed:
       return "refused_closed";
+    case Verdict::kRefusedUpdate:
+      return "refused_update";
     case Verdict::kPending:
       break;
   }
@@ -34,6 +36,10 @@ struct Judgement {
   std::uint64_t base = 0;
   std::uint64_t tokens = 0;
   float share = 0;  // What the delta was multiplied by in its version's step.
+  Cutback cutback;  // It is part of the share.
+  // The version that its oldest work was trained from. With a discount, `base` is the version that
+  // it was rebased onto. Otherwise they are the same.
+  std::uint64_t trained_from = 0;
 };
 
 // Opens a region's next incarnation. Deltas of the previous one that aren't judged yet are refused.
@@ -48,6 +54,7 @@ struct LedgerEntry {
   Digest digest;
   Digest parent;
   std::optional<std::uint64_t> version;  // The version that this entry made, if it made one.
+  std::uint64_t time_s = 0;              // Unix time. Zero in the entries of earlier releases.
   std::uint64_t step_bytes = 0;
   float outer_rate = 0;
   float outer_momentum = 0;

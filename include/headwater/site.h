@@ -41,7 +41,19 @@ struct Receipt {
   std::uint64_t last_update = 0;
   std::optional<DeltaId> delta;  // The delta that carries them whole. Empty if they were refused.
   std::string refusal;           // Why.
-  float share = 0;  // What the delta holds them multiplied by. Zero if they were several.
+  float share = 0;          // What the delta holds them multiplied by. Zero if they were several.
+  Cutback cutback;          // It is part of the share.
+  std::uint64_t round = 0;  // Of the first regional model that holds them. Zero like the share.
+};
+
+// What became of some updates in the end. Each update gets one, also if its hub restarts.
+struct Fate {
+  std::uint64_t first_update = 0;
+  std::uint64_t last_update = 0;
+  Verdict verdict = Verdict::kPending;  // Never pending.
+  std::optional<DeltaId> delta;
+  std::string refusal;  // Why no version holds them. Empty if they were applied.
+  Cutback cutback;      // Of their whole delta, on top of the receipt's.
 };
 
 // What a Site tells its owner. Each is optional, may run on any thread, and must return quickly.
@@ -51,6 +63,7 @@ struct SiteEvents {
                      std::uint64_t tokens)>
       on_update;
   std::function<void(const Receipt&)> on_receipt;
+  std::function<void(const Fate&)> on_fate;
   // A regional model arrived. `members` names the sites that were in its round.
   std::function<void(const Version&, std::uint64_t hub_nonce, std::uint64_t round,
                      const std::vector<std::string>& members)>
@@ -72,6 +85,9 @@ struct SiteOptions {
   // A site of several processes. Together, the ranks hold every value exactly once.
   std::uint32_t rank = 0;
   std::uint32_t ranks = 1;
+  // The same for all ranks of one launch of the job, and larger for a later one, like the time at
+  // which its first rank started. The hub then never takes ranks of two launches for one site.
+  std::uint64_t launch = 0;
   // The newest version that this site saw before a restart. It will take no older one.
   std::optional<Version> newest_seen;
   // True promises that the loop calls BeforeUpdate() before it writes to the weights. The library
@@ -85,7 +101,8 @@ struct SiteOptions {
 struct StepPlan {
   bool merge = false;  // Add the regional models that have arrived to the weights.
   bool seal = false;   // Read the weights, and send an update.
-  // Not zero: the hub refused this update, so overwrite the weights with the regional model.
+  // Not zero: the hub refused this update, or another rank has restarted, so overwrite the weights
+  // with the regional model.
   std::uint64_t refused_update = 0;
 };
 
@@ -112,6 +129,11 @@ class Site {
   // learning rate times the weight decay. Hubs then keep the decay from being amplified with the
   // rest of the step.
   virtual Status ReportDecay(std::span<const float> shares) = 0;
+
+  // For an optimizer that divides the gradient by its size, as Adam does: the share of that size
+  // that is noise, which is nearly 1 in pretraining. It holds until the next call, and starts at 0,
+  // which is right for SGD. Hubs need it to give sites with unequal batches their fair say.
+  virtual Status ReportNoise(float share) = 0;
 
   // With `overlap`, call before each optimizer step.
   virtual void BeforeUpdate() = 0;

@@ -41,8 +41,17 @@ struct DeltaId {
 enum class Verdict {
   kPending,        // Not judged yet.
   kApplied,        // In exactly one version.
-  kRefusedStale,   // Its base was more than S versions behind.
+  kRefusedStale,   // Its work was too old to be rebased.
   kRefusedClosed,  // Its hub restarted before it was judged.
+  kRefusedUpdate,  // Only of an update: its hub refused it, so it is in no delta.
+};
+
+// Why work counts for less than its tokens ask for. Each factor is 1 unless that is a reason.
+struct Cutback {
+  float discount = 1;  // It is more than S versions old.
+  float cap = 1;       // Its steps are far slower than its peers'.
+  float limit = 1;     // It is far larger than its peers'.
+  std::string reason;  // The same in words. Empty if the work counts in full.
 };
 
 // How far the run has come, counting only work in acknowledged versions.

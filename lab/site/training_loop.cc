@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/try.h"
+#include "headwater/reader.h"
 #include "site/control.h"
 #include "site/state_file.h"
 #include "site/workload.h"
@@ -31,6 +32,17 @@ std::vector<Tensor> TensorsOf(Workload& workload) {
   return tensors;
 }
 
+template <typename ReceiptOrFate>
+Json LineOf(const ReceiptOrFate& word) {
+  return {{"first_update", word.first_update},
+          {"last_update", word.last_update},
+          {"delta", word.delta ? Json(word.delta->Text()) : Json()},
+          {"refusal", word.refusal},
+          {"discount", word.cutback.discount},
+          {"cap", word.cutback.cap},
+          {"limit", word.cutback.limit}};
+}
+
 SiteEvents RecordedEvents(const Record& record, StateFile& state) {
   SiteEvents events;
   events.on_update = [&](auto update, auto first_step, auto last_step, auto tokens) {
@@ -40,11 +52,14 @@ SiteEvents RecordedEvents(const Record& record, StateFile& state) {
                             {"tokens", tokens}});
   };
   events.on_receipt = [&](const Receipt& receipt) {
-    record.Write("receipt", {{"first_update", receipt.first_update},
-                             {"last_update", receipt.last_update},
-                             {"delta", receipt.delta ? Json(receipt.delta->Text()) : Json()},
-                             {"share", receipt.share},
-                             {"refusal", receipt.refusal}});
+    Json line = LineOf(receipt);
+    line.update({{"share", receipt.share}, {"round", receipt.round}});
+    record.Write("receipt", std::move(line));
+  };
+  events.on_fate = [&](const Fate& fate) {
+    Json line = LineOf(fate);
+    line["verdict"] = VerdictName(fate.verdict);
+    record.Write("fate", std::move(line));
   };
   events.on_model = [&, last = std::optional<std::vector<std::string>>()](
                         const Version& version, auto hub_nonce, auto round,

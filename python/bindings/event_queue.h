@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "headwater/reader.h"
 #include "headwater/site.h"
 
 namespace headwater {
@@ -32,11 +33,15 @@ class EventQueue {
                       {"tokens", tokens}});
     };
     events.on_receipt = [this](const Receipt& receipt) {
-      Push("receipt", {{"first_update", receipt.first_update},
-                       {"last_update", receipt.last_update},
-                       {"delta", receipt.delta ? Value(receipt.delta->Text()) : Value()},
-                       {"refusal", receipt.refusal},
-                       {"share", double{receipt.share}}});
+      Event event = EventOf(receipt);
+      event["share"] = double{receipt.share};
+      event["round"] = receipt.round;
+      Push("receipt", std::move(event));
+    };
+    events.on_fate = [this](const Fate& fate) {
+      Event event = EventOf(fate);
+      event["verdict"] = std::string(VerdictName(fate.verdict));
+      Push("fate", std::move(event));
     };
     events.on_model = [this](const Version& version, auto nonce, auto round, const auto& members) {
       Push("model", {{"version", version.number},
@@ -73,6 +78,18 @@ class EventQueue {
  private:
   // Past this, the oldest event is lost.
   static constexpr std::size_t kMaxEvents = 65'536;
+
+  template <typename ReceiptOrFate>
+  static Event EventOf(const ReceiptOrFate& word) {
+    return {{"first_update", word.first_update},
+            {"last_update", word.last_update},
+            {"delta", word.delta ? Value(word.delta->Text()) : Value()},
+            {"refusal", word.refusal},
+            {"discount", double{word.cutback.discount}},
+            {"cap", double{word.cutback.cap}},
+            {"limit", double{word.cutback.limit}},
+            {"reason", word.cutback.reason}};
+  }
 
   void Push(const std::string& kind, Event event) {
     event["event"] = kind;

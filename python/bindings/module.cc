@@ -73,6 +73,8 @@ class PythonSite {
 
   void AddConstants(Fingerprints constants) { constants_ = std::move(constants); }
 
+  void SetLaunch(std::uint64_t launch) { launch_ = launch; }
+
   void Join(const std::string& hub, const std::string& credentials, const std::string& name,
             std::uint32_t rank, std::uint32_t ranks, const std::optional<VersionTuple>& seen,
             bool overlap) {
@@ -82,6 +84,7 @@ class PythonSite {
                         .constants = constants_,
                         .rank = rank,
                         .ranks = ranks,
+                        .launch = launch_,
                         .overlap = overlap,
                         .events = events_.Callbacks()};
     if (seen) options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
@@ -113,6 +116,7 @@ class PythonSite {
   std::vector<Array> arrays_;  // Keeps the tensors' memory alive.
   std::vector<Tensor> tensors_;
   Fingerprints constants_;
+  std::uint64_t launch_ = 0;
   EventQueue events_;
   std::shared_ptr<Site> site_;
   bool closed_ = false;
@@ -132,6 +136,9 @@ void BindTraining(nb::class_<PythonSite>& site) {
   });
   site.def("report_decay", [](PythonSite& self, const std::vector<float>& shares) {
     if (const Status status = self.site()->ReportDecay(shares); !status.ok()) Raise(status.error());
+  });
+  site.def("report_noise", [](PythonSite& self, float share) {
+    if (const Status status = self.site()->ReportNoise(share); !status.ok()) Raise(status.error());
   });
   site.def("before_update", [](PythonSite& self) {
     const std::shared_ptr<Site> site = self.site();
@@ -171,6 +178,7 @@ NB_MODULE(_native, module) {
            nb::arg("buffer"), nb::arg("aliases"), nb::arg("kind"), nb::arg("values").noconvert(),
            nb::arg("first"));
   site.def("add_constants", &PythonSite::AddConstants);
+  site.def("set_launch", &PythonSite::SetLaunch);
   site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),
            nb::arg("rank"), nb::arg("ranks"), nb::arg("newest_seen").none(), nb::arg("overlap"));
   site.def("close", &PythonSite::Close);

@@ -1,5 +1,6 @@
 """Turns a site's events into log lines, receipts and a record."""
 
+import dataclasses
 import json
 import logging
 import os
@@ -47,6 +48,15 @@ class Record:
             self._file.close()
 
 
+def _receipt_of(event: dict[str, Any]) -> Receipt:
+    return Receipt(
+        *(event[field] for field in ("first_update", "last_update", "delta", "refusal")),
+        verdict=event.get("verdict", "pending"),
+        kept=event["discount"] * event["cap"] * event["limit"],
+        reason=event["reason"],
+    )
+
+
 class EventPump(threading.Thread):
     """Runs until the native site is closed."""
 
@@ -68,8 +78,28 @@ class EventPump(threading.Thread):
             if event["event"] == "log":
                 say(logging.WARNING if event["warning"] else self._news_level, event["line"])
             elif event["event"] == "receipt":
-                fields = ("first_update", "last_update", "delta", "refusal")
-                self.receipts.append(Receipt(*(event[field] for field in fields)))
+                self.receipts.append(_receipt_of(event))
+            elif event["event"] == "fate":
+                self._on_fate(_receipt_of(event))
+
+    def _on_fate(self, fate: Receipt) -> None:
+        """Brings the receipts up to date. One that was lost with its hub is added."""
+        places = [
+            place
+            for place, receipt in enumerate(self.receipts)
+            if fate.first_update <= receipt.last_update <= fate.last_update
+        ]
+        for place in places:
+            receipt = self.receipts[place]
+            self.receipts[place] = dataclasses.replace(
+                receipt,
+                refusal=fate.refusal,
+                verdict=fate.verdict,
+                kept=receipt.kept * fate.kept,
+                reason="; ".join(filter(None, [receipt.reason, fate.reason])),
+            )
+        if not places:
+            self.receipts.append(fate)
 
     def _on_transfer(self, event: dict[str, Any]) -> None:
         done, total = event["done_bytes"], event["total_bytes"]

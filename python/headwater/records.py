@@ -22,12 +22,16 @@ class Progress:
 
 @dataclass(frozen=True)
 class Receipt:
-    """The hub's word on this site's updates `first_update` to `last_update`, from 1."""
+    """What is known of this site's updates `first_update` to `last_update`, from 1."""
 
     first_update: int
     last_update: int
-    delta: str | None  # For `headwater ledger --delta`. None if they were refused.
-    refusal: str
+    delta: str | None  # For `headwater ledger --delta`. None if no delta holds them.
+    refusal: str  # Why no version will hold them. Empty while one may, or does.
+    # "pending" until their fate is final: "applied", or one that starts with "refused".
+    verdict: str = "pending"
+    kept: float = 1.0  # The share of their weight that is left after discounts, caps and limits.
+    reason: str = ""  # Why that is below 1.
 
 
 class Plan(NamedTuple):

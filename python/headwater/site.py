@@ -79,7 +79,7 @@ class Site:
 
     @property
     def receipts(self) -> list[Receipt]:
-        """The newest thousand, oldest first."""
+        """The newest thousand, oldest first. Each gets its final verdict in time."""
         return list(self._pump.receipts.copy())
 
     @property

@@ -10,8 +10,16 @@ namespace {
 
 // While this many wait for the worker, the next stays unread. The hub then skips ahead if need be.
 constexpr int kMaxModelsQueued = 4;
+// Work that is cut back or lost is so for many updates in a row.
+constexpr Duration kWarnEvery = std::chrono::minutes(1);
 
 Error OutOfTurn() { return {ErrorCode::kCorrupt, "the hub sent a frame out of turn"}; }
+
+bool IsDue(Instant& warn_at) {
+  const bool due = Clock::now() >= warn_at;
+  if (due) warn_at = Clock::now() + kWarnEvery;
+  return due;
+}
 
 Codec CodecOf(const Session& session) { return {static_cast<double>(session.bits())}; }
 
@@ -50,11 +58,16 @@ std::future<void> Exchange::Seal(const Work& work, std::uint64_t epoch, bool hur
           events_.on_update(update, work.first_step, work.first_step + work.steps - 1, work.tokens);
         }
         Update([update](Session& sealed) { sealed.OnSealed(update); });
+        PassOnNews();
         OfferIfDue();
       });
     });
     return asio::post(worker_, std::move(task));
   });
+}
+
+void Exchange::OnReset(std::uint64_t refused_update) {
+  Update([&](Session& session) { session.OnReset(refused_update); });
 }
 
 void Exchange::AnnounceLeaving() {
@@ -84,6 +97,12 @@ bool Exchange::TakesModel(std::size_t part) const {
 }
 
 Status Exchange::OnFrame(std::size_t part, const proto::ToSite& frame, ByteView body) {
+  Status status = Dispatch(part, frame, body);
+  if (!frame.has_chunk()) PassOnNews();
+  return status;
+}
+
+Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView body) {
   if (frame.has_refusal()) return link_.OnRefusal(frame.refusal());
   if (frame.has_redirect()) return link_.OnRedirect(frame.redirect());
   if (!welcomed_ && !frame.has_welcome() && !frame.has_heartbeat()) return OutOfTurn();
@@ -102,7 +121,13 @@ Status Exchange::OnFrame(std::size_t part, const proto::ToSite& frame, ByteView 
     case proto::ToSite::kCredit:
       return OnCredit(frame.credit());
     case proto::ToSite::kReceipt:
-      return OnReceipt(frame.receipt());
+      return Update([&](Session& session) { return session.OnReceipt(frame.receipt()); });
+    case proto::ToSite::kCrew:
+      Update([&](Session& session) { session.OnCrew(frame.crew()); });
+      return {};
+    case proto::ToSite::kPast:
+      Update([&](Session& session) { session.OnPast(frame.past()); });
+      return {};
     case proto::ToSite::kCall:
       Update([&](Session& session) { session.OnCall(frame.call()); });
       OfferIfDue();
@@ -231,24 +256,37 @@ Status Exchange::OnCredit(const proto::Credit& credit) {
   return {};
 }
 
-Status Exchange::OnReceipt(const proto::Receipt& receipt) {
-  const Result<bool> fresh = Update([&](Session& session) { return session.OnReceipt(receipt); });
-  if (!fresh.ok()) return fresh.error();
-  if (!*fresh) return {};
-  Receipt event{.first_update = receipt.first_update(),
-                .last_update = receipt.last_update(),
-                .refusal = receipt.refusal(),
-                .share = receipt.share()};
-  if (receipt.has_delta()) {
-    event.delta = FromProto(receipt.delta());
-  } else {
-    event.refusal += weights_.NameWhatWasNotFinite();
+void Exchange::PassOnNews() {
+  std::unique_lock lock(mutex_);
+  const std::vector<Fates::News> news = session_.TakeNews();
+  lock.unlock();
+  for (const Fates::News& one : news) std::visit([this](const auto& it) { PassOn(it); }, one);
+}
+
+void Exchange::PassOn(Receipt receipt) {
+  if (!receipt.delta) receipt.refusal += weights_.NameWhatWasNotFinite();
+  WarnOf("update", receipt.last_update, receipt.cutback);
+  if (events_.on_receipt) events_.on_receipt(receipt);
+}
+
+void Exchange::PassOn(Fate fate) {
+  if (fate.verdict == Verdict::kRefusedUpdate) {
+    fate.refusal += weights_.NameWhatWasNotFinite();
     Log(true,
         fmt::format("the hub refused update {}, so this site takes the regional model again: {}",
-                    receipt.last_update(), event.refusal));
+                    fate.last_update, fate.refusal));
+  } else if (fate.verdict != Verdict::kApplied && IsDue(warn_of_loss_at_)) {
+    Log(true, fmt::format("update {} is in no version: {}", fate.last_update, fate.refusal));
   }
-  if (events_.on_receipt) events_.on_receipt(event);
-  return {};
+  WarnOf("the region's delta with update", fate.last_update, fate.cutback);
+  if (events_.on_fate) events_.on_fate(fate);
+}
+
+void Exchange::WarnOf(const char* what, std::uint64_t update, const Cutback& cutback) {
+  if (cutback.reason.empty() || !IsDue(cutback.limit < 1 ? warn_of_limit_at_ : warn_of_pace_at_)) {
+    return;
+  }
+  Log(true, fmt::format("{} {} was {}", what, update, cutback.reason));
 }
 
 void Exchange::OfferIfDue() {

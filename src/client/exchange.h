@@ -46,6 +46,7 @@ class Exchange final : private HubLink::Handler {
   // Reads the weights on the worker. They must not change until the result is ready.
   std::future<void> Seal(const Work& work, std::uint64_t epoch, bool hurry);
   void set_step_s(double step_s) { step_s_ = step_s; }
+  void OnReset(std::uint64_t refused_update);
   void AnnounceLeaving();
   void OnLastWorkSealed();
 
@@ -58,13 +59,17 @@ class Exchange final : private HubLink::Handler {
   void OnSent(std::uint64_t done_bytes, std::uint64_t total_bytes) override;
   void OnDisconnect(const Error& error, bool for_good) override;
 
+  Status Dispatch(std::size_t part, const proto::ToSite& frame, ByteView body);
   Status OnWelcome(const proto::Welcome& welcome);
   Status OnAsk(const proto::Ask& ask);
   Status OnModel(const proto::Model& model);
   Status OnChunk(std::size_t part, const proto::Chunk& chunk, ByteView body);
   void Take(const proto::Model& model, std::shared_ptr<CodedVector> codes);
   Status OnCredit(const proto::Credit& credit);
-  Status OnReceipt(const proto::Receipt& receipt);
+  void PassOnNews();
+  void PassOn(Receipt receipt);
+  void PassOn(Fate fate);
+  void WarnOf(const char* what, std::uint64_t update, const Cutback& cutback);
   void OfferIfDue();
   void SayLeaving();
   void Log(bool warning, const std::string& line) const;
@@ -98,6 +103,9 @@ class Exchange final : private HubLink::Handler {
   bool welcomed_ = false;
   bool giving_ = false;
   bool leaving_ = false;
+  Instant warn_of_limit_at_;
+  Instant warn_of_pace_at_;
+  Instant warn_of_loss_at_;
   std::vector<std::string> members_;               // As of the last Model.
   std::map<std::string, std::string> complaints_;  // The last one logged for each address.
 

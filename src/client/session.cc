@@ -24,7 +24,7 @@ proto::Hello Session::Hello() const {
     *hello.mutable_held() = *held_;
     hello.clear_weights();
   }
-  hello.set_last_receipt(receipted_);
+  fates_.Describe(hello);
   return hello;
 }
 
@@ -33,9 +33,11 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
   if (!ValidLanBits(welcome.bits())) return Broken("an unknown codec");
   if (!welcome.remembers() || welcome.hub_nonce() != hub_nonce_) {
     ++epoch_;
-    AbandonUpdates();
+    abandoned_ = updates_;
+    untaken_.reset();
+    fates_.Abandon();
   } else {
-    const bool lost = updates_ > std::max(welcome.last_taken(), abandoned_) && !newest_receipt_;
+    const bool lost = updates_ > welcome.last_taken() && fates_.unanswered(updates_);
     untaken_ = lost ? newest_offer_ : std::nullopt;
   }
   connected_ = true;
@@ -53,10 +55,17 @@ void Session::OnConstants(const proto::ModelSpec& constants) {
 
 void Session::OnDisconnect() { connected_ = called_ = last_call_ = awaits_credit_ = false; }
 
-void Session::AbandonUpdates() {
-  abandoned_ = receipted_ = updates_;
-  refused_early_.clear();
+void Session::OnCrew(std::uint64_t crew) {
+  if (std::exchange(crew_, crew).value_or(crew) == crew) return;
+  ++epoch_;
+  crew_changed_ = true;
+  if (untaken_) DropNewest("another rank of the site restarted, and its part is gone");
+}
+
+void Session::DropNewest(const std::string& reason) {
+  abandoned_ = updates_;
   untaken_.reset();
+  fates_.DropNewest(reason);
 }
 
 Status Session::CheckModel(const proto::Model& model) const {
@@ -108,12 +117,12 @@ std::uint64_t Session::BeginSeal(const Work& work, std::uint64_t epoch) {
   offer.set_steps(work.steps);
   offer.set_base_version(work.base_version);
   offer.mutable_decay()->Add(work.decay.begin(), work.decay.end());
+  offer.set_noise(work.noise);
+  fates_.OnSealed(offer);
   untaken_ = offer;
   sealing_ = true;
-  newest_receipt_.reset();
-  verdict_ = Verdict::kPending;
-  // Another rank may have sealed it just before the new hub's welcome, and all must agree.
-  if (epoch != epoch_) AbandonUpdates();
+  // Another rank may have sealed it just before the change, and all must agree.
+  if (epoch != epoch_) DropNewest("its hub or another rank restarted while it was sealed");
   return updates_;
 }
 
@@ -134,59 +143,19 @@ std::optional<proto::Offer> Session::TakeOffer() {
 Result<bool> Session::OnCredit(const proto::Credit& credit) {
   if (!awaits_credit_ || credit.update() != updates_) return Broken("credit that wasn't asked for");
   awaits_credit_ = false;
+  fates_.OnCredit(credit);
   return !credit.skip();
 }
 
-Result<bool> Session::OnReceipt(const proto::Receipt& receipt) {
+Status Session::OnReceipt(const proto::Receipt& receipt) {
   const std::uint64_t last = receipt.last_update();
   if (receipt.first_update() > last || last > updates_) {
     return Broken("a receipt for an update that wasn't made");
   }
-  if (last <= receipted_ || refused_early_.contains(last)) return false;
-  if (receipt.has_delta() || receipt.first_update() <= receipted_ + 1) {
-    receipted_ = last;
-  } else {
-    refused_early_.insert(last);
-  }
-  while (!refused_early_.empty() && *refused_early_.begin() <= receipted_ + 1) {
-    receipted_ = std::max(receipted_, refused_early_.extract(refused_early_.begin()).value());
-  }
   if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
-  if (last == updates_) {
-    newest_receipt_ = receipt;
-    untaken_.reset();
-  }
-  return true;
-}
-
-void Session::OnJudged(const proto::Judged& judged) {
-  if (newest_receipt_ && FromProto(newest_receipt_->delta()) == FromProto(judged.delta())) {
-    verdict_ = static_cast<Verdict>(judged.verdict());
-  }
-}
-
-std::optional<Status> Session::Outcome(bool durable) const {
-  if (updates_ == 0) return Status();
-  const bool hub_is_gone = abandoned_ == updates_;
-  if (!newest_receipt_) {
-    if (!hub_is_gone) return std::nullopt;
-    return Error{ErrorCode::kUnavailable, "the hub restarted before it confirmed the last update"};
-  }
-  if (!newest_receipt_->has_delta()) {
-    return Error{ErrorCode::kRefused,
-                 "the hub refused the last update: " + newest_receipt_->refusal()};
-  }
-  if (!durable || verdict_ == Verdict::kApplied) return Status();
-  const std::string delta = FromProto(newest_receipt_->delta()).Text();
-  if (verdict_ != Verdict::kPending) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("delta {}, which holds the last update, was refused", delta)};
-  }
-  if (!hub_is_gone) return std::nullopt;
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("the hub restarted before it gave the verdict on delta {}, which holds "
-                           "the last update; look it up in the ledger",
-                           delta)};
+  if (last == updates_) untaken_.reset();
+  fates_.OnReceipt(receipt);
+  return {};
 }
 
 Fingerprints Session::constants() const {
@@ -195,6 +164,17 @@ Fingerprints Session::constants() const {
     if (!tensor.fingerprint.empty()) constants[tensor.name] = std::move(tensor.fingerprint);
   }
   return constants;
+}
+
+std::uint64_t Session::reset_due() const {
+  if (crew_changed_) return std::max<std::uint64_t>(1, last_refused_);
+  return last_refused_ > recovered_from_ ? last_refused_ : 0;
+}
+
+void Session::OnReset(std::uint64_t refused_update) {
+  // A rank that has restarted has made fewer updates than the others.
+  recovered_from_ = std::max(recovered_from_, std::min(refused_update, updates_));
+  crew_changed_ = false;
 }
 
 Progress Session::progress() const { return held_ ? FromProto(held_->progress()) : Progress{}; }

@@ -3,9 +3,9 @@
 
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <vector>
 
+#include "client/fates.h"
 #include "headwater/result.h"
 #include "headwater/site.h"
 #include "proto/site.pb.h"
@@ -18,6 +18,7 @@ struct Work {
   std::uint64_t steps = 0;
   std::uint64_t tokens = 0;
   std::uint64_t base_version = 0;
+  float noise = 0;
   std::vector<float> decay;  // As in proto::Offer.
 };
 
@@ -34,6 +35,7 @@ class Session {
   Status OnWelcome(const proto::Welcome& welcome);
   void OnConstants(const proto::ModelSpec& constants);
   void OnDisconnect();
+  void OnCrew(std::uint64_t crew);
 
   // Judges a model by its header, before any of it is taken.
   [[nodiscard]] Status CheckModel(const proto::Model& model) const;
@@ -53,29 +55,38 @@ class Session {
   // Whether to send the newest update's chunks.
   Result<bool> OnCredit(const proto::Credit& credit);
 
-  // False if this receipt came before.
-  Result<bool> OnReceipt(const proto::Receipt& receipt);
-  void OnJudged(const proto::Judged& judged);
+  Status OnReceipt(const proto::Receipt& receipt);
+  void OnJudged(const proto::Judged& judged) { fates_.OnJudged(judged); }
+  void OnPast(const proto::Past& past) { fates_.OnPast(past); }
+  // Each receipt and each fate comes once.
+  std::vector<Fates::News> TakeNews() { return fates_.TakeNews(); }
+
+  // StepPlan::refused_update. After another rank's restart, the work that this rank has not handed
+  // in lacks that rank's part, so it goes like refused work.
+  [[nodiscard]] std::uint64_t reset_due() const;
+  // All ranks have taken the regional model again, for the largest of their reset_due.
+  void OnReset(std::uint64_t refused_update);
 
   // Whether the hub is waiting for a new update.
   [[nodiscard]] bool called() const { return called_ && !untaken_; }
   [[nodiscard]] bool wants_seal() const { return called() && updates_ - settled_ < kMaxUnsettled; }
   // How the newest update ended, once that is known: its receipt, or if `durable` its verdict.
-  [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
+  [[nodiscard]] std::optional<Status> Outcome(bool durable) const {
+    return fates_.Outcome(durable);
+  }
 
   [[nodiscard]] bool connected() const { return connected_; }
   [[nodiscard]] bool dismissed() const { return last_call_ && !called_; }
   [[nodiscard]] bool has_model() const { return held_.has_value(); }
-  // Grows each time that a hub doesn't know this session.
+  // Grows each time that a hub doesn't know this session, or another rank restarts.
   [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t bits() const { return bits_; }
-  [[nodiscard]] std::uint64_t last_refused() const { return last_refused_; }
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] Fingerprints constants() const;
 
  private:
-  void AbandonUpdates();
+  void DropNewest(const std::string& reason);
 
   proto::Hello hello_;
   std::optional<Version> newest_;
@@ -84,6 +95,8 @@ class Session {
   bool connected_ = false;
   std::uint64_t hub_nonce_ = 0;
   std::uint64_t epoch_ = 0;
+  std::optional<std::uint64_t> crew_;
+  bool crew_changed_ = false;  // Since the last reset.
   std::uint32_t bits_ = 0;
   bool called_ = false;
   bool last_call_ = false;
@@ -96,13 +109,11 @@ class Session {
   bool sealing_ = false;
   bool awaits_credit_ = false;
   std::uint64_t settled_ = 0;
-  std::uint64_t abandoned_ = 0;  // Updates up to this one belong to a hub that is gone.
+  std::uint64_t abandoned_ = 0;  // No model will say that it settles the updates up to this one.
 
-  std::uint64_t receipted_ = 0;            // No receipt is due for this update or an earlier one.
-  std::set<std::uint64_t> refused_early_;  // Refusals that overtook other receipts.
   std::uint64_t last_refused_ = 0;
-  std::optional<proto::Receipt> newest_receipt_;  // For the newest update.
-  Verdict verdict_ = Verdict::kPending;           // On the delta that it names.
+  std::uint64_t recovered_from_ = 0;  // The last refused update that led to a reset.
+  Fates fates_;
 };
 
 }  // namespace headwater

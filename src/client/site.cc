@@ -31,6 +31,7 @@ proto::Hello MakeHello(const SiteOptions& options, const Layout& layout,
   hello.set_rank(options.rank);
   hello.set_ranks(options.ranks);
   hello.set_session(RandomNonce() | 1U);
+  hello.set_launch(options.launch);
   *hello.mutable_model() = ToProto(layout.tensors());
   for (const Range& range : holds) {
     proto::ValueRange* held = hello.add_holds();
@@ -79,10 +80,9 @@ class TrainingSite final : public Site {
   StepPlan Plan() override {
     return exchange_->With([this](const View& view) {
       planned_epoch_ = view.session.epoch();
-      const std::uint64_t refused = view.session.last_refused();
       return StepPlan{.merge = weights_->can_merge(),
                       .seal = view.session.wants_seal(),
-                      .refused_update = refused > recovered_from_ ? refused : 0};
+                      .refused_update = view.session.reset_due()};
     });
   }
 
@@ -93,9 +93,9 @@ class TrainingSite final : public Site {
     TimeStep(stopwatch.started);
     FinishSeal();
     ++work_.steps;
-    work_.tokens += tokens;
+    work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
     if (plan.refused_update != 0) {
-      recovered_from_ = plan.refused_update;
+      exchange_->OnReset(plan.refused_update);
       Reset();
       return {};
     }
@@ -117,6 +117,15 @@ class TrainingSite final : public Site {
     }
     work_.decay.resize(tensors_);
     AddScaled(shares, 1, work_.decay);
+    return {};
+  }
+
+  Status ReportNoise(float share) override {
+    if (!(share >= 0 && share <= 1)) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("the noise is {}; give a share from 0 to 1", share)};
+    }
+    noise_ = share;
     return {};
   }
 
@@ -192,6 +201,7 @@ class TrainingSite final : public Site {
 
   void Seal(bool overlap) {
     weights_->CaptureBuffers();
+    work_.noise = noise_;
     seal_ = exchange_->Seal(work_, planned_epoch_, /*hurry=*/!overlap);
     StartNewWork();
     if (!overlap) FinishSeal();
@@ -254,7 +264,7 @@ class TrainingSite final : public Site {
   std::future<void> seal_;
   std::uint64_t merged_version_ = 0;
   std::uint64_t planned_epoch_ = 0;
-  std::uint64_t recovered_from_ = 0;  // The last refused update that led to a reset.
+  float noise_ = 0;
 
   Instant joined_at_;
   Instant stepped_at_;

@@ -32,6 +32,7 @@ Head::Head(const ClusterConfig& config, HeadOptions options, const HeadPorts& po
       context_{config_, options.self, agreement_.ledger(), ports.stripe.log, ports.stripe.now},
       wan_(ports.stripe.wan),
       region_(ports.region),
+      unix_time_s_(ports.unix_time_s),
       stripe_(config, {options.self, 0, std::move(options.first_weights)}, ports.stripe,
               [this](const proto::StripeReport& report) { OnStripeReport(0, report); }),
       orders_(context_,
@@ -254,7 +255,9 @@ void Head::Lead() {
     agreement_.HandOver(*effects.successor);
   }
   if (!effects.successor && agreement_.can_propose()) Attest(effects.proposal);
-  if (effects.proposal) agreement_.Propose(*std::move(effects.proposal), context_.now());
+  if (!effects.proposal) return;
+  effects.proposal->set_time_s(unix_time_s_());
+  agreement_.Propose(*std::move(effects.proposal), context_.now());
 }
 
 // At full pace a link has no room to make up even a step or two, so a hub that has been behind is

@@ -24,6 +24,8 @@ struct HeadPorts {
   RegionalTier& region;
   // To stripes from 1 on. It must not call back before it returns.
   std::function<void(StripeId to, const proto::StripeOrders&)> to_stripe;
+  // For the ledger. Nothing is decided by it.
+  std::function<std::uint64_t()> unix_time_s = [] { return 0; };
 };
 
 struct HeadOptions {
@@ -112,6 +114,7 @@ class Head : private AgreementHost {
   HeadContext context_;
   Wan& wan_;
   RegionalTier& region_;
+  std::function<std::uint64_t()> unix_time_s_;
   Stripe stripe_;
   StripeOrders orders_;
   StripeReports reports_;

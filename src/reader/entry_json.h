@@ -23,17 +23,22 @@ inline std::string JsonFloat(double value) {
 inline std::string EntryJson(const LedgerEntry& entry) {
   fmt::memory_buffer json;
   const fmt::appender out(json);
-  fmt::format_to(out,
-                 R"({{"index":{},"digest":"{}","parent":"{}","version":{},"step_bytes":{},)"
-                 R"("outer_rate":{},"outer_momentum":{},"judgements":[)",
-                 entry.index, entry.digest.Hex(), entry.parent.Hex(),
-                 entry.version ? fmt::to_string(*entry.version) : "null", entry.step_bytes,
-                 JsonFloat(entry.outer_rate), JsonFloat(entry.outer_momentum));
+  fmt::format_to(
+      out,
+      R"({{"index":{},"digest":"{}","parent":"{}","version":{},"time_s":{},"step_bytes":{},)"
+      R"("outer_rate":{},"outer_momentum":{},"judgements":[)",
+      entry.index, entry.digest.Hex(), entry.parent.Hex(),
+      entry.version ? fmt::to_string(*entry.version) : "null",
+      entry.time_s == 0 ? "null" : fmt::to_string(entry.time_s), entry.step_bytes,
+      JsonFloat(entry.outer_rate), JsonFloat(entry.outer_momentum));
   for (const Judgement& one : entry.judgements) {
     fmt::format_to(
-        out, FMT_COMPILE(R"({}{{"delta":"{}","verdict":"{}","base":{},"tokens":{},"share":{}}})"),
+        out,
+        FMT_COMPILE(R"({}{{"delta":"{}","verdict":"{}","base":{},"tokens":{},"share":{},)"
+                    R"("trained_from":{},"discount":{},"cap":{},"limit":{}}})"),
         &one == entry.judgements.data() ? "" : ",", one.delta.Text(), VerdictName(one.verdict),
-        one.base, one.tokens, JsonFloat(one.share));
+        one.base, one.tokens, JsonFloat(one.share), one.trained_from,
+        JsonFloat(one.cutback.discount), JsonFloat(one.cutback.cap), JsonFloat(one.cutback.limit));
   }
   fmt::format_to(out, R"(],"grants":[)");
   for (const IncarnationGrant& one : entry.grants) {

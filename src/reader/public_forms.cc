@@ -3,6 +3,7 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "proto/manifest.pb.h"
+#include "work/cutback.h"
 
 namespace headwater {
 
@@ -13,6 +14,7 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
   LedgerEntry entry{.index = parsed.index(),
                     .digest = DigestOf(AsBytes(manifest)),
                     .parent = FromProto(parsed.parent()),
+                    .time_s = parsed.time_s(),
                     .step_bytes = parsed.payload().bytes(),
                     .outer_rate = parsed.rule().rate(),
                     .outer_momentum = parsed.rule().momentum()};
@@ -24,7 +26,10 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
          .verdict = judgement.applied() ? Verdict::kApplied : Verdict::kRefusedStale,
          .base = judgement.base(),
          .tokens = judgement.tokens(),
-         .share = judgement.share()});
+         .share = judgement.share(),
+         .cutback = FromProto(judgement.cutback()),
+         .trained_from =
+             judgement.has_trained_from() ? judgement.trained_from() : judgement.base()});
   }
   for (const proto::Grant& grant : parsed.grants()) {
     entry.grants.push_back({grant.region(), grant.incarnation()});

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "headwater/types.h"
 #include "proto/common.pb.h"
 
 namespace headwater {
@@ -40,6 +41,14 @@ inline std::string Explain(const proto::Cutback& cutback) {
                     cutback.cap()));
   }
   return fmt::format("{}", fmt::join(reasons, ", and "));
+}
+
+inline Cutback FromProto(const proto::Cutback& cutback) {
+  if (!IsCutBack(cutback)) return {};
+  return {.discount = cutback.has_discount() ? cutback.discount() : 1,
+          .cap = cutback.has_cap() ? cutback.cap() : 1,
+          .limit = cutback.has_limit() ? cutback.limit() : 1,
+          .reason = Explain(cutback)};
 }
 
 }  // namespace headwater

@@ -1,11 +1,16 @@
 #include "client/session.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include "headwater/reader.h"
+
 namespace headwater {
 namespace {
+
+using testing::ElementsAre;
 
 // Converts to whichever message a call takes.
 struct Text {
@@ -41,7 +46,28 @@ class SessionTest : public testing::Test {
   }
 
   bool Accepts(const std::string& model) { return session_.CheckModel(Text{model}).ok(); }
-  bool IsNews(const std::string& receipt) { return *session_.OnReceipt(Text{receipt}); }
+  bool IsNews(const std::string& receipt) {
+    EXPECT_TRUE(session_.OnReceipt(Text{receipt}).ok());
+    return !session_.TakeNews().empty();
+  }
+
+  // As "first-last verdict".
+  std::vector<std::string> TakeFates() {
+    std::vector<std::string> fates;
+    for (const Fates::News& news : session_.TakeNews()) {
+      if (const Fate* fate = std::get_if<Fate>(&news)) {
+        fates.push_back(fmt::format("{}-{} {}", fate->first_update, fate->last_update,
+                                    VerdictName(fate->verdict)));
+      }
+    }
+    return fates;
+  }
+
+  void Upload() {
+    const std::uint64_t update = Offer();
+    const std::string credit = fmt::format("update: {0} site_session: 9 site_update: {0}", update);
+    EXPECT_TRUE(*session_.OnCredit(Text{credit}));
+  }
 
   Session session_{{}, std::nullopt};
 };
@@ -116,7 +142,7 @@ TEST_F(SessionTest, ReportsEachReceiptOnceEvenIfARefusalOvertakes) {
   EXPECT_TRUE(IsNews(first));
   EXPECT_FALSE(IsNews(first));
   EXPECT_EQ(session_.Hello().last_receipt(), 2);
-  EXPECT_EQ(session_.last_refused(), 2);
+  EXPECT_EQ(session_.reset_due(), 2);
 }
 
 TEST_F(SessionTest, WorkIsDurableOnlyOnceItsOwnDeltaIsApplied) {
@@ -128,6 +154,52 @@ TEST_F(SessionTest, WorkIsDurableOnlyOnceItsOwnDeltaIsApplied) {
   EXPECT_FALSE(session_.Outcome(true));
   session_.OnJudged(Text{"delta { incarnation: 1 sequence: 2 } verdict: 1"});
   EXPECT_TRUE(session_.Outcome(true).value().ok());
+}
+
+TEST_F(SessionTest, AsksEachNewHubForTheVerdictsThatItAwaits) {
+  Upload();
+  Upload();
+  IsNews("first_update: 1 last_update: 1 delta { incarnation: 1 sequence: 2 }");
+  IsNews("first_update: 2 last_update: 2 delta { incarnation: 1 sequence: 2 }");
+  Connect("hub_nonce: 2");
+  Connect("hub_nonce: 3");
+  ASSERT_EQ(session_.Hello().awaits_size(), 1);
+  EXPECT_FALSE(session_.Outcome(true));
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 2 } verdict: 3"});
+  EXPECT_THAT(TakeFates(), ElementsAre("1-2 refused_closed"));
+  EXPECT_EQ(session_.Hello().awaits_size(), 0);
+
+  session_.OnCall({});
+  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}, session_.epoch()));
+  EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 80);
+}
+
+TEST_F(SessionTest, LearnsFromThePastWhatBecameOfUpdatesWithNoReceipt) {
+  Upload();
+  Upload();
+  Offer();
+  Connect("hub_nonce: 2");
+  EXPECT_THAT(TakeFates(), ElementsAre("3-3 refused_closed"));
+  session_.OnPast(
+      Text{"updates { session: 9 first_update: 1 last_update: 1 judged { verdict: 1 } }"
+           "updates { session: 8 first_update: 2 last_update: 2 judged { verdict: 1 } }"});
+  EXPECT_THAT(TakeFates(), ElementsAre("1-1 applied", "2-2 refused_closed"));
+  EXPECT_EQ(session_.reset_due(), 0);
+}
+
+TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {
+  session_.OnCrew(5);
+  Offer();
+  Connect("hub_nonce: 1 remembers: true last_taken: 0");
+  session_.OnCrew(5);
+  EXPECT_EQ(session_.reset_due(), 0);
+  session_.OnCrew(6);
+  EXPECT_THAT(TakeFates(), ElementsAre("1-1 refused_closed"));
+  ASSERT_NE(session_.reset_due(), 0);
+  session_.OnReset(40);
+  EXPECT_EQ(Offer(), 2);
+  IsNews("first_update: 2 last_update: 2 refusal: 'NaN'");
+  EXPECT_EQ(session_.reset_due(), 2);
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ class FakeSite : public Site {
     options_.events.on_model(version_, 1, 1, {options_.name});
     return {};
   }
+  Status ReportNoise(float /*share*/) override { return {}; }
   Status ReportDecay(std::span<const float> /*shares*/) override { return {}; }
   void BeforeUpdate() override { seen_.wrote_early |= Weights() != seen_.weights; }
   Status Leave(std::chrono::milliseconds /*durable_within*/) override {

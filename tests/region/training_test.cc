@@ -167,12 +167,60 @@ TEST_P(Training, ASiteThatLosesARankGivesNothingPartialAndGoesOnWhenItIsBack) {
 
   high = std::make_unique<TestSite>(hub, "big", 0, 1, 2);
   ASSERT_TRUE(high->Join().ok());
-  high->Step(1);
+  ASSERT_TRUE(Eventually([&] { return low.site->Plan().refused_update != 0; }));
+  StepTogether(low, *high);
+  StepTogether(low, *high, 2);
   ASSERT_TRUE(
-      Eventually([&] { return low.Step(), high->Step(), low.record().receipts.size() > 2; }));
+      Eventually([&] { return StepTogether(low, *high), low.record().receipts.size() > 2; }));
+  EXPECT_THAT(FirstRefusal(low).value().refusal, HasSubstr("another rank"));
   std::vector<float> delta;
   hub.Seal(delta);
-  ExpectAllNear(hub, delta, 1, 0);
+  ExpectAllNear(hub, delta, 2, 0);
+}
+
+TEST_P(Training, RanksThatOfferDifferentStepsAreRefusedTogether) {
+  TestHub hub = MakeHub();
+  hub.Begin(0);
+  TestSite low(hub, "big", 0, 0, 2);
+  TestSite high(hub, "big", 0, 1, 2);
+  low.StartJoin();
+  ASSERT_TRUE(high.Join().ok() && low.FinishJoin().ok());
+  low.Step(1, 10, {});
+  auto leaving = std::async(std::launch::async, [&] { return high.site->Leave(0ms); });
+  const Status left = low.site->Leave(0ms);
+  ASSERT_FALSE(left.ok());
+  EXPECT_THAT(left.error().message, HasSubstr("rank 1 has 0, and rank 0 has 1"));
+  leaving.wait();
+  EXPECT_FALSE(hub->OpenBase());
+}
+
+TEST_P(Training, ALaterLaunchTakesOverFromWhatIsLeftOfAnEarlierOne) {
+  TestHub hub = MakeHub();
+  hub.Begin(0);
+  TestSite lingering(hub, "job", 0, 1, 2);
+  lingering.options.launch = 1;
+  lingering.StartJoin();
+  ASSERT_TRUE(Eventually([&] { return hub.StatusOf("job").state == "joining"; }));
+  TestSite low(hub, "job", 0, 0, 2);
+  TestSite high(hub, "job", 0, 1, 2);
+  low.options.launch = high.options.launch = 2;
+  low.StartJoin();
+  ASSERT_TRUE(high.Join().ok() && low.FinishJoin().ok());
+  ASSERT_TRUE(Eventually([&] { return StepTogether(low, high), hub->OpenBase().has_value(); }));
+  EXPECT_TRUE(lingering.record().versions.empty());
+}
+
+TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
+  TestHub hub = MakeHub();
+  hub.Begin(0);
+  TestSite site(hub, "site");
+  ASSERT_TRUE(site.Join().ok());
+  site.Step(1, UINT64_MAX);
+  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
+  EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("2^32 tokens a step"));
+  std::vector<float> delta;
+  EXPECT_EQ(hub.Seal(delta).tally.refused_tokens_size(), 0);
+  ExpectAllNear(hub, delta, 0, 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """A site that follows a model's optimizers through their step hooks."""
 
 import dataclasses
+import time
 import warnings
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -21,6 +22,7 @@ from headwater.pytorch.constants import Constants
 from headwater.pytorch.device import DeviceExchange, HostExchange
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.memory import Memory
+from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import check_no_own_weights, check_replicas
@@ -49,6 +51,7 @@ class TorchSite(Site):
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
+        self._noise = NoiseGauge()
         self._is_mid_step = False  # An optimizer has stepped, and another is due.
         self._stopped_by: HeadwaterError | None = None
         with ExitStack() as cleanup:
@@ -62,6 +65,7 @@ class TorchSite(Site):
             for slot in self._memory.slots:
                 slot.add_to(native)
             native.add_constants(self._constants.own)
+            native.set_launch(ranks.most(time.time_ns() // 1000))
             kind = HostExchange if self._memory.device is None else DeviceExchange
             self._exchange = kind(self._memory, native)
             cleanup.callback(self._exchange.stop)
@@ -109,6 +113,8 @@ class TorchSite(Site):
         with self._timed(), self._stopping_on_error():
             decays = self._optimizers.stepped(optimizer)
             self._edits.after_step(list(decays))
+            if (noise := self._noise.look(optimizer)) is not None:
+                self._native.report_noise(noise)
             steps_again, is_last = self._optimizers.take_turn(optimizer)
             if _is_audited(self._optimizers.steps_of(optimizer)):
                 check_no_own_weights([optimizer, *self._optimizers.given], self._edits)

@@ -1,0 +1,72 @@
+// Follows each of a rank's updates until its fate is final, through any restart of the hub. A pure
+// state machine.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "headwater/result.h"
+#include "headwater/site.h"
+#include "proto/site.pb.h"
+
+namespace headwater {
+
+class Fates {
+ public:
+  using News = std::variant<Receipt, Fate>;
+
+  // Updates come in ascending order. The offer gets the tokens that were lost since the last one.
+  void OnSealed(proto::Offer& offer);
+  void OnCredit(const proto::Credit& credit);
+  // These pass over what they have heard before.
+  void OnReceipt(const proto::Receipt& receipt);
+  void OnJudged(const proto::Judged& judged);
+  void OnPast(const proto::Past& past);
+
+  // No receipt will come for the updates that have none, as their hub is gone.
+  void Abandon();
+  // The newest update won't be offered again. Requires that no hub has taken it.
+  void DropNewest(const std::string& reason);
+
+  // Tells a hub what this rank still waits for.
+  void Describe(proto::Hello& hello) const;
+  std::vector<News> TakeNews() { return std::exchange(news_, {}); }
+
+  [[nodiscard]] bool unanswered(std::uint64_t update) const { return unanswered_.contains(update); }
+  // How the newest update ended, once that is known: its receipt, or if `durable` its fate.
+  [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
+
+ private:
+  struct Sent {
+    // What the ledger will lack if the update is lost with its hub.
+    std::uint64_t unbooked_tokens = 0;
+    std::optional<proto::Credit> credit;  // Without one, no hub has taken it.
+  };
+  // Consecutive updates in one delta.
+  struct Carried {
+    std::uint64_t first_update = 0;
+    std::uint64_t last_update = 0;
+    DeltaId delta;
+    std::uint64_t unbooked_tokens = 0;
+  };
+
+  void Lose(std::uint64_t update, const Sent& sent, const std::string& reason);
+  void Finish(const Carried& updates, const proto::Judged& judged);
+  void Tell(Fate fate);
+
+  std::uint64_t newest_ = 0;
+  std::optional<Fate> newest_fate_;
+  std::map<std::uint64_t, Sent> unanswered_;
+  std::map<std::uint64_t, Sent> orphans_;  // Their hub is gone, and may have taken them.
+  std::deque<Carried> carried_;            // They have receipts, and await verdicts.
+  std::uint64_t lost_tokens_ = 0;
+  std::vector<News> news_;
+};
+
+}  // namespace headwater
