@@ -89,7 +89,11 @@ bool HubRoster::settled() const {
   return now_ - started_at_ >= kTimeToReport || live_regions().size() >= expected;
 }
 
-bool HubRoster::live(RegionId region) const { return region < known_to_all_ && heard(region); }
+bool HubRoster::live(RegionId region) const {
+  // A run's only replica goes on by itself when it loses the others.
+  const bool cut_off = report(region).stripe_cut_off() && replicas_ != std::vector{region};
+  return region < known_to_all_ && heard(region) && !cut_off;
+}
 
 bool HubRoster::gone(RegionId region) const {
   return removed(region) && now_ - members_[region].heard_at.value_or(started_at_) > kGoneAfter;

@@ -26,6 +26,8 @@ class SocketMesh final : public Mesh {
                    .on_report =
                        [this](MeshReport report) {
                          const std::scoped_lock lock(mutex_);
+                         was_linked_ = was_linked_ || !report.isolated;
+                         cut_off_ = was_linked_ && report.isolated;
                          report_ = std::move(report);
                        }}) {}
 
@@ -66,7 +68,9 @@ class SocketMesh final : public Mesh {
 
   void Cancel(std::uint64_t group) override { Submit(group); }
 
-  [[nodiscard]] LinkState link() const override { return {bytes_per_s_, live_backlog_bytes_}; }
+  [[nodiscard]] LinkState link() const override {
+    return {bytes_per_s_, live_backlog_bytes_, cut_off_};
+  }
 
   void Reconfigure(const ClusterConfig& config) override {
     Submit(std::make_shared<const ClusterConfig>(config));
@@ -107,7 +111,9 @@ class SocketMesh final : public Mesh {
   Receivers receivers_;
   std::atomic<double> bytes_per_s_;
   std::atomic<std::uint64_t> live_backlog_bytes_;
+  std::atomic<bool> cut_off_ = false;
   mutable std::mutex mutex_;
+  bool was_linked_ = false;
   MeshReport report_;
   std::vector<Sessions::Request> requests_;
   asio::io_context io_{1};

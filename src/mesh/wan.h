@@ -31,6 +31,7 @@ struct LinkState {
   // budget allows, falls when the link delivers less, and climbs back when it can.
   double bytes_per_s = 0;
   std::uint64_t live_backlog_bytes = 0;  // Queued in kLive for peers that can be reached.
+  bool cut_off = false;                  // It had links to other regions, and has lost them all.
 };
 
 // Sends never block, and never address this hub itself. A message or parcel arrives whole, at most

@@ -150,6 +150,7 @@ void Stripe::Report() {
 
   const LinkState link = context_.wan.link();
   report.set_bytes_per_s(static_cast<float>(link.bytes_per_s));
+  report.set_cut_off(link.cut_off);
   report.set_backlog_s(
       static_cast<float>(static_cast<double>(link.live_backlog_bytes) / link.bytes_per_s));
 

@@ -34,6 +34,17 @@ class HubRosterTest : public ::testing::Test {
   HubRoster roster_{config_, now_};
 };
 
+TEST_F(HubRosterTest, AHubWithAStripeCutOffIsNotWaitedForThoughItsHeadIsHeard) {
+  Hear({2, 2});
+  proto::Report report = roster_.report(1);
+  report.set_serial(++serial_);
+  report.set_stripe_cut_off(true);
+  roster_.Take(1, report, now_);
+  EXPECT_THAT(roster_.live_regions(), ElementsAre(0));
+  Hear({2, 2});
+  EXPECT_THAT(roster_.live_regions(), ElementsAre(0, 1));
+}
+
 TEST_F(HubRosterTest, ANewRegionCountsOnlyWhileEveryHubKnowsIt) {
   config_.regions.push_back({.name = "c", .replica = false});
   Hear({3, 2, 3});
