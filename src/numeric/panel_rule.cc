@@ -143,18 +143,22 @@ void MakeStepKernel(const PanelRule& rule, const Panel& panel, In weights, float
 
   const RowSums white_sizes = SquaresOfRows(x);
   std::vector<float> factors(panel.rows);
+  std::vector<float> plains(panel.rows);
   for (std::size_t row = 0; row < panel.rows; ++row) {
-    const double size =
-        rule.white * std::sqrt(site_sizes.Of(row)) - rule.agreed * std::sqrt(mean_sizes.Of(row));
+    const double site_size = std::sqrt(site_sizes.Of(row));
+    const double mean_size = std::sqrt(mean_sizes.Of(row));
+    plains[row] = site_size > 0 ? static_cast<float>(rule.plain * mean_size / site_size) : 0;
+    const double size = rule.white * site_size - rule.agreed * mean_size;
     const auto factor = static_cast<float>(size / std::sqrt(white_sizes.Of(row)));
     factors[row] = std::isfinite(factor) ? factor : 0;
   }
-  const float on_weights = sums.decay * (rule.plain - 1 / gain);
   ForEachSegment(panel, [&](const Segment& segment) HWY_ATTR {
     const float* white = x.at(segment.row, segment.column);
+    const float plain = plains[segment.row];
+    const float on_weights = sums.decay * (plain - 1 / gain);
     ForEachVector(segment.count, [&](auto d, std::size_t at) HWY_ATTR {
       float* value = &sums.values[segment.offset + at];
-      auto step = hn::Mul(hn::Set(d, rule.plain), hn::LoadU(d, value));
+      auto step = hn::Mul(hn::Set(d, plain), hn::LoadU(d, value));
       step = hn::MulAdd(hn::Set(d, factors[segment.row]), hn::LoadU(d, white + at), step);
       step = hn::MulAdd(hn::Set(d, on_weights), hn::LoadU(d, &weights[segment.offset + at]), step);
       const auto idle = hn::Eq(hn::LoadU(d, &sums.squares[segment.offset + at]), hn::Zero(d));

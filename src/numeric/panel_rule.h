@@ -11,9 +11,11 @@ namespace headwater {
 // journal/whitening.md has the study behind these. Where sites agree, the step is plain + white -
 // agreed times their update. Above 1.1, that late push makes sites with momentum ring.
 struct PanelRule {
-  float plain = 0.3F;    // How much of the mean update stays as it is.
-  float white = 1.45F;   // The size of its whitened form, in units of one site's update,
-  float agreed = 0.65F;  // less this many times the size of the mean.
+  // How much of the mean update stays as it is, times the mean's size over that of one site's
+  // update. Few sites need that part to make a quick start, and many only lose by it.
+  float plain = 0.4F;
+  float white = 2.25F;   // The size of its whitened form, in units of one site's update,
+  float agreed = 1.55F;  // less this many times the size of the mean.
 };
 
 // The sums over a round's updates d, each with its weight w, for the values of one panel.

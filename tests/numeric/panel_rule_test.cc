@@ -84,7 +84,9 @@ TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
     squares += update.cwiseAbs2() / 16;
   }
   const PanelRule rule;
-  const Matrix white = round.Step() - rule.plain * mean;
+  const Eigen::VectorXf agreement =
+      mean.rowwise().norm().cwiseQuotient(squares.rowwise().sum().cwiseSqrt());
+  const Matrix white = round.Step() - rule.plain * agreement.asDiagonal() * mean;
   const Eigen::VectorXf sizes =
       rule.white * squares.rowwise().sum().cwiseSqrt() - rule.agreed * mean.rowwise().norm();
   EXPECT_TRUE(white.rowwise().norm().isApprox(sizes, 1e-3F));
