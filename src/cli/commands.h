@@ -21,6 +21,7 @@ void AddDrain(CommandLine& line);
 void AddUp(CommandLine& line);
 void AddStatus(CommandLine& line);
 void AddLedger(CommandLine& line);
+void AddMembers(CommandLine& line);
 void AddExport(CommandLine& line);
 void AddVerify(CommandLine& line);
 

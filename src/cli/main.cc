@@ -21,6 +21,7 @@ int Main(int count, char** words) {
   AddUp(line);
   AddStatus(line);
   AddLedger(line);
+  AddMembers(line);
   AddExport(line);
   AddVerify(line);
   return line.Main(count, words);

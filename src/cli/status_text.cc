@@ -68,23 +68,6 @@ Row RowOf(const proto::Picture& picture, std::uint32_t id, const Diagnosis& foun
   return row;
 }
 
-std::string Aligned(const std::vector<Row>& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (std::size_t at = 0; at < row.size(); ++at)
-      widths[at] = std::max(widths[at], row[at].size());
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (std::size_t at = 0; at < row.size(); ++at) {
-      text += at < kTextColumns ? fmt::format("{:<{}}", row[at], widths[at])
-                                : fmt::format("{:>{}}", row[at], widths[at]);
-      text += at + 1 < row.size() ? "  " : "\n";
-    }
-  }
-  return text;
-}
-
 std::string Table(const proto::Picture& picture, const Diagnosis& found) {
   const bool striped =
       picture.stripes() > 1 || std::ranges::any_of(picture.regions(), [](const auto& region) {
@@ -109,8 +92,8 @@ std::string SiteLines(const std::string& region, proto::HubSummary hub, bool all
   std::string text;
   for (const SiteSummary& site : hub.sites()) {
     unlisted -= site.state() == SiteSummary::TRAINING ? 0 : 1;
-    text += Printable(fmt::format("{}: site {} is {}, with {} tokens{}{}", region, site.name(),
-                                  kSiteStates.at(site.state()), site.tokens(),
+    text += Printable(fmt::format("{}: site {} is {}, with {} tokens applied{}{}", region,
+                                  site.name(), kSiteStates.at(site.state()), site.tokens(),
                                   site.reason().empty() ? "" : ": ", site.reason())) +
             "\n";
   }
@@ -120,6 +103,23 @@ std::string SiteLines(const std::string& region, proto::HubSummary hub, bool all
 }
 
 }  // namespace
+
+std::string Aligned(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t at = 0; at < row.size(); ++at)
+      widths[at] = std::max(widths[at], row[at].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (std::size_t at = 0; at < row.size(); ++at) {
+      text += at < kTextColumns ? fmt::format("{:<{}}", row[at], widths[at])
+                                : fmt::format("{:>{}}", row[at], widths[at]);
+      text += at + 1 < row.size() ? "  " : "\n";
+    }
+  }
+  return text;
+}
 
 std::string StatusText(const proto::Picture& picture, bool own_sites) {
   const Diagnosis found = Diagnose(picture);

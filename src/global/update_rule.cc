@@ -8,21 +8,11 @@
 namespace headwater {
 namespace {
 
-// A delta sealed on the beat began before the two versions ahead of it were chosen.
-constexpr double kUsualStaleness = 2;
-
 constexpr double kLeastMomentum = 0.7;
 // With more regions than this, the delay limits the gain, and not the noise.
 constexpr double kMostRegions = 8;
 // Below this Vigor, the sites' learning rate is running out.
 constexpr double kSpentVigor = 0.7;
-
-double VersionsLate(const proto::DeltaHeader& delta, std::uint64_t version) {
-  const auto now = static_cast<double>(version);
-  const double staleness = now - 1 - static_cast<double>(delta.base());
-  return std::max(
-      {0.0, now - static_cast<double>(delta.aimed_version()), staleness - kUsualStaleness});
-}
 
 // How many regions of equal size would average out as much noise.
 double EffectiveRegions(std::span<const float> shares) {
@@ -66,25 +56,6 @@ proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double s
 }
 
 }  // namespace
-
-std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint64_t version) {
-  std::vector<double> weights;
-  double weight_sum = 0;
-  double rate_mean = 0;
-  for (const proto::DeltaHeader& delta : deltas) {
-    const double rate = static_cast<double>(std::max<std::uint64_t>(delta.tokens(), 1)) /
-                        std::max(1e-6, static_cast<double>(delta.seconds()));
-    weights.push_back(rate / (1 + VersionsLate(delta, version)));
-    weight_sum += weights.back();
-    rate_mean += rate / static_cast<double>(deltas.size());
-  }
-  std::vector<float> shares;
-  shares.reserve(weights.size());
-  for (const double weight : weights) {
-    shares.push_back(static_cast<float>(weight / std::max(weight_sum, rate_mean)));
-  }
-  return shares;
-}
 
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares) {
   float steps = 0;

@@ -1,4 +1,4 @@
-// The leader's part of the update rule: what each delta weighs, and the outer constants.
+// The leader's part of the update rule: the outer constants.
 #pragma once
 
 #include <cstdint>
@@ -9,9 +9,6 @@
 #include "proto/global.pb.h"
 
 namespace headwater {
-
-// What each delta is multiplied by in the step of `version`: its token rate, less if it is late.
-std::vector<float> Shares(std::span<const proto::DeltaHeader> deltas, std::uint64_t version);
 
 // The optimizer steps of a typical site that a version made of these deltas holds.
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);

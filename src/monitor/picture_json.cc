@@ -36,7 +36,8 @@ void AddSites(const proto::HubSummary& hub, Json& json) {
     sites.push_back({{"name", site.name()},
                      {"state", kSiteStates.at(site.state())},
                      {"reason", site.reason()},
-                     {"tokens", site.tokens()}});
+                     {"tokens", site.tokens()},
+                     {"refused_tokens", site.refused_tokens()}});
   }
 }
 

@@ -105,6 +105,7 @@ void AddSites(const RegionStatus& region, proto::HubSummary& hub) {
     added.set_state(StateOf(site));
     added.set_reason(site.reason);
     added.set_tokens(site.tokens);
+    added.set_refused_tokens(site.refused_tokens);
   }
 }
 

@@ -18,8 +18,8 @@ constexpr double Discount(std::uint64_t age, std::uint64_t max_staleness) {
   return std::min(1.0, static_cast<double>(max_staleness + 1) / (static_cast<double>(age) + 1));
 }
 
-// Older work would keep less than a quarter of its weight, and is refused.
-constexpr std::uint64_t OldestAge(std::uint64_t max_staleness) { return 4 * max_staleness + 3; }
+// Older work would keep less than an eighth of its weight, and is refused.
+constexpr std::uint64_t OldestAge(std::uint64_t max_staleness) { return 8 * max_staleness + 7; }
 
 constexpr bool TooOld(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
   return AgeOf(base, parent) > OldestAge(max_staleness);

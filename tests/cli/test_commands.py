@@ -34,6 +34,7 @@ COMMANDS = [
     "up",
     "status",
     "ledger",
+    "members",
     "export",
     "verify",
 ]

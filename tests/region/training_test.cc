@@ -130,8 +130,8 @@ TEST_P(Training, WorkFromBeforeALongPauseIsRefused) {
   hub.Begin(1);
   TestSite site(hub, "paused");
   ASSERT_TRUE(site.Join().ok());
-  hub.Adopt(20, 2);
-  ASSERT_TRUE(Eventually([&] { return site.record().versions.back().number == 20; }));
+  hub.Adopt(40, 2);
+  ASSERT_TRUE(Eventually([&] { return site.record().versions.back().number == 40; }));
   site.Step(1);
   ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
   EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("stale"));

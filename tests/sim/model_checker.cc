@@ -19,7 +19,7 @@ constexpr double kMostWeight = 1.6;
 void CheckAge(const proto::Judgement& judgement, std::uint64_t age, std::uint64_t max_staleness) {
   if (age <= max_staleness) return;
   const double discount = static_cast<double>(max_staleness + 1) / static_cast<double>(age + 1);
-  World::Require(discount >= 0.25, "a delta that is too old was applied");
+  World::Require(discount >= 0.125, "a delta that is too old was applied");
   World::Require(std::abs(judgement.cutback().discount() - discount) < kTolerance &&
                      judgement.share() <= kMostWeight * discount + kTolerance,
                  "a stale delta was applied without its discount");

@@ -169,8 +169,8 @@ TEST(SizeLimit, CostsHonestMembersNothing) {
 TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {
   EXPECT_THAT((std::vector{Discount(0, 4), Discount(4, 4), Discount(9, 4), Discount(19, 4)}),
               ElementsAre(1, 1, DoubleNear(0.5, 1e-9), DoubleNear(0.25, 1e-9)));
-  EXPECT_FALSE(TooOld(1, 20, 4));
-  EXPECT_TRUE(TooOld(1, 21, 4));
+  EXPECT_FALSE(TooOld(1, 40, 4));
+  EXPECT_TRUE(TooOld(1, 41, 4));
 }
 
 }  // namespace
