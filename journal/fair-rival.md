@@ -31,6 +31,10 @@ The review's setups ran only without faults. Each choice here favours torchft.
 | A ring's timeout | One long timeout lets a region fetch the model, but then a partition stalls everyone for as long. One short timeout never lets it back | 12 s, but 90 s for the first sum of a new group, which is the only one that can wait for a fetch |
 | The fetch | fp32 weights and momentum take 83 s of a link (calculated) | bf16. Replicas then differ by a rounding error, which doesn't grow, since they all add the same steps |
 
+On seed 1 the faults took the whitened setup from 140 to 164 s, and the plain one from 249 to 370 s. Only the plain one runs long
+enough for the region to rejoin: in a rehearsal its fetch took 45 s, and all stood still for 52 s. In that rehearsal they stood still
+once more before that, for as long, right after the partition had broken the ring.
+
 ## What was deleted
 
 The GeoMX-style and central-tier rivals were our own code, so beating them showed nothing. The virtual-time model of DiLoCo
