@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from headwater_lab.checks import CHECKS, violations_in
 from headwater_lab.checks.marks import applied_exactly_once
+from headwater_lab.checks.matrices import Replay
+from headwater_lab.checks.weights import snapshot_version
 from headwater_lab.figures import figures_of
 from headwater_lab.folder import RunFolder
 from headwater_lab.page import page_of
@@ -146,6 +148,23 @@ def poison_reaches_the_model(record):
     record.marks[-1] = float("nan")
 
 
+def add_to_matrices(record, times):
+    replay = Replay(record, snapshot_version(record))
+    delta = max(replay.deltas.keys() - replay.unjudged(), key=replay.factors.get)
+    forged = replay.snapshot + times * replay.factors[delta] * replay.deltas[delta]
+    record.matrices = forged.ravel().tolist()
+
+
+@caught_by("matrices_match_a_replay")
+def a_delta_is_applied_twice_to_matrices_only(record):
+    add_to_matrices(record, 1)
+
+
+@caught_by("matrices_match_a_replay")
+def a_delta_is_dropped_from_matrices_only(record):
+    add_to_matrices(record, -1)
+
+
 @caught_by("not_stale")
 def a_stale_delta_is_applied(record):
     delta = late_delta(record)
@@ -276,7 +295,9 @@ def test_check_makes_the_same_report_again(folder):
     folder.report_json.unlink()
     assert lab("check", folder.root).returncode == 0
     assert json.loads(folder.report_json.read_text()) == before
-    assert (before["violations"], before["unchecked"]) == (
+    # The killed site may leave a round that can't be replayed.
+    unchecked = [note for note in before["unchecked"] if "P2 in the matrices" not in note]
+    assert (before["violations"], unchecked) == (
         [],
         ["P6's loss spike, since this model has no loss"],
     )

@@ -1,10 +1,12 @@
 """Under each codec that hubs choose by themselves, no delta can be doubled or dropped unseen."""
 
+import dataclasses
 import re
 from pathlib import Path
 
 import pytest
 from headwater_lab.checks import marks, unchecked_in
+from headwater_lab.checks.matrices import Replay
 from headwater_lab.checks.weights import Weights, snapshot_version
 from headwater_lab.folder import RunFolder
 from headwater_lab.record import Record
@@ -37,7 +39,7 @@ def test_the_marks_show_every_delta_or_report_it(run, times):
     record = Record.load(folder)
     version = snapshot_version(record)
     weights, unjudged = Weights(record, version), set(marks.unjudged(record, version))
-    assert bool(unjudged) == any("could hide" in note for note in unchecked_in(record))
+    assert bool(unjudged) == any("P2 in the marks" in note for note in unchecked_in(record))
 
     # Deltas have cells of their own, so all of them can be falsified in one record.
     for delta, factor in weights.of_delta.items():
@@ -50,4 +52,28 @@ def test_the_marks_show_every_delta_or_report_it(run, times):
     assert weights.of_delta.keys() - caught <= unjudged
     # A delta whose only site was killed before its receipt has nothing to be compared with.
     hidden = unjudged & record.carried.keys()
-    assert len(hidden) <= (len(weights.of_delta) / 2 if codec == "4-bit" else 0)
+    assert len(hidden) <= (len(weights.of_delta) / 10 if codec == "4-bit" else 0)
+
+
+@pytest.mark.parametrize("times", [0, 2])
+def test_the_replay_of_matrices_shows_every_delta_or_reports_it(run, times):
+    codec, folder = run
+    record = Record.load(folder)
+    replay = Replay(record, snapshot_version(record))
+    applied, sound = [d for d, factor in replay.factors.items() if factor], replay.snapshot
+
+    def is_caught(delta):
+        replay.snapshot = sound + (times - 1) * replay.factors[delta] * replay.deltas[delta]
+        return bool(replay.misfit(delta))
+
+    unjudged = replay.unjudged()
+    assert bool(unjudged) == any("P2 in the matrices" in note for note in unchecked_in(record))
+    assert {delta for delta in applied if not is_caught(delta)} <= set(unjudged)
+    assert len(unjudged) < len(applied) * (0.75 if codec == "entropy" else 0.5)
+
+
+def test_hubs_that_whiten_fail_the_replay_of_plain_averaging(run):
+    record = Record.load(run[1])
+    hub = record.scenario.hub | {"outer_rate": 1.0}
+    record.scenario = dataclasses.replace(record.scenario, hub=hub)
+    assert list(Replay(record, snapshot_version(record)).misfits())

@@ -3,14 +3,36 @@
 Each check yields a sentence for each violation that it finds.
 """
 
+import importlib.util
 import itertools
 from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING
 
 from headwater_lab.checks import budget, deltas, durability, marks, members, order, progress
 from headwater_lab.checks.weights import snapshot_version
 from headwater_lab.record import Record, only
 
+if TYPE_CHECKING:
+    from headwater_lab.checks.matrices import Replay
+
 MOST_PER_CHECK = 10
+MOST_NAMED = 5
+
+
+def _replay(record: Record) -> "Replay | None":
+    """The rest of the lab needs only the standard library, so `make build` installs no NumPy."""
+    version = snapshot_version(record)
+    if not (version and record.matrices and importlib.util.find_spec("numpy")):
+        return None
+    from headwater_lab.checks.matrices import Replay
+
+    return Replay(record, version)
+
+
+def matrices_match_a_replay(record: Record) -> Iterator[str]:
+    if replay := _replay(record):
+        yield from replay.misfits()
+
 
 CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P1", durability.one_chain),
@@ -21,6 +43,7 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P2", deltas.every_delta_judged),
     ("P2", deltas.lookups_agree),
     ("P2", marks.applied_exactly_once),
+    ("P2", matrices_match_a_replay),
     ("P3", deltas.not_stale),
     ("P3", deltas.bases_match_sites),
     ("P4", order.one_digest_per_version),
@@ -64,6 +87,13 @@ def unchecked_in(record: Record) -> list[str]:
 
 
 def _unjudged(record: Record) -> Iterator[str]:
-    if (version := snapshot_version(record)) and (found := marks.unjudged(record, version)):
-        named = ", ".join(found[:MOST_PER_CHECK]) + ", ..." * (len(found) > MOST_PER_CHECK)
-        yield f"P2 from the marks of {len(found)} deltas, where an error could hide: {named}"
+    if version := snapshot_version(record):
+        hidden = {"the marks": marks.unjudged(record, version)}
+        if replay := _replay(record):
+            hidden["the matrices"] = replay.unjudged()
+        else:
+            yield "P2 in matrices, which needs NumPy (`make all`) and room for the marked matrix"
+        for where, found in hidden.items():
+            named = ", ".join(found[:MOST_NAMED]) + ", ..." * (len(found) > MOST_NAMED)
+            if found:
+                yield f"P2 in {where} for {len(found)} deltas, where an error could hide: {named}"

@@ -21,10 +21,10 @@ LOSSY = 0.3
 STARVED = 0.6  # Below one bit a value, a small shard has no room for all of a delta's marks.
 FLOAT_ERROR = 2e-6
 # What a codec rounds off a mark travels with a later delta, and gets that one's factor.
-CARRIED_OVER = 0.015
+CARRIED_OVER: dict[float, float] = defaultdict(lambda: 0.015, {4: 2 / 14})
 # These block codecs have no level for zero. They put an error into every cell of a marked block,
 # of up to this share of its largest mark: half a level at the region, and half at the owner.
-SPILL: dict[float, float] = {2: 2 / 3, 3: 2 / 7, 4: 2 / 15}
+SPILL: dict[float, float] = {2: 2 / 3, 3: 2 / 7}
 
 
 class Expectation:
@@ -45,14 +45,14 @@ class Expectation:
         }
         for update in record.updates:
             low, high = self.weights.bounds(update)
-            # A refused delta leaves its rounding error behind too.
-            sent = update.delta or not update.receipts
-            peak = peak_shares.get(update.delta or "", 1) * self.weights.most(update) if sent else 0
+            # An update or a delta that is refused may leave its rounding error behind too.
+            peak = peak_shares.get(update.delta or "", 1) * self.weights.most(update)
             for step in update.steps:
                 cell, block = step["mark"], step["mark"] // BLOCK_VALUES
+                carried = max(CARRIED_OVER[bits] for bits in codecs[step["version"]])
                 self._low[cell] += low
                 self._high[cell] += high
-                self._error[cell] += EXACT * high if lossless else lossy * low + CARRIED_OVER * peak
+                self._error[cell] += EXACT * high if lossless else lossy * low + carried * peak
                 spill = max(SPILL.get(bits, 0) for bits in codecs[step["version"]])
                 self._spilled[block] = max(self._spilled[block], spill * peak)
 

@@ -43,7 +43,7 @@ def gains(record: Record, last: int) -> dict[int, float]:
         entry = record.versions[version]
         rate, momentum = entry["outer_rate"], entry["outer_momentum"]
         out[version] = rate * (1 + momentum) + later
-        later = momentum * (rate * momentum + later)
+        later = entry.get("outer_carry", 0) + momentum * (rate * momentum + later)
     return out
 
 
