@@ -10,6 +10,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "client/exchange.h"
+#include "client/host_arithmetic.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -49,9 +50,9 @@ class TrainingSite final : public Site {
         overlap_(options.overlap),
         tensors_(options.tensors.size()) {
     proto::Hello hello = MakeHello(options, layout, tensors.ranges());
-    weights_.emplace(layout, std::move(tensors));
-    if (options.ranks == 1 && weights_->model().size() == layout.values()) {
-      *hello.mutable_weights() = ToProto(layout.DigestOfModel(weights_->model()));
+    weights_.emplace(layout, MakeHostArithmetic(std::move(tensors)));
+    if (const auto digest = options.ranks == 1 ? weights_->DigestOfModel() : std::nullopt) {
+      *hello.mutable_weights() = ToProto(*digest);
     }
     exchange_.emplace(std::move(tls), std::move(addresses),
                       Session(std::move(hello), options.newest_seen), *weights_, events_);

@@ -4,9 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <cstring>
 #include <random>
 
 #include "base/runs.h"
+#include "client/host_arithmetic.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -31,7 +33,7 @@ struct Rank {
   explicit Rank(const std::vector<Tensor>& tensors)
       : layout(LayoutOf(tensors)),
         pieces(RunsOf(layout, LocalTensors::Of(layout, tensors)->ranges())),
-        weights(layout, *LocalTensors::Of(layout, tensors)) {}
+        weights(layout, MakeHostArithmetic(*LocalTensors::Of(layout, tensors))) {}
 
   static Layout LayoutOf(const std::vector<Tensor>& tensors) {
     std::vector<TensorSpec> specs;
@@ -168,6 +170,61 @@ TEST(Weights, ABufferMayChangeWhileItsSealRuns) {
   mean[0] = 10;
   EXPECT_EQ(rank.Decode(*rank.weights.Seal(++rank.updates, kLossless, false))[0], 1);
   EXPECT_EQ(rank.Seal()[0], 8);
+}
+
+// What a site with other values gets from a run that began with `values`.
+template <typename T>
+void ExpectItArrivesBitForBit(std::vector<T> values, DType dtype) {
+  std::vector<T> others(values.size(), T{1});
+  Rank first({Whole("table", values, dtype, true)});
+  Rank second({Whole("table", others, dtype, true)});
+  const std::vector<float> model = first.Decode(*first.weights.CopyOfModel());
+  ASSERT_TRUE(std::isfinite(SumOfSquares(model)));
+  second.weights.TakeWhole(second.Model(model), 0);
+  second.weights.Reset();
+  EXPECT_EQ(std::memcmp(values.data(), others.data(), values.size() * sizeof(T)), 0);
+  EXPECT_THAT(second.Seal(), Each(0));
+}
+
+TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
+  std::mt19937_64 random(1);
+  const auto integers = [&]<typename T>(T /*type*/) {
+    std::vector<T> values{std::numeric_limits<T>::min(), std::numeric_limits<T>::max(), 0};
+    while (values.size() < 1000) values.push_back(static_cast<T>(random()));
+    return values;
+  };
+  ExpectItArrivesBitForBit(integers(std::int64_t{}), DType::kExactInt64);
+  ExpectItArrivesBitForBit(integers(std::int32_t{}), DType::kInt32);
+  ExpectItArrivesBitForBit(integers(std::int16_t{}), DType::kInt16);
+  ExpectItArrivesBitForBit(integers(std::int8_t{}), DType::kInt8);
+  ExpectItArrivesBitForBit(integers(std::uint8_t{}), DType::kFloat8E4M3);
+  ExpectItArrivesBitForBit<double>({0.1, -1e30 / 3, 1e-20 / 3, -0.0, INFINITY}, DType::kFloat64);
+  ExpectItArrivesBitForBit<float>({-INFINITY, NAN, -0.0F, -0x1.FFFFFEp127F}, DType::kFloat32);
+  ExpectItArrivesBitForBit<std::uint16_t>({0xFC00, 0x8000, 0x0001, 0x7BFF}, DType::kFloat16);
+}
+
+TEST(Weights, ABufferMayLeaveInfinityButIsNamedIfItGetsThere) {
+  std::vector<float> weight{1};
+  std::vector<float> least{INFINITY};
+  Rank rank({Whole("w", weight), Whole("least", least, DType::kFloat32, true)});
+  least[0] = -3;
+  EXPECT_EQ(rank.Seal()[kBlockValues], -3);
+  EXPECT_EQ(rank.weights.NameWhatWasNotFinite(), "");
+  least[0] = INFINITY;
+  EXPECT_FALSE(std::isfinite(rank.Seal()[kBlockValues]));
+  EXPECT_THAT(rank.weights.NameWhatWasNotFinite(), testing::HasSubstr("\"least\""));
+}
+
+TEST(Weights, AMergeLeavesNoVarianceNegative) {
+  std::vector<float> variance{1};
+  std::vector<float> logarithm{1};
+  Rank rank({Whole("norm.running_var", variance, DType::kFloat32, true),
+             Whole("norm.log_var", logarithm, DType::kFloat32, true)});
+  rank.weights.TakeDifference(rank.Model({-1.25F, -1.25F}), 0);
+  rank.weights.Merge();
+  EXPECT_EQ(variance[0], 0.25F);
+  EXPECT_EQ(logarithm[0], -0.25F);
+  EXPECT_EQ(rank.Seal()[0], 0.5F);  // So the run's is mended too.
 }
 
 TEST(Weights, ResetForgetsWeightsThatWereNotFinite) {

@@ -102,6 +102,20 @@ def test_ctrl_c_ends_the_wait_for_a_hub(run):
     assert "KeyboardInterrupt" in process.communicate(timeout=PATIENCE_S)[1]
 
 
+@pytest.mark.parametrize("call", ["leave", "close"])
+def test_a_signals_handler_may_end_the_site_while_it_is_leaving(tmp_path, call):
+    script = f"""{ONE_STEP}
+import signal
+signal.signal(signal.SIGALRM, lambda *_: (site.{call}(), print("handled"), sys.exit(0)))
+signal.setitimer(signal.ITIMER_REAL, 0.5)
+site.leave(600)
+"""
+    with LocalRun(tmp_path / "run", "beat = 60") as run:  # No version comes in time.
+        other = run.join(ArraySite, {"w": filled(0)})
+        step_until(lambda: other.version.number >= 1, other.step)
+        assert output_of(run.python("-c", script)) == "handled\n"
+
+
 def test_dialing_the_port_that_is_for_hubs_is_explained(run):
     regions = tomllib.loads((run.folder / "cluster.toml").read_text())["region"]
     script = (

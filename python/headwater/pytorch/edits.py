@@ -2,8 +2,8 @@
 
 A loop may edit its weights there, as by clamping them, and that is work. It may also replace them
 with a checkpoint or an average, and that isn't. `load_state_dict` says so itself, but
-`.data.copy_` fires no hook. So an edit also counts as a load if it changes most of a trained tensor
-by more than a step does, unless it comes back at every step.
+`.data.copy_` fires no hook. So an edit also counts as a load if it is larger than a step and
+changes most trained tensors or most of one, unless it comes back at every step.
 """
 
 import logging
@@ -13,13 +13,14 @@ from torch import nn
 
 from headwater.errors import HeadwaterError
 from headwater.events import say
-from headwater.pytorch.samples import Sampler, Values, differ
+from headwater.pytorch.samples import Flags, Sampler, Values, differ
 from headwater.pytorch.tensors import ModelTensor
 
 # A clamp takes back at most what the step and the merge before it did.
 TIMES_USUAL = 1.5
 ROUNDING = 1e-6  # Of the weights. Adding a change and subtracting it again leaves this much.
 FADING = 0.9  # Of the usual size, at each step.
+FEWEST_PLACES = 8
 HABIT_STEPS = 3
 MOST_UNEXPLAINED_LOADS = 2
 
@@ -31,7 +32,8 @@ class Edits:
         self.latest = self.before_step = self._take()
         self.usual = np.zeros(len(parameters))  # How far each tensor's sample moves in a step.
         self._merged = np.zeros(len(parameters))
-        self._edited = np.zeros(len(parameters), bool)  # Before the last step.
+        self._edited = np.zeros(len(parameters), bool)  # In the site's last step, and in this.
+        self._edited_now = np.zeros(len(parameters), bool)
         self._trained = np.zeros(len(parameters), bool)
         self._moving = np.zeros(len(self.latest), bool)  # The places that steps have changed.
         self._before_load: Values | None = None
@@ -61,23 +63,33 @@ class Edits:
         """Comes before each optimizer step, and judges what happened since the last."""
         now = self.before_step = self._take()
         before_load, self._before_load = self._before_load, None
-        sums, changed = self.sampler.sums, differ(now, self.latest)
         size = self.sampler.distances(now, self.latest)
-        if before_load is not None and differ(now, before_load).any() and changed.any():
-            replaced, self._announced = sums(changed) > 0, True
-        else:
-            limit = TIMES_USUAL * (self.usual + self._edited * self._merged)
-            limit += ROUNDING * np.nan_to_num(self.sampler.distances(now, np.zeros_like(now)))
-            # Rows with no gradient, and values that bf16 holds still, are the same in a checkpoint.
-            most = 2 * sums(changed & self._moving) >= sums(self._moving)
-            replaced = most & ~(size <= limit) & (self._trained | (self._steps == 0))
-            replaced &= self._streak < HABIT_STEPS - 1
+        # Some rule of the loop's moves a tensor that no optimizer trains, as in a target network.
+        judged = self._trained | (self._steps == 0)
+        replaced = np.zeros_like(judged)
+        if before_load is not None and differ(now, before_load).any():
+            replaced = (size != 0) & (judged | ~judged.any())
+            self._announced |= bool(replaced.any())
+        elif size.any() and self._streak < HABIT_STEPS - 1:
+            replaced = self._look_like_a_load(now, size, judged)
         if replaced.any():
             self._replaced = self.parameters[replaced.argmax()].name
         else:
-            self._edited = size > 0
+            self._edited_now |= size > 0
             self._learn(size)
         self.latest = now
+
+    def _look_like_a_load(self, now: Values, size: Values, judged: Flags) -> Flags:
+        limit = TIMES_USUAL * (self.usual + self._edited * self._merged)
+        limit += ROUNDING * np.nan_to_num(self.sampler.distances(now, np.zeros_like(now)))
+        large = judged & ~(size <= limit)
+        if 2 * large.sum() > max(judged.sum(), 2):
+            return large
+        sums, changed = self.sampler.sums, differ(now, self.latest)
+        most = 2 * sums(changed) >= sums(np.ones_like(now))
+        # Rows with no gradient, and values that bf16 holds still, are the same in a checkpoint.
+        most |= 2 * sums(changed & self._moving) >= np.maximum(sums(self._moving), FEWEST_PLACES)
+        return large & most
 
     def after_step(self, trained: list[int]) -> None:
         """`trained` are the indexes of the parameters that had a gradient."""
@@ -97,6 +109,7 @@ class Edits:
         """Raises if the loop can't have what it asked for by loading."""
         name, self._replaced = self._replaced or "a parameter on another rank", None
         announced, self._announced = self._announced, False
+        self._edited, self._edited_now = self._edited_now, np.zeros_like(self._edited)
         if dropped and not announced:
             self._streak += 1  # The next steps will show whether it is a habit.
             self._suspect = name

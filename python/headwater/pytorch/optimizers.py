@@ -23,6 +23,7 @@ from headwater.pytorch.tensors import Inventory, Role
 HOOKED_STEP = Optimizer.profile_hook_step(Optimizer.step).__code__
 # These add their weight decay to the gradient, and then normalize it.
 COUPLED = (optim.Adadelta, optim.Adagrad, optim.Adamax, optim.RMSprop)
+MOMENT_TYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
 DECOUPLING_KEYS = ("decoupled_weight_decay", "weight_decouple", "decouple")
 
 
@@ -114,13 +115,14 @@ class Optimizers:
         for optimizer in list(self._order):
             for parameter, state in list(optimizer.state.items()):
                 moments = list(tensors_in(state))
-                for moment in map(plain, moments):
-                    if moment.is_floating_point() and moment.itemsize > 1:
-                        moment.nan_to_num_(0, 0, 0)
-                # A quantized moment can't be mended in place. Its optimizer will make another.
-                is_packed = any(plain(moment).dtype != moment.dtype for moment in moments)
-                if is_packed and not plain(parameter).isfinite().all():
-                    state.clear()
+                floats = [each for each in map(plain, moments) if each.dtype in MOMENT_TYPES]
+                # A quantized moment can't be read or mended. Its optimizer will make another.
+                if any(plain(moment).dtype != moment.dtype for moment in moments):
+                    if not plain(parameter).isfinite().all():
+                        state.clear()
+                elif not all(each.isfinite().all() for each in floats):
+                    for each in floats:  # A count of steps stays.
+                        each.copy_(each.nan_to_num(0, 0, 0) * (each.ndim == 0))
 
     def _look_at(self, optimizer: Optimizer) -> _Seen:
         seen = self._seen.setdefault(optimizer, _Seen())

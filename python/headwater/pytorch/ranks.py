@@ -9,6 +9,7 @@ import torch.distributed as dist
 from torch.distributed.tensor import DTensor, Replicate, Shard
 
 from headwater.errors import HeadwaterError
+from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import ModelTensor, Role
 from headwater.records import Plan
 
@@ -39,7 +40,7 @@ class Holding:
     def local(self) -> torch.Tensor:
         """Autograd doesn't notice writes to it, so a graph that is still needed stays usable."""
         whole = self.tensor.value
-        return (whole.detach().to_local() if isinstance(whole, DTensor) else whole).data
+        return (plain(whole) if isinstance(whole, DTensor) else whole).data
 
     @property
     def mine(self) -> slice:

@@ -1,4 +1,4 @@
-"""Finds setups in which a merge wouldn't stay merged, and stops them before anything is sent."""
+"""Finds setups in which a merge wouldn't stay merged or work wouldn't arrive."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -12,9 +12,37 @@ from headwater.pytorch.edits import Edits
 from headwater.pytorch.optimizers import tensors_in
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import Values, as_values, plain, spread_over
+from headwater.pytorch.tensors import ModelTensor
 
 NEAR = 0.1  # Of the spread of a tensor's values.
 FEWEST_VALUES = 16  # Fewer could be near by chance.
+MOST_UNSEEN_STEPS = 8  # SAM and its like move the weights a few times within one step.
+
+
+class UnseenSteps:
+    """Counts the backward passes since the last optimizer step that met other weights."""
+
+    def __init__(self, parameter: ModelTensor) -> None:
+        self._name = parameter.name
+        self._last: torch.Tensor | None = None
+        self._count: torch.Tensor | int = 0  # It stays on the device, so no pass has to wait.
+        self.close = parameter.found.register_post_accumulate_grad_hook(self._on_pass).remove
+
+    def forget(self) -> None:
+        self._count, self._last = 0, None
+
+    def check(self) -> None:
+        if (count := self._count) > MOST_UNSEEN_STEPS:
+            raise HeadwaterError(
+                f"{self._name!r} was trained for {int(count)} steps that no torch optimizer made "
+                "on it, so they can't be sent; train the parameters through optimizer.step()"
+            )
+
+    def _on_pass(self, parameter: torch.Tensor) -> None:
+        now = spread_over(parameter).nan_to_num()
+        if self._last is not None:
+            self._count = self._count + (now != self._last).any()
+        self._last = now
 
 
 def check_no_own_weights(optimizers: list[object], edits: Edits) -> None:

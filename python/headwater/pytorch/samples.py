@@ -10,13 +10,14 @@ from torch.distributed.tensor import DTensor
 VALUES_PER_TENSOR = 64
 
 Values = npt.NDArray[np.float64]
+Flags = npt.NDArray[np.bool_]
 
 
 def plain(tensor: torch.Tensor) -> torch.Tensor:
     """The ordinary tensor that holds this rank's values of a sharded, sparse or quantized one."""
+    if isinstance(tensor, DTensor):  # to_local() takes ten times as long.
+        return plain(tensor._local_tensor)
     tensor = tensor.detach()
-    if isinstance(tensor, DTensor):
-        return plain(tensor.to_local())
     if hasattr(tensor, "__tensor_flatten__"):
         inner = [getattr(tensor, name) for name in tensor.__tensor_flatten__()[0]]
         return plain(max(inner, key=torch.numel))
@@ -45,7 +46,7 @@ def as_values(view: torch.Tensor) -> Values:
     return view.double().cpu().numpy()
 
 
-def differ(left: Values, right: Values) -> npt.NDArray[np.bool_]:
+def differ(left: Values, right: Values) -> Flags:
     """Unlike !=, it finds a NaN the same as itself."""
     return np.not_equal(left.view(np.int64), right.view(np.int64))
 

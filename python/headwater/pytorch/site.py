@@ -14,7 +14,7 @@ from torch import nn
 from torch.cuda import is_current_stream_capturing
 from torch.distributed.fsdp import FSDPModule
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, ReduceLROnPlateau
 
 from headwater import _native
 from headwater.errors import HeadwaterError
@@ -25,7 +25,7 @@ from headwater.pytorch.memory import Memory
 from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.ranks import Ranks, Vote
-from headwater.pytorch.safeguards import check_no_own_weights, check_replicas
+from headwater.pytorch.safeguards import UnseenSteps, check_no_own_weights, check_replicas
 from headwater.pytorch.tensors import Inventory, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.records import Plan
@@ -78,6 +78,9 @@ class TorchSite(Site):
             self.first_step = ranks.most(self.progress.steps)
             self._run_is_new = ranks.most(self.version.number) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
+            trained = [each for each in self._edits.parameters if each.found.requires_grad]
+            self._unseen = UnseenSteps(trained[-1])
+            cleanup.callback(self._unseen.close)
             optimizers.listen(self)
             cleanup.callback(optimizers.close)
             _sites[inventory.model] = self
@@ -90,11 +93,16 @@ class TorchSite(Site):
         Call it once for a late start, or before each step to keep a slow site in line too. Under
         torchrun, call it on every rank.
         """
+        if isinstance(scheduler, ReduceLROnPlateau):
+            raise HeadwaterError(
+                "ReduceLROnPlateau follows a metric, so it has no step to catch up"
+            )
+        counter = scheduler._schedulers[0] if isinstance(scheduler, ChainedScheduler) else scheduler
         with self._timed(), warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
-            for _ in range(scheduler.last_epoch, self._ranks.most(self.progress.steps)):
+            for _ in range(counter.last_epoch, self._ranks.most(self.progress.steps)):
                 scheduler.step()
-        return scheduler.last_epoch
+        return counter.last_epoch
 
     def close(self) -> None:
         self._cleanup.close()
@@ -106,11 +114,13 @@ class TorchSite(Site):
                 "a replayed CUDA graph runs no hooks; keep optimizer.step() out of the capture"
             )
         with self._timed(), self._stopping_on_error():
+            self._unseen.check()
             self._edits.look()
 
     def after_step(self, optimizer: Optimizer) -> None:
         tokens = token_count(self.tokens_per_step)
         with self._timed(), self._stopping_on_error():
+            self._unseen.forget()  # A closure's passes are a part of the step.
             decays = self._optimizers.stepped(optimizer)
             self._edits.after_step(list(decays))
             if (noise := self._noise.look(optimizer)) is not None:
@@ -216,6 +226,7 @@ class TorchSite(Site):
 
     def _after_leaving(self) -> None:
         if self._stopped_by is None:
+            self._unseen.check()
             self._edits.check_steps_were_seen()
             self._constants.check_alone()
 

@@ -13,6 +13,7 @@ from fnmatch import fnmatchcase
 import torch
 from torch import nn
 from torch.distributed.tensor import DTensor
+from torch.utils.weak import WeakIdKeyDictionary
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.samples import in_memory_order, plain
@@ -93,15 +94,16 @@ class Inventory:
         for option, patterns in {"buffers": buffers, "local": local}.items():
             _check_patterns(option, patterns, found)
         self._by_name: dict[str, ModelTensor] = {}
+        self._by_object = WeakIdKeyDictionary()  # type: ignore[no-untyped-call]
         by_memory: dict[object, ModelTensor] = {}
         for each in found:
             each.role = self._role_of(each)
             first = self._by_name[each.name] = by_memory.setdefault(_memory_of(each.found), each)
+            self._by_object[each.found] = first
             if first is not each:
                 first.aliases.append(each.name)
                 first.role = min(first.role, each.role, key=lambda role: role.value)
         self.tensors = list(by_memory.values())
-        self._by_id = {id(each.found): self._by_name[each.name] for each in found}
         if not self.having(Role.PARAMETER):
             raise HeadwaterError("the model has no parameter with requires_grad=True")
         _check_apart(self.shared)
@@ -114,7 +116,8 @@ class Inventory:
         return [tensor for tensor in self.tensors if tensor.role in roles]
 
     def find(self, tensor: torch.Tensor) -> ModelTensor | None:
-        return self._by_id.get(id(tensor))
+        found: ModelTensor | None = self._by_object.get(tensor)  # type: ignore[no-untyped-call]
+        return found
 
     def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
         return _matches(self._local, name, tensor)
@@ -132,7 +135,7 @@ class Inventory:
                         "before headwater.join"
                     )
                 continue
-            self._by_id[id(each.found)] = known
+            self._by_object[each.found] = known
             # Between its passes, FSDP may show a gathered copy in a parameter's place.
             if known.name == each.name and not isinstance(known.found, DTensor):
                 known.owner, known.found = each.owner, each.found

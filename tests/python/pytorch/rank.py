@@ -1,4 +1,4 @@
-"""One rank of a site under torchrun: rank.py ddp|fsdp|hsdp train|follow|lose-a-rank."""
+"""One rank of a site under torchrun: rank.py WRAPPER TASK."""
 
 import os
 import signal
@@ -6,11 +6,14 @@ import sys
 import time
 
 import headwater
+import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
+
+FIRST_WEIGHTS = 1 + torch.arange(256) / 256  # As in loops.py.
 
 
 def make_model():
@@ -35,8 +38,59 @@ def assert_replicas_are_identical(model, how):
     assert torch.equal(ours, theirs)
 
 
+class Sum(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.w = nn.Parameter(FIRST_WEIGHTS.clone())
+
+    def forward(self, _):
+        return self.w.sum()
+
+
+def join_sum(model):
+    optimizer = torch.optim.SGD(model.parameters(), 2**-10)
+    site = headwater.join(model, optimizer)
+    print("joined", flush=True)
+
+    def step(slope=-1):
+        optimizer.zero_grad()
+        (slope * model(torch.ones(1))).backward()
+        optimizer.step()
+        time.sleep(0.003)
+
+    return site, step
+
+
+def uneven():
+    """The ranks make 70 steps that count."""
+    model = nn.parallel.DistributedDataParallel(Sum())
+    site, step = join_sum(model)
+    for batches in (20, 25), (15, 10), (10, 10):
+        with model.join(divide_by_initial_world_size=False):
+            for _ in range(batches[dist.get_rank()]):
+                step()
+    if dist.get_rank() == 0:
+        model.module.load_state_dict({"w": FIRST_WEIGHTS - 1})
+    for _ in range(21):
+        step()
+    assert_replicas_are_identical(model, "ddp")
+    assert site._steps == 70
+    site.leave(120)
+
+
+def differ():
+    """Like two stages of a pipeline, whether or not they start from the same seed."""
+    model = Sum()
+    model.w.data += dist.get_rank()
+    with pytest.raises(headwater.HeadwaterError, match="'w' differs between ranks 0 and 1"):
+        join_sum(model)
+    site, step = join_sum(Sum())
+    with pytest.raises(headwater.HeadwaterError, match="'w' differs between ranks 0 and 1"):
+        step(slope=dist.get_rank() - 0.5)
+    site.leave(120)
+
+
 def main(how, task):
-    dist.init_process_group("gloo")
     torch.manual_seed(0)
     device = "cuda" if how == "ddp" and torch.cuda.is_available() else "cpu"
     model = wrap(make_model().to(device), how)
@@ -75,8 +129,9 @@ def main(how, task):
             time.sleep(1)  # Rank 0 offers its half meanwhile.
             os.kill(os.getpid(), signal.SIGKILL)
     site.leave(durable_within_s=120)
-    dist.destroy_process_group()
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    dist.init_process_group("gloo")
+    {"uneven": uneven, "differ": differ}.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
+    dist.destroy_process_group()

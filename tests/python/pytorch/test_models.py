@@ -1,29 +1,14 @@
 """Kinds of model and loop, each against running hubs. CUDA cases run where there is a device."""
 
 import time
-from unittest.mock import MagicMock
 
 import headwater
 import pytest
 import torch
 from local_run import PATIENCE_S, LocalRun, step_until
+from loops import DEVICES
 from safetensors.torch import load_file
 from torch import nn
-
-DEVICES = ["cpu", "cuda" if torch.cuda.is_available() else "mock-streams"]
-
-
-@pytest.fixture(params=DEVICES)
-def device(request, monkeypatch):
-    torch.manual_seed(1)
-    torch.set_num_threads(1)
-    if request.param != "mock-streams":
-        return request.param
-    # The CUDA path's copies and thread, on host memory. It can't show that streams are in order.
-    monkeypatch.setattr("headwater.pytorch.memory._is_on_device", lambda tensor: True)
-    for name in ("Stream", "stream", "current_stream"):
-        monkeypatch.setattr(torch.cuda, name, MagicMock())
-    return "cpu"
 
 
 class Loop:
@@ -269,6 +254,18 @@ def test_a_late_site_lines_up_its_schedule(run):
     scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: step)
     site = run.join(headwater.join, model, optimizer)
     assert site.catch_up(scheduler) == optimizer.param_groups[0]["lr"] >= site.first_step >= 20
+
+
+def test_a_chain_of_schedulers_catches_up_and_one_with_no_step_is_named(run):
+    loop = Loop(run, nn.Linear(8, 8))
+    step_until(lambda: loop.site.progress.steps >= 5, loop.step)
+    kinds = torch.optim.lr_scheduler
+    chain = kinds.ChainedScheduler([kinds.ExponentialLR(loop.optimizer, 0.9) for _ in range(2)])
+    step = loop.site.catch_up(chain)
+    assert step >= 5
+    assert chain.get_last_lr() == pytest.approx([0.02 * 0.81**step])
+    with pytest.raises(headwater.HeadwaterError, match="follows a metric"):
+        loop.site.catch_up(kinds.ReduceLROnPlateau(loop.optimizer))
 
 
 def test_an_export_loads_into_the_model_and_starts_a_new_run(run, tmp_path):

@@ -5,6 +5,7 @@ from pathlib import Path
 import headwater
 import torch
 from local_run import PATIENCE_S, output_of, step_until
+from loops import assert_climbed, exported, first_weights
 from rank import make_model
 from safetensors.torch import load_file
 
@@ -36,6 +37,16 @@ def test_fsdp_on_three_ranks_learns_from_ddp_on_two(run):
 def test_hybrid_sharding_trains(run):
     output_of(torchrun(run, 4, "hsdp", "train"))
     assert exported_loss(run) < 0.05
+
+
+def test_ranks_may_run_out_of_batches_apart_and_load_a_checkpoint_alone(any_run):
+    output_of(torchrun(any_run, 2, "ddp", "uneven"))
+    assert_climbed(any_run, exported(any_run)["w"], 70)
+
+
+def test_ranks_with_different_plain_tensors_are_stopped(run):
+    output_of(torchrun(run, 2, "none", "differ"))
+    assert torch.equal(exported(run)["w"], first_weights())
 
 
 def test_a_site_that_loses_a_rank_contributes_nothing(run):

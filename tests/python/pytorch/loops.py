@@ -1,0 +1,59 @@
+"""A loop whose progress can be read off its weights."""
+
+import time
+
+import headwater
+import pytest
+import torch
+from local_run import PATIENCE_S
+from safetensors.torch import load
+from torch import nn
+
+RATE = 2**-10
+DEVICES = ["cpu", "cuda" if torch.cuda.is_available() else "mock-streams"]
+
+
+def first_weights():
+    """As in fine-tuning, they are large beside a step, and not all alike."""
+    return 1 + torch.arange(256) / 256
+
+
+def make_model(*names):
+    return nn.ParameterDict({name: first_weights() for name in names or ["w"]})
+
+
+class Climber:
+    """Each step raises the optimizer's parameters by RATE."""
+
+    def __init__(self, run, model=None, optimizer=None, **options):
+        self.run, self.model = run, make_model() if model is None else model
+        self.optimizer = optimizer or torch.optim.SGD(self.model.parameters(), RATE)
+        self.site = run.join(headwater.join, self.model, self.optimizer, **options)
+
+    def climb(self, steps, optimizer=None, after=lambda: None):
+        optimizer = optimizer or self.optimizer
+        for _ in range(steps):
+            optimizer.zero_grad()
+            trained = [each for group in optimizer.param_groups for each in group["params"]]
+            sum(-each.sum() for each in trained).backward()
+            optimizer.step()
+            with torch.no_grad():
+                after()
+            time.sleep(0.003)
+
+    def finish(self):
+        self.site.leave(PATIENCE_S)
+        return exported(self.run)
+
+
+def exported(run):
+    return load(run.export().read_bytes())
+
+
+def assert_climbed(run, weights, steps):
+    """The default rule's momentum leaves an export somewhat behind or ahead of the sites."""
+    found = (weights - first_weights()) / RATE
+    if run.is_plain:
+        assert found.tolist() == pytest.approx([steps] * 256, abs=0.1)
+    else:
+        assert 0.3 * steps <= found.min() <= found.max() <= 1.7 * steps

@@ -1,0 +1,137 @@
+"""Buffers stay valid at the sites and in exports."""
+
+import headwater
+import pytest
+import torch
+from local_run import LocalRun, step_until
+from loops import RATE, Climber, exported, make_model
+from torch import nn
+
+
+def holding(**buffers):
+    model = make_model()
+    for name, buffer in buffers.items():
+        model.register_buffer(name, buffer)
+    return model
+
+
+def tables(seed):
+    generator = torch.Generator().manual_seed(seed)
+    noise = torch.randint(256, (512,), dtype=torch.uint8, generator=generator)
+    integers = ["int64", "int32", "int16", "int8", "uint8", "float8_e4m3fn", "float8_e5m2"]
+    found = {name: noise.clone().view(getattr(torch, name)) for name in integers}
+    for name in ("float64", "float32", "bfloat16", "float16"):
+        values = torch.randn(64, dtype=torch.float64, generator=generator)
+        values[seed : seed + 3] = torch.tensor([torch.inf, -torch.inf, -0.0])
+        found[f"{name}s"] = values.to(getattr(torch, name))
+    return found | {"flags": noise > 127}
+
+
+def assert_same_bits(found, expected):
+    for name, table in expected.items():
+        assert (found[name].dtype, found[name].shape) == (table.dtype, table.shape)
+        assert torch.equal(found[name].view(torch.uint8), table.view(torch.uint8)), name
+
+
+def test_constants_of_every_type_come_back_bit_for_bit(any_run, tmp_path):
+    loops = [Climber(any_run, holding(**tables(seed))) for seed in (0, 1)]
+    step_until(lambda: loops[1].site.version.number >= 3, *(lambda x=x: x.climb(1) for x in loops))
+    for loop in loops:
+        assert_same_bits(loop.model.state_dict(), tables(0))
+    assert_same_bits(loops[0].finish(), tables(0))
+    with LocalRun(tmp_path / "second", start_from=any_run.export(), regions=["north"]) as second:
+        assert_same_bits(Climber(second, holding(**tables(2))).model.state_dict(), tables(0))
+
+
+def test_small_variances_are_exported_as_the_sites_have_them(any_run):
+    norms = [nn.BatchNorm1d(32, momentum=0.3) for _ in range(3)]
+    loops = [Climber(any_run, norm) for norm in norms]
+    for step in range(80):
+        for loop in loops:
+            loop.model(torch.randn(1024, 32) * 0.03)
+            loop.climb(1)
+        assert step % 8 or exported(any_run)["running_var"].min() >= 0
+    for loop in loops:
+        weights = loop.finish()
+    assert weights["running_var"].tolist() == pytest.approx([0.03**2] * 32, rel=0.3)
+    assert 40 < weights["num_batches_tracked"] < 160
+
+
+def test_an_export_has_no_negative_variance_even_if_a_version_does(run):
+    loop = Climber(run, holding(running_var=torch.ones(4)))
+    loop.model.running_var -= 1.25
+    loop.climb(1)
+    assert loop.finish()["running_var"].tolist() == [0.25] * 4
+
+
+def test_positions_stay_the_loops_own_and_counters_reach_the_export(any_run):
+    def start():
+        loop = Climber(any_run, holding(position=torch.tensor(0), count=torch.tensor(0).int()))
+        return loop, [int(loop.model.position)]
+
+    def step(loop, positions):
+        loop.model.position = (loop.model.position + 8) % 64
+        loop.model.count += 1
+        loop.climb(1)
+        positions.append(int(loop.model.position))
+
+    loops = [start()]
+    for steps in (21, 40):
+        for _ in range(steps):
+            for each in loops:
+                step(*each)
+        loops.append(start())
+    for loop, positions in loops:
+        assert positions == [8 * index % 64 for index in range(len(positions))]
+        weights = loop.finish()
+    assert weights["position"] % 8 == 0
+    assert 40 <= weights["count"] <= 70
+
+
+def test_a_local_buffer_is_left_alone(any_run):
+    loops = [Climber(any_run, holding(queue=torch.ones(n)), local=["queue"]) for n in (3, 5)]
+    loops[1].model.queue = torch.zeros(9)
+    loops[1].climb(5)
+    assert set(loops[1].finish()) == {"w"}
+
+
+def test_a_buffer_that_is_resized_is_named(any_run):
+    loop = Climber(any_run, holding(scale=torch.ones(1)))
+    loop.model.scale.resize_(16)
+    with pytest.raises(headwater.HeadwaterError, match=r"'scale' was resized from \[1\] to \[16\]"):
+        loop.climb(1)
+
+
+def test_a_site_rejoins_from_a_checkpoint_in_which_a_buffer_has_become_finite(any_run):
+    loop = Climber(any_run, holding(least=torch.tensor(torch.inf)))
+    loop.climb(10, after=lambda: loop.model.least.clamp_(max=-2))
+    assert loop.finish()["least"].item() == pytest.approx(-2, rel=0.2)
+    again = Climber(any_run, holding(least=torch.tensor(-9.0)))
+    assert again.model.least.item() == pytest.approx(-2, rel=0.2)
+
+
+def test_first_weights_that_are_not_finite_are_named(any_run):
+    model = make_model("fine", "never_loaded")
+    model["never_loaded"].data[200] = torch.nan
+    with pytest.raises(headwater.RefusedError, match='"never_loaded" isn\'t finite'):
+        Climber(any_run, model)
+
+
+@pytest.mark.parametrize("bits", [1.2, 4])
+def test_slow_tensors_arrive_and_idle_values_stay_between_regions(tmp_path, bits):
+    model = nn.ParameterList(torch.ones(*shape) for shape in [(20, 50), (100,)] * 4)
+    optimizer = torch.optim.SGD(model.parameters(), RATE)
+    with LocalRun(tmp_path / "run", f"wan_bits = {bits}") as run:
+        loop = Climber(run, model, optimizer)
+
+        def step():
+            for fast, slow in zip(model[::2], model[1::2], strict=True):
+                fast.grad = 1000 * torch.randn(20, 50) * (torch.arange(50) % 2)
+                slow.grad = -torch.ones(100)
+            optimizer.step()
+
+        step_until(lambda: loop.site._steps >= 150 and loop.site.version.number >= 10, step)
+        weights = loop.finish()
+    for index in range(0, 8, 2):
+        assert weights[str(index)][:, ::2].eq(1).all()
+        assert weights[str(index + 1)].mean() - 1 > 0.5 * RATE * loop.site._steps

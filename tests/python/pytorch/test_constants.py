@@ -1,0 +1,102 @@
+"""Sites agree on what they don't share, and nothing changes on one site unseen."""
+
+import headwater
+import pytest
+import torch
+from local_run import LocalRun
+from loops import RATE, Climber, assert_climbed, first_weights, make_model
+from torch import nn
+
+
+def base_of(seed):
+    return torch.randn(64, 64, generator=torch.Generator().manual_seed(seed))
+
+
+def adapter(run, base, rope=10_000.0, **options):
+    model = make_model()
+    model["base"] = nn.Parameter(base, requires_grad=False)
+    model.register_buffer("rope", rope ** -torch.linspace(0, 1, 32), persistent=False)
+    return Climber(run, model, torch.optim.SGD([model["w"]], RATE), **options)
+
+
+@pytest.mark.parametrize("other", [base_of(1), base_of(0).T, base_of(0) + 1e-3 * base_of(1)])
+def test_a_site_with_other_frozen_weights_is_refused_before_it_sends(any_run, other):
+    first = adapter(any_run, base_of(0))
+    with pytest.raises(headwater.RefusedError, match="frozen tensor 'base' differs"):
+        adapter(any_run, other).climb(1)
+    assert torch.equal(first.finish()["w"], first_weights())
+
+
+def test_frozen_weights_may_be_loaded_after_joining_or_be_of_another_type(any_run):
+    adapter(any_run, base_of(0)).finish()
+    late = adapter(any_run, torch.zeros(64, 64))
+    late.model.load_state_dict({"base": base_of(0)}, strict=False)
+    late.climb(30)
+    assert_climbed(any_run, late.finish()["w"], 30)
+    adapter(any_run, base_of(0).bfloat16()).climb(2)
+
+
+def test_other_unsaved_constants_are_refused_at_joining_unless_they_are_local(any_run):
+    adapter(any_run, base_of(0))
+    with pytest.raises(headwater.RefusedError, match="unsaved buffer 'rope' differs"):
+        adapter(any_run, base_of(0), rope=500_000.0)
+    with pytest.raises(headwater.RefusedError, match="'base' is only in the run's"):
+        Climber(any_run)
+    own = adapter(any_run, base_of(1), rope=500_000.0, local=["rope", "ba*"])
+    own.optimizer.param_groups[0]["weight_decay"] = 1e-9
+    own.climb(30)
+    assert_climbed(any_run, own.finish()["w"], 30)
+
+
+def test_the_constants_outlive_the_hubs_and_follow_an_export_into_a_new_run(run, tmp_path):
+    adapter(run, base_of(0)).finish()
+    file = run.export()
+    run.stop()
+    run.start()
+    with LocalRun(tmp_path / "second", start_from=file) as second:
+        for each in (run, second):
+            with pytest.raises(headwater.RefusedError, match="'base' differs"):
+                adapter(each, base_of(1)).climb(1)
+
+
+def test_a_layer_that_is_unfrozen_later_is_named_with_its_cure(any_run):
+    loop = adapter(any_run, base_of(0))
+    loop.climb(5)
+    loop.optimizer.add_param_group({"params": [loop.model["base"].requires_grad_()]})
+    with pytest.raises(headwater.HeadwaterError, match=r"'base' has changed.*requires_grad"):
+        loop.climb(1)
+
+
+def test_a_layer_that_is_frozen_only_after_joining_can_be_unfrozen(any_run):
+    model = make_model("late", "w")
+    loop = Climber(any_run, model, torch.optim.SGD([model["w"]], RATE))
+    model["late"].requires_grad_(False)
+    loop.climb(10)
+    loop.optimizer.add_param_group({"params": [model["late"].requires_grad_()]})
+    loop.climb(40)
+    assert_climbed(any_run, loop.finish()["late"], 40)
+
+
+def test_a_frozen_tensor_that_the_loop_updates_is_named_and_can_be_averaged(any_run):
+    loop = adapter(any_run, first_weights(), buffers=["base"])
+    loop.climb(30, after=lambda: loop.model["base"].add_(RATE))
+    assert_climbed(any_run, loop.finish()["base"], 29)
+
+
+def test_no_change_to_a_frozen_tensor_goes_unseen(any_run):
+    dense, single = adapter(any_run, base_of(0)), adapter(any_run, base_of(0))
+    with pytest.raises(headwater.HeadwaterError, match=r"has changed.*buffers=\['base'\]"):
+        dense.climb(2, after=lambda: dense.model["base"].add_(RATE))
+    single.climb(2)
+    single.model["base"].data[0, 1] += 1  # No sample has this one.
+    single.climb(1)
+    with pytest.raises(headwater.HeadwaterError, match="'base' has changed"):
+        single.finish()
+
+
+@pytest.mark.parametrize(
+    ("options", "complaint"), [({"local": ["v"]}, "names none"), ({"buffers": "w"}, "takes a list")]
+)
+def test_a_bad_list_of_tensors_is_named(options, complaint):
+    with pytest.raises(headwater.HeadwaterError, match=complaint):
+        headwater.join(make_model(), **options)

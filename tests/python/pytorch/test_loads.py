@@ -1,0 +1,184 @@
+"""Only training is work: loads never move the run, and edits that are a part of training do."""
+
+import copy
+import pickle
+
+import headwater
+import pytest
+import torch
+from local_run import LocalRun
+from loops import RATE, Climber, assert_climbed, exported, first_weights, make_model
+from torch import nn
+
+
+def announce(model, weights):
+    model.load_state_dict({"w": weights})
+
+
+def copy_in(model, weights):
+    model["w"].data.copy_(weights)
+
+
+def point_at(model, weights):
+    model["w"].data = weights.clone()
+
+
+@pytest.mark.parametrize("load", [announce, copy_in, point_at])
+def test_no_load_moves_the_run_and_none_loses_work(any_run, load):
+    first = Climber(any_run)
+    first.climb(40)
+    load(first.model, first_weights())  # A rollback, which costs the step after it.
+    first.climb(21)
+    load(first.model, first_weights() - 1)  # The best model, at the end.
+    assert_climbed(any_run, first.finish()["w"], 60)
+    assert torch.equal(first.model["w"], first_weights() - 1)
+
+    restarted = Climber(any_run)
+    load(restarted.model, first_weights() - 1)
+    restarted.climb(41)
+    assert_climbed(any_run, restarted.finish()["w"], 100)
+
+
+def test_a_load_and_an_edit_are_told_apart_beside_an_exchange(run, device):
+    run.is_plain, loop = True, Climber(run, make_model().to(device))
+    loop.climb(1)
+    for _ in range(2):
+        loop.climb(20, after=lambda: loop.model["w"].add_(RATE))
+        copy_in(loop.model, first_weights() - 1)
+    # Each load takes the edit before it along, and the first also the step after it.
+    assert_climbed(run, loop.finish()["w"], 1 + 20 + 19 + 19 + 19)
+
+
+def test_a_loop_that_rolls_back_again_and_again_is_no_habit(any_run):
+    loop = Climber(any_run)
+    loop.climb(40)
+    loop.climb(9, after=lambda: announce(loop.model, first_weights() - 1))
+    assert_climbed(any_run, loop.finish()["w"], 41)
+
+
+def test_a_restart_may_assign_its_checkpoint_and_then_make_its_optimizer(any_run):
+    first = Climber(any_run)
+    first.climb(30)
+    first.finish()
+    loop = Climber(any_run)
+    loop.model.load_state_dict({"w": first_weights() - 1}, assign=True)
+    loop.climb(31, torch.optim.SGD(loop.model.parameters(), RATE))
+    assert_climbed(any_run, loop.finish()["w"], 60)
+
+
+@pytest.mark.parametrize("load", [announce, copy_in])
+def test_a_new_run_never_trains_from_noise_in_place_of_what_was_loaded(any_run, load):
+    loop = Climber(any_run)
+    load(loop.model, -first_weights())
+    for _ in range(2):  # A loop that swallows the error can't go on unseen.
+        with pytest.raises(headwater.HeadwaterError, match="'w' was loaded after"):
+            loop.climb(2)
+    assert torch.equal(loop.finish()["w"], first_weights())
+
+
+@pytest.mark.parametrize("swap", [announce, copy_in, point_at])
+def test_weights_may_be_swapped_out_and_back_after_every_step(any_run, swap):
+    loop = Climber(any_run)
+
+    def evaluate():
+        own = loop.model["w"].clone()
+        swap(loop.model, -own)
+        sum(range(100_000))  # A seal has time to run.
+        swap(loop.model, own)
+
+    loop.climb(60, after=evaluate)
+    assert_climbed(any_run, loop.finish()["w"], 60)
+
+
+def test_a_clamp_after_each_step_is_work_however_large_the_first_is(any_run):
+    loop = Climber(any_run)
+    loop.climb(150, after=lambda: loop.model["w"].clamp_(max=1.25))
+    weights = loop.finish()["w"]
+    assert weights.max() < 1.25 + (2 * RATE if any_run.is_plain else 0.25)
+    assert weights[0] > 1 + 50 * RATE
+
+
+def test_a_clamp_after_the_last_of_two_optimizers_is_work(run):
+    model = make_model("critic", "w")
+    both = [torch.optim.SGD([model[name]], RATE) for name in model]
+    loop = Climber(run, model, both)
+    for _ in range(20):
+        loop.climb(1, both[0])
+        loop.climb(1, both[1], after=lambda: model["critic"].clamp_(max=1))
+    assert loop.finish()["critic"].max() < 1.1  # It was 2.
+
+
+def test_a_target_network_may_be_loaded_from_the_trained_one(any_run):
+    model = nn.ModuleDict({"online": make_model(), "target": make_model()})
+    loop = Climber(any_run, model, torch.optim.SGD(model.online.parameters(), RATE))
+    for _ in range(3):
+        loop.climb(20)
+        model.target.load_state_dict(model.online.state_dict())
+    loop.climb(20)
+    weights = loop.finish()
+    assert_climbed(any_run, weights["online.w"], 80)
+    assert_climbed(any_run, weights["target.w"], 60)
+
+
+def test_a_large_edit_that_keeps_being_undone_is_named(run):
+    loop = Climber(run)
+    with pytest.raises(headwater.HeadwaterError, match="keeps replacing 'w'"):
+        for _ in range(4):
+            loop.climb(5)
+            loop.model["w"].data *= 0.5
+
+
+def test_rows_that_a_forward_pass_rescales_are_no_load(run, caplog):
+    torch.manual_seed(0)
+    table = nn.Embedding(2000, 16, max_norm=1)
+    optimizer = torch.optim.SGD(table.parameters(), 0.01)
+    run.join(headwater.join, table, optimizer)
+    for _ in range(100):
+        table(torch.randint(2000, (32,))).sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    assert "replaced" not in caplog.text
+
+
+def test_a_joined_model_can_be_copied_and_pickled(run):
+    loop = Climber(run)
+    loop.climb(1)
+    assert b"headwater" not in pickle.dumps(loop.model)
+    announce(copy.deepcopy(loop.model), -first_weights())
+    loop.climb(1)
+    assert loop.site._steps == 2
+
+
+def test_the_trainers_best_model_is_not_sent(tmp_path):
+    from headwater.huggingface import HeadwaterCallback
+    from transformers import Trainer, TrainingArguments
+
+    class Model(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.w = nn.Parameter(first_weights())
+
+        def forward(self, labels):
+            return {"loss": self.w.sum() * labels.mean()}
+
+    arguments = TrainingArguments(
+        tmp_path / "trainer",
+        max_steps=40,
+        optim="sgd",
+        learning_rate=RATE,
+        lr_scheduler_type="constant",
+        max_grad_norm=0,
+        eval_strategy="steps",
+        eval_steps=10,
+        save_steps=10,
+        load_best_model_at_end=True,
+        use_cpu=True,
+        report_to=[],
+    )
+    with LocalRun(tmp_path / "run", LocalRun.PLAIN + "\nround_steps = 32") as run:
+        run.is_plain, model = True, Model()
+        callback = HeadwaterCallback(durable_within_s=120, **run.options())
+        up, down = ([{"labels": torch.tensor(sign)}] * 8 for sign in (-1.0, 1.0))
+        Trainer(model, arguments, None, up, down, callbacks=[callback]).train()
+        assert_climbed(run, model.w.detach(), 10)
+        assert_climbed(run, exported(run)["w"], 40)

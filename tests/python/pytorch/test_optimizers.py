@@ -1,0 +1,205 @@
+"""All of every optimizer's work arrives, and a merge stays merged."""
+
+from unittest.mock import MagicMock
+
+import headwater
+import pytest
+import torch
+from headwater.pytorch.optimizers import Optimizers
+from headwater.pytorch.tensors import Inventory
+from local_run import step_until
+from loops import RATE, Climber, assert_climbed, first_weights, make_model
+from torch import nn, optim
+
+
+def test_an_optimizer_that_is_made_after_joining_is_followed(any_run):
+    loop = Climber(any_run)
+    loop.climb(5)
+    loop.climb(55, optim.SGD(loop.model.parameters(), RATE))
+    assert_climbed(any_run, loop.finish()["w"], 60)
+    assert loop.site._steps == 60
+
+
+def test_any_optimizer_may_sit_out(any_run):
+    model = make_model("a", "b")
+    a, b = (optim.SGD([model[name]], RATE) for name in "ab")
+    loop = Climber(any_run, model, [a, b])
+    for turns, steps in ([a], 20), ([a, b], 20), ([b], 20), ([a], 1):
+        for optimizer in turns * steps:
+            loop.climb(1, optimizer)
+    weights = loop.finish()
+    assert_climbed(any_run, weights["a"], 41)
+    assert_climbed(any_run, weights["b"], 40)
+    assert loop.site._steps == pytest.approx(61, abs=1)
+
+
+def test_a_merge_spoils_no_graph_that_the_next_optimizer_needs(run, device):
+    model = nn.ModuleDict({name: nn.Linear(8, 8) for name in "dg"}).to(device)
+    d, g = (optim.Adam(model[name].parameters()) for name in "dg")
+    site = run.join(headwater.join, model, [d, g])
+
+    def step():
+        made = model.g(torch.randn(4, 8, device=device, requires_grad=True))
+        d.step(lambda: model.d(made.detach()).square().mean().backward())
+        g.step(lambda: model.d(made).square().mean().backward())
+
+    step_until(lambda: site.version.number >= 3, step)
+
+
+@pytest.mark.parametrize("steps_before", [0, 3])
+def test_leaving_fails_if_the_weights_were_trained_with_no_optimizer(run, steps_before):
+    loop = Climber(run)
+    loop.climb(steps_before)
+    for _ in range(20):
+        loop.model["w"].sum().backward()
+        loop.model["w"].data += RATE
+    with pytest.raises(headwater.HeadwaterError, match="'w' was trained for 19 steps"):
+        loop.finish()
+
+
+def test_a_parameter_outside_the_model_must_be_called_local(run):
+    model, temperature = make_model(), nn.Parameter(torch.ones(3))
+    optimizer = optim.SGD([model["w"], temperature], RATE)
+    with pytest.raises(headwater.HeadwaterError, match=r"shape \[3\] that isn't in the model"):
+        Climber(run, model, optimizer).climb(1)
+    Climber(run, model, optimizer, local=[temperature]).climb(1)
+
+
+def test_a_layer_that_is_added_after_joining_is_named(run):
+    loop = Climber(run)
+    loop.model["new"] = nn.Parameter(torch.ones(3))
+    with pytest.raises(headwater.HeadwaterError, match="'new' was added"):
+        loop.climb(1, optim.SGD([loop.model["new"]], RATE))
+
+
+class Masters(optim.Optimizer):
+    """SGD on copies, which are outside `state`. The weights go a `pull` of the way to them."""
+
+    def __init__(self, parameters, pull):
+        super().__init__(parameters, {})
+        self.pull = pull
+        self.copies = [each.detach().double() for each in self.param_groups[0]["params"]]
+
+    @torch.no_grad()
+    def step(self):
+        for parameter, copy in zip(self.param_groups[0]["params"], self.copies, strict=True):
+            copy -= 8 * RATE * parameter.grad
+            parameter.lerp_(copy.to(parameter.dtype), self.pull)
+
+
+@pytest.mark.parametrize(("dtype", "pull"), [(torch.bfloat16, 1), (torch.float32, 0.1)])
+def test_an_optimizer_with_its_own_weights_is_stopped_before_it_sends(any_run, dtype, pull):
+    model = make_model().to(dtype)
+    loop = Climber(any_run, model, Masters(model.parameters(), pull))
+    with pytest.raises(headwater.HeadwaterError, match="Masters keeps its own copy of 'w'"):
+        loop.climb(1)
+    assert torch.equal(loop.finish()["w"], first_weights().to(dtype))
+
+
+def test_an_optimizer_may_keep_the_weights_for_the_length_of_a_step(run):
+    class Careful(optim.SGD):
+        def step(self):
+            self.before = [each.detach().clone() for each in self.param_groups[0]["params"]]
+            super().step()
+
+    model = make_model()
+    Climber(run, model, Careful(model.parameters(), RATE)).climb(10)
+
+
+def test_two_parameters_on_the_same_memory_are_one(any_run):
+    model = make_model("v", "w")
+    model["w"].data = model["v"].data
+    loop = Climber(any_run, model)
+    loop.climb(30)
+    weights = loop.finish()
+    assert_climbed(any_run, weights["w"], 60)
+    assert torch.equal(weights["v"], weights["w"])
+
+
+def test_parameters_that_overlap_are_named():
+    model = nn.Sequential(nn.Linear(8, 4), nn.Linear(4, 8))
+    model[1].weight.data = model[0].weight.data.T
+    with pytest.raises(headwater.HeadwaterError, match=r"'0.weight' and '1.weight' share memory"):
+        headwater.join(model)
+
+
+class Packed(torch.Tensor):
+    """Like an 8-bit optimizer's moment, it supports next to no operations."""
+
+    def __new__(cls, codes):
+        packed = torch.Tensor._make_wrapper_subclass(cls, codes.shape, dtype=torch.float32)
+        packed.codes = codes
+        return packed
+
+    def __tensor_flatten__(self):
+        return ["codes"], None
+
+    @classmethod
+    def __torch_dispatch__(cls, operation, types, arguments, options=None):
+        assert operation is torch.ops.aten.detach.default, operation
+        return cls(arguments[0].codes)
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_a_site_trains_on_after_a_refusal_whatever_its_optimizer_keeps(any_run, is_packed):
+    model = make_model("v", "w")
+    optimizer = optim.SGD([model["w"]], RATE) if is_packed else optim.Adagrad([model["w"]], RATE)
+    if is_packed:
+        optimizer.state[model["w"]]["moment"] = Packed(torch.zeros(256, dtype=torch.uint8))
+    loop = Climber(any_run, model, optimizer)
+    model["w"].grad = torch.full((256,), torch.nan)
+    optimizer.step()
+    step_until(lambda: any(each.delta for each in loop.site.receipts), lambda: loop.climb(1))
+    assert 'tensor "w" isn\'t finite' in loop.site.receipts[0].refusal
+    assert (loop.finish()["w"] > first_weights()).all()
+
+
+def test_joining_again_takes_the_place_of_the_earlier_site(any_run):
+    first = Climber(any_run, name="same")
+    first.climb(30)
+    second = Climber(any_run, first.model, name="same")
+    second.climb(30)
+    assert_climbed(any_run, second.finish()["w"], 60)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "share"),
+    [
+        (optim.AdamW, {}, 0.02),
+        (optim.Muon, {}, 0.02),
+        (optim.SGD, {}, 0.02),
+        (optim.SGD, {"momentum": 0.9}, 0.2),
+        (optim.Adam, {"decoupled_weight_decay": True}, 0.02),
+        (optim.Adam, {}, 0),
+        (optim.RMSprop, {}, 0),
+    ],
+)
+def test_decoupled_weight_decay_is_found_for_each_parameter_that_steps(kind, options, share):
+    model = nn.ParameterList(torch.ones(4, 4) for _ in range(3))
+    groups = [{"params": [model[0]], "weight_decay": 0}, {"params": [model[1], model[2]]}]
+    optimizer = kind(groups, lr=0.1, weight_decay=0.2, **options)
+    (model[0] + model[1]).sum().backward()
+    found = Optimizers(Inventory(model, (), ()), [optimizer]).stepped(optimizer)
+    assert found == {0: 0, 1: pytest.approx(share)}
+
+
+def test_weight_decay_reaches_the_library_in_the_order_of_its_tensors(run):
+    model = nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False))
+    loop = Climber(run, model, optim.AdamW([model[1].weight], 0.5, weight_decay=0.25))
+    loop.site._native = MagicMock(wraps=loop.site._native)
+    loop.climb(1)
+    loop.site._native.report_decay.assert_called_once_with([0, 0, 0, 0, 0, 0.125, 0])
+    loop.finish()  # The hub takes it, although the run's model also lists the frozen layer.
+
+
+def test_a_module_says_which_matrices_its_weights_are():
+    model = nn.ModuleDict(
+        {
+            "wide_window": nn.Conv1d(4, 4, 32, bias=False),
+            "norm": nn.LayerNorm((4, 4), bias=False),
+            "table": nn.Embedding(4, 4),
+            "experts": nn.ParameterList([torch.ones(2, 4, 4), torch.ones(2)]),
+        }
+    )
+    kinds = [tensor.kind for tensor in Inventory(model, (), ()).shared]
+    assert kinds == ["matrix", "plain", "matrix", "stack", "plain"]
