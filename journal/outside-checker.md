@@ -56,6 +56,39 @@ sound run had used up to 70%. Error feedback would allow a tighter one, but a re
 changes its owner, and the record doesn't show when. So the check now tries each delta dropped and doubled, and reports those that would pass.
 At 0.25 bits a shard of 1,024 values has 32 bytes, and a sound delta's marks were 30% short, so runs below one bit get 60%.
 
+The 4-bit codec has since gained a level for zero, and a run of 211 deltas at 4 bits then had no blind one.
+
+## Exactly-once in matrices
+
+Whitening is not linear, and it skips vectors. So the marks no longer cover the path that most values take.
+
+| Option | Outcome |
+|---|---|
+| One mark for each step in a matrix | Not built: such a round has a low rank, so whitening would enlarge the codec's rounding a hundredfold (calculated) |
+| Record whole updates, and replay the codecs too | Not built: it needs the hubs' residuals, and would be a second hub |
+| **A dense pattern for each step, from a recorded seed** | Chosen. NumPy replays each round, and the snapshot's difference from the replay is projected on each delta |
+
+Patterns are nearly orthogonal, so the codecs' noise averages out over 16,384 values, and the check measures that noise itself. These are
+runs of 20 s with a pause, a partition and a kill. Every delta was dropped and doubled in turn.
+
+| Codec | Snapshot's distance from the replay | Deltas | Not judged | Of those, next to a lost receipt |
+|---|---|---|---|---|
+| Lossless | 0.2% | 164 | 1 | 1 |
+| 8 bits | 1.0% | 227 | 5 | 5 |
+| 4 bits | 11% | 238 | 11 | 6 |
+| Entropy, 1.2 bits | 22% | 237 | 39 | 6 |
+
+Eight chaos seeds gave no false alarm. Their three runs at 1.2 bits have more deltas or a smaller matrix, and left 49 to 88% unjudged, all of which
+the marks judged.
+
+What was guessed wrong:
+- Patterns of plain signs left the lossless replay 9% off. Two steps cancel in half of the values, and the hub gives no step to a value that
+  no site moved, which then depends on the site's rounding. Values now have 16 random bits.
+- A round was first taken from the next model that a site got. Around a hub's restart that lumped rounds together, so receipts now name their round.
+- An update lost in a hub's restart leaves the LAN codec's rounding at its site, so even refused work may show a mark of -0.004.
+
+The replay's constants are a copy, so a change of the rule must change both. That is the price of a checker that shares no code with the hubs.
+
 ## What it found
 
 | Finding | Evidence |
