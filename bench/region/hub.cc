@@ -98,7 +98,7 @@ class Machine {
     }
     head_->Grant(1);
     head_->Hold();
-    FillModel(head_->stripe());
+    FillModel(head_->stripe(), 0);
     head_->Adopted(layout_, {}, {});
     head_->Release();
     return Measure(options_, *head_);
@@ -111,7 +111,7 @@ class Machine {
                            }});
     HW_TRY(worker);
     worker_ = *std::move(worker);
-    FillModel(*worker_);
+    FillModel(*worker_, stripe);
     if (!asio::co_spawn(io_, Dial(stripe), asio::use_future).get()) {
       return Error{ErrorCode::kUnavailable, "no head answered at " + options_.link_address()};
     }
@@ -123,9 +123,12 @@ class Machine {
   }
 
  private:
-  void FillModel(RegionalStripe& stripe) const {
+  void FillModel(RegionalStripe& stripe, StripeId index) const {
     stripe.Reset(layout_);
-    stripe.Edit([](auto /*progress*/, std::span<float> model) { std::ranges::fill(model, 1.0F); });
+    stripe.Edit(TilesOf(layout_->Stripe(index, options_.stripes)),
+                [](const Tile& /*tile*/, auto /*progress*/, std::span<float> model) {
+                  std::ranges::fill(model, 1.0F);
+                });
   }
 
   asio::awaitable<void> Greet(std::shared_ptr<Channel> channel, std::latch& linked) {

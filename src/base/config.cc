@@ -79,8 +79,7 @@ void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) 
   Set(config.own_share, section.Between("own_share", 0.0F, 1.0F));
   Set(config.checkpoint_every, section.Between<std::uint64_t>("checkpoint_every", 1, 100'000));
   Set(config.stripes, section.Between<std::uint32_t>("stripes", 1, kMaxStripes));
-  config.lan_bits = section.Get<int>("lan_bits", "4, 8 or 32", ValidLanBits)
-                        .value_or(DefaultLanBits(config.stripes));
+  Set(config.lan_bits, section.Get<int>("lan_bits", "2, 4, 8 or 32", ValidLanBits));
   if (const auto seconds = section.Between("takeover_s", 1.0, 86'400.0)) {
     config.takeover = FromSeconds(*seconds);
   }

@@ -55,11 +55,9 @@ inline bool ValidWanBits(double bits) {
   return (bits >= 0.25 && bits <= 4) || bits == 8 || bits == 32;
 }
 
-inline bool ValidLanBits(std::int64_t bits) { return bits == 4 || bits == 8 || bits == 32; }
-
-// A hub has several stripes because its sites send more than one machine can take in. With one,
-// sites of release 0.1 can join, and they know only 8 and 32.
-inline int DefaultLanBits(std::uint32_t stripes) { return stripes > 1 ? 4 : 8; }
+inline bool ValidLanBits(std::int64_t bits) {
+  return bits == 2 || bits == 4 || bits == 8 || bits == 32;
+}
 
 // Whether work with this base may not be applied on top of version `parent`.
 inline bool TooStale(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
@@ -77,7 +75,7 @@ struct ClusterConfig {
 
   // Bits a value. 32 is lossless. Empty lets the leader choose by the links.
   std::optional<double> wan_bits;
-  int lan_bits = 8;
+  int lan_bits = 4;
 
   BeatKind beat = BeatKind::kAdaptive;
   Duration beat_period{};  // For kFixed.

@@ -83,7 +83,7 @@ double MemoryBytes(const ClusterConfig& config, const Job& job, std::uint32_t hu
   const double values = job.values / config.stripes;
   const double update = BytesPerValue(config.lan_bits);
   const double credit =
-      static_cast<double>(regional::CreditFor(std::llround(std::ceil(update * values))));
+      static_cast<double>(regional::CreditFor(std::llround(std::ceil(values)), update));
   const double models = 5 * kVectorBytes;  // G, M, R, A and P.
   const double staged = job.sites > credit ? credit * update + kVectorBytes : job.sites * update;
   const double differences = regional::ModelFeed::kDifferences * update;
@@ -142,7 +142,6 @@ std::string_view Shortage(const Job& job, const Sizing& wanted) {
 }  // namespace
 
 ClusterConfig WithStripes(ClusterConfig config, std::uint32_t stripes) {
-  if (config.lan_bits == DefaultLanBits(config.stripes)) config.lan_bits = DefaultLanBits(stripes);
   config.stripes = stripes;
   return config;
 }

@@ -62,7 +62,7 @@ Status CodedVector::PutChunk(Range& left, const proto::Chunk& chunk, ByteView bo
       !std::ranges::equal(chunk.runs(), runs_.subspan(first, end - first), same)) {
     return Error{ErrorCode::kCorrupt, "a chunk doesn't hold the runs that were due"};
   }
-  std::ranges::copy(body, bytes_.data() + offsets_[first]);
+  std::copy_n(body.data(), body.size(), bytes_.data() + offsets_[first]);
   for (std::size_t index = first; index < end; ++index) {
     if (const auto size = Inspect(run(index), runs_[index].count); !size.ok()) return size.error();
   }

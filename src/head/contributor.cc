@@ -102,10 +102,12 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& on_offe
   open_base_ = region_.OpenBase();
   if (AdoptionIsDue(on_offer)) Adopt(on_offer.value());
   if (!task_ && seal_is_due()) Seal();
-  if (task_) return task_->adopting.has_value();
-  holding_since_.reset();
-  region_.Release();
-  return false;
+  if (task_) task_->began = *holding_since_;
+  if (!task_ || !task_->holds_rounds) {
+    holding_since_.reset();
+    region_.Release();
+  }
+  return task_ && task_->adopting;
 }
 
 // A hub that is still catching up would only start work that is old from the first.
@@ -135,7 +137,12 @@ void Contributor::Adopt(const Version& version) {
   const RegionalTier::Move move = region_.MoveOnto(*ledger.layout(), version);
   if (move == RegionalTier::Move::kNone) return;
 
-  task_ = {.closed = discard ? std::optional(region_.Close()) : std::nullopt, .adopting = version};
+  // Rounds go on while R moves by one version. Work that began before a longer move could be too
+  // old at once.
+  task_ = {.closed = discard ? std::optional(region_.Close(std::nullopt)) : std::nullopt,
+           .adopting = version,
+           .holds_rounds = discard || move == RegionalTier::Move::kAnew || !shown_ ||
+                           version.number != *shown_ + 1};
   proto::Task task;
   task.mutable_adopt()->set_settled_sequence(settled_sequence_);
   task.mutable_adopt()->set_discard(discard);
@@ -171,7 +178,7 @@ bool Contributor::SealIsDue() const {
 }
 
 void Contributor::Seal() {
-  const ClosedDelta work = region_.Close();
+  const ClosedDelta work = region_.Close(agenda_.bits());
   task_ = {.closed = work, .aimed_version = agenda_.next_version(), .bits = agenda_.bits()};
   proto::Task task;
   proto::Task::Seal& seal = *task.mutable_seal();
@@ -184,16 +191,17 @@ void Contributor::Seal() {
 
 void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   const std::shared_ptr<const Layout> layout = context_.ledger.layout();
-  const Instant began = std::exchange(holding_since_, context_.now()).value();
+  if (holding_since_) holding_since_ = context_.now();
   if (const std::optional<Version>& version = task.adopting) {
     region_.Adopted(layout, *version, context_.ledger.ProgressAt(version->number));
+    shown_ = version->number;
     if (!task.closed) return;
     context_.log.warn("dropped its work from version {}, which is too old for {}",
                       task.closed->base, version->number);
     Announce(*task.closed).set_withdrawn(true);
     return;
   }
-  sealing_s_ = ToSeconds(context_.now() - began);
+  sealing_s_ = ToSeconds(context_.now() - task.began);
   const auto values = static_cast<double>(std::max<std::uint64_t>(layout->parameter_values(), 1));
   const double drift = std::sqrt(result.squares() / values);
   proto::DeltaHeader& header = Announce(task.closed.value());

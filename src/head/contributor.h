@@ -40,6 +40,8 @@ class Contributor {
   struct Task {
     std::optional<ClosedDelta> closed;
     std::optional<Version> adopting;  // Empty for a seal.
+    bool holds_rounds = false;
+    Instant began;
     std::uint64_t aimed_version = 0;
     double bits = 0;
   };
@@ -73,6 +75,7 @@ class Contributor {
   std::optional<Instant> holding_since_;
   std::optional<Task> task_;
   std::optional<Version> adopted_;
+  std::optional<std::uint64_t> shown_;  // The last version that the region was moved onto.
   Instant adopt_at_;
   std::optional<std::uint64_t> open_base_;
   Instant working_until_;

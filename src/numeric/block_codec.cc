@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <limits>
@@ -54,7 +55,10 @@ struct Blocks {
   static constexpr std::size_t kBytes = kStepBytes + kColumns * kBits;
   // A code stands for (code - kCenter) * step.
   static constexpr float kCenter = (kHasZero ? kTopCode + 1 : kTopCode) / 2.0F;
-  static constexpr float kTopLevel = kTopCode - kCenter;
+  // Two bits can't spare a level to be symmetric about zero. So the step has a sign, which turns
+  // the long side, of two steps, toward the block's largest value.
+  static constexpr bool kSignedStep = kHasZero && kBits == 2;
+  static constexpr float kTopLevel = kSignedStep ? kCenter : kTopCode - kCenter;
   static constexpr float kStepMax = 0x1p127F / (1 << (kBits - 1));  // No level overflows.
 
   // Rounds up to bf16, so that the largest value is not clipped.
@@ -62,6 +66,14 @@ struct Blocks {
     const float step = std::min(largest / kTopLevel, kStepMax);
     if (step < kStepMin) return 0;
     return std::bit_cast<float>((std::bit_cast<std::uint32_t>(step) + 0xFFFFU) & 0xFFFF0000U);
+  }
+
+  static HWY_INLINE bool PeaksAt(const float* block, float value) {
+    auto most = hn::LoadU(kFloat, block);
+    for (std::size_t at = hn::Lanes(kFloat); at < kBlockValues; at += hn::Lanes(kFloat)) {
+      most = hn::Max(most, hn::LoadU(kFloat, block + at));
+    }
+    return !hn::AllFalse(kFloat, hn::Eq(most, hn::Set(kFloat, value)));
   }
 
   // Returns the codes, and leaves the error in `values`.
@@ -141,7 +153,8 @@ struct Blocks {
     for (std::size_t at = 0; at < values.size(); at += kBlockValues, block += kBytes) {
       const float largest = LargestInBlocks(values.subspan(at, kBlockValues));
       if (HWY_LIKELY(largest <= std::numeric_limits<float>::max())) {
-        const float step = StepFor(largest);
+        float step = StepFor(largest);
+        if (kSignedStep && step != 0 && PeaksAt(&values[at], largest)) step = -step;
         StoreStep(step, block);
         EncodeBlock(&values[at], step, block + kStepBytes);
       } else {
@@ -155,7 +168,7 @@ struct Blocks {
   static std::optional<double> Inspect(const std::uint8_t* block, std::size_t count) {
     double total = 0;
     for (std::size_t at = 0; at < count; at += kBlockValues, block += kBytes) {
-      const float step = LoadStep(block);
+      const float step = kSignedStep ? std::abs(LoadStep(block)) : LoadStep(block);
       const bool valid =
           std::bit_cast<std::uint32_t>(step) == 0 || (step >= kStepMin && step <= kStepMax);
       if (!valid) return std::nullopt;
@@ -217,6 +230,7 @@ struct Blocks {
 template <typename Use>
 HWY_INLINE auto WithWidth(int format, const Use& use) {
   if (format == 2) return use(Blocks<2>());
+  if (format == kTwoBitsWithZero) return use(Blocks<2, true>());
   if (format == 3) return use(Blocks<3>());
   if (format == 4) return use(Blocks<4>());
   if (format == kFourBitsWithZero) return use(Blocks<4, true>());

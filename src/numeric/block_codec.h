@@ -10,8 +10,9 @@
 
 namespace headwater {
 
-// A format is its bits a value, or this one: 4 bits, of which one level is zero.
+// A format is its bits a value, or one of these, in which one level is zero.
 inline constexpr int kFourBitsWithZero = 5;
+inline constexpr int kTwoBitsWithZero = 7;
 
 std::size_t BlockBodyBytes(int format, std::size_t count);
 

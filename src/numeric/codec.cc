@@ -36,6 +36,7 @@ bool IsBlockWidth(double bits) { return bits == 2 || bits == 3 || bits == 4 || b
 
 int FormatOf(Codec codec) {
   if (codec.bits == 4 && codec.keeps_zero) return kFourBitsWithZero;
+  if (codec.bits == 2 && codec.keeps_zero) return kTwoBitsWithZero;
   if (IsBlockWidth(codec.bits) || codec.bits == kRawFormat) return static_cast<int>(codec.bits);
   HW_CHECK(codec.bits >= kEntropyBitsMin && codec.bits < 4);
   return kEntropyFormat;
@@ -130,7 +131,9 @@ std::optional<double> InspectRaw(ByteView body, std::size_t count) {
   return std::isfinite(total) ? std::optional(total) : std::nullopt;
 }
 
-bool IsBlockFormat(int format) { return IsBlockWidth(format) || format == kFourBitsWithZero; }
+bool IsBlockFormat(int format) {
+  return IsBlockWidth(format) || format == kFourBitsWithZero || format == kTwoBitsWithZero;
+}
 
 std::optional<double> InspectBody(int format, ByteView body, std::size_t count) {
   if (format == kRawFormat) return InspectRaw(body, count);

@@ -22,7 +22,7 @@ struct Codec {
   // Any other number from kEntropyBitsMin up to 4 is a target average for the entropy codec. Its
   // runs vary in size, a zero decodes to zero, and only its decoding is the same on every CPU.
   double bits = 32;
-  // Only at 4 bits: gives up one of the 16 levels, so that a zero decodes to exactly zero.
+  // Only at 2 and 4 bits: gives up one of the levels, so that a zero decodes to exactly zero.
   bool keeps_zero = false;
 };
 
@@ -33,7 +33,13 @@ inline constexpr double kEntropyBitsMin = 0.05;
 // values that it doesn't hold. A block of buffers mixes sizes too far apart for any lossy codec: a
 // count of batches would drown the variances beside it.
 inline Codec LanCodec(Codec codec, bool buffers) {
-  return buffers ? kLossless : Codec{codec.bits, codec.bits == 4};
+  return buffers ? kLossless : Codec{codec.bits, /*keeps_zero=*/true};
+}
+
+// The codec of one shard between hubs. Running statistics must stay exact: a rounding error could
+// make a variance negative.
+inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits) {
+  return layout.holds_buffers(shard) ? kLossless : Codec{wan_bits};
 }
 
 // The most that Encode writes for `count` values. At a fixed width, exactly what it writes.
@@ -45,7 +51,7 @@ std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> ou
 Bytes Encode(Codec codec, std::span<float> values);
 
 // Encode, for a step or a delta, whose `values` begin at `first` of a vector in which
-// tensors begin at `seams`. It keeps zeros at 4 bits, and
+// tensors begin at `seams`. It keeps zeros at 2 and 4 bits, and
 // keeps the entropy codec from starving a tensor whose neighbours are far larger. The run may be 5
 // bytes for each 1,024 values longer than MaxEncodedBytes.
 Bytes EncodeTensors(Codec codec, std::span<float> values, std::span<const std::uint64_t> seams,

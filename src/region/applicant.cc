@@ -86,8 +86,7 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
                       .layout = std::make_shared<const Layout>(*std::move(layout)),
                       .holds = *std::move(holds),
                       .last_receipt = hello.last_receipt(),
-                      .launch = hello.launch(),
-                      .revision = hello.revision()};
+                      .launch = hello.launch()};
   if (hello.awaits_size() > kMostAwaited) {
     return Refuse("a site may await the verdicts on at most {} deltas", kMostAwaited);
   }

@@ -34,7 +34,6 @@ struct Applicant {
   std::uint64_t last_receipt = 0;
   std::vector<DeltaId> awaits;
   std::uint64_t launch = 0;
-  std::uint32_t revision = 0;
 };
 
 // Whether it has 1 to kMaxSiteNameBytes bytes and no control characters.

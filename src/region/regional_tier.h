@@ -7,10 +7,12 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/floats.h"
 #include "base/layout.h"
 #include "headwater/types.h"
+#include "numeric/tiles.h"
 #include "work/books.h"
 #include "work/say.h"
 
@@ -25,6 +27,18 @@ struct ClosedDelta {
   double steps = 0;    // Optimizer steps of a typical site in that time.
   Stride stride;
   proto::Tally tally;
+};
+
+// How the stripes are to take a closed delta out of A.
+struct SealOrder {
+  std::uint64_t sequence = 0;
+  double bits = 0;
+};
+
+// One stripe of it.
+struct SealedDelta {
+  std::vector<Blob> pieces;  // For each shard.
+  double squares = 0;        // Of the parameters' changes.
 };
 
 // One stripe of the weights that are offered as version 0.
@@ -71,22 +85,23 @@ class RegionalTier {
   [[nodiscard]] virtual bool held() const = 0;
   virtual void Release() = 0;
 
-  // The rest require held().
-
-  // Requires Grant and an OpenBase. The stripes then take the delta out of A.
-  virtual ClosedDelta Close() = 0;
+  // Requires held(), Grant and an OpenBase. With `seal_bits`, every stripe must then Seal the
+  // delta, and the region may be released at once. Without, they must clear A before it is.
+  virtual ClosedDelta Close(std::optional<double> seal_bits) = 0;
   [[nodiscard]] virtual Move MoveOnto(const Layout& layout, const Version& version) const = 0;
   // MoveOnto allowed it, and every stripe has since written R from this acknowledged version. The
-  // first call shows that the hub has recovered, and may admit new sites.
+  // first call shows that the hub has recovered, and may admit new sites. For that call, and for
+  // any other version than the one after the last, the region must have been held since MoveOnto.
   virtual void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                        const Progress& progress) = 0;
 };
 
-// At each stripe. Calls come from one worker thread, in order, and may wait for a fold to finish.
+// At each stripe. Calls come from one worker thread, in order, while folds go on.
 class RegionalStripe {
  public:
-  // Gets this stripe of A, the progress that no delta holds yet, and of R.
-  using Change = std::function<void(std::span<float> progress, std::span<float> regional)>;
+  // Gets one tile of A, the progress that no delta holds yet, and of R.
+  using Change =
+      std::function<void(const Tile&, std::span<float> progress, std::span<float> regional)>;
 
   virtual ~RegionalStripe() = default;
 
@@ -94,8 +109,13 @@ class RegionalStripe {
   virtual std::optional<FirstWeights> TakeFirstWeights() = 0;
   // Starts on vectors of zeros. `layout` is the whole model's. Only while the region is held.
   virtual void Reset(const std::shared_ptr<const Layout>& layout) = 0;
-  // Only after a Move other than kNone. A changes only while the region is held, and R at any time.
-  virtual void Edit(const Change& change) = 0;
+  // The rest only after a Move other than kNone.
+
+  // Takes the delta that was closed last out of A, and leaves there what its codec missed.
+  virtual SealedDelta Seal(const SealOrder& order) = 0;
+  // Calls `change` for these tiles of the stripe's layout, on several threads. It may change R at
+  // any time, and A only while the region is held.
+  virtual void Edit(std::span<const Tile> tiles, const Change& change) = 0;
   // What the global tier multiplies a step by in the end, as of the newest version.
   virtual void SetGain(float gain) = 0;
 };

@@ -125,9 +125,9 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.Release(); });
   }
 
-  ClosedDelta Close() override {
+  ClosedDelta Close(std::optional<double> seal_bits) override {
     ClosedDelta closed;
-    Tell([&](Instant) { closed = region_.Close(); });
+    Tell([&](Instant) { closed = region_.Close(seal_bits); });
     return closed;
   }
 
@@ -256,6 +256,8 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     if (stripe != 0) {
       options_.send(stripe, order.SerializeAsString());
     } else if (order.has_open()) {
+      port_.Fit(order.open().parameter_values() /
+                std::max<std::size_t>(1, options_.stripe_addresses.size()));
       HW_CHECK(stripe_.Attach(order.open(), connections_.at(order.open().connection())).ok());
     } else {
       HW_CHECK(stripe_.Obey(order).ok());

@@ -19,6 +19,7 @@ class SocketStripeService final : public StripeService, SiteConnection::Owner {
  public:
   SocketStripeService(const ClusterConfig& config, RegionId self, Options options)
       : region_name_(config.regions[self].name),
+        stripes_(config.stripes),
         options_(std::move(options)),
         port_(config.silence, *this),
         stripe_(
@@ -52,6 +53,7 @@ class SocketStripeService final : public StripeService, SiteConnection::Owner {
       return {};
     }
     if (order.has_open()) {
+      port_.Fit(order.open().parameter_values() / stripes_);
       invited_[order.open().connection()] = order.open();
       return Pair(order.open().connection());
     }
@@ -63,7 +65,10 @@ class SocketStripeService final : public StripeService, SiteConnection::Owner {
 
   std::optional<FirstWeights> TakeFirstWeights() override { return stripe_.TakeFirstWeights(); }
   void Reset(const std::shared_ptr<const Layout>& layout) override { stripe_.Reset(layout); }
-  void Edit(const Change& change) override { stripe_.Edit(change); }
+  SealedDelta Seal(const SealOrder& order) override { return stripe_.Seal(order); }
+  void Edit(std::span<const Tile> tiles, const Change& change) override {
+    stripe_.Edit(tiles, change);
+  }
   void SetGain(float gain) override { stripe_.SetGain(gain); }
 
  private:
@@ -82,7 +87,7 @@ class SocketStripeService final : public StripeService, SiteConnection::Owner {
                const Identity& peer) override {
     const std::scoped_lock lock(mutex_);
     if (message.has_hello()) {
-      Redirect(*connection, message.hello());
+      Redirect(*connection);
       return;
     }
     const ConnectionId ticket = message.attach().ticket();
@@ -101,16 +106,10 @@ class SocketStripeService final : public StripeService, SiteConnection::Owner {
     Report(report);
   }
 
-  void Redirect(SiteConnection& connection, const proto::Hello& hello) const {
+  void Redirect(SiteConnection& connection) const {
     if (begin_) {
       proto::ToSite message;
-      if (hello.revision() == 0) {
-        message.mutable_refusal()->set_reason(
-            "this hub has several stripes, and this site's Headwater library can use only one; "
-            "upgrade the library");
-      } else {
-        *message.mutable_redirect() = begin_->redirect();
-      }
+      *message.mutable_redirect() = begin_->redirect();
       connection.Send(std::move(message));
     }
     connection.Finish();
@@ -156,6 +155,7 @@ class SocketStripeService final : public StripeService, SiteConnection::Owner {
   }
 
   std::string region_name_;
+  std::uint32_t stripes_;
   Options options_;
   SitePort port_;
   OrderRunner stripe_;

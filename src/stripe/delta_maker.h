@@ -14,15 +14,10 @@ namespace headwater {
 // Only for jobs on Queue::kModel.
 class DeltaMaker {
  public:
-  struct Sealed {
-    Shards pieces;
-    double squares = 0;  // Of the parameters' changes.
-  };
-
   DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalStripe& region);
 
   // q = Q(A);  A -= q.
-  Sealed Seal(const proto::Task::Seal& seal);
+  SealedDelta Seal(const proto::Task::Seal& seal);
   // `step` and `rule` made the model's version.
   void Adopt(const proto::Task::Adopt& adopt, const std::shared_ptr<const Layout>& whole_layout,
              const Digest& step, const proto::OuterRule& rule);
@@ -31,6 +26,8 @@ class DeltaMaker {
                const std::vector<ArrivedSlice>& slices);
 
  private:
+  void Revise();
+
   const GlobalModel& model_;
   RegionalStripe& region_;
   Predictor predictor_;

@@ -20,11 +20,6 @@ namespace headwater {
 // One blob for each shard.
 using Shards = std::vector<Blob>;
 
-// Running statistics must stay exact: a rounding error could make a variance negative.
-inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits) {
-  return layout.holds_buffers(shard) ? kLossless : Codec{wan_bits};
-}
-
 // What a shard of a model holds, as raw fp32.
 enum class Vectors {
   kWeights,  // G, as in version 0's payload.

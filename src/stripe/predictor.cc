@@ -67,7 +67,8 @@ std::vector<const Predictor::Preview*> Predictor::PreviewsOf(std::uint32_t shard
   return previews;
 }
 
-void Predictor::Revise(std::span<const float> progress, std::span<float> regional) {
+void Predictor::Revise(
+    const std::function<void(std::span<const Tile>, const RegionalStripe::Change&)>& edit) {
   // The model has moved on, and Follow is yet to say how.
   if (!model_.version() || model_.version()->number != version_) return;
   const Layout& layout = *model_.layout();
@@ -92,8 +93,8 @@ void Predictor::Revise(std::span<const float> progress, std::span<float> regiona
     }
     std::ranges::copy(TilesOf(layout, shard), std::back_inserter(changed));
   }
-  ForEachTile(changed, [&](const Tile& tile) {
-    Predict(tile, holds[tile.shard], tile.values.Of(progress), tile.values.Of(regional));
+  edit(changed, [&](const Tile& tile, std::span<float> progress, std::span<float> regional) {
+    Predict(tile, holds[tile.shard], progress, regional);
   });
 }
 

@@ -11,11 +11,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "base/config.h"
+#include "region/regional_tier.h"
 #include "stripe/global_model.h"
 
 namespace headwater {
@@ -49,7 +51,9 @@ class Predictor {
   void Forget() { shown_.clear(); }
 
   // Writes the shards of R whose guess has changed, given the progress A that no delta holds yet.
-  void Revise(std::span<const float> progress, std::span<float> regional);
+  // `edit` is as RegionalStripe::Edit.
+  void Revise(
+      const std::function<void(std::span<const Tile>, const RegionalStripe::Change&)>& edit);
 
  private:
   struct InFlight {

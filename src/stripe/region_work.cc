@@ -37,7 +37,7 @@ void RegionWork::Seal(const proto::Task::Seal& seal) {
   incarnation_ = seal.delta().incarnation();
   context_.jobs.Run(
       Queue::kModel, [this, seal] { return maker_.Seal(seal); },
-      [this, seal](DeltaMaker::Sealed sealed) {
+      [this, seal](SealedDelta sealed) {
         proto::TaskResult& result = result_.emplace();
         result.set_squares(sealed.squares);
         for (const Blob& piece : sealed.pieces) result.set_bytes(result.bytes() + piece->size());

@@ -64,8 +64,11 @@ class Churn : RegionDriver {
   void ExpectEachUpdateOnceOnAllRanks() {
     std::vector<float> progress;
     for (Stripe& stripe : stripes_) {
-      stripe.model.Edit(
-          [&](auto part, auto) { progress.insert(progress.end(), part.begin(), part.end()); });
+      for (const Blob& piece : stripe.model.Seal({1, kLossless.bits}).pieces) {
+        const std::size_t count = (piece->size() - 1) / sizeof(float);
+        progress.resize(progress.size() + count);
+        AddDecoded(*piece, 1, std::span(progress).last(count));
+      }
       EXPECT_EQ(stripe.staged.size(), 0);
       EXPECT_LE(stripe.kept.size(), ModelFeed::kDifferences + 1);
     }
@@ -102,6 +105,8 @@ class Churn : RegionDriver {
   };
 
   struct Stripe {
+    Stripe(const ClusterConfig& config, StripeId stripe) : model(config, stripe) {}
+
     StripeModel model;
     Range range;
     std::deque<proto::RegionOrder> orders;
@@ -218,8 +223,7 @@ class Churn : RegionDriver {
                     .layout = layout_,
                     .holds = {{rank.index * kMarks, kMarks}},
                     .held = rank.held,
-                    .last_receipt = rank.shares.size(),
-                    .revision = 1};
+                    .last_receipt = rank.shares.size()};
     if (rank.held) hello.newest_seen = rank.held->version;
     region_.OnHello(rank.connection, std::move(hello), now_);
   }
@@ -330,7 +334,7 @@ class Churn : RegionDriver {
       std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {kRanks * kMarks}}}));
   Region region_{config_, 0, kNonce, *this};
   std::vector<Rank> ranks_;
-  std::vector<Stripe> stripes_;
+  std::deque<Stripe> stripes_;
   std::map<UpdateId, std::set<std::uint64_t>> senders_;            // Their sessions.
   std::map<std::uint64_t, std::vector<std::uint64_t>> folded_in_;  // Rounds, by session.
   std::array<std::uint64_t, kRanks> next_mark_{};

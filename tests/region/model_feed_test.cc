@@ -10,26 +10,22 @@ using testing::ElementsAre;
 
 constexpr std::uint64_t kNonce = 5;
 
-TEST(ModelFeed, MembersAreRepeatedOnlyToAnOldLibraryOrAfterAChange) {
+TEST(ModelFeed, MembersAreRepeatedOnlyAfterAChange) {
   ModelFeed feed;
   feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
-  for (const std::uint32_t revision : {0, 1}) {
-    feed.Subscribe(revision,
-                   {.held = RegionalLabel{.hub_nonce = kNonce, .round = 1}, .revision = revision});
-  }
-  std::array<std::vector<int>, 2> names;  // By revision, for each model.
+  feed.Subscribe(1, {.held = RegionalLabel{.hub_nonce = kNonce, .round = 1}});
+  std::vector<int> names;  // For each model.
   for (const std::vector<std::string>& members :
        {std::vector<std::string>{"a", "b"}, {"a", "b"}, {"a"}}) {
     feed.Publish({.label = {.hub_nonce = kNonce, .round = feed.round() + 1}, .difference = true},
                  members);
     for (const ModelFeed::Transfer& transfer : feed.Advance().transfers) {
-      names.at(transfer.connection).push_back(transfer.header.members_size());
+      names.push_back(transfer.header.members_size());
       EXPECT_EQ(transfer.header.same_members(), transfer.header.members().empty());
       feed.Sent(transfer.connection);
     }
   }
-  EXPECT_THAT(names[0], ElementsAre(2, 2, 1));
-  EXPECT_THAT(names[1], ElementsAre(2, 0, 1));
+  EXPECT_THAT(names, ElementsAre(2, 0, 1));
 }
 
 }  // namespace

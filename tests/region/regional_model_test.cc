@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <numeric>
 #include <random>
 
@@ -73,12 +74,23 @@ class RegionalModelTest : public testing::Test {
 
   std::vector<float> All(float value) { return std::vector(layout_->values(), value); }
 
-  ClosedDelta Close(std::vector<float>& progress) {
-    progress.clear();
-    for (StripeModel& stripe : stripes_) {
-      stripe.Edit(
-          [&](auto part, auto) { progress.insert(progress.end(), part.begin(), part.end()); });
+  // A, and R.
+  std::pair<std::vector<float>, std::vector<float>> Vectors() {
+    std::pair both(All(0), All(0));
+    for (StripeId stripe = 0; stripe < kStripes; ++stripe) {
+      const Range own = layout_->StripeValues(stripe, kStripes);
+      stripes_[stripe].Edit(
+          TilesOf(layout_->Stripe(stripe, kStripes)),
+          [&](const Tile& tile, auto progress, auto regional) {
+            std::ranges::copy(progress, tile.values.Of(own.Of(both.first)).begin());
+            std::ranges::copy(regional, tile.values.Of(own.Of(both.second)).begin());
+          });
     }
+    return both;
+  }
+
+  ClosedDelta Close(std::vector<float>& progress) {
+    progress = Vectors().first;
     return model_->Close();
   }
 
@@ -90,7 +102,7 @@ class RegionalModelTest : public testing::Test {
 
   std::shared_ptr<const Layout> layout_;
   std::optional<RegionalModel> model_;
-  std::vector<StripeModel> stripes_;
+  std::deque<StripeModel> stripes_;
   std::vector<std::array<StagedPart, kStripes>> staged_;  // By id.
 };
 
@@ -144,11 +156,7 @@ TEST_F(RegionalModelTest, DifferencesAddUpToTheBitsOfTheWholeAndTrackR) {
   std::vector<float> whole = All(0);
   Run(model_->Copy(), &whole);
   EXPECT_TRUE(followed == whole);
-  std::vector<float> regional;
-  for (StripeModel& stripe : stripes_) {
-    stripe.Edit(
-        [&](auto, auto part) { regional.insert(regional.end(), part.begin(), part.end()); });
-  }
+  const std::vector<float> regional = Vectors().second;
   for (std::size_t at = 0; at < whole.size(); ++at) ASSERT_NEAR(whole[at], regional[at], 0.005);
 }
 

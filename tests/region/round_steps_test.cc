@@ -33,8 +33,8 @@ class RoundStepsTest : public testing::Test {
 
   Floats Step(const std::vector<WeightedUpdate>& updates, float gathered_weight = 0) {
     Floats step(layout_.values());
-    steps_.Make(updates, gathered_weight, kGain, regional_, [&](const Range& range, auto values) {
-      std::ranges::copy(values, range.Of(step).begin());
+    steps_.Make(updates, gathered_weight, kGain, [&](const Range& range, const auto& make) {
+      std::ranges::copy(make(range.Of(regional_)), range.Of(step).begin());
     });
     return step;
   }

@@ -33,12 +33,11 @@ class ScriptedSite {
   }
   bool IsClosed() { return !Await(proto::ToSite::KIND_NOT_SET); }
 
-  void SendHello(const std::string& name, std::uint64_t session, std::uint32_t revision) {
+  void SendHello(const std::string& name, std::uint64_t session) {
     proto::FromSite message;
     proto::Hello& hello = *message.mutable_hello();
     hello.set_name(name);
     hello.set_ranks(1);
-    hello.set_revision(revision);
     hello.set_session(session);
     *hello.mutable_model() = ToProto(layout_.tensors());
     for (std::size_t index = 0; index < layout_.tensors().size(); ++index) {
@@ -47,8 +46,8 @@ class ScriptedSite {
     Send(message);
   }
 
-  proto::Welcome Greet(const std::string& name, std::uint64_t session, std::uint32_t revision = 1) {
-    SendHello(name, session, revision);
+  proto::Welcome Greet(const std::string& name, std::uint64_t session) {
+    SendHello(name, session);
     return Await(proto::ToSite::kWelcome).value().welcome();
   }
 

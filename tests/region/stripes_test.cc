@@ -164,7 +164,7 @@ TEST(Stripes, AnotherStripeRedirectsASiteAndServesAReader) {
   TestHub hub(32, 1h, 2);
   hub.Begin(0);
   ScriptedSite site(hub, 1);
-  site.SendHello("site", 1, 1);
+  site.SendHello("site", 1);
   EXPECT_EQ(site.Await(proto::ToSite::kRedirect).value().redirect().head_address(), hub.address());
 
   ScriptedSite reader(hub, 1);
@@ -172,17 +172,6 @@ TEST(Stripes, AnotherStripeRedirectsASiteAndServesAReader) {
   message.mutable_hello()->set_reader(true);
   reader.Send(message);
   EXPECT_TRUE(Eventually([&] { return hub.readers == 1; }));
-}
-
-TEST(Stripes, AnOldLibraryIsRefusedWithTheFix) {
-  TestHub hub(32, 1h, 2);
-  hub.Begin(0);
-  for (const StripeId stripe : {0, 1}) {
-    ScriptedSite site(hub, stripe);
-    site.SendHello("old", 1, 0);
-    EXPECT_THAT(site.Await(proto::ToSite::kRefusal).value().refusal().reason(),
-                HasSubstr("upgrade the library"));
-  }
 }
 
 TEST(Stripes, AModelWithFewerShardsThanStripesIsRefused) {

@@ -15,6 +15,7 @@
 #include "base/digest.h"
 #include "headwater/site.h"
 #include "net/credentials.h"
+#include "numeric/codec.h"
 #include "region/site_service.h"
 
 namespace headwater::regional {
@@ -137,9 +138,11 @@ class TestHub {
     if (move != RegionalTier::Move::kNone) {
       for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
         if (move == RegionalTier::Move::kAnew) Stripe(stripe).Reset(layout);
-        Stripe(stripe).Edit([&](auto /*progress*/, std::span<float> model) {
-          std::ranges::copy(layout->StripeValues(stripe, stripes()).Of(weights), model.begin());
-        });
+        const auto own = layout->StripeValues(stripe, stripes()).Of(weights);
+        Stripe(stripe).Edit(TilesOf(layout->Stripe(stripe, stripes())),
+                            [&](const Tile& tile, auto /*progress*/, std::span<float> model) {
+                              std::ranges::copy(tile.values.Of(own), model.begin());
+                            });
       }
       head_->Adopted(layout, version, {});
     }
@@ -171,15 +174,15 @@ class TestHub {
   // Closes the open delta, and takes all of it.
   ClosedDelta Seal(std::vector<float>& delta) {
     Hold();
-    const ClosedDelta closed = head_->Close();
-    delta.clear();
-    for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
-      Stripe(stripe).Edit([&](std::span<float> progress, auto /*model*/) {
-        delta.insert(delta.end(), progress.begin(), progress.end());
-        std::ranges::fill(progress, 0.0F);
-      });
-    }
+    ClosedDelta closed = head_->Close(kLossless.bits);
     head_->Release();
+    delta.assign(layout->values(), 0);
+    std::uint32_t shard = 0;
+    for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
+      for (const Blob& piece : Stripe(stripe).Seal({closed.sequence, kLossless.bits}).pieces) {
+        AddDecoded(*piece, 1, layout->shard(shard++).Of(delta));
+      }
+    }
     return closed;
   }
 

@@ -28,10 +28,16 @@ void MarkingRegion::Train() {
     }
     ++folds_under_way_;
     const Place place{world(), host(), vectors.stripe};
-    place.After(place.WorkTime(), [this, &vectors, first, places](WanProcess& process) {
-      for (const std::uint64_t at : places) vectors.progress[at - first] += 1;
-      if (--folds_under_way_ == 0 && hold_) process.OnTick();
-    });
+    place.After(place.WorkTime(),
+                [this, &vectors, first, places, after = sealing_](WanProcess& process) {
+                  regional::SharedVectors& shared = vectors.shared.value();
+                  shared.Follow(after);
+                  for (const std::uint64_t at : places) {
+                    const regional::SharedVectors::Locks locks = shared.Lock({at - first, 1});
+                    shared.progress()[at - first] += 1;
+                  }
+                  if (--folds_under_way_ == 0 && hold_) process.OnTick();
+                });
   }
 }
 
@@ -43,10 +49,11 @@ std::optional<std::uint64_t> MarkingRegion::OpenBase() const {
   return open_ ? std::optional(open_->base) : std::nullopt;
 }
 
-ClosedDelta MarkingRegion::Close() {
+ClosedDelta MarkingRegion::Close(std::optional<double> seal_bits) {
   World::Require(open_.has_value(), "a delta was closed with no work");
   const ClosedDelta work = std::exchange(open_, std::nullopt).value();
   NoteClosed(work, marks_);
+  if (seal_bits) sealing_ = {work.sequence, *seal_bits};
   std::ranges::fill(marks_, 0.0F);
   return work;
 }
@@ -70,12 +77,7 @@ std::optional<FirstWeights> MarkingRegion::Vectors::TakeFirstWeights() {
 }
 
 void MarkingRegion::Vectors::Reset(const std::shared_ptr<const Layout>& layout) {
-  progress.assign(layout->StripeValues(stripe, region.world().stripes()).count, 0);
-}
-
-void MarkingRegion::Vectors::Edit(const Change& change) {
-  Floats regional(progress.size());
-  change(progress, regional);
+  shared.emplace(layout->Stripe(stripe, region.world().stripes()));
 }
 
 }  // namespace headwater::sim

@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include "region/stripe/shared_vectors.h"
 #include "sim/ports.h"
 #include "sim/sim_region.h"
 
@@ -36,7 +37,7 @@ class MarkingRegion : public SimRegion {
   void Hold() override { hold_ = true; }
   [[nodiscard]] bool held() const override { return hold_ && folds_under_way_ == 0; }
   void Release() override { hold_ = false; }
-  ClosedDelta Close() override;
+  ClosedDelta Close(std::optional<double> seal_bits) override;
   [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress) override;
@@ -46,12 +47,15 @@ class MarkingRegion : public SimRegion {
     Vectors(const MarkingRegion& region, StripeId stripe) : region(region), stripe(stripe) {}
     std::optional<FirstWeights> TakeFirstWeights() override;
     void Reset(const std::shared_ptr<const Layout>& layout) override;
-    void Edit(const Change& change) override;
+    SealedDelta Seal(const SealOrder& order) override { return shared.value().Seal(order); }
+    void Edit(std::span<const Tile> tiles, const Change& change) override {
+      shared.value().Edit(tiles, change);
+    }
     void SetGain(float /*gain*/) override {}
 
     const MarkingRegion& region;
     StripeId stripe;
-    Floats progress;
+    std::optional<regional::SharedVectors> shared;
   };
 
   std::optional<Sites> sites_;
@@ -66,6 +70,7 @@ class MarkingRegion : public SimRegion {
   Floats marks_;  // What the open delta should hold.
   Instant round_at_;
   std::optional<ClosedDelta> open_;
+  SealOrder sealing_;  // The last.
 };
 
 }  // namespace headwater::sim

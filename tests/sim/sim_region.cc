@@ -30,7 +30,8 @@ void SimRegion::NoteJudged(const proto::Judgement& judgement) {
 }
 
 void SimRegion::NoteAdopted(const Version& version) {
-  World::Require(held(), "a region adopted a version in the middle of a round");
+  World::Require(held() || version.number == shown_ + 1,
+                 "a region skipped versions in the middle of a round");
   World::Require(version.number >= shown_, "a region was given an older version");
   shown_ = version.number;
   checker().OnAdopted(region(), version, context_.weights());

@@ -38,7 +38,10 @@ class PredictorTest : public testing::Test {
   }
 
   std::vector<float> Revised(std::uint32_t shard) {
-    predictor_.Revise(progress_, regional_);
+    predictor_.Revise([&](std::span<const Tile> tiles, const RegionalStripe::Change& change) {
+      for (const Tile& tile : tiles)
+        change(tile, tile.values.Of(progress_), tile.values.Of(regional_));
+    });
     const auto values = model_.layout()->shard(shard).Of(regional_);
     return {values.begin(), values.end()};
   }

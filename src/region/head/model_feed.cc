@@ -53,7 +53,6 @@ void ModelFeed::DropCopy() {
 
 void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
   Follower& follower = followers_[connection];
-  follower.keeps_members = hello.revision >= 1;
   if (hello.newest_seen) follower.least_version = hello.newest_seen->number;
   if (!hello.held) {
     follower.own_weights = hello.weights;
@@ -102,7 +101,7 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) {
   } else {
     header.mutable_members()->Assign(model.members->begin(), model.members->end());
   }
-  if (follower.keeps_members) follower.members = model.members;
+  follower.members = model.members;
   return header;
 }
 

@@ -62,7 +62,6 @@ class ModelFeed {
     bool sending_whole = false;
     std::uint64_t least_version = 0;
     std::optional<Digest> own_weights;
-    bool keeps_members = false;
     Members members;  // That it was last told.
   };
   struct Choice {

@@ -54,7 +54,7 @@ class Region {
   void Hold() { holding_ = true; }
   [[nodiscard]] bool held() const { return holding_ && !pass_; }
   void Release();
-  ClosedDelta Close();
+  ClosedDelta Close(std::optional<double> seal_bits);
   void OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                  const Progress& progress);
   void SetBooks(const Books& books) { books_ = books; }
@@ -155,6 +155,7 @@ class Region {
   std::deque<Job> jobs_;  // At most one each of a gather or a fold, a copy and a donation.
   std::optional<RunningPass> pass_;
   bool holding_ = false;
+  std::optional<SealOrder> sealing_;  // Of a delta that some stripe may have yet to take out of A.
 };
 
 }  // namespace headwater::regional

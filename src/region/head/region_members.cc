@@ -44,12 +44,6 @@ void Region::OnHello(ConnectionId connection, Applicant applicant, Instant now) 
 }
 
 Status Region::CheckModel(Applicant& applicant) const {
-  if (stripes_.size() > 1 && applicant.revision == 0) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("this hub has {} stripes, and this site's Headwater library can use "
-                             "only one; upgrade the library",
-                             stripes_.size())};
-  }
   // A herd then costs the memory of one layout.
   if (const auto& layout = admission_.layout()) {
     HW_TRY(layout->Matches(applicant.layout->tensors()));

@@ -35,14 +35,17 @@ void Region::Release() {
   BeginPass();
 }
 
-ClosedDelta Region::Close() {
+ClosedDelta Region::Close(std::optional<double> seal_bits) {
   HW_CHECK(held());
-  return model_.Close();
+  ClosedDelta closed = model_.Close();
+  if (seal_bits) sealing_ = {closed.sequence, *seal_bits};
+  return closed;
 }
 
 void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                        const Progress& progress) {
-  HW_CHECK(held());
+  HW_CHECK(held() || model_.MoveOnto(*layout, version) == RegionalTier::Move::kOn);
+  sealing_.reset();  // The stripes do one of these at a time.
   model_.Adopted(layout, version, progress);
   if (model_.must_start()) return;
   Recovered();
@@ -106,7 +109,12 @@ void Region::BeginPass() {
     pass_ = {jobs_.front().plan(), std::move(jobs_.front().then)};
     jobs_.pop_front();
   }
-  if (pass_) stripes_.Pass(pass_->order);
+  if (!pass_) return;
+  if (sealing_) {
+    pass_->order.mutable_after_seal()->set_sequence(sealing_->sequence);
+    pass_->order.mutable_after_seal()->set_bits(sealing_->bits);
+  }
+  stripes_.Pass(pass_->order);
 }
 
 void Region::EndPass(const PassResult& result, Instant now) {
@@ -125,9 +133,10 @@ void Region::OnPublished(const Publication& publication) {
 
   const bool replaced = admission_.layout() && !publication.difference;
   admission_.Published(publication.layout, publication.label.version);
-  const std::uint64_t part_bytes =
-      MaxEncodedBytes(codec_, publication.layout->values()) / stripes_.size();
-  rounds_.SetCredit(CreditFor(part_bytes));
+  const std::uint64_t values = publication.layout->values();
+  rounds_.SetCredit(CreditFor(
+      values / stripes_.size(),
+      static_cast<double>(MaxEncodedBytes(codec_, values)) / static_cast<double>(values)));
   review_due_ = true;
 
   std::vector<SiteId> redial;

@@ -14,16 +14,19 @@ constexpr Duration kShortestRound = std::chrono::milliseconds(10);
 // Covers a round trip and a scheduler's delay when steps are very short.
 constexpr Duration kShortestGrace = std::chrono::milliseconds(20);
 constexpr Duration kShortestLastCall = std::chrono::seconds(1);
-// Staged updates take this much of a stripe's memory at most, unless that is fewer than
-// kLeastCredit of them. More than kMostCredit at once would fill the link no better.
-constexpr std::uint64_t kStagingBytes = std::uint64_t{256} << 20;
+// A round with more updates than credit sums them as they come, into two fp32 vectors. So staged
+// updates may take as much as those, or kStagingBytes in a small stripe. More than kMostCredit at
+// once would fill the link no better.
+constexpr double kStagingBytesPerValue = 8;
+constexpr double kStagingBytes = 256 << 20;
 constexpr std::uint64_t kLeastCredit = 8;
 constexpr std::uint64_t kMostCredit = 64;
 
 }  // namespace
 
-std::uint64_t CreditFor(std::uint64_t part_bytes) {
-  return std::clamp(kStagingBytes / part_bytes, kLeastCredit, kMostCredit);
+std::uint64_t CreditFor(std::uint64_t values, double bytes_per_value) {
+  const double room = std::max(kStagingBytesPerValue, kStagingBytes / static_cast<double>(values));
+  return std::clamp(static_cast<std::uint64_t>(room / bytes_per_value), kLeastCredit, kMostCredit);
 }
 
 void Rounds::SetIntake(Intake intake, Instant now) {

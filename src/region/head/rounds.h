@@ -13,8 +13,8 @@
 
 namespace headwater::regional {
 
-// How many updates a stripe stages at once, if its part of each has this size.
-std::uint64_t CreditFor(std::uint64_t part_bytes);
+// How many updates a stripe of this many values stages at once.
+std::uint64_t CreditFor(std::uint64_t values, double bytes_per_value);
 
 // A round has a deadline, about `round_steps` typical steps after the last one's. Each site is
 // called one of its own steps ahead of it, so that slow and fast sites all seal just in time. The

@@ -92,18 +92,7 @@ void OrderRunner::Reset(const std::shared_ptr<const Layout>& layout) {
     first_weights_.reset();
     range_ = layout->StripeValues(stripe_, stripes_);
   }
-  const std::scoped_lock lock(model_mutex_);
   model_.Reset(*layout);
-}
-
-void OrderRunner::Edit(const Change& change) {
-  const std::scoped_lock lock(model_mutex_);
-  model_.Edit(change);
-}
-
-void OrderRunner::SetGain(float gain) {
-  const std::scoped_lock lock(model_mutex_);
-  model_.SetGain(gain);
 }
 
 void OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
@@ -195,11 +184,7 @@ void OrderRunner::OnUploaded(ConnectionId connection, UpdateId update, StagedPar
 }
 
 void OrderRunner::Run(StripeModel::Work work) {
-  StripeModel::Done done;
-  {
-    const std::scoped_lock lock(model_mutex_);
-    done = model_.Run(work);
-  }
+  StripeModel::Done done = model_.Run(work);
   // A gift's buffers are too large and too rare to keep.
   if (work.pass.kind() == Pass::GATHER || work.pass.kind() == Pass::FOLD) {
     pool_.Recycle(std::move(work.updates));

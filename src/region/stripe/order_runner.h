@@ -12,7 +12,7 @@
 
 namespace headwater::regional {
 
-// Its methods may be called from any thread. Only Reset and Edit wait for a pass.
+// Its methods may be called from any thread. None waits for a pass.
 class OrderRunner final : public RegionalStripe {
  public:
   using Reporter = std::function<void(const proto::RegionReport&)>;
@@ -31,8 +31,11 @@ class OrderRunner final : public RegionalStripe {
 
   std::optional<FirstWeights> TakeFirstWeights() override;
   void Reset(const std::shared_ptr<const Layout>& layout) override;
-  void Edit(const Change& change) override;
-  void SetGain(float gain) override;
+  SealedDelta Seal(const SealOrder& order) override { return model_.Seal(order); }
+  void Edit(std::span<const Tile> tiles, const Change& change) override {
+    model_.Edit(tiles, change);
+  }
+  void SetGain(float gain) override { model_.SetGain(gain); }
 
  private:
   struct Rank {
@@ -60,7 +63,6 @@ class OrderRunner final : public RegionalStripe {
   Reporter report_;
   std::function<void()> on_first_weights_;
 
-  std::mutex model_mutex_;
   StripeModel model_;
 
   std::mutex mutex_;

@@ -1,7 +1,7 @@
 #include "region/stripe/regional_vectors.h"
 
 #include <algorithm>
-#include <numeric>
+#include <atomic>
 #include <utility>
 
 #include "base/digest.h"
@@ -22,26 +22,30 @@ std::size_t CountChunks(const std::vector<Range>& runs) {
 
 RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uint32_t stripes,
                                  Codec codec, const std::optional<PanelRule>& rule)
-    : part_(layout.Stripe(stripe, stripes)),
+    : shared_(layout.Stripe(stripe, stripes)),
       range_(layout.StripeValues(stripe, stripes)),
       codec_(codec),
       runs_(RunsOf(layout, {range_})),
-      regional_(range_.count),
-      progress_(range_.count),
       published_(range_.count),
       steps_(layout, range_, rule) {}
 
 EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
                                    float gain) {
-  steps_.Make(updates, gathered_weight, gain, regional_,
-              [&](const Range& values, std::span<const float> step) {
-                AddScaled(step, 1, Local(values).Of(regional_));
-                AddScaled(step, 1, Local(values).Of(progress_));
+  steps_.Make(updates, gathered_weight, gain,
+              [&](const Range& values, const RoundSteps::Step& step) {
+                const Range local = Local(values);
+                const SharedVectors::Locks locks = shared_.Lock(local);
+                const std::span<const float> made = step(local.Of(shared_.regional()));
+                AddScaled(made, 1, local.Of(shared_.regional()));
+                AddScaled(made, 1, local.Of(shared_.progress()));
               });
   return EncodeRuns(codec_,
                     [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
                       const Range local = Local(run);
-                      Subtract(local.Of(regional_), local.Of(published_), sum);
+                      {
+                        const SharedVectors::Locks locks = shared_.Lock(local);
+                        Subtract(local.Of(shared_.regional()), local.Of(published_), sum);
+                      }
                       Encode(CodecOf(codec_, run), sum, codes);
                       // The same arithmetic as a site's, so that both hold the same bits.
                       AddDecoded(codes, 1, local.Of(published_));
@@ -56,25 +60,39 @@ EncodedModel RegionalVectors::EncodePublished() const {
                     });
 }
 
-double RegionalVectors::ParameterSquares() const {
-  std::vector<double> squares(part_.shards());
-  ParallelFor(ThreadsForPass(range_.count), squares.size(), [&](std::uint32_t shard) {
-    if (!part_.holds_buffers(shard))
-      squares[shard] = SumOfSquares(part_.shard(shard).Of(regional_));
+void RegionalVectors::PublishExactly() {
+  ForEachTile(shared_.tiles(), [&](const Tile& tile) {
+    const SharedVectors::Locks locks = shared_.Lock(tile.values);
+    std::ranges::copy(tile.values.Of(shared_.regional()), tile.values.Of(published_).begin());
   });
-  return std::reduce(squares.begin(), squares.end());
+}
+
+void RegionalVectors::Resume(const WeightedUpdate& model) {
+  // It comes before the global tier has any use for these vectors, so it needs no locks.
+  Decode(model, range_, shared_.regional());
+}
+
+double RegionalVectors::ParameterSquares() {
+  std::atomic<double> squares = 0;
+  ForEachTile(shared_.tiles(), [&](const Tile& tile) {
+    if (shared_.layout().holds_buffers(tile.shard)) return;
+    const SharedVectors::Locks locks = shared_.Lock(tile.values);
+    squares += SumOfSquares(tile.values.Of(shared_.regional()));
+  });
+  return squares;
 }
 
 std::vector<Digest> RegionalVectors::ShardDigests() const {
-  std::vector<Digest> digests(part_.shards());
+  const Layout& part = shared_.layout();
+  std::vector<Digest> digests(part.shards());
   ParallelFor(ThreadsForPass(range_.count), digests.size(), [&](std::uint32_t shard) {
-    digests[shard] = DigestOf(std::as_bytes(part_.shard(shard).Of(regional_)));
+    digests[shard] = DigestOf(std::as_bytes(part.shard(shard).Of(published_)));
   });
   return digests;
 }
 
 Codec RegionalVectors::CodecOf(Codec codec, const Range& run) const {
-  return LanCodec(codec, Local(run).first >= part_.parameter_values());
+  return LanCodec(codec, Local(run).first >= shared_.layout().parameter_values());
 }
 
 EncodedModel RegionalVectors::EncodeRuns(Codec codec, const RunWork& work) const {
@@ -87,9 +105,9 @@ EncodedModel RegionalVectors::EncodeRuns(Codec codec, const RunWork& work) const
       offset = chunk.runs.back().bytes.end();
     }
     chunk.body.resize(offset);
-    Floats scratch(kRunValues);
+    const TileScratch scratch(kRunValues);
     for (const EncodedChunk::Run& run : chunk.runs) {
-      work(run.range, std::span(scratch).first(run.range.count), run.bytes.Of(chunk.body));
+      work(run.range, (*scratch).first(run.range.count), run.bytes.Of(chunk.body));
     }
   });
   return chunks;

@@ -9,11 +9,12 @@
 #include "base/floats.h"
 #include "numeric/codec.h"
 #include "region/stripe/round_steps.h"
+#include "region/stripe/shared_vectors.h"
 
 namespace headwater::regional {
 
 // R is the regional model, A the progress that no delta holds yet, and P what sites have been told.
-// Each pass goes run by run, so that a vector makes one trip through memory, on a few threads.
+// Each pass goes run by run, so that a vector makes one trip through memory, on all cores.
 // Runs have the offsets of the whole vector.
 class RegionalVectors {
  public:
@@ -26,17 +27,18 @@ class RegionalVectors {
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight, float gain);
   // P = R.
-  void PublishExactly() { published_ = regional_; }
+  void PublishExactly();
+  // R = `model`.
+  void Resume(const WeightedUpdate& model);
 
   // P, losslessly.
   [[nodiscard]] EncodedModel EncodePublished() const;
-  // Both are of R.
-  [[nodiscard]] double ParameterSquares() const;
+  // Of R.
+  [[nodiscard]] double ParameterSquares();
+  // Of P.
   [[nodiscard]] std::vector<Digest> ShardDigests() const;
 
-  [[nodiscard]] const Range& range() const { return range_; }
-  [[nodiscard]] std::span<float> regional() { return regional_; }
-  [[nodiscard]] std::span<float> progress() { return progress_; }
+  [[nodiscard]] SharedVectors& shared() { return shared_; }
 
  private:
   // Gets a run, scratch space of its length, and room for its codes.
@@ -49,12 +51,10 @@ class RegionalVectors {
     return {run.first - range_.first, run.count};
   }
 
-  Layout part_;
+  SharedVectors shared_;
   Range range_;
   Codec codec_;
   std::vector<Range> runs_;
-  Floats regional_;
-  Floats progress_;
   Floats published_;
   RoundSteps steps_;
 };

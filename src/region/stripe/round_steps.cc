@@ -133,7 +133,7 @@ void RoundSteps::Gather(std::span<const WeightedUpdate> updates) {
 }
 
 void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_weight, float gain,
-                      std::span<const float> regional, const Taker& take) {
+                      const Taker& take) {
   if (!gathered_totals_) gathered_weight = 0;
   Totals totals = std::exchange(gathered_totals_, std::nullopt).value_or(Totals());
   totals.weight *= gathered_weight;
@@ -163,16 +163,17 @@ void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_we
       Sum(updates, piece, blocks.first, sums);
     });
     const Range own = From(blocks.first, band.values);
-    if (reshapes) {
+    take(band.values, [&](std::span<const float> regional) {
+      if (!reshapes) return own.Of(sums.plain);
       for (const Panel& panel : band.panels) {
         const Range in_sums = From(blocks.first, panel.values);
-        MakeStep(rule_.value(), panel, From(stripe_.first, panel.values).Of(regional), gain,
+        MakeStep(rule_.value(), panel, From(band.values.first, panel.values).Of(regional), gain,
                  {in_sums.Of(sums.values), in_sums.Of(sums.squares), totals.weight,
                   totals.decay[panel.tensor]});
       }
       if (totals.any_plain) AddScaled(own.Of(sums.plain), 1, own.Of(sums.values));
-    }
-    take(band.values, own.Of(reshapes ? sums.values : sums.plain));
+      return own.Of(sums.values);
+    });
   };
   ParallelFor(ThreadsForPass(stripe_.count), bands_.size(), make_band, Urgency::kUrgent);
 }

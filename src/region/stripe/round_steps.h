@@ -19,7 +19,9 @@ void Decode(const WeightedUpdate& update, const Range& stripe, std::span<float> 
 // have the offsets of the whole vector.
 class RoundSteps {
  public:
-  using Taker = std::function<void(const Range& values, std::span<const float> step)>;
+  // Finishes one band of the step, given that band of R.
+  using Step = std::function<std::span<const float>(std::span<const float> regional)>;
+  using Taker = std::function<void(const Range& values, const Step& step)>;
 
   // With no `rule`, the step is the updates' weighted sum.
   RoundSteps(const Layout& layout, const Range& stripe, const std::optional<PanelRule>& rule);
@@ -28,9 +30,9 @@ class RoundSteps {
   void Gather(std::span<const WeightedUpdate> updates);
 
   // Hands each band of the step to `take`, on several threads. The weights of what was gathered are
-  // multiplied by `gathered_weight`. `regional` is the stripe of R, and `gain` is as in MakeStep.
+  // multiplied by `gathered_weight`. `gain` is as in MakeStep.
   void Make(std::span<const WeightedUpdate> updates, float gathered_weight, float gain,
-            std::span<const float> regional, const Taker& take);
+            const Taker& take);
 
  private:
   // Consecutive panels, with any padding around them.

@@ -11,6 +11,11 @@ namespace headwater::regional {
 namespace {
 
 constexpr std::int64_t kMostConnections = 16'384;
+// TLS is most of a hub's work, so a large stripe may need every core for it. Threads that aren't
+// needed cost a tenth of a small hub's CPU in wake-ups.
+constexpr std::size_t kLeastThreads = 2;
+constexpr std::uint64_t kValuesPerThread = 4 << 20;
+constexpr std::size_t kConnectionsPerThread = 64;
 
 }  // namespace
 
@@ -21,14 +26,23 @@ Status SitePort::Open(const TlsContext& tls, const std::string& address) {
   return {};
 }
 
-void SitePort::Start() {
-  // TLS is most of a hub's work. Threads that aren't needed sleep.
-  while (threads_.size() < Cores()) threads_.emplace_back([this] { io_.run(); });
+void SitePort::Start() { Grow(kLeastThreads); }
+
+void SitePort::Fit(std::uint64_t values) { Grow(kLeastThreads + values / kValuesPerThread); }
+
+void SitePort::Grow(std::size_t threads) {
+  const std::scoped_lock lock(threads_mutex_);
+  while (threads_.size() < threads && threads_.size() < Cores() && !io_.stopped()) {
+    threads_.emplace_back([this] { io_.run(); });
+  }
 }
 
 void SitePort::Stop() {
   io_.stop();
-  threads_.clear();
+  // They are joined outside the lock, since one of them may be in Grow.
+  std::vector<std::jthread> threads;
+  const std::scoped_lock lock(threads_mutex_);
+  threads.swap(threads_);
 }
 
 void SitePort::Accept(std::shared_ptr<Channel> channel) {
@@ -37,6 +51,7 @@ void SitePort::Accept(std::shared_ptr<Channel> channel) {
     channel->Close();
     return;
   }
+  Grow(kLeastThreads + static_cast<std::size_t>(slots_.use_count()) / kConnectionsPerThread);
   std::make_shared<SiteConnection>(++last_connection_, std::move(channel), silence_, pool_, owner_,
                                    slots_)
       ->Start();

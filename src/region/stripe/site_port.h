@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -20,10 +21,14 @@ class SitePort {
   void Start();
   void Stop();
 
+  // Adds threads for a stripe of this size, up to one for each core. Any thread may call it.
+  void Fit(std::uint64_t values);
+
   [[nodiscard]] std::uint16_t number() const { return listener_->port(); }
   [[nodiscard]] BufferPool& pool() { return pool_; }
 
  private:
+  void Grow(std::size_t threads);
   void Accept(std::shared_ptr<Channel> channel);
 
   Duration silence_;
@@ -34,6 +39,7 @@ class SitePort {
   asio::io_context io_;
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
   std::unique_ptr<Listener> listener_;
+  std::mutex threads_mutex_;
   std::vector<std::jthread> threads_;
 };
 

@@ -15,10 +15,6 @@ void StripeModel::Reset(const Layout& layout) {
   vectors_.emplace(layout, stripe_, stripes_, codec_, rule_);
 }
 
-void StripeModel::Edit(const RegionalStripe::Change& change) {
-  change(vectors_.value().progress(), vectors_.value().regional());
-}
-
 StripeModel::Done StripeModel::Run(const Work& work) {
   using Pass = proto::RegionPass;
   const Pass& pass = work.pass;
@@ -26,13 +22,11 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   if (pass.kind() == Pass::FIRST_WEIGHTS) return {.first_weights = FirstWeightsOf(work)};
   if (work.layout) Reset(*work.layout);
   RegionalVectors& vectors = vectors_.value();
-  if (pass.kind() == Pass::RESUME) Decode(work.updates.at(0), vectors.range(), vectors.regional());
+  vectors.shared().Follow({pass.after_seal().sequence(), pass.after_seal().bits()});
+  if (pass.kind() == Pass::RESUME) vectors.Resume(work.updates.at(0));
 
   Done done;
   if (pass.measure()) done.report.set_parameter_squares(vectors.ParameterSquares());
-  if (pass.digest()) {
-    for (const Digest& shard : vectors.ShardDigests()) *done.report.add_shards() = ToProto(shard);
-  }
   if (pass.kind() == Pass::GATHER) {
     vectors.Gather(work.updates);
   } else if (pass.kind() == Pass::FOLD) {
@@ -42,6 +36,9 @@ StripeModel::Done StripeModel::Run(const Work& work) {
     done.model = std::make_shared<EncodedModel>(vectors.EncodePublished());
   } else {
     vectors.PublishExactly();
+  }
+  if (pass.digest()) {
+    for (const Digest& shard : vectors.ShardDigests()) *done.report.add_shards() = ToProto(shard);
   }
   return done;
 }

@@ -1,6 +1,7 @@
 // Makes the head's passes on one stripe's vectors.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -12,7 +13,7 @@
 
 namespace headwater::regional {
 
-// Use it from one thread at a time.
+// One thread may Run passes while another makes the calls of a RegionalStripe.
 class StripeModel {
  public:
   struct Work {
@@ -31,7 +32,10 @@ class StripeModel {
   void Reset(const Layout& layout);
   void SetGain(float gain) { gain_ = gain; }
   // These require vectors, unless the work brings a layout or is NOTHING.
-  void Edit(const RegionalStripe::Change& change);
+  SealedDelta Seal(const SealOrder& order) { return vectors_.value().shared().Seal(order); }
+  void Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change) {
+    vectors_.value().shared().Edit(tiles, change);
+  }
   Done Run(const Work& work);
 
  private:
@@ -41,7 +45,7 @@ class StripeModel {
   std::uint32_t stripes_;
   Codec codec_;
   std::optional<PanelRule> rule_;
-  float gain_ = 1;
+  std::atomic<float> gain_ = 1;
   std::optional<RegionalVectors> vectors_;
 };
 

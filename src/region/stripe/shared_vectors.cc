@@ -1,0 +1,90 @@
+#include "region/stripe/shared_vectors.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/parallel.h"
+#include "numeric/codec.h"
+#include "numeric/kernels.h"
+
+namespace headwater::regional {
+
+SharedVectors::SharedVectors(Layout part)
+    : layout_(std::move(part)),
+      tiles_(TilesOf(layout_)),
+      states_(tiles_.size()),
+      regional_(layout_.values()),
+      progress_(layout_.values()) {}
+
+SealedDelta SharedVectors::Seal(const SealOrder& order) {
+  Follow(order);
+  ParallelFor(ThreadsForPass(layout_.values()), tiles_.size(),
+              [&](std::size_t index) { SealIfDue(index, order); });
+  SealedDelta delta;
+  std::vector<Bytes> shard;
+  for (std::size_t index = 0; index < tiles_.size(); ++index) {
+    State& state = states_[index];
+    HW_CHECK(state.sealed_sequence == order.sequence && !state.piece.empty());
+    shard.push_back(std::exchange(state.piece, {}));
+    delta.squares += state.squares;
+    if (tiles_[index].values.end() == layout_.shard(tiles_[index].shard).end()) {
+      delta.pieces.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
+    }
+  }
+  return delta;
+}
+
+void SharedVectors::Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change) {
+  ForEachTile(tiles, [&](const Tile& tile) {
+    State& state = states_[TileAt(tile.values.first)];
+    const std::scoped_lock lock(state.mutex);
+    const std::span<float> progress = tile.values.Of(progress_);
+    if (state.piece.empty()) return change(tile, progress, tile.values.Of(regional_));
+    // The global tier doesn't know of this delta yet, so it sees its work as still in A.
+    const TileScratch unsealed(progress);
+    AddDecoded(state.piece, 1, *unsealed);
+    change(tile, *unsealed, tile.values.Of(regional_));
+  });
+}
+
+void SharedVectors::Follow(const SealOrder& order) {
+  const std::scoped_lock lock(order_mutex_);
+  if (order.sequence > order_.sequence) order_ = order;
+}
+
+SharedVectors::Locks SharedVectors::Lock(const Range& values) {
+  const SealOrder due = order();
+  const std::size_t first = TileAt(values.first);
+  const std::size_t last = TileAt(values.end() - 1);
+  for (std::size_t index = first; index <= last; ++index) SealIfDue(index, due);
+  Locks locks;
+  for (std::size_t index = first; index <= last; ++index) locks.emplace_back(states_[index].mutex);
+  return locks;
+}
+
+std::size_t SharedVectors::TileAt(std::uint64_t value) const {
+  const auto before = [value](const Tile& tile) { return tile.values.end() <= value; };
+  return static_cast<std::size_t>(std::ranges::partition_point(tiles_, before) - tiles_.begin());
+}
+
+SealOrder SharedVectors::order() {
+  const std::scoped_lock lock(order_mutex_);
+  return order_;
+}
+
+// q = Q(A);  A -= q.
+void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
+  State& state = states_[index];
+  if (state.sealed_sequence >= order.sequence) return;
+  const std::scoped_lock lock(state.mutex);
+  if (state.sealed_sequence >= order.sequence) return;
+  HW_CHECK(state.piece.empty());
+  const Tile& tile = tiles_[index];
+  const std::span<float> values = tile.values.Of(progress_);
+  state.squares = layout_.holds_buffers(tile.shard) ? 0 : SumOfSquares(values);
+  state.piece = EncodeTensors(WanCodec(layout_, tile.shard, order.bits), values, layout_.seams(),
+                              tile.values.first);
+  state.sealed_sequence = order.sequence;
+}
+
+}  // namespace headwater::regional
