@@ -27,7 +27,6 @@ constexpr double kStepTimeWeight = 0.25;
 proto::Hello MakeHello(const SiteOptions& options, const Layout& layout,
                        const std::vector<Range>& holds) {
   proto::Hello hello;
-  hello.set_revision(1);
   hello.set_name(options.name);
   hello.set_rank(options.rank);
   hello.set_ranks(options.ranks);

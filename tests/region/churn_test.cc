@@ -33,8 +33,7 @@ class Churn : RegionDriver {
                         .session = index + 1});
     }
     for (StripeId stripe = 0; stripe < stripes; ++stripe) {
-      stripes_.push_back(
-          {.model = {config_, stripe}, .range = layout_->StripeValues(stripe, stripes)});
+      stripes_.emplace_back(config_, stripe).range = layout_->StripeValues(stripe, stripes);
       stripes_.back().model.Reset(*layout_);
     }
     region_.Hold();
