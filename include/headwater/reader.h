@@ -58,6 +58,9 @@ struct LedgerEntry {
   std::uint64_t step_bytes = 0;
   float outer_rate = 0;
   float outer_momentum = 0;
+  float outer_carry = 0;  // How much of the momentum was added before the step.
+  bool closing =
+      false;  // No site was training, and its deltas hold only what codecs had held back.
   std::vector<Judgement> judgements;
   std::vector<IncarnationGrant> grants;
 };

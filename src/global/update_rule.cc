@@ -11,6 +11,7 @@ namespace {
 constexpr double kLeastMomentum = 0.7;
 // With more regions than this, the delay limits the gain, and not the noise.
 constexpr double kMostRegions = 8;
+constexpr double kMostPullSteps = 8.2;
 // Below this Vigor, the sites' learning rate is running out.
 constexpr double kSpentVigor = 0.7;
 
@@ -32,6 +33,14 @@ double Vigor(const proto::Drift& drift) {
 
 double MomentumFor(double steps, double memory_steps) {
   return std::max(kLeastMomentum, std::exp(-std::max(1.0, steps) / memory_steps));
+}
+
+// The largest that the linear model allows. Between versions that are further apart, an oscillation
+// has time to fade, so from about 6 steps the pull can rise faster than the steps.
+double PullFor(double steps, const OuterTuning& tuning) {
+  const double steady = std::max(1.0, steps) / tuning.pull_steps;
+  const double spaced = tuning.most_pull * std::pow(steps / kMostPullSteps, 2);
+  return std::min(tuning.most_pull, std::max(steady, spaced));
 }
 
 proto::OuterRule RuleOf(double rate, double momentum, double look_ahead) {
@@ -90,8 +99,7 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
   const double gain = std::lerp(at_once + look_ahead, full_gain, Vigor(run.drift));
   const double momentum = std::sqrt(std::max(0.0, 1 - at_once / gain));
   proto::OuterRule rule = RuleOf(gain * (1 - momentum), momentum, look_ahead);
-  const double pull = std::min(tuning.most_pull, std::max(1.0, steps) / tuning.pull_steps);
-  rule.set_hold(static_cast<float>(1 - pull));
+  rule.set_hold(static_cast<float>(1 - PullFor(steps, tuning)));
   return rule;
 }
 

@@ -17,7 +17,9 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
                     .time_s = parsed.time_s(),
                     .step_bytes = parsed.payload().bytes(),
                     .outer_rate = parsed.rule().rate(),
-                    .outer_momentum = parsed.rule().momentum()};
+                    .outer_momentum = parsed.rule().momentum(),
+                    .outer_carry = parsed.rule().carry(),
+                    .closing = parsed.rule().closing()};
   if (parsed.has_payload()) entry.version = parsed.version();
   entry.judgements.reserve(parsed.judgements_size());
   for (const proto::Judgement& judgement : parsed.judgements()) {

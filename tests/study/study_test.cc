@@ -81,7 +81,7 @@ float ErrorLeftWithMomentum(const RuleSettings& settings) {
 }
 
 TEST(UpdateRuleTest, SitesWithMomentumSettleAtAnyPeriodAndDelayButRingWithoutTheHold) {
-  for (const double period : {2, 4, 6, 8, 12, 24}) {
+  for (const double period : {2, 4, 6, 7, 8, 12, 24}) {
     for (const double delay : {0.0, 2.0, 4.0, period, period + 4}) {
       const RuleSettings settings{
           .bits = 32, .version_steps = period, .delay_steps = delay, .preview_steps = delay};
