@@ -44,6 +44,7 @@ asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer, MachineId machine,
   // Copies, since the file may be read again while this waits.
   const std::string name = config_.regions[peer].name;
   const std::string address = config_.regions[peer].machines[machine].hub_address;
+  const Instant began = Clock::now();
   const auto channel = co_await Channel::Dial(tls_, address, kTimeout, gate);
   if (!channel.ok()) {
     const ErrorCode code = channel.error().code;
@@ -55,7 +56,12 @@ asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer, MachineId machine,
                                        "hub_address",
                                        address, found, name));
   }
-  co_return co_await Hear(peer, *channel);
+  Result<Greeted> greeted = co_await Hear(peer, *channel);
+  if (!greeted.ok()) co_return greeted;
+  twins_.OnAnswer({peer, greeted->hello.machine()}, greeted->hello.boot(), began);
+  called_twin_by_.erase(peer);
+  if (greeted->hello.twin() == boot_) called_twin_by_.insert(peer);
+  co_return greeted;
 }
 
 asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channel) {
@@ -71,6 +77,7 @@ asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channe
   wire::Frame frame;
   if (listed && !dismissed(peer)) {
     frame = HelloFrame(0);
+    frame.mutable_hello()->set_twin(twins_.twin_of(peer));
   } else {
     frame.set_refusal(listed ? wire::REMOVED : wire::UNLISTED);
   }
@@ -82,7 +89,14 @@ asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channe
                                                 "added, copy the new file here"));
   }
   if (!status.ok()) co_return status.error();
-  co_return co_await Hear(peer, channel);
+  Result<Greeted> greeted = co_await Hear(peer, channel);
+  if (!greeted.ok() || greeted->hello.machine() >= config_.regions[peer].machines.size() ||
+      !twins_.OnCall({peer, greeted->hello.machine()}, greeted->hello.boot(), Clock::now())) {
+    co_return greeted;
+  }
+  co_return Refuse(name, fmt::format("refused a second process that serves as '{}', since the "
+                                     "first still answers at its hub_address; stop one of them",
+                                     name));
 }
 
 asio::awaitable<Result<Greeted>> Greeter::Hear(RegionId peer, std::shared_ptr<Channel> channel) {
@@ -128,6 +142,7 @@ Error Greeter::Refuse(const std::string& peer, const std::string& cause) {
 
 void Greeter::Describe(MeshReport& report) const {
   report.refusals = refusals_;
+  report.twin = 2 * called_twin_by_.size() > config_.regions.size() - dismissed_.size() - 1;
   for (const auto& [key, refusal] : recent_) {
     if (Clock::now() - refusal.last_at > kRefusalLasts) continue;
     report.refused.push_back({key.first, key.second});

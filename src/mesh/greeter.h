@@ -9,6 +9,7 @@
 #include "base/config.h"
 #include "mesh/item.h"
 #include "mesh/mesh.h"
+#include "mesh/twins.h"
 #include "net/channel.h"
 
 namespace headwater {
@@ -53,6 +54,8 @@ class Greeter {
   TlsContext tls_;
   std::uint64_t boot_;
   std::set<RegionId> dismissed_;
+  Twins twins_;
+  std::set<RegionId> called_twin_by_;
   std::map<std::pair<std::string, std::string>, Refusal> recent_;  // By peer and cause.
   std::uint64_t refusals_ = 0;
 };

@@ -9,6 +9,10 @@
 
 namespace headwater {
 
+inline constexpr const char* kTwin =
+    "another process serves as this machine, and the other hubs reach that one at its hub_address. "
+    "To move a hub, stop it first, and give every hub the new cluster file";
+
 struct RefusedPeer {
   std::string peer;   // A region's name.
   std::string cause;  // With the fix.
@@ -28,6 +32,7 @@ struct MeshReport {
   std::vector<RegionId> unreachable;  // The peers with no direct path.
   std::vector<RegionId> relayed;      // Those of them that another hub reaches.
   bool isolated = false;  // There are other regions, and it reaches none, or none reaches it.
+  bool twin = false;      // Most peers reach another process at this machine's listed address.
   std::uint64_t refusals = 0;
   std::vector<RefusedPeer> refused;  // In the last few seconds.
 };

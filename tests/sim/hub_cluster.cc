@@ -89,14 +89,18 @@ class HubCluster : public Cluster {
     // A machine that has died may have announced itself to a few, who tell of it late.
     World::Require(!head.superseded() || machine.rivalled || head.agreement().displaced(),
                    "a running hub lost its incarnation to a dead process");
-    if (const auto& applied = head.applied()) model_checker_.OnComputed(*applied);
+    // With a forged checkpoint a hub may compute other weights, but it may never serve them.
+    if (head.serving() || (head.applied() && !world_.rot()))
+      model_checker_.OnComputed(*head.applied());
   }
 
   bool Tidy() override {
     // Two checkpoints, the steps since the older, and those being made.
     const std::size_t most = 2 * config_.checkpoint_every + 8;
     for (RegionId region = 0; region < world_.regions(); ++region) {
-      for (const Disk::Payloads& payloads : world_.holder(region).disk.stripes) {
+      const Disk& disk = world_.holder(region).disk;
+      if (disk.Flipped() || !disk.flipped_entries.empty()) return false;
+      for (const Disk::Payloads& payloads : disk.stripes) {
         if (payloads.size() > most) return false;
       }
     }

@@ -29,6 +29,7 @@ struct Options {
   std::uint64_t last = 0;
   unsigned jobs = 1;
   bool spares = false;
+  bool rot = false;
   bool trace = false;
 };
 
@@ -52,7 +53,7 @@ void RequireProgress(World& world, Cluster& cluster, const char* otherwise) {
 }
 
 void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
-  World world(seed, {options.kind == "stripes", options.spares}, options.trace);
+  World world(seed, {options.kind == "stripes", options.spares, options.rot}, options.trace);
   const std::unique_ptr<Cluster> cluster = make(world);
   for (const RegionId replica : world.quorum().replicas()) world.Trace(replica, "== is a replica");
 
@@ -69,10 +70,10 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     world.RunUntil(kTimeToPileUp, [] { return false; });
     RequireProgress(world, *cluster, "no progress once each region had one head again");
   }
-  if (world.random().Chance(0.2)) {
+  if (world.random().Chance(0.2) || world.rot()) {
     world.RunUntil(kTimeToPileUp, [] { return false; });
     World::Require(world.RunUntil(kTimeToProgress, [&] { return cluster->Tidy(); }),
-                   "a disk keeps payloads that nobody needs");
+                   "a disk keeps damage, or payloads that nobody needs");
   }
   if (world.random().Chance(0.5)) {
     nemesis.StopSome();
@@ -92,7 +93,7 @@ int Run(const Options& options, ClusterMaker make) {
       ++ran;
       const std::uint64_t seed = options.first + index;
       replay = "headwater-sim --kind " + options.kind + (options.spares ? " --spares" : "") +
-               " --seeds " + std::to_string(seed) + " --trace\n";
+               (options.rot ? " --rot" : "") + " --seeds " + std::to_string(seed) + " --trace\n";
       try {
         RunSeed(make, seed, options);
       } catch (const Violation& violation) {
@@ -135,6 +136,8 @@ int Main(int argc, char** argv) {
       ->check(CLI::IsMember(kinds))
       ->capture_default_str();
   app.add_flag("--spares", options.spares, "Let spares take over, even from machines that run on");
+  app.add_flag("--rot", options.rot,
+               "Damage every replica's disk at once, but no record's last good copy");
   CLI::Option* jobs = app.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", options.trace, "Print every fault and message")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);
