@@ -81,6 +81,9 @@ runs of 20 s with a pause, a partition and a kill. Every delta was dropped and d
 Eight chaos seeds gave no false alarm. Their three runs at 1.2 bits have more deltas or a smaller matrix, and left 49 to 88% unjudged, all of which
 the marks judged.
 
+Two faulty builds test the whole path under the default codec. In the one that applies some deltas twice, the replay found one 1.264 times where
+the ledger gives 0.651. In the one that drops some, it found 0.038. The sound build passed both scenarios.
+
 What was guessed wrong:
 - Patterns of plain signs left the lossless replay 9% off. Two steps cancel in half of the values, and the hub gives no step to a value that
   no site moved, which then depends on the site's rounding. Values now have 16 random bits.
