@@ -199,6 +199,18 @@ bool Agreement::Confirmed(std::uint64_t ticket) const {
   return roles_->follower.confirmations().Covers(ticket, ledger().size());
 }
 
+Status Agreement::Vouch(Instant now) {
+  if (const char* cause = roles_->recovery.AgainstVouching()) {
+    return Error{ErrorCode::kRefused,
+                 std::string("the hub takes no word for its disk, as ") + cause};
+  }
+  roles_->recovery.Vouch();
+  roles_->Advance(now);
+  return {};
+}
+
+bool Agreement::may_be_vouched_for() const { return roles_->recovery.AgainstVouching() == nullptr; }
+
 const Ledger& Agreement::ledger() const { return roles_->acceptor.ledger(); }
 
 bool Agreement::recovered() const { return roles_->recovered; }

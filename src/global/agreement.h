@@ -61,6 +61,12 @@ class Agreement {
   // ballot, so if it still leads after a while, ask again.
   void HandOver(RegionId successor);
 
+  // An operator says that this replica's disk is the one that it last ran on, so it votes without
+  // recovering. If that is untrue, acknowledged versions may be lost.
+  Status Vouch(Instant now);
+  // Whether Vouch would succeed.
+  [[nodiscard]] bool may_be_vouched_for() const;
+
   // Requires recovered(). Returns a ticket for Confirmed, which tells when the ledger holds every
   // manifest that was chosen anywhere before this call. That takes a majority, and about 3 beats.
   std::uint64_t Confirm();

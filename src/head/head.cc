@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "base/try.h"
 #include "global/valid_agenda.h"
 
 namespace headwater {
@@ -97,6 +98,14 @@ void Head::Drain(bool drained) {
   context_.log.info(drained ? "draining" : "resuming");
   contributor_.SetIntake(intake);
   awake_ = true;
+}
+
+Status Head::Vouch() {
+  if (!reports_.complete()) return Error{ErrorCode::kUnavailable, "the hub is still starting"};
+  HW_TRY(agreement_.Vouch(context_.now()));
+  context_.log.warn("an operator vouches that this disk is current");
+  awake_ = true;
+  return {};
 }
 
 void Head::Leave() {
@@ -336,11 +345,23 @@ void Head::LogDamage() {
 
 std::string Head::waiting_for() const {
   if (!agreement_.leader() && !agreement_.strangers().empty()) return Estrangement();
-  if (std::string reason = agreement_.waiting_for(); !reason.empty()) return reason;
+  if (std::string reason = agreement_.waiting_for(); !reason.empty()) {
+    if (agreement_.leader() || !agreement_.may_be_vouched_for()) return reason;
+    return fmt::format(
+        "{}. If you are sure that its disk is no backup or snapshot, run `headwater vouch DIR "
+        "--region {}`",
+        reason, config_.regions[context_.self].name);
+  }
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
   const std::optional<std::uint64_t> newest = context_.ledger.version();
   if (!newest) return "the run has no version 0 yet; the first site to join gives it";
   if (!applied() || applied()->number + kMostVersionsBehind < *newest) {
+    if (left_behind() && applied()) {
+      return fmt::format(
+          "its link is too thin to follow the run, so its sites' work is being lost: it holds "
+          "version {} of {}. Give it more bandwidth, or set a longer `beat`",
+          applied()->number, *newest);
+    }
     return fmt::format("it is catching up to version {}", *newest);
   }
   if (!lockstep_.sound()) {

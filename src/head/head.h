@@ -56,6 +56,8 @@ class Head : private AgreementHost {
   void Drain(bool drained);
   [[nodiscard]] Intake intake() const { return contributor_.intake(); }
   [[nodiscard]] bool at_rest() const { return contributor_.at_rest(); }
+  // As Agreement::Vouch.
+  Status Vouch();
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
   void Leave();
   // Whether it has done so, or waiting longer won't help.
@@ -83,6 +85,8 @@ class Head : private AgreementHost {
   [[nodiscard]] proto::Damage damage() const;
   // Names the hubs of another history, in a sentence. Empty if none is heard.
   [[nodiscard]] std::string Estrangement() const;
+  // Whether the leader has found this hub's link too thin to follow the run.
+  [[nodiscard]] bool left_behind() const { return agenda_.left_behind(); }
   // Why the model isn't advancing here, in a sentence. Empty if nothing is known to be wrong.
   [[nodiscard]] std::string waiting_for() const;
 

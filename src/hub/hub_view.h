@@ -40,6 +40,8 @@ class HubView {
   virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query) = 0;
   // Drains the region or resumes it, also before it has recovered.
   virtual Result<Rest> Drain(bool drained) = 0;
+  // As Agreement::Vouch, so only before it has recovered.
+  virtual Status Vouch() = 0;
 };
 
 }  // namespace headwater

@@ -34,6 +34,7 @@ class Lobby final : private HubView, private StripeView {
   }
   Error NotReady() { return CannotAnswerYet(monitor_.status().waiting_for); }
   Result<Rest> Drain(bool /*drained*/) override { return NotReady(); }
+  Status Vouch() override { return NotReady(); }
   [[nodiscard]] StripeId stripe() const override { return stripe_; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return {}; }
   Result<std::vector<TensorSpec>> Tensors() override { return NotReady(); }

@@ -1,6 +1,7 @@
 #include "hub/running_head.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <mutex>
 
@@ -9,6 +10,7 @@
 #include "base/try.h"
 #include "head/head.h"
 #include "hub/stripe_host.h"
+#include "hub/witnesses.h"
 #include "monitor/ledger_search.h"
 
 namespace headwater {
@@ -22,10 +24,12 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
               std::unique_ptr<WorkerLinks> links)
       : station_(station),
         links_(std::move(links)),
+        witnesses_(*links_),
         host_(station, std::move(store), *this, this) {}
 
   ~RunningHead() override {
     for (const auto& [stripe, worker] : links_->workers()) worker.link->Receive(nullptr);
+    witnesses_.Stop();
     host_.Stop();
   }
 
@@ -33,6 +37,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     const HubOptions& options = station_.options;
     auto first_weights = host_.ReadFirstWeights();
     HW_TRY(first_weights);
+    CallWitnesses(journal.trust);
     HW_TRY(OpenSites());
     HW_TRY(host_.OpenMesh());
     head_.emplace(host_.config(),
@@ -122,6 +127,20 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
         estrangement_, station_.options.data_dir.string());
   }
 
+  // Call before anything else is posted to the control thread.
+  void CallWitnesses(DiskTrust& trust) {
+    const HubOptions& options = station_.options;
+    if (!options.config.regions[options.self].replica) return;
+    DiskJournal& journal = host_.store().journal();
+    const std::size_t spares = options.machines().size() - options.config.stripes;
+    if (trust == DiskTrust::kMaybeOld && witnesses_.VouchFor(journal, spares)) {
+      spdlog::info("the hub's other machines vouch that this disk is current");
+      journal.TrustAsCurrent();
+      trust = DiskTrust::kCurrent;
+    }
+    host_.Control([&] { journal.SetWitness(std::bind_front(&Witnesses::Tell, &witnesses_)); });
+  }
+
   Status OpenSites() {
     const HubOptions& options = station_.options;
     SiteService::Options sites{
@@ -148,6 +167,10 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
   // The region's messages pass the control thread by, so that rounds never wait for the journal.
   Status OnFrame(StripeId from, const Frame& frame, const std::string& body) {
     if (frame.has_regional()) return sites_->OnStripeMessage(from, body);
+    if (frame.has_stamp()) {
+      witnesses_.OnAnswer();
+      return {};
+    }
     if (frame.has_leaving()) {
       Leave();
       return {};
@@ -283,6 +306,10 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     });
   }
 
+  Status Vouch() override {
+    return host_.Ask([this] { return head_->Vouch(); });
+  }
+
   [[nodiscard]] Error NotReady() const {
     const std::string reason = head_->waiting_for();
     return CannotAnswerYet(reason.empty() ? "it is loading its model" : reason);
@@ -290,6 +317,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
 
   const Station station_;
   const std::unique_ptr<WorkerLinks> links_;
+  Witnesses witnesses_;
   std::mutex status_mutex_;
   HubStatus status_ = MachineStatusOf(station_.options, station_.peers);  // As of the last tick.
   std::string estrangement_;

@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "hub/stripe_host.h"
+#include "hub/witnesses.h"
 
 namespace headwater {
 namespace {
@@ -32,6 +33,7 @@ class RunningWorker final : public Duty, private StripeHost::Core {
 
     Frame ready;
     ready.mutable_ready()->set_first_weights(options.first_weights.name);
+    ready.mutable_ready()->set_witnessed(WitnessedStamp(options.runtime_dir));
     link_->Send(std::move(ready));
     stripe_.emplace(host_.config(),
                     StripeOptions{options.self, station_.stripe, *std::move(first_weights)},
@@ -93,6 +95,10 @@ class RunningWorker final : public Duty, private StripeHost::Core {
       case Frame::kGlobal:
         return host_.Relay<proto::StripeOrders>(
             body, [this](const auto& orders) { stripe_->OnOrders(orders); });
+      case Frame::kStamp:
+        HW_TRY(Witness(station_.options.runtime_dir, frame.stamp()));
+        link_->Send(frame);
+        return {};
       case Frame::kTerm:
         station_.peers.RaiseTerm(station_.tenure, frame.term());
         return {};

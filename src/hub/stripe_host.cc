@@ -52,7 +52,7 @@ void StripeHost::Run(Stripe& stripe) {
     try {
       control_.run();
     } catch (const WriteAbandoned&) {
-      spdlog::warn("stopping without the write that the disk refuses; nobody was told of it");
+      spdlog::warn("stopping without a write that didn't complete; nobody was told of it");
     }
   });
 }

@@ -53,6 +53,7 @@ void WorkerLinks::Dial(StripeId stripe, Worker& worker) {
     if (!first->has_ready()) return worker.link->End({ErrorCode::kInvalid, "it spoke too soon"});
     worker.ready = true;
     worker.first_weights = first->ready().first_weights();
+    worker.witnessed = first->ready().witnessed();
     worker.refusal.clear();
   }
 }

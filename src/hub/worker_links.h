@@ -18,6 +18,7 @@ class WorkerLinks {
     std::shared_ptr<PeerLink> link;
     bool ready = false;
     std::string first_weights;
+    std::uint64_t witnessed = 0;
     std::string refusal;  // The last one, until a link works.
     Instant dial_at;
   };

@@ -65,8 +65,9 @@ Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
     HW_TRY(ledger_.Rewrite({}));
   }
   head_.entries = std::max(head_.entries, ledger_.size());
-  // The head is always written again, since its rename may not be durable.
-  Restamp();
+  // The head is always written again, since its rename may not be durable. A disk that may be old
+  // keeps its stamp, since other machines may yet vouch for it.
+  if (trust != DiskTrust::kMaybeOld) Restamp();
   HW_TRY(WriteHead());
   JournalContents contents = ContentsOf(std::move(scan), trust);
   contents.read_back = std::bind_front(&LedgerFile::Read, &ledger_);
@@ -77,8 +78,7 @@ void DiskJournal::AppendManifests(std::span<const std::string> manifests) {
   if (manifests.empty()) return;
   Persist([&] { return ledger_.Append(manifests); });
   head_.entries = std::max(head_.entries, ledger_.size());
-  Restamp();
-  Persist([this] { return WriteHead(); });
+  Commit();
 }
 
 void DiskJournal::SaveAcceptor(const std::string& record, bool recovered) {
@@ -87,8 +87,7 @@ void DiskJournal::SaveAcceptor(const std::string& record, bool recovered) {
   if (recovered || head_.standing == DiskStanding::kFormatted) {
     head_.standing = DiskStanding::kInUse;
   }
-  Restamp();
-  Persist([this] { return WriteHead(); });
+  Commit();
 }
 
 std::string DiskJournal::trouble() const {
@@ -108,6 +107,21 @@ JournalDamage DiskJournal::Scrub() {
 
 void DiskJournal::Mend(const LedgerEntries& entries) {
   Persist([&] { return ledger_.Rewrite(entries); });
+}
+
+bool DiskJournal::HasStamp(std::uint64_t stamp) const {
+  return stamp != 0 && TrustOf(head_, stamp) == DiskTrust::kCurrent;
+}
+
+void DiskJournal::SetWitness(std::function<void(std::uint64_t)> witness) {
+  witness_ = std::move(witness);
+  witness_(counting_ ? head_.stamp : 0);
+}
+
+void DiskJournal::Commit() {
+  Restamp();
+  Persist([this] { return WriteHead(); });
+  witness_(counting_ ? head_.stamp : 0);
 }
 
 void DiskJournal::Restamp() { head_.previous_stamp = std::exchange(head_.stamp, RandomNonce()); }

@@ -36,6 +36,14 @@ class DiskJournal final : public Journal {
   JournalDamage Scrub() override;
   void Mend(const LedgerEntries& entries) override;
 
+  // Whether a counter with this stamp would prove the disk current.
+  [[nodiscard]] bool HasStamp(std::uint64_t stamp) const;
+  // Other machines have proved that.
+  void TrustAsCurrent() { counting_ = true; }
+  // `witness` is called now, and before each later write returns, with what the counter holds, or
+  // with zero if the disk isn't known to be current. It may throw WriteAbandoned.
+  void SetWitness(std::function<void(std::uint64_t stamp)> witness);
+
   // These two are for any thread.
   // Why the disk refuses the write that is under way. Empty if it doesn't.
   [[nodiscard]] std::string trouble() const;
@@ -44,6 +52,7 @@ class DiskJournal final : public Journal {
 
  private:
   void Restamp();
+  void Commit();
   Status WriteHead();
   void Persist(const std::function<Status()>& write);
 
@@ -56,6 +65,7 @@ class DiskJournal final : public Journal {
   std::string acceptor_;
   LedgerFile ledger_;
   bool counting_ = false;  // Whether the counter vouches for this disk.
+  std::function<void(std::uint64_t)> witness_ = [](std::uint64_t) {};
 
   std::atomic<bool> retrying_ = true;
   mutable std::mutex trouble_mutex_;

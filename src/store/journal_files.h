@@ -12,6 +12,8 @@ namespace headwater {
 
 inline constexpr std::string_view kAcceptorFile = "acceptor.hw";
 inline constexpr std::string_view kCounterFile = "counter.hw";
+// At a worker: a counter with the stamp of its head's journal.
+inline constexpr std::string_view kWitnessFile = "witness.hw";
 
 enum class DiskStanding : std::uint64_t {
   kUntrusted = 1,  // Its acceptor's record was lost, and no process has recovered on it since.

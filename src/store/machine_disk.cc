@@ -91,7 +91,10 @@ Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId regi
 }
 
 Status MachineDisk::Record(const std::optional<Claim>& claim) {
-  if (StripeOf(claim) != StripeOf(claim_)) HW_TRY(files_->Remove(runtime_dir_ / kCounterFile));
+  if (StripeOf(claim) != StripeOf(claim_)) {
+    HW_TRY(files_->Remove(runtime_dir_ / kCounterFile));
+    HW_TRY(files_->Remove(runtime_dir_ / kWitnessFile));
+  }
   Bytes out = FileStart(kClaimKind, owner_);
   const StoredClaim stored{StripeOf(claim).value_or(0), claim.value_or(Claim()).term};
   AppendRecord(kClaimKind, kClaimTag, claim ? ViewOf(stored) : ByteView(), out);

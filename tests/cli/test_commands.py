@@ -25,6 +25,7 @@ COMMANDS = [
     "add-region",
     "remove-region",
     "issue",
+    "vouch",
     "revoke",
     "credentials",
     "format",

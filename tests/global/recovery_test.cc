@@ -46,6 +46,39 @@ TEST(Recovery, TakesTwoRounds) {
   EXPECT_TRUE(cluster[2].voting());
 }
 
+TEST(Recovery, AnOperatorsWordLetsARebootedReplicaVoteInABareMajority) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  EXPECT_FALSE(cluster[1].may_be_vouched_for());
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Run(10);
+  ASSERT_FALSE(cluster[1].voting());
+
+  ASSERT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+  cluster.Run(5);
+  cluster.Propose(cluster[1].leader().value(), 8);
+  cluster.Run(1);
+  EXPECT_THAT(cluster.Names(0), ElementsAre(7, 8));
+}
+
+TEST(Recovery, NoWordIsTakenForADiskThatIsKnownToBeEmptyOrOld) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  const JournalContents old = cluster.hub(1).disk;
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Run(2);
+  cluster.Stop(2);
+
+  cluster.hub(1).disk = old;
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Run(2);
+  EXPECT_THAT(cluster[1].Vouch(cluster.now()).error().message,
+              HasSubstr("has heard from it since"));
+  cluster.Start(1, DiskTrust::kNone);
+  EXPECT_THAT(cluster[1].Vouch(cluster.now()).error().message, HasSubstr("empty"));
+  EXPECT_FALSE(cluster[1].voting());
+}
+
 TEST(Recovery, AnOldDiskBesideAnIgnorantReplicaWaitsRatherThanForgets) {
   ScriptedCluster cluster(3, 3);
   cluster.hub(1).disk = ChooseWithoutTheThird(cluster);

@@ -118,6 +118,7 @@ class FakeHub final : public HubView {
     return Error{ErrorCode::kUnavailable, "it has no peers"};
   }
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
+  Status Vouch() override { return {}; }
   Result<Version> Newest() override {
     stalled.wait(true);
     if (!recovered) return Error{ErrorCode::kUnavailable, "still recovering"};

@@ -40,6 +40,23 @@ TEST_F(StoreTest, TheCounterVouchesOnlyOnTheSameBoot) {
   EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
 }
 
+TEST_F(StoreTest, AWitnessHoldsOnlyTheStampOfTheCurrentDisk) {
+  Populate();
+  std::uint64_t witnessed = 0;
+  const auto witness = [&](std::uint64_t stamp) { witnessed = stamp; };
+  store_->journal().SetWitness(witness);
+  const auto old = disk_.Copy(kData);
+  store_->journal().SaveAcceptor("next", true);
+  for (int start = 0; start < 3; ++start) Reboot();
+  EXPECT_TRUE(store_->journal().HasStamp(witnessed));
+
+  disk_.Restore(kData, old);
+  Reboot();
+  EXPECT_FALSE(store_->journal().HasStamp(witnessed));
+  store_->journal().SetWitness(witness);
+  EXPECT_EQ(witnessed, 0);
+}
+
 TEST_F(StoreTest, ACopyFromBeforeAnAppendIsNotCurrent) {
   Populate();
   const auto old = disk_.Copy(kData);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "global/paxos/timing.h"
 
 namespace headwater::paxos {
@@ -58,6 +59,7 @@ void Recovery::NoticeOwnPast(bool has_served) {
   if (!acceptor_.replica() || displaced_) return;
   const bool replaced = NoticeLostTenure();
   if (!acceptor_.Superseded(acceptor_.rank(), acceptor_.record().incarnation())) return;
+  outlived_ = true;
   const std::uint64_t newest = acceptor_.newest_incarnation(acceptor_.rank());
   const bool rival =
       replaced || (machine_ && newest > kFirstIncarnation && newest % kMachines != *machine_);
@@ -174,6 +176,24 @@ void Recovery::Finish() {
   acceptor_.Save();
   intact_ = true;
   Begin(Stage::kDone);
+}
+
+const char* Recovery::AgainstVouching() const {
+  if (stage_ == Stage::kDone) return "it isn't recovering";
+  if (stage_ == Stage::kIntroducing) return "its disk is newly formatted";
+  if (acceptor_.record().blank() || (witnesses_.contains(acceptor_.rank()) &&
+                                     DiskOf(acceptor_.rank()) == Message::Testimony::BLANK)) {
+    return "its disk is empty, damaged or replaced";
+  }
+  if (outlived_) return "another replica has heard from it since this disk was last written";
+  // A spare may be claiming the replica, and only a quorum can settle that.
+  if (machine_ && announced_) return "it has begun to recover from the other replicas";
+  return nullptr;
+}
+
+void Recovery::Vouch() {
+  HW_CHECK(AgainstVouching() == nullptr);
+  Finish();
 }
 
 // A vote whose payload is gone shows that the disk is damaged. If it counted, recovery could wait

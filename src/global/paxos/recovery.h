@@ -23,6 +23,11 @@ class Recovery {
   void OnTestimony(Rank from, const Message& message);
   void Advance(Instant now);
 
+  // Why an operator's word that the disk is current can't end this recovery. Null if it can.
+  [[nodiscard]] const char* AgainstVouching() const;
+  // Requires that nothing is against it.
+  void Vouch();
+
   [[nodiscard]] bool displaced() const { return displaced_; }
   // Empty once this replica votes.
   [[nodiscard]] std::string waiting_for() const;
@@ -65,6 +70,7 @@ class Recovery {
   Stage stage_ = Stage::kDone;
   bool intact_;  // Whether this process has voted, or proved its disk, and no other has since.
   bool announced_ = false;
+  bool outlived_ = false;  // Another replica knows of a later life of this one.
   bool displaced_ = false;
   std::uint64_t round_ = 0;
   Instant poll_at_;

@@ -103,6 +103,8 @@ class Conversation {
         return Send(Find(question.find()));
       case proto::Question::kAcknowledgedWithinMs:
         return Send(Acknowledged(std::chrono::milliseconds(question.acknowledged_within_ms())));
+      case proto::Question::kVouch:
+        return Send(Vouch());
       case proto::Question::kDrain:
         return Send(Drain(question.drain()));
       default:
@@ -171,6 +173,14 @@ class Conversation {
     answer.mutable_rest()->set_reached(rest->reached);
     answer.mutable_rest()->set_was_drained(rest->was_drained);
     if (rest->version) answer.mutable_rest()->set_version(*rest->version);
+    return answer;
+  }
+
+  Result<proto::Answer> Vouch() {
+    if (!MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
+    HW_TRY(hub_->Vouch());
+    proto::Answer answer;
+    answer.set_vouched(true);
     return answer;
   }
 

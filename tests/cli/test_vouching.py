@@ -1,0 +1,62 @@
+"""A replica reboots while another of the three is down."""
+
+import shutil
+
+from hubs import Hubs
+from test_commands import REGIONS, call, eventually, output
+
+STAYS, REBOOTS, GOES = REGIONS
+
+
+def kill(hubs, name):
+    hubs.processes[name].kill()
+    hubs.processes[name].wait()
+
+
+def lose_the_third(hubs):
+    hubs.serve_all()
+    hubs.site("site", STAYS)
+    hubs.advance(REBOOTS)
+    kill(hubs, GOES)
+    hubs.advance(REBOOTS)
+
+
+def reboot(hubs, while_down=lambda: None):
+    kill(hubs, REBOOTS)
+    shutil.rmtree(hubs.root / f"{REBOOTS}.run")
+    while_down()
+    hubs.serve(REBOOTS)
+
+
+def asks_for_a_word(hubs):
+    return f"headwater vouch DIR --region {REBOOTS}" in hubs.status(REBOOTS).get("waiting_for", "")
+
+
+def test_an_operator_vouches_for_a_hub_of_one_machine(tmp_path):
+    with Hubs(tmp_path) as hubs:
+        lose_the_third(hubs)
+        assert "isn't recovering" in call("vouch", hubs.folder, "--region", REBOOTS).stderr
+        reboot(hubs)
+        eventually(lambda: asks_for_a_word(hubs))
+        as_site = ("--credentials", hubs.issue("intruder", REBOOTS))
+        assert call("vouch", hubs.folder, "--region", REBOOTS, *as_site).returncode == 1
+
+        output("vouch", hubs.folder, "--region", REBOOTS)
+        hubs.advance(STAYS)
+
+
+def test_workers_vouch_for_the_current_disk_and_for_no_older_one(tmp_path):
+    disk, copy = tmp_path / REBOOTS / "data" / REBOOTS, tmp_path / "copy"
+
+    def put_the_copy_back():
+        shutil.rmtree(disk)
+        copy.rename(disk)
+
+    with Hubs(tmp_path, stripes=2) as hubs:
+        lose_the_third(hubs)
+        reboot(hubs, lambda: shutil.copytree(disk, copy))
+        hubs.advance(STAYS, versions=5)
+
+        reboot(hubs, put_the_copy_back)
+        eventually(lambda: asks_for_a_word(hubs))
+        assert hubs.log(REBOOTS).count("other machines vouch") == 1
