@@ -22,6 +22,9 @@ constexpr Duration kStartedTogether = 2s;
 constexpr double kRoundTripsS = 0.75;
 // A hub that is behind fetches this many steps for each new one.
 constexpr double kCatchUpPace = 1.7;
+// Enough for a checkpoint and the steps after it. A hub that needs more is held up by something
+// else.
+constexpr std::uint64_t kMostVersionsOfRoom = 200;
 // Pieces follow the plan as soon as they are sealed, so a small gain waits for the moment after a
 // cut, when none are on their way.
 constexpr double kWorthMovingAfterCut = 0.96;
@@ -50,9 +53,11 @@ CutPolicy::CutPolicy(const ClusterConfig& config, SlicePlan former_owners, Insta
 
 void CutPolicy::Review(const RunFacts& run, Instant now) {
   std::vector<bool> current;
+  current_at_.resize(run.hubs.size(), run.next_version);
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
     current.push_back(hub.live && hub.current);
+    if (hub.current || !hub.live) current_at_[region] = run.next_version;
     if (hub.live) {
       probations_[region].OnHeard(hub.process, FromSeconds(hub.uptime_s), now);
     } else {
@@ -171,7 +176,8 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
     if (!hub.live) continue;
     if (hubs > 1) link_s[region] = FollowS(bytes, hub.bytes_per_s);
     tokens_[region] = hub.tokens_per_s > 0 ? hub.tokens_per_s : typical_tokens;
-    const bool gets_room = !hub.current && behind < hubs && !probations_[region].relapsed(now);
+    const bool gets_room = !hub.current && behind < hubs && !probations_[region].relapsed(now) &&
+                           run.next_version < current_at_[region] + kMostVersionsOfRoom;
     followers.push_back(
         {.step_s = link_s[region],
          .tokens = tokens_[region],

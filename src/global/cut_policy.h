@@ -77,11 +77,12 @@ class CutPolicy {
 
   UsualPace usual_;
   double version_s_ = 0;
-  double period_s_ = 0;             // The least time from one seal to the next.
-  std::vector<double> tokens_;      // A second, of each region.
-  std::vector<bool> keeps_up_;      // Whether its link takes a step and sends a delta in a period.
-  std::vector<bool> was_current_;   // As the pace was set for.
-  std::optional<Instant> beat_at_;  // About when the last cut's deltas were sealed.
+  double period_s_ = 0;         // The least time from one seal to the next.
+  std::vector<double> tokens_;  // A second, of each region.
+  std::vector<bool> keeps_up_;  // Whether its link takes a step and sends a delta in a period.
+  std::vector<std::uint64_t> current_at_;  // The version at which it last was, or was not live.
+  std::vector<bool> was_current_;          // As the pace was set for.
+  std::optional<Instant> beat_at_;         // About when the last cut's deltas were sealed.
   std::optional<Instant> waiting_since_;
 };
 

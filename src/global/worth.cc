@@ -13,6 +13,9 @@ namespace {
 constexpr double kStepsBesideThePeriod = 65;
 // and falls by this share of the tokens that are added.
 constexpr double kGainOfTokens = 0.25;
+// A region may have data that no other has, however few its tokens. This share of a period costs
+// the run under 4% of its time, and lets a link of half the usual rate follow.
+constexpr double kAnyRegionsWorth = 1.0 / 3;
 // Periods are a tenth longer than their bytes need anyway. Past that, coarser steps cost the loss
 // as much as longer periods do, and keep versions frequent.
 constexpr double kLongerPeriod = 1.1;
@@ -70,24 +73,18 @@ Concession Concede(const UsualPace& usual, std::span<const Follower> followers,
   double best_gain_s = 0;
   for (; next != quickest.end(); ++next) {
     more_tokens += next->tokens;
-    const double gain_s =
-        WorthS(usual, more_tokens, tokens) - (CostS(usual, next->step_s) - unavoidable_s);
-    if (gain_s < best_gain_s) continue;
-    best_gain_s = gain_s;
+    const double cost_s = CostS(usual, next->step_s) - unavoidable_s;
+    const double gain_s = WorthS(usual, more_tokens, tokens) - cost_s;
+    if (gain_s < best_gain_s && cost_s > kAnyRegionsWorth * usual.period_s) continue;
+    best_gain_s = std::max(best_gain_s, gain_s);
     longest_s = next->step_s;
   }
 
-  double wanted_s = 0;
-  double behind_tokens = 0;
-  double other_tokens = 0;
+  // Room to catch up is needed for a while, and gains the region's work for the rest of the run.
+  double step_s = longest_s;
   for (const Follower& follower : quickest) {
-    if (follower.step_s > longest_s) break;
-    (follower.catch_up_s > 0 ? behind_tokens : other_tokens) += follower.tokens;
-    wanted_s = std::max(wanted_s, follower.catch_up_s);
+    if (follower.step_s <= longest_s) step_s = std::max(step_s, follower.catch_up_s);
   }
-  const double affordable_s =
-      (usual.period_s + WorthS(usual, behind_tokens, other_tokens)) / ShareOfBitsThatCounts(usual);
-  const double step_s = std::max(longest_s, std::min(wanted_s, affordable_s));
   const double bits = BitsToFit(usual, step_s, kLongerPeriod * usual.period_s);
   return {.period_s = step_s * bits / usual.bits, .step_bits = bits, .longest_step_s = longest_s};
 }
