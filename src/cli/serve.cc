@@ -1,5 +1,6 @@
 // `headwater format` and `headwater serve`.
 #include <fmt/format.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -154,6 +155,16 @@ void AllowManyConnections() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// A limit on memory counts each thread's whole stack, and a hub has a thread for each core and each
+// reader. The deepest use is a cluster file at its limit of dotted keys, which takes over 2 MiB.
+void ShrinkStacks() {
+  pthread_attr_t attributes{};
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstacksize(&attributes, std::size_t{4} << 20);
+  ::pthread_setattr_default_np(&attributes);
+  ::pthread_attr_destroy(&attributes);
+}
+
 void Leave(Hub& hub, const Signals& signals, double limit_s) {
   const Instant deadline = Clock::now() + FromSeconds(limit_s);
   while (!hub.Leave()) {
@@ -240,6 +251,7 @@ Status RunServe(const MachineArguments& arguments) {
   std::signal(SIGXFSZ, SIG_IGN);
   // It asks a daemon to read its files again, which a hub does by itself.
   std::signal(SIGHUP, SIG_IGN);
+  ShrinkStacks();
   BackgroundLog::Start();
   std::set_terminate(OnUncaught);
   AllowManyConnections();

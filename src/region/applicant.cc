@@ -44,7 +44,8 @@ bool IsSiteName(const std::string& name) {
 Status CheckCredential(const Identity& credential, const std::string& region,
                        const std::string& name) {
   if (credential.role != Role::kSite) {
-    return Refuse("this credential is a hub's; get a site's with `headwater issue`");
+    return Refuse("this credential is for {}, not a site's; get one with `headwater issue`",
+                  credential.Holder());
   }
   if (credential.region != region) {
     return Refuse(R"(this credential is for region "{}", and this is the hub of "{}")",

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -138,6 +139,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
 
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress) override {
+    has_model_ = true;
     Tell([&](Instant) { region_.OnAdopted(layout, version, progress); });
   }
 
@@ -206,6 +208,10 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     }
     const proto::Hello& hello = message.hello();
     Result<Applicant> applicant = ReadHello(hello, peer, region_name_);
+    if (applicant.ok() && !applicant->newest_seen && !has_model_ && options_.fits) {
+      if (Status fits = options_.fits(applicant->layout->values()); !fits.ok())
+        applicant = fits.error();
+    }
     Tell([&](Instant now) {
       connections_[connection->id()] = connection;
       if (applicant.ok()) {
@@ -267,6 +273,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   std::string region_name_;
   std::uint64_t hub_nonce_ = RandomNonce();
   Options options_;
+  std::atomic<bool> has_model_ = false;
   SitePort port_;
   OrderRunner stripe_;
 
