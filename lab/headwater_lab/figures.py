@@ -3,14 +3,14 @@
 import itertools
 import math
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from headwater_lab import links, spans
 from headwater_lab.lines import Line
 from headwater_lab.record import Record, Update, first_seen, only
-from headwater_lab.scenario import Region
+from headwater_lab.scenario import Region, Site
 
 USAGE_FIELDS = ("hub_peak_rss_mb", "hub_peak_disk_mb", "hub_cpu_s")
 
@@ -26,6 +26,7 @@ def figures_of(record: Record, target_loss: float | None) -> dict[str, Any]:
         "busy": _overall(_worked(record, record.end, lambda _: 1).values()),
         "goodput": goodput,
         "worst_region_goodput": worst_region_goodput,
+        **_weights(record),
         "versions": len(record.work_times),
         "period_s": _quantiles(periods),
         "round_s": _quantiles(_round_times(record)),
@@ -139,6 +140,36 @@ def _goodput(record: Record, periods: list[float]) -> tuple[float | None, float 
     parts = _worked(record, record.end - 2 * period_s, lambda u: record.kept.get(u.delta or "", 0))
     worst = min((done / ran for done, ran in parts.values() if ran), default=None)
     return _overall(parts.values()), worst
+
+
+def _weights(record: Record) -> dict[str, float | None]:
+    """Of the applied work. Goodput alone would also count work that is kept at a token weight."""
+    tokens: dict[Site, float] = defaultdict(float)
+    discounted: dict[Site, float] = defaultdict(float)
+    pull: dict[Site, float] = defaultdict(float)
+    for update in record.updates:
+        if not update.sent or record.applied_in(update.delta) is None:
+            continue
+        receipt, judgement = update.receipts[0], record.judgements[update.delta or ""].line
+        discount = receipt.get("discount", 1) * judgement.get("discount", 1)
+        tokens[update.site] += update.sent["tokens"]
+        discounted[update.site] += update.sent["tokens"] * discount
+        pull[update.site] += len(update.steps) * receipt["share"] * judgement["share"]
+
+    def share(amounts: dict[Site, float], sites: Iterable[Site]) -> float:
+        return sum(amounts.get(site, 0) for site in sites) / (sum(amounts.values()) or 1)
+
+    regions = [record.scenario.sites_of(region) for region in record.scenario.regions]
+    members = [*regions, *([site] for site in tokens)]
+    by_region = [
+        (sum(discounted[site] for site in sites), sum(tokens.get(site, 0) for site in sites))
+        for sites in regions
+    ]
+    return {
+        "discount": _overall(by_region),
+        "worst_region_discount": min((kept / of for kept, of in by_region if of), default=None),
+        "say_error": max(abs(share(pull, sites) - share(tokens, sites)) for sites in members),
+    }
 
 
 def _freshness(record: Record) -> list[float]:

@@ -38,6 +38,7 @@ class Update:
     sent: Line | None  # None for the steps that were never sent.
     steps: list[Line]
     receipts: list[Line] = field(default_factory=list)
+    fates: list[Line] = field(default_factory=list)
 
     @property
     def delta(self) -> str | None:
@@ -175,7 +176,7 @@ class Record:
     @cached_property
     def updates(self) -> list[Update]:
         return [
-            u for site, v in self.sites.items() for life in lives(v) for u in _updates(site, life)
+            u for site, v in self.sites.items() for life in lives(v) for u in updates_of(site, life)
         ]
 
     @cached_property
@@ -252,7 +253,7 @@ def _in_order(lines: list[Line]) -> list[Line]:
     return sorted(lines, key=lambda line: line["t"])
 
 
-def _updates(site: Site, life: list[Line]) -> list[Update]:
+def updates_of(site: Site, life: list[Line]) -> list[Update]:
     unsent = {line["step"]: line for line in only(life, "step")}
     updates: dict[int, Update] = {}
     for line in only(life, "update"):
@@ -261,7 +262,8 @@ def _updates(site: Site, life: list[Line]) -> list[Update]:
             updates[line["update"]] = Update(
                 site, line, [unsent.pop(n) for n in numbers if n in unsent]
             )
-    for line in only(life, "receipt"):
+    for line in only(life, "receipt", "fate"):
         for number in range(line["first_update"], line["last_update"] + 1):
-            updates.setdefault(number, Update(site, None, [])).receipts.append(line)
+            update = updates.setdefault(number, Update(site, None, []))
+            (update.receipts if line["event"] == "receipt" else update.fates).append(line)
     return [*updates.values(), Update(site, None, list(unsent.values()))]

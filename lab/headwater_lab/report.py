@@ -20,6 +20,8 @@ from headwater_lab.table import Table
 EXPECTATIONS = {
     "min_busy": ("busy", operator.ge),
     "min_goodput": ("goodput", operator.ge),
+    "min_region_goodput": ("worst_region_goodput", operator.ge),
+    "max_say_error": ("say_error", operator.le),
     "max_version_gap_s": ("max_version_gap_s", operator.le),
     "min_versions": ("versions", operator.ge),
     "max_final_loss": ("final_loss", operator.le),

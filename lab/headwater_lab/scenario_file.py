@@ -43,7 +43,15 @@ TOP_KEYS = (
 MODEL_KEYS = ("kind", "values", "lr_decay", "snapshots", "command", "evaluate", "options")
 LINK_KEYS = ("mbit_s", "budget_mbit_s", "loss_percent")
 REGION_KEYS = ("name", "sites", "step_ms", "slowdown", "data_skew", "replica", "spares", *LINK_KEYS)
-EXPECT_KEYS = ("min_busy", "min_goodput", "max_version_gap_s", "min_versions", "max_final_loss")
+EXPECT_KEYS = (
+    "min_busy",
+    "min_goodput",
+    "max_say_error",
+    "min_region_goodput",
+    "max_version_gap_s",
+    "min_versions",
+    "max_final_loss",
+)
 EVENT_KEYS = {
     "kill": (),
     "pause": (),

@@ -28,6 +28,10 @@ def key_figures(report: Report) -> dict[str, str]:
         "Goodput / worst region": " / ".join(
             number(report[field], 3) for field in ("goodput", "worst_region_goodput")
         ),
+        "Discount / worst region": " / ".join(
+            number(report.get(field), 3) for field in ("discount", "worst_region_discount")
+        ),
+        "Say off by": number(report.get("say_error"), 3),
         "Period p50 / p99": quantiles("period_s"),
         "Round p50 / p99": quantiles("round_s", 2),
         "Longest gap": number(report["max_version_gap_s"], 1, " s"),

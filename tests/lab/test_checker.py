@@ -172,7 +172,18 @@ def a_stale_delta_is_applied(record):
         judgement["base"] = record.judgements[delta].parent - record.scenario.max_staleness - 1
 
 
-@caught_by("bases_match_sites")
+@caught_by("every_update_has_its_fate")
+def an_update_is_never_settled(record):
+    lines = site(record, "lima/0")
+    lines.remove(only(lines, "fate")[1])
+
+
+@caught_by("every_update_has_its_fate")
+def a_site_is_told_another_verdict(record):
+    only(site(record, "lima/0"), "fate")[1]["verdict"] = "refused_stale"
+
+
+@caught_by("old_work_is_discounted")
 def stale_work_gets_a_new_label(record):
     for lines in region(record, "lima"):
         for model in only(lines, "model"):

@@ -8,7 +8,7 @@ import itertools
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
-from headwater_lab.checks import budget, deltas, durability, marks, members, order, progress
+from headwater_lab.checks import budget, deltas, durability, marks, members, order, progress, work
 from headwater_lab.checks.weights import snapshot_version
 from headwater_lab.record import Record, only
 
@@ -42,10 +42,11 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P2", deltas.receipts_hold),
     ("P2", deltas.every_delta_judged),
     ("P2", deltas.lookups_agree),
+    ("P2", work.every_update_has_its_fate),
     ("P2", marks.applied_exactly_once),
     ("P2", matrices_match_a_replay),
     ("P3", deltas.not_stale),
-    ("P3", deltas.bases_match_sites),
+    ("P3", work.old_work_is_discounted),
     ("P4", order.one_digest_per_version),
     ("P4", order.sites_never_go_back),
     ("P5", members.silent_sites_removed),

@@ -90,23 +90,3 @@ def not_stale(record: Record) -> Iterator[str]:
                 f"delta {delta} with base {base} was applied on version {judgement.parent}, "
                 f"and S is {most}"
             )
-
-
-def bases_match_sites(record: Record) -> Iterator[str]:
-    """The base on a delta's header is the hub's word. Its sites know what they trained on.
-
-    The model that follows a delta's first receipt shows a version that the region held no earlier
-    than when that delta began. If that is too old, the delta must be refused: a new label on the
-    same work is not a rebase.
-    """
-    models = {site: only(lines, "model") for site, lines in record.sites.items()}
-    for delta in record.kept:
-        first = min(record.carried[delta], key=lambda update: update.receipts[0]["t"])
-        after = (m["version"] for m in models[first.site] if m["t"] >= first.receipts[0]["t"])
-        held, judgement = next(after, None), record.judgements[delta]
-        if held is not None and judgement.parent - held > record.scenario.max_staleness:
-            yield (
-                f"delta {delta} claims base {judgement.line['base']} and was applied on "
-                f"version {judgement.parent}, but {first.site.name} was shown version {held} "
-                "after it began"
-            )
