@@ -56,6 +56,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
         return OnFrame(from, frame, body);
       });
     }
+    if (marked_drained()) host_.Control([this] { head_->Drain(true); });
     host_.Run(head_->stripe());
     return {};
   }
@@ -113,6 +114,9 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
 
   void Leave() override {
     leaving_ = true;
+    if (const Status unmarked = MarkDrained(false); !unmarked.ok()) {
+      spdlog::warn("{}", unmarked.error().message);
+    }
     host_.Control([this] { head_->Leave(); });
   }
 
@@ -148,7 +152,8 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
         .stripe_addresses = {station_.site_address()},
         .send = [this](StripeId to, std::string text) { LinkTo(to).SendRegional(std::move(text)); },
         .wake = [this] { host_.Wake(); },
-        .on_reader = host_.reader_handler()};
+        .on_reader = host_.reader_handler(),
+        .fits = options.fits};
     for (const auto& [stripe, worker] : links_->workers()) {
       sites.stripe_addresses.push_back(options.machines()[worker.machine].site_address);
     }
@@ -294,7 +299,24 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     });
   }
 
+  // A crash must not undo a drain, so a mark in the runtime folder outlives the process. A stop
+  // that was asked for removes it.
+  [[nodiscard]] Path drain_mark() const { return station_.options.runtime_dir / "drained"; }
+  [[nodiscard]] bool marked_drained() const {
+    std::error_code ignored;
+    return std::filesystem::exists(drain_mark(), ignored);
+  }
+  Status MarkDrained(bool drained) {
+    const std::scoped_lock lock(mark_mutex_);
+    FileSystem& memory = FileSystem::Real();
+    if (!drained || leaving_) return memory.Remove(drain_mark());
+    if (marked_drained()) return {};
+    HW_TRY(MakeFolders(memory, station_.options.runtime_dir));
+    return ReplaceFile(memory, drain_mark(), {});
+  }
+
   Result<Rest> Drain(bool drained) override {
+    HW_TRY(MarkDrained(drained));
     return host_.Ask([this, drained]() -> Result<Rest> {
       const bool was_drained = head_->intake() == Intake::kLeavingSites;
       head_->Drain(drained);
@@ -318,6 +340,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
   const Station station_;
   const std::unique_ptr<WorkerLinks> links_;
   Witnesses witnesses_;
+  std::mutex mark_mutex_;
   std::mutex status_mutex_;
   HubStatus status_ = MachineStatusOf(station_.options, station_.peers);  // As of the last tick.
   std::string estrangement_;
