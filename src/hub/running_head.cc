@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <ctime>
 #include <mutex>
 
 #include "base/convert.h"
@@ -50,7 +51,8 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
                   HeadPorts{host_.ports(sites_->stripe()), host_.store().journal(), *sites_,
                             [this](StripeId to, const proto::StripeOrders& orders) {
                               LinkTo(to).SendGlobal(orders);
-                            }});
+                            },
+                            [] { return std::time(nullptr); }});
     for (const auto& [stripe, worker] : links_->workers()) {
       worker.link->Receive([this, from = stripe](const Frame& frame, const std::string& body) {
         return OnFrame(from, frame, body);
