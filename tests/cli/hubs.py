@@ -71,13 +71,13 @@ class Hubs:
         issued = self.folder / f"credentials/sites/{region}/{name}.pem"
         return Path(shutil.copy(issued, self.root / f"{name}.pem"))
 
-    def site(self, name, region, credential=None):
+    def site(self, name, region, credential=None, values=20_000):
         return self._start(
             name,
             *(BIN / "headwater-site", "--hub", f"127.0.0.1:{self.site_port(region)}"),
             *("--credentials", credential or self.issue(name, region), "--name", name),
             *("--record", self.root / f"{name}.jsonl"),
-            *("--kind", "synthetic", "--values", 20_000, "--step-ms", 20),
+            *("--kind", "synthetic", "--values", values, "--step-ms", 20),
         )
 
     def log(self, name):

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from headwater_lab.ports import reserve_ports
-from test_commands import BIN, REGIONS, eventually, init, objects, output, refusal
+from test_commands import BIN, REGIONS, call, eventually, init, objects, output, refusal
 
 SOUTH = len(REGIONS)
 
@@ -136,6 +136,14 @@ def test_a_region_joins_as_hubs_learn_of_it_and_leaves_with_its_last_work_applie
     run.give("south", *REGIONS)
     for name in run.machines("south"):
         assert run.processes[name].wait(120) == 0
+    assert run.processes["south"].wait(120) == 1
+    run.logs("south", 'region "south" was removed')
+    for key in ("hub-south.pem", "site-south.pem"):
+        for words in (["export", run.root / "model"], ["ledger"], ["drain"]):
+            chosen = ("--credentials", run.folder / "credentials" / key)
+            refused = call(words[0], run.folder, *words[1:], *chosen)
+            assert refused.returncode == 1
+            assert 'region "south" was removed' in refused.stdout + refused.stderr
     eventually(lambda: run.grants().count(SOUTH) == 2)
     run.advances("north")
     # What it trained before every hub knew it may be stale by then, as after a cut.

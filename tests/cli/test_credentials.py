@@ -114,13 +114,17 @@ def dial(stack, port):
     return stack.enter_context(socket.create_connection(("127.0.0.1", port), timeout=60))
 
 
-def dial_as(stack, port, credential):
+def greet_as(stack, port, credential):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.load_verify_locations(credential)
     context.load_cert_chain(credential)
-    context.set_alpn_protocols(["headwater/1"])
-    channel = stack.enter_context(context.wrap_socket(dial(stack, port)))
+    context.set_alpn_protocols(["headwater/2"])
+    return stack.enter_context(context.wrap_socket(dial(stack, port)))
+
+
+def dial_as(stack, port, credential):
+    channel = greet_as(stack, port, credential)
     assert channel.recv(1) == b"\x01"
     return channel
 

@@ -1,0 +1,164 @@
+"""Hubs on machines that deny them something: descriptors, a log, memory, a quiet link, the WAN."""
+
+import contextlib
+import fcntl
+import os
+import re
+import select
+import signal
+import socket
+import subprocess
+import threading
+
+import pytest
+from headwater_lab.ports import reserve_ports
+from hubs import Hubs
+from test_commands import BIN, REGIONS, eventually, output, refusal
+from test_credentials import greet_as
+from test_stripes import Cluster
+
+
+@pytest.fixture
+def hubs(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as made:
+        yield made
+
+
+class Nat:
+    """Forwards ports, and counts the writes of each connection that is open."""
+
+    def __init__(self, routes):
+        self.writes, self.ended = {}, False
+        self.servers = {
+            socket.create_server(("127.0.0.1", port)): to for port, to in routes.items()
+        }
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self):
+        while not self.ended:
+            for server in select.select(list(self.servers), [], [], 0.1)[0]:
+                arguments = (server.accept()[0], self.servers[server])
+                threading.Thread(target=self._carry, args=arguments, daemon=True).start()
+        for server in self.servers:
+            server.close()
+
+    def _carry(self, near, port):
+        with (
+            contextlib.suppress(OSError),
+            near,
+            socket.create_connection(("127.0.0.1", port)) as far,
+        ):
+            while data := (ready := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                (far if ready is near else near).sendall(data)
+                self.writes[near] = self.writes.get(near, 0) + 1
+        self.writes.pop(near, None)
+
+
+def test_behind_nat_a_run_works_and_no_connection_falls_quiet(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2", stripes=2) as hubs:
+        text, routes = (hubs.folder / "cluster.toml").read_text(), {}
+        addresses = re.findall(r'(?m)^(hub|site|peer)_address = "127.0.0.1:(\d+)"', text)
+        for (kind, port), inner in zip(addresses, reserve_ports(len(addresses)), strict=True):
+            routes[int(port)] = inner
+            text = text.replace(f':{port}"', f':{port}"\n{kind}_listen = "127.0.0.1:{inner}"')
+        for region in REGIONS:
+            (tmp_path / region / "cluster.toml").write_text(text)
+        nat = Nat(routes)
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        output("drain", hubs.folder)
+        # Twice, since whatever was still on its way could account for one write.
+        for _ in range(2):
+            before = dict(nat.writes)
+            assert len(before) > 36, "each of the 12 sessions has three connections"
+            eventually(lambda old=before: all(nat.writes.get(c) != n for c, n in old.items()))
+        assert "lost the hub" not in str(hubs.events("oslo", "log"))
+        nat.ended = True
+
+
+def test_a_hub_says_what_to_do_about_an_address_that_is_not_its_own(hubs):
+    file = hubs.root / "north/cluster.toml"
+    file.write_text(
+        file.read_text().replace('hub_address = "127.0.0.1', 'hub_address = "192.0.2.1')
+    )
+    runtime = ("--runtime", hubs.root / "runtime")
+    assert "hub_listen" in refusal("serve", hubs.root / "north", "--region=north", *runtime)
+
+
+def test_a_hub_goes_on_and_stops_while_nobody_reads_its_log_and_outlives_a_hangup(hubs):
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    words = ["serve", hubs.root / "north", "--region=north", "--runtime", hubs.root / "runtime"]
+    hubs.processes["north"] = subprocess.Popen([BIN / "headwater", *words], stderr=writer)
+    hubs.serve("east")
+    hubs.site("oslo", "north")
+    hubs.advance("north")
+    hubs.processes["north"].send_signal(signal.SIGHUP)
+    hubs.advance("north")
+    hubs.processes["north"].terminate()
+    assert hubs.processes["north"].wait(120) == 0
+    os.close(reader)
+    os.close(writer)
+
+
+def test_sites_leave_a_hub_the_descriptors_for_its_disk_its_peers_and_its_operator(hubs):
+    hubs.serve("north", under=("prlimit", "--nofile=96"))
+    hubs.serve("east")
+    hubs.site("oslo", "north")
+    hubs.advance("north")
+    key = hubs.folder / "credentials/site-north.pem"
+    with contextlib.ExitStack() as crowd:
+        verdicts = [greet_as(crowd, hubs.site_port("north"), key).recv(4096) for _ in range(100)]
+        assert b"no descriptor left" in verdicts[-1]
+        assert "may open only 96 files" in output("status", hubs.folder)
+        hubs.processes["east"].kill()
+        hubs.serve("west")
+        hubs.processes["east"].wait()
+        hubs.serve("east")
+        hubs.advance("north")
+    assert "Too many open files" not in hubs.log("north")
+
+
+def test_a_model_too_large_for_a_hub_is_refused_and_a_smaller_one_trains(hubs):
+    hubs.serve("north", under=("prlimit", f"--data={768 << 20}"))
+    hubs.serve("east")
+    assert hubs.site("big", "north", values=40_000_000).wait(120) == 1
+    assert "`headwater plan` says" in hubs.log("big")
+    hubs.site("small", "north")
+    hubs.advance("north")
+
+
+@pytest.mark.parametrize("stripe", [0, 1])
+def test_a_stripe_without_the_wan_is_named_and_moves_to_a_spare_that_has_it(tmp_path, stripe):
+    cluster = Cluster(tmp_path, 2, 1)
+    try:
+        cluster.train(spares=False)
+        # Its process alone reads a file in which every hub_address leads nowhere.
+        file = tmp_path / "cluster.toml"
+        text, nowhere = file.read_text(), iter(reserve_ports(9))
+        own = tmp_path / "cut-off"
+        own.mkdir()
+        (own / "credentials").symlink_to(tmp_path / "credentials")
+        (own / "data").symlink_to(tmp_path / "data")
+        astray = re.sub(
+            r'(?m)(?<=^hub_address = "127.0.0.1:)\d+', lambda _: str(next(nowhere)), text
+        )
+        (own / "cluster.toml").write_text(astray)
+        name = f"north-{stripe}"
+        cluster.processes[name].kill()
+        cluster.processes[name].wait()
+        runtime = ("--runtime", tmp_path / "runtime" / name)
+        serve = (BIN / "headwater", "serve", own, "--region=north", f"--stripe={stripe}")
+        cluster.start(name, *serve, *runtime)
+
+        cause = f"machine {stripe}, with stripe {stripe}, has no link"
+        eventually(lambda: cause in output("status", tmp_path))
+        assert "2 of 3" in output("status", tmp_path, "--region=east")
+        cluster.serve(2)
+        eventually(lambda: f"holding stripe {stripe}" in (tmp_path / "north-2.log").read_text())
+        cluster.advances()
+    finally:
+        for process in cluster.processes.values():
+            process.kill()
+            process.wait()
