@@ -59,9 +59,9 @@ TensorKind KindNamed(const std::string& name) {
 
 class PythonSite {
  public:
-  void Add(const std::string& name, std::vector<std::uint64_t> shape, const std::string& type,
-           bool buffer, std::vector<std::string> aliases, const std::string& kind,
-           const Array& values, std::uint64_t first) {
+  void Add(const std::string& name, std::vector<std::uint64_t> shape, bool buffer,
+           std::vector<std::string> aliases, const Array& values, std::uint64_t first,
+           const std::string& type, const std::string& kind) {
     const DType dtype = TypeNamed(type);
     tensors_.push_back(
         {{name, std::move(shape), dtype, buffer, std::move(aliases), KindNamed(kind)},
@@ -174,9 +174,9 @@ NB_MODULE(_native, module) {
   nb::set_leak_warnings(false);
   nb::class_<PythonSite> site(module, "Site");
   site.def(nb::init<>());
-  site.def("add", &PythonSite::Add, nb::arg("name"), nb::arg("shape"), nb::arg("type"),
-           nb::arg("buffer"), nb::arg("aliases"), nb::arg("kind"), nb::arg("values").noconvert(),
-           nb::arg("first"));
+  site.def("add", &PythonSite::Add, nb::arg("name"), nb::arg("shape"), nb::arg("buffer"),
+           nb::arg("aliases"), nb::arg("values").noconvert(), nb::arg("first"),
+           nb::arg("type") = "F32", nb::arg("kind") = "by shape");
   site.def("add_constants", &PythonSite::AddConstants);
   site.def("set_launch", &PythonSite::SetLaunch);
   site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),

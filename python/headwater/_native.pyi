@@ -6,12 +6,12 @@ class Site:
         self,
         name: str,
         shape: Sequence[int],
-        type: str,
         buffer: bool,
         aliases: Sequence[str],
-        kind: str,
         values: object,
         first: int,
+        type: str = "F32",
+        kind: str = "by shape",
     ) -> None: ...
     def add_constants(self, constants: dict[str, list[float]], /) -> None: ...
     def set_launch(self, launch: int, /) -> None: ...

@@ -39,7 +39,7 @@ class ArraySite(Site):
         for key, array in arrays.items():
             _check(key, array)
             kind = (BUFFER_TYPES if key in buffers else TYPES)[array.dtype.name]
-            native.add(key, array.shape, kind, key in buffers, [], "by shape", array, 0)
+            native.add(key, array.shape, key in buffers, [], array, 0, kind)
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
 
     def step(self, tokens: int = 1) -> None:

@@ -11,8 +11,9 @@ constexpr std::size_t kMaxSpares = 1;
 
 }  // namespace
 
-CodedVector::CodedVector(std::span<const Range> runs, std::uint64_t parameter_values, Codec codec)
-    : runs_(runs), parameter_values_(parameter_values), codec_(codec), offsets_{0} {
+CodedVector::CodedVector(std::span<const Range> runs, std::uint64_t parameter_values, Codec codec,
+                         std::span<const std::uint64_t> seams)
+    : runs_(runs), parameter_values_(parameter_values), codec_(codec), seams_(seams), offsets_{0} {
   for (const Range& run : runs) {
     offsets_.push_back(offsets_.back() + MaxEncodedBytes(CodecOf(run), run.count));
   }
@@ -25,7 +26,8 @@ ByteView CodedVector::run(std::size_t index) const {
 
 void CodedVector::Set(std::size_t index, std::span<float> values) {
   Encode(CodecOf(runs_[index]), values,
-         std::span(bytes_).subspan(offsets_[index], run(index).size()));
+         std::span(bytes_).subspan(offsets_[index], run(index).size()),
+         {seams_, runs_[index].first});
 }
 
 Range CodedVector::RunsIn(Range values) const {
@@ -77,7 +79,9 @@ std::shared_ptr<CodedVector> CodedVectorPool::Get(Codec codec) {
     vector = std::move(spares_.back());
     spares_.pop_back();
   }
-  if (!vector) vector = std::make_unique<CodedVector>(runs_, parameter_values_, codec);
+  if (!vector)
+    vector =
+        std::make_unique<CodedVector>(runs_, layout_.parameter_values(), codec, layout_.seams());
   return {vector.release(),
           [this](CodedVector* used) { Return(std::unique_ptr<CodedVector>(used)); }};
 }

@@ -15,8 +15,9 @@ namespace headwater {
 
 class CodedVector {
  public:
-  // The bytes start undefined. `runs` must outlive the vector.
-  CodedVector(std::span<const Range> runs, std::uint64_t parameter_values, Codec codec);
+  // The bytes start undefined. `runs`, and Layout::seams, must outlive the vector.
+  CodedVector(std::span<const Range> runs, std::uint64_t parameter_values, Codec codec,
+              std::span<const std::uint64_t> seams = {});
 
   [[nodiscard]] Codec codec() const { return codec_; }
   [[nodiscard]] bool lossless() const { return codec_.bits == kLossless.bits; }
@@ -43,6 +44,7 @@ class CodedVector {
   std::span<const Range> runs_;
   std::uint64_t parameter_values_;
   Codec codec_;
+  std::span<const std::uint64_t> seams_;
   std::vector<std::size_t> offsets_;  // Of each run, and of the end.
   Bytes bytes_;
 };
@@ -51,7 +53,7 @@ class CodedVector {
 // Safe to share between threads. It must outlive its vectors.
 class CodedVectorPool {
  public:
-  explicit CodedVectorPool(std::uint64_t parameter_values) : parameter_values_(parameter_values) {}
+  explicit CodedVectorPool(const Layout& layout) : layout_(layout) {}
 
   // Only before the first Get.
   void set_runs(std::vector<Range> runs) { runs_ = std::move(runs); }
@@ -61,7 +63,7 @@ class CodedVectorPool {
  private:
   void Return(std::unique_ptr<CodedVector> vector);
 
-  std::uint64_t parameter_values_;
+  const Layout& layout_;
   std::vector<Range> runs_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<CodedVector>> spares_;

@@ -34,8 +34,8 @@ std::vector<Range> WholeRuns(const Layout& layout, Range values, const std::vect
 Weights::Weights(Layout layout, std::unique_ptr<Arithmetic> arithmetic)
     : layout_(std::move(layout)),
       arithmetic_(std::move(arithmetic)),
-      updates_(layout_.parameter_values()),
-      models_(layout_.parameter_values()) {
+      updates_(layout_),
+      models_(layout_) {
   const std::vector<Range> pieces = RunsOf(layout_, arithmetic_->held());
   SetRuns(pieces, WholeRuns(layout_, {0, layout_.values()}, pieces));
 }

@@ -9,6 +9,7 @@
 #include <numeric>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/check.h"
 #include "base/layout.h"
@@ -27,7 +28,7 @@ static_assert(std::endian::native == std::endian::little, "encoded runs are litt
 // A run starts with its format in one byte: the bits a value, for the fixed widths.
 constexpr std::size_t kHeaderBytes = 1;
 constexpr int kEntropyFormat = 1;
-constexpr int kLeveledFormat = 6;  // Each frame comes after its QuietStretches.
+constexpr int kLeveled = 64;  // Added to a format, if each tile begins with its QuietStretches.
 constexpr int kRawFormat = 32;
 constexpr std::size_t kRunValuesMax = std::size_t{1} << 48;  // Keeps sizes from overflowing.
 static_assert(kTileValues == entropy::kFrameValuesMax, "a tile is one frame of the entropy codec");
@@ -66,41 +67,16 @@ std::size_t SumOverFrames(std::size_t count, const SizeOf& size_of) {
   return size;
 }
 
-bool IsEntropyFormat(int format) { return format == kEntropyFormat || format == kLeveledFormat; }
-
-std::optional<QuietStretches> ReadStretches(int format, ByteView& bytes, std::size_t count) {
-  return format == kLeveledFormat ? QuietStretches::Read(bytes, count) : QuietStretches();
-}
-
-// Takes a frame off the front of `bytes`, and gives `use` its values.
-template <typename Use>
-bool DecodeLeveled(const QuietStretches& quiet, ByteView& bytes, std::size_t count,
-                   const Use& use) {
-  const TileScratch values(count);
-  if (!entropy::AddFrame(bytes, 1, *values)) return false;
-  quiet.Restore(*values);
-  use(*values);
-  return true;
-}
-
-std::optional<double> InspectFrames(int format, ByteView body, std::size_t count) {
+std::optional<double> InspectFrames(ByteView body, std::size_t count) {
   double total = 0;
-  const bool valid = ForEachFrame(count, [&](Range frame) {
-    const auto quiet = ReadStretches(format, body, frame.count);
-    if (!quiet || quiet->empty()) return quiet && entropy::InspectFrame(body, frame.count, total);
-    return DecodeLeveled(*quiet, body, frame.count,
-                         [&](auto values) { total += SumOfSquares(values); });
-  });
+  const bool valid = ForEachFrame(
+      count, [&](Range frame) { return entropy::InspectFrame(body, frame.count, total); });
   return valid && body.empty() ? std::optional(total) : std::nullopt;
 }
 
-bool AddFrames(int format, ByteView body, float weight, std::span<float> sum) {
-  const bool valid = ForEachFrame(sum.size(), [&](Range frame) {
-    const auto quiet = ReadStretches(format, body, frame.count);
-    if (!quiet || quiet->empty()) return quiet && entropy::AddFrame(body, weight, frame.Of(sum));
-    return DecodeLeveled(*quiet, body, frame.count,
-                         [&](auto values) { AddScaled(values, weight, frame.Of(sum)); });
-  });
+bool AddFrames(ByteView body, float weight, std::span<float> sum) {
+  const bool valid = ForEachFrame(
+      sum.size(), [&](Range frame) { return entropy::AddFrame(body, weight, frame.Of(sum)); });
   return valid && body.empty();
 }
 
@@ -135,11 +111,116 @@ bool IsBlockFormat(int format) {
   return IsBlockWidth(format) || format == kFourBitsWithZero || format == kTwoBitsWithZero;
 }
 
-std::optional<double> InspectBody(int format, ByteView body, std::size_t count) {
+bool IsLeveled(int format) { return (format & kLeveled) != 0; }
+
+// Of the tile of `count` values at the front of `rest`. It may be more than `rest` holds.
+std::optional<std::size_t> TileBytes(int format, ByteView rest, std::size_t count) {
+  const std::size_t list = IsLeveled(format) ? QuietStretches::BytesOf(rest) : 0;
+  if (list > rest.size()) return std::nullopt;
+  format &= ~kLeveled;
+  if (format == kRawFormat) return list + count * sizeof(float);
+  if (format == kEntropyFormat) return list + entropy::FrameBytes(rest.subspan(list));
+  if (IsBlockFormat(format)) return list + BlockBodyBytes(format, count);
+  return std::nullopt;
+}
+
+// Calls visit(its stretches, the rest of it, its values) on each tile of a leveled body, while that
+// and the bytes are valid.
+template <typename Visit>
+bool ForEachLeveled(int format, ByteView body, std::size_t count, const Visit& visit) {
+  const bool valid = ForEachFrame(count, [&](Range tile) {
+    const auto size = TileBytes(format, body, tile.count);
+    if (!size || *size > body.size()) return false;
+    ByteView bytes = std::exchange(body, body.subspan(*size)).first(*size);
+    const auto quiet = QuietStretches::Read(bytes, tile.count);
+    return quiet &&
+           visit(*quiet, CodedTile{static_cast<std::byte>(format - kLeveled), bytes}, tile);
+  });
+  return valid && body.empty();
+}
+
+// Gives `use` the tile's values, if it is valid.
+template <typename Use>
+bool Restore(const QuietStretches& quiet, CodedTile tile, std::size_t count, const Use& use) {
+  const TileScratch values(count);
+  if (!AddIfValid(tile, 1, *values)) return false;
+  quiet.Restore(*values);
+  use(*values);
+  return true;
+}
+
+std::optional<double> InspectPlain(int format, ByteView body, std::size_t count) {
   if (format == kRawFormat) return InspectRaw(body, count);
-  if (IsEntropyFormat(format)) return InspectFrames(format, body, count);
+  if (format == kEntropyFormat) return InspectFrames(body, count);
   if (IsBlockFormat(format)) return InspectBlocks(format, body, count);
   return std::nullopt;
+}
+
+std::optional<double> InspectBody(int format, ByteView body, std::size_t count) {
+  if (!IsLeveled(format)) return InspectPlain(format, body, count);
+  double total = 0;
+  const auto inspect = [&](const QuietStretches& quiet, CodedTile tile, Range values) {
+    if (!quiet.empty()) {
+      return Restore(quiet, tile, values.count, [&](auto each) { total += SumOfSquares(each); });
+    }
+    const auto squares = InspectPlain(format - kLeveled, tile.body, values.count);
+    total += squares.value_or(0);
+    return squares.has_value();
+  };
+  return ForEachLeveled(format, body, count, inspect) ? std::optional(total) : std::nullopt;
+}
+
+// `add` adds a tile that has no stretches, and says whether it was valid.
+template <typename Add>
+bool AddLeveled(CodedTile run, float weight, std::span<float> sum, const Add& add) {
+  return ForEachLeveled(std::to_integer<int>(run.format), run.body, sum.size(),
+                        [&](const QuietStretches& quiet, CodedTile tile, Range values) {
+                          if (quiet.empty()) return add(tile, values.Of(sum));
+                          return Restore(quiet, tile, values.count, [&](auto each) {
+                            AddScaled(each, weight, values.Of(sum));
+                          });
+                        });
+}
+
+std::size_t MaxTileBytes(Codec codec, std::size_t count) {
+  const int format = FormatOf(codec);
+  const std::size_t list = codec.leveled ? QuietStretches::MaxBytes(count) : 0;
+  if (format == kEntropyFormat) return list + entropy::MaxFrameBytes(codec.bits, count);
+  return list + (format == kRawFormat ? count * sizeof(float) : BlockBodyBytes(format, count));
+}
+
+// With `padded`, a list of stretches takes all its room.
+std::size_t EncodeTile(Codec codec, std::span<float> values, Seams seams, bool padded,
+                       std::byte* out) {
+  const int format = FormatOf(codec);
+  QuietStretches quiet;
+  std::size_t size = 0;
+  if (codec.leveled) {
+    quiet = QuietStretches::Find(values, seams, /*by_block=*/format != kEntropyFormat);
+    size = quiet.Write(padded ? QuietStretches::MaxBytes(values.size()) : 0, out);
+  }
+  quiet.Amplify(values);
+  if (format == kEntropyFormat) {
+    size += entropy::EncodeFrame(codec.bits, values, out + size);
+  } else if (format == kRawFormat) {
+    EncodeRaw(values, out + std::exchange(size, size + values.size_bytes()));
+  } else {
+    EncodeBlocks(format, values, out + size);
+    size += BlockBodyBytes(format, values.size());
+  }
+  quiet.Restore(values);
+  return size;
+}
+
+std::size_t EncodeRun(Codec codec, std::span<float> values, Seams seams, bool padded,
+                      std::span<std::byte> out) {
+  HW_CHECK(values.size() % kBlockValues == 0 &&
+           out.size() >= MaxEncodedBytes(codec, values.size()));
+  out[0] = static_cast<std::byte>(FormatOf(codec) + (codec.leveled ? kLeveled : 0));
+  return kHeaderBytes + SumOverFrames(values.size(), [&](Range tile, std::size_t before) {
+           return EncodeTile(codec, tile.Of(values), {seams.at, seams.first + tile.first}, padded,
+                             &out[kHeaderBytes + before]);
+         });
 }
 
 std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
@@ -159,44 +240,16 @@ std::optional<double> InspectRun(ByteView encoded, std::size_t count) {
   return std::isnan(total) ? std::nullopt : std::optional(total);
 }
 
-// Of the tile of `count` values at the front of `rest`. It may be more than `rest` holds.
-std::optional<std::size_t> TileBytes(int format, ByteView rest, std::size_t count) {
-  if (format == kRawFormat) return count * sizeof(float);
-  if (ByteView frame = rest; IsEntropyFormat(format) && ReadStretches(format, frame, count)) {
-    return rest.size() - frame.size() + entropy::FrameBytes(frame);
-  }
-  if (IsBlockFormat(format)) return BlockBodyBytes(format, count);
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::size_t MaxEncodedBytes(Codec codec, std::size_t count) {
-  const int format = FormatOf(codec);
-  if (format == kRawFormat) return kHeaderBytes + count * sizeof(float);
-  if (format != kEntropyFormat) return kHeaderBytes + BlockBodyBytes(format, count);
-  return kHeaderBytes + SumOverFrames(count, [&](Range frame, std::size_t /*before*/) {
-           return entropy::MaxFrameBytes(codec.bits, frame.count);
+  return kHeaderBytes + SumOverFrames(count, [&](Range tile, std::size_t /*before*/) {
+           return MaxTileBytes(codec, tile.count);
          });
 }
 
-std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out) {
-  const std::size_t size = MaxEncodedBytes(codec, values.size());
-  HW_CHECK(values.size() % kBlockValues == 0 && out.size() >= size);
-  const int format = FormatOf(codec);
-  out[0] = static_cast<std::byte>(format);
-  std::byte* body = out.data() + kHeaderBytes;
-  if (format == kEntropyFormat) {
-    return kHeaderBytes + SumOverFrames(values.size(), [&](Range frame, std::size_t before) {
-             return entropy::EncodeFrame(codec.bits, frame.Of(values), body + before);
-           });
-  }
-  if (format == kRawFormat) {
-    EncodeRaw(values, body);
-  } else {
-    EncodeBlocks(format, values, body);
-  }
-  return size;
+std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out, Seams seams) {
+  return EncodeRun(codec, values, seams, /*padded=*/true, out);
 }
 
 Bytes Encode(Codec codec, std::span<float> values) {
@@ -205,20 +258,10 @@ Bytes Encode(Codec codec, std::span<float> values) {
   return encoded;
 }
 
-Bytes EncodeTensors(Codec codec, std::span<float> values, std::span<const std::uint64_t> seams,
-                    std::uint64_t first) {
-  if (FormatOf(codec) != kEntropyFormat) return Encode({codec.bits, /*keeps_zero=*/true}, values);
-  Bytes encoded(kHeaderBytes, std::byte{kLeveledFormat});
-  ForEachFrame(values.size(), [&](Range frame) {
-    const auto quiet = QuietStretches::Find(frame.Of(values), first + frame.first, seams);
-    quiet.AppendTo(encoded);
-    const std::size_t before = encoded.size();
-    encoded.resize(before + entropy::MaxFrameBytes(codec.bits, frame.count));
-    quiet.Amplify(frame.Of(values));
-    encoded.resize(before + entropy::EncodeFrame(codec.bits, frame.Of(values), &encoded[before]));
-    quiet.Restore(frame.Of(values));
-    return true;
-  });
+Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams) {
+  codec = {codec.bits, /*keeps_zero=*/true, /*leveled=*/codec.bits != kLossless.bits};
+  Bytes encoded(MaxEncodedBytes(codec, values.size()));
+  encoded.resize(EncodeRun(codec, values, seams, /*padded=*/false, encoded));
   return encoded;
 }
 
@@ -237,9 +280,13 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
 void AddDecoded(CodedTile tile, float weight, std::span<float> sum) {
   const int format = std::to_integer<int>(tile.format);
   const ByteView body = tile.body;
-  if (IsEntropyFormat(format)) {
+  if (IsLeveled(format) || format == kEntropyFormat) {
+    const auto add = [weight](CodedTile plain, std::span<float> part) {
+      AddDecoded(plain, weight, part);
+      return true;
+    };
     // If it fails, Encode was given values that aren't finite.
-    if (!AddFrames(format, body, weight, sum)) {
+    if (!(IsLeveled(format) ? AddLeveled(tile, weight, sum, add) : AddFrames(body, weight, sum))) {
       std::ranges::fill(sum, std::numeric_limits<float>::quiet_NaN());
     }
     return;
@@ -261,10 +308,22 @@ bool AddIfValid(ByteView encoded, float weight, std::span<float> sum) {
 
 bool AddIfValid(CodedTile tile, float weight, std::span<float> sum) {
   const int format = std::to_integer<int>(tile.format);
-  if (IsEntropyFormat(format)) return AddFrames(format, tile.body, weight, sum);
+  if (IsLeveled(format)) {
+    return AddLeveled(tile, weight, sum, [weight](CodedTile plain, std::span<float> part) {
+      return AddIfValid(plain, weight, part);
+    });
+  }
+  if (format == kEntropyFormat) return AddFrames(tile.body, weight, sum);
   if (!InspectBody(format, tile.body, sum.size())) return false;
   AddDecoded(tile, weight, sum);
   return true;
+}
+
+std::optional<CodedTile> Unleveled(ByteView encoded, std::size_t count) {
+  CodedTile tile{encoded.front() & ~std::byte{kLeveled}, encoded.subspan(kHeaderBytes)};
+  if (tile.format == encoded.front()) return tile;
+  const auto quiet = QuietStretches::Read(tile.body, count);
+  return quiet && quiet->empty() ? std::optional(tile) : std::nullopt;
 }
 
 std::vector<Range> CutIntoTiles(std::size_t count) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -24,6 +25,14 @@ struct Codec {
   double bits = 32;
   // Only at 2 and 4 bits: gives up one of the levels, so that a zero decodes to exactly zero.
   bool keeps_zero = false;
+  // Keeps a tensor from starving beside far larger ones, as numeric/quiet_stretches.h describes.
+  bool leveled = false;
+};
+
+// Where tensors begin in a vector, ascending, and where in it a run begins.
+struct Seams {
+  std::span<const std::uint64_t> at;
+  std::uint64_t first = 0;
 };
 
 inline constexpr Codec kLossless{32};
@@ -33,7 +42,7 @@ inline constexpr double kEntropyBitsMin = 0.05;
 // values that it doesn't hold. A block of buffers mixes sizes too far apart for any lossy codec: a
 // count of batches would drown the variances beside it.
 inline Codec LanCodec(Codec codec, bool buffers) {
-  return buffers ? kLossless : Codec{codec.bits, /*keeps_zero=*/true};
+  return buffers ? kLossless : Codec{codec.bits, true, /*leveled=*/codec.bits != kLossless.bits};
 }
 
 // The codec of one shard between hubs. Running statistics must stay exact: a rounding error could
@@ -47,15 +56,12 @@ std::size_t MaxEncodedBytes(Codec codec, std::size_t count);
 
 // Encodes `values` into `out`, and leaves in them what the encoding missed: the error feedback.
 // Returns the bytes written. Values that aren't finite give a run that Inspect refuses.
-std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out);
+std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> out,
+                   Seams seams = {});
 Bytes Encode(Codec codec, std::span<float> values);
 
-// Encode, for a step or a delta, whose `values` begin at `first` of a vector in which
-// tensors begin at `seams`. It keeps zeros at 2 and 4 bits, and
-// keeps the entropy codec from starving a tensor whose neighbours are far larger. The run may be 5
-// bytes for each 1,024 values longer than MaxEncodedBytes.
-Bytes EncodeTensors(Codec codec, std::span<float> values, std::span<const std::uint64_t> seams,
-                    std::uint64_t first);
+// Encode for a step or a delta. It keeps zeros and is leveled, in no more bytes than that needs.
+Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams);
 
 // Checks bytes from a peer: they must decode to exactly `count` finite values. Returns the sum of
 // their squares.
@@ -82,6 +88,9 @@ std::vector<Range> CutIntoTiles(std::size_t count);
 Bytes JoinTiles(std::span<const Bytes> tiles);
 // Each tile's body, found without decoding. Empty if the sizes don't add up.
 std::vector<ByteView> SplitIntoTiles(ByteView encoded, std::size_t count);
+// A valid run of one tile, in the format that it would have if it weren't leveled. Empty if that
+// changes its values.
+std::optional<CodedTile> Unleveled(ByteView encoded, std::size_t count);
 void AddDecoded(CodedTile tile, float weight, std::span<float> sum);
 [[nodiscard]] bool AddIfValid(CodedTile tile, float weight, std::span<float> sum);
 

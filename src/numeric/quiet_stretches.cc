@@ -4,70 +4,97 @@
 #include <cmath>
 #include <cstring>
 
+#include "numeric/dead_zone.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
 namespace {
 
-// A stretch's largest value is brought to this many times the frame's root mean square, as a
-// Gaussian's is.
-constexpr double kUsualLargest = 3;
-// A stretch that is less quiet than this waits only a few versions.
+// The entropy codec's step follows the root mean square, and a Gaussian's largest value is this
+// many times that.
+constexpr double kLargestOverUsual = 3;
+// A stretch that is less quiet than this waits only a few rounds.
 constexpr int kLeastShift = 3;
 constexpr int kMostShift = 24;
-// At 1.2 bits a value, this keeps the list to 3% of a frame. The quietest stretches go first, so
-// the others' turn comes.
-constexpr std::size_t kValuesPerStretch = 1024;
+
+// In a full run the list then takes 0.03 bits a value. The quietest stretches go first, so the
+// others' turn comes.
+std::size_t MostStretches(std::size_t count) { return 4 + count / 2048; }
+
+float Largest(std::span<const float> values) {
+  float largest = 0;
+  for (const float value : values) largest = std::max(largest, std::abs(value));
+  return largest;
+}
+
+// The parts of the tile that belong to different tensors. With `by_block`, those in whole blocks of
+// their own are left out.
+std::vector<Range> SharedParts(std::size_t count, Seams seams, bool by_block) {
+  std::vector<Range> parts;
+  auto seam = std::ranges::upper_bound(seams.at, seams.first);
+  for (std::uint64_t first = 0, end = 0; first < count; first = end) {
+    end = seam == seams.at.end() ? count : std::min(*seam++ - seams.first, count);
+    const bool alone = by_block ? (first | end) % kBlockValues == 0 : end - first == count;
+    if (!alone) parts.push_back({first, end - first});
+  }
+  return parts;
+}
 
 }  // namespace
 
-QuietStretches QuietStretches::Find(std::span<const float> values, std::uint64_t first,
-                                    std::span<const std::uint64_t> seams) {
-  auto seam = std::ranges::upper_bound(seams, first);
-  if (seam == seams.end() || *seam >= first + values.size()) return {};
+QuietStretches QuietStretches::Find(std::span<const float> values, Seams seams, bool by_block) {
+  const std::vector<Range> parts = SharedParts(values.size(), seams, by_block);
+  const double squares = parts.empty() ? 0 : SumOfSquares(values);
+  if (squares == 0 || !std::isfinite(squares)) return {};
   const double usual =
-      kUsualLargest * std::sqrt(SumOfSquares(values) / static_cast<double>(values.size()));
-  if (!std::isfinite(usual)) return {};
+      by_block ? entropy::LargestMagnitude(values)
+               : kLargestOverUsual * std::sqrt(squares / static_cast<double>(values.size()));
 
   QuietStretches found;
-  for (std::size_t from = 0, end = 0; from < values.size(); from = end) {
-    end = seam == seams.end() ? values.size() : std::min(*seam++ - first, values.size());
-    float largest = 0;
-    for (const float value : values.subspan(from, end - from)) {
-      largest = std::max(largest, std::abs(value));
-    }
+  for (const Range& part : parts) {
+    const float largest = Largest(part.Of(values));
     const double shift = largest == 0 ? 0 : std::round(std::log2(usual / largest));
     if (shift < kLeastShift) continue;
-    found.stretches_.push_back({static_cast<std::uint16_t>(from),
-                                static_cast<std::uint16_t>(end - 1),
+    found.stretches_.push_back({static_cast<std::uint16_t>(part.first),
+                                static_cast<std::uint16_t>(part.end() - 1),
                                 static_cast<std::uint8_t>(std::min<double>(shift, kMostShift))});
   }
-  if (const std::size_t most = 1 + values.size() / kValuesPerStretch;
-      found.stretches_.size() > most) {
+  if (const std::size_t most = MostStretches(values.size()); found.stretches_.size() > most) {
     std::ranges::stable_sort(found.stretches_, std::greater(), &Stretch::shift);
     found.stretches_.resize(most);
   }
   return found;
 }
 
-std::optional<QuietStretches> QuietStretches::Read(ByteView& bytes, std::size_t count) {
-  if (bytes.empty()) return std::nullopt;
-  QuietStretches read;
-  read.stretches_.resize(std::to_integer<std::size_t>(bytes.front()));
-  const std::span<std::byte> list = std::as_writable_bytes(std::span(read.stretches_));
-  if (bytes.size() <= list.size()) return std::nullopt;
-  std::ranges::copy(bytes.subspan(1, list.size()), list.begin());
-  bytes = bytes.subspan(1 + list.size());
-  const auto fits = [count](const Stretch& each) {
-    return each.first <= each.last && each.last < count && each.shift <= kMostShift;
-  };
-  return std::ranges::all_of(read.stretches_, fits) ? std::optional(std::move(read)) : std::nullopt;
+std::size_t QuietStretches::MaxBytes(std::size_t count) {
+  return 1 + MostStretches(count) * sizeof(Stretch);
 }
 
-void QuietStretches::AppendTo(Bytes& bytes) const {
-  bytes.push_back(static_cast<std::byte>(stretches_.size()));
+std::size_t QuietStretches::BytesOf(ByteView bytes) {
+  return 1 + (bytes.empty() ? 0 : std::to_integer<std::size_t>(bytes.front()) * sizeof(Stretch));
+}
+
+std::optional<QuietStretches> QuietStretches::Read(ByteView& bytes, std::size_t count) {
+  const std::size_t size = BytesOf(bytes);
+  if (size > bytes.size()) return std::nullopt;
+  QuietStretches read;
+  for (std::size_t at = 1; at < size; at += sizeof(Stretch)) {
+    Stretch each{};
+    std::memcpy(&each, &bytes[at], sizeof each);
+    if (each.first > each.last || each.last >= count || each.shift > kMostShift)
+      return std::nullopt;
+    if (each.shift != 0) read.stretches_.push_back(each);
+  }
+  bytes = bytes.subspan(size);
+  return read;
+}
+
+std::size_t QuietStretches::Write(std::size_t least_bytes, std::byte* out) const {
   const ByteView list = std::as_bytes(std::span(stretches_));
-  bytes.insert(bytes.end(), list.begin(), list.end());
+  const std::size_t size = std::max(least_bytes, 1 + list.size());
+  out[0] = static_cast<std::byte>((size - 1) / sizeof(Stretch));
+  std::fill(std::ranges::copy(list, out + 1).out, out + size, std::byte{0});
+  return size;
 }
 
 void QuietStretches::Amplify(std::span<float> values) const { Shift(1, values); }

@@ -1,8 +1,9 @@
-// Lets a tensor with small steps share a frame of the entropy codec with one that has large steps.
+// Lets a tensor with small steps share a block, or a frame of the entropy codec, with one that has
+// large steps.
 //
-// A frame has one step size, so the quiet tensor would wait until its change had grown as large as
+// Either has one step size, so the quiet tensor would wait until its change had grown as large as
 // its neighbour's. It is multiplied by a power of two first, which is exact, and a list of such
-// stretches goes before the frame.
+// stretches goes before the tile.
 #pragma once
 
 #include <cstddef>
@@ -12,17 +13,22 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "numeric/codec.h"
 
 namespace headwater {
 
 class QuietStretches {
  public:
-  // `seams` are where tensors begin, ascending. `values` are a frame that begins at `first`.
-  static QuietStretches Find(std::span<const float> values, std::uint64_t first,
-                             std::span<const std::uint64_t> seams);
-  // Takes the list off the front of `bytes`. Empty if it isn't one for a frame of `count` values.
+  // `values` are a tile. `by_block` if each block has a step size of its own.
+  static QuietStretches Find(std::span<const float> values, Seams seams, bool by_block);
+
+  // Of the list for a tile of `count` values, and of the one at the front of `bytes`.
+  static std::size_t MaxBytes(std::size_t count);
+  static std::size_t BytesOf(ByteView bytes);
+  // Takes the list off the front of `bytes`. Empty if it isn't one for a tile of `count` values.
   static std::optional<QuietStretches> Read(ByteView& bytes, std::size_t count);
-  void AppendTo(Bytes& bytes) const;
+  // Pads the list to `least_bytes` with stretches that do nothing, and returns its size.
+  std::size_t Write(std::size_t least_bytes, std::byte* out) const;
 
   [[nodiscard]] bool empty() const { return stretches_.empty(); }
   void Amplify(std::span<float> values) const;

@@ -94,8 +94,8 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
       [this, step = task.step.name, shard, layout, range = layout->shard(shard),
        codec = WanCodec(*layout, shard, task.cut.bits()), pieces = std::move(pieces),
        shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
-        return mixer_.Mix(step, shard, range.count, codec, pieces, shares, layout->seams(),
-                          range.first);
+        return mixer_.Mix(step, shard, range.count, codec, pieces, shares,
+                          {layout->seams(), range.first});
       },
       [this, step = task.step.name, shard](const auto& mixed) { OnMixed(step, shard, mixed); });
 }

@@ -10,7 +10,7 @@ namespace headwater {
 
 SliceMixer::Mixed SliceMixer::Mix(const Digest& step, std::uint32_t shard, std::uint64_t values,
                                   Codec codec, const Shards& pieces, std::span<const float> shares,
-                                  std::span<const std::uint64_t> seams, std::uint64_t first) {
+                                  Seams seams) {
   Floats& residual = residuals_[shard];
   residual.resize(values);
   Change change{.shares = {shares.begin(), shares.end()}};
@@ -26,7 +26,7 @@ SliceMixer::Mixed SliceMixer::Mix(const Digest& step, std::uint32_t shard, std::
       bad_piece = index;
       return;
     }
-    coded[tile] = EncodeTensors(codec, *sum, seams, first + tiles[tile].first);
+    coded[tile] = EncodeTensors(codec, *sum, {seams.at, seams.first + tiles[tile].first});
     std::ranges::copy(*sum, tiles[tile].Of(residual).begin());
   });
 

@@ -21,10 +21,8 @@ class SliceMixer {
     std::size_t bad_piece = 0;  // Which.
   };
 
-  // `seams` and `first` place the shard among the tensors, as for EncodeTensors.
   Mixed Mix(const Digest& step, std::uint32_t shard, std::uint64_t values, Codec codec,
-            const Shards& pieces, std::span<const float> shares,
-            std::span<const std::uint64_t> seams = {}, std::uint64_t first = 0);
+            const Shards& pieces, std::span<const float> shares, Seams seams = {});
   // Forgets the step's change to E, after undoing it unless the step was `chosen`.
   void Settle(const Digest& step, bool chosen);
   // Drops E for shards that have another owner now.

@@ -117,6 +117,16 @@ TEST(Weights, FollowsTheUpdateRuleWhateverTheOrderOfEvents) {
   EXPECT_EQ(rank.Decode(*rank.weights.CopyOfModel()), model);
 }
 
+TEST(Weights, ASlowTensorIsSentFromABlockThatItSharesWithAFastOne) {
+  std::vector<float> fast(100);
+  std::vector<float> slow(10);
+  Rank rank({Whole("fast", fast), Whole("slow", slow)});
+  std::ranges::copy(Noise(fast.size(), 1, 1), fast.begin());
+  std::ranges::fill(slow, 1e-3F);
+  const std::vector<float> sent = rank.Seal({4});
+  EXPECT_THAT(std::vector(&sent[100], &sent[110]), Each(FloatNear(1e-3F, 2e-4F)));
+}
+
 TEST(Weights, ARankTouchesAndSendsOnlyWhatItHolds) {
   constexpr std::uint64_t kFirst = 20'001;
   std::vector<float> x(300, 1);

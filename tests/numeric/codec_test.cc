@@ -159,7 +159,7 @@ TEST(Codec, ThoseInsideARegionKeepEachZeroAndLeaveWhatTheyMiss) {
   for (const double bits : {4, 8}) {
     std::vector<float> residual = values;
     const Bytes encoded = Encode(LanCodec({bits}, false), residual);
-    EXPECT_EQ(encoded.size(), MaxEncodedBytes({bits}, kCount));
+    EXPECT_EQ(encoded.size(), MaxEncodedBytes(LanCodec({bits}, false), kCount));
     ASSERT_TRUE(Inspect(encoded, kCount).ok());
     const std::vector<float> decoded = Decode(encoded, kCount);
     for (std::size_t at = 0; at < kCount; ++at) {
@@ -178,7 +178,7 @@ TEST(Codec, BetweenRegionsAValueThatNoSiteMovedStaysStill) {
   for (const double bits : kWanBits) {
     std::vector<float> values = Gaussian(kCount, 7);
     for (std::size_t at = 0; at < kCount; at += 3) values[at] = 0;
-    const std::vector<float> decoded = Decode(EncodeTensors({bits}, values, {}, 0), kCount);
+    const std::vector<float> decoded = Decode(EncodeTensors({bits}, values, {}), kCount);
     for (std::size_t at = 0; at < kCount; at += 3) ASSERT_EQ(decoded[at], 0) << bits;
   }
 }
@@ -202,7 +202,7 @@ struct MixedPace {
       unsent[at] += step;
       made[at] += step;
     }
-    return EncodeTensors({bits}, unsent, seams, kFirst);
+    return EncodeTensors({bits}, unsent, {seams, kFirst});
   }
 
   std::vector<std::uint64_t> seams;
@@ -212,7 +212,7 @@ struct MixedPace {
 
 TEST(Codec, ATensorWithSmallStepsArrivesBesideOnesWithLargeSteps) {
   constexpr unsigned kSteps = 20;
-  for (const double bits : {0.25, 1.2, 3.5}) {
+  for (const double bits : {0.25, 1.2, 3.5, 4.0, 8.0}) {
     MixedPace pace;
     std::vector<float> arrived(MixedPace::kValues);
     for (unsigned step = 0; step < kSteps; ++step) {

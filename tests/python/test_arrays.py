@@ -221,7 +221,7 @@ def test_a_site_finds_its_hub_in_a_list_of_addresses(run):
 
 def test_sizes_and_offsets_past_32_bits_reach_the_library_whole(tmp_path):
     native = headwater._native.Site()
-    native.add("w", (2**33, 3), "F32", False, [], "plain", np.zeros(8, np.float32), 3 * 2**33 - 4)
+    native.add("w", (2**33, 3), False, [], np.zeros(8, np.float32), 3 * 2**33 - 4)
     complaint = f"has {3 * 2**33} values, so it has no 8 values from {3 * 2**33 - 4} on"
     with pytest.raises(headwater.HeadwaterError, match=complaint):
         native.join("127.0.0.1:1", str(tmp_path / "unused.pem"), "site", 0, 2, None, False)

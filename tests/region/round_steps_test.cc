@@ -72,11 +72,13 @@ TEST_F(RoundStepsTest, AppliesTheRuleToEachPanelWithItsTensorsDecay) {
 
 // Sites cut the vector among their ranks at different places, and panels begin inside blocks.
 TEST_F(RoundStepsTest, CodesOfAnyWidthAndAnyRanksGiveTheStepOfWhatTheyDecodeTo) {
-  for (const Codec codec : {Codec{4, true}, Codec{8}}) {
+  constexpr std::array<std::uint64_t, 2> kQuiet{131'000, 131'100};
+  for (const Codec codec : {LanCodec({4}, false), Codec{8}}) {
     std::vector<WeightedUpdate> coded;
     std::vector<WeightedUpdate> lossless;
     for (const std::uint64_t cut : {1'000U, 70'001U, 147'100U, 150'000U}) {
-      const Floats values = Noise();
+      Floats values = Noise();
+      Scale(0.01F, Range{kQuiet[0], kQuiet[1] - kQuiet[0]}.Of(values));
       WeightedUpdate update = Coded(values, 0.25F);
       update.parts.clear();
       for (const Range& held : {Range{0, cut}, Range{cut, layout_.values() - cut}}) {
@@ -84,7 +86,8 @@ TEST_F(RoundStepsTest, CodesOfAnyWidthAndAnyRanksGiveTheStepOfWhatTheyDecodeTo) 
         std::ranges::copy(held.Of(values), held.Of(own).begin());
         StagedPart& part = update.parts.emplace_back();
         for (const Range& run : RunsOf(layout_, {held})) {
-          Bytes body = Encode(codec, run.Of(own));
+          Bytes body(MaxEncodedBytes(codec, run.count));
+          Encode(codec, run.Of(own), body, {kQuiet, run.first});
           part.chunks.push_back({{{run, {0, body.size()}}}, std::move(body)});
         }
       }

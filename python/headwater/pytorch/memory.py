@@ -34,8 +34,8 @@ class Slot:
     def add_to(self, native: _native.Site) -> None:
         tensor, first = self.holding.tensor, self.holding.first + self.holding.mine.start
         values = self.host.view(torch.uint8) if len(self.host) else torch.empty(0, device="cpu")
-        spec = tensor.name, tuple(tensor.value.shape), tensor.sent_type[1], self.is_buffer
-        native.add(*spec, tensor.aliases, tensor.kind, values, first)
+        spec = tensor.name, tuple(tensor.value.shape), self.is_buffer, tensor.aliases
+        native.add(*spec, values, first, tensor.sent_type[1], tensor.kind)
 
     def pull(self) -> None:
         self.kept.copy_(self._live())

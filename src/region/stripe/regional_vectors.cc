@@ -39,17 +39,17 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
                 AddScaled(made, 1, local.Of(shared_.regional()));
                 AddScaled(made, 1, local.Of(shared_.progress()));
               });
-  return EncodeRuns(codec_,
-                    [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
-                      const Range local = Local(run);
-                      {
-                        const SharedVectors::Locks locks = shared_.Lock(local);
-                        Subtract(local.Of(shared_.regional()), local.Of(published_), sum);
-                      }
-                      Encode(CodecOf(codec_, run), sum, codes);
-                      // The same arithmetic as a site's, so that both hold the same bits.
-                      AddDecoded(codes, 1, local.Of(published_));
-                    });
+  return EncodeRuns(
+      codec_, [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
+        const Range local = Local(run);
+        {
+          const SharedVectors::Locks locks = shared_.Lock(local);
+          Subtract(local.Of(shared_.regional()), local.Of(published_), sum);
+        }
+        Encode(CodecOf(codec_, run), sum, codes, {shared_.layout().seams(), local.first});
+        // The same arithmetic as a site's, so that both hold the same bits.
+        AddDecoded(codes, 1, local.Of(published_));
+      });
 }
 
 EncodedModel RegionalVectors::EncodePublished() const {

@@ -50,10 +50,21 @@ void ForEachPiece(const Range& blocks, const Visit& visit) {
 
 // One rank's codes for some whole blocks.
 struct Codes {
-  [[nodiscard]] CodedTile Of(const Range& blocks) const {
-    const std::size_t block_bytes = (run.size() - 1) / (range.count / kBlockValues);
-    return {run.front(), run.subspan(1 + (blocks.first - range.first) / kBlockValues * block_bytes,
-                                     blocks.count / kBlockValues * block_bytes)};
+  // Empty unless a block codec alone gives their values.
+  [[nodiscard]] std::optional<CodedTile> Of(const Range& blocks) const {
+    const std::optional<CodedTile> all = Unleveled(run, range.count);
+    if (!all || all->body.size() >= range.count * sizeof(float)) return std::nullopt;
+    const std::size_t block_bytes = all->body.size() / (range.count / kBlockValues);
+    return CodedTile{all->format,
+                     all->body.subspan((blocks.first - range.first) / kBlockValues * block_bytes,
+                                       blocks.count / kBlockValues * block_bytes)};
+  }
+
+  void AddTo(const Range& blocks, float weight, std::span<float> sum) const {
+    if (const std::optional<CodedTile> tile = Of(blocks)) return AddDecoded(*tile, weight, sum);
+    const TileScratch decoded(range.count);
+    AddDecoded(run, 1, *decoded);
+    AddScaled(From(range.first, blocks).Of(*decoded), weight, sum);
   }
 
   const WeightedUpdate* update;
@@ -69,16 +80,15 @@ void AddRunsToSums(std::span<const Codes> runs, const Range& blocks, std::span<f
   int format = 0;
   for (const Codes& codes : runs) {
     if (codes.range.first > blocks.first || codes.range.end() < blocks.end()) continue;
-    const CodedTile tile = codes.Of(blocks);
-    if (tile.body.size() < values.size_bytes()) {
-      HW_CHECK(together.empty() || format == std::to_integer<int>(tile.format));
-      format = std::to_integer<int>(tile.format);
-      together.push_back({tile.body.data(), codes.update->scale, codes.update->weight});
+    if (const std::optional<CodedTile> tile = codes.Of(blocks)) {
+      HW_CHECK(together.empty() || format == std::to_integer<int>(tile->format));
+      format = std::to_integer<int>(tile->format);
+      together.push_back({tile->body.data(), codes.update->scale, codes.update->weight});
       continue;
     }
-    const TileScratch lossless(blocks.count);
-    AddDecoded(tile, codes.update->scale, *lossless);
-    AddToSums(*lossless, codes.update->weight, values, squares);
+    const TileScratch decoded(blocks.count);
+    codes.AddTo(blocks, codes.update->scale, *decoded);
+    AddToSums(*decoded, codes.update->weight, values, squares);
   }
   if (!together.empty()) AddBlocksToSums(format, together, values, squares);
 }
@@ -205,7 +215,7 @@ void RoundSteps::Sum(std::span<const WeightedUpdate> updates, const Range& piece
       const std::uint64_t from = std::max(run.first, piece.first);
       const Range part{from, std::min(run.end(), piece.end()) - from};
       if (IsPlain(update)) {
-        AddDecoded(codes.Of(part), update.weight * update.scale, From(first, part).Of(sums.plain));
+        codes.AddTo(part, update.weight * update.scale, From(first, part).Of(sums.plain));
         return;
       }
       reshaped.push_back(codes);
