@@ -157,6 +157,7 @@ void Coordinator::WatchCuts(Instant now) {
   if (!cuts_.front().cut().proposed() && cuts_.front().Stored(roster_)) return;
   for (RegionId region = 0; region < roster_.size(); ++region) {
     if (!roster_.live(region)) AbandonCutsThatNeed(region, "is silent");
+    if (policy_.Shuns(region)) AbandonCutsThatNeed(region, "has too thin a link");
   }
   if (cuts_.empty() || cuts_.front().cut().proposed()) return;
   const proto::Cut& cut = cuts_.front().cut();

@@ -253,6 +253,12 @@ void CutPolicy::OnCut(const RunFacts& run, Instant now) {
   terms_.seal_at = *beat_at_ + period;
 }
 
+bool CutPolicy::Shuns(RegionId region) const {
+  return region < terms_.hubs.size() && terms_.hubs[region].left_behind &&
+         terms_.hubs[region].role != HubRole::kPrompt &&
+         std::ranges::count(terms_.owners, region) == 0;
+}
+
 void CutPolicy::SealNow(Instant now) { terms_.seal_at = std::min(terms_.seal_at, now); }
 
 }  // namespace headwater

@@ -57,6 +57,8 @@ class CutPolicy {
   void SealNow(Instant now);
 
   [[nodiscard]] const Terms& terms() const { return terms_; }
+  // Whether making a cut again is quicker than waiting for this hub's part in it.
+  [[nodiscard]] bool Shuns(RegionId region) const;
   // What a version should take, from its cut until it is stored.
   [[nodiscard]] double version_s() const { return version_s_; }
 

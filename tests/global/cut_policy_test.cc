@@ -1,0 +1,158 @@
+#include "global/cut_policy.h"
+
+#include <gmock/gmock.h>
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+
+// Five of Halvard's regions, scaled, that have run for long. The last one is put to the test.
+class CutPolicyTest : public testing::Test {
+ protected:
+  static constexpr RegionId kLast = 4;
+
+  CutPolicyTest() {
+    for (RegionId region = 0; region <= kLast; ++region) {
+      run_.hubs.push_back({.live = true,
+                           .process = 1,
+                           .uptime_s = 1000,
+                           .votes = true,
+                           .current = true,
+                           .applied_version = 99,
+                           .bytes_per_s = 866e3,
+                           .bytes_per_bit = 1.25e6,
+                           .step_s = 0.4,
+                           .tokens_per_s = 1000,
+                           .working = true});
+    }
+    Pass(0s);
+  }
+
+  void Pass(Duration time) { policy_.Review(run_, now_ += time); }
+  HubFacts& last() { return run_.hubs[kLast]; }
+  [[nodiscard]] HubRole role() const { return policy_.terms().hubs[kLast].role; }
+  void SealOthers() {
+    for (RegionId region = 0; region < kLast; ++region) run_.hubs[region].delta = {100};
+  }
+
+  // How long the cut waits for the last region, once the others have sealed.
+  Duration Wait() {
+    SealOthers();
+    const Instant began = now_;
+    while (policy_.Due(run_, now_).empty()) Pass(100ms);
+    policy_.OnCut(run_, now_);
+    return now_ - began;
+  }
+
+  Duration TimeUntilPrompt() {
+    const Instant began = now_;
+    for (Pass(0s); role() != HubRole::kPrompt;) Pass(1s);
+    return now_ - began;
+  }
+
+  ClusterConfig config_{.regions = {{"a"}, {"b"}, {"c"}, {"d"}, {"e"}}};
+  RunFacts run_{.shards = 256, .values = 10'000'000, .next_version = 100};
+  Instant now_{1h};
+  CutPolicy policy_{config_, {}, now_};
+};
+
+TEST_F(CutPolicyTest, CutsAsSoonAsEveryRegionHasSealed) {
+  EXPECT_THAT(policy_.Due(run_, now_), IsEmpty());
+  SealOthers();
+  EXPECT_THAT(policy_.Due(run_, now_), IsEmpty());
+  last().delta = {100};
+  EXPECT_THAT(policy_.Due(run_, now_), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_EQ(policy_.terms().step_bits, 1.2);
+}
+
+TEST_F(CutPolicyTest, WaitsLongerForARegionThatIsWorthMore) {
+  const Duration for_equal = Wait();
+  EXPECT_LT(for_equal, 3s);
+  last().tokens_per_s = 10;
+  Wait();
+  EXPECT_LT(Wait(), for_equal / 2);
+}
+
+TEST_F(CutPolicyTest, DoesNotWaitForARoundThatLastsManyVersions) {
+  last().step_s = 10;
+  last().tokens_per_s = 100;
+  EXPECT_EQ(Wait(), 0s);
+  EXPECT_EQ(role(), HubRole::kPrompt);
+}
+
+TEST_F(CutPolicyTest, ADeltaThatMissedItsCutHurriesNobody) {
+  run_.cut_is_open = true;
+  last().delta = {99};
+  EXPECT_THAT(policy_.Due(run_, now_), IsEmpty());
+  Pass(1min);
+  EXPECT_THAT(policy_.Due(run_, now_), IsEmpty());
+}
+
+TEST_F(CutPolicyTest, AHubOnProbationOwnsNothingAndItsWorkJoinsOnceItHasArrived) {
+  ++last().process;
+  Pass(0s);
+  EXPECT_THAT(policy_.terms().owners, Not(Contains(kLast)));
+  SealOthers();
+  last().delta = {100};
+  EXPECT_THAT(policy_.Due(run_, now_), ElementsAre(0, 1, 2, 3));
+  last().delta = {.aimed_version = 100, .held = true};
+  EXPECT_THAT(policy_.Due(run_, now_), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(CutPolicyTest, EveryKindOfFailureDoublesTheProbationUntilTheHubHasLongStayedUp) {
+  ++last().process;
+  EXPECT_EQ(TimeUntilPrompt(), 5s);
+  policy_.OnHeldUp(kLast, now_);
+  EXPECT_EQ(TimeUntilPrompt(), 10s);
+  last().live = false;
+  Pass(30s);
+  last().live = true;
+  ++last().process;
+  EXPECT_EQ(TimeUntilPrompt(), 20s);
+  Pass(2min);
+  ++last().process;
+  EXPECT_EQ(TimeUntilPrompt(), 5s);
+}
+
+TEST_F(CutPolicyTest, ANewLeaderDoesNotRelyOnAYoungProcess) {
+  last().uptime_s = 1;
+  CutPolicy next(config_, policy_.terms().owners, now_);
+  next.Review(run_, now_);
+  EXPECT_THAT(next.terms().owners, Not(Contains(kLast)));
+}
+
+TEST_F(CutPolicyTest, HubsThatRestartTogetherAreAllReliedOn) {
+  for (RegionId region = 1; region <= kLast; ++region) ++run_.hubs[region].process;
+  EXPECT_EQ(TimeUntilPrompt(), 0s);
+}
+
+TEST_F(CutPolicyTest, ALinkThatFallsToAFifthIsShunnedAtOnceAndSlowsNobody) {
+  last().bytes_per_s /= 5;
+  Pass(0s);
+  Pass(0s);
+  EXPECT_TRUE(policy_.Shuns(kLast));
+  EXPECT_EQ(Wait(), 0s);
+  EXPECT_LT(policy_.terms().seal_at - now_, 2s);
+  EXPECT_EQ(policy_.terms().step_bits, 1.2);
+  EXPECT_LT(policy_.terms().hubs[kLast].delta_bits, 0.5);
+}
+
+TEST_F(CutPolicyTest, AHubThatIsFarBehindGetsRoomButNotForEver) {
+  last().current = false;
+  last().applied_version = 50;
+  EXPECT_EQ(role(), HubRole::kPrompt);
+  Pass(0s);
+  EXPECT_EQ(role(), HubRole::kFarBehind);
+  EXPECT_LT(policy_.terms().step_bits, 1.2);
+  run_.next_version += 1000;
+  policy_.OnCut(run_, now_);
+  EXPECT_EQ(policy_.terms().step_bits, 1.2);
+}
+
+}  // namespace
+}  // namespace headwater
