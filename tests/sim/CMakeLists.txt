@@ -1,7 +1,7 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_executable(headwater-sim ${sources})
-target_include_directories(headwater-sim PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(headwater-sim PRIVATE hw_head hw_region CLI11::CLI11)
+headwater_library(sim LINK hw_head hw_region)
+target_include_directories(hw_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+add_executable(headwater-sim main.cc)
+target_link_libraries(headwater-sim PRIVATE hw_sim CLI11::CLI11)
 
 add_test(NAME sim.agreement COMMAND headwater-sim --kind agreement --seeds 1..3000 --jobs 2)
 add_test(NAME sim.hubs COMMAND headwater-sim --kind hubs --seeds 1..1000 --jobs 2)

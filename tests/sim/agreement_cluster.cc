@@ -49,6 +49,8 @@ class BareHub : public Process, private AgreementHost {
   }
 
   // At any moment and to any replica, which is more than a hub dares.
+  void Vouch() override { std::ignore = agreement_.Vouch(world_.now()); }
+
   bool Leave() override {
     const std::vector<RegionId>& replicas = world_.quorum().replicas();
     const RegionId successor = replicas[world_.random().Below(replicas.size())];

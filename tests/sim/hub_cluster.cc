@@ -51,6 +51,16 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
         std::make_shared<const Floats>(layout->values(), random.OneOf({1.0F, 1.0F, 2.0F}));
     plans[region].sites = {{layout, first}, random.Seconds(0.2, 0.8)};
   }
+  if (world.uneven()) {
+    for (RegionId region = 0; region < world.regions(); ++region) {
+      if (random.Chance(0.2))
+        world.region(region).bytes_per_s = bytes_per_s / random.OneOf({5, 10});
+      if (plans[region].sites && random.Chance(0.2)) {
+        plans[region].sites->round = FromSeconds(random.OneOf({2.0, 5.0}));
+      }
+    }
+    return plans;
+  }
   // One link may be too thin to own shards, though it can still follow.
   if (deltas_per_s > 4 && random.Chance(0.5)) {
     world.region(random.Below(plans.size())).bytes_per_s = bytes_per_s / 4;
@@ -112,12 +122,12 @@ class HubCluster : public Cluster {
   bool Progressed() override {
     bool any_works = false;
     for (RegionId region = 0; region < world_.regions(); ++region) {
-      if (HeadOf(region) == nullptr || !plans_[region].sites) continue;
+      if (FollowerOf(region) == nullptr || !plans_[region].sites) continue;
       any_works = true;
       if (model_checker_.contributed(region) < marked_version_ + 3) return false;
     }
     for (RegionId region = 0; region < world_.regions(); ++region) {
-      const Head* head = HeadOf(region);
+      const Head* head = FollowerOf(region);
       if (head == nullptr) continue;
       if (!head->serving() || !head->waiting_for().empty() ||
           model_checker_.adopted(region) < marked_version_ + (any_works ? 3 : 0)) {
@@ -128,9 +138,15 @@ class HubCluster : public Cluster {
   }
 
  private:
-  const Head* HeadOf(RegionId region) {
+  // Null if the hub is down, or says that its link is too thin and it is so: a step takes it over
+  // half of the shortest period.
+  const Head* FollowerOf(RegionId region) {
     const auto* hub = static_cast<const WholeHub*>(world_.holder(region).process.get());
-    return hub == nullptr ? nullptr : &hub->head();
+    if (hub == nullptr) return nullptr;
+    if (!world_.uneven() || !hub->head().left_behind()) return &hub->head();
+    const auto values = static_cast<double>(ledger_checker_.chosen().layout()->values());
+    const double step_s = values * config_.wan_bits.value() / 8 / world_.region(region).bytes_per_s;
+    return step_s > 0.4 ? nullptr : &hub->head();
   }
 
   [[nodiscard]] bool Rebuilds(const Disk& disk) const {

@@ -30,6 +30,7 @@ struct Options {
   unsigned jobs = 1;
   bool spares = false;
   bool rot = false;
+  bool uneven = false;
   bool trace = false;
 };
 
@@ -53,7 +54,8 @@ void RequireProgress(World& world, Cluster& cluster, const char* otherwise) {
 }
 
 void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
-  World world(seed, {options.kind == "stripes", options.spares, options.rot}, options.trace);
+  World world(seed, {options.kind == "stripes", options.spares, options.rot, options.uneven},
+              options.trace);
   const std::unique_ptr<Cluster> cluster = make(world);
   for (const RegionId replica : world.quorum().replicas()) world.Trace(replica, "== is a replica");
 
@@ -93,7 +95,8 @@ int Run(const Options& options, ClusterMaker make) {
       ++ran;
       const std::uint64_t seed = options.first + index;
       replay = "headwater-sim --kind " + options.kind + (options.spares ? " --spares" : "") +
-               (options.rot ? " --rot" : "") + " --seeds " + std::to_string(seed) + " --trace\n";
+               (options.rot ? " --rot" : "") + (options.uneven ? " --uneven" : "") + " --seeds " +
+               std::to_string(seed) + " --trace\n";
       try {
         RunSeed(make, seed, options);
       } catch (const Violation& violation) {
@@ -135,9 +138,12 @@ int Main(int argc, char** argv) {
   app.add_option("--kind", options.kind, "Agreement alone, whole hubs, or hubs of several stripes")
       ->check(CLI::IsMember(kinds))
       ->capture_default_str();
-  app.add_flag("--spares", options.spares, "Let spares take over, even from machines that run on");
+  CLI::Option* spares = app.add_flag("--spares", options.spares,
+                                     "Let spares take over, even from machines that run on");
   app.add_flag("--rot", options.rot,
                "Damage every replica's disk at once, but no record's last good copy");
+  app.add_flag("--uneven", options.uneven, "Up to 32 unequal regions, and faults that repeat")
+      ->excludes(spares);
   CLI::Option* jobs = app.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", options.trace, "Print every fault and message")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);

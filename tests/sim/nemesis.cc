@@ -38,6 +38,13 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
     faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 0, 2, 6}), fault);
   }
   if (faults_.empty() || random_.Chance(0.3)) faults_.push_back(&Nemesis::RestartEverything);
+  // With spares, nobody could be sure that no other machine has been the replica.
+  if (!world.spares() && random_.Chance(0.3)) faults_.push_back(&Nemesis::RebootAndVouch);
+  if (world.uneven()) {
+    for (const Fault fault : {&Nemesis::CrashLoop, &Nemesis::HangLoops, &Nemesis::ChangeRoutes}) {
+      faults_.insert(faults_.end(), random_.OneOf<std::size_t>({1, 3}), fault);
+    }
+  }
   if (world.rot()) {
     for (const Fault fault : {&Nemesis::Rot, &Nemesis::RotAndRestart, &Nemesis::ForgeCheckpoint}) {
       faults_.insert(faults_.end(), random_.OneOf<std::size_t>({1, 3, 8}), fault);
@@ -269,6 +276,41 @@ void Nemesis::ForgeCheckpoint() {
   if (world_.sound_disks() || !MayLoseDisk(host) || !ForgeNewestCheckpoint(world_, host)) return;
   world_.machine(host).rotten = true;
   Crash(host, Loss::kProcess);
+}
+
+// The operator tells the truth.
+void Nemesis::RebootAndVouch() {
+  const HostId host = Victim();
+  Crash(host, Loss::kPower);
+  world_.After(Outage(), [this, host] {
+    world_.AfterOn(host, {}, [this, host](Process& process) {
+      if (!world_.machine(host).bad_disk) process.Vouch();
+    });
+  });
+}
+
+void Nemesis::CrashLoop() { KeepCrashing(Victim(), random_.Seconds(0.5, 8)); }
+
+void Nemesis::KeepCrashing(HostId host, Duration gap) {
+  if (!active_) return;
+  Crash(host, Loss::kProcess);
+  world_.After(gap, [=, this] { KeepCrashing(host, gap); });
+}
+
+void Nemesis::HangLoops() {
+  const HostId host = Victim();
+  const Duration duration = 3 * Outage();
+  world_.Trace(host, "== has hung sites" + For(duration));
+  world_.machine(host).hung_until = world_.now() + duration;
+}
+
+// For good.
+void Nemesis::ChangeRoutes() {
+  const HostId host = Victim();
+  world_.Trace(host, "== has new routes");
+  for (HostId peer = 0; peer < world_.hosts(); ++peer) {
+    world_.link(host, peer).delay = world_.link(peer, host).delay = random_.Seconds(0.01, 0.25);
+  }
 }
 
 void Nemesis::RestartEverything() {

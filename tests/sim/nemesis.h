@@ -43,6 +43,10 @@ class Nemesis {
   void RestoreOldDisk();
   void FlipBit();
   void RestartEverything();
+  void RebootAndVouch();
+  void CrashLoop();
+  void HangLoops();
+  void ChangeRoutes();
 
   void Rot();
   void RotAndRestart();
@@ -62,6 +66,7 @@ class Nemesis {
   // Ends the process when it says that it may, or at the deadline, and then calls `then`.
   void AwaitLeaving(HostId host, Instant deadline, const std::function<void(bool finished)>& then);
   void Crash(HostId host, Loss loss);
+  void KeepCrashing(HostId host, Duration gap);
   void Damage(HostId host, Loss loss);
   void Boot(HostId host);
   void CopyDisk(HostId host);

@@ -33,7 +33,8 @@ void WholeHub::OnTick() {
     if (member.stripe) {
       member.stripe->OnTick();
     } else {
-      region_->Train();
+      World& world = member.place.world;
+      if (world.now() >= world.machine(member.place.host).hung_until) region_->Train();
       head_->OnTick();
     }
   }

@@ -12,7 +12,9 @@ constexpr Instant kEpoch{std::chrono::hours(1)};
 constexpr std::size_t kMostReplicas = 8;
 
 // Small clusters come up most, since their quorums have the least slack.
-std::size_t DrawRegions(Random& random) {
+std::size_t DrawRegions(Random& random, const Shape& shape) {
+  if (shape.regions > 0) return shape.regions;
+  if (shape.uneven) return random.OneOf<std::size_t>({3, 5, 5, 8, 8, 12, 20, 32});
   return random.OneOf<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9});
 }
 
@@ -36,8 +38,9 @@ constexpr auto kLater = [](const auto& left, const auto& right) {
 World::World(std::uint64_t seed, Shape shape, bool trace)
     : random_(seed),
       trace_(trace),
+      uneven_(shape.uneven),
       stripes_(shape.striped ? random_.OneOf<std::uint32_t>({2, 3, kMostStripes}) : 1),
-      regions_(shape.regions > 0 ? shape.regions : DrawRegions(random_)),
+      regions_(DrawRegions(random_, shape)),
       machines_(regions_.size() * (shape.spares ? random_.OneOf<std::size_t>({2, 2, 3}) : 1)),
       sound_disks_(shape.spares && random_.Chance(0.5)),
       rot_(shape.rot),

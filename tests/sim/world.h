@@ -34,6 +34,8 @@ class Process {
   virtual bool Leave() = 0;
   [[nodiscard]] virtual bool finished() const { return true; }
   virtual void Drain(bool /*drained*/) {}
+  // As an operator does. The hub may refuse.
+  virtual void Vouch() = 0;
 };
 
 using Action = std::function<void(Process&)>;
@@ -43,6 +45,7 @@ struct Machine {
   std::unique_ptr<Process> process;  // Null while it is down.
   std::uint64_t life = 0;
   Instant paused_until;
+  Instant hung_until;  // Its sites' loops, while the hub runs on.
   std::array<Instant, kMostStripes> stripe_paused_until;
   MachineId head = 0;                            // Whose disk stripe 0 is.
   std::array<bool, kMostStripes> stripe_gone{};  // It has joined a newer hub of the region.
@@ -69,7 +72,8 @@ struct Region {
 struct Shape {
   bool striped = false;
   bool spares = false;
-  bool rot = false;  // Any number of disks may be damaged, while each record has a good copy.
+  bool rot = false;     // Any number of disks may be damaged, while each record has a good copy.
+  bool uneven = false;  // Up to 32 regions, whose links and rounds are far apart.
   std::size_t regions = 0;   // Drawn if zero.
   std::size_t replicas = 0;  // The first regions. Drawn if zero.
 };
@@ -101,6 +105,7 @@ class World {
   [[nodiscard]] Instant now() const { return now_; }
   [[nodiscard]] RegionId regions() const { return static_cast<RegionId>(regions_.size()); }
   [[nodiscard]] HostId hosts() const { return static_cast<HostId>(machines_.size()); }
+  [[nodiscard]] bool uneven() const { return uneven_; }
   [[nodiscard]] bool spares() const { return hosts() > regions(); }
   // Whether no disk is ever lost or damaged. Then any number of takeovers may be under way.
   [[nodiscard]] bool sound_disks() const { return sound_disks_; }
@@ -154,6 +159,7 @@ class World {
 
   Random random_;
   bool trace_;
+  bool uneven_;
   std::uint32_t stripes_;
   std::vector<Region> regions_;
   std::vector<Machine> machines_;
