@@ -5,6 +5,7 @@
 
 #include "base/convert.h"
 #include "global/open_cut.h"
+#include "global/update_rule.h"
 #include "work/lateness.h"
 
 namespace headwater {
@@ -54,6 +55,11 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const DeltaId id = FromProto(judgement.delta());
     if (unjudged_.empty() || FromProto(unjudged_.front().id()) != id) continue;
+    if (unjudged_.front().has_closing_share()) {
+      last_share_.reset();
+    } else if (judgement.applied()) {
+      last_share_ = judgement.share();
+    }
     unjudged_.pop_front();
     settled_by_[context_.ledger.version().value_or(0)] = id.sequence;
     if (!judgement.applied()) context_.log.warn("delta {} was refused as stale", id.Text());
@@ -90,7 +96,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& on_offe
     if (!result) return task_->adopting || AdoptionIsDue(on_offer);
     Finish(*std::exchange(task_, std::nullopt), *result);
   }
-  const auto seal_is_due = [&] { return has_leader && SealIsDue(); };
+  const auto seal_is_due = [&] { return has_leader && (SealIsDue() || ClosingIsDue()); };
   open_base_ = region_.OpenBase();
   if (!holding_since_ && (AdoptionIsDue(on_offer) || seal_is_due())) {
     holding_since_ = context_.now();
@@ -150,6 +156,13 @@ void Contributor::Adopt(const Version& version) {
   orders_.SetTask(std::move(task));
 }
 
+bool Contributor::ClosingIsDue() const {
+  const std::optional<std::uint64_t> version = context_.ledger.version();
+  return agenda_.closing() == proto::Agenda::NOW && last_share_ && !open_base_ &&
+         unjudged_.empty() && agenda_.next_version() > version && adopted_ &&
+         adopted_->number == version;
+}
+
 bool Contributor::SealIsDue() const {
   const std::uint64_t version = agenda_.next_version();
   const std::uint64_t max_staleness = context_.config.max_staleness;
@@ -178,14 +191,18 @@ bool Contributor::SealIsDue() const {
 }
 
 void Contributor::Seal() {
-  const ClosedDelta work = region_.Close(agenda_.bits());
-  task_ = {.closed = work, .aimed_version = agenda_.next_version(), .bits = agenda_.bits()};
+  const double bits = open_base_ ? agenda_.bits() : std::max(agenda_.bits(), kClosingBits);
+  const ClosedDelta work = region_.Close(bits);
+  task_ = {.closed = work,
+           .aimed_version = agenda_.next_version(),
+           .bits = bits,
+           .closing_share = open_base_ ? std::nullopt : last_share_};
   proto::Task task;
   proto::Task::Seal& seal = *task.mutable_seal();
   *seal.mutable_delta() = ToProto(DeltaId{context_.self, incarnation_, work.sequence});
   seal.set_base(work.base);
   seal.set_aimed_version(agenda_.next_version());
-  seal.set_bits(agenda_.bits());
+  seal.set_bits(bits);
   orders_.SetTask(std::move(task));
 }
 
@@ -209,6 +226,7 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   header.set_drift(std::isfinite(drift) ? static_cast<float>(drift) : 0);
   header.set_bytes(result.bytes());
   header.set_bits(task.bits);
+  if (task.closing_share) header.set_closing_share(*task.closing_share);
   context_.log.debug("sealed {} for version {}: base {}, {:.1f} steps, {} bytes, drift {:.3g}",
                      header.id().sequence(), task.aimed_version, header.base(), header.steps(),
                      header.bytes(), header.drift());
@@ -252,6 +270,9 @@ void Contributor::Describe(proto::Report& report) const {
   report.set_uptime_s(static_cast<float>(ToSeconds(context_.now() - started_at_)));
   report.set_resting(intake_ != Intake::kAll);
   report.set_working(report.resting() ? more_to_seal() : fresh || context_.now() < working_until_);
+  // The region may have folded an update since its open base was read.
+  report.set_idle(region_.at_rest() && (open_base_ || !region_.OpenBase()));
+  report.set_unclosed(unclosed());
   for (const proto::DeltaHeader& delta : unjudged_) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;
   }

@@ -29,6 +29,8 @@ class Contributor {
   [[nodiscard]] Intake intake() const { return intake_; }
   // Whether intake is limited, and every update that was taken has its verdict.
   [[nodiscard]] bool at_rest() const { return !more_to_seal() && unjudged_.empty(); }
+  // Whether it has taken work that no closing version has followed yet.
+  [[nodiscard]] bool unclosed() const { return last_share_ || open_base_ || !unjudged_.empty(); }
 
   void Describe(proto::Report& report) const;
   [[nodiscard]] std::uint64_t incarnation() const { return incarnation_; }
@@ -44,12 +46,14 @@ class Contributor {
     Instant began;
     std::uint64_t aimed_version = 0;
     double bits = 0;
+    std::optional<float> closing_share;
   };
 
   void FollowBooks();
   [[nodiscard]] bool more_to_seal() const;
   [[nodiscard]] bool AdoptionIsDue(const std::optional<Version>& version) const;
   void Adopt(const Version& version);
+  [[nodiscard]] bool ClosingIsDue() const;
   [[nodiscard]] bool SealIsDue() const;
   void Seal();
   void Finish(const Task& task, const proto::TaskResult& result);
@@ -71,6 +75,7 @@ class Contributor {
   // For each version not yet adopted, the last sequence that it or an earlier entry judged.
   std::map<std::uint64_t, std::uint64_t> settled_by_;
   std::uint64_t settled_sequence_ = 0;
+  std::optional<float> last_share_;  // Of its last delta, until a closing one has followed.
 
   std::optional<Instant> holding_since_;
   std::optional<Task> task_;

@@ -73,7 +73,8 @@ class RegionalTier {
   virtual void Judged(const proto::Judgement& judgement, std::uint64_t parent) = 0;
 
   virtual void SetIntake(Intake intake) = 0;
-  // Whether intake is limited, and all that was taken has been folded. Ask before OpenBase.
+  // Whether intake is limited or no site is left, and all that was taken has been folded. Ask
+  // before OpenBase.
   [[nodiscard]] virtual bool at_rest() const = 0;
 
   // The base of the delta that is accumulating. Empty if no update has been folded into it.
@@ -85,8 +86,9 @@ class RegionalTier {
   [[nodiscard]] virtual bool held() const = 0;
   virtual void Release() = 0;
 
-  // Requires held(), Grant and an OpenBase. With `seal_bits`, every stripe must then Seal the
-  // delta, and the region may be released at once. Without, they must clear A before it is.
+  // Requires held() and Grant. With `seal_bits`, every stripe must then Seal the delta, and the
+  // region may be released at once. Without, they must clear A before it is. With no OpenBase, the
+  // delta holds only what the codec left of earlier ones.
   virtual ClosedDelta Close(std::optional<double> seal_bits) = 0;
   [[nodiscard]] virtual Move MoveOnto(const Layout& layout, const Version& version) const = 0;
   // MoveOnto allowed it, and every stripe has since written R from this acknowledged version. The

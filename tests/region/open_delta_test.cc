@@ -43,7 +43,7 @@ class OpenDeltaTest : public testing::Test {
 TEST_F(OpenDeltaTest, ADeltaIsAsOldAsItsOldestWork) {
   const auto outcomes = Round({UpdateOf("new", 50), UpdateOf("older", 47)}, 50);
   EXPECT_EQ(outcomes[1].share, 0.5F);
-  EXPECT_EQ(delta_.Close().base, 47);
+  EXPECT_EQ(delta_.Close(50).base, 47);
 }
 
 TEST_F(OpenDeltaTest, OldWorkIsDiscountedOutsideTheWhiteningAndAgesNobodyElses) {
@@ -52,17 +52,17 @@ TEST_F(OpenDeltaTest, OldWorkIsDiscountedOutsideTheWhiteningAndAgesNobodyElses) 
   EXPECT_EQ(outcomes[1].share, 0.25F);
   EXPECT_EQ(outcomes[1].cutback.discount(), 0.5F);
   EXPECT_EQ(plain_, (std::vector{false, true}));
-  EXPECT_EQ(delta_.Close().base, 50);
+  EXPECT_EQ(delta_.Close(50).base, 50);
 }
 
 TEST_F(OpenDeltaTest, ADiscountOutlivesBothNormalizationsOfALoneSite) {
   EXPECT_EQ(Round({UpdateOf("old", 42)}, 50)[0].share, 0.5F);
-  EXPECT_EQ(delta_.Close().steps, 2);
+  EXPECT_EQ(delta_.Close(50).steps, 2);
 }
 
 TEST_F(OpenDeltaTest, WorkAgesSoonerWhereDeltasAreJudgedLate) {
   Round({UpdateOf("site", 50)}, 50);
-  delta_.Close();
+  delta_.Close(50);
   delta_.Judged(53);
   EXPECT_FLOAT_EQ(Round({UpdateOf("site", 50)}, 53)[0].cutback.discount(), 5.0F / 7);
 }
@@ -71,7 +71,7 @@ TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
   EXPECT_THAT(Round({UpdateOf("hung", 12)}, 88)[0].refusal, HasSubstr("stale"));
   EXPECT_FALSE(delta_.base());
   Round({UpdateOf("hung", 88)}, 88);
-  EXPECT_THAT(delta_.Close().tally.refused_tokens(), testing::ElementsAre(100));
+  EXPECT_THAT(delta_.Close(50).tally.refused_tokens(), testing::ElementsAre(100));
 }
 
 TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
@@ -84,7 +84,7 @@ TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
 
 TEST_F(OpenDeltaTest, AWhitenedRegionCountsAsOneLargerBatch) {
   Round({UpdateOf("one", 0), UpdateOf("two", 0)}, 0);
-  EXPECT_NEAR(delta_.Close().stride.batch, 100, 1e-6);
+  EXPECT_NEAR(delta_.Close(50).stride.batch, 100, 1e-6);
 }
 
 }  // namespace

@@ -116,16 +116,19 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   return round;
 }
 
+ClosedDelta& OpenDelta::Open(std::uint64_t version) {
+  if (open_) return *open_;
+  began_at_ = version;
+  return open_.emplace(ClosedDelta{.sequence = sequence_, .base = version});
+}
+
 UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t version) {
   const SiteUpdate& update = entry.update;
-  if (!open_) {
-    open_ = ClosedDelta{.sequence = sequence_, .base = version};
-    began_at_ = version;
-  }
-  open_->base = std::min(open_->base, update.base_version);
-  open_->tokens += update.tokens;
+  ClosedDelta& open = Open(version);
+  open.base = std::min(open.base, update.base_version);
+  open.tokens += update.tokens;
   // The leader weighs a delta by its tokens a step. Counting the cutbacks here would undo them.
-  open_->steps += entry.weight.claim * scale * ContributionOf(update).steps;
+  open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
   tally_.Add(LaunchOf(update), update.sources.at(0).update, update.tokens, update.steps);
   tally_.AddRefused(LaunchOf(update), update.sources.at(0).update, update.lost_tokens);
   return {.site = update.site,
@@ -142,7 +145,8 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
   return {update.site, update.sources, update.tokens, std::move(reason)};
 }
 
-ClosedDelta OpenDelta::Close() {
+ClosedDelta OpenDelta::Close(std::uint64_t version) {
+  Open(version);
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
   closed.tally = tally_.Close();
   ++sequence_;

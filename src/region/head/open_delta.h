@@ -42,8 +42,8 @@ class OpenDelta {
   Round EndRound(std::uint64_t version, double seconds, Instant now);
   UpdateOutcome Refuse(const SiteUpdate& update, std::string reason);
 
-  // Requires a base.
-  ClosedDelta Close();
+  // Without a base, the delta holds no update.
+  ClosedDelta Close(std::uint64_t version);
   // The oldest closed delta was judged against this version.
   void Judged(std::uint64_t parent);
 
@@ -63,6 +63,7 @@ class OpenDelta {
   };
 
   void Age(Entry& entry, std::uint64_t version) const;
+  ClosedDelta& Open(std::uint64_t version);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
 
   std::uint64_t max_staleness_;

@@ -54,7 +54,7 @@ class RegionalModel {
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress);
   [[nodiscard]] std::optional<std::uint64_t> open_base() const { return delta_.base(); }
-  ClosedDelta Close() { return delta_.Close(); }
+  ClosedDelta Close() { return delta_.Close(version_.number); }
   void Judged(std::uint64_t parent) { delta_.Judged(parent); }
 
   // For an update that is never uploaded. It may come during a pass.

@@ -40,7 +40,7 @@ bool Rounds::at_rest(Instant now) const {
     const bool on_its_way = seat.stage == Stage::kCalled || seat.stage == Stage::kQueued;
     return seat.stage == Stage::kUploading || (on_its_way && may_upload(seat, now));
   };
-  return intake_ != Intake::kAll && !has_work_ && !folding_work_ &&
+  return (intake_ != Intake::kAll || seats_.empty()) && !has_work_ && !folding_work_ &&
          std::ranges::none_of(seats_, busy);
 }
 
