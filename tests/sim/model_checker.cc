@@ -113,8 +113,9 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
 void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {
-    momentum_[index] = rule.momentum() * momentum_[index] + step[index];
     const bool buffer = index >= chosen_.layout()->parameter_values();
+    if (!buffer) weights[index] += rule.carry() * momentum_[index];
+    momentum_[index] = rule.momentum() * momentum_[index] + step[index];
     weights[index] +=
         buffer ? step[index] : rule.rate() * (step[index] + rule.momentum() * momentum_[index]);
   }
