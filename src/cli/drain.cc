@@ -153,14 +153,15 @@ std::vector<LedgerEntry> LastEntries(HubChannel& hub) {
 }
 
 std::string LastWorkOf(RegionId region, const std::vector<LedgerEntry>& entries) {
-  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
-    for (const Judgement& judgement : entry->judgements) {
+  std::string last = "after its last delta in `headwater ledger`";
+  for (const LedgerEntry& entry : entries) {
+    for (const Judgement& judgement : entry.judgements) {
       if (judgement.delta.region != region || judgement.verdict != Verdict::kApplied) continue;
-      return fmt::format("after delta {}, which is in version {}", judgement.delta.Text(),
-                         entry->version.value_or(0));
+      last = fmt::format("after delta {}, which is in version {}", judgement.delta.Text(),
+                         entry.version.value_or(0));
     }
   }
-  return "after its last delta in `headwater ledger`";
+  return last;
 }
 
 void PrintLackingWork(const Targets& targets) {

@@ -54,7 +54,7 @@ std::optional<Result<Names::Addresses>> Names::Find(const std::string& host) {
   if (!entry.answer || !entry.answer->ok()) return entry.seeking ? std::nullopt : entry.answer;
   Addresses addresses = **entry.answer;
   const auto first = static_cast<std::ptrdiff_t>(entry.first % addresses.size());
-  std::ranges::rotate(addresses, addresses.begin() + first);
+  std::rotate(addresses.begin(), addresses.begin() + first, addresses.end());
   return Result<Addresses>(std::move(addresses));
 }
 
