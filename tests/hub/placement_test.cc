@@ -120,7 +120,8 @@ TEST(Placement, TheHigherTermWinsThenTheHomeThenTheLowerIndex) {
 
 TEST(Placement, AHolderWithoutTheWanGivesWayOnlyToASpareThatHasIt) {
   Region region(2, 2);
-  const auto run = [&region](Duration duration, bool isolated, std::set<MachineId> reaching) {
+  const auto run = [&region](Duration duration, bool isolated,
+                             const std::set<MachineId>& reaching) {
     for (; duration > 0s; duration -= kStep) {
       region[1].placement.value().OnWan(isolated);
       for (const MachineId spare : {2, 3}) {
