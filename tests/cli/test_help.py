@@ -38,7 +38,15 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         assert select.select([watcher.stdout], [], [], 120)[0]
         assert watcher.stdout.readline()
         end(watcher)
-    for command in ("add-region", "remove-region", "revoke", "drain", "resume", "export"):
+    for command in (
+        "members",
+        "add-region",
+        "remove-region",
+        "revoke",
+        "drain",
+        "resume",
+        "export",
+    ):
         output(*example(command))
     end(site)
     end(cluster)

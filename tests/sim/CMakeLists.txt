@@ -1,4 +1,4 @@
-headwater_library(sim LINK hw_head hw_region)
+headwater_library(sim LINK hw_head hw_region hw_client)
 target_include_directories(hw_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 add_executable(headwater-sim main.cc)
 target_link_libraries(headwater-sim PRIVATE hw_sim CLI11::CLI11)
@@ -6,6 +6,7 @@ target_link_libraries(headwater-sim PRIVATE hw_sim CLI11::CLI11)
 add_test(NAME sim.agreement COMMAND headwater-sim --kind agreement --seeds 1..3000 --jobs 2)
 add_test(NAME sim.hubs COMMAND headwater-sim --kind hubs --seeds 1..1000 --jobs 2)
 add_test(NAME sim.stripes COMMAND headwater-sim --kind stripes --seeds 1..300 --jobs 2)
+add_test(NAME sim.sites COMMAND headwater-sim --kind sites --seeds 1..150 --jobs 2)
 add_test(NAME sim.spares.agreement
          COMMAND headwater-sim --kind agreement --spares --seeds 1..3000 --jobs 2)
 add_test(NAME sim.spares.hubs COMMAND headwater-sim --kind hubs --spares --seeds 1..300 --jobs 2)
@@ -13,5 +14,5 @@ add_test(NAME sim.spares.stripes
          COMMAND headwater-sim --kind stripes --spares --seeds 1..200 --jobs 2)
 add_test(NAME sim.rot.hubs COMMAND headwater-sim --kind hubs --rot --seeds 1..100 --jobs 2)
 add_test(NAME sim.rot.stripes COMMAND headwater-sim --kind stripes --rot --seeds 1..30 --jobs 2)
-set_tests_properties(sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
+set_tests_properties(sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
                      sim.spares.stripes PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -8,6 +8,8 @@
 
 namespace headwater::sim {
 
+inline constexpr Duration kFaultTime = std::chrono::seconds(30);
+
 class Cluster {
  public:
   virtual ~Cluster() = default;
@@ -28,5 +30,7 @@ class Cluster {
 std::unique_ptr<Cluster> MakeAgreementCluster(World& world);
 // The whole global tier of each hub, on a model of a few thousand values.
 std::unique_ptr<Cluster> MakeHubCluster(World& world);
+// The same with the regional tier, and with sites that have faults of their own.
+std::unique_ptr<Cluster> MakeSiteCluster(World& world);
 
 }  // namespace headwater::sim

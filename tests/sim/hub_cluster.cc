@@ -6,6 +6,7 @@
 #include "sim/cluster.h"
 #include "sim/ledger_checker.h"
 #include "sim/marking_region.h"
+#include "sim/sites.h"
 #include "sim/whole_hub.h"
 
 namespace headwater::sim {
@@ -70,7 +71,7 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
 
 class HubCluster : public Cluster {
  public:
-  explicit HubCluster(World& world)
+  HubCluster(World& world, bool real_sites)
       : world_(world),
         config_(DrawConfig(world)),
         plans_(DrawRegions(world, config_)),
@@ -79,12 +80,19 @@ class HubCluster : public Cluster {
     world.Trace(
         0, fmt::format("== {} stripes, S {}, {} bits, a checkpoint every {}", config_.stripes,
                        config_.max_staleness, config_.wan_bits.value(), config_.checkpoint_every));
+    if (!real_sites) return;
+    sites_.emplace(world, config_, ledger_checker_.chosen());
+    for (RegionId region = 0; region < world.regions(); ++region) {
+      if (const auto& sites = plans_[region].sites) sites_->Populate(region, sites->first);
+    }
   }
 
   std::unique_ptr<Process> Boot(HostId host) override {
     ledger_checker_.OnBoot(host);
     return std::make_unique<WholeHub>(
-        world_, model_checker_, config_, host, [this](SimRegion::Context context) {
+        world_, model_checker_, config_, host,
+        [this](SimRegion::Context context) -> std::unique_ptr<SimRegion> {
+          if (sites_) return sites_->MakeRegion(std::move(context));
           const RegionPlan& plan = plans_[world_.RegionOf(context.host)];
           return std::make_unique<MarkingRegion>(std::move(context), plan.sites);
         });
@@ -117,9 +125,13 @@ class HubCluster : public Cluster {
     return true;
   }
 
-  void Mark() override { marked_version_ = ledger_checker_.chosen().version().value_or(0); }
+  void Mark() override {
+    if (sites_) sites_->Mark();
+    marked_version_ = ledger_checker_.chosen().version().value_or(0);
+  }
 
   bool Progressed() override {
+    if (sites_ && !sites_->Informed()) return false;
     bool any_works = false;
     for (RegionId region = 0; region < world_.regions(); ++region) {
       if (FollowerOf(region) == nullptr || !plans_[region].sites) continue;
@@ -175,13 +187,18 @@ class HubCluster : public Cluster {
   std::vector<RegionPlan> plans_;
   LedgerChecker ledger_checker_;
   ModelChecker model_checker_;
+  std::optional<Sites> sites_;
   std::uint64_t marked_version_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<Cluster> MakeHubCluster(World& world) {
-  return std::make_unique<HubCluster>(world);
+  return std::make_unique<HubCluster>(world, false);
+}
+
+std::unique_ptr<Cluster> MakeSiteCluster(World& world) {
+  return std::make_unique<HubCluster>(world, true);
 }
 
 }  // namespace headwater::sim

@@ -1,4 +1,5 @@
 // headwater-sim: runs seeded clusters through faults. docs/simulator.md describes it.
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -15,7 +16,6 @@
 namespace headwater::sim {
 namespace {
 
-constexpr Duration kFaultTime = std::chrono::seconds(30);
 // Late messages and pauses outlast the faults by up to 20 s.
 constexpr Duration kTimeToProgress = std::chrono::seconds(90);
 constexpr Duration kTimeToPileUp = std::chrono::seconds(30);
@@ -54,7 +54,9 @@ void RequireProgress(World& world, Cluster& cluster, const char* otherwise) {
 }
 
 void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
-  World world(seed, {options.kind == "stripes", options.spares, options.rot, options.uneven},
+  World world(seed,
+              {options.kind == "stripes" || (options.kind == "sites" && seed % 3 == 0),
+               options.spares, options.rot, options.uneven},
               options.trace);
   const std::unique_ptr<Cluster> cluster = make(world);
   for (const RegionId replica : world.quorum().replicas()) world.Trace(replica, "== is a replica");
@@ -128,14 +130,17 @@ void ParseSeeds(std::string_view text, Options& options) {
 }
 
 int Main(int argc, char** argv) {
-  const std::map<std::string, ClusterMaker> kinds = {
-      {"agreement", MakeAgreementCluster}, {"hubs", MakeHubCluster}, {"stripes", MakeHubCluster}};
+  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster},
+                                                     {"hubs", MakeHubCluster},
+                                                     {"stripes", MakeHubCluster},
+                                                     {"sites", MakeSiteCluster}};
   Options options;
   CLI::App app("Runs seeded clusters of hubs through faults, and checks the promises.");
   app.add_option_function<std::string>(
          "--seeds", [&](const std::string& text) { ParseSeeds(text, options); }, "N or FIRST..LAST")
       ->required();
-  app.add_option("--kind", options.kind, "Agreement alone, whole hubs, or hubs of several stripes")
+  app.add_option("--kind", options.kind,
+                 "Agreement alone, whole hubs, hubs of several stripes, or hubs with sites")
       ->check(CLI::IsMember(kinds))
       ->capture_default_str();
   CLI::Option* spares = app.add_flag("--spares", options.spares,
@@ -148,6 +153,7 @@ int Main(int argc, char** argv) {
   app.add_flag("--trace", options.trace, "Print every fault and message")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);
 
+  spdlog::set_level(options.trace ? spdlog::level::info : spdlog::level::off);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   for (const int signal_number : {SIGABRT, SIGSEGV}) std::signal(signal_number, NameSeed);
   return Run(options, kinds.at(options.kind));

@@ -1,0 +1,61 @@
+"""`headwater members`, and the fates that sites are told, through the crash of a hub."""
+
+import time
+from collections import Counter
+
+from hubs import Hubs
+from test_commands import REGIONS, eventually, objects, output, refusal
+
+
+def tokens_by_fate(hubs, site):
+    sent = {each["update"]: each["tokens"] for each in hubs.events(site, "update")}
+    tokens = Counter()
+    for fate in hubs.events(site, "fate"):
+        for update in range(fate["first_update"], fate["last_update"] + 1):
+            tokens[fate["verdict"]] += sent.pop(update)
+    return tokens, sent
+
+
+def test_the_books_are_what_the_sites_were_told(tmp_path):
+    home = REGIONS[0]
+    with Hubs(tmp_path, "beat = 1.0") as hubs:
+        hubs.serve_all()
+        for name in ("stays", "leaves"):
+            hubs.site(name, home)
+        eventually(lambda: hubs.events("leaves", "fate"))
+        hubs.stop("leaves")
+        hubs.advance(home, 2)
+
+        # Without a majority, what the hub takes from now on is lost with it.
+        for region in REGIONS[1:]:
+            hubs.processes[region].kill()
+        taken = len(hubs.events("stays", "receipt"))
+        eventually(lambda: len(hubs.events("stays", "receipt")) > taken + 5)
+        hubs.processes[home].kill()
+        for region in REGIONS:
+            hubs.processes[region].wait()
+        between = int(time.time()) + 1
+        eventually(lambda: time.time() > between)
+        hubs.serve_all()
+        eventually(lambda: tokens_by_fate(hubs, "stays")[0]["refused_closed"])
+        hubs.advance(home, 3)
+        output("drain", hubs.folder)
+
+        books = {line["site"]: line for line in objects("members", hubs.folder)}
+        shown = {site["name"]: site["tokens"] for site in hubs.status(home)["sites"]}
+        applied = books["stays"]["applied_tokens"]
+        eventually(lambda: tokens_by_fate(hubs, "stays")[0]["applied"] == applied)
+        told, untold = tokens_by_fate(hubs, "stays")
+        assert shown["stays"] == applied
+        assert books["stays"]["refused_tokens"] == told["refused_closed"]
+        assert len(untold) <= 1, "only the update that the drain turned away has no fate"
+        sent = sum(each["tokens"] for each in hubs.events("leaves", "update"))
+        assert books["leaves"]["applied_tokens"] == sent
+
+        moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(between))
+        before = objects("members", hubs.folder, "--until", moment)
+        after = objects("members", hubs.folder, "--since", moment)
+        assert [line["site"] for line in before + after] == ["leaves", "stays", "stays"]
+        assert before[1]["applied_tokens"] + after[0]["applied_tokens"] == applied
+        assert f"  {applied}  " in output("members", hubs.folder, "--since", "2020-01-01")
+        assert "2027-03-01" in refusal("members", hubs.folder, "--since", "yesterday")

@@ -1,0 +1,83 @@
+// A site of one or more ranks that step together, each with the client's real Session. It outlives
+// its hub's processes, and has faults of its own.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/layout.h"
+#include "client/session.h"
+#include "sim/site_checker.h"
+#include "sim/wire.h"
+#include "sim/world.h"
+
+namespace headwater::sim {
+
+class SimSite {
+ public:
+  // Null if no hub answers.
+  using Dial = std::function<std::shared_ptr<Wire>()>;
+
+  SimSite(World& world, SiteChecker& checker, std::shared_ptr<const Layout> layout,
+          std::string name, Dial dial, Instant faults_end);
+
+  void Mark();
+  // Whether each update from before Mark has its fate.
+  [[nodiscard]] bool informed() const;
+
+ private:
+  struct Rank {
+    std::optional<Session> session;  // Empty while it is down.
+    std::uint64_t id = 0;            // Of its session.
+    std::shared_ptr<Wire> wire;
+    Instant frozen_until;
+    Instant next_heartbeat;
+    std::optional<proto::Model> download;
+    std::uint64_t merged_version = 0;
+    Work work;
+    Part sealed;  // Its newest update.
+    std::uint64_t marked_update = 0;
+    std::uint64_t planned_epoch = 0;
+    std::optional<Instant> leaves_at;
+    bool said_leaving = false;
+  };
+  struct Plan {
+    bool seal = true;
+    std::uint64_t refused_update = 0;
+  };
+
+  void Tick();
+  void Disturb();
+  void Start(Rank& rank);
+  static void Stop(Rank& rank);
+  static void HangUp(Rank& rank);
+  void Talk(Rank& rank);
+  void Take(Rank& rank, const proto::ToSite& message);
+  void Train();
+  void Leave(Rank& rank);
+  void Seal(Rank& rank);
+  void StartNewWork(Rank& rank) const;
+  [[nodiscard]] std::uint32_t IndexOf(const Rank& rank) const;
+
+  World& world_;
+  SiteChecker& checker_;
+  std::shared_ptr<const Layout> layout_;
+  std::string name_;
+  Dial dial_;
+  Instant faults_end_;
+  Duration step_;
+  std::uint64_t step_tokens_;
+  double faultiness_;
+  std::vector<Rank> ranks_;
+
+  std::uint64_t launch_ = 1;
+  std::optional<Version> newest_seen_;
+  std::uint64_t steps_ = 0;  // Of all its lives.
+  Instant next_step_;
+  std::optional<Plan> plan_;  // Agreed at one tick, and carried out at the next.
+};
+
+}  // namespace headwater::sim

@@ -1,0 +1,56 @@
+// Compares what sites are told, and the ledger's books, with what the stripes really folded.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/config.h"
+#include "global/ledger.h"
+#include "headwater/site.h"
+#include "sim/wire.h"
+#include "work/books.h"
+
+namespace headwater::sim {
+
+class SiteChecker {
+ public:
+  struct Folded {
+    float weight = 0;
+    std::vector<Part> parts;  // Of all ranks, at all stripes.
+  };
+
+  SiteChecker(const ClusterConfig& config, const Ledger& chosen)
+      : config_(config), chosen_(chosen) {}
+
+  void OnClosed(const DeltaId& delta, const Folded& folded);
+  void OnReceipt(std::uint64_t session, const Receipt& receipt);
+  void OnFate(std::uint64_t session, const Fate& fate);
+  // What must hold however long after a fate was told.
+  void Audit();
+
+  [[nodiscard]] bool has_fate(std::uint64_t session, std::uint64_t update) const;
+
+ private:
+  struct Update {
+    std::optional<DeltaId> delta;  // These three are the truth, once its delta has closed.
+    float weight = 0;
+    Part part;
+    std::optional<Receipt> receipt;
+    std::optional<Fate> fate;
+  };
+
+  void CheckApplied(const Update& update) const;
+
+  const ClusterConfig& config_;
+  const Ledger& chosen_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Update> updates_;  // By session and number.
+  std::map<std::string, std::set<std::uint64_t>> steps_;               // In deltas, by site.
+  std::map<RegionId, Books> books_;
+  std::uint64_t booked_ = 0;  // Entries.
+};
+
+}  // namespace headwater::sim
