@@ -51,8 +51,10 @@ void Declare(CLI::App& app, StudySettings& settings) {
   app.add_option("--round-steps", settings.round_steps)->check(CLI::PositiveNumber);
   app.add_option("--reply-steps", settings.reply_steps, "From a round's close to its model")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--lan-bits", settings.lan_bits, "Inside a region")
-      ->check(CLI::IsMember({4, 8, 32}));
+  app.add_option("--lan-bits", settings.lan_bits, "Of a site's updates")
+      ->check(CLI::IsMember({4, 5, 8, 32}));
+  app.add_option("--model-bits", settings.model_bits, "Of a region's models, if updates are lossy")
+      ->check(CLI::IsMember({2, 4, 8, 32}));
   app.add_option("--loss-every", settings.loss_every, "In steps")->check(CLI::PositiveNumber);
   app.add_flag("--synchronous", settings.synchronous, "Average gradients, at no cost in time");
   app.add_option("--threads", settings.threads)->check(CLI::Range(1, 1024));

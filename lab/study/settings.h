@@ -46,6 +46,7 @@ struct StudySettings {
   int round_steps = 2;
   int reply_steps = 1;  // From a round's close until sites have its model.
   int lan_bits = 32;
+  int model_bits = 32;
   int loss_every = 48;
   bool synchronous = false;
   std::size_t threads = 1;

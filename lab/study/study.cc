@@ -99,14 +99,14 @@ class Study {
 
   [[nodiscard]] bool lossy() const { return settings_.lan_bits != kLossless.bits; }
 
-  void LeaveCodingError(std::span<float> values) const {
-    Encode(LanCodec({static_cast<double>(settings_.lan_bits)}, false), values);
+  static void LeaveCodingError(int bits, std::span<float> values) {
+    Encode(LanCodec({static_cast<double>(bits)}, false), values);
   }
 
   // P += Q(R - P), which is R less the error.
   void Publish(const Floats& regional, Floats& published) const {
     Subtract(regional, published, published);
-    LeaveCodingError(published);
+    LeaveCodingError(settings_.model_bits, published);
     Subtract(regional, published, published);
   }
 
@@ -133,7 +133,7 @@ class Study {
     site.fresh_steps = early + TrainUntil(end, site);
     if (!lossy()) return;
     Subtract(site.values, regional, site.unsent);
-    LeaveCodingError(site.unsent);
+    LeaveCodingError(settings_.lan_bits, site.unsent);
   }
 
   // Returns how many steps that took.

@@ -79,6 +79,7 @@ void Head::OnParcel(RegionId from, const std::string& header, Blob body) {
 void Head::OnStripeReport(StripeId from, const proto::StripeReport& report) {
   awake_ = true;
   reports_.Take(from, report);
+  dealer_.Take(from, report, context_.now());
   if (lockstep_.Take(from, report)) OnApplied();
 }
 
@@ -178,7 +179,9 @@ void Head::SendOrders() {
   course.set_recovered(agreement_.recovered());
   needed_.Describe(course);
   lockstep_.Describe(course);
-  orders_.Flush(std::move(course));
+  const auto hubs = std::ranges::count(config_.regions, false, &RegionConfig::removed);
+  dealer_.Advance(static_cast<std::uint32_t>(hubs) - 1, context_.now());
+  orders_.Flush(std::move(course), dealer_);
 }
 
 void Head::Send(RegionId to, const proto::HubMessage& message) const {

@@ -122,6 +122,7 @@ class Head : private AgreementHost {
   Stripe stripe_;
   StripeOrders orders_;
   StripeReports reports_;
+  BudgetDealer dealer_{config_.stripes};
   NeededPayloads needed_;
   Lockstep lockstep_;
   Contributor contributor_;

@@ -34,9 +34,9 @@ proto::Course CourseOf(proto::Course course, StripeId stripe, std::uint32_t stri
 }  // namespace
 
 StripeOrders::StripeOrders(const HeadContext& context, Send send)
-    : context_(context), send_(std::move(send)) {}
+    : context_(context), send_(std::move(send)), shares_sent_(context.config.stripes) {}
 
-void StripeOrders::Flush(proto::Course course) {
+void StripeOrders::Flush(proto::Course course, const BudgetDealer& shares) {
   const std::uint32_t stripes = context_.config.stripes;
   Batch batch(stripes);
   AddSteps(batch);
@@ -49,6 +49,10 @@ void StripeOrders::Flush(proto::Course course) {
     if (agenda_) *batch[stripe].mutable_agenda() = AgendaOf(*agenda_, stripe, stripes);
     if (new_course) *batch[stripe].mutable_course() = CourseOf(course, stripe, stripes);
     if (task_) *batch[stripe].mutable_task() = *task_;
+    const proto::BudgetShare& share = shares.order(stripe);
+    if (std::exchange(shares_sent_[stripe], share.serial()) != share.serial()) {
+      *batch[stripe].mutable_share() = share;
+    }
   }
   agenda_.reset();
   task_.reset();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "head/budget_dealer.h"
 #include "head/head_context.h"
 #include "proto/stripe.pb.h"
 
@@ -22,7 +23,7 @@ class StripeOrders {
   void SetAgenda(const proto::Agenda& agenda) { agenda_ = agenda; }
   void SetTask(proto::Task task) { task_ = std::move(task); }
   // `course` is the whole hub's: its parts are whole payloads, and it has no serial.
-  void Flush(proto::Course course);
+  void Flush(proto::Course course, const BudgetDealer& shares);
 
   // What a course that differs from the last one will have.
   [[nodiscard]] std::uint64_t next_serial() const { return serial_ + 1; }
@@ -40,6 +41,7 @@ class StripeOrders {
   std::optional<proto::Task> task_;
   std::uint64_t versions_sent_ = 0;
   std::uint64_t manifests_sent_ = 0;
+  std::vector<std::uint64_t> shares_sent_;  // Their serials.
   std::string course_;
   std::uint64_t serial_ = 0;
 };

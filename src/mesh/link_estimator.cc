@@ -62,6 +62,12 @@ void LinkEstimator::Reconfigure(double budget_bytes_per_s, std::size_t peers) {
   peers_ = peers;
 }
 
+void LinkEstimator::Scale(double factor) {
+  budget_ *= factor;
+  capacity_ *= factor;
+  for (Way& way : ways_) way.decline.reset();
+}
+
 void LinkEstimator::OnDelivered(Instant now, Crossed out, Crossed in) {
   const Duration elapsed = std::min(now - now_, kDeliverySpan);
   deliveries_.push_back({now_, {out, in}});

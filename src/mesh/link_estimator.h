@@ -46,6 +46,8 @@ class LinkEstimator {
 
   // A link that was found to carry less than the old budget keeps its estimate.
   void Reconfigure(double budget_bytes_per_s, std::size_t peers);
+  // This part of the link has grown or shrunk, and the link is as good as it was.
+  void Scale(double factor);
 
   // Since the last call.
   void OnDelivered(Instant now, Crossed out, Crossed in);

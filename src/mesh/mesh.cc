@@ -67,6 +67,7 @@ class SocketMesh final : public Mesh {
   }
 
   void Cancel(std::uint64_t group) override { Submit(group); }
+  void SetShare(double share) override { Submit(Sessions::Share{share}); }
 
   [[nodiscard]] LinkState link() const override {
     return {bytes_per_s_, live_backlog_bytes_, cut_off_};

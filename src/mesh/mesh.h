@@ -19,7 +19,7 @@ struct MeshPlace {
 };
 
 // Runs on threads of its own until it is destroyed. Every method may be called from any thread.
-// It has 1/K of its region's budget, and `link` speaks of that share alone.
+// It has a share of its region's budget, and `link` speaks of that share alone.
 class Mesh : public Wan {
  public:
   // Called on the mesh's threads. They must return quickly.

@@ -86,6 +86,8 @@ void Sessions::Submit(std::vector<Request> requests) {
         Add(std::move(*item));
       } else if (const auto* group = std::get_if<std::uint64_t>(&request)) {
         traffic_.Cancel(*group);
+      } else if (const Share* share = std::get_if<Share>(&request)) {
+        traffic_.SetShare(share->of_budget);
       } else {
         Reconfigure(*std::get<std::shared_ptr<const ClusterConfig>>(request));
       }

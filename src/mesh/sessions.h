@@ -17,8 +17,11 @@ namespace headwater {
 // Use it only on the one thread that runs `io`, and destroy it after that thread has stopped.
 class Sessions final : private Carrier {
  public:
-  // An item to send, a group to cancel, or a new cluster file.
-  using Request = std::variant<Item, std::uint64_t, std::shared_ptr<const ClusterConfig>>;
+  struct Share {
+    double of_budget = 0;
+  };
+  // An item to send, a group to cancel, a new share or a new cluster file.
+  using Request = std::variant<Item, std::uint64_t, Share, std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
     std::function<void(Item)> on_item;

@@ -28,7 +28,7 @@ constexpr std::size_t kMaxBulkConnectionsInAll = 256;
 // round trips of data, which must fit Linux's default send buffer of 4 MB.
 constexpr double kBytesInFlightEach = 512 << 10;
 
-// Each stripe's mesh keeps to an equal share by itself, so together they keep to the budget.
+// An equal share. Each stripe's mesh keeps to its own, so together they keep to the budget.
 double BytesPerSecond(const ClusterConfig& config, RegionId region) {
   return config.regions[region].budget_mbit_s * 1e6 / 8 / config.stripes;
 }
@@ -50,6 +50,7 @@ std::uint64_t StreamBytes(const wire::Frame& frame, std::size_t body_bytes) {
 
 Traffic::Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, Instant now)
     : self_(self),
+      stripes_(config.stripes),
       carrier_(carrier),
       start_(now - 1us),  // So that no ping is stamped 0.
       now_(now),
@@ -81,13 +82,20 @@ void Traffic::Reconfigure(const ClusterConfig& config) {
   }
   max_queue_bytes_ = MaxQueueBytes(config);
   handshakes_.Reconfigure(budgets);
-  egress_.Change(budget_bytes_per_s());
-  ingress_.Change(budget_bytes_per_s());
+  egress_.Change(lent_ * budget_bytes_per_s());
+  ingress_.Change(lent_ * budget_bytes_per_s());
   const auto members = std::ranges::count(config.regions, false, &RegionConfig::removed);
-  estimator_.Reconfigure(budget_bytes_per_s(), static_cast<std::size_t>(members) - 1);
+  estimator_.Reconfigure(lent_ * budget_bytes_per_s(), static_cast<std::size_t>(members) - 1);
   granter_.Grow(peers_.size());
   routes_.Grow(peers_.size());
   outbox_.Reconfigure(peers_.size(), max_queue_bytes_);
+}
+
+void Traffic::SetShare(double share) {
+  const double before = std::exchange(lent_, share * stripes_);
+  egress_.Change(lent_ * budget_bytes_per_s());
+  ingress_.Change(lent_ * budget_bytes_per_s());
+  estimator_.Scale(lent_ / before);
 }
 
 void Traffic::Advance(Instant now) {

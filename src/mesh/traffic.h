@@ -51,6 +51,8 @@ class Traffic {
 
   // The list of regions only grows.
   void Reconfigure(const ClusterConfig& config);
+  // As in Wan.
+  void SetShare(double share);
 
   void Advance(Instant now);
   // A timer fired this late. So much of any delay or silence is this process's own doing.
@@ -90,6 +92,7 @@ class Traffic {
   // Whether Pump has work that only time holds back.
   [[nodiscard]] bool waiting() const;
   [[nodiscard]] LinkState link() const;
+  // An equal share.
   [[nodiscard]] double budget_bytes_per_s() const { return peers_[self_].budget_bytes_per_s; }
   // All but the refusals.
   [[nodiscard]] MeshReport report() const;
@@ -157,6 +160,8 @@ class Traffic {
   void Annotate(RegionId peer, wire::Frame& frame);
 
   RegionId self_;
+  std::uint32_t stripes_;
+  double lent_ = 1;  // Its share of the budget, in equal shares.
   Carrier& carrier_;
   Instant start_;
   Instant now_;

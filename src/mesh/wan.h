@@ -47,6 +47,8 @@ class Wan {
   virtual void Send(RegionId to, Parcel parcel) = 0;
   // Forgets the group's parcels that haven't left yet.
   virtual void Cancel(std::uint64_t group) = 0;
+  // Of the region's budget, each way. It starts as an equal share among the hub's stripes.
+  virtual void SetShare(double /*share*/) {}
 
   [[nodiscard]] virtual LinkState link() const = 0;
 };

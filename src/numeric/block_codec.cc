@@ -25,7 +25,8 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 // A block is 8 rows of 16 columns. The codes of a column make one word, first row lowest, and
-// plane p holds byte p of each column's word. So no vector width needs a shuffle.
+// plane p holds byte p of each column's word. So no vector width needs a shuffle. At 5 bits the
+// word has each code's low four, and a last plane their top bits.
 constexpr std::size_t kColumns = 16;
 constexpr int kRows = kBlockValues / kColumns;
 constexpr std::size_t kStepBytes = 2;
@@ -52,6 +53,8 @@ HWY_INLINE void StoreStep(float step, std::uint8_t* block) {
 template <int kBits, bool kHasZero = kBits == 8>
 struct Blocks {
   static constexpr int kTopCode = (1 << kBits) - 1;
+  static constexpr int kWordBits = std::min(kBits, 4);
+  static constexpr int kWordMask = (1 << kWordBits) - 1;
   static constexpr std::size_t kBytes = kStepBytes + kColumns * kBits;
   // A code stands for (code - kCenter) * step.
   static constexpr float kCenter = (kHasZero ? kTopCode + 1 : kTopCode) / 2.0F;
@@ -99,18 +102,24 @@ struct Blocks {
     const float inverse = step == 0 ? 0 : 1 / step;
     for (std::size_t column = 0; column < kColumns; column += hn::Lanes(kFloat)) {
       auto word = hn::Zero(kInt);
+      auto tops = hn::Zero(kInt);
       HWY_UNROLL(8)
       for (int row = 0; row < kRows; ++row) {
         const Ints codes = Quantize(values + row * kColumns + column, step, inverse);
         if constexpr (kBits == 8) {
           StorePlane(codes, planes + row * kColumns + column);
+        } else if constexpr (kBits == 5) {
+          word = hn::Or(
+              word, hn::ShiftLeftSame(hn::And(codes, hn::Set(kInt, kWordMask)), row * kWordBits));
+          tops = hn::Or(tops, hn::ShiftLeftSame(hn::ShiftRight<kWordBits>(codes), row));
         } else {
           word = hn::Or(word, hn::ShiftLeftSame(codes, row * kBits));
         }
       }
+      if constexpr (kBits == 5) StorePlane(tops, planes + kWordBits * kColumns + column);
       if constexpr (kBits != 8) {
         HWY_UNROLL(4)
-        for (int plane = 0; plane < kBits; ++plane) {
+        for (int plane = 0; plane < kWordBits; ++plane) {
           StorePlane(hn::ShiftRightSame(word, 8 * plane), planes + plane * kColumns + column);
         }
       }
@@ -127,15 +136,20 @@ struct Blocks {
     auto word = hn::Zero(kInt);
     if constexpr (kBits != 8) {
       HWY_UNROLL(4)
-      for (int plane = 0; plane < kBits; ++plane) {
+      for (int plane = 0; plane < kWordBits; ++plane) {
         word = hn::Or(word, hn::ShiftLeftSame(load(plane), 8 * plane));
       }
     }
+    const Ints tops = kBits == 5 ? hn::ShiftLeft<kRows>(load(kWordBits)) : hn::Zero(kInt);
     HWY_UNROLL(8)
     for (int row = 0; row < kRows; ++row) {
-      const Ints codes =
+      Ints codes =
           kBits == 8 ? load(row)
-                     : hn::And(hn::ShiftRightSame(word, row * kBits), hn::Set(kInt, kTopCode));
+                     : hn::And(hn::ShiftRightSame(word, row * kWordBits), hn::Set(kInt, kWordMask));
+      if constexpr (kBits == 5) {
+        const Ints top = hn::ShiftRightSame(tops, kRows + row - kWordBits);
+        codes = hn::OrAnd(codes, top, hn::Set(kInt, 1 << kWordBits));
+      }
       visit(row, hn::Sub(hn::ConvertTo(kFloat, codes), hn::Set(kFloat, kCenter)));
     }
   }
@@ -231,6 +245,7 @@ template <typename Use>
 HWY_INLINE auto WithWidth(int format, const Use& use) {
   if (format == 2) return use(Blocks<2>());
   if (format == kTwoBitsWithZero) return use(Blocks<2, true>());
+  if (format == kFiveBitsWithZero) return use(Blocks<5, true>());
   if (format == 3) return use(Blocks<3>());
   if (format == 4) return use(Blocks<4>());
   if (format == kFourBitsWithZero) return use(Blocks<4, true>());

@@ -1,4 +1,4 @@
-// The fixed-width codecs: 2, 3, 4 or 8 bits a value, and a bf16 step for each block.
+// The fixed-width codecs: 2, 3, 4, 5 or 8 bits a value, and a bf16 step for each block.
 // These functions see a run's body, after the header that codec.cc writes.
 #pragma once
 
@@ -13,6 +13,7 @@ namespace headwater {
 // A format is its bits a value, or one of these, in which one level is zero.
 inline constexpr int kFourBitsWithZero = 5;
 inline constexpr int kTwoBitsWithZero = 7;
+inline constexpr int kFiveBitsWithZero = 9;
 
 std::size_t BlockBodyBytes(int format, std::size_t count);
 

@@ -38,6 +38,7 @@ bool IsBlockWidth(double bits) { return bits == 2 || bits == 3 || bits == 4 || b
 int FormatOf(Codec codec) {
   if (codec.bits == 4 && codec.keeps_zero) return kFourBitsWithZero;
   if (codec.bits == 2 && codec.keeps_zero) return kTwoBitsWithZero;
+  if (codec.bits == 5) return kFiveBitsWithZero;
   if (IsBlockWidth(codec.bits) || codec.bits == kRawFormat) return static_cast<int>(codec.bits);
   HW_CHECK(codec.bits >= kEntropyBitsMin && codec.bits < 4);
   return kEntropyFormat;
@@ -108,7 +109,8 @@ std::optional<double> InspectRaw(ByteView body, std::size_t count) {
 }
 
 bool IsBlockFormat(int format) {
-  return IsBlockWidth(format) || format == kFourBitsWithZero || format == kTwoBitsWithZero;
+  return IsBlockWidth(format) || format == kFourBitsWithZero || format == kTwoBitsWithZero ||
+         format == kFiveBitsWithZero;
 }
 
 bool IsLeveled(int format) { return (format & kLeveled) != 0; }

@@ -17,8 +17,8 @@
 namespace headwater {
 
 struct Codec {
-  // 2, 3, 4 or 8 bits a value with a bf16 scale for each block, or 32 for lossless. At 8 and 32
-  // bits, a zero decodes to exactly zero. So does a block of zeros at any width.
+  // 2, 3, 4, 5 or 8 bits a value with a bf16 scale for each block, or 32 for lossless. From 5 bits
+  // up, a zero decodes to exactly zero. So does a block of zeros at any width.
   //
   // Any other number from kEntropyBitsMin up to 4 is a target average for the entropy codec. Its
   // runs vary in size, a zero decodes to zero, and only its decoding is the same on every CPU.

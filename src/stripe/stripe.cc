@@ -32,6 +32,10 @@ void Stripe::OnOrders(const proto::StripeOrders& orders) {
     region_work_.OnAgenda(orders.agenda());
   }
   if (orders.has_course()) course_ = orders.course();
+  if (orders.has_share()) {
+    context_.wan.SetShare(orders.share().share());
+    share_serial_ = orders.share().serial();
+  }
   region_work_.OnTask(orders.task());
 }
 
@@ -47,6 +51,7 @@ void Stripe::OnMessage(RegionId from, const proto::HubMessage& message) {
     case proto::HubMessage::kWantPieces:
       return region_work_.OnWant(from, message.want_pieces());
     case proto::HubMessage::kWantShards:
+      backlog_.OnAsked(message.want_shards());
       return archive_.Serve(from, message.want_shards());
     case proto::HubMessage::kLackShards:
       return fetcher_.OnLack(from, message.lack_shards());
@@ -120,6 +125,7 @@ void Stripe::Fetch() {
   if (const std::optional<std::uint64_t> newest = book_.version()) {
     // Version 0 has no checkpoint to make up for its loss.
     wanted = catch_up_.Wanted(*newest == 0 ? 0 : applier_.next_step());
+    backlog_.OnWanted(wanted);
   }
   for (const proto::NeededPart& each : course_.needed()) {
     if (archive_.Holds(each.part()) || catch_up_.StillArriving(each.version())) continue;
@@ -158,6 +164,8 @@ void Stripe::Report() {
   if (const auto offer = newest ? std::nullopt : first_weights_.offer()) {
     *report.mutable_offer() = *offer;
   }
+  report.set_share_serial(share_serial_);
+  backlog_.Describe(report);
   applier_.Describe(report);
   combiner_.Describe(report);
   region_work_.Describe(report);

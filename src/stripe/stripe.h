@@ -8,6 +8,7 @@
 #include <string>
 
 #include "proto/stripe.pb.h"
+#include "stripe/backlog.h"
 #include "stripe/catch_up.h"
 #include "stripe/first_weights.h"
 #include "stripe/region_work.h"
@@ -72,6 +73,7 @@ class Stripe {
   Fetcher fetcher_;
   CatchUp catch_up_;
   Scrubber scrubber_{context_, archive_};
+  Backlog backlog_{context_, archive_};
   Applier applier_;
   Combiner combiner_;
   RegionWork region_work_;
@@ -79,6 +81,7 @@ class Stripe {
 
   bool awake_ = false;
   proto::Course course_;
+  std::uint64_t share_serial_ = 0;
   std::string reported_;
 };
 

@@ -214,6 +214,19 @@ TEST_F(TrafficTest, FollowsAChangeOfBudgetWithoutAPause) {
   for (const Hub& hub : hubs_) EXPECT_TRUE(hub.gave_up_at.empty());
 }
 
+TEST_F(TrafficTest, KeepsToItsShareOfTheBudgetWithinASecond) {
+  for (RegionId from = 0; from < regions_; ++from) Flood(from);
+  for (const double share : {0.25, 0.9, 0.06, 1.0}) {
+    hubs_[0].traffic.SetShare(share);
+    Run(1s);
+    hubs_[0].out = hubs_[0].in = {};
+    EXPECT_GT(Run(6s), 0.7 * share);
+    EXPECT_LT(hubs_[0].out.share(), share);
+    EXPECT_LT(hubs_[0].in.share(), share);
+  }
+  for (const Hub& hub : hubs_) EXPECT_TRUE(hub.gave_up_at.empty());
+}
+
 TEST_F(TrafficTest, APausedPeerIsNoticedAndHoldsUpNoOther) {
   Flood(1, 0);
   Flood(1, 2);

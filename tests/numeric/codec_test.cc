@@ -21,9 +21,9 @@ constexpr std::size_t kCount = 64 * kBlockValues;
 
 bool IsFinite(float value) { return std::isfinite(value); }
 
-class EveryCodec : public testing::TestWithParam<double> {
+class EveryCodec : public testing::TestWithParam<Codec> {
  protected:
-  [[nodiscard]] static Codec codec() { return Codec{GetParam()}; }
+  [[nodiscard]] static Codec codec() { return GetParam(); }
 
   // The contract, for any finite values: nothing is lost, and the error is no larger than they are.
   static bool RoundTrips(const std::vector<float>& values) {
@@ -150,13 +150,16 @@ TEST_P(EveryCodec, DamagedBytesThatPassInspectionDecodeAsPromised) {
   EXPECT_GT(refused, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Bits, EveryCodec,
-                         testing::Values(0.05, 0.25, 1, 2, 2.5, 3, 3.99, 4, 8, 32));
+INSTANTIATE_TEST_SUITE_P(
+    Bits, EveryCodec,
+    testing::ValuesIn(std::vector<Codec>{
+        {0.05}, {0.25}, {1}, {2}, {2, true}, {2.5}, {3}, {3.99}, {4}, {5}, {8}, {32}}),
+    [](const auto& each) { return std::to_string(each.index); });
 
 TEST(Codec, ThoseInsideARegionKeepEachZeroAndLeaveWhatTheyMiss) {
   std::vector<float> values = Gaussian(kCount, 7);
   for (std::size_t at = 0; at < kCount; at += 3) values[at] = 0;
-  for (const double bits : {4, 8}) {
+  for (const double bits : {2, 4, 5, 8}) {
     std::vector<float> residual = values;
     const Bytes encoded = Encode(LanCodec({bits}, false), residual);
     EXPECT_EQ(encoded.size(), MaxEncodedBytes(LanCodec({bits}, false), kCount));
@@ -164,7 +167,7 @@ TEST(Codec, ThoseInsideARegionKeepEachZeroAndLeaveWhatTheyMiss) {
     const std::vector<float> decoded = Decode(encoded, kCount);
     for (std::size_t at = 0; at < kCount; ++at) {
       ASSERT_NEAR(decoded[at] + residual[at], values[at], 1e-6);
-      ASSERT_LT(std::abs(residual[at]), bits == 4 ? 0.5 : 0.03);
+      ASSERT_LT(std::abs(residual[at]), 7.5 / std::exp2(bits));
       ASSERT_TRUE(values[at] != 0 || decoded[at] == 0);
     }
   }

@@ -1,0 +1,108 @@
+#include "head/budget_dealer.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+using Report = proto::StripeReport;
+
+constexpr std::uint32_t kStripes = 8;
+
+// Stripes that hear their orders late, and whose bytes go on at the old rate for a while.
+class Dealing : public testing::Test {
+ protected:
+  struct Stripe {
+    Report::Backlog backlog = Report::NO_BACKLOG;
+    bool paused = false;
+    std::deque<proto::BudgetShare> unheard;
+    proto::BudgetShare heard;
+    std::uint64_t sent_serial = 0;
+    std::deque<double> recent_shares = std::deque<double>(9, 1.0 / kStripes);
+  };
+
+  void Run(Duration span, std::uint32_t peers = 7) {
+    for (const Instant end = now_ + span; now_ < end; now_ += 100ms) {
+      dealer_.Advance(peers, now_);
+      double used = 0;
+      for (std::uint32_t index = 0; index < kStripes; ++index) used += Step(index);
+      ASSERT_LE(used, 1 + 1e-6);
+    }
+  }
+
+  [[nodiscard]] double Share(std::uint32_t stripe) const {
+    return stripes_[stripe].recent_shares.back();
+  }
+
+  std::vector<Stripe> stripes_{kStripes};
+
+ private:
+  double Step(std::uint32_t index) {
+    Stripe& stripe = stripes_[index];
+    const proto::BudgetShare& order = dealer_.order(index);
+    if (std::exchange(stripe.sent_serial, order.serial()) != order.serial()) {
+      stripe.unheard.push_back(order);
+    }
+    if (!stripe.paused && !stripe.unheard.empty()) {
+      stripe.heard = stripe.unheard.front();
+      stripe.unheard.pop_front();
+    }
+    Report report;
+    report.set_backlog(stripe.backlog);
+    report.set_share_serial(stripe.heard.serial());
+    if (!stripe.paused) dealer_.Take(index, report, now_);
+    stripe.recent_shares.push_back(stripe.heard.serial() > 0 ? stripe.heard.share() : Share(index));
+    stripe.recent_shares.pop_front();
+    return std::ranges::max(stripe.recent_shares);
+  }
+
+  BudgetDealer dealer_{kStripes};
+  Instant now_;
+};
+
+TEST_F(Dealing, ASpareFetchesWithMostOfTheLinkAndThenGivesItBack) {
+  stripes_[3].backlog = Report::FETCHING;
+  Run(2s);
+  EXPECT_GT(Share(3), 0.75);
+  stripes_[3].backlog = Report::NO_BACKLOG;
+  Run(2s);
+  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) EXPECT_EQ(Share(stripe), 0.125);
+}
+
+TEST_F(Dealing, PeersLendJustEnoughToFillOneLinkTogether) {
+  stripes_[3].backlog = Report::SERVING;
+  for (const std::uint32_t peers : {2U, 7U, 31U}) {
+    Run(2s, peers);
+    EXPECT_NEAR(peers * (Share(3) - Share(0)), 1, 1e-6);
+  }
+}
+
+TEST_F(Dealing, SharesStayEqualWhenAllStripesAreBehind) {
+  for (Stripe& stripe : stripes_) stripe.backlog = Report::FETCHING;
+  Run(2s);
+  EXPECT_EQ(Share(0), 0.125);
+}
+
+TEST_F(Dealing, TheBudgetHoldsHoweverNeedsChangeAndStripesPause) {
+  std::mt19937 random(1);
+  for (int change = 0; change < 3000; ++change) {
+    Stripe& stripe = stripes_[random() % kStripes];
+    stripe.backlog =
+        random() % 4 == 0 ? static_cast<Report::Backlog>(random() % 3) : Report::NO_BACKLOG;
+    stripe.paused = random() % 8 == 0;
+    Run(100ms * (random() % 10));
+  }
+  for (Stripe& stripe : stripes_) {
+    stripe.backlog = Report::NO_BACKLOG;
+    stripe.paused = false;
+  }
+  Run(60s);
+  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) EXPECT_EQ(Share(stripe), 0.125);
+}
+
+}  // namespace
+}  // namespace headwater
