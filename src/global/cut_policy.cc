@@ -223,21 +223,22 @@ std::vector<RegionId> CutPolicy::Due(const RunFacts& run, Instant now) {
   HW_CHECK(run.hubs.size() == tokens_.size());
   std::vector<RegionId> ready;
   std::vector<RegionId> missing;
-  bool on_time = false;
+  double lead = 0;  // The tokens of the regions that are on time, less those of the missing.
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const std::optional<HubFacts::Delta>& delta = run.hubs[region].delta;
     const bool prompt = terms_.hubs[region].role == HubRole::kPrompt;
     if (delta && (prompt || delta->held)) {
       ready.push_back(region);
-      on_time = on_time || (prompt && delta->aimed_version >= run.next_version);
+      if (prompt && delta->aimed_version >= run.next_version) lead += tokens_[region];
     } else if (Awaits(run, region)) {
       missing.push_back(region);
+      lead -= tokens_[region];
     }
   }
   if (ready.empty()) waiting_since_.reset();
   if (ready.empty() || missing.empty()) return ready;
-  // A delta that missed the last cut doesn't hurry the others, whose beat is yet to come.
-  if (!waiting_since_ && (on_time || (!run.cut_is_open && now >= terms_.seal_at))) {
+  // A few deltas that are early, or missed the last cut, don't hurry the others.
+  if (!waiting_since_ && (lead >= 0 || (!run.cut_is_open && now >= terms_.seal_at))) {
     waiting_since_ = now;
   }
   if (!waiting_since_ || now < *waiting_since_ + Patience(run, missing)) return {};

@@ -23,6 +23,7 @@ constexpr std::uint64_t kLeastStalenessToOverlap = 3;
 constexpr std::size_t kMostUnjudged = 2;
 constexpr int kMostReported = 8;
 constexpr Duration kAdoptAgain = 200ms;
+constexpr Duration kDropAgain = 10s;
 // How long the others wait for a region's first round.
 constexpr Duration kTimeToStart = 5s;
 
@@ -116,20 +117,26 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& on_offe
   return task_ && task_->adopting;
 }
 
-// A hub that is still catching up would only start work that is old from the first.
+// Whether work from this version could no longer be applied.
+bool Contributor::TooOldNow(std::uint64_t base) const {
+  const std::uint64_t next_version =
+      std::max(context_.ledger.version().value_or(0) + 1, agenda_.next_version());
+  return TooOld(base, next_version - 1, context_.config.max_staleness);
+}
+
+// A hub that is far behind passes over versions on which no work could count. But it drops such
+// work as it goes, so that its sites soon hear that they train for nothing.
 bool Contributor::AdoptionIsDue(const std::optional<Version>& version) const {
-  return version && version != adopted_ && context_.now() >= adopt_at_ &&
-         !TooStale(version->number, context_.ledger.version().value_or(0),
-                   context_.config.max_staleness);
+  if (!version || context_.now() < adopt_at_) return false;
+  if (version != adopted_ && !TooOldNow(version->number)) return true;
+  return open_base_ && TooOldNow(*open_base_) && context_.now() >= drop_at_;
 }
 
 // Drops the open delta if it can no longer be applied.
 void Contributor::Adopt(const Version& version) {
   const Ledger& ledger = context_.ledger;
-  const std::uint64_t next_parent =
-      std::max(ledger.version().value_or(0) + 1, agenda_.next_version()) - 1;
-  const bool discard = open_base_ && *open_base_ < version.number &&
-                       TooOld(*open_base_, next_parent, context_.config.max_staleness);
+  const bool discard = open_base_ && TooOldNow(*open_base_);
+  if (discard) drop_at_ = context_.now() + kDropAgain;
   if (discard && incarnation_ == 0) {
     adopt_at_ = context_.now() + kAdoptAgain;
     return;
@@ -181,6 +188,8 @@ bool Contributor::SealIsDue() const {
   // The agenda is out of date, and a newer one is on its way.
   if (version <= context_.ledger.version()) return false;
   if (adopted_->number + 1 >= version || agenda_.off_beat()) return true;
+  // A hub that has missed a cut may be too slow ever to meet the moment below.
+  if (last_aimed_version_ + 1 < version) return true;
   if (adopted_->number + 2 < version || max_staleness < kLeastStalenessToOverlap) return false;
 
   // The version before is still on the links. Seal just in time to keep them busy.
@@ -213,8 +222,7 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
     region_.Adopted(layout, *version, context_.ledger.ProgressAt(version->number));
     shown_ = version->number;
     if (!task.closed) return;
-    context_.log.warn("dropped its work from version {}, which is too old for {}",
-                      task.closed->base, version->number);
+    context_.log.warn("dropped its work from version {}, which is too old", task.closed->base);
     Announce(*task.closed).set_withdrawn(true);
     return;
   }
@@ -223,6 +231,7 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   const double drift = std::sqrt(result.squares() / values);
   proto::DeltaHeader& header = Announce(task.closed.value());
   header.set_aimed_version(task.aimed_version);
+  last_aimed_version_ = task.aimed_version;
   header.set_drift(std::isfinite(drift) ? static_cast<float>(drift) : 0);
   header.set_bytes(result.bytes());
   header.set_bits(task.bits);

@@ -51,6 +51,7 @@ class Contributor {
 
   void FollowBooks();
   [[nodiscard]] bool more_to_seal() const;
+  [[nodiscard]] bool TooOldNow(std::uint64_t base) const;
   [[nodiscard]] bool AdoptionIsDue(const std::optional<Version>& version) const;
   void Adopt(const Version& version);
   [[nodiscard]] bool ClosingIsDue() const;
@@ -82,6 +83,8 @@ class Contributor {
   std::optional<Version> adopted_;
   std::optional<std::uint64_t> shown_;  // The last version that the region was moved onto.
   Instant adopt_at_;
+  Instant drop_at_;
+  std::uint64_t last_aimed_version_ = 0;
   std::optional<std::uint64_t> open_base_;
   Instant working_until_;
   Intake intake_ = Intake::kAll;

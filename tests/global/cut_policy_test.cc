@@ -85,8 +85,9 @@ TEST_F(CutPolicyTest, DoesNotWaitForARoundThatLastsManyVersions) {
   EXPECT_EQ(role(), HubRole::kPrompt);
 }
 
-TEST_F(CutPolicyTest, ADeltaThatMissedItsCutHurriesNobody) {
+TEST_F(CutPolicyTest, DeltasThatAreEarlyOrMissedTheirCutHurryNobody) {
   run_.cut_is_open = true;
+  run_.hubs[0].delta = {100};
   last().delta = {99};
   EXPECT_THAT(policy_.Due(run_, now_), IsEmpty());
   Pass(1min);
