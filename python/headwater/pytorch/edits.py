@@ -44,7 +44,10 @@ class Edits:
         self._unexplained = 0
         self._steps = 0
         hook = _LoadHook(self)
-        self._hooks = [each.register_load_state_dict_pre_hook(hook) for each in model.modules()]
+        self._hooks = [
+            each.register_load_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
+            for each in model.modules()
+        ]
 
     def close(self) -> None:
         for hook in self._hooks:

@@ -148,8 +148,10 @@ def _hook_all_optimizers() -> None:
             if optimizers.concerns(optimizer):
                 (follower.after_step if after else follower.before_step)(optimizer)
 
-    register_optimizer_step_pre_hook(torch.compiler.disable(lambda *given: tell(False, *given)))
-    register_optimizer_step_post_hook(torch.compiler.disable(lambda *given: tell(True, *given)))
+    hooks = (lambda *given: tell(False, *given), lambda *given: tell(True, *given))
+    before, after = map(torch.compiler.disable, hooks)
+    register_optimizer_step_pre_hook(before)
+    register_optimizer_step_post_hook(after)
 
 
 def tensors_in(thing: object, depth: int = 4) -> Iterator[torch.Tensor]:

@@ -26,7 +26,8 @@ class UnseenSteps:
         self._name = parameter.name
         self._last: torch.Tensor | None = None
         self._count: torch.Tensor | int = 0  # It stays on the device, so no pass has to wait.
-        self.close = parameter.found.register_post_accumulate_grad_hook(self._on_pass).remove
+        register = parameter.found.register_post_accumulate_grad_hook
+        self.close = register(self._on_pass).remove  # type: ignore[no-untyped-call]
 
     def forget(self) -> None:
         self._count, self._last = 0, None
@@ -77,7 +78,7 @@ def _held_by(
             continue
         for held in map(plain, tensors_in(getattr(optimizer, "__dict__", {}))):
             if held.is_floating_point() and held.untyped_storage().data_ptr() not in models:
-                parts = held.flatten().split(sizes) if held.numel() == sum(sizes) else [held]
+                parts = torch.split(held.flatten(), sizes) if held.numel() == sum(sizes) else [held]
                 yield from ((optimizer, part) for part in parts)
 
 

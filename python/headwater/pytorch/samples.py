@@ -22,7 +22,7 @@ def plain(tensor: torch.Tensor) -> torch.Tensor:
         inner = [getattr(tensor, name) for name in tensor.__tensor_flatten__()[0]]
         return plain(max(inner, key=torch.numel))
     if tensor.layout != torch.strided:
-        return plain(tensor.to_sparse_coo().coalesce().values())
+        return plain(tensor.to_sparse().coalesce().values())
     if tensor.is_quantized:
         return tensor.int_repr()
     return torch.view_as_real(tensor) if tensor.is_complex() else tensor

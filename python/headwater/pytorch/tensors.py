@@ -116,7 +116,7 @@ class Inventory:
         return [tensor for tensor in self.tensors if tensor.role in roles]
 
     def find(self, tensor: torch.Tensor) -> ModelTensor | None:
-        found: ModelTensor | None = self._by_object.get(tensor)  # type: ignore[no-untyped-call]
+        found: ModelTensor | None = self._by_object.get(tensor)
         return found
 
     def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
