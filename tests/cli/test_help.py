@@ -4,7 +4,7 @@ import re
 import select
 
 from headwater_lab.ports import reserve_ports
-from test_commands import COMMANDS, eventually, output, start, start_site, up, versions
+from test_commands import COMMANDS, call, eventually, output, start, start_site, up, versions
 
 __all__ = ["start"]
 
@@ -48,6 +48,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "export",
     ):
         output(*example(command))
+    assert "isn't recovering" in call(*example("vouch")).stderr
     end(site)
     end(cluster)
 
