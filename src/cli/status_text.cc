@@ -85,8 +85,8 @@ std::string Table(const proto::Picture& picture, const Diagnosis& found) {
 std::string SiteLines(const std::string& region, proto::HubSummary hub, bool all) {
   if (!all) KeepTroubledSites(hub, Survey::kTroubledSites);
   std::int64_t unlisted = 0;
-  for (const auto state :
-       {SiteSummary::REFUSED, SiteSummary::SLOW, SiteSummary::REMOVED, SiteSummary::JOINING}) {
+  for (const auto state : {SiteSummary::REFUSED, SiteSummary::HUNG, SiteSummary::SLOW,
+                           SiteSummary::REMOVED, SiteSummary::JOINING}) {
     unlisted += hub.site_counts(state);
   }
   std::string text;

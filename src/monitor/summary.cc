@@ -13,6 +13,7 @@ namespace {
 using proto::SiteSummary;
 
 constexpr std::size_t kMostRefusedPeers = 4;
+constexpr double kLosingShare = 0.5;
 
 SiteSummary::State StateOf(const SiteStatus& site) {
   const auto* const found = std::ranges::find(kSiteStates, site.state);
@@ -140,6 +141,11 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   for (const std::string& trouble : status.host_troubles) hub.add_warnings(trouble);
   AddWarnings(status.damage, hub);
   AddWarnings(status.divergence, hub);
+  if (rates.refused_share >= kLosingShare) {
+    hub.add_warnings(fmt::format(
+        "it is losing its work: {:.0f}% of the last minute's was refused; its sites' logs say why",
+        100 * rates.refused_share));
+  }
   AddVersions(status, hub);
   AddLink(status, rates, config, hub);
   AddSites(status.region, hub);

@@ -11,6 +11,7 @@ namespace {
 // A link is busy in bursts, one for each version, so a shorter window would mostly show those.
 constexpr Duration kLinkWindow = std::chrono::seconds(10);
 constexpr Duration kTokenWindow = std::chrono::seconds(30);
+constexpr Duration kVerdictWindow = std::chrono::seconds(60);
 constexpr std::size_t kFewestArrivals = 5;
 
 std::uint64_t Growth(std::uint64_t& last, std::uint64_t now) {
@@ -29,6 +30,7 @@ void Trends::Add(const HubStatus& status, Instant now) {
   point.trained_tokens += Growth(counters_.trained_tokens, status.region.tokens);
   point.bytes_out += Growth(counters_.bytes_out, status.mesh.wire_bytes_out);
   point.bytes_in += Growth(counters_.bytes_in, status.mesh.wire_bytes_in);
+  NoteVerdicts(status.region, point);
   points_.push_back(point);
   if (points_.size() > kPoints) points_.pop_front();
 
@@ -36,6 +38,9 @@ void Trends::Add(const HubStatus& status, Instant now) {
   rates = {.trained_tokens_s = RateOf(&Point::trained_tokens, kTokenWindow),
            .out_mbit_s = RateOf(&Point::bytes_out, kLinkWindow) * 8 / 1e6,
            .in_mbit_s = RateOf(&Point::bytes_in, kLinkWindow) * 8 / 1e6};
+  if (const double refused = RateOf(&Point::refused_tokens, kVerdictWindow); refused > 0) {
+    rates.refused_share = refused / (refused + RateOf(&Point::applied_tokens, kVerdictWindow));
+  }
   if (arrivals_.size() < 2) return;
   const Arrival& first = arrivals_.front();
   const Arrival& last = arrivals_.back();
@@ -57,6 +62,19 @@ void Trends::NoteVersion(const HubStatus& status, Instant now) {
   arrivals_.push_back({now, *version_, status.progress.tokens});
   while (arrivals_.size() > kFewestArrivals && now - arrivals_.front().at > kTokenWindow) {
     arrivals_.pop_front();
+  }
+}
+
+// A site that is first seen brings the totals of the whole run, which are no news.
+void Trends::NoteVerdicts(const RegionStatus& region, Point& point) {
+  const auto before = std::exchange(judged_, {});
+  for (const SiteStatus& site : region.sites) {
+    judged_[site.name] = {site.tokens, site.refused_tokens};
+    const auto known = before.find(site.name);
+    if (known == before.end()) continue;
+    const auto [applied, refused] = known->second;
+    point.applied_tokens += site.tokens - std::min(site.tokens, applied);
+    point.refused_tokens += site.refused_tokens - std::min(site.refused_tokens, refused);
   }
 }
 

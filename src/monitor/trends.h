@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/time.h"
 #include "monitor/hub_status.h"
@@ -13,6 +14,7 @@ struct Rates {
   double goodput_tokens_s =
       0;  // The whole run's tokens in acknowledged versions, or zero if overdue.
   double trained_tokens_s = 0;  // This region's tokens, acknowledged or not.
+  double refused_share = 0;     // Of its tokens that were judged in the last minute.
   double out_mbit_s = 0;        // Wire bytes of this process's stripe.
   double in_mbit_s = 0;
 };
@@ -29,6 +31,8 @@ class Trends {
     Rates rates;
     // Unlike the hub's counters, these don't start again when the hub does.
     std::uint64_t trained_tokens = 0;
+    std::uint64_t applied_tokens = 0;
+    std::uint64_t refused_tokens = 0;
     std::uint64_t bytes_out = 0;
     std::uint64_t bytes_in = 0;
   };
@@ -46,11 +50,14 @@ class Trends {
   };
 
   void NoteVersion(const HubStatus& status, Instant now);
+  void NoteVerdicts(const RegionStatus& region, Point& point);
   [[nodiscard]] double RateOf(std::uint64_t Point::*counter, Duration window) const;
 
   std::deque<Point> points_;
   std::deque<Arrival> arrivals_;
   std::optional<std::uint64_t> version_;
+  std::map<std::string, std::pair<std::uint64_t, std::uint64_t>>
+      judged_;      // Of each site: applied, refused.
   Point counters_;  // As the hub last gave them.
 };
 

@@ -16,7 +16,7 @@ namespace headwater {
 
 struct SiteStatus {
   std::string name;
-  std::string state;  // "joining", "training", "slow", "removed" or "refused".
+  std::string state;  // "joining", "training", "slow", "hung", "removed" or "refused".
   std::string reason;
   std::uint64_t tokens = 0;  // These two are the ledger's, over the whole run.
   std::uint64_t refused_tokens = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "monitor/samples.h"
+#include "monitor/summary.h"
 
 namespace headwater {
 namespace {
@@ -33,6 +34,21 @@ TEST_F(TrendsTest, GoodputHoldsBetweenVersionsFallsInAnOutageAndReturns) {
   EXPECT_EQ(trends_.rates().goodput_tokens_s, 0);
   Pass(10, 5);
   EXPECT_DOUBLE_EQ(trends_.rates().goodput_tokens_s, 200);
+}
+
+TEST_F(TrendsTest, ARegionWhoseWorkIsRefusedNowIsNamed) {
+  HubStatus status = SampleStatus(0, 1);
+  status.region.sites = {{.name = "site", .state = "training", .refused_tokens = 1'000'000}};
+  const auto warnings_after = [&](std::uint64_t SiteStatus::*grows) {
+    for (int second = 0; second < 45; ++second) {
+      status.region.sites[0].*grows += 100;
+      trends_.Add(status, now_ += Trends::kEvery);
+    }
+    return Summarize(status, trends_.rates(), SampleConfig(1)).warnings_size();
+  };
+  EXPECT_EQ(warnings_after(&SiteStatus::tokens), 0);
+  EXPECT_EQ(warnings_after(&SiteStatus::refused_tokens), 1);
+  EXPECT_EQ(warnings_after(&SiteStatus::tokens), 0);
 }
 
 TEST_F(TrendsTest, LinkUseSurvivesCountersThatStartAgainAndHistoryIsBounded) {

@@ -221,5 +221,19 @@ TEST(Rounds, CloseWithNoWorkOnlyIfAModelIsWanted) {
   EXPECT_EQ(region.closes.size(), 1);
 }
 
+TEST(Rounds, ASiteThatMakesNoStepIsHungAndASlowOneIsNot) {
+  Clockwork work({400ms, 400ms, 20s}, 10ms);
+  work.RunFor(5s);
+  work.sites[0].paused = true;
+  for (int second = 0; second < 60; ++second) {
+    work.RunFor(1s);
+    EXPECT_FALSE(work.rounds.hung(2));
+  }
+  EXPECT_TRUE(work.rounds.hung(0));
+  work.sites[0].paused = false;
+  work.RunFor(2s);
+  EXPECT_FALSE(work.rounds.hung(0));
+}
+
 }  // namespace
 }  // namespace headwater::regional

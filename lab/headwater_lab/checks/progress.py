@@ -11,6 +11,8 @@ from headwater_lab.record import Record, delta_parts, only
 from headwater_lab.scenario import Region
 
 SPIKE = 1.05
+# Of a link, for steps. Headers take much of the rest, and a hub that lags needs room to gain.
+MOST_FOLLOWED = 0.6
 
 
 def _working(record: Record, region: Region) -> list[spans.Span]:
@@ -35,7 +37,8 @@ def rounds_go_on(record: Record) -> Iterator[str]:
 
 
 def regions_rejoin(record: Record) -> Iterator[str]:
-    """A connected region's work gets into versions, and its sites get models."""
+    """A connected region's work gets into versions, and its sites get models. Where its link is
+    too thin for that, they are told."""
     versions_possible = _versions_possible(record)
     for region in record.scenario.regions:
         connected = spans.common(record.history.connected(region), versions_possible)
@@ -60,8 +63,39 @@ def regions_rejoin(record: Record) -> Iterator[str]:
         for what, gap in waits:
             if gap[1] - gap[0] <= 2 * patience.FAILOVER_S:
                 continue
+            if _too_thin(record, region, gap) and _told(record, region, gap):
+                continue
             if gap[1] - gap[0] > (limit_s := patience.for_rejoin_s(record, gap)):
                 yield f"{what} {_between(record, gap)}, while connected (limit {limit_s:.0f} s)"
+
+
+def _too_thin(record: Record, region: Region, span: spans.Span) -> bool:
+    """Whether the steps that were made in this time were too much for the region's link."""
+    step_bytes = sum(
+        entry["step_bytes"]
+        for version, entry in record.versions.items()
+        if version > 0 and span[0] <= record.acknowledged.get(version, 0) <= span[1]
+    )
+    link_bytes = sum(
+        spans.overlap([phase.span], *span)
+        * min(region.budget_mbit_s, phase.conditions.links[region.index].mbit_s)
+        * 1e6
+        / 8
+        for phase in record.history.during(*span)
+    )
+    return bool(step_bytes > MOST_FOLLOWED * link_bytes)
+
+
+def _told(record: Record, region: Region, span: spans.Span) -> bool:
+    """Whether each site that trained throughout heard that work of its own was refused."""
+    return all(
+        any(
+            span[0] <= fate["t"] <= span[1] and fate["verdict"] != "applied"
+            for fate in only(record.sites[site], "fate")
+        )
+        for site in record.scenario.sites_of(region)
+        if spans.covers(record.history.training(site), *span)
+    )
 
 
 def no_loss_spike(record: Record) -> Iterator[str]:

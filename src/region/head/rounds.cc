@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kShortestRound = std::chrono::milliseconds(10);
 // Covers a round trip and a scheduler's delay when steps are very short.
 constexpr Duration kShortestGrace = std::chrono::milliseconds(20);
+constexpr int kStepsUntilHung = 4;
+constexpr Duration kShortestHang = std::chrono::seconds(10);
+// A first step may compile the model.
+constexpr Duration kLongestFirstStep = std::chrono::seconds(120);
 constexpr Duration kShortestLastCall = std::chrono::seconds(1);
 // A round with more updates than credit sums them as they come, into two fp32 vectors. So staged
 // updates may take as much as those, or kStagingBytes in a small stripe. More than kMostCredit at
@@ -107,12 +111,15 @@ void Rounds::CutShort() { cut_short_ = typical_transfer_ < typical_step_; }
 
 Rounds::Effects Rounds::Advance(Instant now) {
   if (std::exchange(paced_, false)) UpdateTypicalStep();
+  advanced_at_ = now;
   Effects effects;
   for (auto& [site, seat] : seats_) {
     const std::optional<Instant> time = call_time(seat);
     if (!time || *time > now) continue;
     seat.stage = Stage::kCalled;
     seat.called_in = round_;
+    seat.hung_at = now + (seat.step ? std::max(kShortestHang, kStepsUntilHung * *seat.step)
+                                    : kLongestFirstStep);
     effects.calls.push_back(site);
   }
   if (ready_to_close(now)) effects.close = Close(now);
@@ -125,7 +132,9 @@ std::optional<Instant> Rounds::next_wake(Instant now) const {
   const auto consider = [&](std::optional<Instant> time) {
     if (time && *time > now && (!wake || *time < *wake)) wake = time;
   };
-  for (const auto& [site, seat] : seats_) consider(call_time(seat));
+  for (const auto& [site, seat] : seats_) {
+    consider(seat.stage == Stage::kCalled ? seat.hung_at : call_time(seat));
+  }
   consider(end_of_grace());
   return wake;
 }
@@ -133,6 +142,12 @@ std::optional<Instant> Rounds::next_wake(Instant now) const {
 bool Rounds::slow(SiteId site) const {
   const auto seat = seats_.find(site);
   return seat != seats_.end() && seat->second.step > typical_step_ * 5 / 4;
+}
+
+bool Rounds::hung(SiteId site) const {
+  const auto seat = seats_.find(site);
+  return seat != seats_.end() && seat->second.stage == Stage::kCalled &&
+         advanced_at_ >= seat->second.hung_at;
 }
 
 Duration Rounds::typical_step() const {

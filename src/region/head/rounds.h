@@ -72,6 +72,8 @@ class Rounds {
 
   [[nodiscard]] bool seated(SiteId site) const { return seats_.contains(site); }
   [[nodiscard]] bool slow(SiteId site) const;
+  // It was called long ago, and has finished no step since.
+  [[nodiscard]] bool hung(SiteId site) const;
   // Positive, also before any site has said how long its steps take.
   [[nodiscard]] Duration typical_step() const;
 
@@ -83,6 +85,7 @@ class Rounds {
     bool hurried = false;
     std::uint64_t called_in = 0;  // The round of its last call.
     Instant offered_at;
+    Instant hung_at;  // Unless it answers its last call.
   };
 
   [[nodiscard]] bool may_call(const Seat& seat) const;
@@ -113,6 +116,7 @@ class Rounds {
   bool paced_ = false;  // Since typical_step_ was worked out.
 
   std::uint64_t round_ = 1;
+  Instant advanced_at_;
   Instant last_deadline_;
   Instant last_close_;
   Instant opened_;

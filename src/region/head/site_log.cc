@@ -29,7 +29,10 @@ bool AddTo(std::vector<SiteReceipt>& receipts, const UpdateOutcome& outcome) {
 }
 
 void DescribePresent(const SiteEntry& site, const Rounds& rounds, SiteStatus& status) {
-  if (rounds.seated(site.id)) {
+  if (rounds.hung(site.id)) {
+    status.state = "hung";
+    status.reason = "its process answers, but its training loop has stopped making steps";
+  } else if (rounds.seated(site.id)) {
     status.state = rounds.slow(site.id) ? "slow" : "training";
   } else if (site.ranks.begin()->second.finished) {
     status.state = "removed";

@@ -11,7 +11,7 @@ from world import between, lives
 ROUND_WITHIN_S = 10
 VERSION_WITHIN_S = 15
 REJOIN_WITHIN_S = 30
-MEMBER = ("training", "slow")
+MEMBER = ("training", "slow", "hung")
 
 
 def overdue(record, count, what, who, times, owed, limit_s):
