@@ -114,6 +114,7 @@ class TorchSite(Site):
                 "a replayed CUDA graph runs no hooks; keep optimizer.step() out of the capture"
             )
         with self._timed(), self._stopping_on_error():
+            self._memory.check_shapes()
             self._unseen.check()
             self._edits.look()
 
@@ -136,7 +137,7 @@ class TorchSite(Site):
                 self._end_step(tokens)
 
     def _end_step(self, tokens: int) -> None:
-        self._memory.check_shapes()
+        self._memory.check_shapes()  # Again, since a closure may have made a pass.
         if self._ranks.apart:
             self._unreported.append(tokens)
             return
@@ -214,7 +215,7 @@ class TorchSite(Site):
 
     def _before_leaving(self) -> None:
         """The model itself is read only if a step is unfinished, so a last load does no harm."""
-        if self._stopped_by is None:
+        if self._stopped_by is None and (self._is_mid_step or self._steps == 0):
             self._edits.look()
             if self._is_mid_step and self._steps > 0 and not self._edits.loaded:
                 self._exchange.finish()

@@ -51,9 +51,9 @@ def exported(run):
 
 
 def assert_climbed(run, weights, steps):
-    """The default rule's momentum leaves an export somewhat behind or ahead of the sites."""
+    """Under the default rule, an export may hold only a quarter of the last 30 steps so far."""
     found = (weights - first_weights()) / RATE
     if run.is_plain:
         assert found.tolist() == pytest.approx([steps] * 256, abs=0.1)
     else:
-        assert 0.3 * steps <= found.min() <= found.max() <= 1.7 * steps
+        assert 0.15 * steps <= found.min() <= found.max() <= 1.7 * steps, found

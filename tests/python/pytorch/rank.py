@@ -78,6 +78,21 @@ def uneven():
     site.leave(120)
 
 
+def restart():
+    """Sharded, with frozen weights that are right only once the checkpoint is loaded."""
+    for fill in (1.0, 0.0):
+        model = Sum()
+        model.base = nn.Parameter(torch.full((5, 3), fill), requires_grad=False)
+        site, step = join_sum(fully_shard(model, mesh=init_device_mesh("cpu", (2,))))
+        if fill == 0:
+            model.base.data.fill_(1)
+            model.w.data.fill_(-5)
+            step()
+        for _ in range(30):
+            step()
+        site.leave(120)
+
+
 def differ():
     """Like two stages of a pipeline, whether or not they start from the same seed."""
     model = Sum()
@@ -133,5 +148,7 @@ def main(how, task):
 
 if __name__ == "__main__":
     dist.init_process_group("gloo")
-    {"uneven": uneven, "differ": differ}.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
+    {"uneven": uneven, "restart": restart, "differ": differ}.get(
+        sys.argv[2], lambda: main(*sys.argv[1:])
+    )()
     dist.destroy_process_group()

@@ -72,6 +72,18 @@ def test_a_layer_that_is_added_after_joining_is_named(run):
         loop.climb(1, optim.SGD([loop.model["new"]], RATE))
 
 
+def test_a_parameter_may_be_resized_only_after_the_last_step(run):
+    for steps_after in (0, 1):
+        loop = Climber(run)
+        loop.climb(10)
+        loop.model["w"].data = torch.ones(100)
+        if steps_after:
+            with pytest.raises(headwater.HeadwaterError, match="'w' was resized"):
+                loop.climb(1)
+        weights = loop.finish()["w"]
+    assert weights.tolist() == pytest.approx((first_weights() + 20 * RATE).tolist(), abs=RATE / 10)
+
+
 class Masters(optim.Optimizer):
     """SGD on copies, which are outside `state`. The weights go a `pull` of the way to them."""
 

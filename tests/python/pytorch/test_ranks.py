@@ -44,6 +44,11 @@ def test_ranks_may_run_out_of_batches_apart_and_load_a_checkpoint_alone(any_run)
     assert_climbed(any_run, exported(any_run)["w"], 70)
 
 
+def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
+    output_of(torchrun(any_run, 2, "fsdp", "restart"))
+    assert_climbed(any_run, exported(any_run)["w"], 60)
+
+
 def test_ranks_with_different_plain_tensors_are_stopped(run):
     output_of(torchrun(run, 2, "none", "differ"))
     assert torch.equal(exported(run)["w"], first_weights())
