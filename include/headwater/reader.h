@@ -24,6 +24,10 @@ constexpr const char* VerdictName(Verdict verdict) {
       return "refused_closed";
     case Verdict::kRefusedUpdate:
       return "refused_update";
+    case Verdict::kRefusedDiverged:
+      return "refused_diverged";
+    case Verdict::kRefusedRestored:
+      return "refused_restored";
     case Verdict::kPending:
       break;
   }

@@ -39,11 +39,13 @@ struct DeltaId {
 };
 
 enum class Verdict {
-  kPending,        // Not judged yet.
-  kApplied,        // In exactly one version.
-  kRefusedStale,   // Its work was too old to be rebased.
-  kRefusedClosed,  // Its hub restarted before it was judged.
-  kRefusedUpdate,  // Only of an update: its hub refused it, so it is in no delta.
+  kPending,          // Not judged yet.
+  kApplied,          // In exactly one version.
+  kRefusedStale,     // Its work was too old to be rebased.
+  kRefusedClosed,    // Its hub restarted before it was judged.
+  kRefusedUpdate,    // Only of an update: its hub refused it, so it is in no delta.
+  kRefusedDiverged,  // It could have taken a weight past the limit.
+  kRefusedRestored,  // Its work is from before `headwater restore`.
 };
 
 // Why work counts for less than its tokens ask for. Each factor is 1 unless that is a reason.
@@ -54,10 +56,18 @@ struct Cutback {
   std::string reason;  // The same in words. Empty if the work counts in full.
 };
 
-// How far the run has come, counting only work in acknowledged versions.
+// The last time that `headwater restore` took the model back. All zero if it never has.
+struct Restore {
+  std::uint64_t version = 0;  // The version that it made,
+  std::uint64_t from = 0;     // with the weights of this one.
+  double undone_steps = 0;    // Of Progress::steps, those that the model no longer holds.
+};
+
+// How far the run has come, counting only work in acknowledged versions. No restore lowers it.
 struct Progress {
   double steps = 0;  // Optimizer steps of a typical site.
   std::uint64_t tokens = 0;
+  Restore restore;
 };
 
 enum class DType {

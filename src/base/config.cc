@@ -29,6 +29,10 @@ bool IsAddress(const std::string& text) {
          std::stoi(match[2]) <= 65535;
 }
 
+bool IsDigest(const std::string& text) {
+  return text.size() == 32 && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
 template <typename T, typename Field>
 void Set(Field& field, const std::optional<T>& value) {
   if (value) field = *value;
@@ -69,7 +73,7 @@ void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) 
   const Section section(
       table, "[hub]", mistake,
       {"wan_bits", "lan_bits", "beat", "round_steps", "outer_rate", "outer_momentum", "own_share",
-       "checkpoint_every", "stripes", "takeover_s"});
+       "checkpoint_every", "history", "stripes", "takeover_s"});
   config.wan_bits =
       section.Get<double>("wan_bits", "a number from 0.25 to 4, or 8, or 32", ValidWanBits);
   ReadBeat(section, config);
@@ -78,6 +82,7 @@ void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) 
   Set(config.outer_momentum, section.Between("outer_momentum", 0.0F, 0.999F));
   Set(config.own_share, section.Between("own_share", 0.0F, 1.0F));
   Set(config.checkpoint_every, section.Between<std::uint64_t>("checkpoint_every", 1, 100'000));
+  Set(config.history, section.Between<std::uint32_t>("history", 0, kMaxHistory));
   Set(config.stripes, section.Between<std::uint32_t>("stripes", 1, kMaxStripes));
   Set(config.lan_bits, section.Get<int>("lan_bits", "2, 4, 8 or 32", ValidLanBits));
   if (const auto seconds = section.Between("takeover_s", 1.0, 86'400.0)) {
@@ -243,8 +248,12 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::strin
                  fmt::format("this is not valid TOML in UTF-8: {}", error.description()));
   }
   ClusterConfig config;
-  const Section top(table, "the top level", mistake, {"run", "promises", "hub", "region"});
+  const Section top(table, "the top level", mistake,
+                    {"run", "first_weights", "promises", "hub", "region"});
   config.run = top.Require<std::string>("run", NameRule(), IsName);
+  Set(config.first_weights,
+      top.Get<std::string>("first_weights", "the 32 hex digits that `headwater init --from` wrote",
+                           IsDigest));
   ReadPromises(top.Table("promises"), mistake, config);
   ReadHub(top.Table("hub"), mistake, config);
   ReadRegions(top, mistake, config);

@@ -17,6 +17,7 @@ namespace headwater {
 inline constexpr std::uint32_t kMaxRegions = 64;  // Removed ones count.
 inline constexpr std::uint32_t kMaxStripes = 64;
 inline constexpr std::uint32_t kMaxSpares = 64;
+inline constexpr std::uint32_t kMaxHistory = 100;
 
 // A place in RegionConfig::machines.
 using MachineId = std::uint32_t;
@@ -69,6 +70,8 @@ enum class BeatKind { kAdaptive, kFastest, kFixed };
 struct ClusterConfig {
   std::string run;  // Names the run, in its credentials and on its disks.
   std::vector<RegionConfig> regions;
+  // The digest of the file that version 0 must be. Empty if a site gives version 0.
+  std::string first_weights;
 
   std::uint64_t max_staleness = 4;             // S.
   Duration silence = std::chrono::seconds(5);  // T.
@@ -89,6 +92,7 @@ struct ClusterConfig {
   [[nodiscard]] bool whitens() const { return !outer_rate && !outer_momentum; }
 
   std::uint64_t checkpoint_every = 32;  // In versions.
+  std::uint32_t history = 10;           // How many older versions are kept, pins apart.
   std::uint32_t stripes = 1;            // K.
   // How long a stripe may have no live machine before a spare takes it.
   Duration takeover = std::chrono::seconds(5);

@@ -50,6 +50,8 @@ Words KeysReadOnlyAtStart(const ClusterConfig& running, const ClusterConfig& wan
   compare("outer_momentum", &ClusterConfig::outer_momentum);
   compare("own_share", &ClusterConfig::own_share);
   compare("checkpoint_every", &ClusterConfig::checkpoint_every);
+  compare("history", &ClusterConfig::history);
+  compare("first_weights", &ClusterConfig::first_weights);
   compare("takeover_s", &ClusterConfig::takeover);
   if (running.regions[self].machines != wanted.regions[self].machines) {
     keys.emplace_back("its own region's machines");

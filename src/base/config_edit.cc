@@ -21,19 +21,29 @@ std::size_t OffsetOf(const std::string& text, const toml::source_position& posit
   return offset + position.column - 1;
 }
 
+// A new key goes before `neighbour`, which the table must have.
+std::string WithKey(std::string text, const toml::table& table, std::string_view neighbour,
+                    std::string_view key, std::string_view value) {
+  if (const toml::node* old = table.get(key)) {
+    const std::size_t begin = OffsetOf(text, old->source().begin);
+    return text.replace(begin, OffsetOf(text, old->source().end) - begin, value);
+  }
+  const std::size_t at = OffsetOf(text, table.find(neighbour)->first.source().begin);
+  return text.insert(
+      at, fmt::format("{} = {}{}", key, value, table.is_inline() ? ", " : LineEndOf(text)));
+}
+
 }  // namespace
 
 std::string WithRegionKey(std::string text, RegionId region, std::string_view key,
                           std::string_view value) {
   const toml::table file = toml::parse(text);
-  const toml::table& table = *file["region"][region].as_table();
-  if (const toml::node* old = table.get(key)) {
-    const std::size_t begin = OffsetOf(text, old->source().begin);
-    return text.replace(begin, OffsetOf(text, old->source().end) - begin, value);
-  }
-  const std::size_t at = OffsetOf(text, table.find("budget_mbit_s")->first.source().begin);
-  return text.insert(
-      at, fmt::format("{} = {}{}", key, value, table.is_inline() ? ", " : LineEndOf(text)));
+  return WithKey(std::move(text), *file["region"][region].as_table(), "budget_mbit_s", key, value);
+}
+
+std::string WithTopKey(std::string text, std::string_view key, std::string_view value) {
+  const toml::table file = toml::parse(text);
+  return WithKey(std::move(text), file, "run", key, value);
 }
 
 Result<std::string> WithRegionAdded(std::string text, std::string_view tables) {

@@ -13,6 +13,9 @@ namespace headwater {
 std::string WithRegionKey(std::string text, RegionId region, std::string_view key,
                           std::string_view value);
 
+// The same for a key of the top level. A new one goes on the line above `run`.
+std::string WithTopKey(std::string text, std::string_view key, std::string_view value);
+
 // Appends one more region's tables. Requires a valid cluster file.
 Result<std::string> WithRegionAdded(std::string text, std::string_view tables);
 

@@ -1,6 +1,7 @@
 // `headwater init`.
 #include <fmt/format.h>
 
+#include "base/config_edit.h"
 #include "base/digest.h"
 #include "base/try.h"
 #include "cli/cluster_folder.h"
@@ -28,6 +29,7 @@ run = {run:?}
 # beat = "adaptive"  # How often versions are made: "adaptive", "fastest" or seconds.
 # round_steps = {round_steps}  # Optimizer steps in a regional round.
 # checkpoint_every = {checkpoint_every}  # In versions.
+# history = {history}  # Older versions to keep for `headwater restore`. Each takes 8 bytes a value.
 stripes = {stripes}  # K: machines that share a hub's work. It is fixed for the run.
 # takeover_s = {takeover}  # A spare takes a stripe whose machine is silent for this long.
 
@@ -49,7 +51,8 @@ Result<std::string> ClusterText(const InitArguments& arguments) {
       fmt::arg("silence", ToSeconds(defaults.silence)), fmt::arg("lan_bits", defaults.lan_bits),
       fmt::arg("round_steps", defaults.round_steps),
       fmt::arg("checkpoint_every", defaults.checkpoint_every),
-      fmt::arg("stripes", arguments.stripes), fmt::arg("takeover", ToSeconds(defaults.takeover)));
+      fmt::arg("history", defaults.history), fmt::arg("stripes", arguments.stripes),
+      fmt::arg("takeover", ToSeconds(defaults.takeover)));
   const RegionShape shape{arguments.stripes, arguments.spares, arguments.budget_mbit_s,
                           arguments.base_port};
   std::map<std::string, int> ports;
@@ -101,27 +104,34 @@ Status Copy(const Path& from, const Path& to) {
   });
 }
 
-Status KeepFirstWeights(const ClusterFolder& cluster, const Path& from) {
+// `text` is the cluster file's, or empty if that is on the disk. It comes back with the digest.
+Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& from,
+                                     const std::string& text) {
   if (cluster.AnyFormatted()) {
     return Error{ErrorCode::kRefused,
                  "--from comes too late, as this run has been formatted; "
                  "start a new run in another folder"};
   }
-  for (StripeId stripe = 0; stripe < cluster.config.stripes; ++stripe) {
-    HW_TRY(ReadSafetensors(from, stripe, cluster.config.stripes));
-  }
+  HW_TRY(CheckSafetensors(from, cluster.config.stripes));
+  const Result<Digest> digest = DigestOfSafetensors(from);
+  HW_TRY(digest);
+  const Result<std::string> before =
+      text.empty() ? ReadClusterText(cluster.dir / kClusterFile) : text;
+  HW_TRY(before);
   HW_TRY(MakeFolders(FileSystem::Real(), cluster.dir));
-  return Copy(from, cluster.dir / kFirstWeightsFile);
+  HW_TRY(Copy(from, cluster.dir / kFirstWeightsFile));
+  return WithTopKey(*before, "first_weights", fmt::format("{:?}", digest->Hex()));
 }
 
 }  // namespace
 
 Status RunInit(const InitArguments& arguments) {
-  const Result<std::string> text = ClusterText(arguments);
+  Result<std::string> text = ClusterText(arguments);
   HW_TRY(text);
   const auto cluster = Plan(arguments, *text);
   HW_TRY(cluster);
-  if (!arguments.weights.empty()) HW_TRY(KeepFirstWeights(*cluster, arguments.weights));
+  if (!arguments.weights.empty()) text = KeepFirstWeights(*cluster, arguments.weights, *text);
+  HW_TRY(text);
   if (!text->empty()) HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
   return MakeMissingCredentials(*cluster);
 }

@@ -88,9 +88,17 @@ Result<GivenWeights> FindFirstWeights(const ClusterFolder& cluster) {
   if (!Exists(file)) return GivenWeights();
   const auto name = NameOfSafetensors(file);
   HW_TRY(name);
-  return GivenWeights{*name, [file, stripes = cluster.config.stripes](StripeId stripe) {
-                        return ReadSafetensors(file, stripe, stripes);
-                      }};
+  const auto read = [file, config = cluster.config](StripeId stripe) -> Result<FirstWeights> {
+    if (config.first_weights.empty()) return ReadSafetensors(file, stripe, config.stripes);
+    const Result<Digest> digest = DigestOfSafetensors(file);
+    HW_TRY(digest);
+    if (digest->Hex() == config.first_weights) return ReadSafetensors(file, stripe, config.stripes);
+    return Error{ErrorCode::kCorrupt,
+                 fmt::format("{} is not the file that the cluster file's first_weights names; copy "
+                             "it again from where `headwater init` ran",
+                             file.string())};
+  };
+  return GivenWeights{*name, read};
 }
 
 Status FitsInMemory(const ClusterConfig& config, std::uint64_t values) {

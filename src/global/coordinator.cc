@@ -82,8 +82,8 @@ const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
   const DeltaId next{region, standing.incarnation, standing.judged + DeltasInCuts(region) + 1};
   for (const proto::DeltaHeader& delta : roster_.report(region).deltas()) {
     if (FromProto(delta.id()) != next) continue;
-    const bool stale = TooOld(delta.base(), next_version() - 1, config_.max_staleness);
-    return stale || delta.withdrawn() ? nullptr : &delta;
+    return CauseToRefuse(delta, ledger_, next_version() - 1, config_.max_staleness) ? nullptr
+                                                                                    : &delta;
   }
   return nullptr;
 }

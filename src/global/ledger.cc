@@ -12,6 +12,7 @@
 #include "base/digest.h"
 #include "base/parallel.h"
 #include "base/try.h"
+#include "work/books.h"
 
 namespace headwater {
 namespace {
@@ -35,6 +36,30 @@ Status CheckVersion(const proto::Manifest& manifest, std::uint64_t next_version)
     const Result<Layout> layout = Layout::Of(FromProto(manifest.model()));
     if (!layout.ok()) return Refusal(manifest, "has a bad model: " + layout.error().message);
   }
+  return {};
+}
+
+// Requires that `next` counts the manifest's version already.
+Status AdvanceHistory(LedgerTip& next, const proto::Manifest& manifest) {
+  if (manifest.has_restore()) {
+    const auto from = next.kept->find(manifest.restore().from());
+    if (from == next.kept->end() || !from->second.has_payload() ||
+        FromProto(from->second.payload().digest()) != FromProto(manifest.payload().digest()) ||
+        std::ranges::any_of(manifest.judgements(), &proto::Judgement::applied)) {
+      return Refusal(manifest, "restores something other than a kept version");
+    }
+    next.restored_at = manifest.version();
+  }
+  if (manifest.kept().empty() && manifest.released().empty()) return {};
+  auto kept = std::make_shared<KeptVersions>(*next.kept);
+  for (const proto::Kept& each : manifest.kept()) {
+    if (each.version() == 0 || each.version() >= next.versions) {
+      return Refusal(manifest, "keeps a version that has no checkpoint");
+    }
+    (*kept)[each.version()] = each;
+  }
+  for (const std::uint64_t version : manifest.released()) kept->erase(version);
+  next.kept = std::move(kept);
   return {};
 }
 
@@ -73,12 +98,16 @@ Status Advance(LedgerTip& next, const proto::Manifest& manifest, const Digest& d
   ++next.size;
   next.head = digest;
   if (manifest.has_payload()) ++next.versions;
-  return {};
+  return AdvanceHistory(next, manifest);
 }
 
 Progress After(Progress progress, const proto::Manifest& manifest) {
   if (!manifest.has_payload()) return progress;
   progress.steps += manifest.steps();
+  if (manifest.has_restore()) {
+    progress.restore = {manifest.version(), manifest.restore().from(),
+                        progress.steps - manifest.restore().steps()};
+  }
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (judgement.applied()) progress.tokens += judgement.tokens();
   }
@@ -175,8 +204,10 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
 
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const proto::DeltaId& delta = judgement.delta();
-    auto& [applied, starts] = verdicts_[{delta.region(), delta.incarnation()}];
+    auto& [applied, refusals, starts] = verdicts_[{delta.region(), delta.incarnation()}];
     applied.push_back(judgement.applied());
+    if (judgement.cause() != proto::Judgement::STALE)
+      refusals[delta.sequence()] = VerdictOf(judgement);
     if (starts.empty() || index - starts.back().second >= kBlockEntries) {
       starts.emplace_back(delta.sequence(), index);
     }
@@ -246,7 +277,7 @@ std::uint64_t Ledger::IndexOf(std::uint64_t version) const {
 
 Result<std::uint64_t> Ledger::IndexOf(const DeltaId& delta) const {
   if (const Verdict verdict = Lookup(delta);
-      verdict != Verdict::kApplied && verdict != Verdict::kRefusedStale) {
+      verdict == Verdict::kPending || verdict == Verdict::kRefusedClosed) {
     return 0;
   }
   const auto& starts = verdicts_.at({delta.region, delta.incarnation}).starts;
@@ -280,6 +311,8 @@ Verdict Ledger::Lookup(const DeltaId& delta) const {
   const auto judged = verdicts_.find({delta.region, delta.incarnation});
   if (judged != verdicts_.end() && delta.sequence >= 1 &&
       delta.sequence <= judged->second.applied.size()) {
+    if (judged->second.refusals.contains(delta.sequence))
+      return judged->second.refusals.at(delta.sequence);
     return judged->second.applied[delta.sequence - 1] ? Verdict::kApplied : Verdict::kRefusedStale;
   }
   const bool closed = delta.incarnation < standing(delta.region).incarnation;

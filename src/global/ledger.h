@@ -27,6 +27,8 @@ struct RegionStanding {
   std::uint64_t judged = 0;  // Every sequence up to this one has its verdict.
 };
 
+using KeptVersions = std::map<std::uint64_t, proto::Kept>;
+
 // All that decides what may come next in a ledger. It is cheap to copy, so a batch of manifests can
 // be checked before any of it is stored.
 struct LedgerTip {
@@ -35,6 +37,8 @@ struct LedgerTip {
   std::uint64_t versions = 0;
   std::uint64_t attested = 0;  // No version below this one may be attested any more.
   std::map<RegionId, RegionStanding> standings;
+  std::shared_ptr<const KeptVersions> kept = std::make_shared<const KeptVersions>();
+  std::uint64_t restored_at = 0;  // The version that the last restore made. Earlier work is void.
 
   // The tip after `manifest`, or why it may not come next.
   [[nodiscard]] Result<LedgerTip> After(const proto::Manifest& manifest) const;
@@ -97,6 +101,7 @@ class Ledger {
   // The judged deltas of one incarnation.
   struct Verdicts {
     std::vector<bool> applied;
+    std::map<std::uint64_t, Verdict> refusals;  // By sequence, but for those that were stale.
     // Sequences and the indexes that judged them. Each delta is judged within a block's length of
     // the last of these that is not after it.
     std::vector<std::pair<std::uint64_t, std::uint64_t>> starts;

@@ -48,14 +48,27 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
   return manifest;
 }
 
+std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& delta,
+                                                     const Ledger& ledger, std::uint64_t parent,
+                                                     std::uint64_t max_staleness) {
+  if (delta.base() < ledger.tip().restored_at) return proto::Judgement::RESTORED;
+  if (delta.withdrawn()) return delta.cause();
+  // A leader's ledger has every version that any hub has shown, so a later one is another
+  // history's.
+  if (delta.base() >= ledger.tip().versions || TooOld(delta.base(), parent, max_staleness)) {
+    return proto::Judgement::STALE;
+  }
+  return std::nullopt;
+}
+
 void AddRefusals(RegionId region, const proto::Report& report, const Ledger& ledger,
                  std::uint64_t max_staleness, proto::Manifest& manifest) {
   const RegionStanding standing = ledger.standing(region);
   DeltaId next{region, standing.incarnation, standing.judged + 1};
   for (const proto::DeltaHeader& delta : report.deltas()) {
-    const bool stale = TooOld(delta.base(), ledger.version().value_or(0), max_staleness);
-    if (FromProto(delta.id()) != next || !(stale || delta.withdrawn())) continue;
-    AddJudgement(delta, manifest);
+    const auto cause = CauseToRefuse(delta, ledger, ledger.version().value_or(0), max_staleness);
+    if (FromProto(delta.id()) != next || !cause) continue;
+    AddJudgement(delta, manifest).set_cause(*cause);
     ++next.sequence;
   }
 }

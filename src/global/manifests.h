@@ -11,7 +11,12 @@ namespace headwater {
 // Makes the cut's version. `drift` is that of the version before.
 proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step, const proto::Drift& drift);
 
-// Refuses the region's next deltas, for as long as they are stale or withdrawn.
+// Why no version after `parent` may hold the delta, if there is a reason.
+std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& delta,
+                                                     const Ledger& ledger, std::uint64_t parent,
+                                                     std::uint64_t max_staleness);
+
+// Refuses the region's next deltas, for as long as there is a cause.
 void AddRefusals(RegionId region, const proto::Report& report, const Ledger& ledger,
                  std::uint64_t max_staleness, proto::Manifest& manifest);
 

@@ -4,8 +4,10 @@
 #include <cmath>
 
 #include "base/convert.h"
+#include "base/limits.h"
 #include "global/open_cut.h"
 #include "global/update_rule.h"
+#include "headwater/reader.h"
 #include "work/lateness.h"
 
 namespace headwater {
@@ -63,7 +65,8 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
     }
     unjudged_.pop_front();
     settled_by_[context_.ledger.version().value_or(0)] = id.sequence;
-    if (!judgement.applied()) context_.log.warn("delta {} was refused as stale", id.Text());
+    if (!judgement.applied())
+      context_.log.warn("delta {} was {}", id.Text(), VerdictName(VerdictOf(judgement)));
     const std::uint64_t version = context_.ledger.version().value_or(0);
     region_.Judged(judgement, judgement.applied() ? version - 1 : version);
   }
@@ -128,32 +131,38 @@ bool Contributor::TooOldNow(std::uint64_t base) const {
 // work as it goes, so that its sites soon hear that they train for nothing.
 bool Contributor::AdoptionIsDue(const std::optional<Version>& version) const {
   if (!version || context_.now() < adopt_at_) return false;
-  if (version != adopted_ && !TooOldNow(version->number)) return true;
+  if ((version != adopted_ || start_anew_) && !TooOldNow(version->number)) return true;
   return open_base_ && TooOldNow(*open_base_) && context_.now() >= drop_at_;
 }
 
-// Drops the open delta if it can no longer be applied.
+// Drops the open delta if it can no longer be applied, or belongs to a model that is given up.
 void Contributor::Adopt(const Version& version) {
   const Ledger& ledger = context_.ledger;
-  const bool discard = open_base_ && TooOldNow(*open_base_);
+  region_.Void(start_anew_ ? UINT64_MAX : ledger.ProgressAt(version.number).restore.version);
+  const RegionalTier::Move move = region_.MoveOnto(*ledger.layout(), version);
+  const bool discard = open_base_ && (move == RegionalTier::Move::kAnew || TooOldNow(*open_base_));
   if (discard) drop_at_ = context_.now() + kDropAgain;
   if (discard && incarnation_ == 0) {
     adopt_at_ = context_.now() + kAdoptAgain;
     return;
   }
   while (!settled_by_.empty() && settled_by_.begin()->first <= version.number) {
-    settled_sequence_ = settled_by_.begin()->second;
+    settled_sequence_ = std::max(settled_sequence_, settled_by_.begin()->second);
     settled_by_.erase(settled_by_.begin());
   }
   if (!adopted_ && version.number == 0) working_until_ = context_.now() + kTimeToStart;
   adopted_ = version;
-  const RegionalTier::Move move = region_.MoveOnto(*ledger.layout(), version);
-  if (move == RegionalTier::Move::kNone) return;
+  if (move == RegionalTier::Move::kAnew) {
+    // The new model holds none of the old one's work, sent or held back.
+    if (!unjudged_.empty()) settled_sequence_ = unjudged_.back().id().sequence();
+    last_share_.reset();
+  }
 
   // Rounds go on while R moves by one version. Work that began before a longer move could be too
   // old at once.
   task_ = {.closed = discard ? std::optional(region_.Close(std::nullopt)) : std::nullopt,
            .adopting = version,
+           .cause = std::exchange(start_anew_, std::nullopt).value_or(proto::Judgement::STALE),
            .holds_rounds = discard || move == RegionalTier::Move::kAnew || !shown_ ||
                            version.number != *shown_ + 1};
   proto::Task task;
@@ -173,8 +182,8 @@ bool Contributor::ClosingIsDue() const {
 bool Contributor::SealIsDue() const {
   const std::uint64_t version = agenda_.next_version();
   const std::uint64_t max_staleness = context_.config.max_staleness;
-  if (incarnation_ == 0 || version == 0 || !adopted_ || !open_base_ || context_.now() < seal_at_ ||
-      TooOld(*open_base_, version - 1, max_staleness)) {
+  if (incarnation_ == 0 || version == 0 || !adopted_ || start_anew_ || !open_base_ ||
+      context_.now() < seal_at_ || TooOld(*open_base_, version - 1, max_staleness)) {
     return false;
   }
   // A delta that waits for a cut makes the next one longer. It never builds a queue.
@@ -222,9 +231,18 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
     region_.Adopted(layout, *version, context_.ledger.ProgressAt(version->number));
     shown_ = version->number;
     if (!task.closed) return;
-    context_.log.warn("dropped its work from version {}, which is too old", task.closed->base);
-    Announce(*task.closed).set_withdrawn(true);
-    return;
+    context_.log.warn("dropped its work from version {}, and goes on from {}", task.closed->base,
+                      version->number);
+    return Withdraw(*task.closed, task.cause);
+  }
+  if (result.diverged()) {
+    divergence_ = {divergence_.deltas + 1, task.closed.value().base};
+    context_.log.error(
+        "training has diverged: its work from version {} could take a weight past {:g}, so it is "
+        "refused",
+        divergence_.last_base, kLargestWeight);
+    start_anew_ = proto::Judgement::DIVERGED;
+    return Withdraw(*task.closed, *start_anew_);
   }
   sealing_s_ = ToSeconds(context_.now() - task.began);
   const auto values = static_cast<double>(std::max<std::uint64_t>(layout->parameter_values(), 1));
@@ -239,6 +257,16 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   context_.log.debug("sealed {} for version {}: base {}, {:.1f} steps, {} bytes, drift {:.3g}",
                      header.id().sequence(), task.aimed_version, header.base(), header.steps(),
                      header.bytes(), header.drift());
+}
+
+void Contributor::Withdraw(const ClosedDelta& work, proto::Judgement::Cause cause) {
+  proto::DeltaHeader& header = Announce(work);
+  header.set_withdrawn(true);
+  header.set_cause(cause);
+}
+
+void Contributor::OnStranger() {
+  if (!adopted_) start_anew_ = proto::Judgement::STALE;
 }
 
 proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {

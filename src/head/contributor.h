@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "base/limits.h"
 #include "head/stripe_orders.h"
 #include "head/stripe_reports.h"
 #include "region/regional_tier.h"
@@ -25,6 +26,10 @@ class Contributor {
   // must stay on it.
   bool Advance(bool has_leader, const std::optional<Version>& on_offer);
 
+  // A site of another history has come. The region may have resumed its rounds from that site.
+  void OnStranger();
+  [[nodiscard]] const Divergence& divergence() const { return divergence_; }
+
   void SetIntake(Intake intake);
   [[nodiscard]] Intake intake() const { return intake_; }
   // Whether intake is limited, and every update that was taken has its verdict.
@@ -41,7 +46,8 @@ class Contributor {
   // What the stripes are doing.
   struct Task {
     std::optional<ClosedDelta> closed;
-    std::optional<Version> adopting;  // Empty for a seal.
+    std::optional<Version> adopting;                          // Empty for a seal.
+    proto::Judgement::Cause cause = proto::Judgement::STALE;  // For an adoption that drops work.
     bool holds_rounds = false;
     Instant began;
     std::uint64_t aimed_version = 0;
@@ -58,6 +64,7 @@ class Contributor {
   [[nodiscard]] bool SealIsDue() const;
   void Seal();
   void Finish(const Task& task, const proto::TaskResult& result);
+  void Withdraw(const ClosedDelta& work, proto::Judgement::Cause cause);
   proto::DeltaHeader& Announce(const ClosedDelta& work);
 
   const HeadContext& context_;
@@ -82,6 +89,8 @@ class Contributor {
   std::optional<Task> task_;
   std::optional<Version> adopted_;
   std::optional<std::uint64_t> shown_;  // The last version that the region was moved onto.
+  std::optional<proto::Judgement::Cause> start_anew_;  // Why the region's model must be given up.
+  Divergence divergence_;
   Instant adopt_at_;
   Instant drop_at_;
   std::uint64_t last_aimed_version_ = 0;

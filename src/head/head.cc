@@ -140,6 +140,7 @@ void Head::SeekFirstWeights() {
 void Head::MoveModel() {
   lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
   ServeIfCaughtUp();
+  if (claims_.Advance()) contributor_.OnStranger();
   const bool has_leader = agreement_.leader() && agenda_.ballot() == agreement_.ballot();
   const bool on_offer = serving() && lockstep_.level();
   if (contributor_.Advance(has_leader, on_offer ? applied() : std::nullopt)) return;
@@ -357,6 +358,10 @@ std::string Head::waiting_for() const {
   }
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
   const std::optional<std::uint64_t> newest = context_.ledger.version();
+  if (!newest && !config_.first_weights.empty()) {
+    return "the run has no version 0 yet; it must be the file of `headwater init --from`, so copy "
+           "first-weights.safetensors to all machines of a hub, and restart them";
+  }
   if (!newest) return "the run has no version 0 yet; the first site to join gives it";
   if (!applied() || applied()->number + kMostVersionsBehind < *newest) {
     if (left_behind() && applied()) {

@@ -13,6 +13,7 @@
 #include "head/lockstep.h"
 #include "head/needed_payloads.h"
 #include "head/report_pacer.h"
+#include "head/site_claims.h"
 #include "stripe/stripe.h"
 
 namespace headwater {
@@ -83,6 +84,7 @@ class Head : private AgreementHost {
   // Of all stripes together, at the pace of the slowest.
   [[nodiscard]] double link_bytes_per_s() const { return reports_.bytes_per_s(); }
   [[nodiscard]] proto::Damage damage() const;
+  [[nodiscard]] const Divergence& divergence() const { return contributor_.divergence(); }
   // Names the hubs of another history, in a sentence. Empty if none is heard.
   [[nodiscard]] std::string Estrangement() const;
   // Whether the leader has found this hub's link too thin to follow the run.
@@ -126,6 +128,7 @@ class Head : private AgreementHost {
   NeededPayloads needed_;
   Lockstep lockstep_;
   Contributor contributor_;
+  SiteClaims claims_{agreement_, lockstep_, region_};
   std::optional<Coordinator> coordinator_;
 
   Departure departure_;

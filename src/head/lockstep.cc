@@ -72,6 +72,11 @@ bool Lockstep::sound() const {
          (loaded_ == 0 || matched_ > loaded_ || matched_ == applied_->number);
 }
 
+std::optional<Digest> Lockstep::DigestOf(std::uint64_t version) const {
+  const auto found = recent_digests_.find(version);
+  return found == recent_digests_.end() ? std::nullopt : std::optional(found->second);
+}
+
 std::vector<Version> Lockstep::Matched(std::uint64_t first) const {
   std::vector<Version> versions;
   for (const auto& [version, digest] : recent_digests_) {

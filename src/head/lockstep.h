@@ -34,6 +34,8 @@ class Lockstep {
   // Whether `applied` is known to be right. The ledger has the digest of every step but of no
   // checkpoint, so a model that was loaded from one is in doubt until it matches a majority's.
   [[nodiscard]] bool sound() const;
+  // What the stripes computed for a recent version.
+  [[nodiscard]] std::optional<Digest> DigestOf(std::uint64_t version) const;
   // The recent versions from `first` on that a match has shown to be right.
   [[nodiscard]] std::vector<Version> Matched(std::uint64_t first) const;
 

@@ -125,6 +125,7 @@ std::optional<proto::TaskResult> StripeReports::TakeResult() {
   proto::TaskResult sum;
   for (const proto::TaskResult& result : std::exchange(results_, {})) {
     sum.set_bytes(sum.bytes() + result.bytes());
+    sum.set_diverged(sum.diverged() || result.diverged());
     sum.set_squares(sum.squares() + result.squares());
   }
   return sum;

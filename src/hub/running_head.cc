@@ -125,6 +125,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
  private:
   // Why the other hubs will never work with this process. Empty if they may.
   std::string WhyOutcast() {
+    if (host_.mesh().report().twin) return kTwin;
     const std::scoped_lock lock(status_mutex_);
     if (estrangement_.empty()) return "";
     return fmt::format(
@@ -238,7 +239,8 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
             .rebuilt_version = applied ? std::optional(applied->number) : std::nullopt,
             .fetched_share = head_->stripe().fetcher().share_done(),
             .progress = newest ? agreement.ledger().ProgressAt(*newest) : Progress(),
-            .damage = {damage.found(), damage.newest(), damage.unrepaired()}};
+            .damage = {damage.found(), damage.newest(), damage.unrepaired()},
+            .divergence = head_->divergence()};
   }
 
   proto::Picture Look(const proto::Look& look) override { return station_.monitor.Look(look); }

@@ -45,6 +45,10 @@ class RunningWorker final : public Duty, private StripeHost::Core {
   }
 
   std::optional<std::string> Poll() override {
+    if (host_.mesh().report().twin) {
+      station_.options.on_fatal({ErrorCode::kRefused, kTwin});
+      return kTwin;
+    }
     if (const auto ended = link_->ended()) return "the link to the head ended: " + ended->message;
     if (station_.peers.has_offer()) return "a head has started anew";
     return std::nullopt;

@@ -48,6 +48,10 @@ wire::Hello HelloFor(const ClusterConfig& config) {
   hello.set_replicas_digest(DigestOf(AsBytes(replicas)).low);
   hello.set_max_staleness(config.max_staleness);
   hello.set_last_stripe(config.stripes - 1);
+  if (!config.first_weights.empty()) {
+    hello.set_first_weights(
+        static_cast<std::uint32_t>(DigestOf(AsBytes(config.first_weights)).low));
+  }
   return hello;
 }
 
@@ -61,6 +65,7 @@ std::string Conflict(const ClusterConfig& config, const wire::Hello& theirs) {
     conflict = ReplicasConflict(config, theirs);
   }
   if (!conflict.empty()) return conflict;
+  if (theirs.first_weights() != ours.first_weights()) return "its first_weights is not ours";
   if (theirs.max_staleness() != ours.max_staleness()) {
     return fmt::format("its max_staleness is {}, and ours is {}", theirs.max_staleness(),
                        ours.max_staleness());

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/limits.h"
 #include "headwater/types.h"
 #include "mesh/mesh_report.h"
 #include "net/tls.h"
@@ -24,12 +25,6 @@ struct DiskDamage {
   std::uint64_t found = 0;
   std::string newest;
   std::string unrepaired;  // Empty if nothing waits for a good copy.
-};
-
-// The region's deltas that were refused because they could have taken a weight past the limit.
-struct Divergence {
-  std::uint64_t deltas = 0;
-  std::uint64_t last_base = 0;
 };
 
 struct HubStatus {

@@ -54,9 +54,8 @@ enum class Intake { kAll, kLeavingSites, kNone };
 class RegionalTier {
  public:
   enum class Move {
-    kNone,  // The region holds a newer version, as it may when it resumed from its sites.
     kOn,
-    kAnew,  // It has no model of this run, so each stripe must be Reset.
+    kAnew,  // It has no model that this version follows, so each stripe must be Reset.
   };
 
   virtual ~RegionalTier() = default;
@@ -71,6 +70,11 @@ class RegionalTier {
   // The ledger judged one of this incarnation's deltas, against version `parent`. Comes in order of
   // sequence.
   virtual void Judged(const proto::Judgement& judgement, std::uint64_t parent) = 0;
+
+  // The versions that sites say they have seen, and that the region doesn't know. Once the hub has
+  // recovered, such a site waits until it is told whether this run's ledger has that version.
+  [[nodiscard]] virtual std::vector<Version> Unvouched() const { return {}; }
+  virtual void Vouch(const Version& /*version*/, bool /*ours*/) {}
 
   virtual void SetIntake(Intake intake) = 0;
   // Whether intake is limited or no site is left, and all that was taken has been folded. Ask
@@ -90,8 +94,10 @@ class RegionalTier {
   // region may be released at once. Without, they must clear A before it is. With no OpenBase, the
   // delta holds only what the codec left of earlier ones.
   virtual ClosedDelta Close(std::optional<double> seal_bits) = 0;
+  // Requires held(). If the model rests on a version before this one, the next Move is kAnew.
+  virtual void Void(std::uint64_t before) = 0;
   [[nodiscard]] virtual Move MoveOnto(const Layout& layout, const Version& version) const = 0;
-  // MoveOnto allowed it, and every stripe has since written R from this acknowledged version. The
+  // Since MoveOnto, every stripe has written R from this acknowledged version. The
   // first call shows that the hub has recovered, and may admit new sites. For that call, and for
   // any other version than the one after the last, the region must have been held since MoveOnto.
   virtual void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
@@ -111,7 +117,7 @@ class RegionalStripe {
   virtual std::optional<FirstWeights> TakeFirstWeights() = 0;
   // Starts on vectors of zeros. `layout` is the whole model's. Only while the region is held.
   virtual void Reset(const std::shared_ptr<const Layout>& layout) = 0;
-  // The rest only after a Move other than kNone.
+  // The rest only after a Move.
 
   // Takes the delta that was closed last out of A, and leaves there what its codec missed.
   virtual SealedDelta Seal(const SealOrder& order) = 0;

@@ -132,6 +132,19 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return closed;
   }
 
+  [[nodiscard]] std::vector<Version> Unvouched() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.unvouched();
+  }
+
+  void Vouch(const Version& version, bool ours) override {
+    Tell([&](Instant) { region_.Vouch(version, ours); });
+  }
+
+  void Void(std::uint64_t before) override {
+    Tell([&](Instant) { region_.Void(before); });
+  }
+
   [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override {
     const std::scoped_lock lock(mutex_);
     return region_.model().MoveOnto(layout, version);

@@ -3,14 +3,17 @@
 #include <algorithm>
 #include <functional>
 
+#include "stripe/soundness.h"
+
 namespace headwater {
 
 DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model,
                        RegionalStripe& region)
-    : model_(model), region_(region), predictor_(config, model) {}
+    : config_(config), model_(model), region_(region), predictor_(config, model) {}
 
-SealedDelta DeltaMaker::Seal(const proto::Task::Seal& seal) {
+std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
   SealedDelta delta = region_.Seal({seal.delta().sequence(), seal.bits()});
+  if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.pieces);
   return delta;
 }
@@ -18,6 +21,7 @@ SealedDelta DeltaMaker::Seal(const proto::Task::Seal& seal) {
 void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
                        const std::shared_ptr<const Layout>& whole_layout, const Digest& step,
                        const proto::OuterRule& rule) {
+  rule_ = rule;
   if (adopt.anew()) region_.Reset(whole_layout);
   if (adopt.anew() || adopt.discard()) predictor_.Forget();
   if (rule.rate() > 0) region_.SetGain(rule.rate() / (1 - rule.momentum()));

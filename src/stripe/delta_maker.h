@@ -17,7 +17,8 @@ class DeltaMaker {
   DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalStripe& region);
 
   // q = Q(A);  A -= q.
-  SealedDelta Seal(const proto::Task::Seal& seal);
+  // Gives nothing if the delta could take a weight past the limit. The region must then start anew.
+  std::optional<SealedDelta> Seal(const proto::Task::Seal& seal);
   // `step` and `rule` made the model's version.
   void Adopt(const proto::Task::Adopt& adopt, const std::shared_ptr<const Layout>& whole_layout,
              const Digest& step, const proto::OuterRule& rule);
@@ -28,9 +29,11 @@ class DeltaMaker {
  private:
   void Revise();
 
+  const ClusterConfig& config_;
   const GlobalModel& model_;
   RegionalStripe& region_;
   Predictor predictor_;
+  proto::OuterRule rule_;  // Of the last version that was adopted.
 };
 
 }  // namespace headwater

@@ -14,6 +14,7 @@ LocalFirstWeights::LocalFirstWeights(const StripeContext& context, Archive& arch
     : context_(context), archive_(archive), region_(region), given_(std::move(given)) {}
 
 void LocalFirstWeights::Seek() {
+  if (!given_ && !may_take_a_sites()) return;
   const StepBook& book = context_.book;
   // If the disk lost them before any were chosen, they are asked for again.
   const Archive::Entry* stored = found_ ? archive_.Find(found_->id.name) : nullptr;

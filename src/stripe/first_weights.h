@@ -16,7 +16,7 @@ class LocalFirstWeights {
 
   // Call while the stripe lacks version 0. Stores a site's weights, unless others have been chosen.
   void Seek();
-  [[nodiscard]] bool wants_a_site() const { return !given_ && !found_; }
+  [[nodiscard]] bool wants_a_site() const { return !given_ && !found_ && may_take_a_sites(); }
   // Once they are fsynced.
   [[nodiscard]] std::optional<proto::FirstOffer> offer() const;
 
@@ -27,6 +27,11 @@ class LocalFirstWeights {
     std::uint32_t whole_shards = 0;
     Shards payload;
   };
+
+  // If the cluster file names a file, a site's weights can only be a copy of the chosen ones.
+  [[nodiscard]] bool may_take_a_sites() const {
+    return context_.config.first_weights.empty() || context_.book.version();
+  }
 
   const StripeContext& context_;
   Archive& archive_;

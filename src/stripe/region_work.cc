@@ -37,11 +37,13 @@ void RegionWork::Seal(const proto::Task::Seal& seal) {
   incarnation_ = seal.delta().incarnation();
   context_.jobs.Run(
       Queue::kModel, [this, seal] { return maker_.Seal(seal); },
-      [this, seal](SealedDelta sealed) {
+      [this, seal](std::optional<SealedDelta> sealed) {
         proto::TaskResult& result = result_.emplace();
-        result.set_squares(sealed.squares);
-        for (const Blob& piece : sealed.pieces) result.set_bytes(result.bytes() + piece->size());
-        scatter_.Add(FromProto(seal.delta()), seal.aimed_version(), std::move(sealed.pieces));
+        result.set_diverged(!sealed);
+        if (!sealed) return context_.wake();
+        result.set_squares(sealed->squares);
+        for (const Blob& piece : sealed->pieces) result.set_bytes(result.bytes() + piece->size());
+        scatter_.Add(FromProto(seal.delta()), seal.aimed_version(), std::move(sealed->pieces));
         scatter_.Follow(agenda_);
         context_.wake();
       });

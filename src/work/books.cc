@@ -19,7 +19,10 @@ proto::Judged MakeJudged(const DeltaId& delta, Verdict verdict) {
 }  // namespace
 
 Verdict VerdictOf(const proto::Judgement& judgement) {
-  return judgement.applied() ? Verdict::kApplied : Verdict::kRefusedStale;
+  if (judgement.applied()) return Verdict::kApplied;
+  if (judgement.cause() == proto::Judgement::DIVERGED) return Verdict::kRefusedDiverged;
+  if (judgement.cause() == proto::Judgement::RESTORED) return Verdict::kRefusedRestored;
+  return Verdict::kRefusedStale;
 }
 
 void Account::Add(const TallyReader::Row& row, bool applied) {

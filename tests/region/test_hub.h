@@ -135,17 +135,15 @@ class TestHub {
   void Adopt(const Version& version, std::span<const float> weights) {
     Hold();
     const RegionalTier::Move move = head_->MoveOnto(*layout, version);
-    if (move != RegionalTier::Move::kNone) {
-      for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
-        if (move == RegionalTier::Move::kAnew) Stripe(stripe).Reset(layout);
-        const auto own = layout->StripeValues(stripe, stripes()).Of(weights);
-        Stripe(stripe).Edit(TilesOf(layout->Stripe(stripe, stripes())),
-                            [&](const Tile& tile, auto /*progress*/, std::span<float> model) {
-                              std::ranges::copy(tile.values.Of(own), model.begin());
-                            });
-      }
-      head_->Adopted(layout, version, {});
+    for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
+      if (move == RegionalTier::Move::kAnew) Stripe(stripe).Reset(layout);
+      const auto own = layout->StripeValues(stripe, stripes()).Of(weights);
+      Stripe(stripe).Edit(TilesOf(layout->Stripe(stripe, stripes())),
+                          [&](const Tile& tile, auto /*progress*/, std::span<float> model) {
+                            std::ranges::copy(tile.values.Of(own), model.begin());
+                          });
     }
+    head_->Adopted(layout, version, {});
     head_->Release();
     // Sites can get a first model only once the stripes have published it.
     Hold();

@@ -61,13 +61,14 @@ ClosedDelta MarkingRegion::Close(std::optional<double> seal_bits) {
 
 RegionalTier::Move MarkingRegion::MoveOnto(const Layout& /*layout*/,
                                            const Version& /*version*/) const {
-  return layout_ ? Move::kOn : Move::kAnew;
+  return layout_ && !void_ ? Move::kOn : Move::kAnew;
 }
 
 void MarkingRegion::Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                             const Progress& /*progress*/) {
   NoteAdopted(version);
   layout_ = layout;
+  void_ = false;
   version_ = version.number;
   marks_.resize(layout->values());
 }

@@ -38,6 +38,7 @@ class MarkingRegion : public SimRegion {
   [[nodiscard]] bool held() const override { return hold_ && folds_under_way_ == 0; }
   void Release() override { hold_ = false; }
   ClosedDelta Close(std::optional<double> seal_bits) override;
+  void Void(std::uint64_t before) override { void_ = void_ || version_ < before; }
   [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress) override;
@@ -63,6 +64,7 @@ class MarkingRegion : public SimRegion {
 
   bool gave_first_weights_ = false;
   bool hold_ = false;
+  bool void_ = false;
   bool resting_ = false;
   std::uint32_t folds_under_way_ = 0;
   std::shared_ptr<const Layout> layout_;  // Null until a version is adopted.

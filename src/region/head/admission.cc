@@ -31,6 +31,25 @@ void Admission::Published(std::shared_ptr<const Layout> layout, const Version& v
   if (recent_digests_.size() > kRecentDigests) recent_digests_.erase(recent_digests_.begin());
 }
 
+void Admission::NoteClaim(const SiteEntry& site) {
+  const std::optional<Version> seen = site.newest_seen();
+  if (!seen || vouched_.contains({seen->number, seen->digest})) return;
+  if (recovered_ && recent_digests_.contains(seen->number)) return;
+  if (unvouched_.size() < kRecentDigests) unvouched_.emplace(seen->number, seen->digest);
+}
+
+std::vector<Version> Admission::unvouched() const {
+  std::vector<Version> versions;
+  for (const auto& [number, digest] : unvouched_) versions.push_back({number, digest});
+  return versions;
+}
+
+void Admission::Vouch(const Version& version, bool ours) {
+  unvouched_.erase({version.number, version.digest});
+  if (vouched_.size() == kRecentDigests) vouched_.erase(vouched_.begin());
+  vouched_[{version.number, version.digest}] = ours;
+}
+
 Status Admission::CheckRun(const SiteEntry& site) const {
   if (layout_ && layout_ != site.first().layout) {
     if (Status status = layout_->Matches(site.first().layout->tensors()); !status.ok()) {
@@ -38,8 +57,18 @@ Status Admission::CheckRun(const SiteEntry& site) const {
     }
   }
   const std::optional<Version> seen = site.newest_seen();
-  const auto known = seen ? recent_digests_.find(seen->number) : recent_digests_.end();
-  if (!seen || known == recent_digests_.end() || known->second == seen->digest) return {};
+  if (!seen) return {};
+  const auto known = recent_digests_.find(seen->number);
+  const auto vouched = vouched_.find({seen->number, seen->digest});
+  if (vouched != vouched_.end() && !vouched->second) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("this site is from another run: it has seen version {} as {}, and this "
+                    "run's ledger has no such version. If the run was started over, or its "
+                    "disks put back from a backup, start the site again without its old checkpoint",
+                    seen->number, seen->digest.Hex())};
+  }
+  if (known == recent_digests_.end() || known->second == seen->digest) return {};
   return Error{ErrorCode::kRefused,
                fmt::format("this site is from another run: it has seen version {} as {}, and here "
                            "that version is {}; start it without its old checkpoint",
@@ -53,7 +82,9 @@ Admission::Decision Admission::Decide(const SiteEntry& site) const {
   if (!site.attached()) return {kWait, "its connections to the hub's other stripes"};
   if (!layout_) return {kWait, "the hub's first model"};
   if (!recovered_ && !site.held()) return {kWait, "the hub's recovery"};
-  if (const std::optional<Version> seen = site.newest_seen(); seen && seen->number > version_) {
+  const std::optional<Version> seen = site.newest_seen();
+  if (seen && (seen->number > version_ || (recovered_ && !recent_digests_.contains(seen->number) &&
+                                           !vouched_.contains({seen->number, seen->digest})))) {
     return {kWait, fmt::format("version {}, which it has seen before", seen->number)};
   }
   return {};
@@ -72,7 +103,7 @@ std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, I
     const std::optional<RegionalLabel> held = site.held();
     if (held && (!newest || age(*held) > age(*newest->label))) newest = Request{id, held};
   }
-  if (!newest) return first_weights_wanted_ && !layout_ ? fresh : std::nullopt;
+  if (!newest) return first_weights_wanted_ ? fresh : std::nullopt;
   // A site that comes back late with a newer version couldn't train until the hub had recovered.
   if (layout_) return newest->label->version.number > version_ ? newest : std::nullopt;
   if (!first_return_) first_return_ = now;

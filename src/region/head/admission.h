@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.h"
@@ -29,11 +30,18 @@ class Admission {
 
   // Sites can get this model now.
   void Published(std::shared_ptr<const Layout> layout, const Version& version);
+  // The region is about to take its first version from the hub. Earlier ones came from sites.
+  void ForgetResumed() { recent_digests_.clear(); }
   void Recovered() { recovered_ = true; }
   void WantFirstWeights(bool wanted) { first_weights_wanted_ = wanted; }
 
+  // As in RegionalTier. Call NoteClaim for a site before Decide.
+  void NoteClaim(const SiteEntry& site);
+  [[nodiscard]] std::vector<Version> unvouched() const;
+  void Vouch(const Version& version, bool ours);
+
   [[nodiscard]] Decision Decide(const SiteEntry& site) const;
-  // Fails for a site that has seen another digest under a number that this hub knows.
+  // Fails for a site that has seen a version which this run never had.
   [[nodiscard]] Status CheckRun(const SiteEntry& site) const;
 
   // The site to ask for its weights now, if any. Call it only while no other is being asked.
@@ -49,6 +57,9 @@ class Admission {
   std::shared_ptr<const Layout> layout_;  // Null until there is a model.
   std::uint64_t version_ = 0;
   std::map<std::uint64_t, Digest> recent_digests_;
+  using Claim = std::pair<std::uint64_t, Digest>;
+  std::set<Claim> unvouched_;
+  std::map<Claim, bool> vouched_;  // Whether each is ours.
 };
 
 // Fails unless all ranks have the same model and hold each of its values exactly once.

@@ -86,7 +86,12 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
 void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
   std::uint64_t& base = entry.update.base_version;
   const std::uint64_t age = AgeOf(base, open_ ? began_at_ : version) + lag_;
-  if (age > OldestAge(max_staleness_)) {
+  if (base < restore_.version) {
+    entry.refusal = fmt::format(
+        "it is from before a restore: it was trained from version {}, and version {} took the run "
+        "back to {}",
+        base, restore_.version, restore_.from);
+  } else if (age > OldestAge(max_staleness_)) {
     entry.refusal = fmt::format(
         "it is stale: it was trained from version {}, the region holds {}, and no version takes "
         "work that is over {} versions old",

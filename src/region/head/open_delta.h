@@ -33,6 +33,8 @@ class OpenDelta {
 
   // Drops all work so far. Later updates must be of this layout.
   void Reset(const std::shared_ptr<const Layout>& layout);
+  // Work from before it is refused.
+  void SetRestore(const Restore& restore) { restore_ = restore; }
   void SetWeights(double size) { screen_.SetWeights(size); }
 
   // Adds updates to the open round. Those without a weight are refused.
@@ -71,6 +73,7 @@ class OpenDelta {
   Weigher::Expected seated_;
   std::shared_ptr<const Layout> layout_;
   double whitened_share_ = 0;  // Of the parameters.
+  Restore restore_;
   Screen screen_;
   Weigher weigher_;
   std::vector<Entry> round_;

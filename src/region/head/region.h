@@ -58,6 +58,9 @@ class Region {
   void OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                  const Progress& progress);
   void SetBooks(const Books& books) { books_ = books; }
+  [[nodiscard]] std::vector<Version> unvouched() const { return admission_.unvouched(); }
+  void Vouch(const Version& version, bool ours);
+  void Void(std::uint64_t before) { model_.Void(before); }
   void OnGranted(std::uint64_t incarnation);
   void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
 

@@ -117,10 +117,20 @@ void Region::Welcome(ConnectionId connection, const Applicant& hello) {
   if (drained_) SendDrained(connection);
 }
 
+void Region::Vouch(const Version& version, bool ours) {
+  admission_.Vouch(version, ours);
+  review_due_ = true;
+}
+
 void Region::Review() {
   if (!std::exchange(review_due_, false)) return;
   std::vector<std::pair<SiteId, std::string>> refusals;
   for (auto& [id, site] : roster_.sites()) {
+    admission_.NoteClaim(site);
+    // It may have been let in before the hub had recovered, on its own word.
+    if (const Status run = site.admitted ? admission_.CheckRun(site) : Status(); !run.ok()) {
+      refusals.emplace_back(id, run.error().message);
+    }
     if (site.admitted || (donation_ && donation_->request.site == id)) continue;
     Admission::Decision decision = admission_.Decide(site);
     if (decision.kind == Admission::Decision::Kind::kAdmit) {

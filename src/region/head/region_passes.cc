@@ -46,6 +46,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
                        const Progress& progress) {
   HW_CHECK(held() || model_.MoveOnto(*layout, version) == RegionalTier::Move::kOn);
   sealing_.reset();  // The stripes do one of these at a time.
+  if (!model_.adopted()) admission_.ForgetResumed();
   model_.Adopted(layout, version, progress);
   if (model_.must_start()) return;
   Recovered();

@@ -36,7 +36,7 @@ RegionalModel::RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonc
     : label_{.hub_nonce = hub_nonce}, delta_(config, std::move(seated)) {}
 
 Pass RegionalModel::KeepFirstWeights(const SiteUpdate& weights) {
-  if (layout_) return Discard(weights);
+  if (adopted_) return Discard(weights);
   Pass pass;
   pass.set_kind(Pass::FIRST_WEIGHTS);
   *pass.mutable_model() = ToProto(weights.layout->tensors());
@@ -100,24 +100,25 @@ std::optional<Publication> RegionalModel::Finish(const Pass& pass, const PassRes
 }
 
 Move RegionalModel::MoveOnto(const Layout& layout, const Version& version) const {
-  if (!layout_) return Move::kAnew;
-  // A model that was resumed from a site of some other run is worth nothing.
+  if (!layout_ || void_) return Move::kAnew;
+  // A model that was resumed from a site of some other run is worth nothing. A hub that serves has
+  // every version that it ever showed, so a newer one is such a model too.
   if (!adopted_ && (!layout.Matches(layout_->tensors()).ok() ||
                     (version.number == version_.number && version != version_))) {
     return Move::kAnew;
   }
-  return version.number < version_.number ? Move::kNone : Move::kOn;
+  return version.number < version_.number ? Move::kAnew : Move::kOn;
 }
 
 void RegionalModel::Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                             const Progress& progress) {
   const Move move = MoveOnto(*layout, version);
-  HW_CHECK(move != Move::kNone);
   if (move == Move::kAnew) {
     Reset(layout);
     must_start_ = true;
   }
   adopted_ = true;
+  void_ = false;
   Hold(version, progress);
 }
 
@@ -140,6 +141,7 @@ void RegionalModel::Reset(const std::shared_ptr<const Layout>& layout) {
 void RegionalModel::Hold(const Version& version, const Progress& progress) {
   version_ = version;
   progress_ = progress;
+  delta_.SetRestore(progress.restore);
   must_measure_ = true;
 }
 

@@ -36,7 +36,7 @@ class RegionalModel {
   // `seated` says whether a site is in the rounds.
   RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonce, Weigher::Expected seated);
 
-  // Keeps a site's weights for the global tier, unless there is a model by now.
+  // Keeps a site's weights for the global tier, unless a version was adopted by now.
   proto::RegionPass KeepFirstWeights(const SiteUpdate& weights);
   // Takes a site's P as R, unless a version was adopted or the site's is no newer.
   proto::RegionPass Resume(const SiteUpdate& weights, const RegionalLabel& label);
@@ -50,6 +50,7 @@ class RegionalModel {
   std::optional<Publication> Finish(const proto::RegionPass& pass, const PassResult& result);
 
   // As in RegionalTier.
+  void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
   [[nodiscard]] RegionalTier::Move MoveOnto(const Layout& layout, const Version& version) const;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress);
@@ -66,6 +67,7 @@ class RegionalModel {
   [[nodiscard]] std::uint64_t versions_unpublished() const {
     return version_.number - label_.version.number;
   }
+  [[nodiscard]] bool adopted() const { return adopted_; }
   [[nodiscard]] bool must_start() const { return must_start_; }
 
  private:
@@ -82,6 +84,7 @@ class RegionalModel {
   bool must_measure_ = false;
   std::optional<Publication> coming_;
   bool adopted_ = false;
+  bool void_ = false;
   Version version_;  // Of R.
   Progress progress_;
   RegionalLabel label_;  // Of P.

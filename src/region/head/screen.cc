@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/limits.h"
 #include "base/median.h"
 
 namespace headwater::regional {
@@ -18,7 +19,6 @@ constexpr double kHarmlessShareOfWeights = 0.1;
 // These hold with no peers and no history too: in the first round, or when all sites are broken.
 constexpr double kTimesWeights = 1000;
 constexpr double kLargestBufferChange = 1e9;
-constexpr double kLargestWeights = 1e6;
 constexpr std::size_t kHistory = 32;
 
 // Sites that made more steps have larger updates.
@@ -40,9 +40,9 @@ UpdateSize SizeOf(const SiteUpdate& update) {
 
 std::string ScreenWeights(const UpdateSize& weights) {
   if (!weights.finite) return "its weights hold values that are not finite (NaN or Inf)";
-  if (weights.parameters <= kLargestWeights) return {};
+  if (weights.parameters <= kLargestWeight) return {};
   return fmt::format("its weights are huge: their root mean square is {:.3g}, and the limit {:.3g}",
-                     weights.parameters, kLargestWeights);
+                     weights.parameters, kLargestWeight);
 }
 
 std::vector<std::string> Screen::Judge(std::span<const UpdateSize> updates) {
@@ -74,7 +74,9 @@ std::vector<std::string> Screen::Judge(std::span<const UpdateSize> updates) {
 
 std::string Screen::CheckAlone(const UpdateSize& update) const {
   if (!update.finite) return "it holds values that are not finite (NaN or Inf)";
-  if (PerStep(update) > kTimesWeights * std::max(1.0, weights_)) {
+  // The second bound keeps the regional model finite, however long no delta is sealed.
+  if (PerStep(update) > kTimesWeights * std::max(1.0, weights_) ||
+      update.parameters > kLargestWeight) {
     return fmt::format("it is huge: {:.3g} a step, beside weights of {:.3g}", PerStep(update),
                        weights_);
   }
