@@ -189,6 +189,11 @@ ClosedDelta RealRegion::Close(std::optional<double> seal_bits) {
   return work;
 }
 
+void RealRegion::Vouch(const Version& version, bool ours) {
+  World::Require(ours, "a site of this run was taken for another history's");
+  region_.Vouch(version, ours);
+}
+
 RegionalTier::Move RealRegion::MoveOnto(const Layout& layout, const Version& version) const {
   return region_.model().MoveOnto(layout, version);
 }

@@ -36,6 +36,9 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   [[nodiscard]] bool held() const override { return region_.held(); }
   void Release() override { region_.Release(); }
   ClosedDelta Close(std::optional<double> seal_bits) override;
+  [[nodiscard]] std::vector<Version> Unvouched() const override { return region_.unvouched(); }
+  void Vouch(const Version& version, bool ours) override;
+  void Void(std::uint64_t before) override { region_.Void(before); }
   [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress) override;
