@@ -83,6 +83,10 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     nemesis.StopSome();
     RequireProgress(world, *cluster, "no progress after hubs were stopped and started");
   }
+  if (seed % 10 == 0) {
+    nemesis.CutOffForLong();
+    RequireProgress(world, *cluster, "no progress after a long cut");
+  }
   if (nemesis.KillMinority()) RequireProgress(world, *cluster, "no progress with a bare majority");
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kOldDisksKept = 3;
 // As `headwater serve` allows by default.
+constexpr Duration kLongCut = std::chrono::seconds(60);
 constexpr Duration kTimeToStop = std::chrono::seconds(60);
 
 std::string For(Duration duration) { return " for " + std::to_string(ToSeconds(duration)) + " s"; }
@@ -180,6 +181,15 @@ void Nemesis::Cut(HostId from, HostId to, Duration duration) {
   world_.Trace(from, "== can't reach " + std::to_string(to) + For(duration));
   Instant& until = world_.link(from, to).cut_until;
   until = std::max(until, world_.now() + duration);
+}
+
+void Nemesis::CutOffForLong() {
+  const HostId host = world_.region(random_.Below(world_.regions())).holder;
+  for (HostId peer = 0; peer < world_.hosts(); ++peer) {
+    Cut(host, peer, kLongCut);
+    Cut(peer, host, kLongCut);
+  }
+  world_.RunUntil(kLongCut, [] { return false; });
 }
 
 void Nemesis::CutOneWay() {

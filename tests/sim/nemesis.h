@@ -19,6 +19,9 @@ class Nemesis {
   void Relent();
   // With no faults: asks some hubs to stop at once, or all. Each must finish its work, and soon.
   void StopSome();
+  // With no faults: cuts one hub off until its work is too old for any version, if the others go
+  // on.
+  void CutOffForLong();
   // Kills the leader and other hubs for good, leaving a bare majority. Returns false if it can't.
   bool KillMinority();
   // With spares, call after each step of a process.
