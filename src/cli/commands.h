@@ -25,6 +25,7 @@ void AddLedger(CommandLine& line);
 void AddMembers(CommandLine& line);
 void AddExport(CommandLine& line);
 void AddVerify(CommandLine& line);
+void AddRestripe(CommandLine& line);
 
 // Here and in each command's own arguments, empty means not given.
 

@@ -25,6 +25,7 @@ int Main(int count, char** words) {
   AddMembers(line);
   AddExport(line);
   AddVerify(line);
+  AddRestripe(line);
   return line.Main(count, words);
 }
 

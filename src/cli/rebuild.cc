@@ -4,6 +4,7 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "base/try.h"
 #include "cli/stripe_replay.h"
 #include "global/parts.h"
 #include "proto/agreement.pb.h"
@@ -134,6 +135,32 @@ class Rebuilder {
 
 Rebuilt Rebuild(const std::vector<const StoppedDisk*>& disks, bool with_model) {
   return Rebuilder(disks).Run(with_model);
+}
+
+Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders) {
+  std::vector<FoundStore> stores;
+  for (const std::string& folder : folders) {
+    auto found = InspectMachine(folder);
+    if (!found.ok() && found.error().code == ErrorCode::kNotFound) {
+      if (folders.size() == 1) return found.error();
+      fmt::print(stderr, "{} holds no stripe\n", folder);
+      continue;
+    }
+    HW_TRY(found);
+    std::ranges::move(*found, std::back_inserter(stores));
+  }
+  if (stores.empty()) return Error{ErrorCode::kNotFound, "no disk that was named holds a stripe"};
+  const DiskOwner& first = stores.front().disk.owner;
+  for (const FoundStore& store : stores) {
+    const DiskOwner& owner = store.disk.owner;
+    if (owner.run == first.run && owner.region == first.region && owner.stripes == first.stripes) {
+      continue;
+    }
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} and {} are disks of different hubs; name one hub at a time",
+                             stores.front().folder.string(), store.folder.string())};
+  }
+  return stores;
 }
 
 }  // namespace headwater

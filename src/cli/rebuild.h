@@ -9,9 +9,13 @@
 
 #include "base/layout.h"
 #include "headwater/reader.h"
-#include "store/store.h"
+#include "store/machine_disk.h"
 
 namespace headwater {
+
+// The stores on one hub's machines; at least one. With several folders, one that holds nothing is a
+// spare's or a wiped one.
+Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders);
 
 struct Rebuilt {
   std::vector<StripeId> missing;  // Without all stripes there are no versions.

@@ -83,35 +83,8 @@ void PrintText(const DiskOwner& owner, const Rebuilt& rebuilt) {
   if (rebuilt.problems.empty()) fmt::print("every check passed\n");
 }
 
-// With several folders, one that holds nothing is a spare's or a wiped one.
-Result<std::vector<FoundStore>> InspectAll(const std::vector<std::string>& folders) {
-  std::vector<FoundStore> stores;
-  for (const std::string& folder : folders) {
-    auto found = InspectMachine(folder);
-    if (!found.ok() && found.error().code == ErrorCode::kNotFound) {
-      if (folders.size() == 1) return found.error();
-      fmt::print(stderr, "{} holds no stripe\n", folder);
-      continue;
-    }
-    HW_TRY(found);
-    std::ranges::move(*found, std::back_inserter(stores));
-  }
-  if (stores.empty()) return Error{ErrorCode::kNotFound, "no disk that was named holds a stripe"};
-  const DiskOwner& first = stores.front().disk.owner;
-  for (const FoundStore& store : stores) {
-    const DiskOwner& owner = store.disk.owner;
-    if (owner.run == first.run && owner.region == first.region && owner.stripes == first.stripes) {
-      continue;
-    }
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("{} and {} are disks of different hubs; verify one hub at a time",
-                             stores.front().folder.string(), store.folder.string())};
-  }
-  return stores;
-}
-
 Status RunVerify(const Arguments& arguments) {
-  const auto stores = InspectAll(arguments.disks);
+  const auto stores = InspectHub(arguments.disks);
   if (!stores.ok() && arguments.json) {
     fmt::print("{}\n", OneLine(AsJson({}, {}, {.problems = {stores.error().message}})));
   }

@@ -109,9 +109,8 @@ Status CheckPlace(const Path& folder, const DiskOwner& found, const DiskOwner& w
         "give this hub another with --data";
   } else if (found.stripes != wanted.stripes) {
     cause = fmt::format(
-        "is from a run with stripes = {}, and the cluster file now has {}, so put the file back. "
-        "To "
-        "change it, export the model and start a new run with `headwater init --from`",
+        "is from a run with stripes = {}, and the cluster file now has {}, so put the file back, "
+        "or copy the hub's disks with `headwater restripe`",
         found.stripes, wanted.stripes);
   } else if (found.stripe != wanted.stripe) {
     cause = fmt::format(

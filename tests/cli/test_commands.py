@@ -38,6 +38,7 @@ COMMANDS = [
     "members",
     "export",
     "verify",
+    "restripe",
 ]
 
 
