@@ -118,6 +118,11 @@ std::uint64_t Session::BeginSeal(const Work& work, std::uint64_t epoch) {
   offer.set_base_version(work.base_version);
   offer.mutable_decay()->Add(work.decay.begin(), work.decay.end());
   offer.set_noise(work.noise);
+  offer.set_unit(static_cast<std::uint32_t>(work.unit));
+  if (work.losses > 0) {
+    offer.set_loss(static_cast<float>(work.loss_sum / static_cast<double>(work.losses)));
+  }
+  offer.mutable_batches()->Add(work.batches.begin(), work.batches.end());
   fates_.OnSealed(offer);
   untaken_ = offer;
   sealing_ = true;

@@ -8,6 +8,7 @@
 #include "client/fates.h"
 #include "headwater/result.h"
 #include "headwater/site.h"
+#include "headwater/unit.h"
 #include "proto/site.pb.h"
 
 namespace headwater {
@@ -19,7 +20,11 @@ struct Work {
   std::uint64_t tokens = 0;
   std::uint64_t base_version = 0;
   float noise = 0;
-  std::vector<float> decay;  // As in proto::Offer.
+  Unit unit = Unit::kTokens;
+  double loss_sum = 0;
+  std::uint64_t losses = 0;
+  std::vector<float> decay;  // These two are as in proto::Offer.
+  std::vector<std::uint32_t> batches;
 };
 
 // A call that fails means that the hub broke the protocol, and the connection must end.
