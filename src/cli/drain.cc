@@ -122,6 +122,10 @@ Status CheckRest(const Targets& targets, const Arguments& arguments) {
   }
   if (!arguments.region.empty()) return {};
   HW_TRY(CheckSilentAreOut(targets, *first->channel));
+  const std::string unclosed = NamesWhere(targets, [](const Target& target) {
+    return target.answered() && target.answer->rest().unclosed();
+  });
+  if (!unclosed.empty()) return NotYet("no closing version has followed the work of " + unclosed);
   // Hubs that agree with each other may all be cut off from the majority.
   const auto newest = AskAcknowledged(*first->channel, FromSeconds(arguments.timeout_s));
   if (newest.ok() && *newest == first->version()) return {};

@@ -57,6 +57,8 @@ class Head : private AgreementHost {
   void Drain(bool drained);
   [[nodiscard]] Intake intake() const { return contributor_.intake(); }
   [[nodiscard]] bool at_rest() const { return contributor_.at_rest(); }
+  [[nodiscard]] bool unclosed() const { return contributor_.unclosed(); }
+  [[nodiscard]] bool closing_is_due() const { return agenda_.closing() != proto::Agenda::NOT_DUE; }
   // As Agreement::Vouch.
   Status Vouch();
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.

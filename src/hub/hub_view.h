@@ -18,6 +18,7 @@ struct Rest {
   bool reached = false;  // Every update that it took is judged, and it holds `version`.
   std::optional<std::uint64_t> version;
   bool was_drained = false;  // Before this call.
+  bool unclosed = false;     // No closing version has followed its last work.
 };
 
 inline Error CannotAnswerYet(const std::string& cause) {

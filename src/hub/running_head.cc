@@ -262,11 +262,15 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
       std::this_thread::sleep_for(StripeHost::kTick);
       const auto tip = host_.Ask(
           [this, ticket = *ticket]() -> Result<std::pair<bool, std::optional<std::uint64_t>>> {
-            return std::pair(head_->agreement().Confirmed(ticket),
+            return std::pair(head_->agreement().Confirmed(ticket) && !head_->closing_is_due(),
                              head_->agreement().ledger().version());
           });
       HW_TRY(tip);
       if (tip->first) return tip->second;
+    }
+    const auto closing = host_.Ask([this]() -> Result<bool> { return head_->closing_is_due(); });
+    if (closing.ok() && *closing) {
+      return Error{ErrorCode::kUnavailable, "the run's closing version is still being made"};
     }
     return Error{ErrorCode::kUnavailable,
                  fmt::format("no majority of the replicas confirmed the ledger of {} in time",
@@ -328,7 +332,7 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
       const std::optional<std::uint64_t> chosen = head_->agreement().ledger().version();
       const bool level =
           whole() && (applied ? std::optional(applied->number) : std::nullopt) == chosen;
-      return Rest{level && head_->at_rest(), chosen, was_drained};
+      return Rest{level && head_->at_rest(), chosen, was_drained, head_->unclosed()};
     });
   }
 

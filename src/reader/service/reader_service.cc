@@ -172,6 +172,7 @@ class Conversation {
     proto::Answer answer;
     answer.mutable_rest()->set_reached(rest->reached);
     answer.mutable_rest()->set_was_drained(rest->was_drained);
+    answer.mutable_rest()->set_unclosed(rest->unclosed);
     if (rest->version) answer.mutable_rest()->set_version(*rest->version);
     return answer;
   }

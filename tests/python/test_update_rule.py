@@ -1,0 +1,79 @@
+"""What the default update rule makes of whole runs, through real hubs."""
+
+import json
+import time
+
+import numpy as np
+import pytest
+from headwater import ArraySite
+from local_run import PATIENCE_S, REGIONS, LocalRun, headwater_command, step_until
+
+SHAPE = (32, 64)
+
+
+def noise(seed):
+    return np.random.default_rng(seed).standard_normal(SHAPE, np.float32)
+
+
+def exported(run):
+    data = run.export().read_bytes()
+    return np.frombuffer(data[-4 * SHAPE[0] * SHAPE[1] :], np.float32).reshape(SHAPE)
+
+
+def versions(run):
+    entries = map(json.loads, headwater_command("ledger", run.folder, "--json").splitlines())
+    return [entry for entry in entries if entry["version"]]
+
+
+def test_two_regions_whose_sites_have_momentum_settle_on_idle_links(tmp_path):
+    with LocalRun(tmp_path / "run", hub="") as run:
+        loops = []
+        for region in REGIONS:
+            weights = noise(0)
+            site = run.join(ArraySite, {"w": weights}, region=region)
+            loops.append((site, weights, noise(len(loops) + 1)))
+        for _ in range(400):
+            for site, weights, velocity in loops:
+                velocity[:] = 0.9 * velocity - 0.5 * weights
+                weights += velocity
+                site.step(1)
+                time.sleep(0.01)
+        for site, _, _ in loops:
+            site.leave(PATIENCE_S)
+        assert np.abs(exported(run)).mean() < 0.05
+
+
+@pytest.mark.parametrize("ending", ["leave", "drain"])
+def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending):
+    """Without a closing version, most of it would be left in the momentum and the codec."""
+    with LocalRun(tmp_path / "run", hub="wan_bits = 1.2", regions=["north"]) as run:
+        weights, work = np.zeros(SHAPE[0] * SHAPE[1], np.float32), noise(1)
+        site = run.join(ArraySite, {"w": weights})
+        weights += work.ravel()
+        site.step(1)
+        if ending == "leave":
+            site.leave(PATIENCE_S)
+        else:
+            step_until(lambda: site.receipts, lambda: site.step(0))
+            headwater_command("drain", run.folder)
+        assert np.linalg.norm(exported(run) - work) < 0.15 * np.linalg.norm(work)
+        *earlier, last = versions(run)
+        assert last["closing"] and not any(entry["closing"] for entry in earlier)
+        assert [judgement["tokens"] for judgement in last["judgements"]] == [0]
+
+
+def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_path):
+    with LocalRun(tmp_path / "run", hub="") as run:
+        for _ in range(2):
+            models = [np.zeros(SHAPE, np.float32) for _ in REGIONS]
+            sites = [
+                run.join(ArraySite, {"w": weights}, region=region)
+                for weights, region in zip(models, REGIONS, strict=True)
+            ]
+            for site, weights in zip(sites, models, strict=True):
+                weights += 0.01 * noise(1)
+                site.step(1)
+            for site in sites:
+                site.leave(PATIENCE_S)
+                run.export()
+                assert versions(run)[-1]["closing"] == (site is sites[-1])
