@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "global/beat.h"
 #include "numeric/codec.h"
+#include "numeric/cosine.h"
 #include "numeric/kernels.h"
 #include "work/lateness.h"
 
@@ -52,7 +53,7 @@ void UpdateRule::Close() {
   next_seal_ = std::numeric_limits<double>::infinity();
   for (const bool closing : {false, true}) {
     if (closing || now_ > sealed_at_) Seal(now_, closing);
-    AdvanceTo(now_ + settings_.delay_steps);
+    if (!flights_.empty()) AdvanceTo(flights_.back().acknowledged_at);
   }
 }
 
@@ -64,28 +65,27 @@ void UpdateRule::AdvanceTo(double now) {
   now_ = now;
   while (next_seal_ <= now) {
     Seal(next_seal_, false);
-    const double period = settings_.version_steps;
+    const double period = flights_.back().sending_steps;
     next_seal_ += std::max(period, BeatS(settings_.hub, period, run_.drift));
   }
   for (std::size_t index = 0; index < flights_.size(); ++index) {
     Flight& flight = flights_[index];
     const auto arrived = [&](const Range& shard) {
       const double place = static_cast<double>(shard.first) / static_cast<double>(weights_.size());
-      const double preview = settings_.preview_steps + place * settings_.version_steps;
-      return flight.sealed_at + std::min(preview, settings_.delay_steps) <= now;
+      const double preview = settings_.preview_steps + place * flight.sending_steps;
+      return std::min(flight.sealed_at + preview, flight.acknowledged_at) <= now;
     };
     const auto seen = static_cast<std::size_t>(std::ranges::count_if(shards_, arrived));
     ParallelFor(threads_, seen - flight.shards_seen,
                 [&](std::size_t next) { See(index, shards_[flight.shards_seen + next]); });
     flight.shards_seen = seen;
   }
-  while (!flights_.empty() && flights_.front().sealed_at + settings_.delay_steps <= now) {
+  while (!flights_.empty() && flights_.front().acknowledged_at <= now) {
     Flight& flight = flights_.front();
     acknowledged_ = std::move(flight.values);
-    acknowledged_at_ = flight.sealed_at + settings_.delay_steps;
+    acknowledged_at_ = flight.acknowledged_at;
     gain_ = flight.rule.rate() / (1 - flight.rule.momentum());
-    run_ = runs_in_flight_.front();
-    runs_in_flight_.pop_front();
+    run_ = flight.run;
     flights_.pop_front();
   }
 }
@@ -102,12 +102,19 @@ void UpdateRule::Rejoin(Region& region) {
 
 void UpdateRule::Seal(double now, bool closing) {
   const double steps = now - std::exchange(sealed_at_, now);
-  const double bits = closing ? std::max(settings_.bits, kClosingBits) : settings_.bits;
+  const double bits = closing ? std::max(settings_.bits, kClosingBits)
+                              : BitsAgainstNoise(settings_.bits, run_.drift);
+  const double sending_steps = settings_.version_steps * bits / settings_.bits;
   const auto values = static_cast<double>(weights_.size());
   const float missing_share = CutOff(0, now) ? regions_[0].share : 0;
-  Flight flight{.sealed_at = now, .deltas = std::vector<Floats>(regions_.size())};
+  Flight flight{
+      .sealed_at = now,
+      .sending_steps = sending_steps,
+      .acknowledged_at = now + settings_.delay_steps + sending_steps - settings_.version_steps,
+      .deltas = std::vector<Floats>(regions_.size())};
   std::vector<float> shares;
   std::vector<double> drifts;
+  std::vector<double> alignments;
   for (std::size_t index = 0; index < regions_.size(); ++index) {
     Region& region = regions_[index];
     if (CutOff(index, now)) {
@@ -118,17 +125,18 @@ void UpdateRule::Seal(double now, bool closing) {
     drifts.push_back(std::sqrt(SumOfSquares(region.unsealed) / values));
     shares.push_back(region.share / (1 - missing_share));
     flight.deltas[index] = Quantize(bits, region.unsealed);
+    alignments.push_back(Cosine().Add(flight.deltas[index], velocity_).value());
     AddScaled(flight.deltas[index], shares.back(), uncombined_);
   }
   flight.values = Quantize(bits, uncombined_);
   flight.rule = closing ? ClosingRule(settings_.hub, last_rule_, run_)
                         : OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
   last_rule_ = flight.rule;
+  const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
+  flight.run = {before.steps + steps,
+                FollowDrift(before.drift, LowerMedian(drifts), steps, LowerMedian(alignments))};
   flights_.push_back(std::move(flight));
   bits_ += bits;
-  const RunSoFar before = runs_in_flight_.empty() ? run_ : runs_in_flight_.back();
-  runs_in_flight_.push_back(
-      {before.steps + steps, FollowDrift(before.drift, LowerMedian(drifts), steps)});
 }
 
 void UpdateRule::See(std::size_t flight, const Range& shard) {

@@ -38,6 +38,9 @@ class UpdateRule {
   // A version, from its seal until it is acknowledged.
   struct Flight {
     double sealed_at = 0;
+    double sending_steps = 0;
+    double acknowledged_at = 0;
+    RunSoFar run;  // With this version.
     proto::OuterRule rule;
     std::vector<Floats> deltas;  // Empty for a region that is cut off.
     Floats values;               // The step. A shard that regions have seen holds G instead.
@@ -68,7 +71,6 @@ class UpdateRule {
   double acknowledged_at_ = 0;
   proto::OuterRule last_rule_;
   RunSoFar run_;
-  std::deque<RunSoFar> runs_in_flight_;
   float gain_ = 1;
   double bits_ = 0;
 };

@@ -17,6 +17,12 @@ constexpr double kStretchBelow = 0.8;
 constexpr double kStretchPower = 3;
 constexpr double kMostStretch = 3;
 
+// Bits rise to kQuietBits between these two alignments. journal/ringing.md has the measurements.
+constexpr double kFirstUndoing = 0.02;
+constexpr double kFullUndoing = -0.01;
+constexpr double kQuietBits = 2.5;
+constexpr double kAlignmentSmoothing = 0.3;
+
 double Stretch(const proto::Drift& drift) {
   if (drift.recent() <= 0) return 1;
   const double fall = kStretchBelow * drift.peak() / drift.recent();
@@ -30,7 +36,7 @@ double UsualSteps(const proto::Drift& before, double steps) {
   return std::lerp(before.version_steps(), steps, kLengthSmoothing);
 }
 
-proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps) {
+proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps, double alignment) {
   if (steps <= 0) return before;
   const double sample = drift / std::sqrt(std::max(steps, 1.0));
   proto::Drift after;
@@ -41,10 +47,19 @@ proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps)
   after.set_lasting(follow(before.lasting(), after.recent(), kLastingSteps));
   after.set_version_steps(static_cast<float>(UsualSteps(before, steps)));
   after.set_peak(std::max(before.peak(), after.lasting()));
+  after.set_alignment(
+      static_cast<float>(std::lerp(before.alignment(), alignment, kAlignmentSmoothing)));
   return after;
 }
 
-double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s) {
+double BitsAgainstNoise(double bits, const proto::Drift& drift) {
+  if (drift.alignment() == 0) return bits;  // Nothing has been measured yet.
+  const double need = (drift.alignment() - kFirstUndoing) / (kFullUndoing - kFirstUndoing);
+  return std::max(bits, std::lerp(bits, kQuietBits, std::clamp(need, 0.0, 1.0)));
+}
+
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,
+                  const proto::Drift& drift) {
   if (config.wan_bits) return *config.wan_bits;
   const double free_s =
       std::max(round_s, config.beat == BeatKind::kFixed ? ToSeconds(config.beat_period) : 0);
@@ -53,15 +68,16 @@ double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double ro
     if ((bits + 0.25) * seconds_per_bit <= free_s) return bits;
   }
   for (const double bits : {3.5, 2.5, 1.75}) {
-    if (bits * seconds_per_bit <= free_s) return bits;
+    if (bits * seconds_per_bit <= free_s) return BitsAgainstNoise(bits, drift);
   }
-  return kFewestBits;
+  return BitsAgainstNoise(kFewestBits, drift);
 }
 
 double BeatS(const ClusterConfig& config, double fastest_s, const proto::Drift& drift) {
   if (config.beat == BeatKind::kFixed) return ToSeconds(config.beat_period);
-  const bool stretches = config.beat == BeatKind::kAdaptive && Stretch(drift) > 1;
-  return stretches ? Stretch(drift) * fastest_s : 0;
+  // Longer periods are what makes the codec's noise matter, so more bits come out of the pause.
+  const double stretch = Stretch(drift) * kFewestBits / BitsAgainstNoise(kFewestBits, drift);
+  return config.beat == BeatKind::kAdaptive && stretch > 1 ? stretch * fastest_s : 0;
 }
 
 }  // namespace headwater

@@ -145,7 +145,8 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   const double seconds_per_byte =
       hubs > 1 ? SecondsPerByte(terms_.owners, OwnerRates(run), hubs, config_.stripes) : 0;
   const double plain_bytes_per_bit = static_cast<double>(run.values) / 8;
-  const double bits = ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s);
+  const double bits =
+      ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s, run.drift);
   const double bytes_per_bit = Typical(run, &HubFacts::bytes_per_bit);
   const double bytes = bits * (bytes_per_bit > 0 ? bytes_per_bit : plain_bytes_per_bit);
   const double links_s = bytes * seconds_per_byte;

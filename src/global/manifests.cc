@@ -28,6 +28,7 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
   manifest.set_version(cut.cut().version());
   std::vector<double> steps;
   std::vector<double> drifts;
+  std::vector<double> alignments;
   for (const proto::DeltaHeader& delta : cut.deltas()) {
     const float share = cut.cut().shares(manifest.judgements_size());
     proto::Judgement& judgement = AddJudgement(delta, manifest);
@@ -41,10 +42,12 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
 
     steps.push_back(delta.steps());
     drifts.push_back(delta.drift());
+    alignments.push_back(delta.alignment());
   }
   manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
   *manifest.mutable_rule() = cut.cut().rule();
-  *manifest.mutable_drift() = FollowDrift(drift, LowerMedian(drifts), LowerMedian(steps));
+  *manifest.mutable_drift() =
+      FollowDrift(drift, LowerMedian(drifts), LowerMedian(steps), LowerMedian(alignments));
   return manifest;
 }
 

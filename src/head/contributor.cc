@@ -251,12 +251,14 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   header.set_aimed_version(task.aimed_version);
   last_aimed_version_ = task.aimed_version;
   header.set_drift(std::isfinite(drift) ? static_cast<float>(drift) : 0);
+  header.set_alignment(static_cast<float>(result.alignment()));
   header.set_bytes(result.bytes());
   header.set_bits(task.bits);
   if (task.closing_share) header.set_closing_share(*task.closing_share);
-  context_.log.debug("sealed {} for version {}: base {}, {:.1f} steps, {} bytes, drift {:.3g}",
-                     header.id().sequence(), task.aimed_version, header.base(), header.steps(),
-                     header.bytes(), header.drift());
+  context_.log.debug(
+      "sealed {} for version {}: base {}, {:.1f} steps, {} bytes, drift {:.3g}, alignment {:.2f}",
+      header.id().sequence(), task.aimed_version, header.base(), header.steps(), header.bytes(),
+      header.drift(), header.alignment());
 }
 
 void Contributor::Withdraw(const ClosedDelta& work, proto::Judgement::Cause cause) {

@@ -39,6 +39,7 @@ struct SealOrder {
 struct SealedDelta {
   std::vector<Blob> pieces;  // For each shard.
   double squares = 0;        // Of the parameters' changes.
+  double alignment = 0;      // As in proto::Drift. The global tier fills it in.
 };
 
 // One stripe of the weights that are offered as version 0.

@@ -15,6 +15,7 @@ std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
   SealedDelta delta = region_.Seal({seal.delta().sequence(), seal.bits()});
   if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.pieces);
+  delta.alignment = predictor_.Alignment();
   return delta;
 }
 

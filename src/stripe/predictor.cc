@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "global/update_rule.h"
+#include "numeric/cosine.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -98,20 +99,42 @@ void Predictor::Revise(
   });
 }
 
-// The guess is G + look-ahead * M + beta * (A + the deltas in flight), with G and M as the previews
-// leave them.
+double Predictor::Alignment() const {
+  constexpr std::uint32_t kSamples = 16;
+  const Layout& layout = *model_.layout();
+  Cosine cosine;
+  for (std::uint32_t shard = 0; shard < layout.shards(); shard += 1 + layout.shards() / kSamples) {
+    if (in_flight_.empty() || !model_.version() || layout.holds_buffers(shard)) break;
+    const Tile tile = TilesOf(layout, shard).front();
+    const TileScratch weights(tile.values.count);
+    const TileScratch momentum(tile.values.count);
+    const TileScratch delta(tile.values.count);
+    Foresee(tile, *weights, *momentum);
+    in_flight_.back().pieces[shard].AddDecoded(tile.index, 1, *delta);
+    cosine.Add(*delta, *momentum);
+  }
+  return cosine.value();
+}
+
+const proto::OuterRule& Predictor::Foresee(const Tile& tile, std::span<float> weights,
+                                           std::span<float> momentum) const {
+  const std::vector<const Preview*> previews = PreviewsOf(tile.shard);
+  std::ranges::copy(tile.values.Of(model_.weights()), weights.begin());
+  std::ranges::copy(tile.values.Of(model_.momentum()), momentum.begin());
+  for (const Preview* preview : previews) {
+    ApplySlice(preview->slices[tile.shard].value(), tile.index, preview->step.rule,
+               model_.layout()->holds_buffers(tile.shard), momentum, weights);
+  }
+  return previews.empty() ? rule_ : previews.back()->step.rule;
+}
+
+// The guess is G + look-ahead * M + beta * (A + the deltas in flight).
 void Predictor::Predict(const Tile& tile, float hold, std::span<const float> progress,
                         std::span<float> regional) const {
-  const std::vector<const Preview*> previews = PreviewsOf(tile.shard);
   const bool buffers = model_.layout()->holds_buffers(tile.shard);
   const TileScratch gap(regional);
-  std::ranges::copy(tile.values.Of(model_.weights()), regional.begin());
-  const TileScratch momentum(tile.values.Of(model_.momentum()));
-  for (const Preview* preview : previews) {
-    ApplySlice(preview->slices[tile.shard].value(), tile.index, preview->step.rule, buffers,
-               *momentum, regional);
-  }
-  const proto::OuterRule& rule = previews.empty() ? rule_ : previews.back()->step.rule;
+  const TileScratch momentum(tile.values.count);
+  const proto::OuterRule& rule = Foresee(tile, regional, *momentum);
   AddScaled(*momentum, rule.look_ahead(), regional);
   const float own_share = buffers ? 1 : config_.own_share;
   AddScaled(progress, own_share, regional);

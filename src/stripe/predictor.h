@@ -47,6 +47,8 @@ class Predictor {
   // The model is now at the version that `step` made. Deltas up to `settled_sequence` are in it, or
   // refused.
   void Follow(const Digest& step, const proto::OuterRule& rule, std::uint64_t settled_sequence);
+  // The cosine between the newest delta and M, from a sample of the parameters.
+  [[nodiscard]] double Alignment() const;
   // Makes the next Revise write all of R, with no hold.
   void Forget() { shown_.clear(); }
 
@@ -74,6 +76,9 @@ class Predictor {
   };
 
   [[nodiscard]] std::vector<const Preview*> PreviewsOf(std::uint32_t shard) const;
+  // Gives G and M as the previews leave them, and returns the rule of the last step in them.
+  const proto::OuterRule& Foresee(const Tile& tile, std::span<float> weights,
+                                  std::span<float> momentum) const;
   void Predict(const Tile& tile, float hold, std::span<const float> progress,
                std::span<float> regional) const;
 

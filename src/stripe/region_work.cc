@@ -42,6 +42,7 @@ void RegionWork::Seal(const proto::Task::Seal& seal) {
         result.set_diverged(!sealed);
         if (!sealed) return context_.wake();
         result.set_squares(sealed->squares);
+        result.set_alignment(sealed->alignment);
         for (const Blob& piece : sealed->pieces) result.set_bytes(result.bytes() + piece->size());
         scatter_.Add(FromProto(seal.delta()), seal.aimed_version(), std::move(sealed->pieces));
         scatter_.Follow(agenda_);

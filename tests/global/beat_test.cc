@@ -33,6 +33,19 @@ TEST(Beat, IgnoresABriefPeak) {
   }
 }
 
+TEST(Beat, SpendsMoreBitsOnlyWhileSitesUndoTheLastVersions) {
+  proto::Drift drift;
+  const auto bits_after = [&](double alignment) {
+    for (int version = 0; version < 10; ++version) drift = FollowDrift(drift, 1, 8, alignment);
+    return ChooseBits({}, 2.6, 1.6, drift);
+  };
+  EXPECT_EQ(bits_after(0), kFewestBits);
+  EXPECT_EQ(bits_after(0.1), kFewestBits);
+  EXPECT_EQ(bits_after(-0.1), 2.5);
+  EXPECT_EQ(ChooseBits({.wan_bits = 1}, 2.6, 1.6, drift), 1);
+  EXPECT_EQ(bits_after(0.1), kFewestBits);
+}
+
 TEST(Beat, SpendsSpareLinkTimeOnBits) {
   EXPECT_EQ(ChooseBits({}, 0.01, 1.6), 8);
   EXPECT_EQ(ChooseBits({}, 0.3, 1.6), 4);
