@@ -2,6 +2,7 @@
 
 import logging
 import signal
+import subprocess
 import threading
 import time
 import tomllib
@@ -102,18 +103,25 @@ def test_ctrl_c_ends_the_wait_for_a_hub(run):
     assert "KeyboardInterrupt" in process.communicate(timeout=PATIENCE_S)[1]
 
 
-@pytest.mark.parametrize("call", ["leave", "close"])
-def test_a_signals_handler_may_end_the_site_while_it_is_leaving(tmp_path, call):
+@pytest.mark.parametrize("call", ["leave(0.2)", "close()"])
+def test_a_signals_handler_may_end_the_site_while_it_is_leaving(run, call):
     script = f"""{ONE_STEP}
-import signal
-signal.signal(signal.SIGALRM, lambda *_: (site.{call}(), print("handled"), sys.exit(0)))
+import contextlib, signal
+def handle(*_):
+    with contextlib.suppress(headwater.UnavailableError):
+        site.{call}
+    sys.exit(0)
+signal.signal(signal.SIGALRM, handle)
+input("joined\\n")
+site.step(7)
 signal.setitimer(signal.ITIMER_REAL, 0.5)
 site.leave(600)
 """
-    with LocalRun(tmp_path / "run", "beat = 60") as run:  # No version comes in time.
-        other = run.join(ArraySite, {"w": filled(0)})
-        step_until(lambda: other.version.number >= 1, other.step)
-        assert output_of(run.python("-c", script)) == "handled\n"
+    process = run.python("-c", script, stdin=subprocess.PIPE)
+    assert process.stdout.readline() == "joined\n"
+    run.stop()  # So that leaving takes until the signal comes.
+    process.stdin.write("\n")
+    output_of(process)
 
 
 def test_dialing_the_port_that_is_for_hubs_is_explained(run):

@@ -94,7 +94,7 @@ class Inventory:
         for option, patterns in {"buffers": buffers, "local": local}.items():
             _check_patterns(option, patterns, found)
         self._by_name: dict[str, ModelTensor] = {}
-        self._by_object = WeakIdKeyDictionary()  # type: ignore[no-untyped-call]
+        self._by_object = WeakIdKeyDictionary()
         by_memory: dict[object, ModelTensor] = {}
         for each in found:
             each.role = self._role_of(each)
@@ -116,7 +116,7 @@ class Inventory:
         return [tensor for tensor in self.tensors if tensor.role in roles]
 
     def find(self, tensor: torch.Tensor) -> ModelTensor | None:
-        found: ModelTensor | None = self._by_object.get(tensor)
+        found: ModelTensor | None = self._by_object.get(tensor)  # type: ignore[no-untyped-call]
         return found
 
     def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
