@@ -5,11 +5,16 @@
 #include <string>
 
 #include "base/check.h"
+#include "global/update_rule.h"
 #include "work/cutback.h"
 #include "work/lateness.h"
 
 namespace headwater {
 namespace {
+
+constexpr double kNearPace = 1.15;
+// A slower region would follow the run too many versions late.
+constexpr double kSlowestPace = 0.2;
 
 double Positive(float value) { return std::isnormal(value) && value > 0 ? value : 1; }
 
@@ -35,16 +40,34 @@ std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas, std::uint6
     return working(static_cast<RegionId>(std::stoul(region)));
   };
   const std::vector<Weight> weights = weigher_.Enter(work, expected, now);
-  const double scale = weigher_.Close(expected, now).value().scale();
+  const Say say = weigher_.Close(expected, now).value();
   std::vector<float> shares;
   for (proto::DeltaHeader& delta : deltas) {
     HW_CHECK(!TooOld(delta.base(), parent, max_staleness_));
     const auto& [claim, cap, limit] = weights[shares.size()];
+    paces_[delta.id().region()] = say.together().step_s / work[shares.size()].stride.step_s;
     const double discount = Discount(AgeOf(delta.base(), parent), max_staleness_);
     *delta.mutable_cutback() = MakeCutback(discount, cap, limit);
-    shares.push_back(static_cast<float>(scale * claim * cap * limit * discount));
+    shares.push_back(static_cast<float>(say.scale() * claim * cap * limit * discount));
   }
   return shares;
+}
+
+std::optional<float> Sharer::PaceOf(RegionId region) const {
+  const auto pace = paces_.find(region);
+  if (pace == paces_.end() || pace->second < kSlowestPace ||
+      std::abs(std::log(pace->second)) < std::log(kNearPace)) {
+    return std::nullopt;
+  }
+  return static_cast<float>(pace->second);
+}
+
+proto::OuterRule RuleAtPace(proto::OuterRule rule, float pace) {
+  if (rule.hold() == 0 || !(pace > 0)) return rule;
+  const double pull = 1 - rule.hold();
+  const double most = std::max(pull, OuterTuning().most_pull);
+  rule.set_hold(static_cast<float>(1 - std::min(most, pull * pace)));
+  return rule;
 }
 
 }  // namespace headwater

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,9 +25,18 @@ class Sharer {
   std::vector<float> Deal(std::span<proto::DeltaHeader> deltas, std::uint64_t parent,
                           const std::function<bool(RegionId)>& working, Instant now);
 
+  // The region's steps a second over those of the run, if that is far from 1. As in Agenda.pace.
+  [[nodiscard]] std::optional<float> PaceOf(RegionId region) const;
+
  private:
   std::uint64_t max_staleness_;
   Weigher weigher_;
+  std::map<RegionId, double> paces_;
 };
+
+// The rule as a region of this pace follows it. A region's sites drift towards their own data until
+// the prediction pulls them back, and pull less hard the further they have drifted. So each region
+// follows over the same number of its own steps, or the fast ones would lose some of their say.
+proto::OuterRule RuleAtPace(proto::OuterRule rule, float pace);
 
 }  // namespace headwater

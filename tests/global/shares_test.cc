@@ -47,6 +47,20 @@ TEST_F(SharesTest, ARegionThatIsInEveryOtherVersionHasItsShareOfTheSay) {
   EXPECT_FLOAT_EQ(4 * alone[0] + 4 * both[0], 2 * both[1]);
 }
 
+TEST_F(SharesTest, EachRegionFollowsThePredictionOverAsManyOfItsOwnSteps) {
+  Cut({Header(0, 400, 4), Header(1, 400, 4, 1.1F)});
+  EXPECT_FALSE(sharer_.PaceOf(0) || sharer_.PaceOf(1));
+  Cut({Header(0, 400, 4), Header(1, 400, 1, 4)});
+  proto::OuterRule rule;
+  rule.set_hold(0.8F);
+  const auto pull = [&](RegionId region) {
+    return 1 - RuleAtPace(rule, sharer_.PaceOf(region).value()).hold();
+  };
+  EXPECT_NEAR(pull(0), 4 * pull(1), 1e-6);
+  rule.set_hold(0.5F);
+  EXPECT_EQ(pull(0), 0.5F);
+}
+
 TEST_F(SharesTest, ADeltaOlderThanSKeepsItsDiscountEvenAlone) {
   proto::DeltaHeader old = Header(0, 400, 4);
   old.set_base(parent_ - 9);
