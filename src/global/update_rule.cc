@@ -14,6 +14,9 @@ constexpr double kMostRegions = 8;
 constexpr double kMostPullSteps = 8.2;
 // Below this Vigor, the sites' learning rate is running out.
 constexpr double kSpentVigor = 0.7;
+// Up to these lengths, a run is better closed on its prediction than on G.
+constexpr double kShortRunSteps = 200;
+constexpr double kShortDecayingRunSteps = 800;
 
 // How many regions of equal size would average out as much noise.
 double EffectiveRegions(std::span<const float> shares) {
@@ -105,10 +108,11 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
                              const RunSoFar& run) {
-  // G is a running mean of the models that sites trained from. While they move at a steady rate,
-  // that mean is better than the newest of them, and the momentum is of use if the run goes on.
+  // G is a running mean of the models that sites trained from. Once they move more by noise than
+  // by progress, that mean is better than the newest of them. The momentum then stays, for a
+  // resume.
   const bool mean_is_better =
-      run.steps > OuterTuning().warm_up_steps && Vigor(run.drift) > kSpentVigor;
+      run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps);
   proto::OuterRule rule = last;
   if (!mean_is_better && !UserChose(config)) {
     rule = RuleOf(1, 0, 0);

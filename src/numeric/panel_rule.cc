@@ -147,7 +147,8 @@ void MakeStepKernel(const PanelRule& rule, const Panel& panel, In weights, float
   for (std::size_t row = 0; row < panel.rows; ++row) {
     const double site_size = std::sqrt(site_sizes.Of(row));
     const double mean_size = std::sqrt(mean_sizes.Of(row));
-    plains[row] = site_size > 0 ? static_cast<float>(rule.plain * mean_size / site_size) : 0;
+    plains[row] =
+        site_size > 0 ? static_cast<float>(rule.plain * std::pow(mean_size / site_size, 2)) : 0;
     const double size = rule.white * site_size - rule.agreed * mean_size;
     const auto factor = static_cast<float>(size / std::sqrt(white_sizes.Of(row)));
     factors[row] = std::isfinite(factor) ? factor : 0;

@@ -9,13 +9,13 @@
 namespace headwater {
 
 // journal/whitening.md has the study behind these. Where sites agree, the step is plain + white -
-// agreed times their update. Above 1.1, that late push makes sites with momentum ring.
+// agreed times their update. Any more than 1 is a late push, and makes sites with momentum ring.
 struct PanelRule {
-  // How much of the mean update stays as it is, times the mean's size over that of one site's
+  // How much of the mean update stays as it is, times the mean's squares over those of one site's
   // update. Few sites need that part to make a quick start, and many only lose by it.
-  float plain = 0.4F;
-  float white = 2.25F;   // The size of its whitened form, in units of one site's update,
-  float agreed = 1.55F;  // less this many times the size of the mean.
+  float plain = 0.6F;
+  float white = 2.3F;   // The size of its whitened form, in units of one site's update,
+  float agreed = 1.9F;  // less this many times the size of the mean.
 };
 
 // The sums over a round's updates d, each with its weight w, for the values of one panel.

@@ -94,12 +94,13 @@ TEST(OuterRuleTest, OnceTheSitesStandStillSoDoesThePrediction) {
   }
 }
 
-TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortOrItsRateRanOut) {
+TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortForItsSchedule) {
   const proto::OuterRule last = OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kOld});
   EXPECT_EQ(ClosingRule({}, last, {100, DriftAt(1)}).carry(), last.look_ahead());
-  EXPECT_EQ(ClosingRule({}, last, {kOld, DriftAt(0.3F)}).carry(), last.look_ahead());
-  for (const proto::OuterRule& rule : {ClosingRule({}, last, {kOld, DriftAt(1)}),
-                                       ClosingRule({.outer_momentum = 0.9F}, last, {100})}) {
+  EXPECT_EQ(ClosingRule({}, last, {600, DriftAt(0.3F)}).carry(), last.look_ahead());
+  for (const proto::OuterRule& rule :
+       {ClosingRule({}, last, {600, DriftAt(1)}), ClosingRule({}, last, {kOld, DriftAt(0.3F)}),
+        ClosingRule({.outer_momentum = 0.9F}, last, {100})}) {
     EXPECT_TRUE(rule.closing());
     EXPECT_EQ(rule.carry(), 0);
     EXPECT_EQ(rule.momentum(), last.momentum());

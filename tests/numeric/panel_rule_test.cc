@@ -85,7 +85,7 @@ TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
   }
   const PanelRule rule;
   const Eigen::VectorXf agreement =
-      mean.rowwise().norm().cwiseQuotient(squares.rowwise().sum().cwiseSqrt());
+      mean.rowwise().squaredNorm().cwiseQuotient(squares.rowwise().sum());
   const Matrix white = round.Step() - rule.plain * agreement.asDiagonal() * mean;
   const Eigen::VectorXf sizes =
       rule.white * squares.rowwise().sum().cwiseSqrt() - rule.agreed * mean.rowwise().norm();
@@ -99,9 +99,9 @@ TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
   EXPECT_LT(spread(white), 2.2);
 }
 
-TEST(PanelRuleTest, AddsAtMostATenthWhereSitesAgree) {
+TEST(PanelRuleTest, AddsNothingWhereSitesAgree) {
   const Matrix update = Noise(32, 400, 1);
-  EXPECT_LE((Round{.updates = {update, update}}.Step().norm()), 1.1 * update.norm());
+  EXPECT_LE((Round{.updates = {update, update}}.Step().norm()), 1.001 * update.norm());
 }
 
 TEST(PanelRuleTest, LeavesAloneEachValueThatNoSiteMoved) {

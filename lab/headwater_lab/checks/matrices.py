@@ -22,7 +22,7 @@ from headwater_lab.record import Record, Update
 Matrix: TypeAlias = npt.NDArray[np.floating[Any]]
 
 # The rule's constants, as in src/numeric/panel_rule.h and whitening.cc.
-PLAIN, WHITE, AGREED = 0.4, 2.25, 1.55
+PLAIN, WHITE, AGREED = 0.6, 2.3, 1.9
 NEWTON_SCHULZ = ((8.0551, -23.2774, 17.0226), (3.6242, -2.6867, 0.5243), (2.6612, -1.9611, 0.4441))
 
 COLUMNS = 256
@@ -60,7 +60,7 @@ def whitened_step(updates: list[tuple[float, Matrix]]) -> Matrix:
         white = linear * white + (cubic * gram + quintic * gram @ gram) @ white
     mean_sizes = np.linalg.norm(mean, axis=1)
     white *= ((WHITE * site_sizes - AGREED * mean_sizes) / np.linalg.norm(white, axis=1))[:, None]
-    mean *= (PLAIN * mean_sizes / site_sizes)[:, None]
+    mean *= (PLAIN * (mean_sizes / site_sizes) ** 2)[:, None]
     return mean + white
 
 
