@@ -42,6 +42,7 @@ void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant n
 
 Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
   roster_.SetTime(now);
+  if (can_propose && std::exchange(restoring_, false)) ++revision_;
   if (!ledger_.version()) {
     if (can_propose && first_.Review(roster_, now)) ++revision_;
   } else if (roster_.settled()) {
@@ -49,7 +50,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
     WatchCuts(now);
     MindClosing(now);
     policy_.Review(Facts(), now);
-    if (!leavers_.handing_over()) CutIfDue(now);
+    if (!leavers_.handing_over() && !restoring_) CutIfDue(now);
     ListLateDeltas();
   }
   MindLeavers(now);
@@ -227,7 +228,8 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
       std::ranges::stable_partition(deltas, std::not_fn(&proto::DeltaHeader::has_closing_share));
   const std::span work(deltas.begin(), closing.begin());
   const std::uint64_t version = ledger_.version().value();
-  const RunSoFar run{ledger_.ProgressAt(version).steps, drift_};
+  const Progress progress = ledger_.ProgressAt(version);
+  const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_};
   if (work.empty()) {
     const proto::OuterRule last =
         cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
@@ -248,7 +250,22 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
 }
 
+// No manifest is open, so no cut is proposed. Their deltas are refused afterwards.
+std::optional<proto::Manifest> Coordinator::BeginRestore() {
+  std::optional<proto::Manifest> manifest = historian_.Restore();
+  if (!manifest) return std::nullopt;
+  effects_.events.push_back(fmt::format("version {} restores version {}", manifest->version(),
+                                        manifest->restore().from()));
+  cuts_.clear();
+  policy_.OnAbandoned();
+  drift_ = manifest->drift();
+  restoring_ = true;
+  ++revision_;
+  return manifest;
+}
+
 std::optional<proto::Manifest> Coordinator::NextManifest() {
+  if (std::optional<proto::Manifest> restore = BeginRestore()) return restore;
   proto::Manifest manifest;
   if (!ledger_.version()) {
     manifest = first_.Ready(roster_).value_or(proto::Manifest());
@@ -268,9 +285,9 @@ std::optional<proto::Manifest> Coordinator::NextManifest() {
   for (RegionId region = 0; region < roster_.size(); ++region) {
     if (roster_.gone(region) && DeltasInCuts(region) == 0) AddClosure(region, ledger_, manifest);
   }
-  if (!manifest.has_payload() && manifest.judgements().empty() && manifest.grants().empty()) {
-    return std::nullopt;
-  }
+  // While a cut is open, history waits for its manifest, so as not to hold that up.
+  if (manifest.ByteSizeLong() > 0 || cuts_.empty()) historian_.Amend(manifest);
+  if (manifest.ByteSizeLong() == 0) return std::nullopt;
   return manifest;
 }
 
@@ -289,6 +306,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
     return agenda;
   }
   agenda.set_chosen_version(*ledger_.version());
+  agenda.set_restored_at(ledger_.tip().restored_at);
   for (const OpenCut& cut : cuts_) *agenda.add_cuts() = cut.cut();
   if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());
   if (terms_.owners.empty() || to >= terms_.hubs.size()) return agenda;

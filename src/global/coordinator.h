@@ -14,6 +14,7 @@
 #include "base/config.h"
 #include "global/cut_policy.h"
 #include "global/first_version.h"
+#include "global/history.h"
 #include "global/hub_roster.h"
 #include "global/leavers.h"
 #include "global/ledger.h"
@@ -69,6 +70,7 @@ class Coordinator {
   void Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now);
   void Cut(const std::vector<RegionId>& regions, Instant now);
 
+  std::optional<proto::Manifest> BeginRestore();
   std::optional<proto::Manifest> NextManifest();
 
   [[nodiscard]] proto::Agenda MakeAgenda(RegionId to, Instant now) const;
@@ -80,6 +82,8 @@ class Coordinator {
   HubRoster roster_;
   Leavers leavers_;
   FirstVersion first_;
+  Historian historian_{config_, ledger_, roster_};
+  bool restoring_ = false;  // A restore is proposed, so no cut can know its version.
   CutPolicy policy_;
   Sharer sharer_{config_.max_staleness};
 

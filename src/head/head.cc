@@ -301,6 +301,7 @@ proto::Report Head::MakeReport() {
   }
   reports_.Describe(report);
   contributor_.Describe(report);
+  history_.Describe(report);
   // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
   if (replaceable_replica_ && !agreement_.voting()) report.clear_wants_incarnation();
   return report;
@@ -322,6 +323,16 @@ void Head::Report() {
     coordinator_->OnReport(context_.self, message.report(), context_.now());
     awake_ = true;
   }
+}
+
+Result<Version> Head::VersionAt(std::uint64_t number) const {
+  if (number > applied().value().number) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("this hub has no version {} yet; its newest is {}", number,
+                             applied().value().number)};
+  }
+  const std::optional<Digest> digest = context_.ledger.Attested(number);
+  return Version{number, digest.value_or(lockstep_.DigestOf(number).value_or(Digest()))};
 }
 
 proto::Damage Head::damage() const {

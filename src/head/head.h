@@ -10,6 +10,7 @@
 #include "global/coordinator.h"
 #include "head/contributor.h"
 #include "head/departure.h"
+#include "head/history_desk.h"
 #include "head/lockstep.h"
 #include "head/needed_payloads.h"
 #include "head/report_pacer.h"
@@ -65,6 +66,10 @@ class Head : private AgreementHost {
   void Leave();
   // Whether it has done so, or waiting longer won't help.
   [[nodiscard]] bool left() const { return departure_.done(context_.now()); }
+
+  // Both require serving(). `VersionAt` leaves the digest zero if it is no longer known.
+  [[nodiscard]] HistoryDesk& history() { return history_; }
+  [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
 
   // As Agreement::Confirm.
   std::uint64_t ConfirmLedger() { return agreement_.Confirm(); }
@@ -128,6 +133,7 @@ class Head : private AgreementHost {
   StripeReports reports_;
   BudgetDealer dealer_{config_.stripes};
   NeededPayloads needed_;
+  HistoryDesk history_{context_, reports_};
   Lockstep lockstep_;
   Contributor contributor_;
   SiteClaims claims_{agreement_, lockstep_, region_};

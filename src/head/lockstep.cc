@@ -30,9 +30,9 @@ bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
     digests.insert(digests.end(), each.shard_digests.begin(), each.shard_digests.end());
   }
   applied_ = {report.applied(), DigestOfParts(digests)};
-  loaded_ = std::ranges::max_element(stripes_, {}, &Position::loaded)->loaded;
-  // A later match says nothing about the versions before a checkpoint.
-  recent_digests_.erase(recent_digests_.begin(), recent_digests_.lower_bound(loaded_));
+  const std::uint64_t loaded = std::ranges::max_element(stripes_, {}, &Position::loaded)->loaded;
+  // A later match says nothing about the versions before a load.
+  if (std::exchange(loaded_, loaded) != loaded) recent_digests_.clear();
   recent_digests_[applied_->number] = applied_->digest;
   if (recent_digests_.size() > kDigestsKept) recent_digests_.erase(recent_digests_.begin());
   return true;

@@ -11,14 +11,15 @@ constexpr Duration kAskLasts = std::chrono::seconds(1);
 
 bool NeededPayloads::Hold(const proto::Manifest& manifest) {
   if (const auto layout = context_.ledger.layout()) {
-    return Hold(manifest.payload(), manifest.version(), layout->shards());
+    return Hold(manifest.payload(), manifest.version(), layout->shards(),
+                manifest.restore().from());
   }
   const Result<Layout> proposed = Layout::Of(FromProto(manifest.model()));
   return proposed.ok() && Hold(manifest.payload(), manifest.version(), proposed->shards());
 }
 
 bool NeededPayloads::Hold(const proto::PayloadRef& payload, std::uint64_t version,
-                          std::uint32_t shards) {
+                          std::uint32_t shards, std::uint64_t restores) {
   const std::uint32_t stripes = context_.config.stripes;
   if (shards < stripes || std::cmp_not_equal(payload.parts_size(), stripes == 1 ? 0 : stripes)) {
     return false;
@@ -29,6 +30,7 @@ bool NeededPayloads::Hold(const proto::PayloadRef& payload, std::uint64_t versio
     *need.whole.mutable_part() = payload;
     need.whole.set_version(version);
     need.whole.set_shards(shards);
+    need.whole.set_restores(restores);
     need.since_course = orders_.next_serial();
   }
   need.asked_at = context_.now();

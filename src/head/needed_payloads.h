@@ -32,7 +32,8 @@ class NeededPayloads {
     Instant asked_at;
   };
 
-  bool Hold(const proto::PayloadRef& payload, std::uint64_t version, std::uint32_t shards);
+  bool Hold(const proto::PayloadRef& payload, std::uint64_t version, std::uint32_t shards,
+            std::uint64_t restores = 0);
 
   const HeadContext& context_;
   const StripeOrders& orders_;

@@ -41,6 +41,7 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& shares) {
   Batch batch(stripes);
   AddSteps(batch);
   AddVerdicts(batch);
+  AddHistory(batch);
   std::string bytes = course.SerializeAsString();
   const bool new_course = serial_ == 0 || bytes != course_;
   if (new_course) course.set_serial(++serial_);
@@ -70,7 +71,8 @@ void StripeOrders::AddSteps(Batch& batch) {
       proto::ChosenStep& step = *batch[stripe].add_steps();
       *step.mutable_part() = PartOf(manifest.payload(), stripe);
       *step.mutable_rule() = manifest.rule();
-      *step.mutable_checkpoint() = checkpoint;
+      *step.mutable_checkpoint() = manifest.has_restore() ? step.part().name() : checkpoint;
+      step.set_restores(manifest.restore().from());
     }
   }
 }
@@ -81,6 +83,18 @@ void StripeOrders::AddVerdicts(Batch& batch) {
     for (proto::StripeOrders& orders : batch) {
       *orders.add_judged_through() =
           ToProto(DeltaId{region, standing.incarnation, standing.judged});
+    }
+  }
+}
+
+void StripeOrders::AddHistory(Batch& batch) {
+  const std::shared_ptr<const KeptVersions>& all = context_.ledger.tip().kept;
+  if (std::exchange(kept_sent_, all) == all) return;
+  for (StripeId stripe = 0; stripe < batch.size(); ++stripe) {
+    proto::KeptParts& parts = *batch[stripe].mutable_history();
+    for (const auto& [version, kept] : *all) {
+      proto::Kept& part = *parts.add_kept() = kept;
+      if (kept.has_payload()) *part.mutable_payload() = PartOf(kept.payload(), stripe);
     }
   }
 }

@@ -33,6 +33,7 @@ class StripeOrders {
 
   void AddSteps(Batch& batch);
   void AddVerdicts(Batch& batch);
+  void AddHistory(Batch& batch);
   void SendAll(Batch& batch) const;
 
   const HeadContext& context_;
@@ -42,6 +43,7 @@ class StripeOrders {
   std::uint64_t versions_sent_ = 0;
   std::uint64_t manifests_sent_ = 0;
   std::vector<std::uint64_t> shares_sent_;  // Their serials.
+  std::shared_ptr<const KeptVersions> kept_sent_;
   std::string course_;
   std::uint64_t serial_ = 0;
 };

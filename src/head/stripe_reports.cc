@@ -45,6 +45,31 @@ bool StripeReports::Rebuild(std::uint64_t version) const {
   });
 }
 
+std::uint64_t StripeReports::rebuilds_from() const {
+  if (!All(&Report::has_rebuilds_version)) return UINT64_MAX;
+  return std::ranges::max_element(reports_, {}, &Report::rebuilds_from)->rebuilds_from();
+}
+
+bool StripeReports::LackKept(std::uint64_t version) const {
+  return !All([version](const Report& report) {
+    return std::ranges::count(report.lacks_kept(), version) == 0;
+  });
+}
+
+void StripeReports::DescribeKept(proto::Report& report) const {
+  for (const proto::Kept& kept : reports_.front().stored_kept()) {
+    std::vector<proto::PayloadRef> parts;
+    for (const Report& each : reports_) {
+      const auto part =
+          std::ranges::find(each.stored_kept(), kept.version(), &proto::Kept::version);
+      if (part != each.stored_kept().end()) parts.push_back(part->payload());
+    }
+    if (parts.size() < reports_.size()) continue;
+    proto::Kept& whole = *report.add_stored_kept() = kept;
+    *whole.mutable_payload() = JoinParts(parts);
+  }
+}
+
 bool StripeReports::disk_failing() const {
   return std::ranges::any_of(reports_, &Report::disk_failing);
 }

@@ -20,6 +20,11 @@ class StripeReports {
   // Whether every stripe has fsynced its part, by a report that answers `course` or a later one.
   [[nodiscard]] bool Hold(const proto::PayloadRef& payload, std::uint64_t course) const;
   [[nodiscard]] bool Rebuild(std::uint64_t version) const;
+  // The first of the recent versions that every stripe rebuilds.
+  [[nodiscard]] std::uint64_t rebuilds_from() const;
+  [[nodiscard]] bool LackKept(std::uint64_t version) const;
+  // Adds the kept versions that every stripe has stored, and that the ledger has no payload for.
+  void DescribeKept(proto::Report& report) const;
   [[nodiscard]] bool disk_failing() const;
   // Adds what the stripes have found to `damage`.
   void AddDamage(proto::Damage& damage) const;

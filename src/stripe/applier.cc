@@ -69,7 +69,9 @@ void Applier::Move(const PayloadId& payload) {
         context_.wake();
         if (digests.ok()) {
           held_ = {payload.version, *std::move(digests)};
-          if (!IsStep(payload)) loaded_ = payload.version;
+          // The ledger has the digest of a restore's payload, as it has a step's.
+          if (!IsStep(payload))
+            loaded_ = context_.book.at(payload.version).restores == 0 ? payload.version : 0;
           reported_ = false;
           return;
         }

@@ -25,13 +25,18 @@ Checkpointer::Checkpointer(const StripeContext& context, Archive& archive, const
 
 void Checkpointer::Advance(const Held& model) {
   if (model.version == 0) return;
-  if (OnSchedule(model.version) && (!due_ || due_->version != model.version)) due_ = model;
+  const bool restored = context_.book.at(model.version).restores != 0;
+  if (!restored && OnSchedule(model.version) && (!due_ || due_->version != model.version))
+    due_ = model;
   if (writing_ || archive_.failing() || context_.now() < begin_at_) return;
-  if (HasWhole(model.version, model.version)) return;
-  if (distrusts_disk_ || !chain_.Rebuilds(model.version)) {
+  const bool has_own = restored || HasWhole(model.version, model.version);
+  if (!has_own && (distrusts_disk_ || !chain_.Rebuilds(model.version))) {
     if (!AwaitsSeal()) Begin(model, /*from_memory=*/true);
   } else if (due_ && !HasWhole(due_->version, model.version) && chain_.Rebuilds(due_->version)) {
     Begin(*due_, /*from_memory=*/false);
+  } else if (const std::optional<std::uint64_t> kept = chain_.NextToKeep();
+             kept && *kept <= model.version) {
+    Begin({.version = *kept}, /*from_memory=*/false);
   }
 }
 
@@ -88,10 +93,10 @@ void Checkpointer::Check(std::uint32_t first, const Shards& shards) {
       Queue::kCheckpoints,
       [writing = writing_, first, shards] {
         std::uint32_t shard = first;
-        return std::ranges::all_of(shards, [&](const Blob& both) {
-          return DigestOf(ByteView(*both).first(both->size() / 2)) ==
-                 writing->shard_digests[shard++];
-        });
+        return writing->shard_digests.empty() || std::ranges::all_of(shards, [&](const Blob& both) {
+                 return DigestOf(ByteView(*both).first(both->size() / 2)) ==
+                        writing->shard_digests[shard++];
+               });
       },
       [this, writing = writing_, first, shards](bool same) {
         if (writing != writing_) return;

@@ -17,6 +17,7 @@ class Checkpointer {
  public:
   struct Held {
     std::uint64_t version = 0;
+    // Empty for an older version that is to be kept. A majority's copies must then be alike.
     std::vector<Digest> shard_digests;
   };
 

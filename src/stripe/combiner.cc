@@ -19,6 +19,10 @@ Combiner::Combiner(const StripeContext& context, Archive& archive)
     : context_(context), archive_(archive), flows_(kMaxRegions) {}
 
 void Combiner::OnAgenda(const proto::Agenda& agenda) {
+  // What the codec held back of the steps before a restore must not follow it.
+  if (agenda.restored_at() != agenda_.restored_at()) {
+    context_.jobs.Run(Queue::kCombine, [this] { mixer_ = SliceMixer(); });
+  }
   agenda_ = agenda;
   for (auto& [name, task] : tasks_) task.open = false;
   for (const proto::Cut& cut : agenda.cuts()) {

@@ -13,15 +13,18 @@ void StepBook::Take(const proto::StripeOrders& orders) {
     layout_ = std::make_shared<const Layout>(whole_layout_->Stripe(stripe_, stripes_));
   }
   for (const proto::ChosenStep& step : orders.steps()) {
+    if (step.restores() != 0) restores_.push_back(entries_.size());
     entries_.push_back({.name = FromProto(step.part().name()),
                         .sealed = {FromProto(step.part().digest()), step.part().bytes()},
                         .checkpoint = FromProto(step.checkpoint()),
+                        .restores = step.restores(),
                         .rate = step.rule().rate(),
                         .momentum = step.rule().momentum(),
                         .look_ahead = step.rule().look_ahead(),
                         .hold = step.rule().hold(),
                         .carry = step.rule().carry()});
   }
+  if (orders.has_history()) kept_ = orders.history();
   for (const proto::DeltaId& delta : orders.judged_through()) {
     judged_through_[delta.region()] = FromProto(delta);
   }
@@ -34,7 +37,7 @@ std::optional<std::uint64_t> StepBook::version() const {
 
 WantedPayload StepBook::Step(std::uint64_t version) const {
   const Entry& entry = at(version);
-  WantedPayload step{.id = {entry.name, PayloadKind::kStep, version, layout_->shards()}};
+  WantedPayload step{.id = StepId(entry.name, version, entry.restores, layout_->shards())};
   *step.payload.mutable_name() = ToProto(entry.name);
   *step.payload.mutable_digest() = ToProto(entry.sealed.digest);
   step.payload.set_bytes(entry.sealed.bytes);

@@ -19,12 +19,20 @@ struct WantedPayload {
   bool repair = false;        // Of damage. It may be that no peer has it.
 };
 
+// What a version is made from: a step, or the checkpoint of the version that it `restores`.
+inline PayloadId StepId(const Digest& name, std::uint64_t version, std::uint64_t restores,
+                        std::uint32_t shards) {
+  if (restores == 0) return {name, PayloadKind::kStep, version, shards};
+  return {name, PayloadKind::kCheckpoint, restores, shards};
+}
+
 class StepBook {
  public:
   struct Entry {
     Digest name;
     SealedPayload sealed;
     Digest checkpoint;
+    std::uint64_t restores = 0;
     float rate = 0;
     float momentum = 0;
     float look_ahead = 0;
@@ -49,6 +57,11 @@ class StepBook {
   // Every hub's checkpoint of a version has the same name.
   [[nodiscard]] PayloadId Checkpoint(std::uint64_t version) const;
 
+  // The versions that restores made. Each has the checkpoint that it restores as its step, and as
+  // its own checkpoint too.
+  [[nodiscard]] const std::vector<std::uint64_t>& restores() const { return restores_; }
+  [[nodiscard]] const auto& kept() const { return kept_.kept(); }
+
   [[nodiscard]] bool Judged(const DeltaId& delta) const;
 
  private:
@@ -57,6 +70,8 @@ class StepBook {
   std::shared_ptr<const Layout> whole_layout_;
   std::shared_ptr<const Layout> layout_;
   std::deque<Entry> entries_;
+  std::vector<std::uint64_t> restores_;
+  proto::KeptParts kept_;
   std::map<RegionId, DeltaId> judged_through_;
 };
 

@@ -130,9 +130,10 @@ void Stripe::Fetch() {
   for (const proto::NeededPart& each : course_.needed()) {
     if (archive_.Holds(each.part()) || catch_up_.StillArriving(each.version())) continue;
     wanted.push_back(
-        {{FromProto(each.part().name()), PayloadKind::kStep, each.version(), each.shards()},
+        {StepId(FromProto(each.part().name()), each.version(), each.restores(), each.shards()),
          each.part()});
   }
+  if (wanted.empty()) wanted = chain_.LostHistory();
   std::vector<WantedPayload> repairs = chain_.Repairs();
   std::erase_if(repairs, [&](const WantedPayload& repair) {
     return std::ranges::any_of(wanted,
@@ -150,6 +151,7 @@ void Stripe::Report() {
   }
   const std::optional<std::uint64_t> newest = book_.version();
   if (newest && chain_.Rebuilds(*newest)) report.set_rebuilds_version(*newest);
+  chain_.DescribeHistory(report);
   report.set_regions(context_.regions());
   report.set_disk_failing(archive_.failing());
   *report.mutable_damage() = archive_.damage();
