@@ -44,13 +44,16 @@ void Budget::Advance(Instant now, double link_bytes_per_s, Duration lead) {
 }
 
 bool Budget::Allows(double unseen_bytes) const {
-  const double reserved_bytes = std::min(reserved_bytes_, kMostReserved * span_bytes_);
-  return tokens_ > 0 && seen_bytes_ + unseen_bytes + reserved_bytes < kBulkSpanShare * span_bytes_;
+  return tokens_ > 0 && seen_bytes_ + unseen_bytes + reserved_bytes_ < kBulkSpanShare * span_bytes_;
 }
 
 bool Budget::AllowsUrgent() const {
   return tokens_ > -(depth_bytes_ + kUrgentDebtBytes) &&
-         seen_bytes_ < kUrgentSpanShare * span_bytes_;
+         seen_bytes_ + reserved_bytes_ / 2 < kUrgentSpanShare * span_bytes_;
+}
+
+void Budget::Reserve(double bytes) {
+  reserved_bytes_ = std::min(bytes, kMostReserved * span_bytes_);
 }
 
 void Budget::SpendWithin(Duration delay, double bytes) {

@@ -36,8 +36,8 @@ class Budget {
   }
   // For bytes that reach the link at some time up to `delay` from now.
   void SpendWithin(Duration delay, double bytes);
-  // Allows keeps this much of each span for bytes that come unasked.
-  void Reserve(double bytes) { reserved_bytes_ = bytes; }
+  // Keeps this much of each span for bytes that come unasked. Small messages may use half of it.
+  void Reserve(double bytes);
 
  private:
   struct Bin {

@@ -50,7 +50,8 @@ void HandshakeBudget::OnDial(RegionId peer, Instant now) {
 }
 
 void HandshakeBudget::Expect(const std::vector<std::size_t>& missing) {
-  double bytes = 0;
+  // Any peer may have a small frame on its way.
+  double bytes = kSmallFrameBytes * static_cast<double>(peers_.size() - 1);
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     if (missing[peer] == 0) continue;
     const double by_rate =

@@ -12,6 +12,9 @@
 
 namespace headwater {
 
+// A frame with no data, with its headers, its answer and their acknowledgements.
+inline constexpr double kSmallFrameBytes = 250;
+
 class HandshakeBudget {
  public:
   HandshakeBudget(RegionId self, Budget& egress, Budget& ingress)

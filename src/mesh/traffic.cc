@@ -157,8 +157,10 @@ std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     const auto& out = peers_[peer].out;
     if (!out) continue;
-    const auto advice = out->watchdog.Check(now_, out->round_trip.value() + 2 * lag_,
-                                            outbox_.backlog_bytes(peer) > 0);
+    // Waiting for credit is usual on a thin link, and asking after the peer takes from it.
+    const bool waits = outbox_.backlog_bytes(peer) > 0 &&
+                       now_ - out->sent_at >= handshakes_.TimeFor(peer, kSmallFrameBytes);
+    const auto advice = out->watchdog.Check(now_, out->round_trip.value() + 2 * lag_, waits);
     if (advice == Watchdog::Advice::kGiveUp) silent.push_back(peer);
     if (advice == Watchdog::Advice::kPoke) {
       SendPing(peer, carrier_.HasRoom(peer, Path::kBulk) ? Path::kBulk : Path::kControl);

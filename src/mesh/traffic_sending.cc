@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 // Small messages may run this far ahead of their credit, so that they don't wait for a grant.
 constexpr std::uint64_t kOverdraftBytes = 8 << 10;
 constexpr Duration kAdvertiseGap = 200ms;
-constexpr double kAdvertiseBytes = 250;  // With its headers and its acknowledgement.
 
 }  // namespace
 
@@ -116,7 +115,7 @@ void Traffic::AdvertiseCuts() {
     }
     out->told_cuts = cuts;
     // When many peers come or go, every hub has news for every other at once.
-    out->tell_cuts_at = now_ + handshakes_.TimeFor(peer, kAdvertiseBytes);
+    out->tell_cuts_at = now_ + handshakes_.TimeFor(peer, kSmallFrameBytes);
     wire::Frame frame;
     frame.mutable_reach()->mutable_unreachable()->Add(cuts.begin(), cuts.end());
     frame.mutable_reach()->set_regions(peers_.size());

@@ -77,7 +77,7 @@ TEST_F(HandshakeBudgetTest, RoomIsKeptOnlyWhilePeersLackConnections) {
   handshakes_.Expect(missing);
   EXPECT_LT(Fill(kBudgetSpan), 0.85 * kThin * 5);
   handshakes_.Expect(std::vector<std::size_t>(kRegions));
-  EXPECT_GT(Fill(kBudgetSpan), 0.97 * kThin * 5);
+  EXPECT_GT(Fill(kBudgetSpan), 0.95 * kThin * 5);
 }
 
 }  // namespace
