@@ -20,8 +20,9 @@ constexpr Duration kFirstPatience = 4s;
 constexpr Duration kStartedTogether = 2s;
 // About what its round trips make a version take, however fast the links are.
 constexpr double kRoundTripsS = 0.75;
-// A hub that is behind fetches this many steps for each new one.
-constexpr double kCatchUpPace = 1.7;
+constexpr double kLagForAnotherStep = 7;
+constexpr double kSlowestCatchUp = 1.5;
+constexpr double kFastestCatchUp = 2.3;
 // Enough for a checkpoint and the steps after it. A hub that needs more is held up by something
 // else.
 constexpr std::uint64_t kMostVersionsOfRoom = 200;
@@ -41,6 +42,13 @@ double Typical(const RunFacts& run, double HubFacts::*measure) {
     if (hub.live && hub.*measure > 0) values.push_back(hub.*measure);
   }
   return LowerMedian(std::move(values));
+}
+
+// How many steps a hub that is behind should fetch for each new one. The older its region's work
+// is, the less it counts, and the more it pays to hurry.
+double CatchUpPace(const RunFacts& run, const HubFacts& hub) {
+  const auto lag = static_cast<double>(run.next_version) - static_cast<double>(hub.applied_version);
+  return std::clamp(1 + lag / kLagForAnotherStep, kSlowestCatchUp, kFastestCatchUp);
 }
 
 }  // namespace
@@ -164,7 +172,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
     if (hub.live && hub.current) sources_bytes_per_s += hub.bytes_per_s;
     if (hub.live && !hub.current) ++behind;
   }
-  const double sources_s = links_s + kCatchUpPace * FollowS(behind * bytes, sources_bytes_per_s);
+  const double sources_s = FollowS(behind * bytes, sources_bytes_per_s);
 
   // A region that has sealed nothing yet counts as a typical one. Room that is made for a hub that
   // keeps failing would be wasted.
@@ -179,11 +187,12 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
     tokens_[region] = hub.tokens_per_s > 0 ? hub.tokens_per_s : typical_tokens;
     const bool gets_room = !hub.current && behind < hubs && !probations_[region].relapsed(now) &&
                            run.next_version < current_at_[region] + kMostVersionsOfRoom;
-    followers.push_back(
-        {.step_s = link_s[region],
-         .tokens = tokens_[region],
-         .votes = config_.regions[region].replica,
-         .catch_up_s = gets_room ? std::max(sources_s, kCatchUpPace * link_s[region]) : 0});
+    const double pace = CatchUpPace(run, hub);
+    const double catch_up_s = std::max(links_s + pace * sources_s, pace * link_s[region]);
+    followers.push_back({.step_s = link_s[region],
+                         .tokens = tokens_[region],
+                         .votes = config_.regions[region].replica,
+                         .catch_up_s = gets_room ? catch_up_s : 0});
   }
   const Concession concession = Concede(usual_, followers, config_.replicas().size() / 2 + 1);
   period_s_ = std::max(beat_s, concession.period_s);
