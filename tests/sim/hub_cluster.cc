@@ -113,6 +113,10 @@ class HubCluster : public Cluster {
   }
 
   bool Tidy() override {
+    // A hub that is left behind keeps a lease on old steps.
+    for (RegionId region = 0; region < world_.regions(); ++region) {
+      if (world_.holder(region).process && FollowerOf(region) == nullptr) return true;
+    }
     // Two checkpoints, the steps since the older, and those being made.
     const std::size_t most = 2 * config_.checkpoint_every + 8;
     for (RegionId region = 0; region < world_.regions(); ++region) {

@@ -45,7 +45,9 @@ void NameSeed(int signal_number) {
 
 void RequireProgress(World& world, Cluster& cluster, const char* otherwise) {
   cluster.Mark();
-  if (world.RunUntil(kTimeToProgress, [&] { return cluster.Progressed(); })) return;
+  // The only majority may be on links of a tenth, and may first have to catch up.
+  const Duration limit = world.uneven() ? 10 * kTimeToProgress : kTimeToProgress;
+  if (world.RunUntil(limit, [&] { return cluster.Progressed(); })) return;
   for (RegionId region = 0; region < world.regions(); ++region) {
     const Process* process = world.holder(region).process.get();
     if (process != nullptr) world.Trace(region, "waits: " + process->waiting_for());

@@ -23,8 +23,10 @@ void MarkingRegion::Train() {
     std::vector<std::uint64_t> places;
     for (std::uint64_t shard = shards.first; shard < shards.end(); ++shard) {
       const Range range = layout_->shard(static_cast<std::uint32_t>(shard));
-      places.push_back(range.first + world().random().Below(range.count));
-      marks_[places.back()] += 1;
+      for (std::uint32_t mark = 0; mark < sites_->marks; ++mark) {
+        places.push_back(range.first + world().random().Below(range.count));
+        marks_[places.back()] += 1;
+      }
     }
     ++folds_under_way_;
     const Place place{world(), host(), vectors.stripe};

@@ -16,6 +16,7 @@ class MarkingRegion : public SimRegion {
   struct Sites {
     FirstWeights first;  // The whole vector.
     Duration round{};
+    std::uint32_t marks = 1;  // In each shard. Many make a delta as large as the codec allows.
   };
 
   // Without `sites` the region does no work.

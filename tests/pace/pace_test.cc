@@ -1,0 +1,88 @@
+// What one weak region costs the others, in virtual time.
+#include <gtest/gtest.h>
+
+#include "pace/paced_run.h"
+
+namespace headwater::sim {
+namespace {
+
+constexpr RegionId kWeak = 4;
+constexpr double kSettledS = 15;
+constexpr double kMostSlower = 1.25;
+
+double UsualPeriodS(std::size_t regions) {
+  PacedRun run(regions);
+  run.RunUntil(45);
+  return run.PeriodsIn(kSettledS, 45).mean_s;
+}
+
+TEST(Pace, EqualLinksAreBusyThroughout) {
+  // Each carries 1.6 steps for a version.
+  PacedRun run(5);
+  run.RunUntil(45);
+  EXPECT_GT(1.6 * run.StepsS(kSettledS, 45) / (45 - kSettledS), 0.85);
+}
+
+TEST(Pace, HalfALinkSlowsTheOthersLittleAndKeepsItsWork) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.5);
+  run.RunUntil(80);
+  EXPECT_LT(run.PeriodsIn(kSettledS, 80).mean_s, kMostSlower * UsualPeriodS(5));
+  EXPECT_GT(run.Kept(kWeak, kSettledS, 80), 0.9);
+}
+
+TEST(Pace, AFifthOfALinkSlowsNobodyAndRejoinsWhenItIsMended) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.2);
+  run.RunUntil(60);
+  const double usual_s = UsualPeriodS(5);
+  EXPECT_LT(run.PeriodsIn(kSettledS, 60).mean_s, kMostSlower * usual_s);
+  EXPECT_LT(run.PeriodsIn(kSettledS, 60).longest_s, 2 * usual_s);
+  run.SetLink(kWeak, 1);
+  run.RunUntil(130);
+  EXPECT_GT(run.Kept(kWeak, 110, 130), 0.9);
+}
+
+TEST(Pace, ARoundThatLastsSeveralVersionsSlowsNobody) {
+  PacedRun run(5);
+  run.SetStep(kWeak, 5);
+  run.RunUntil(75);
+  EXPECT_LT(run.PeriodsIn(kSettledS, 75).mean_s, 1.05 * UsualPeriodS(5));
+  EXPECT_GE(run.AppliedIn(kWeak, kSettledS, 75).size(), 2);
+}
+
+TEST(Pace, ARegionThatWasCutOffCatchesUpWithoutSlowingTheOthersMuch) {
+  constexpr double kHealedS = kSettledS + 30;
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.CutOff(kWeak, kHealedS - kSettledS);
+  run.RunUntil(110);
+  const double usual_s = UsualPeriodS(5);
+  const auto applied = run.AppliedIn(kWeak, kHealedS, 110);
+  ASSERT_FALSE(applied.empty());
+  EXPECT_LT(applied.front().at_s - kHealedS, 1.3 * run.StepsS(kSettledS, kHealedS) + 2 * usual_s);
+  EXPECT_LE(applied.back().age, 3);
+  EXPECT_LT(run.PeriodsIn(kHealedS, 80).mean_s, kMostSlower * usual_s);
+}
+
+TEST(Pace, ACrashLoopAtAnyTempoLeavesNoLongGap) {
+  const double usual_s = UsualPeriodS(5);
+  for (const bool of_leader : {false, true}) {
+    for (const auto& [every_s, down_s] : {std::pair(1.0, 0.2), {2.5, 0.2}, {7.5, 2.0}}) {
+      PacedRun run(5);
+      run.RunUntil(kSettledS);
+      const RegionId victim = (run.leader() + (of_leader ? 0 : 1)) % 5;
+      for (int crash = 1; crash * every_s <= 30; ++crash) {
+        run.Restart(victim, down_s);
+        run.RunUntil(kSettledS + crash * every_s);
+      }
+      EXPECT_LT(run.PeriodsIn(kSettledS, kSettledS + 30).longest_s, 3 * usual_s)
+          << every_s << " " << of_leader;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace headwater::sim

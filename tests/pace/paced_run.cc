@@ -1,0 +1,141 @@
+#include "pace/paced_run.h"
+
+#include <algorithm>
+
+#include "mesh/wan.h"
+#include "sim/marking_region.h"
+#include "sim/whole_hub.h"
+#include "work/lateness.h"
+
+namespace headwater::sim {
+namespace {
+
+constexpr std::uint64_t kValues = 1 << 17;
+constexpr std::uint32_t kMarksInEachShard = 512;
+// 7.7 Mbit/s for each 10M values, and a little more for the headers of such small shards.
+constexpr double kUsualBytesPerS = 1.1 * kPayloadShare * 7.7e6 / 8 / 10e6 * kValues;
+constexpr std::size_t kReplicas = 5;
+
+ClusterConfig ConfigOf(std::size_t regions) {
+  // A marking region's round has four steps.
+  ClusterConfig config{.beat = BeatKind::kFastest, .round_steps = 4};
+  for (RegionId region = 0; region < regions; ++region) {
+    config.regions.push_back(
+        {.name = "hub " + std::to_string(region), .replica = region < kReplicas});
+  }
+  return config;
+}
+
+}  // namespace
+
+PacedRun::PacedRun(std::size_t regions)
+    : config_(ConfigOf(regions)),
+      layout_(std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {kValues}}}))),
+      step_s_(regions, 0.4),
+      world_(1, {.regions = regions, .replicas = kReplicas}, /*trace=*/false),
+      began_at_(world_.now()),
+      checker_(config_, chosen_) {
+  for (RegionId region = 0; region < regions; ++region) {
+    SetLink(region, 1);
+    for (RegionId to = 0; to < regions; ++to) {
+      world_.link(region, to).delay = world_.random().Seconds(0.04, 0.1);
+    }
+    world_.After({}, [this, region] { Start(region); });
+  }
+  world_.set_on_step(
+      [this](HostId host) { Record(world_.machine(host).process->agreement().ledger()); });
+}
+
+void PacedRun::Start(RegionId region) {
+  const MarkingRegion::Sites sites{{layout_, std::make_shared<const Floats>(kValues, 0.0F)},
+                                   FromSeconds(step_s_[region] * config_.round_steps),
+                                   kMarksInEachShard};
+  const auto make_region = [&](SimRegion::Context context) {
+    return std::make_unique<MarkingRegion>(std::move(context), sites);
+  };
+  world_.Start(region, std::make_unique<WholeHub>(world_, checker_, config_, region, make_region));
+}
+
+void PacedRun::Record(const Ledger& ledger) {
+  while (chosen_.size() < ledger.size()) {
+    const proto::Manifest manifest = ledger.at(chosen_.size() + 1);
+    chosen_.Append(manifest);
+    if (manifest.version() == 0) continue;
+    versions_.push_back({now_s(), manifest.payload().bytes()});
+    for (const proto::Judgement& judgement : manifest.judgements()) {
+      if (!judgement.applied()) continue;
+      const std::uint64_t base =
+          judgement.has_trained_from() ? judgement.trained_from() : judgement.base();
+      applied_.push_back({now_s(), judgement.delta().region(), AgeOf(base, manifest.version() - 1),
+                          judgement.tokens()});
+    }
+  }
+  checker_.FollowLedger();
+}
+
+void PacedRun::RunUntil(double at_s) {
+  world_.RunUntil(FromSeconds(at_s - now_s()), [] { return false; });
+}
+
+void PacedRun::SetLink(RegionId region, double share_of_usual) {
+  world_.region(region).bytes_per_s = share_of_usual * kUsualBytesPerS;
+}
+
+void PacedRun::CutOff(RegionId region, double for_s) {
+  for (RegionId peer = 0; peer < world_.regions(); ++peer) {
+    world_.link(region, peer).cut_until = world_.link(peer, region).cut_until =
+        world_.now() + FromSeconds(for_s);
+  }
+}
+
+void PacedRun::Restart(RegionId region, double after_s) {
+  world_.Kill(region);
+  world_.After(FromSeconds(after_s), [this, region] { Start(region); });
+}
+
+RegionId PacedRun::leader() { return world_.machine(0).process->agreement().leader().value(); }
+
+PacedRun::Periods PacedRun::PeriodsIn(double from_s, double to_s) const {
+  std::vector<double> times;
+  for (const Made& version : versions_) {
+    if (version.at_s < from_s) times.clear();
+    if (version.at_s <= to_s) times.push_back(version.at_s);
+  }
+  if (times.size() < 2) return {to_s - from_s, to_s - from_s};
+  Periods periods{(times.back() - times.front()) / static_cast<double>(times.size() - 1),
+                  to_s - times.back()};
+  for (std::size_t index = 1; index < times.size(); ++index) {
+    periods.longest_s = std::max(periods.longest_s, times[index] - times[index - 1]);
+  }
+  return periods;
+}
+
+std::vector<PacedRun::Applied> PacedRun::AppliedIn(RegionId region, double from_s,
+                                                   double to_s) const {
+  std::vector<Applied> found;
+  std::ranges::copy_if(applied_, std::back_inserter(found), [&](const Applied& delta) {
+    return delta.region == region && delta.at_s >= from_s && delta.at_s <= to_s;
+  });
+  return found;
+}
+
+double PacedRun::Kept(RegionId region, double from_s, double to_s) const {
+  const auto tokens = [&](RegionId of) {
+    double sum = 0;
+    for (const Applied& delta : AppliedIn(of, from_s, to_s)) {
+      sum += static_cast<double>(delta.tokens) * Discount(delta.age, config_.max_staleness);
+    }
+    return sum * step_s_[of];
+  };
+  return tokens(region) / tokens(0);
+}
+
+double PacedRun::StepsS(double from_s, double to_s) const {
+  double bytes = 0;
+  for (const Made& version : versions_) {
+    if (version.at_s >= from_s && version.at_s <= to_s) bytes += static_cast<double>(version.bytes);
+  }
+  return bytes / kUsualBytesPerS;
+}
+
+}  // namespace headwater::sim

@@ -1,0 +1,66 @@
+// Hubs in the simulator's world, on links that are as busy as Halvard's, with deltas that take the
+// bytes that real ones would.
+#pragma once
+
+#include <vector>
+
+#include "base/config.h"
+#include "base/layout.h"
+#include "sim/model_checker.h"
+#include "sim/world.h"
+
+namespace headwater::sim {
+
+class PacedRun {
+ public:
+  struct Applied {
+    double at_s = 0;
+    RegionId region = 0;
+    std::uint64_t age = 0;  // In versions.
+    std::uint64_t tokens = 0;
+  };
+  struct Periods {
+    double mean_s = 0;
+    double longest_s = 0;
+  };
+
+  // The first five regions are replicas. Hubs start with the first RunUntil.
+  explicit PacedRun(std::size_t regions);
+
+  void RunUntil(double at_s);
+  void SetLink(RegionId region, double share_of_usual);
+  void SetStep(RegionId region, double step_s) { step_s_[region] = step_s; }
+  void CutOff(RegionId region, double for_s);
+  void Restart(RegionId region, double after_s);
+
+  [[nodiscard]] RegionId leader();
+  // Between versions, and up to `to_s` for the longest.
+  [[nodiscard]] Periods PeriodsIn(double from_s, double to_s) const;
+  [[nodiscard]] std::vector<Applied> AppliedIn(RegionId region, double from_s, double to_s) const;
+  // The region's applied tokens over those of region 0, each at its discount.
+  [[nodiscard]] double Kept(RegionId region, double from_s, double to_s) const;
+  // What the usual link needs for the steps of the versions in that time.
+  [[nodiscard]] double StepsS(double from_s, double to_s) const;
+
+ private:
+  struct Made {
+    double at_s = 0;
+    std::uint64_t bytes = 0;
+  };
+
+  void Start(RegionId region);
+  void Record(const Ledger& ledger);
+  [[nodiscard]] double now_s() const { return ToSeconds(world_.now() - began_at_); }
+
+  ClusterConfig config_;
+  std::shared_ptr<const Layout> layout_;
+  std::vector<double> step_s_;
+  World world_;
+  Instant began_at_;
+  Ledger chosen_;
+  ModelChecker checker_;
+  std::vector<Made> versions_;
+  std::vector<Applied> applied_;
+};
+
+}  // namespace headwater::sim
