@@ -22,6 +22,7 @@ constexpr double kFirstUndoing = 0.02;
 constexpr double kFullUndoing = -0.01;
 constexpr double kQuietBits = 2.5;
 constexpr double kAlignmentSmoothing = 0.3;
+constexpr double kRecoverySmoothing = 0.03;
 
 double Stretch(const proto::Drift& drift) {
   if (drift.recent() <= 0) return 1;
@@ -47,8 +48,10 @@ proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps,
   after.set_lasting(follow(before.lasting(), after.recent(), kLastingSteps));
   after.set_version_steps(static_cast<float>(UsualSteps(before, steps)));
   after.set_peak(std::max(before.peak(), after.lasting()));
-  after.set_alignment(
-      static_cast<float>(std::lerp(before.alignment(), alignment, kAlignmentSmoothing)));
+  // More bits end the undoing that called for them, so they would come and go if this rose as fast.
+  const bool recovers = before.alignment() < 0 && alignment > before.alignment();
+  after.set_alignment(static_cast<float>(std::lerp(
+      before.alignment(), alignment, recovers ? kRecoverySmoothing : kAlignmentSmoothing)));
   return after;
 }
 

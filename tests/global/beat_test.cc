@@ -43,6 +43,8 @@ TEST(Beat, SpendsMoreBitsOnlyWhileSitesUndoTheLastVersions) {
   EXPECT_EQ(bits_after(0.1), kFewestBits);
   EXPECT_EQ(bits_after(-0.1), 2.5);
   EXPECT_EQ(ChooseBits({.wan_bits = 1}, 2.6, 1.6, drift), 1);
+  EXPECT_EQ(bits_after(0.1), 2.5);
+  bits_after(0.1);
   EXPECT_EQ(bits_after(0.1), kFewestBits);
 }
 
