@@ -114,7 +114,7 @@ def main() -> None:
     parser.add_argument("--cores", type=int, nargs="+", default=[len(os.sched_getaffinity(0))])
     parser.add_argument("--sites", type=int, default=12)
     parser.add_argument("--regions", type=int, default=1)
-    parser.add_argument("--bits", type=int, default=4, help="lan_bits")
+    parser.add_argument("--bits", type=int, default=5, help="lan_bits")
     parser.add_argument("--round-s", type=float, default=0, help="0: as fast as the hub can go")
     parser.add_argument("--rounds", type=int, default=12, help="that are measured")
     parser.add_argument("--checkpoint-every", type=int, default=32)

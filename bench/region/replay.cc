@@ -28,7 +28,7 @@ struct Settings {
   std::uint32_t sites = 12;
   std::uint32_t ranks = 4;
   std::uint32_t stripes = 1;
-  double bits = 4;
+  double bits = 5;
   double step_s = 0.4;
 };
 

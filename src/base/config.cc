@@ -72,8 +72,8 @@ void ReadBeat(const Section& section, ClusterConfig& config) {
 void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) {
   const Section section(
       table, "[hub]", mistake,
-      {"wan_bits", "lan_bits", "beat", "round_steps", "outer_rate", "outer_momentum", "own_share",
-       "checkpoint_every", "history", "stripes", "takeover_s"});
+      {"wan_bits", "lan_bits", "model_bits", "beat", "round_steps", "outer_rate", "outer_momentum",
+       "own_share", "checkpoint_every", "history", "stripes", "takeover_s"});
   config.wan_bits =
       section.Get<double>("wan_bits", "a number from 0.25 to 4, or 8, or 32", ValidWanBits);
   ReadBeat(section, config);
@@ -84,7 +84,9 @@ void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) 
   Set(config.checkpoint_every, section.Between<std::uint64_t>("checkpoint_every", 1, 100'000));
   Set(config.history, section.Between<std::uint32_t>("history", 0, kMaxHistory));
   Set(config.stripes, section.Between<std::uint32_t>("stripes", 1, kMaxStripes));
-  Set(config.lan_bits, section.Get<int>("lan_bits", "2, 4, 8 or 32", ValidLanBits));
+  Set(config.lan_bits, section.Get<int>("lan_bits", "4, 5, 8 or 32", ValidLanBits));
+  if (config.lan_bits == 32) config.model_bits = 32;
+  Set(config.model_bits, section.Get<int>("model_bits", "2, 4, 5, 8 or 32", ValidModelBits));
   if (const auto seconds = section.Between("takeover_s", 1.0, 86'400.0)) {
     config.takeover = FromSeconds(*seconds);
   }

@@ -57,8 +57,10 @@ inline bool ValidWanBits(double bits) {
 }
 
 inline bool ValidLanBits(std::int64_t bits) {
-  return bits == 2 || bits == 4 || bits == 8 || bits == 32;
+  return bits == 4 || bits == 5 || bits == 8 || bits == 32;
 }
+
+inline bool ValidModelBits(std::int64_t bits) { return bits == 2 || ValidLanBits(bits); }
 
 // Whether work with this base may not be applied on top of version `parent`.
 inline bool TooStale(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
@@ -78,7 +80,8 @@ struct ClusterConfig {
 
   // Bits a value. 32 is lossless. Empty lets the leader choose by the links.
   std::optional<double> wan_bits;
-  int lan_bits = 4;
+  int lan_bits = 5;    // Of sites' updates.
+  int model_bits = 4;  // Of the differences that sites get back.
 
   BeatKind beat = BeatKind::kAdaptive;
   Duration beat_period{};  // For kFixed.

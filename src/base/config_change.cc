@@ -44,6 +44,7 @@ Words KeysReadOnlyAtStart(const ClusterConfig& running, const ClusterConfig& wan
   compare("silence_s", &ClusterConfig::silence);
   compare("wan_bits", &ClusterConfig::wan_bits);
   compare("lan_bits", &ClusterConfig::lan_bits);
+  compare("model_bits", &ClusterConfig::model_bits);
   compare("beat", &ClusterConfig::beat, &ClusterConfig::beat_period);
   compare("round_steps", &ClusterConfig::round_steps);
   compare("outer_rate", &ClusterConfig::outer_rate);

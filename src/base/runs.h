@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <cstdint>
 #include <vector>
 
@@ -55,6 +56,17 @@ inline std::vector<Range> Clip(const std::vector<Range>& held, const Range& with
     if (first < end) parts.push_back({first, end - first});
   }
   return parts;
+}
+
+// A whole model goes to a site in portions, each a share of every stripe. A run belongs to the
+// portion that holds its first value.
+inline constexpr std::uint32_t kMostPortions = 16;
+// Bit j stands for portion j.
+using Portions = std::bitset<kMostPortions>;
+
+inline Range PortionOf(const Range& stripe, std::uint32_t portion, std::uint32_t portions) {
+  const std::uint64_t first = stripe.count * portion / portions;
+  return {stripe.first + first, stripe.count * (portion + 1) / portions - first};
 }
 
 // The runs of the whole vector.

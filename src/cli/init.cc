@@ -25,7 +25,8 @@ run = {run:?}
 
 [hub]
 # wan_bits = 4  # Bits a value between regions. Without it, as many as the links have time for.
-# lan_bits = {lan_bits}  # Bits a value inside a region: 2, 4, 8, or 32 for lossless.
+# lan_bits = {lan_bits}  # Bits a value of a site's update: 4, 5, 8, or 32 for lossless.
+# model_bits = {model_bits}  # The same for the models that sites get back, which may have 2.
 # beat = "adaptive"  # How often versions are made: "adaptive", "fastest" or seconds.
 # round_steps = {round_steps}  # Optimizer steps in a regional round.
 # checkpoint_every = {checkpoint_every}  # In versions.
@@ -49,7 +50,7 @@ Result<std::string> ClusterText(const InitArguments& arguments) {
   std::string text = fmt::format(
       kSettings, fmt::arg("run", run), fmt::arg("staleness", defaults.max_staleness),
       fmt::arg("silence", ToSeconds(defaults.silence)), fmt::arg("lan_bits", defaults.lan_bits),
-      fmt::arg("round_steps", defaults.round_steps),
+      fmt::arg("model_bits", defaults.model_bits), fmt::arg("round_steps", defaults.round_steps),
       fmt::arg("checkpoint_every", defaults.checkpoint_every),
       fmt::arg("history", defaults.history), fmt::arg("stripes", arguments.stripes),
       fmt::arg("takeover", ToSeconds(defaults.takeover)));

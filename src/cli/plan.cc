@@ -28,7 +28,9 @@ Json AsJson(const ClusterConfig& config, const Sizing& sizing, const StripesNeed
   return {{"wan_bits", sizing.bits},
           {"round_s", sizing.round_s},
           {"lan_bits", config.lan_bits},
-          {"transfer_s", sizing.transfer_s},
+          {"model_bits", config.model_bits},
+          {"upload_s", sizing.upload_s},
+          {"download_s", sizing.download_s},
           {"period_s", sizing.period_s},
           {"period_set_by", sizing.period_set_by},
           {"step_bytes", std::llround(sizing.step_bytes)},
@@ -38,6 +40,7 @@ Json AsJson(const ClusterConfig& config, const Sizing& sizing, const StripesNeed
           {"disk_bytes", std::llround(sizing.disk_bytes)},
           {"lan_mbit_s", sizing.lan_mbit_s},
           {"cores", sizing.cores},
+          {"short_of", sizing.short_of.empty() ? Json() : Json(sizing.short_of)},
           {"stripes_needed", needed.stripes > 0 ? Json(needed.stripes) : Json()},
           {"stripes_set_by", needed.set_by}};
 }
@@ -55,9 +58,9 @@ void Print(const ClusterConfig& config, const Job& job, const Sizing& sizing,
              job.sites, job.step_s);
   fmt::print("Period          {:.2f} s, set by the {}\n", sizing.period_s, sizing.period_set_by);
   fmt::print("Round           {:.2f} s\n", sizing.round_s);
-  if (sizing.transfer_s > 0) {
-    fmt::print("Transfer        {:.2f} s each way in a round, at {} bits a value\n",
-               sizing.transfer_s, config.lan_bits);
+  if (sizing.upload_s > 0) {
+    fmt::print("Transfer        {:.2f} s up at {} bits a value, and {:.2f} s down at {}\n",
+               sizing.upload_s, config.lan_bits, sizing.download_s, config.model_bits);
   }
   fmt::print("Step            {} at {:g} bits a value\n", Amount(sizing.step_bytes), sizing.bits);
   fmt::print("WAN             {} a version on the busiest link, each way\n",
@@ -66,8 +69,12 @@ void Print(const ClusterConfig& config, const Job& job, const Sizing& sizing,
   fmt::print("Each machine of a hub, with stripes = {}:\n", config.stripes);
   fmt::print("Memory          {}\n", Amount(sizing.memory_bytes));
   fmt::print("Disk            {}\n", Amount(sizing.disk_bytes));
-  fmt::print("Network         {:.0f} Mbit/s with its sites, each way\n", sizing.lan_mbit_s);
+  fmt::print("Network         {:.0f} Mbit/s from its sites\n", sizing.lan_mbit_s);
   fmt::print("Cores           {:.1f}\n", sizing.cores);
+  if (!sizing.short_of.empty()) {
+    fmt::print("\nWith stripes = {}, a hub can't keep this pace, for lack of {}.\n", config.stripes,
+               sizing.short_of);
+  }
 }
 
 Status RunPlan(const Arguments& arguments) {
@@ -75,7 +82,7 @@ Status RunPlan(const Arguments& arguments) {
   std::error_code ignored;
   auto config = LoadClusterConfig(is_directory(given, ignored) ? given / kClusterFile : given);
   HW_TRY(config);
-  if (arguments.planned_stripes > 0) *config = WithStripes(*config, arguments.planned_stripes);
+  if (arguments.planned_stripes > 0) config->stripes = arguments.planned_stripes;
   const auto sizing = SizeJob(*config, arguments.job);
   HW_TRY(sizing);
   const StripesNeeded needed = CountStripes(*config, arguments.job);

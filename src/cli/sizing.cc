@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/layout.h"
+#include "base/runs.h"
 #include "base/try.h"
 #include "global/beat.h"
 #include "global/slice_plan.h"
@@ -28,12 +29,18 @@ constexpr double kProcessBytes = 20e6;
 constexpr double kConnectionBytes = 70e3;
 constexpr double kRoundTripsInPeriod = 2;
 constexpr double kLanPayloadShare = 0.95;
+constexpr double kThreadBytes = 42e6;  // Mostly the whitening's panels.
+constexpr double kAllocatorShare = 1.05;
+constexpr double kMeshMbitS = 1700;  // Each way, on a stripe's one thread for it.
 constexpr double kIdleCores = 0.1;
-// CPU for each value, in nanoseconds.
-constexpr double kSiteRoundNs = 2.5;
-constexpr double kRoundNs = 5;
-constexpr double kBlockVersionNs = 25;
-constexpr double kEntropyVersionNs = 50;
+// Leaves room for a seal or an apply to fall into a round.
+constexpr double kUsableCoreShare = 0.8;
+// CPU in nanoseconds, for a byte to or from a site, and then for each value.
+constexpr double kLanByteNs = 1;
+constexpr double kUpdateNs = 0.25;
+constexpr double kRoundNs = 9;
+constexpr double kBlockVersionNs = 15;
+constexpr double kEntropyVersionNs = 25;
 
 bool IsEntropyCodec(double bits) { return bits < 2 || bits != std::floor(bits); }
 
@@ -48,13 +55,17 @@ class Links {
   Links(const ClusterConfig& config, std::uint32_t shards) : stripes_(config.stripes) {
     for (const RegionConfig& region : config.regions) {
       if (region.removed) continue;
-      rates_.push_back(kPayloadShare * region.budget_mbit_s * kBytesPerMbit);
+      const double mbit_s = std::min(region.budget_mbit_s, stripes_ * kMeshMbitS);
+      capped_ = capped_ || mbit_s < region.budget_mbit_s;
+      rates_.push_back(kPayloadShare * mbit_s * kBytesPerMbit);
       votes_.push_back(region.replica);
     }
     plan_ = DealShards({}, shards, rates_, hubs(), stripes_);
   }
 
   [[nodiscard]] std::uint32_t hubs() const { return static_cast<std::uint32_t>(rates_.size()); }
+  // Whether some hub has too few stripes to use its budget.
+  [[nodiscard]] bool capped() const { return capped_; }
   // These are for each byte of a delta.
   [[nodiscard]] double owners_s() const { return TimeAt(rates_, stripes_); }
   [[nodiscard]] double busiest_bytes() const {
@@ -74,24 +85,35 @@ class Links {
   }
 
   std::uint32_t stripes_;
+  bool capped_ = false;
   std::vector<double> rates_;
   std::vector<bool> votes_;
   SlicePlan plan_;
 };
 
-double MemoryBytes(const ClusterConfig& config, const Job& job, std::uint32_t hubs, double bits) {
+double MemoryBytes(const ClusterConfig& config, const Job& job, std::uint32_t hubs,
+                   const Sizing& sizing) {
   const double values = job.values / config.stripes;
   const double update = BytesPerValue(config.lan_bits);
   const double credit =
       static_cast<double>(regional::CreditFor(std::llround(std::ceil(values)), update));
   const double models = 5 * kVectorBytes;  // G, M, R, A and P.
   const double staged = job.sites > credit ? credit * update + kVectorBytes : job.sites * update;
-  const double differences = regional::ModelFeed::kDifferences * update;
-  const double residuals = 3 * kVectorBytes / hubs;
-  const double in_flight = 6 * BytesPerValue(bits);
-  const double copies = kCheckpointBytes + 2 * kVectorBytes;  // For the disk, a join and a reader.
-  return kProcessBytes + job.sites * kConnectionBytes +
-         values * (models + staged + differences + residuals + in_flight + copies);
+  const double differences = regional::ModelFeed::kDifferences * BytesPerValue(config.model_bits);
+  const double residuals = kVectorBytes / hubs;
+  const double in_flight = 6 * BytesPerValue(sizing.bits);
+  const double joins = 2 * kVectorBytes / kMostPortions;
+  return kProcessBytes + job.sites * kConnectionBytes + std::floor(sizing.cores) * kThreadBytes +
+         kAllocatorShare * values * (models + staged + differences + residuals + in_flight + joins);
+}
+
+double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizing) {
+  const double site_ns =
+      kUpdateNs + kLanByteNs * (BytesPerValue(config.lan_bits) + BytesPerValue(config.model_bits));
+  const double version_ns = IsEntropyCodec(sizing.bits) ? kEntropyVersionNs : kBlockVersionNs;
+  return kIdleCores +
+         job.values / config.stripes / 1e9 *
+             ((kRoundNs + job.sites * site_ns) / sizing.round_s + version_ns / sizing.period_s);
 }
 
 // Two checkpoints stay, with the steps since the older one, while a third is written.
@@ -131,20 +153,16 @@ Status CheckJob(const Job& job) {
                "give finite numbers, and --values from 1 to 2^40, such as 13B"};
 }
 
-// The name of what the machines lack, if anything.
-std::string_view Shortage(const Job& job, const Sizing& wanted) {
-  if (job.memory_gb > 0 && wanted.memory_bytes > job.memory_gb * 1e9) return "memory";
-  if (job.lan_mbit_s > 0 && wanted.lan_mbit_s > job.lan_mbit_s) return "network";
-  if (job.cores > 0 && wanted.cores > job.cores) return "cores";
+std::string_view Shortage(const Job& job, const Links& links, const Sizing& sizing) {
+  if (job.memory_gb > 0 && sizing.memory_bytes > job.memory_gb * 1e9) return "memory";
+  // A site that waits a step more for its model needs about 7% more steps.
+  if (sizing.upload_s + sizing.download_s > job.step_s) return "network";
+  if (job.cores > 0 && sizing.cores > kUsableCoreShare * job.cores) return "cores";
+  if (links.capped() && sizing.period_set_by == "links") return "wide-area threads";
   return {};
 }
 
 }  // namespace
-
-ClusterConfig WithStripes(ClusterConfig config, std::uint32_t stripes) {
-  config.stripes = stripes;
-  return config;
-}
 
 Result<Sizing> SizeJob(const ClusterConfig& config, const Job& job) {
   HW_TRY(CheckJob(job));
@@ -153,37 +171,36 @@ Result<Sizing> SizeJob(const ClusterConfig& config, const Job& job) {
   HW_TRY(layout->FitsStripes(config.stripes));
   const Links links(config, layout->shards());
   const double values = job.values / config.stripes;
-  const double round_mbit =
-      job.sites * values * BytesPerValue(config.lan_bits) / kBytesPerMbit / kLanPayloadShare;
+  const auto round_mbit = [&](int bits) {
+    return job.sites * values * BytesPerValue(bits) / kBytesPerMbit / kLanPayloadShare;
+  };
 
   Sizing sizing;
   sizing.round_s = job.step_s * config.round_steps;
   sizing.bits = ChooseBits(config, job.values / 8 * links.owners_s(), sizing.round_s);
-  if (job.lan_mbit_s > 0) sizing.transfer_s = round_mbit / job.lan_mbit_s;
-  sizing.round_s = std::max(sizing.round_s, sizing.transfer_s);
+  if (job.lan_mbit_s > 0) {
+    sizing.upload_s = round_mbit(config.lan_bits) / job.lan_mbit_s;
+    sizing.download_s = round_mbit(config.model_bits) / job.lan_mbit_s;
+  }
+  sizing.round_s = std::max({sizing.round_s, sizing.upload_s, sizing.download_s});
   sizing.step_bytes = job.values * BytesPerValue(sizing.bits);
   SetPeriod(config, job, links, sizing);
   sizing.wan_bytes = sizing.step_bytes * links.busiest_bytes() / kPayloadShare;
-  sizing.memory_bytes = MemoryBytes(config, job, links.hubs(), sizing.bits);
   sizing.disk_bytes = values * DiskBytesPerValue(config, sizing.bits);
-  sizing.lan_mbit_s = round_mbit / sizing.round_s;
-  const double version_ns = IsEntropyCodec(sizing.bits) ? kEntropyVersionNs : kBlockVersionNs;
-  sizing.cores = kIdleCores + values / 1e9 *
-                                  ((kRoundNs + job.sites * kSiteRoundNs) / sizing.round_s +
-                                   version_ns / sizing.period_s);
+  sizing.lan_mbit_s = round_mbit(config.lan_bits) / sizing.round_s;
+  sizing.cores = CoresFor(config, job, sizing);
+  sizing.memory_bytes = MemoryBytes(config, job, links.hubs(), sizing);
+  sizing.short_of = Shortage(job, links, sizing);
   return sizing;
 }
 
-StripesNeeded CountStripes(const ClusterConfig& config, const Job& job) {
-  Job unslowed = job;
-  unslowed.lan_mbit_s = 0;
+StripesNeeded CountStripes(ClusterConfig config, const Job& job) {
   std::string_view set_by = "nothing";
-  for (std::uint32_t stripes = 1; stripes <= kMaxStripes; ++stripes) {
-    const Result<Sizing> wanted = SizeJob(WithStripes(config, stripes), unslowed);
-    if (!wanted.ok()) break;
-    const std::string_view shortage = Shortage(job, *wanted);
-    if (shortage.empty()) return {stripes, set_by};
-    set_by = shortage;
+  for (config.stripes = 1; config.stripes <= kMaxStripes; ++config.stripes) {
+    const Result<Sizing> sizing = SizeJob(config, job);
+    if (!sizing.ok()) break;
+    if (sizing->short_of.empty()) return {config.stripes, set_by};
+    set_by = sizing->short_of;
   }
   return {0, set_by};
 }

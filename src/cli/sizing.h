@@ -17,15 +17,16 @@ struct Job {
   double round_trip_ms = 200;  // The longest between two regions.
   // Of each machine of a hub. Zero is no limit.
   double memory_gb = 256;
-  double cores = 0;
+  double cores = 64;
   double lan_mbit_s = 0;
 };
 
 struct Sizing {
   double bits = 0;
   double round_s = 0;
-  double transfer_s =
-      0;  // Of a round's updates, and again of its model. Zero if the link is unknown.
+  // Of a round's updates, and of its model. Zero if the link is unknown.
+  double upload_s = 0;
+  double download_s = 0;
   double period_s = 0;
   std::string_view period_set_by;
   double step_bytes = 0;
@@ -33,8 +34,10 @@ struct Sizing {
   // Of each machine, with the cluster file's stripes.
   double memory_bytes = 0;
   double disk_bytes = 0;
-  double lan_mbit_s = 0;
+  double lan_mbit_s = 0;  // From its sites.
   double cores = 0;
+  // What the machines have too little of, if anything. The times above assume enough cores.
+  std::string_view short_of;
 };
 
 struct StripesNeeded {
@@ -42,14 +45,11 @@ struct StripesNeeded {
   std::string_view set_by;
 };
 
-// `lan_bits` follows, if it is at its default.
-ClusterConfig WithStripes(ClusterConfig config, std::uint32_t stripes);
-
 // For a calm run at a constant learning rate.
 Result<Sizing> SizeJob(const ClusterConfig& config, const Job& job);
 
 // The fewest with which the job fits its machines, and they don't slow it. Requires that SizeJob
 // passes.
-StripesNeeded CountStripes(const ClusterConfig& config, const Job& job);
+StripesNeeded CountStripes(ClusterConfig config, const Job& job);
 
 }  // namespace headwater

@@ -82,7 +82,9 @@ void Exchange::OnLastWorkSealed() {
 }
 
 proto::Hello Exchange::Hello() {
-  return With([](const View& view) { return view.session.Hello(); });
+  proto::Hello hello = With([](const View& view) { return view.session.Hello(); });
+  if (partial_) partial_->Describe(hello);
+  return hello;
 }
 
 proto::Heartbeat Exchange::Heartbeat() {
@@ -200,14 +202,27 @@ Status Exchange::OnModel(const proto::Model& model) {
   if (download_) return OutOfTurn();
   HW_TRY(With([&](const View& view) { return view.session.CheckModel(model); }));
   if (!model.same_members()) members_.assign(model.members().begin(), model.members().end());
+  const bool whole = model.kind() == proto::Model::WHOLE;
+  if (model.held_portions() == 0) {
+    partial_.reset();
+    if (whole)
+      partial_.emplace(weights_.RoomForModel(kLossless), parts().values,
+                       std::max(1U, model.portions()));
+  }
+  if (partial_ ? !partial_->Fits(model) : model.held_portions() != 0) {
+    partial_.reset();
+    return OutOfTurn();
+  }
   if (model.kind() == proto::Model::OWN) {
     Take(model, nullptr);
     return {};
   }
-  const Codec codec = model.kind() == proto::Model::WHOLE
-                          ? kLossless
-                          : With([](const View& view) { return CodecOf(view.session); });
-  download_.emplace(model, weights_.RoomForModel(codec), parts().values);
+  if (whole) {
+    download_.emplace(model, partial_->codes(), partial_->ValuesOf(model.portion()));
+  } else {
+    const auto bits = With([](const View& view) { return view.session.model_bits(); });
+    download_.emplace(model, weights_.RoomForModel({static_cast<double>(bits)}), parts().values);
+  }
   return {};
 }
 
@@ -215,12 +230,31 @@ Status Exchange::OnChunk(std::size_t part, const proto::Chunk& chunk, ByteView b
   if (!download_) return OutOfTurn();
   HW_TRY(download_->Put(part, chunk, body));
   if (download_->header().kind() == proto::Model::WHOLE && events_.on_transfer) {
-    events_.on_transfer(download_->done_bytes(), download_->codes()->bytes());
+    events_.on_transfer(partial_.value().done_bytes() + download_->done_bytes(),
+                        download_->codes()->bytes());
   }
-  if (!download_->complete()) return {};
-  const Download download = *std::exchange(download_, std::nullopt);
-  Take(download.header(), download.codes());
+  if (download_->complete()) OnDownloaded(*std::exchange(download_, std::nullopt));
   return {};
+}
+
+void Exchange::OnDownloaded(const Download& download) {
+  if (partial_) {
+    partial_->Note(download);
+    if (download.header().kind() == proto::Model::DIFFERENCE) {
+      Queue([held = *partial_, difference = download.codes()] { held.Add(*difference); });
+    }
+    if (!partial_->complete()) return;
+    partial_.reset();
+  }
+  Take(download.header(), download.codes());
+}
+
+void Exchange::Queue(std::function<void()> pass) {
+  ++models_queued_;
+  asio::post(worker_, [this, pass = std::move(pass)] {
+    pass();
+    if (models_queued_-- == kMaxModelsQueued) link_.Post([this] { link_.WakeReaders(); });
+  });
 }
 
 void Exchange::Take(const proto::Model& model, std::shared_ptr<CodedVector> codes) {
@@ -231,20 +265,17 @@ void Exchange::Take(const proto::Model& model, std::shared_ptr<CodedVector> code
   if (events_.on_model) {
     events_.on_model(version, model.label().hub_nonce(), model.label().round(), members_);
   }
-  ++models_queued_;
-  asio::post(worker_,
-             [this, kind = model.kind(), codes = std::move(codes), settled, version]() mutable {
-               if (kind == proto::Model::WHOLE)
-                 weights_.TakeWhole(std::move(codes), settled);
-               else if (kind == proto::Model::DIFFERENCE)
-                 weights_.TakeDifference(std::move(codes), settled);
-               if (models_queued_-- == kMaxModelsQueued)
-                 link_.Post([this] { link_.WakeReaders(); });
-               Update([&](Session& /*session*/) {
-                 applied_version_ = version.number;
-                 applied_any_ = true;
-               });
-             });
+  Queue([this, kind = model.kind(), codes = std::move(codes), settled, version]() mutable {
+    if (kind == proto::Model::WHOLE) {
+      weights_.TakeWhole(std::move(codes), settled);
+    } else if (kind == proto::Model::DIFFERENCE) {
+      weights_.TakeDifference(std::move(codes), settled);
+    }
+    Update([&](Session& /*session*/) {
+      applied_version_ = version.number;
+      applied_any_ = true;
+    });
+  });
 }
 
 Status Exchange::OnCredit(const proto::Credit& credit) {

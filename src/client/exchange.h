@@ -64,6 +64,9 @@ class Exchange final : private HubLink::Handler {
   Status OnAsk(const proto::Ask& ask);
   Status OnModel(const proto::Model& model);
   Status OnChunk(std::size_t part, const proto::Chunk& chunk, ByteView body);
+  void OnDownloaded(const Download& download);
+  // Runs a pass over a model on the worker.
+  void Queue(std::function<void()> pass);
   void Take(const proto::Model& model, std::shared_ptr<CodedVector> codes);
   Status OnCredit(const proto::Credit& credit);
   void PassOnNews();
@@ -98,6 +101,7 @@ class Exchange final : private HubLink::Handler {
 
   // The link's thread alone uses these.
   std::optional<Download> download_;
+  std::optional<PartialModel> partial_;
   std::shared_ptr<const CodedVector> newest_update_;  // Until a model settles it.
   std::uint64_t newest_update_number_ = 0;
   bool welcomed_ = false;

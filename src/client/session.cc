@@ -30,7 +30,8 @@ proto::Hello Session::Hello() const {
 
 Status Session::OnWelcome(const proto::Welcome& welcome) {
   if (connected_) return Broken("a second welcome");
-  if (!ValidLanBits(welcome.bits())) return Broken("an unknown codec");
+  if (!ValidLanBits(welcome.bits()) || !ValidModelBits(welcome.model_bits()))
+    return Broken("an unknown codec");
   if (!welcome.remembers() || welcome.hub_nonce() != hub_nonce_) {
     ++epoch_;
     abandoned_ = updates_;
@@ -43,6 +44,7 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
   connected_ = true;
   hub_nonce_ = welcome.hub_nonce();
   bits_ = welcome.bits();
+  model_bits_ = welcome.model_bits();
   return {};
 }
 
@@ -84,7 +86,7 @@ Status Session::CheckModel(const proto::Model& model) const {
       if (!held_ && hello_.has_weights()) return {};
       return Broken("no model, as if this site had it");
     case proto::Model::DIFFERENCE:
-      if (held_ && held_->round() == model.base_round()) return {};
+      if (model.held_portions() != 0 || (held_ && held_->round() == model.base_round())) return {};
       return Broken("a difference from a model that this site doesn't hold");
     default:
       return Broken("an unknown kind of model");

@@ -86,6 +86,7 @@ class Session {
   // Grows each time that a hub doesn't know this session, or another rank restarts.
   [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t bits() const { return bits_; }
+  [[nodiscard]] std::uint32_t model_bits() const { return model_bits_; }
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] Fingerprints constants() const;
@@ -103,6 +104,7 @@ class Session {
   std::optional<std::uint64_t> crew_;
   bool crew_changed_ = false;  // Since the last reset.
   std::uint32_t bits_ = 0;
+  std::uint32_t model_bits_ = 0;
   bool called_ = false;
   bool last_call_ = false;
   bool out_of_work_ = false;

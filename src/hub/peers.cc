@@ -28,6 +28,7 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
   }
   return {{"max_staleness", fmt::to_string(config.max_staleness)},
           {"lan_bits", fmt::to_string(config.lan_bits)},
+          {"model_bits", fmt::to_string(config.model_bits)},
           {"own_share", fmt::to_string(config.own_share)},
           {"checkpoint_every", fmt::to_string(config.checkpoint_every)},
           {"the regions that vote", voters}};

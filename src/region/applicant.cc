@@ -94,6 +94,11 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
   for (const proto::DeltaId& delta : hello.awaits()) applicant.awaits.push_back(FromProto(delta));
   if (hello.has_newest_seen()) applicant.newest_seen = FromProto(hello.newest_seen());
   if (hello.has_weights() && hello.ranks() == 1) applicant.weights = FromProto(hello.weights());
+  if (hello.has_portions_of()) {
+    applicant.portions_of = {.hub_nonce = hello.portions_of().hub_nonce(),
+                             .round = hello.portions_of().round()};
+    applicant.held_portions = hello.held_portions();
+  }
   if (hello.has_held()) {
     const proto::ModelLabel& held = hello.held();
     if (!std::isfinite(held.progress().steps())) return Refuse("the hello's progress isn't finite");

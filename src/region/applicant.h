@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/layout.h"
+#include "base/runs.h"
 #include "base/time.h"
 #include "headwater/result.h"
 #include "net/tls.h"
@@ -33,6 +34,8 @@ struct Applicant {
   std::optional<Digest> weights;
   std::uint64_t last_receipt = 0;
   std::vector<DeltaId> awaits;
+  std::optional<RegionalLabel> portions_of;
+  Portions held_portions;
   std::uint64_t launch = 0;
 };
 

@@ -7,15 +7,15 @@
 namespace headwater {
 namespace {
 
-ClusterConfig Cluster(std::size_t regions, double budget_mbit_s) {
-  ClusterConfig config;
+ClusterConfig Cluster(std::size_t regions, double budget_mbit_s, std::uint32_t stripes = 1) {
+  ClusterConfig config{.stripes = stripes};
   config.regions.resize(regions);
   for (RegionConfig& region : config.regions) region.budget_mbit_s = budget_mbit_s;
   return config;
 }
 
 TEST(Sizing, ThinLinksSetThePeriodAtTheAllReduceBound) {
-  const Sizing sizing = *SizeJob(Cluster(8, 10'000), {.values = 13e9});
+  const Sizing sizing = *SizeJob(Cluster(8, 10'000, 8), {.values = 13e9});
   EXPECT_EQ(sizing.bits, 1.2);
   EXPECT_EQ(sizing.period_set_by, "links");
   EXPECT_NEAR(sizing.wan_bytes, 2 * 7 / 8.0 * 13e9 * 1.2 / 8 / 0.9, 1);
@@ -43,21 +43,34 @@ TEST(Sizing, OneRegionUsesNoWideAreaLink) {
 TEST(Sizing, AThinLanLengthensRoundsUntilThereAreStripesEnough) {
   ClusterConfig config = Cluster(8, 7.7);
   const Job job{.values = 10e6, .lan_mbit_s = 308};
-  EXPECT_GT(SizeJob(config, job)->round_s, 3);
+  EXPECT_GT(SizeJob(config, job)->round_s, 2);
   const StripesNeeded needed = CountStripes(config, job);
   EXPECT_EQ(needed.set_by, "network");
-  config = WithStripes(config, needed.stripes);
+  config.stripes = needed.stripes;
   EXPECT_DOUBLE_EQ(SizeJob(config, job)->round_s, 0.8);
 }
 
 TEST(Sizing, TheStripesNeededAreTheFewestThatFit) {
   ClusterConfig config = Cluster(8, 10'000);
-  const Job job{.values = 13e9, .memory_gb = 128};
-  config = WithStripes(config, CountStripes(config, job).stripes);
-  EXPECT_LE(SizeJob(config, job)->memory_bytes, 128e9);
+  const Job job{.values = 13e9, .memory_gb = 64, .cores = 0};
+  config.stripes = CountStripes(config, job).stripes;
+  EXPECT_LE(SizeJob(config, job)->memory_bytes, 64e9);
   --config.stripes;
-  EXPECT_GT(SizeJob(config, job)->memory_bytes, 128e9);
+  EXPECT_GT(SizeJob(config, job)->memory_bytes, 64e9);
   EXPECT_EQ(CountStripes(config, {.values = 70e9, .memory_gb = 1}).stripes, 0);
+}
+
+TEST(Sizing, AdvisesOnlyWhatKeepsPace) {
+  ClusterConfig config = Cluster(8, 10'000);
+  const Job roomy{.values = 13e9, .memory_gb = 0, .cores = 0};
+  EXPECT_EQ(CountStripes(config, roomy).set_by, "wide-area threads");
+  const Job job{.values = 13e9, .cores = 32, .lan_mbit_s = 400'000};
+  config.stripes = CountStripes(config, job).stripes;
+  const Sizing sizing = *SizeJob(config, job);
+  EXPECT_LT(sizing.cores, job.cores);
+  EXPECT_LT(sizing.upload_s + sizing.download_s, job.step_s);
+  --config.stripes;
+  EXPECT_EQ(SizeJob(config, job)->short_of, "cores");
 }
 
 TEST(Sizing, RefusesWhatNoHubCouldHold) {

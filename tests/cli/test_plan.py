@@ -10,10 +10,12 @@ REGIONS = ("--region=north", "--region=east", "--region=west")
 def test_plan_reads_a_folder_or_a_file(tmp_path):
     output("init", tmp_path, *REGIONS, "--budget-mbit-s", 10_000)
     plan = json.loads(output("plan", tmp_path, "--values", "13B", "--json"))
-    assert (plan["period_set_by"], plan["stripes_set_by"]) == ("links", "memory")
+    assert (plan["period_set_by"], plan["short_of"]) == ("links", "memory")
+    assert "can't keep this pace" in output("plan", tmp_path, "--values=13B")
     stripes = ("--stripes", plan["stripes_needed"])
     fitted = output("plan", tmp_path / "cluster.toml", "--values", 13e9, *stripes, "--json")
     assert json.loads(fitted)["memory_bytes"] <= 256e9 < plan["memory_bytes"]
+    assert json.loads(fitted)["short_of"] is None
     assert f"{plan['period_s']:.2f} s, set by the links" in output("plan", tmp_path, "--values=13b")
 
 

@@ -36,8 +36,10 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         hubs.advance("north", 4)
         output("drain", hubs.folder)
         ledger = objects("ledger", hubs.folder)
-        for name in reversed(hubs.processes):
-            hubs.stop(name)
+        hubs.stop("oslo")
+        for process in hubs.processes.values():
+            process.terminate()
+        assert not any(process.wait(120) for process in hubs.processes.values())
         [old] = objects("verify", *disks(hubs, "north"))
 
         def restripe(region, folders):

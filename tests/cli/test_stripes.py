@@ -259,9 +259,9 @@ def test_a_machine_with_another_cluster_file_is_refused_with_the_cause(make):
     cluster = make(2, 0)
     cluster.serve(0)
     cluster.waits_for("stripe 1 is missing")
-    cluster.edit("# lan_bits = 4", "lan_bits = 32")
+    cluster.edit("# lan_bits = 5", "lan_bits = 32")
     cluster.serve(1)
-    cluster.waits_for("machine 0 has lan_bits = 4, and that of machine 1 has 32")
+    cluster.waits_for("machine 0 has lan_bits = 5, and that of machine 1 has 32")
 
 
 def test_a_disk_is_refused_in_another_place(make):

@@ -32,7 +32,7 @@ class SessionTest : public testing::Test {
 
   void Connect(const std::string& welcome) {
     session_.OnDisconnect();
-    ASSERT_TRUE(session_.OnWelcome(Text{"bits: 8 " + welcome}).ok());
+    ASSERT_TRUE(session_.OnWelcome(Text{"bits: 8 model_bits: 8 " + welcome}).ok());
   }
 
   // Answers a call with a new update.

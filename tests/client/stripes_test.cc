@@ -52,6 +52,7 @@ class Stripes : public testing::TestWithParam<std::uint64_t> {
     proto::Welcome& welcome = *frame.mutable_welcome();
     welcome.set_hub_nonce(5);
     welcome.set_bits(32);
+    welcome.set_model_bits(32);
     welcome.set_heartbeat_s(1);
     welcome.set_silence_s(600);
     welcome.set_ticket(77);

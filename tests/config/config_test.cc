@@ -56,6 +56,7 @@ TEST(Config, ReadsEveryKey) {
   EXPECT_EQ(config->silence, std::chrono::seconds(2));
   EXPECT_EQ(config->wan_bits, 0.5);
   EXPECT_EQ(config->lan_bits, 32);
+  EXPECT_EQ(config->model_bits, 32);
   EXPECT_EQ(config->beat, BeatKind::kFixed);
   EXPECT_EQ(config->beat_period, std::chrono::milliseconds(1500));
   EXPECT_EQ(config->round_steps, 9);
@@ -109,17 +110,15 @@ TEST(Config, OnlyARegionThatDoesNotVoteCanBeRemoved) {
 }
 
 TEST(Config, AWrongValueIsNamedWithItsLine) {
-  for (const std::string line : {"wan_bits = 16",      "wan_bits = \"4\"",
-                                 "wan_bits = true",    "wan_bits = nan",
-                                 "lan_bits = 5",       "beat = \"fast\"",
-                                 "beat = \"5\"",       "beat = 0",
-                                 "beat = inf",         "beat = true",
-                                 "round_steps = 0",    "round_steps = -1",
-                                 "round_steps = 2.5",  "round_steps = 4294967297",
-                                 "round_steps = true", "outer_rate = 0",
-                                 "outer_rate = 1e300", "outer_momentum = 1",
-                                 "own_share = [1]",    "checkpoint_every = 0",
-                                 "stripes = 65",       "takeover_s = 0"}) {
+  for (const std::string line :
+       {"wan_bits = 16",      "wan_bits = \"4\"",  "wan_bits = true",
+        "wan_bits = nan",     "lan_bits = 2",      "model_bits = 3",
+        "beat = \"fast\"",    "beat = \"5\"",      "beat = 0",
+        "beat = inf",         "beat = true",       "round_steps = 0",
+        "round_steps = -1",   "round_steps = 2.5", "round_steps = 4294967297",
+        "round_steps = true", "outer_rate = 0",    "outer_rate = 1e300",
+        "outer_momentum = 1", "own_share = [1]",   "checkpoint_every = 0",
+        "stripes = 65",       "takeover_s = 0"}) {
     EXPECT_THAT(Refusal("[hub]\n" + line + "\n" + Region(1)),
                 HasSubstr("cluster.toml:3: " + line.substr(0, line.find(' ')) + " in [hub] must"))
         << line;

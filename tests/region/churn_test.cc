@@ -26,7 +26,11 @@ class Churn : RegionDriver {
  public:
   Churn(std::uint64_t seed, std::uint32_t stripes)
       : random_(seed),
-        config_{.max_staleness = 1000, .silence = kSilence, .lan_bits = 32, .stripes = stripes} {
+        config_{.max_staleness = 1000,
+                .silence = kSilence,
+                .lan_bits = 32,
+                .model_bits = 32,
+                .stripes = stripes} {
     for (std::size_t index = 0; index < kSites * kRanks; ++index) {
       ranks_.push_back({.site = index / kRanks,
                         .index = static_cast<std::uint32_t>(index % kRanks),

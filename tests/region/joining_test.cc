@@ -51,6 +51,22 @@ TEST_P(Joining, ASiteWhoseWeightsAreVersionZeroFetchesNothing) {
   EXPECT_EQ(transfers, 0);
 }
 
+TEST_P(Joining, PortionsOfSeveralRoundsMakeOneModel) {
+  TestHub hub = MakeHub();
+  hub.Begin(0);
+  TestSite first(hub, "first");
+  ASSERT_TRUE(first.Join().ok());
+  // Each version changes every value alike, so a portion that missed one would stand out.
+  const std::jthread versions([&](const std::stop_token& stop) {
+    for (int number = 1; !stop.stop_requested(); ++number) hub.Adopt(number, number);
+  });
+  for (int index = 0; index < 10; ++index) {
+    TestSite late(hub, "late" + std::to_string(index), -1);
+    ASSERT_TRUE(late.Join().ok());
+    EXPECT_TRUE(late.Holds(late.values[0][0]));
+  }
+}
+
 TEST_P(Joining, FirstWeightsComeFromAllRanks) {
   TestHub hub = MakeHub();
   std::deque<TestSite> ranks;

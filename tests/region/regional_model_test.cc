@@ -23,7 +23,7 @@ class RegionalModelTest : public testing::Test {
 
   void Start(int bits, std::uint64_t values = 40'064) {
     layout_ = std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {values}}}));
-    const ClusterConfig config{.lan_bits = bits, .stripes = kStripes};
+    const ClusterConfig config{.lan_bits = bits, .model_bits = bits, .stripes = kStripes};
     model_.emplace(config, 1, [](const std::string&) { return false; });
     for (StripeId stripe = 0; stripe < kStripes; ++stripe) {
       stripes_.emplace_back(config, stripe).Reset(*layout_);
@@ -181,7 +181,8 @@ TEST(StripeModel, WorksAtOffsetsPast32Bits) {
     ASSERT_TRUE(upload.Add(chunk, codes).ok());
   }
 
-  StripeModel stripe({.lan_bits = 32, .stripes = layout.shards()}, layout.shards() - 1);
+  StripeModel stripe({.lan_bits = 32, .model_bits = 32, .stripes = layout.shards()},
+                     layout.shards() - 1);
   stripe.Reset(layout);
   StripeModel::Work work{.updates = {{{upload.Take()}, 1}}};
   work.pass.set_kind(proto::RegionPass::FOLD);

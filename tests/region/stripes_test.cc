@@ -15,8 +15,12 @@ struct TwoConnections {
     data->Attach(control.Greet(name, session));
   }
   void TakeModel() {
-    control.AwaitVector();
-    data->AwaitVector();
+    for (bool complete = false; !complete;) {
+      const proto::Model header = control.Await(proto::ToSite::kModel).value().model();
+      control.AwaitVector();
+      data->AwaitVector();
+      complete = Portions(header.held_portions()).count() + 1 >= header.portions();
+    }
   }
 
   ScriptedSite control;

@@ -48,6 +48,7 @@ class TestHub {
                 .regions = {{.name = "oslo"}},
                 .silence = silence,
                 .lan_bits = bits,
+                .model_bits = bits,
                 .stripes = stripes},
         addresses_(stripes, "127.0.0.1:0") {
     std::filesystem::create_directories(folder_);

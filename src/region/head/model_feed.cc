@@ -9,6 +9,9 @@
 namespace headwater::regional {
 namespace {
 
+// Of each stripe. Smaller portions would only cost more messages.
+constexpr std::uint64_t kLeastPortionValues = 1 << 15;
+
 proto::Model HeaderOf(proto::Model::Kind kind, const RegionalLabel& label) {
   proto::Model header;
   header.set_kind(kind);
@@ -23,6 +26,10 @@ proto::Model HeaderOf(proto::Model::Kind kind, const RegionalLabel& label) {
 }  // namespace
 
 void ModelFeed::Publish(const Publication& publication, std::vector<std::string> members) {
+  if (publication.layout) {
+    portions_ = static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
+        publication.layout->values() / stripes_ / kLeastPortionValues, 1, kMostPortions));
+  }
   Members list = recent_.empty() ? nullptr : newest().members;
   if (!list || *list != members) {
     list = std::make_shared<const std::vector<std::string>>(std::move(members));
@@ -59,43 +66,72 @@ void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
   } else if (hello.held->hub_nonce == newest().label.hub_nonce && hello.held->round <= round()) {
     follower.round = hello.held->round;
   }
+  const std::optional<RegionalLabel>& cut = hello.portions_of;
+  if (cut && cut->hub_nonce == newest().label.hub_nonce && cut->round <= round() &&
+      (hello.held_portions >> portions_).none() && hello.held_portions.count() < portions_) {
+    follower.portions = hello.held_portions;
+    follower.portions_round = cut->round;
+  }
 }
 
 void ModelFeed::Sent(ConnectionId connection) {
-  const auto follower = followers_.find(connection);
-  if (follower == followers_.end()) return;
-  follower->second.round = std::exchange(follower->second.sending, std::nullopt);
-  follower->second.sending_whole = false;
+  const auto found = followers_.find(connection);
+  if (found == followers_.end()) return;
+  Follower& follower = found->second;
+  const std::uint64_t round = std::exchange(follower.sending, std::nullopt).value();
+  if (follower.fetches_whole()) {
+    if (const auto portion = std::exchange(follower.sending_portion, std::nullopt)) {
+      follower.portions.set(*portion);
+    }
+    follower.portions_round = round;
+    if (follower.portions.count() < portions_) return;
+    follower.portions.reset();
+  }
+  follower.round = round;
 }
 
 ModelFeed::Effects ModelFeed::Advance() {
   Effects effects;
   auto wholes = static_cast<std::size_t>(std::ranges::count_if(
-      followers_, [](const auto& entry) { return entry.second.sending_whole; }));
-  bool copy_needed = false;
+      followers_, [](const auto& entry) { return entry.second.fetches_whole(); }));
+  Portions awaited;
   for (auto& [connection, follower] : followers_) {
     if (follower.sending || follower.round == round()) continue;
-    const std::optional<Choice> choice = Next(follower, wholes < kWholeTransfers);
-    if (!choice) {
-      copy_needed = copy_needed || wholes < kWholeTransfers;
-      continue;
+    const bool had_place = follower.fetches_whole();
+    // Portions that fell too far behind are of no use.
+    if (follower.portions_round != round() && DifferenceAfter(follower.portions_round) == nullptr) {
+      follower.portions.reset();
     }
-    effects.transfers.push_back({connection, Begin(follower, *choice)});
-    if (follower.sending_whole) ++wholes;
+    const bool has_place = had_place || wholes < kWholeTransfers;
+    if (const std::optional<Choice> choice = Next(follower, has_place)) {
+      effects.transfers.push_back({connection, Begin(follower, *choice)});
+      if (!had_place && follower.fetches_whole()) ++wholes;
+    } else if (has_place) {
+      awaited |= ~follower.portions;
+    }
   }
-  if (copy_needed && CanCopy()) {
+  if (awaited.any() && CanCopy()) {
     DropCopy();
+    // Portions take turns, so that ranks which began at different times share them.
+    do {
+      portion_ = (portion_ + 1) % portions_;
+    } while (!awaited[portion_]);
     effects.copy = copying_ = true;
   }
   effects.forget = std::exchange(dropped_, {});
   return effects;
 }
 
-proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) {
+proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
   const Published& model = *choice.model;
   follower.sending = model.label.round;
-  follower.sending_whole = choice.kind == proto::Model::WHOLE;
   proto::Model header = HeaderOf(choice.kind, model.label);
+  header.set_held_portions(static_cast<std::uint32_t>(follower.portions.to_ulong()));
+  if (choice.kind == proto::Model::WHOLE) {
+    follower.sending_portion = portion_;
+    header.set_portion(portion_);
+    header.set_portions(portions_);
+  }
   if (follower.members == model.members) {
     header.set_same_members(true);
   } else {
@@ -116,28 +152,40 @@ const ModelFeed::Published* ModelFeed::Find(std::uint64_t round) const {
   return found == recent_.end() ? nullptr : &*found;
 }
 
+const ModelFeed::Published* ModelFeed::DifferenceAfter(std::uint64_t round) const {
+  const Published* next = Find(round + 1);
+  return next != nullptr && next->difference ? next : nullptr;
+}
+
 bool ModelFeed::CanCopy() const {
-  std::set<std::optional<std::uint64_t>> in_use;
+  std::set<std::pair<std::optional<std::uint64_t>, std::uint32_t>> in_use;
   for (const auto& [connection, follower] : followers_) {
-    if (follower.sending_whole) in_use.insert(follower.sending);
+    if (follower.sending_portion) in_use.emplace(follower.sending, *follower.sending_portion);
   }
   return !copying_ && in_use.size() < kCopies;
 }
 
 std::optional<ModelFeed::Choice> ModelFeed::Next(const Follower& follower,
                                                  bool whole_allowed) const {
+  const Published* copied = copy_ ? Find(*copy_) : nullptr;
+  if (follower.portions.any()) {
+    if (copy_ == follower.portions_round && !follower.portions[portion_]) {
+      return Choice{proto::Model::WHOLE, copied};
+    }
+    const Published* next = DifferenceAfter(follower.portions_round);
+    return next != nullptr ? std::optional(Choice{proto::Model::DIFFERENCE, next}) : std::nullopt;
+  }
   const auto allowed = [&](const Published* model) {
     return model != nullptr && model->label.version.number >= follower.least_version &&
            (!follower.round || model->label.round > *follower.round);
   };
   if (follower.round) {
-    const Published* next = Find(*follower.round + 1);
-    if (allowed(next) && next->difference) return Choice{proto::Model::DIFFERENCE, next};
+    const Published* next = DifferenceAfter(*follower.round);
+    if (allowed(next)) return Choice{proto::Model::DIFFERENCE, next};
   } else if (const Published& oldest = recent_.front();
              allowed(&oldest) && oldest.digest && oldest.digest == follower.own_weights) {
     return Choice{proto::Model::OWN, &oldest};
   }
-  const Published* copied = copy_ ? Find(*copy_) : nullptr;
   if (whole_allowed && allowed(copied)) return Choice{proto::Model::WHOLE, copied};
   return std::nullopt;
 }

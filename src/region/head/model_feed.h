@@ -14,8 +14,9 @@
 
 namespace headwater::regional {
 
-// Keeps a few differences. A rank further behind gets a copy of P, which all such ranks share, and
-// then the differences since. Memory is bounded however many join at once.
+// Keeps a few differences. A rank further behind gets P itself, a portion at a time, with the
+// differences that keep its earlier portions up to date. So a join needs no copy of all of P, and
+// may take any number of rounds. All ranks that lack a portion share one copy of it.
 class ModelFeed {
  public:
   static constexpr std::size_t kDifferences = 6;
@@ -31,8 +32,10 @@ class ModelFeed {
     std::vector<Transfer> transfers;  // Answer each with Sent.
     // No later transfer needs these. Forget them before the copy is made.
     std::vector<proto::RegionOrder::Kept> forget;
-    bool copy = false;  // Answer with Copied.
+    bool copy = false;  // Of portion() of P. Answer with Copied.
   };
+
+  explicit ModelFeed(std::uint32_t stripes = 1) : stripes_(stripes) {}
 
   void Publish(const Publication& publication, std::vector<std::string> members);
   void Copied(std::uint64_t round);
@@ -47,6 +50,9 @@ class ModelFeed {
   // Whether the rank has a model of this hub to train from.
   [[nodiscard]] bool has_model(ConnectionId connection) const;
   [[nodiscard]] std::uint64_t round() const { return recent_.empty() ? 0 : newest().label.round; }
+  // That is being copied, or was last.
+  [[nodiscard]] std::uint32_t portion() const { return portion_; }
+  [[nodiscard]] std::uint32_t portions() const { return portions_; }
 
  private:
   using Members = std::shared_ptr<const std::vector<std::string>>;
@@ -57,9 +63,13 @@ class ModelFeed {
     std::optional<Digest> digest;
   };
   struct Follower {
-    std::optional<std::uint64_t> round;    // That it holds.
+    [[nodiscard]] bool fetches_whole() const { return sending_portion || portions.any(); }
+
+    std::optional<std::uint64_t> round;  // That it holds.
+    Portions portions;                   // That it has of a newer model.
+    std::uint64_t portions_round = 0;
     std::optional<std::uint64_t> sending;  // The round on its way.
-    bool sending_whole = false;
+    std::optional<std::uint32_t> sending_portion;
     std::uint64_t least_version = 0;
     std::optional<Digest> own_weights;
     Members members;  // That it was last told.
@@ -74,10 +84,14 @@ class ModelFeed {
   [[nodiscard]] bool CanCopy() const;
   // Empty if it needs a copy that isn't there, or must wait its turn for one.
   [[nodiscard]] std::optional<Choice> Next(const Follower& follower, bool whole_allowed) const;
-  static proto::Model Begin(Follower& follower, const Choice& choice);
+  [[nodiscard]] const Published* DifferenceAfter(std::uint64_t round) const;
+  proto::Model Begin(Follower& follower, const Choice& choice) const;
   void DropOldest();
   void DropCopy();
 
+  std::uint32_t stripes_;
+  std::uint32_t portions_ = 1;
+  std::uint32_t portion_ = 0;
   std::deque<Published> recent_;
   std::map<ConnectionId, Follower> followers_;
   std::optional<std::uint64_t> copy_;  // Its round.

@@ -30,6 +30,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
                RegionDriver& driver)
     : silence_(config.silence),
       codec_{static_cast<double>(config.lan_bits)},
+      model_bits_(config.model_bits),
       hub_nonce_(hub_nonce),
       driver_(driver),
       stripes_(config.stripes, driver),
@@ -37,6 +38,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       roster_(config.silence),
       admission_(kResumeWindow),
       rounds_(config.round_steps),
+      feed_(config.stripes),
       book_(self) {}
 
 void Region::OnMessage(ConnectionId connection, const proto::FromSite& message, Instant now) {

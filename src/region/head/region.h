@@ -132,7 +132,8 @@ class Region {
   void SendDrained(ConnectionId connection);
 
   Duration silence_;
-  Codec codec_;
+  Codec codec_;  // Of updates.
+  int model_bits_;
   std::uint64_t hub_nonce_;
   RegionDriver& driver_;
 

@@ -107,6 +107,7 @@ void Region::Welcome(ConnectionId connection, const Applicant& hello) {
   welcome.set_hub_nonce(hub_nonce_);
   welcome.set_ticket(connection);
   welcome.set_bits(static_cast<std::uint32_t>(codec_.bits));
+  welcome.set_model_bits(static_cast<std::uint32_t>(model_bits_));
   welcome.set_heartbeat_s(ToSeconds(HeartbeatPeriod(silence_)));
   welcome.set_silence_s(ToSeconds(silence_));
   // A rank that missed its first Welcome may still hold updates that were meant for an earlier hub.

@@ -75,7 +75,12 @@ void Region::Fold(std::vector<SiteUpdate> updates, double seconds, Instant close
 }
 
 void Region::CopyModel() {
-  Queue({[this] { return model_.Copy(); },
+  Queue({[this] {
+           Pass pass = model_.Copy();
+           pass.set_portion(feed_.portion());
+           pass.set_portions(feed_.portions());
+           return pass;
+         },
          [this](const Pass& pass, Instant /*now*/) { feed_.Copied(pass.round()); }});
 }
 

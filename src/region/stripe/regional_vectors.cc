@@ -14,10 +14,6 @@ namespace {
 
 constexpr std::size_t kRunsPerChunk = kChunkValues / kRunValues;
 
-std::size_t CountChunks(const std::vector<Range>& runs) {
-  return (runs.size() + kRunsPerChunk - 1) / kRunsPerChunk;
-}
-
 }  // namespace
 
 RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uint32_t stripes,
@@ -40,7 +36,7 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
                 AddScaled(made, 1, local.Of(shared_.progress()));
               });
   return EncodeRuns(
-      codec_, [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
+      runs_, codec_, [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
         const Range local = Local(run);
         {
           const SharedVectors::Locks locks = shared_.Lock(local);
@@ -52,8 +48,12 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
       });
 }
 
-EncodedModel RegionalVectors::EncodePublished() const {
-  return EncodeRuns(kLossless,
+EncodedModel RegionalVectors::EncodePublished(std::uint32_t portion, std::uint32_t portions) const {
+  const Range values = PortionOf(range_, portion, portions);
+  const auto from = [this](std::uint64_t value) {
+    return std::ranges::lower_bound(runs_, value, {}, &Range::first);
+  };
+  return EncodeRuns({from(values.first), from(values.end())}, kLossless,
                     [&](const Range& run, std::span<float> scratch, std::span<std::byte> codes) {
                       std::ranges::copy(Local(run).Of(published_), scratch.begin());
                       Encode(kLossless, scratch, codes);
@@ -95,12 +95,15 @@ Codec RegionalVectors::CodecOf(Codec codec, const Range& run) const {
   return LanCodec(codec, Local(run).first >= shared_.layout().parameter_values());
 }
 
-EncodedModel RegionalVectors::EncodeRuns(Codec codec, const RunWork& work) const {
-  EncodedModel chunks(CountChunks(runs_));
-  ForEachChunk([&](std::size_t index, std::span<const Range> runs) {
+EncodedModel RegionalVectors::EncodeRuns(std::span<const Range> runs, Codec codec,
+                                         const RunWork& work) const {
+  // Even with no runs, a chunk must tell the site that it is the last.
+  EncodedModel chunks(std::max<std::size_t>(1, (runs.size() + kRunsPerChunk - 1) / kRunsPerChunk));
+  const auto encode_chunk = [&](std::size_t index) {
+    const auto rest = runs.subspan(index * kRunsPerChunk);
     EncodedChunk& chunk = chunks[index];
     std::uint64_t offset = 0;
-    for (const Range& run : runs) {
+    for (const Range& run : rest.first(std::min(kRunsPerChunk, rest.size()))) {
       chunk.runs.push_back({run, {offset, MaxEncodedBytes(CodecOf(codec, run), run.count)}});
       offset = chunk.runs.back().bytes.end();
     }
@@ -109,20 +112,10 @@ EncodedModel RegionalVectors::EncodeRuns(Codec codec, const RunWork& work) const
     for (const EncodedChunk::Run& run : chunk.runs) {
       work(run.range, (*scratch).first(run.range.count), run.bytes.Of(chunk.body));
     }
-  });
+  };
+  ParallelFor(ThreadsForPass(runs.size() * kRunValues), chunks.size(), encode_chunk,
+              Urgency::kUrgent);
   return chunks;
-}
-
-void RegionalVectors::ForEachChunk(
-    const std::function<void(std::size_t, std::span<const Range>)>& work) const {
-  const std::size_t chunks = CountChunks(runs_);
-  ParallelFor(
-      ThreadsForPass(range_.count), chunks,
-      [&](std::size_t index) {
-        const auto rest = std::span(runs_).subspan(index * kRunsPerChunk);
-        work(index, rest.first(std::min(kRunsPerChunk, rest.size())));
-      },
-      Urgency::kUrgent);
 }
 
 }  // namespace headwater::regional

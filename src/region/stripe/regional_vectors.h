@@ -31,8 +31,8 @@ class RegionalVectors {
   // R = `model`.
   void Resume(const WeightedUpdate& model);
 
-  // P, losslessly.
-  [[nodiscard]] EncodedModel EncodePublished() const;
+  // A portion of P, losslessly.
+  [[nodiscard]] EncodedModel EncodePublished(std::uint32_t portion, std::uint32_t portions) const;
   // Of R.
   [[nodiscard]] double ParameterSquares();
   // Of P.
@@ -44,9 +44,9 @@ class RegionalVectors {
   // Gets a run, scratch space of its length, and room for its codes.
   using RunWork = std::function<void(const Range&, std::span<float>, std::span<std::byte>)>;
 
-  void ForEachChunk(const std::function<void(std::size_t, std::span<const Range>)>& work) const;
   [[nodiscard]] Codec CodecOf(Codec codec, const Range& run) const;
-  [[nodiscard]] EncodedModel EncodeRuns(Codec codec, const RunWork& work) const;
+  [[nodiscard]] EncodedModel EncodeRuns(std::span<const Range> runs, Codec codec,
+                                        const RunWork& work) const;
   [[nodiscard]] Range Local(const Range& run) const {
     return {run.first - range_.first, run.count};
   }

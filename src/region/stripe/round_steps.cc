@@ -124,7 +124,7 @@ RoundSteps::RoundSteps(const Layout& layout, const Range& stripe,
 
 void RoundSteps::Gather(std::span<const WeightedUpdate> updates) {
   if (!gathered_totals_) {
-    gathered_totals_.emplace();
+    gathered_totals_ = Totals{};
     for (Floats* sum : {&gathered_.values, &gathered_.squares, &gathered_.plain}) sum->clear();
   }
   Totals& totals = *gathered_totals_;

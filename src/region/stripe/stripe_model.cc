@@ -7,7 +7,7 @@
 namespace headwater::regional {
 
 StripeModel::StripeModel(const ClusterConfig& config, StripeId stripe)
-    : stripe_(stripe), stripes_(config.stripes), codec_{static_cast<double>(config.lan_bits)} {
+    : stripe_(stripe), stripes_(config.stripes), codec_{static_cast<double>(config.model_bits)} {
   if (config.whitens()) rule_.emplace();
 }
 
@@ -33,7 +33,8 @@ StripeModel::Done StripeModel::Run(const Work& work) {
     done.model =
         std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight(), gain_));
   } else if (pass.kind() == Pass::COPY) {
-    done.model = std::make_shared<EncodedModel>(vectors.EncodePublished());
+    done.model = std::make_shared<EncodedModel>(
+        vectors.EncodePublished(pass.portion(), std::max(1U, pass.portions())));
   } else {
     vectors.PublishExactly();
   }
