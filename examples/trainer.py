@@ -6,7 +6,6 @@ python examples/trainer.py --hub 127.0.0.1:7401
 """
 
 import argparse
-import os
 from pydoc_data.topics import topics
 
 import torch
@@ -29,7 +28,6 @@ arguments = TrainingArguments(
     learning_rate=0.003,
     logging_steps=50,
     save_steps=100,
-    seed=os.getpid(),  # Each site needs data of its own.
     report_to="none",
     dataloader_pin_memory=False,
 )

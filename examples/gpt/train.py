@@ -7,8 +7,8 @@ python examples/gpt/train.py --hub 127.0.0.1:7401
 
 import argparse
 import os
+import random
 import time
-import zlib
 from pathlib import Path
 
 import headwater  # Headwater
@@ -35,17 +35,21 @@ text, model = Text(options.text), GPT()
 optimizer, scheduler = make_optimizer(model, options.rate, options.steps)
 tokens = options.rows * CONTEXT
 site = headwater.join(model, optimizer, options.hub, tokens_per_step=tokens)  # Headwater
+dice = random.Random(f"{site.seed} {site.first_step}")  # Headwater: data of this site's own.
 
+print_at = 0
 while (step := site.catch_up(scheduler)) < options.steps:  # Headwater
     due = time.monotonic() + options.step_ms / 1000
-    loss = model(text.batch(options.rows, seed=zlib.crc32(f"{site.name} {step}".encode())))
+    loss = model(text.batch(options.rows, seed=dice.getrandbits(32)))
+    site.report_loss(loss)  # Headwater: optional, for `status`.
     loss.backward()
     torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
     time.sleep(max(0, due - time.monotonic()))
     optimizer.step()
     optimizer.zero_grad()
     scheduler.step()
-    if step % 100 == 0 or step == options.steps - 1:
+    if step >= print_at or step == options.steps - 1:
+        print_at = step // 100 * 100 + 100
         print(f"step {step}: loss {loss.item():.3f}, version {site.version.number}", flush=True)
 
 site.leave(durable_within_s=120)  # Headwater: optional, so that an export holds the last steps.

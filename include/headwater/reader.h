@@ -34,6 +34,13 @@ constexpr const char* VerdictName(Verdict verdict) {
   return "pending";
 }
 
+// A site whose loss or size is well above the others' in its region.
+struct Outlier {
+  std::string site;
+  std::optional<double> loss;
+  double size = 0;
+};
+
 struct Judgement {
   DeltaId delta;
   Verdict verdict = Verdict::kPending;
@@ -44,6 +51,10 @@ struct Judgement {
   // The version that its oldest work was trained from. With a discount, `base` is the version that
   // it was rebased onto. Otherwise they are the same.
   std::uint64_t trained_from = 0;
+  // The training loss of its sites, by tokens, but for broken ones. Empty if none reports it.
+  std::optional<double> loss;
+  double size = 0;  // The root mean square of its median site's changes, divided by their steps.
+  std::vector<Outlier> outliers;
 };
 
 // Opens a region's next incarnation. Deltas of the previous one that aren't judged yet are refused.
@@ -65,6 +76,8 @@ struct LedgerEntry {
   float outer_carry = 0;  // How much of the momentum was added before the step.
   bool closing =
       false;  // No site was training, and its deltas hold only what codecs had held back.
+  std::optional<double> loss;  // These two are of its applied deltas together.
+  double size = 0;
   std::vector<Judgement> judgements;
   std::vector<IncarnationGrant> grants;
 };

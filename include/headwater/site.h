@@ -20,6 +20,7 @@
 
 #include "headwater/result.h"
 #include "headwater/types.h"
+#include "headwater/unit.h"
 
 namespace headwater {
 
@@ -134,6 +135,16 @@ class Site {
   // that is noise, which is nearly 1 in pretraining. It holds until the next call, and starts at 0,
   // which is right for SGD. Hubs need it to give sites with unequal batches their fair say.
   virtual Status ReportNoise(float share) = 0;
+
+  // What the `tokens` of Step count from now on. The first work in a version sets the run's unit,
+  // and Step fails for a site that counts in another. It starts as Unit::kTokens.
+  virtual void SetUnit(Unit unit) = 0;
+
+  // Optional. A batch's mean training loss, for `headwater status` and the alert on a spike. Hubs
+  // average the ranks that report one, and a loss that isn't finite is left out.
+  virtual void ReportLoss(double loss) = 0;
+  // Optional. A hash of a step's batch, by which `headwater status` finds sites with the same data.
+  virtual void ReportBatch(std::uint64_t hash) = 0;
 
   // With `overlap`, call before each optimizer step.
   virtual void BeforeUpdate() = 0;

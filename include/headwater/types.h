@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "headwater/unit.h"
+
 namespace headwater {
 
 // 128 bits that name some bytes. It guards against accidents; TLS guards against attackers.
@@ -68,6 +70,7 @@ struct Progress {
   double steps = 0;  // Optimizer steps of a typical site.
   std::uint64_t tokens = 0;
   Restore restore;
+  Unit unit = Unit::kUnknown;  // Of `tokens`. The first work in a version sets it.
 };
 
 enum class DType {

@@ -110,6 +110,7 @@ class TrainingLoop {
 
     const Instant called = Clock::now();
     HW_TRY(site_.ReportDecay(std::vector(workload_.tensors().size(), workload_.decay())));
+    if (line.contains("loss")) site_.ReportLoss(line["loss"].get<double>());
     Status status = site_.Step(kBatchTokens);
     last_step_call_ = Clock::now() - called;
     return status;

@@ -140,6 +140,12 @@ void BindTraining(nb::class_<PythonSite>& site) {
   site.def("report_noise", [](PythonSite& self, float share) {
     if (const Status status = self.site()->ReportNoise(share); !status.ok()) Raise(status.error());
   });
+  site.def("report_loss", [](PythonSite& self, double loss) { self.site()->ReportLoss(loss); });
+  site.def("report_batch",
+           [](PythonSite& self, std::uint64_t digest) { self.site()->ReportBatch(digest); });
+  site.def("set_unit", [](PythonSite& self, const std::string& name) {
+    self.site()->SetUnit(UnitNumbered(std::ranges::find(kUnitNames, name) - kUnitNames.begin()));
+  });
   site.def("before_update", [](PythonSite& self) {
     const std::shared_ptr<Site> site = self.site();
     const nb::gil_scoped_release release;
@@ -160,7 +166,9 @@ void BindState(nb::class_<PythonSite>& site) {
   site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
   site.def("progress", [](PythonSite& self) {
     const Progress progress = self.site()->progress();
-    return std::tuple(progress.steps, progress.tokens);
+    return std::tuple(progress.steps, progress.tokens, std::string(NameOf(progress.unit)),
+                      progress.restore.version, progress.restore.from,
+                      progress.restore.undone_steps);
   });
   site.def(
       "next_event", [](PythonSite& self) { return self.events().Next(); },
@@ -184,8 +192,9 @@ NB_MODULE(_native, module) {
   site.def("close", &PythonSite::Close);
   BindTraining(site);
   BindState(site);
-  module.def("name_in", [](const std::string& credentials) {
-    return WithoutGil([&] { return TlsContext::Load(credentials); })->identity().name;
+  module.def("holder_of", [](const std::string& credentials) {
+    const Identity holder = WithoutGil([&] { return TlsContext::Load(credentials); })->identity();
+    return std::tuple(holder.region, holder.name);
   });
 }
 

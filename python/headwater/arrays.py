@@ -7,9 +7,10 @@ import numpy as np
 import numpy.typing as npt
 
 from headwater import _native
+from headwater.batches import MOST_SIGNS, digest_of_step
 from headwater.errors import HeadwaterError
 from headwater.settings import FilePath, find_settings
-from headwater.site import Site, token_count
+from headwater.site import Site, checked_unit
 
 TYPES = {"float32": "F32", "float16": "F16", "int64": "I64"}
 BUFFER_TYPES = TYPES | {"int64": "I64 exact"}
@@ -20,7 +21,7 @@ class ArraySite(Site):
 
     The first site of a run gives its arrays as version 0 instead. Update them in place, and call
     `step` after each update. Those named in `buffers` are running statistics: they are averaged,
-    with no outer momentum. `hub`, `credentials`, `name` and `state` are as in `headwater.join`.
+    with no outer momentum. The other arguments are as in `headwater.join`.
     """
 
     def __init__(
@@ -29,25 +30,35 @@ class ArraySite(Site):
         hub: str | None = None,
         *,
         buffers: Collection[str] = (),
+        unit: str = "tokens",
         credentials: FilePath | None = None,
         name: str | None = None,
         state: Mapping[str, object] | None = None,
     ) -> None:
         if unknown := set(buffers) - set(arrays):
             raise HeadwaterError(f"buffers= names {min(unknown)!r}, which is not among the arrays")
+        checked_unit(unit)
         native = _native.Site()
         for key, array in arrays.items():
             _check(key, array)
             kind = (BUFFER_TYPES if key in buffers else TYPES)[array.dtype.name]
             native.add(key, array.shape, key in buffers, [], array, 0, kind)
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
+        self.unit = unit
+        trained = [array for key, array in arrays.items() if key not in buffers]
+        largest = max(trained, key=np.size, default=np.zeros(0)).reshape(-1)
+        self._sample = largest[:: largest.size // (2 * MOST_SIGNS) | 1]
+        self._sample_before = self._sample.copy()
 
-    def step(self, tokens: int = 1) -> None:
+    def step(self, tokens: int | None = None) -> None:
         """May change the arrays. It never waits for the network."""
         with self._timed():
-            tokens = token_count(tokens)
+            tokens = self._count(tokens)
             self._count_step(tokens)
+            if (batch := digest_of_step(self._sample_before, self._sample)) is not None:
+                self._native.report_batch(batch)
             self._native.step(tokens, self._native.plan())
+            self._sample_before = self._sample.copy()
 
 
 def _check(name: str, array: object) -> None:

@@ -63,6 +63,8 @@ class EventPump(threading.Thread):
     def __init__(self, native: _native.Site, record: Record, rank: int) -> None:
         super().__init__(name="headwater-events", daemon=True)
         self.receipts: deque[Receipt] = deque(maxlen=KEPT_RECEIPTS)
+        self.judged_steps = 0  # The site's steps up to this one have their fates.
+        self._unjudged: deque[tuple[int, int]] = deque()  # Updates, each with its last step.
         self._native = native
         self._record = record
         self._news_level = logging.INFO if rank == 0 else logging.DEBUG
@@ -77,13 +79,24 @@ class EventPump(threading.Thread):
             self._record.add(**event)
             if event["event"] == "log":
                 say(logging.WARNING if event["warning"] else self._news_level, event["line"])
+            elif event["event"] == "update":
+                self._unjudged.append((event["update"], event["last_step"]))
             elif event["event"] == "receipt":
                 self.receipts.append(_receipt_of(event))
             elif event["event"] == "fate":
                 self._on_fate(_receipt_of(event))
 
+    def has_receipts_to(self, step: int) -> bool:
+        """Whether a delta holds the update that ended with this step. Only after the pump's end."""
+        update, last_step = self._unjudged[-1] if self._unjudged else (0, 0)
+        return last_step == step and any(
+            each.delta and each.last_update == update for each in self.receipts
+        )
+
     def _on_fate(self, fate: Receipt) -> None:
         """Brings the receipts up to date. One that was lost with its hub is added."""
+        while self._unjudged and self._unjudged[0][0] <= fate.last_update:
+            self.judged_steps = self._unjudged.popleft()[1]
         places = [
             place
             for place, receipt in enumerate(self.receipts)

@@ -1,55 +1,179 @@
 """Joins a Hugging Face Trainer to a run."""
 
+import inspect
+import logging
+import traceback
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
-from transformers import TrainerCallback, TrainerControl, TrainerState, TrainingArguments
+import torch
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 from transformers.trainer_callback import ExportableState
 
+from headwater.errors import HeadwaterError, UnavailableError
+from headwater.events import say
 from headwater.pytorch import TorchSite, join
+from headwater.pytorch.loaders import reshuffle
+
+# The run's count of a finished job's steps may be a little short of its last step.
+FINISHED_SHARE = 0.95
+# A job that follows at once should find this one's steps in the run.
+USUAL_WAIT_S = 30
 
 
 class HeadwaterCallback(TrainerCallback, ExportableState):
     """Joins when training begins, and leaves when it ends.
 
-    A late site moves its scheduler to the run's step, and stops when that reaches `max_steps`.
-    Checkpoints carry the newest version seen. `options` are those of `headwater.join`; by default
-    a step is weighted by its samples.
+    The site gets an order of the data of its own. Its schedule follows the run, and it ends when
+    the run has made `max_steps` steps after `start_step`. It reports its tokens and its loss.
+    Checkpoints carry the newest version seen. `options` are those of `headwater.join`.
     """
 
-    def __init__(self, hub: str | None = None, durable_within_s: float = 0, **options: Any) -> None:
+    def __init__(
+        self,
+        hub: str | None = None,
+        durable_within_s: float = 0,
+        start_step: int = 0,
+        **options: Any,
+    ) -> None:
         self.site: TorchSite | None = None
         self._hub = hub
         self._durable_within_s = durable_within_s
+        self._start_step = start_step
         self._options = options
-        self._steps_ahead = 0  # Of the run over the Trainer's own count.
+        self._cleanup = ExitStack()
+        self._first_step = 0  # The run's, when this job first began. It picks the data's order.
+        self._last_step = 0
+        self._batches: list[tuple[torch.Tensor, torch.Tensor | int | None]] = []  # Loss, tokens.
 
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
     ) -> None:
+        self._cleanup.close()  # The Trainer may begin again without having ended.
+        self._batches.clear()
+        self._trainer = _calling_trainer()
         callbacks: Any = state.stateful_callbacks or {}
         saved = callbacks.get(type(self).__name__, {})
-        samples = args.train_batch_size * args.gradient_accumulation_steps * args.world_size
-        options = {"tokens_per_step": samples, "state": saved.get("site"), **self._options}
-        scheduler = getattr(given["lr_scheduler"], "scheduler", given["lr_scheduler"])
-        self.site = join(given["model"], given["optimizer"], self._hub, **options)
-        self._steps_ahead = max(0, self.site.catch_up(scheduler) - state.global_step)
+        options = {"state": saved.get("site"), **self._options}
+        site = self.site = join(given["model"], given["optimizer"], self._hub, **options)
+        self._cleanup.callback(site.close)
 
-    def on_step_end(
+        self._last_step = state.max_steps
+        step = self._follow_run(site, given["lr_scheduler"])
+        if step >= self._last_step * (1 if state.global_step else FINISHED_SHARE):
+            self._cleanup.close()
+            raise HeadwaterError(
+                f"this job ends at the run's step {self._start_step + self._last_step}, and the "
+                f"run has already made {site.first_step}. For a new phase with a schedule of its "
+                f"own, give every member HeadwaterCallback(start_step={site.first_step}). To make "
+                "the old schedule longer, raise max_steps"
+            )
+        # A member that starts again with no checkpoint must not repeat its first batches.
+        self._first_step = saved.get("first_step", 0) if state.global_step else site.first_step
+        reshuffle(given["train_dataloader"], hash((site.seed, self._first_step)))
+        self._wrap("training_step", self._training_step)
+        self._wrap("_run_epoch", self._run_epoch)
+
+    def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
     ) -> None:
-        if state.global_step + self._steps_ahead >= state.max_steps:
-            control.should_training_stop = True
+        """The Trainer stops, evaluates and saves at `max_steps`, so that moves with the run."""
+        if self.site:
+            step = self._follow_run(self.site, given["lr_scheduler"])
+            state.max_steps = state.global_step + max(1, self._last_step - step)
+
+    def on_pre_optimizer_step(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
+    ) -> None:
+        batches, self._batches = self._batches, []
+        if not self.site or not batches:
+            return
+        self.site.report_loss(sum(loss for loss, _ in batches))  # Each is a share of the mean.
+        if "tokens_per_step" in self._options:
+            return
+        rows = self._trainer._train_batch_size
+        all_rows = self._trainer.get_total_train_batch_size(args)
+        replicas = all_rows // (rows * args.gradient_accumulation_steps)
+        tokens = [count for _, count in batches if count is not None]
+        # It can count in any unit that the run has, unless the inputs have no tokens.
+        unit = self.site.progress.unit
+        if tokens and unit in (None, "tokens"):
+            self.site.unit, self.site.tokens_per_step = "tokens", int(sum(tokens)) * replicas
+        elif unit == "steps":
+            self.site.tokens_per_step = None
+        else:
+            self.site.unit, self.site.tokens_per_step = "samples", len(batches) * rows * replicas
 
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
     ) -> None:
-        if self.site:
-            self.site.leave(self._durable_within_s)
+        if not self.site:
+            return
+        with self._cleanup:
+            try:
+                self.site.leave(self._durable_within_s or USUAL_WAIT_S)
+            except UnavailableError:
+                if self._durable_within_s or not self.site.is_handed_in:
+                    raise
+                say(logging.WARNING, "the hub has the last work, but no version holds it yet")
 
     def state(self) -> dict[str, Any]:
         """What the Trainer saves of this callback, and builds one from if it is told to."""
-        arguments = {"hub": self._hub, "durable_within_s": self._durable_within_s, **self._options}
+        arguments = self._options | {
+            "hub": self._hub,
+            "durable_within_s": self._durable_within_s,
+            "start_step": self._start_step,
+        }
         plain = {
             key: each for key, each in arguments.items() if isinstance(each, str | int | float)
         }
-        return {"args": plain, "attributes": {}, "site": self.site and self.site.state_dict()}
+        site = self.site and self.site.state_dict()
+        return {"args": plain, "attributes": {}, "site": site, "first_step": self._first_step}
+
+    def _follow_run(self, site: TorchSite, scheduler: Any) -> int:
+        scheduler = getattr(scheduler, "scheduler", scheduler)  # The Trainer steps it only once.
+        by_metric = isinstance(scheduler, ReduceLROnPlateau) or hasattr(scheduler, "patience")
+        followed = None if by_metric else scheduler
+        return site.catch_up(followed, start=self._start_step, end=self._last_step)
+
+    def _wrap(self, name: str, wrapper: Callable[..., Any]) -> None:
+        """Callbacks see no batch and no loss, and can't add an epoch."""
+        if method := getattr(self._trainer, name, None):
+            setattr(self._trainer, name, partial(wrapper, method))
+            self._cleanup.callback(setattr, self._trainer, name, method)
+
+    def _training_step(
+        self, method: Callable[..., torch.Tensor], model: Any, inputs: Any, *more: Any, **named: Any
+    ) -> torch.Tensor:
+        tokens = _tokens_in(inputs)
+        loss = method(model, inputs, *more, **named)
+        self._batches.append((loss.detach(), tokens))
+        return loss
+
+    def _run_epoch(self, method: Callable[..., None], *, epoch: int, **named: Any) -> None:
+        """A fast site needs more epochs than the Trainer has planned."""
+        trainer = self._trainer
+        method(epoch=epoch, **named)
+        state = trainer.state
+        while epoch + 1 >= state.num_train_epochs and not trainer.control.should_training_stop:
+            epoch += 1
+            trainer.callback_handler.on_epoch_begin(trainer.args, state, trainer.control)
+            method(epoch=epoch, **named)
+
+
+def _calling_trainer() -> Any:
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        if isinstance(caller := frame.f_locals.get("self"), Trainer):
+            return caller
+    raise HeadwaterError("HeadwaterCallback works only in a Trainer; use headwater.join")
+
+
+def _tokens_in(inputs: object) -> torch.Tensor | int | None:
+    if not isinstance(inputs, Mapping) or not torch.is_tensor(ids := inputs.get("input_ids")):
+        return None
+    mask = inputs.get("attention_mask")
+    is_padded = torch.is_tensor(mask) and mask.shape == ids.shape
+    return torch.count_nonzero(mask) if is_padded else ids.numel()

@@ -20,6 +20,7 @@ class Settings:
     hub: str
     credentials: str
     name: str
+    region: str
     newest_seen: tuple[int, int, int] | None  # The number, and the digest's two halves.
 
 
@@ -43,9 +44,10 @@ def find_settings(
             "each region, as RUN/credentials/site-REGION.pem: pass it as credentials=, name it in "
             f"HEADWATER_CREDENTIALS, or copy it to {USUAL_CREDENTIALS}"
         )
-    name = name or os.environ.get("HEADWATER_SITE") or _native.name_in(str(file))
+    region, own_name = _native.holder_of(str(file))
+    name = name or os.environ.get("HEADWATER_SITE") or own_name
     name = name or f"{socket.gethostname()}-{os.getpid()}"
-    return Settings(hub, str(file), name, None if state is None else _newest_seen(state))
+    return Settings(hub, str(file), name, region, None if state is None else _newest_seen(state))
 
 
 def _newest_seen(state: Mapping[str, object]) -> tuple[int, int, int]:

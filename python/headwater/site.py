@@ -2,6 +2,7 @@
 
 import atexit
 import logging
+import math
 import operator
 import os
 import sys
@@ -9,9 +10,11 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from types import TracebackType
-from typing import Self, SupportsIndex
+from typing import Self, SupportsFloat, SupportsIndex
 
 from headwater import _native
+from headwater.batches import digest_of
+from headwater.clock import Clock, Reading
 from headwater.errors import HeadwaterError
 from headwater.events import EventPump, Record, say
 from headwater.records import Progress, Receipt, Version
@@ -20,24 +23,36 @@ from headwater.settings import Settings
 LONGEST_WAIT_S = 365 * 86_400
 
 
-def token_count(tokens: SupportsIndex) -> int:
+def token_count(tokens: SupportsIndex | None) -> int:
     """Takes NumPy's and torch's integers too, such as `attention_mask.sum()`."""
+    if tokens is None:
+        return 1
     with suppress(TypeError):
         if 0 <= (count := operator.index(tokens)) < 2**48:
             return count
     raise HeadwaterError(f"a step's tokens must be an integer from 0 to 2**48, not {tokens!r}")
 
 
+def checked_unit(unit: str) -> str:
+    if unit not in ("tokens", "samples"):
+        raise HeadwaterError(f'unit is {unit!r}; give "tokens" or "samples"')
+    return unit
+
+
 class Site:
     """A training loop's place in a run. Made by `headwater.join` or as an `ArraySite`.
 
     It hands in its last work when the program or its `with` block ends without an exception.
+    `seed` differs from every other site's, and is the same on all ranks: shuffle the data with it.
+    `unit` is what the loop's counts of tokens really count.
     """
 
     def __init__(
         self, native: _native.Site, settings: Settings, overlap: bool, rank: int = 0, ranks: int = 1
     ) -> None:
         self.name = settings.name
+        self.seed = digest_of([settings.region.encode(), self.name.encode()]) % 2**31
+        self.unit = "tokens"
         self._native = native
         self._record = Record(rank)
         self._pump = EventPump(native, self._record, rank)
@@ -45,6 +60,10 @@ class Site:
         self._is_leaving = False
         self._pid = os.getpid()
         self._steps = 0
+        self._tokens = 0
+        self._counted_unit = "tokens"
+        self._losses: list[SupportsFloat] = []
+        self._clocks: dict[object, Clock] = {}
         self._inside_s = 0.0
         seen = settings.newest_seen
         self._record.add("start", name=self.name, pid=self._pid, newest_seen=seen and seen[0])
@@ -74,8 +93,10 @@ class Site:
         """Where a late or restarted site should put its schedule and its data."""
         if self._final:
             return self._final[1]
-        steps, tokens = self._native.progress()
-        return Progress(round(steps), tokens)
+        steps, tokens, unit, restored_at, restored_from, undone = self._native.progress()
+        return Progress(
+            round(steps), tokens, unit or None, restored_at, restored_from, round(undone)
+        )
 
     @property
     def receipts(self) -> list[Receipt]:
@@ -86,6 +107,33 @@ class Site:
     def busy_share(self) -> float:
         """The share of the time since joining that the loop spent outside this library."""
         return 1 - self._inside_s / (time.monotonic() - self._joined_at)
+
+    @property
+    def is_handed_in(self) -> bool:
+        """After leaving: whether the hub took the last work, even if no version holds it yet."""
+        return self._final is not None and self._pump.has_receipts_to(self._steps)
+
+    def report_loss(self, loss: SupportsFloat) -> None:
+        """Gives a batch's mean training loss, for `status` and the alert on a spike.
+
+        Call it as often as you like. The loss is read at the next step.
+        """
+        if not isinstance(loss, SupportsFloat) or math.prod(getattr(loss, "shape", ())) != 1:
+            raise HeadwaterError(f"the loss must be one number, not {loss!r:.80}")
+        if not self._final:
+            self._losses.append(loss.detach() if hasattr(loss, "detach") else loss)
+
+    def catch_up(self, *, per_steps: int = 1, per_tokens: int | None = None, start: int = 0) -> int:
+        """The step at which the run's schedule stands. Call it before each of the site's steps.
+
+        It skips steps on a slow site and repeats them on a fast one, so all end together.
+
+        Args:
+            per_steps: The optimizer steps in one step of the schedule, such as an epoch's.
+            per_tokens: Follow tokens instead: so many of all sites make one step.
+            start: The run's steps, or its tokens, at the schedule's step 0.
+        """
+        return self._schedule_step(None, per_steps, per_tokens, start, 0)
 
     def state_dict(self) -> dict[str, int | str]:
         """Save it with a checkpoint, and pass it as `state=` to take no older version."""
@@ -155,8 +203,38 @@ class Site:
     def _after_leaving(self) -> None:
         """Raises if the loop did some work that the library couldn't send."""
 
+    def _schedule_step(
+        self, key: object, steps: int, tokens: int | None, start: int, own: int
+    ) -> int:
+        """`own` is the step that the schedule has reached by itself."""
+        length = steps if tokens is None else tokens
+        if not length > 0 or not start >= 0:
+            raise HeadwaterError(
+                f"a schedule's step must be positive and its start zero or more, not {length} and "
+                f"{start}"
+            )
+        progress = self.progress
+        run = progress.steps if tokens is None else progress.tokens
+        each = 1 if tokens is None else self._tokens / max(1, self._steps)
+        now = Reading(run - start, each * self._steps, each * self._pump.judged_steps)
+        key = key, steps, tokens, start
+        if key not in self._clocks:
+            self._clocks[key] = Clock(now, own * length)
+        return max(0, int((self._clocks[key].read(now) + 0.5) // length))
+
+    def _count(self, tokens: SupportsIndex | None) -> int:
+        """Without a count, the site counts its steps."""
+        if count := token_count(tokens):
+            self._counted_unit = "steps" if tokens is None else checked_unit(self.unit)
+        return count
+
     def _count_step(self, tokens: int) -> None:
+        self._native.set_unit(self._counted_unit)
+        losses, self._losses = self._losses, []
+        for loss in losses:
+            self._native.report_loss(float(loss))
         self._steps += 1
+        self._tokens += tokens
         (began, inside_before_s), now = self._last_step, time.monotonic()
         self._last_step = now, self._inside_s
         client_s = self._inside_s - inside_before_s

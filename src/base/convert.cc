@@ -28,6 +28,7 @@ proto::Progress ToProto(const Progress& progress) {
   proto::Progress out;
   out.set_steps(progress.steps);
   out.set_tokens(progress.tokens);
+  out.set_unit(static_cast<std::uint32_t>(progress.unit));
   out.set_restored_at(progress.restore.version);
   out.set_restored_from(progress.restore.from);
   out.set_undone_steps(progress.restore.undone_steps);
@@ -62,7 +63,8 @@ DeltaId FromProto(const proto::DeltaId& delta) {
 Progress FromProto(const proto::Progress& progress) {
   return {progress.steps(),
           progress.tokens(),
-          {progress.restored_at(), progress.restored_from(), progress.undone_steps()}};
+          {progress.restored_at(), progress.restored_from(), progress.undone_steps()},
+          UnitNumbered(progress.unit())};
 }
 
 std::vector<TensorSpec> FromProto(const proto::ModelSpec& model) {

@@ -37,15 +37,25 @@ constexpr std::size_t kFormattingThreads = 8;
 constexpr const char* kMalformed = "a malformed manifest";
 constexpr auto kPollPeriod = std::chrono::milliseconds(250);
 
+std::string HealthText(std::optional<double> loss, double size) {
+  return (loss ? fmt::format(", loss {:.4g}", *loss) : "") +
+         (size > 0 ? fmt::format(", size {:.3g}", size) : "");
+}
+
 std::string AsText(const LedgerEntry& entry) {
   std::string text = fmt::format("entry {}  {}", entry.index, entry.digest.Hex());
   const auto out = std::back_inserter(text);
   if (entry.version)
     fmt::format_to(out, "  version {}, {} bytes", *entry.version, entry.step_bytes);
+  text += HealthText(entry.loss, entry.size);
   for (const Judgement& judgement : entry.judgements) {
     fmt::format_to(out, FMT_COMPILE("\n  delta {} {}: base {}, {} tokens, share {:.3f}"),
                    judgement.delta.Text(), VerdictName(judgement.verdict), judgement.base,
                    judgement.tokens, judgement.share);
+    text += HealthText(judgement.loss, judgement.size);
+    for (const Outlier& one : judgement.outliers) {
+      text += "\n    site " + Printable(one.site) + " stands out" + HealthText(one.loss, one.size);
+    }
   }
   for (const IncarnationGrant& grant : entry.grants) {
     fmt::format_to(out, "\n  region {} begins incarnation {}", grant.region, grant.incarnation);

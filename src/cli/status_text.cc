@@ -5,6 +5,7 @@
 
 #include "cli/output.h"
 #include "monitor/diagnosis.h"
+#include "monitor/health_notes.h"
 #include "monitor/summary.h"
 #include "monitor/survey.h"
 
@@ -24,6 +25,15 @@ std::string Short(double value) {
   return fmt::format("{:.3g}{}", value, kUnits.at(unit));
 }
 
+std::string HealthLine(const Diagnosis& found) {
+  if (found.newest.size() == 0 && !found.newest.has_loss()) return "";
+  const std::string loss = found.newest.has_loss()
+                               ? fmt::format("Training loss {:.4g}{}", found.newest.loss(),
+                                             found.spike ? ", in a SPIKE" : "")
+                               : "No site reports its loss";
+  return fmt::format("{}. Updates are of size {:.3g} a step.\n", loss, found.newest.size());
+}
+
 std::string Headline(const proto::Picture& picture, const Diagnosis& found) {
   std::string text = fmt::format("Run {} is {}", picture.run(),
                                  found.state == "stalled" ? "STALLED" : found.state);
@@ -41,7 +51,8 @@ std::string Headline(const proto::Picture& picture, const Diagnosis& found) {
              "{}, and {} of {} replicas vote. Goodput {} tokens/s, with {} site{} training.\n",
              found.leader ? "Led by " + Printable(*found.leader) : "No hub leads", found.voting,
              found.replicas, Short(found.goodput_tokens_s), found.working_sites,
-             found.working_sites == 1 ? "" : "s");
+             found.working_sites == 1 ? "" : "s") +
+         HealthLine(found);
 }
 
 Row RowOf(const proto::Picture& picture, std::uint32_t id, const Diagnosis& found, bool striped) {
@@ -65,6 +76,10 @@ Row RowOf(const proto::Picture& picture, std::uint32_t id, const Diagnosis& foun
     row.push_back(fmt::format("{:.0f}%", 100 * mbit_s / hub.budget_mbit_s()));
   }
   row.push_back(fmt::format("{:.6g}", hub.budget_mbit_s()));
+  const proto::RunHealth::Region* health = HealthOf(picture.health(), id);
+  row.push_back(health != nullptr && health->has_loss() ? fmt::format("{:.4g}", health->loss())
+                                                        : "-");
+  row.push_back(health != nullptr ? fmt::format("{:.3g}", health->size()) : "-");
   return row;
 }
 
@@ -74,7 +89,7 @@ std::string Table(const proto::Picture& picture, const Diagnosis& found) {
         return region.hub().machines_size() > 1;
       });
   std::vector<Row> rows{{"region", "role", "version", "lag", "sites", "slow", "removed", "refused",
-                         "out", "in", "of Mbit/s"}};
+                         "out", "in", "of Mbit/s", "loss", "size"}};
   if (striped) rows[0].insert(std::ranges::find(rows[0], "sites"), {"stripes", "spares"});
   for (int id = 0; id < picture.regions_size(); ++id) {
     if (!picture.regions(id).removed()) rows.push_back(RowOf(picture, id, found, striped));

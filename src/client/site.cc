@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <set>
 
 #include "base/convert.h"
 #include "base/digest.h"
@@ -12,6 +13,7 @@
 #include "client/exchange.h"
 #include "client/host_arithmetic.h"
 #include "numeric/kernels.h"
+#include "work/health.h"
 
 namespace headwater {
 namespace {
@@ -39,6 +41,19 @@ proto::Hello MakeHello(const SiteOptions& options, const Layout& layout,
     held->set_count(range.count);
   }
   return hello;
+}
+
+Status CheckUnit(Unit own, Unit run) {
+  if (run == Unit::kUnknown || run == own) return {};
+  const std::string cure =
+      run == Unit::kSteps
+          ? "Give no count of tokens (in C++, SetUnit(Unit::kSteps) and Step(1))"
+          : fmt::format("Give the {0} of each step, as join(tokens_per_step=N, unit=\"{0}\") does",
+                        NameOf(run));
+  return Error{ErrorCode::kRefused,
+               fmt::format("this site counts its work in {}, but the run's unit is {}, so it can't "
+                           "be weighed against the other sites. {}",
+                           NameOf(own), NameOf(run), cure)};
 }
 
 class TrainingSite final : public Site {
@@ -89,6 +104,7 @@ class TrainingSite final : public Site {
   Status Step(std::uint64_t tokens, const StepPlan& plan) override {
     if (left_) return Error{ErrorCode::kInvalid, "this site has left; join again to train on"};
     if (std::optional<Error> refusal = Refusal()) return *refusal;
+    if (tokens > 0) HW_TRY(CheckUnit(unit_, progress().unit));
     const Stopwatch stopwatch(inside_);
     TimeStep(stopwatch.started);
     FinishSeal();
@@ -127,6 +143,20 @@ class TrainingSite final : public Site {
     }
     noise_ = share;
     return {};
+  }
+
+  void SetUnit(Unit unit) override { unit_ = unit; }
+
+  void ReportLoss(double loss) override {
+    if (!(std::abs(loss) <= kLargestLoss)) return;
+    work_.loss_sum += loss;
+    ++work_.losses;
+  }
+
+  void ReportBatch(std::uint64_t hash) override {
+    // The caller's number may be no hash at all, but a batch's index.
+    batches_.insert(static_cast<std::uint32_t>(DigestOf(AsBytes(std::to_string(hash))).low));
+    if (batches_.size() > kKeptBatches) batches_.erase(std::prev(batches_.end()));
   }
 
   void BeforeUpdate() override {
@@ -202,6 +232,8 @@ class TrainingSite final : public Site {
   void Seal(bool overlap) {
     weights_->CaptureBuffers();
     work_.noise = noise_;
+    work_.unit = unit_;
+    work_.batches.assign(batches_.begin(), batches_.end());
     seal_ = exchange_->Seal(work_, planned_epoch_, /*hurry=*/!overlap);
     StartNewWork();
     if (!overlap) FinishSeal();
@@ -265,6 +297,8 @@ class TrainingSite final : public Site {
   std::uint64_t merged_version_ = 0;
   std::uint64_t planned_epoch_ = 0;
   float noise_ = 0;
+  Unit unit_ = Unit::kTokens;
+  std::set<std::uint32_t> batches_;
 
   Instant joined_at_;
   Instant stepped_at_;

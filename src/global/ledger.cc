@@ -108,9 +108,13 @@ Progress After(Progress progress, const proto::Manifest& manifest) {
     progress.restore = {manifest.version(), manifest.restore().from(),
                         progress.steps - manifest.restore().steps()};
   }
+  Unit finest = Unit::kUnknown;
   for (const proto::Judgement& judgement : manifest.judgements()) {
-    if (judgement.applied()) progress.tokens += judgement.tokens();
+    if (!judgement.applied()) continue;
+    progress.tokens += judgement.tokens();
+    finest = std::max(finest, UnitNumbered(judgement.tally().counts()));
   }
+  if (progress.unit == Unit::kUnknown) progress.unit = finest;
   return progress;
 }
 
@@ -192,6 +196,7 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
   }
   HW_CHECK(Advance(tip_, manifest, digest).ok());
   if (index == 1) origin_ = digest;
+  health_.Take(manifest);
   for (const proto::Version& version : manifest.attested()) {
     attested_.resize(version.number());
     attested_.push_back(FromProto(version.digest()));

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/layout.h"
+#include "global/run_health.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
 #include "proto/manifest.pb.h"
@@ -84,6 +85,7 @@ class Ledger {
   // The index of the manifest that made `version`, and the run's progress at that version.
   [[nodiscard]] std::uint64_t IndexOf(std::uint64_t version) const;
   [[nodiscard]] Progress ProgressAt(std::uint64_t version) const;
+  [[nodiscard]] proto::RunHealth health() const { return health_.Report(*tip_.kept); }
 
   [[nodiscard]] RegionStanding standing(RegionId region) const;
   [[nodiscard]] Verdict Lookup(const DeltaId& delta) const;
@@ -112,6 +114,7 @@ class Ledger {
 
   LedgerTip tip_;
   Digest origin_;
+  RunHealth health_;
   std::deque<Digest> attested_;  // By version. Zero where there is none.
   ManifestSource source_;
   std::deque<Entry> recent_;

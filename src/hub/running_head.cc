@@ -240,7 +240,8 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
             .fetched_share = head_->stripe().fetcher().share_done(),
             .progress = newest ? agreement.ledger().ProgressAt(*newest) : Progress(),
             .damage = {damage.found(), damage.newest(), damage.unrepaired()},
-            .divergence = head_->divergence()};
+            .divergence = head_->divergence(),
+            .health = agreement.ledger().health()};
   }
 
   proto::Picture Look(const proto::Look& look) override { return station_.monitor.Look(look); }

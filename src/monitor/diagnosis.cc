@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "monitor/health_notes.h"
 #include "monitor/summary.h"
 
 namespace headwater {
@@ -237,6 +238,10 @@ Diagnosis Diagnose(const Picture& picture) {
   AddUp(picture, found);
   FindPace(picture, found);
   ExplainState(picture, found);
+  const proto::RunHealth& health = picture.health();
+  if (!health.recent().empty()) found.newest = *health.recent().rbegin();
+  if (health.has_spike()) found.spike = health.spike();
+  found.notes = HealthNotes(picture);
   if (found.leader && found.voting < found.replicas && found.voting == found.replicas / 2 + 1) {
     found.notes.push_back({"", "the loss of one more replica would stop the run"});
   }

@@ -28,7 +28,9 @@ struct Diagnosis {
   std::uint32_t working_sites = 0;
   double period_s = 0;
   double goodput_tokens_s = 0;
-  double trained_tokens_s = 0;  // By the regions that answered.
+  double trained_tokens_s = 0;     // By the regions that answered.
+  proto::RunHealth::Point newest;  // The run's loss and size.
+  std::optional<proto::RunHealth::Spike> spike;
 
   std::vector<Note> notes;  // What needs an operator's eye, sites apart.
 };

@@ -10,6 +10,7 @@
 #include "headwater/types.h"
 #include "mesh/mesh_report.h"
 #include "net/tls.h"
+#include "proto/status.pb.h"
 #include "region/site_service.h"
 
 namespace headwater {
@@ -58,6 +59,7 @@ struct HubStatus {
   std::vector<std::string> host_troubles;  // What its machine denies this process.
   DiskDamage damage;
   Divergence divergence;
+  proto::RunHealth health;
 
   [[nodiscard]] bool head() const { return machines.at(machine).stripe == 0; }
 };

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "monitor/health_notes.h"
+#include "monitor/picture_json.h"
 #include "monitor/summary.h"
 
 namespace headwater {
@@ -67,6 +69,37 @@ void AddVersions(const HubStatus& status, const Rates& rates, Families& out) {
   out.Add("version_age_seconds", "Time since the hub applied a version.", status.version_age_s);
   out.Add("version_period_seconds", "Recent time between versions, or 0 if unknown.",
           rates.period_s);
+}
+
+// One byte that isn't UTF-8 would fail the whole scrape.
+Families::Label SiteLabel(const proto::Outlier& site) {
+  return {"site", Json::parse(OneLine(Json(site.name()))).get<std::string>()};
+}
+
+void AddHealth(const HubStatus& status, Families& out) {
+  const proto::RunHealth& health = status.health;
+  if (health.recent().empty()) return;
+  const proto::RunHealth::Point& run = *health.recent().rbegin();
+  if (run.has_loss()) out.Add("run_loss", "The run's training loss, by tokens.", run.loss());
+  out.Add("run_update_size", "The median region's change of a parameter in a step.", run.size());
+  out.Add("loss_spike", "Whether the run's loss is far above its recent past.", health.has_spike());
+  if (health.has_spike()) {
+    out.Add("last_good_kept_version", "The newest kept version from before the spike, or -1.",
+            health.spike().has_good_version() ? static_cast<double>(health.spike().good_version())
+                                              : -1);
+  }
+  const proto::RunHealth::Region* region = HealthOf(health, status.self);
+  if (region == nullptr) return;
+  if (region->has_loss()) out.Add("region_loss", "The region's training loss.", region->loss());
+  out.Add("region_update_size", "Its median site's change of a parameter in a step.",
+          region->size());
+  for (const proto::Outlier& site : region->outliers()) {
+    if (!site.has_loss()) continue;
+    out.Add("outlier_loss", "The loss of a site that stands out.", site.loss(), SiteLabel(site));
+  }
+  for (const proto::Outlier& site : region->outliers()) {
+    out.Add("outlier_update_size", "The size of its updates.", site.size(), SiteLabel(site));
+  }
 }
 
 void AddRegion(const HubStatus& status, Families& out) {
@@ -140,6 +173,7 @@ std::string MetricsText(const HubStatus& status, const Rates& rates, const Clust
             status.link_mbit_s * 1e6 / 8);
     AddAgreement(status, config, out);
     AddVersions(status, rates, out);
+    AddHealth(status, out);
     AddRegion(status, out);
     AddMachines(status, config, out);
   }

@@ -43,6 +43,7 @@ std::string PageJson(const proto::Picture& picture) {
   return OneLine({{"run", picture.run()},
                   {"region", NameOf(picture, picture.self())},
                   {"cluster", ClusterJson(diagnosis)},
+                  {"versions", VersionsJson(picture.health())},
                   {"hubs", std::move(hubs)}});
 }
 
@@ -154,6 +155,7 @@ proto::Picture Monitor::Look(const proto::Look& look) {
   picture.set_stripes(config_.stripes);
   picture.set_self(status.self);
   picture.set_surveyed(surveyed);
+  *picture.mutable_health() = status.health;
   for (RegionId id = 0; id < config_.regions.size(); ++id) {
     proto::Picture::Region& region = *picture.add_regions();
     region.set_name(config_.regions[id].name);

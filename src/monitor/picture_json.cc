@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/convert.h"
+#include "monitor/health_notes.h"
 #include "monitor/summary.h"
 
 namespace headwater {
@@ -23,6 +24,29 @@ Json OrNull(const std::optional<T>& value) {
 // So that a budget of 7.7 isn't shown as 7.699999809.
 double Short(double value) { return std::stod(fmt::format("{:.6g}", value)); }
 
+template <typename Message>
+Json HealthJson(const Message& message, Json json = Json::object()) {
+  json["loss"] = OrNull(message.has_loss(), Short(message.loss()));
+  json["size"] = OrNull(message.size() > 0, Short(message.size()));
+  return json;
+}
+
+void AddHealth(const proto::RunHealth::Region* found, Json& json) {
+  const auto& health = found != nullptr ? *found : proto::RunHealth::Region::default_instance();
+  json.update(HealthJson(health));
+  Json& outliers = json["outliers"] = Json::array();
+  for (const proto::Outlier& site : health.outliers()) {
+    outliers.push_back(HealthJson(site, {{"site", site.name()}}));
+  }
+}
+
+Json SpikeJson(const proto::RunHealth::Spike& spike) {
+  return {{"since_version", spike.since()},
+          {"usual_loss", Short(spike.usual_loss())},
+          {"loss", Short(spike.loss())},
+          {"last_good_kept_version", OrNull(spike.has_good_version(), spike.good_version())}};
+}
+
 void AddSites(const proto::HubSummary& hub, Json& json) {
   json["round"] = hub.round();
   for (std::size_t state = 0; state < kSiteStates.size(); ++state) {
@@ -38,6 +62,7 @@ void AddSites(const proto::HubSummary& hub, Json& json) {
                      {"reason", site.reason()},
                      {"tokens", site.tokens()},
                      {"refused_tokens", site.refused_tokens()}});
+    sites.back().update(HealthJson(site));
   }
 }
 
@@ -88,6 +113,7 @@ Json HubJson(const proto::Picture& picture, std::uint32_t region) {
                {"heard_s_ago", Short(entry.heard_s_ago())}};
   AddMachines(picture, hub, json);
   AddSites(hub, json);
+  AddHealth(HealthOf(picture.health(), region), json);
   return json;
 }
 
@@ -103,20 +129,30 @@ Json ClusterJson(const Diagnosis& diagnosis) {
   for (const Note& note : diagnosis.notes) {
     notes.push_back({{"region", OrNull(!note.region.empty(), note.region)}, {"text", note.text}});
   }
-  return {{"state", diagnosis.state},
-          {"why", diagnosis.why},
-          {"action", diagnosis.action},
-          {"version", OrNull(diagnosis.version)},
-          {"version_age_s",
-           OrNull(diagnosis.version_age_s.has_value(), Short(diagnosis.version_age_s.value_or(0)))},
-          {"leader", OrNull(diagnosis.leader)},
-          {"replicas", diagnosis.replicas},
-          {"voting", diagnosis.voting},
-          {"working_sites", diagnosis.working_sites},
-          {"period_s", OrNull(diagnosis.period_s > 0, Short(diagnosis.period_s))},
-          {"goodput_tokens_s", Short(diagnosis.goodput_tokens_s)},
-          {"trained_tokens_s", Short(diagnosis.trained_tokens_s)},
-          {"notes", std::move(notes)}};
+  return HealthJson(diagnosis.newest,
+                    {{"state", diagnosis.state},
+                     {"why", diagnosis.why},
+                     {"action", diagnosis.action},
+                     {"version", OrNull(diagnosis.version)},
+                     {"version_age_s", OrNull(diagnosis.version_age_s.has_value(),
+                                              Short(diagnosis.version_age_s.value_or(0)))},
+                     {"leader", OrNull(diagnosis.leader)},
+                     {"replicas", diagnosis.replicas},
+                     {"voting", diagnosis.voting},
+                     {"working_sites", diagnosis.working_sites},
+                     {"period_s", OrNull(diagnosis.period_s > 0, Short(diagnosis.period_s))},
+                     {"goodput_tokens_s", Short(diagnosis.goodput_tokens_s)},
+                     {"trained_tokens_s", Short(diagnosis.trained_tokens_s)},
+                     {"spike", diagnosis.spike ? SpikeJson(*diagnosis.spike) : Json()},
+                     {"notes", std::move(notes)}});
+}
+
+Json VersionsJson(const proto::RunHealth& health) {
+  Json versions = Json::array();
+  for (const proto::RunHealth::Point& point : health.recent()) {
+    versions.push_back(HealthJson(point, {{"version", point.version()}}));
+  }
+  return versions;
 }
 
 }  // namespace headwater

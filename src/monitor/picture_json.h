@@ -19,5 +19,7 @@ Json HubJson(const proto::Picture& picture, std::uint32_t region);
 // With what follows from the other hubs' words too.
 Json HubJson(const proto::Picture& picture, std::uint32_t region, const Diagnosis& diagnosis);
 Json ClusterJson(const Diagnosis& diagnosis);
+// The loss and size at each recent version, oldest first.
+Json VersionsJson(const proto::RunHealth& health);
 
 }  // namespace headwater

@@ -107,6 +107,14 @@ void AddSites(const RegionStatus& region, proto::HubSummary& hub) {
     added.set_reason(site.reason);
     added.set_tokens(site.tokens);
     added.set_refused_tokens(site.refused_tokens);
+    if (site.loss) added.set_loss(*site.loss);
+    added.set_size(site.size);
+    // Those that have gone matter only while no other has taken their place.
+    const bool gone = added.state() == SiteSummary::REMOVED;
+    if (site.batches.empty() || (gone && WorkingSites(hub.site_counts()) > 0)) continue;
+    proto::SiteBatches& batches = *hub.add_batches();
+    batches.set_name(site.name);
+    batches.mutable_hashes()->Assign(site.batches.begin(), site.batches.end());
   }
 }
 

@@ -64,7 +64,11 @@ std::string Survey::Reply(const proto::SurveyMessage::Body& question, proto::Hub
     return static_cast<double>(own.ByteSizeLong()) <= replying_bytes_;
   };
   if (!question.every_site() || !affordable()) KeepTroubledSites(own, kTroubledSites);
+  if (!affordable()) own.clear_batches();
   if (!affordable()) own.clear_sites();
+  for (const proto::SiteBatches& site : own.batches()) {
+    replying_bytes_ -= static_cast<double>(site.ByteSizeLong()) + 3;
+  }
   for (const proto::SiteSummary& site : own.sites()) {
     replying_bytes_ -= static_cast<double>(site.ByteSizeLong()) + 3;  // With its tag and length.
   }

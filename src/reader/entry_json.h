@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <string>
 
 #include "headwater/reader.h"
@@ -18,28 +19,44 @@ inline std::string JsonFloat(double value) {
   return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
 }
 
-// One line. An entry has no text that needs escaping, and a long ledger has millions of judgements,
-// so this builds no tree.
+inline std::string HealthJson(std::optional<double> loss, double size) {
+  return fmt::format(FMT_COMPILE(R"("loss":{},"size":{})"), JsonFloat(loss.value_or(NAN)),
+                     JsonFloat(size));
+}
+
+inline std::string OutliersJson(const std::vector<Outlier>& outliers) {
+  std::string json;
+  for (const Outlier& one : outliers) {
+    const std::string name =
+        nlohmann::json(one.site).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+    json += fmt::format(R"({}{{"site":{},{}}})", json.empty() ? "" : ",", name,
+                        HealthJson(one.loss, one.size));
+  }
+  return json;
+}
+
+// One line. A long ledger has millions of judgements, so this builds no tree.
 inline std::string EntryJson(const LedgerEntry& entry) {
   fmt::memory_buffer json;
   const fmt::appender out(json);
   fmt::format_to(
       out,
       R"({{"index":{},"digest":"{}","parent":"{}","version":{},"time_s":{},"step_bytes":{},)"
-      R"("outer_rate":{},"outer_momentum":{},"outer_carry":{},"closing":{},"judgements":[)",
+      R"("outer_rate":{},"outer_momentum":{},"outer_carry":{},"closing":{},{},"judgements":[)",
       entry.index, entry.digest.Hex(), entry.parent.Hex(),
       entry.version ? fmt::to_string(*entry.version) : "null",
       entry.time_s == 0 ? "null" : fmt::to_string(entry.time_s), entry.step_bytes,
       JsonFloat(entry.outer_rate), JsonFloat(entry.outer_momentum), JsonFloat(entry.outer_carry),
-      entry.closing);
+      entry.closing, HealthJson(entry.loss, entry.size));
   for (const Judgement& one : entry.judgements) {
     fmt::format_to(
         out,
         FMT_COMPILE(R"({}{{"delta":"{}","verdict":"{}","base":{},"tokens":{},"share":{},)"
-                    R"("trained_from":{},"discount":{},"cap":{},"limit":{}}})"),
+                    R"("trained_from":{},"discount":{},"cap":{},"limit":{},{},"outliers":[{}]}})"),
         &one == entry.judgements.data() ? "" : ",", one.delta.Text(), VerdictName(one.verdict),
         one.base, one.tokens, JsonFloat(one.share), one.trained_from,
-        JsonFloat(one.cutback.discount), JsonFloat(one.cutback.cap), JsonFloat(one.cutback.limit));
+        JsonFloat(one.cutback.discount), JsonFloat(one.cutback.cap), JsonFloat(one.cutback.limit),
+        HealthJson(one.loss, one.size), OutliersJson(one.outliers));
   }
   fmt::format_to(out, R"(],"grants":[)");
   for (const IncarnationGrant& one : entry.grants) {

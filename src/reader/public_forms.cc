@@ -4,6 +4,7 @@
 #include "base/digest.h"
 #include "proto/manifest.pb.h"
 #include "work/cutback.h"
+#include "work/health.h"
 
 namespace headwater {
 
@@ -22,7 +23,9 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
                     .closing = parsed.rule().closing()};
   if (parsed.has_payload()) entry.version = parsed.version();
   entry.judgements.reserve(parsed.judgements_size());
+  std::vector<Vitals> applied;
   for (const proto::Judgement& judgement : parsed.judgements()) {
+    const Vitals vitals = VitalsOf(judgement);
     entry.judgements.push_back(
         {.delta = FromProto(judgement.delta()),
          .verdict = judgement.applied() ? Verdict::kApplied : Verdict::kRefusedStale,
@@ -30,9 +33,19 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
          .tokens = judgement.tokens(),
          .share = judgement.share(),
          .cutback = FromProto(judgement.cutback()),
-         .trained_from =
-             judgement.has_trained_from() ? judgement.trained_from() : judgement.base()});
+         .trained_from = judgement.has_trained_from() ? judgement.trained_from() : judgement.base(),
+         .loss = vitals.loss,
+         .size = vitals.size});
+    for (const proto::Outlier& site : judgement.tally().outliers()) {
+      entry.judgements.back().outliers.push_back(
+          {site.name(), site.has_loss() ? std::optional<double>(site.loss()) : std::nullopt,
+           site.size()});
+    }
+    if (judgement.applied()) applied.push_back(vitals);
   }
+  const Health health = HealthOf(applied);
+  entry.loss = health.loss;
+  entry.size = health.size;
   for (const proto::Grant& grant : parsed.grants()) {
     entry.grants.push_back({grant.region(), grant.incarnation()});
   }

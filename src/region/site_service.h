@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,10 @@ struct SiteStatus {
   std::string reason;
   std::uint64_t tokens = 0;  // These two are the ledger's, over the whole run.
   std::uint64_t refused_tokens = 0;
+  // Of its last update.
+  std::optional<float> loss;
+  float size = 0;
+  std::vector<std::uint32_t> batches;
 };
 
 struct RegionStatus {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "base/layout.h"
 #include "headwater/types.h"
 #include "proto/common.pb.h"
+#include "work/health.h"
 
 namespace headwater::regional {
 
@@ -85,7 +87,10 @@ struct SiteUpdate {
   double noise = 0;               // As in proto::Offer.
   std::uint64_t lost_tokens = 0;  // Likewise.
   Squares squares;
-  std::vector<float> decay;  // As in proto::Offer.
+  std::vector<float> decay;  // These are as in proto::Offer.
+  Unit unit = Unit::kUnknown;
+  std::optional<double> loss;  // The mean of the ranks'.
+  std::vector<std::uint32_t> batches;
 };
 
 // Past these, a site's figures are a mistake that would take all the say, and overflow the books.
@@ -105,6 +110,8 @@ struct UpdateOutcome {
   std::uint64_t sequence = 0;
   float share = 0;
   proto::Cutback cutback;
+  Vitals vitals;
+  std::vector<std::uint32_t> batches;
 };
 
 // One stripe of a regional model, whole or as the difference from the one before it.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/median.h"
+
 namespace headwater {
 namespace {
 
@@ -18,8 +20,10 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
                                    Instant now) {
   if (work.empty()) return {};
   for (const Contribution& one : work) {
+    const Stride stride = InCommonUnit(one);
     Member& member = members_[one.member];
-    member.stride = one.stride;
+    member.stride = stride;
+    member.unit = one.unit;
     member.size = StepSize::Of(one.size, one.steps);
     const double took_s = std::max(1.0, one.steps) * one.stride.step_s;
     member.due_by = now + FromSeconds(std::min(kLongestWaitS, kPatience * took_s));
@@ -31,7 +35,8 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
   const StepSize usual = UsualSize(OfWorking(&Member::size));
   std::vector<Weight> weights;
   for (const Contribution& one : work) {
-    weights.push_back({say.Claim(one.stride), say.Cap(one.stride),
+    const Stride stride = InCommonUnit(one);
+    weights.push_back({say.Claim(stride), say.Cap(stride),
                        members_.at(one.member).limit.Judge(one.size, one.steps, usual)});
   }
   return weights;
@@ -47,7 +52,34 @@ std::optional<Say> Weigher::Close(const Expected& expected, Instant now) {
   if (strides.empty()) return std::nullopt;
   const Say say(strides, noise_);
   noise_ = say.together().noise;
+  ForgetOtherUnits();
   return say;
+}
+
+// The first step in a new unit counts like a typical member's, since nothing else relates them.
+Stride Weigher::InCommonUnit(const Contribution& work) {
+  const auto [worth, is_new] = worth_.try_emplace(work.unit, 1);
+  if (is_new) {
+    std::vector<double> peers;
+    for (const Stride& peer : OfWorking(&Member::stride)) peers.push_back(peer.step_tokens);
+    if (!peers.empty()) worth->second = LowerMedian(std::move(peers)) / work.stride.step_tokens;
+  }
+  Stride stride = work.stride;
+  stride.step_tokens *= worth->second;
+  stride.batch *= worth->second;
+  return stride;
+}
+
+// Once one unit is left it becomes the common one, since the tier above compares batches in it.
+void Weigher::ForgetOtherUnits() {
+  if (worth_.size() < 2) return;
+  const std::vector<Unit> units = OfWorking(&Member::unit);
+  if (std::ranges::min(units) != std::ranges::max(units)) return;
+  for (auto& [name, member] : members_) {
+    member.stride.step_tokens /= worth_.at(units.front());
+    member.stride.batch /= worth_.at(units.front());
+  }
+  worth_ = {{units.front(), 1}};
 }
 
 void Weigher::DropIdle(const Expected& expected, Instant now) {

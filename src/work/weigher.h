@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "headwater/unit.h"
 #include "work/say.h"
 #include "work/size_limit.h"
 
@@ -19,8 +20,9 @@ namespace headwater {
 struct Contribution {
   std::string member;
   Stride stride;
-  double steps = 1;  // Positive.
-  double size = 0;   // The root mean square of its changes to the parameters.
+  double steps = 1;            // Positive.
+  double size = 0;             // The root mean square of its changes to the parameters.
+  Unit unit = Unit::kUnknown;  // Of the stride's tokens.
 };
 
 // The work is multiplied by all three, and by the scale of its round.
@@ -44,7 +46,8 @@ class Weigher {
 
  private:
   struct Member {
-    Stride stride;
+    Stride stride;  // In the common unit.
+    Unit unit = Unit::kUnknown;
     StepSize size;
     Instant due_by;
     std::uint64_t round = 0;  // Of its last work.
@@ -52,11 +55,15 @@ class Weigher {
     SizeLimit limit;
   };
 
+  Stride InCommonUnit(const Contribution& work);
+  void ForgetOtherUnits();
   void DropIdle(const Expected& expected, Instant now);
   template <typename Field>
   [[nodiscard]] std::vector<Field> OfWorking(Field Member::*field) const;
 
   std::map<std::string, Member> members_;
+  // What one of each unit is worth. Units differ only until sites have learnt the run's.
+  std::map<Unit, double> worth_;
   std::uint64_t round_ = 0;
   double noise_ = 0;  // It changes only between rounds, so that a round's claims compare.
 };

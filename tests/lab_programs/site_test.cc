@@ -32,6 +32,9 @@ class FakeSite : public Site {
     options_.events.on_model(version_, 1, 1, {options_.name});
     return {};
   }
+  void SetUnit(Unit /*unit*/) override {}
+  void ReportLoss(double /*loss*/) override {}
+  void ReportBatch(std::uint64_t /*hash*/) override {}
   Status ReportNoise(float /*share*/) override { return {}; }
   Status ReportDecay(std::span<const float> /*shares*/) override { return {}; }
   void BeforeUpdate() override { seen_.wrote_early |= Weights() != seen_.weights; }

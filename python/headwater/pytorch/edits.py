@@ -7,6 +7,7 @@ changes most trained tensors or most of one, unless it comes back at every step.
 """
 
 import logging
+from collections.abc import Callable
 
 import numpy as np
 from torch import nn
@@ -43,7 +44,7 @@ class Edits:
         self._suspect = ""
         self._unexplained = 0
         self._steps = 0
-        hook = _LoadHook(self)
+        hook = Hook(lambda *_: self.note_load())
         self._hooks = [
             each.register_load_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
             for each in model.modules()
@@ -157,13 +158,18 @@ class Edits:
         return self.sampler.take([parameter.found for parameter in self.parameters])
 
 
-class _LoadHook:
-    def __init__(self, edits: Edits) -> None:
-        self._edits = edits
+class Hook:
+    """A hook on a module that doesn't tie the module's copies to the site."""
 
-    def __call__(self, *_: object) -> None:
-        self._edits.note_load()
+    def __init__(self, call: Callable[..., None]) -> None:
+        self._call = call
+
+    def __call__(self, *given: object) -> None:
+        self._call(*given)
 
     def __reduce__(self) -> tuple[object, ...]:
-        """A copy or a pickle of the model gets a built-in that does nothing in its place."""
-        return getattr, ("", "format")
+        """A copy or a pickle of the model gets a built-in that ignores its arguments.
+
+        It must return None, or it would replace a forward pass's inputs. None.__init__ does.
+        """
+        return getattr, (None, "__init__")

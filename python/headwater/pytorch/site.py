@@ -2,7 +2,6 @@
 
 import dataclasses
 import time
-import warnings
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -14,23 +13,24 @@ from torch import nn
 from torch.cuda import is_current_stream_capturing
 from torch.distributed.fsdp import FSDPModule
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, ReduceLROnPlateau
 
 from headwater import _native
 from headwater.errors import HeadwaterError
 from headwater.pytorch.constants import Constants
 from headwater.pytorch.device import DeviceExchange, HostExchange
 from headwater.pytorch.edits import Edits
+from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.memory import Memory
 from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import UnseenSteps, check_no_own_weights, check_replicas
+from headwater.pytorch.schedules import Schedulers
 from headwater.pytorch.tensors import Inventory, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.records import Plan
 from headwater.settings import FilePath, Settings, find_settings
-from headwater.site import Site, token_count
+from headwater.site import Site, checked_unit, token_count
 
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
 
@@ -47,7 +47,8 @@ class TorchSite(Site):
     def __init__(
         self, inventory: Inventory, optimizers: Optimizers, ranks: Ranks, settings: Settings
     ) -> None:
-        self.tokens_per_step = 1
+        self.tokens_per_step: int | None = None
+        self._schedulers: dict[object, Schedulers] = {}
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
@@ -81,28 +82,34 @@ class TorchSite(Site):
             trained = [each for each in self._edits.parameters if each.found.requires_grad]
             self._unseen = UnseenSteps(trained[-1])
             cleanup.callback(self._unseen.close)
+            self._inputs = Inputs(inventory.model)
+            cleanup.callback(self._inputs.close)
             optimizers.listen(self)
             cleanup.callback(optimizers.close)
             _sites[inventory.model] = self
             cleanup.callback(_sites.pop, inventory.model)
             self._cleanup = cleanup.pop_all()
 
-    def catch_up(self, scheduler: LRScheduler) -> int:
-        """Steps `scheduler` forward if it is behind the run, and returns its step.
+    def catch_up(
+        self,
+        scheduler: object = None,
+        *,
+        per_steps: int = 1,
+        per_tokens: int | None = None,
+        start: int = 0,
+        end: int | None = None,
+    ) -> int:
+        """As for any site, and moves `scheduler` to that step, but not past `end`.
 
-        Call it once for a late start, or before each step to keep a slow site in line too. Under
-        torchrun, call it on every rank.
+        That may be a list, or Accelerate's or torchtitan's. Under torchrun, call it on every rank.
         """
-        if isinstance(scheduler, ReduceLROnPlateau):
-            raise HeadwaterError(
-                "ReduceLROnPlateau follows a metric, so it has no step to catch up"
-            )
-        counter = scheduler._schedulers[0] if isinstance(scheduler, ChainedScheduler) else scheduler
-        with self._timed(), warnings.catch_warnings():
-            warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
-            for _ in range(counter.last_epoch, self._ranks.most(self.progress.steps)):
-                scheduler.step()
-        return counter.last_epoch
+        with self._timed():
+            given = Schedulers([] if scheduler is None else scheduler)
+            known = self._schedulers.setdefault(given.key, given)
+            own = self._schedule_step(known.key, per_steps, per_tokens, start, known.step)
+            step = self._ranks.most(own)
+            known.move_to(step if end is None else min(step, end))
+            return step
 
     def close(self) -> None:
         self._cleanup.close()
@@ -119,11 +126,12 @@ class TorchSite(Site):
             self._edits.look()
 
     def after_step(self, optimizer: Optimizer) -> None:
-        tokens = token_count(self.tokens_per_step)
+        tokens = self._count(self.tokens_per_step)
         with self._timed(), self._stopping_on_error():
             self._unseen.forget()  # A closure's passes are a part of the step.
             decays = self._optimizers.stepped(optimizer)
             self._edits.after_step(list(decays))
+            self._inputs.after_step(self._edits)
             if (noise := self._noise.look(optimizer)) is not None:
                 self._native.report_noise(noise)
             steps_again, is_last = self._optimizers.take_turn(optimizer)
@@ -155,6 +163,8 @@ class TorchSite(Site):
         self._audit(agreed.frozen_changed)
         self._memory.pull()
         self._report_steps()
+        if (batch := self._inputs.take_digest()) is not None:
+            self._native.report_batch(batch)
         self._count_step(tokens)
         self._carry_out(tokens, agreed.plan)
 
@@ -220,7 +230,7 @@ class TorchSite(Site):
             if self._is_mid_step and self._steps > 0 and not self._edits.loaded:
                 self._exchange.finish()
                 self._memory.pull()
-                self._unreported.append(token_count(self.tokens_per_step))
+                self._unreported.append(self._count(self.tokens_per_step))
                 self._report_steps()
         self._exchange.stop()
         self._exchange.hand_over()
@@ -252,7 +262,8 @@ def join(
     optimizer: Optimizer | Sequence[Optimizer] | None = None,
     hub: str | None = None,
     *,
-    tokens_per_step: int = 1,
+    tokens_per_step: int | None = None,
+    unit: str = "tokens",
     credentials: FilePath | None = None,
     name: str | None = None,
     state: Mapping[str, object] | None = None,
@@ -270,8 +281,10 @@ def join(
         optimizer: Or several, in the order in which the loop steps them. Any other
             optimizer that steps the model's parameters is followed too.
         hub: "host:port", or several with commas between them. The default is $HEADWATER_HUB.
-        tokens_per_step: Of the whole site. It weights this site against the others, so all must
-            count in the same unit. The default weights them by their steps.
+        tokens_per_step: Of the whole site. It weights this site against the others. Without it
+            the site counts its steps.
+        unit: What `tokens_per_step` counts: "tokens" or "samples". A step raises RefusedError if
+            the run counts something else.
         credentials: A PEM file. The default is $HEADWATER_CREDENTIALS, or else
             ~/.config/headwater/site.pem.
         name: Unique in the region. The default is $HEADWATER_SITE, or else the name in the
@@ -299,10 +312,11 @@ def join(
             module.reshard()
     inventory = Inventory(model, buffers, local)
     optimizers = Optimizers(inventory, [each for each in given if each is not None])
-    tokens_per_step = token_count(tokens_per_step)
+    token_count(tokens_per_step)
+    checked_unit(unit)
     settings = find_settings(hub, credentials, name, state)
     ranks = Ranks(group)
     settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
     site = TorchSite(inventory, optimizers, ranks, settings)
-    site.tokens_per_step = tokens_per_step
+    site.tokens_per_step, site.unit = tokens_per_step, unit
     return site

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.h"
@@ -27,12 +28,19 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   std::transform(offer.decay().begin(), offer.decay().end(), update_.decay.begin(),
                  update_.decay.begin(), std::ranges::max);
   steps_.at(rank.rank) = offer.steps();
+  if (offer.has_loss() && std::abs(offer.loss()) <= kLargestLoss) {
+    update_.loss = std::lerp(update_.loss.value_or(0), double{offer.loss()}, 1 / ++losses_);
+  }
   if (!counted_rank_ || rank.rank < *counted_rank_) {
     counted_rank_ = rank.rank;
     update_.tokens = offer.tokens();
     update_.steps = offer.steps();
     update_.step_s = offer.step_seconds();
     update_.noise = offer.noise();
+    update_.unit = UnitNumbered(offer.unit());
+    update_.batches.assign(
+        offer.batches().begin(),
+        offer.batches().begin() + std::min<int>(offer.batches_size(), kKeptBatches));
     update_.lost_tokens = std::min(offer.lost_tokens(), kMostTokensAStep * kMostSteps);
     std::swap(update_.sources.front(), update_.sources.back());
   }

@@ -44,6 +44,7 @@ class Exchange {
   std::map<std::uint32_t, std::uint64_t> due_;
   std::optional<std::uint32_t> counted_rank_;
   std::vector<std::uint64_t> steps_;  // By rank.
+  double losses_ = 0;                 // The ranks that have reported one.
   SiteUpdate update_;
 };
 

@@ -20,8 +20,18 @@ constexpr const char* kReplaced = "the region's model was replaced";
 Contribution ContributionOf(const SiteUpdate& update) {
   const auto steps = static_cast<double>(std::max<std::uint64_t>(1, update.steps));
   const double batch = static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / steps;
+  return {update.site,
+          {batch, update.step_s, batch, update.noise},
+          steps,
+          SizeOf(update).parameters,
+          update.unit};
+}
+
+Vitals VitalsOf(const SiteUpdate& update) {
+  const double size = update.squares.finite ? SizeOf(update).parameters : 0;
   return {
-      update.site, {batch, update.step_s, batch, update.noise}, steps, SizeOf(update).parameters};
+      update.site, static_cast<double>(update.tokens), update.loss,
+      std::min(kLargestLoss, size / static_cast<double>(std::max<std::uint64_t>(1, update.steps)))};
 }
 
 Launch LaunchOf(const SiteUpdate& update) { return {update.site, update.sources.at(0).session}; }
@@ -54,6 +64,7 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   for (Entry& entry : round_) entry.refusal = kReplaced;
   open_.reset();
   tally_.RefuseAll();
+  vitals_.clear();
 }
 
 std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
@@ -132,6 +143,8 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   ClosedDelta& open = Open(version);
   open.base = std::min(open.base, update.base_version);
   open.tokens += update.tokens;
+  unit_ = std::max(unit_, update.unit);
+  vitals_.try_emplace(update.site, Vitals{update.site}).first->second.Add(VitalsOf(update));
   // The leader weighs a delta by its tokens a step. Counting the cutbacks here would undo them.
   open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
   tally_.Add(LaunchOf(update), update.sources.at(0).update, update.tokens, update.steps);
@@ -141,19 +154,30 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
           .tokens = update.tokens,
           .sequence = sequence_,
           .share = static_cast<float>(entry.factor() * scale),
-          .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit)};
+          .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit),
+          .vitals = VitalsOf(update),
+          .batches = update.batches};
 }
 
 UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
   tally_.AddRefused(LaunchOf(update), update.sources.at(0).update,
                     update.lost_tokens + (Countable(update) ? update.tokens : 0));
-  return {update.site, update.sources, update.tokens, std::move(reason)};
+  return {.site = update.site,
+          .sources = update.sources,
+          .tokens = update.tokens,
+          .refusal = std::move(reason),
+          .vitals = VitalsOf(update),
+          .batches = update.batches};
 }
 
 ClosedDelta OpenDelta::Close(std::uint64_t version) {
   Open(version);
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
   closed.tally = tally_.Close();
+  closed.tally.set_counts(static_cast<std::uint32_t>(std::exchange(unit_, Unit::kUnknown)));
+  std::vector<Vitals> sites;
+  for (auto& [name, vitals] : std::exchange(vitals_, {})) sites.push_back(std::move(vitals));
+  Write(HealthOf(sites), closed.tally);
   ++sequence_;
   unjudged_.push_back(began_at_);
   return closed;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -83,7 +84,9 @@ class OpenDelta {
   std::uint64_t began_at_ = 0;  // The region's version when the open delta took its first update.
   double unclaimed_s_ = 0;      // The time of rounds that had no update, while sites were working.
   TallyWriter tally_;
-  std::deque<std::uint64_t> unjudged_;  // The began_at_ of each.
+  Unit unit_ = Unit::kUnknown;            // Of the open delta's tokens.
+  std::map<std::string, Vitals> vitals_;  // Of its sites.
+  std::deque<std::uint64_t> unjudged_;    // The began_at_ of each.
   // How many versions the last delta aged from its beginning until it was judged, below S.
   std::uint64_t lag_ = 1;
 };

@@ -56,7 +56,9 @@ void SiteLog::Gone(const std::string& name, const std::string& state, const std:
     spdlog::info("site \"{}\" {}: {}", name, state, reason);
   }
   std::erase(gone_, name);
-  status = {name, state, reason};
+  status.name = name;
+  status.state = state;
+  status.reason = reason;
   gone_.push_back(name);
   if (gone_.size() <= kGoneSites) return;
   sites_.erase(gone_.front());
@@ -70,6 +72,9 @@ void SiteLog::Settled(const UpdateOutcome& outcome) {
   const auto site = sites_.find(outcome.site);
   if (site == sites_.end()) return;
   SiteStatus& status = site->second.status;
+  status.loss = outcome.vitals.loss;
+  status.size = static_cast<float>(outcome.vitals.size);
+  status.batches = outcome.batches;
   // A site that has diverged is refused in every round, and one line covers them.
   if (AddTo(site->second.receipts, outcome) && refused) {
     spdlog::warn("refused an update of site \"{}\": {}", outcome.site, outcome.refusal);

@@ -1,0 +1,53 @@
+"""Where a site's schedule should stand, so that slow and fast sites end together."""
+
+from collections import deque
+from itertools import pairwise
+from typing import NamedTuple
+
+KEPT_READINGS = 16
+
+
+class Reading(NamedTuple):
+    """All three are in the units of one schedule."""
+
+    run: float  # What acknowledged versions hold.
+    own: float  # What this site has done since it joined.
+    judged: float  # The part of that whose fate is known.
+
+
+class Clock:
+    """The run's progress is known only up to its last version, which is some seconds old.
+
+    So the clock counts the site's own steps, and is corrected only if that takes it further from
+    the run than one version explains. A site that trains alone then keeps its own count.
+    """
+
+    def __init__(self, now: Reading, at_least: float) -> None:
+        likely = now.run + now.own - now.judged
+        # A checkpoint may have been trained for a while before it came to this run.
+        self._lead = max(0.0, at_least - likely) if at_least else 0
+        self._position = likely
+        self._own = now.own
+        self._versions = deque([now], maxlen=KEPT_READINGS)
+
+    def read(self, now: Reading) -> float:
+        """It never goes back."""
+        if now.run != self._versions[-1].run:
+            self._versions.append(now)
+        least, most = self._bounds(now)
+        counted = self._position + now.own - self._own
+        self._position = max(self._position, least, min(counted, most))
+        self._own = now.own
+        return self._lead + self._position
+
+    def _bounds(self, now: Reading) -> tuple[float, float]:
+        first, last = self._versions[0], self._versions[-1]
+        pairs = list(pairwise(self._versions))
+        # News of a version and of the site's part in it don't come together.
+        own_doubt = max((new.judged - old.judged for old, new in pairs), default=0)
+        judged = last.judged - first.judged
+        # Never above 1: after a pause the site looks slow, and a jump can't be taken back.
+        pace = min(1, (last.run - first.run + own_doubt) / judged) if judged > 0 else 1
+        doubt = max([pace * own_doubt, *(new.run - old.run for old, new in pairs)])
+        likely = now.run + pace * (now.own - last.judged)
+        return max(now.run, likely - doubt), likely + doubt

@@ -1,0 +1,50 @@
+"""Notes which batch each step was trained on."""
+
+import torch
+from torch import nn
+
+from headwater.batches import digest_of, digest_of_step
+from headwater.pytorch.edits import Edits, Hook
+from headwater.pytorch.optimizers import tensors_in
+from headwater.pytorch.samples import as_values, spread_over
+
+MOST_TENSORS = 4
+
+
+class Inputs:
+    """Samples the inputs of a step's first forward pass, or the step itself if it sees none."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._samples: list[torch.Tensor] = []
+        self._digest: int | None = None
+        self._hook = None
+        if not isinstance(model, torch.jit.ScriptModule):
+            self._hook = model.register_forward_pre_hook(Hook(self._look), with_kwargs=True)
+
+    def close(self) -> None:
+        if self._hook:
+            self._hook.remove()
+
+    def after_step(self, edits: Edits) -> None:
+        """The device has just been waited for, so the samples cost no second wait."""
+        samples, self._samples = self._samples, []
+        if samples:
+            self._digest = digest_of(as_values(each).tobytes() for each in samples)
+        elif self._digest is None:
+            self._digest = digest_of_step(edits.before_step, edits.latest)
+
+    def take_digest(self) -> int | None:
+        digest, self._digest = self._digest, None
+        return digest
+
+    def _look(self, _: nn.Module, *inputs: object) -> None:
+        if torch.compiler.is_compiling() or self._samples or not torch.is_grad_enabled():
+            return
+        tensors = [each for each in tensors_in(inputs) if _is_readable(each)]
+        self._samples = [spread_over(each).clone() for each in tensors[:MOST_TENSORS]]
+
+
+def _is_readable(tensor: torch.Tensor) -> bool:
+    is_odd = tensor.is_nested or tensor.is_meta or torch.jit.is_tracing()  # type: ignore[attr-defined,no-untyped-call]
+    is_wrapped = torch._C._functorch.is_functorch_wrapped_tensor(tensor)
+    return type(tensor) is torch.Tensor and not (is_odd or is_wrapped) and tensor.numel() > 0

@@ -1,0 +1,44 @@
+"""Gives a data loader that someone else has built an order of this site's own."""
+
+import random
+from collections.abc import Iterator
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+from torch.utils.data import IterableDataset
+
+# No job has so many epochs, and a sampler's own seed can be added without passing 32 bits.
+OFFSETS = range(2**24, 2**30)
+
+
+def reshuffle(loader: object, seed: int) -> None:
+    """Whatever shuffles takes its order from the epoch, a generator or the process's own seeds.
+
+    The last also pick dropout and masks. Ranks that had equal seeds keep equal ones.
+    """
+    offset = OFFSETS[seed % len(OFFSETS)]
+    for source in _sources(loader):
+        if hasattr(type(source), "set_epoch"):
+            source.set_epoch = partial(_set_epoch, source, offset)
+            source.set_epoch(0)
+        if isinstance(generator := getattr(source, "generator", None), torch.Generator):
+            generator.manual_seed(generator.initial_seed() ^ offset)
+    process_seed = (torch.initial_seed() + offset) % 2**32
+    for set_seed in (torch.manual_seed, random.seed, np.random.seed):
+        set_seed(process_seed)
+
+
+def _sources(holder: object, depth: int = 4) -> Iterator[Any]:
+    """Samplers and streams. The epoch of any other data set may mean more than its order."""
+    for name in ("sampler", "batch_sampler", "dataset") * bool(depth):
+        source = getattr(holder, name, None)
+        if source is not None and (name != "dataset" or isinstance(source, IterableDataset)):
+            yield source
+            yield from _sources(source, depth - 1)
+
+
+def _set_epoch(source: Any, offset: int, epoch: int) -> None:
+    """One source may pass its epoch on to another, or back to itself."""
+    type(source).set_epoch(source, epoch if epoch >= offset else epoch + offset)

@@ -1,0 +1,99 @@
+"""Moves learning-rate schedulers to a given step, also after the loop has stepped them past it."""
+
+import copy
+import math
+import warnings
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch.optim.lr_scheduler import ChainedScheduler, ReduceLROnPlateau
+
+from headwater.errors import HeadwaterError
+
+SCHEDULED_KEYS = ("lr", "momentum", "betas")
+
+
+class Schedulers:
+    """A scheduler, a wrapper like Accelerate's, or several, as in torchtitan's container."""
+
+    def __init__(self, given: object) -> None:
+        self._each = list(_unwrap(given))
+        self.key = tuple((id(each), stride) for each, stride in self._each)
+        self._undo: list[tuple[dict[str, Any], dict[str, Any]]] = []
+        self._undo_step = math.inf
+
+    @property
+    def step(self) -> int:
+        return max((_count(each) // stride for each, stride in self._each), default=0)
+
+    def move_to(self, step: int) -> None:
+        """A scheduler can't step backwards, so one that is ahead gets its earlier state back."""
+        if self._undo_step <= step < self.step:
+            for place, saved in self._undo:
+                _put_back(place, saved)
+        with warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
+            for scheduler, stride in self._each:
+                for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
+                    scheduler.step()
+        parts = [part for scheduler, _ in self._each for part in _parts(scheduler)]
+        groups = [group for part in parts for group in part.optimizer.param_groups]
+        self._undo = [(vars(part), dict(vars(part))) for part in parts] + [
+            (group, {key: copy.deepcopy(group[key]) for key in SCHEDULED_KEYS if key in group})
+            for group in groups
+        ]
+        self._undo_step = self.step
+
+
+def _unwrap(given: Any, stride: int = 1) -> Iterator[tuple[Any, int]]:
+    """Each scheduler, with the steps that it makes for one of the optimizer."""
+    if isinstance(given, ReduceLROnPlateau):
+        raise HeadwaterError("ReduceLROnPlateau follows a metric, so it has no step to catch up")
+    if isinstance(given, list | tuple):
+        for each in given:
+            yield from _unwrap(each, stride)
+    elif isinstance(given, ChainedScheduler) or "last_epoch" in getattr(given, "__dict__", ()):
+        yield given, stride
+    elif hasattr(given, "schedulers"):
+        yield from _unwrap(list(given.schedulers), stride)
+    elif hasattr(given, "scheduler"):
+        yield from _unwrap(given.scheduler, stride * _stride_of(given))
+    else:
+        raise HeadwaterError(
+            f"a {type(given).__name__} is no torch scheduler; call catch_up() without it, and set "
+            "the rate from the step that it returns"
+        )
+
+
+def _stride_of(wrapper: Any) -> int:
+    """Accelerate steps a scheduler once for each process, unless they split one batch."""
+    if not getattr(wrapper, "step_with_optimizer", False) or wrapper.split_batches:
+        return 1
+    from accelerate.state import AcceleratorState
+
+    return int(AcceleratorState().num_processes)
+
+
+def _parts(scheduler: Any) -> Iterator[Any]:
+    yield scheduler
+    for each in getattr(scheduler, "_schedulers", ()):
+        yield from _parts(each)
+
+
+def _count(scheduler: Any) -> int:
+    return next(int(each.last_epoch) for each in _parts(scheduler) if hasattr(each, "last_epoch"))
+
+
+def _last_step(scheduler: Any) -> int:
+    """OneCycleLR raises past its end, and the loop will step it once more."""
+    is_finite = isinstance(scheduler, torch.optim.lr_scheduler.OneCycleLR)
+    return int(scheduler.total_steps) - 1 if is_finite else 2**63
+
+
+def _put_back(place: dict[str, Any], saved: dict[str, Any]) -> None:
+    for key, value in saved.items():
+        if key == "lr" and isinstance(place[key], torch.Tensor):  # A compiled step holds on to it.
+            place[key].copy_(value)
+        else:
+            place[key] = value

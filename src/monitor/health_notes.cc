@@ -1,0 +1,89 @@
+#include "monitor/health_notes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace headwater {
+namespace {
+
+// Among a run's many sites, two have one hash in common by chance now and then.
+constexpr int kCommonBatches = 2;
+constexpr std::size_t kMostNamed = 6;
+
+std::string Describe(const proto::RunHealth::Spike& spike) {
+  return fmt::format(
+      "the loss has spiked since version {}, from {:.4g} to {:.4g}. {}", spike.since(),
+      spike.usual_loss(), spike.loss(),
+      spike.has_good_version()
+          ? fmt::format("The last good kept version is {0}: mend the cause, then `headwater "
+                        "restore DIR {0}`",
+                        spike.good_version())
+          : "No kept version is from before that");
+}
+
+std::string Describe(const proto::Outlier& site, const proto::RunHealth::Region& region) {
+  const std::string loss = site.has_loss()
+                               ? fmt::format("a loss of {:.4g} (the region's is {:.4g}) and ",
+                                             site.loss(), region.loss())
+                               : "";
+  return fmt::format("site {} stands out, with {}updates of {:.3g} a step (usual: {:.3g})",
+                     site.name(), loss, site.size(), region.size());
+}
+
+// Each group is a site, and the later ones that have its batches.
+std::map<std::size_t, std::vector<std::string>> GroupByBatches(const proto::Picture& picture) {
+  std::map<std::size_t, std::vector<std::string>> groups;
+  std::map<std::uint32_t, std::size_t> group_of;
+  for (const proto::Picture::Region& region : picture.regions()) {
+    for (const proto::SiteBatches& site : region.hub().batches()) {
+      std::map<std::size_t, int> common;
+      for (const std::uint32_t hash : site.hashes()) {
+        if (const auto known = group_of.find(hash); known != group_of.end())
+          ++common[known->second];
+      }
+      // A site that only ever repeats one step has only one hash.
+      const int enough = std::min(kCommonBatches, site.hashes_size());
+      const auto twin =
+          std::ranges::find_if(common, [&](const auto& each) { return each.second >= enough; });
+      const std::size_t group = twin == common.end() ? groups.size() : twin->first;
+      groups[group].push_back(fmt::format("{} of {}", site.name(), region.name()));
+      for (const std::uint32_t hash : site.hashes()) group_of.try_emplace(hash, group);
+    }
+  }
+  return groups;
+}
+
+}  // namespace
+
+std::vector<Note> HealthNotes(const proto::Picture& picture) {
+  std::vector<Note> notes;
+  const proto::RunHealth& health = picture.health();
+  if (health.has_spike()) notes.push_back({"", Describe(health.spike())});
+  for (auto& [group, names] : GroupByBatches(picture)) {
+    if (names.size() < 2) continue;
+    if (const std::size_t count = names.size(); count > kMostNamed + 1) {
+      names.resize(kMostNamed);
+      names.push_back(fmt::format("{} more", count - kMostNamed));
+    }
+    notes.push_back(
+        {"", fmt::format("sites {} and {} send the same work, so together they are no "
+                         "better than one. Give each its own data, such as by "
+                         "shuffling with site.seed",
+                         fmt::join(names.begin(), names.end() - 1, ", "), names.back())});
+  }
+  for (const proto::RunHealth::Region& region : health.regions()) {
+    for (const proto::Outlier& site : region.outliers()) {
+      notes.push_back({NameOf(picture, region.id()), Describe(site, region)});
+    }
+  }
+  return notes;
+}
+
+const proto::RunHealth::Region* HealthOf(const proto::RunHealth& health, std::uint32_t region) {
+  const auto found = std::ranges::find(health.regions(), region, &proto::RunHealth::Region::id);
+  return found == health.regions().end() ? nullptr : &*found;
+}
+
+}  // namespace headwater

@@ -1,0 +1,84 @@
+#include "work/health.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+#include "base/median.h"
+
+namespace headwater {
+namespace {
+
+// How far above the median a loss may be, as a share of it. Sites' data may differ that much.
+constexpr double kUsualExcess = 0.5;
+// Of two members neither is the usual one, so both count unless they are very far apart.
+constexpr double kMostExcessOfTwo = 2.5;
+constexpr double kTimesSpread = 6;
+constexpr double kTimesUsualSize = 4;
+// Their names cross every link with each version.
+constexpr std::size_t kMostOutliers = 2;
+
+// The median, and how far above it a member is an outlier.
+std::pair<double, double> UsualLoss(std::vector<double> losses) {
+  const double median = LowerMedian(losses);
+  for (double& loss : losses) loss = std::abs(loss - median);
+  return {median, std::max(kUsualExcess * std::abs(median), kTimesSpread * LowerMedian(losses))};
+}
+
+}  // namespace
+
+void Vitals::Add(const Vitals& more) {
+  tokens += more.tokens;
+  const double share = tokens > 0 ? more.tokens / tokens : 1;
+  size = std::lerp(size, more.size, share);
+  if (more.loss) loss = std::lerp(loss.value_or(*more.loss), *more.loss, share);
+}
+
+Health HealthOf(std::span<const Vitals> members) {
+  std::vector<double> losses;
+  std::vector<double> sizes;
+  for (const Vitals& member : members) {
+    if (member.loss) losses.push_back(*member.loss);
+    if (member.size > 0) sizes.push_back(member.size);
+  }
+  Health health{.size = LowerMedian(sizes)};
+  const auto [median, room] = UsualLoss(losses);
+  const double most_counted =
+      median + (losses.size() == 2 ? kMostExcessOfTwo * std::abs(median) : room);
+  // Above 1 for an outlier.
+  const auto excess = [&, median = median, room = room](const Vitals& member) {
+    const double above = member.loss.value_or(median) - median;
+    return std::max(above > 0 ? above / room : 0,
+                    member.size > 0 ? member.size / (kTimesUsualSize * health.size) : 0);
+  };
+  Vitals counted;
+  for (const Vitals& member : members) {
+    if (member.loss && *member.loss <= most_counted) counted.Add(member);
+    if (excess(member) > 1) health.outliers.push_back(member);
+  }
+  health.loss = counted.loss;
+  std::ranges::stable_sort(health.outliers, std::greater(), excess);
+  return health;
+}
+
+void Write(const Health& health, proto::Tally& tally) {
+  if (health.loss) tally.set_loss(static_cast<float>(*health.loss));
+  tally.set_size(static_cast<float>(health.size));
+  for (const Vitals& site :
+       std::span(health.outliers).first(std::min(health.outliers.size(), kMostOutliers))) {
+    proto::Outlier& added = *tally.add_outliers();
+    added.set_name(site.member);
+    if (site.loss) added.set_loss(static_cast<float>(*site.loss));
+    added.set_size(static_cast<float>(site.size));
+  }
+}
+
+Vitals VitalsOf(const proto::Judgement& judgement) {
+  const proto::Tally& tally = judgement.tally();
+  Vitals vitals{.tokens = static_cast<double>(judgement.tokens()),
+                .size = std::isfinite(tally.size()) ? tally.size() : 0};
+  if (tally.has_loss() && std::isfinite(tally.loss())) vitals.loss = tally.loss();
+  return vitals;
+}
+
+}  // namespace headwater

@@ -1,0 +1,43 @@
+// The loss and the size of several members' work together, which one broken member can't swamp.
+// A region's members are its sites, and the run's are its regions.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/manifest.pb.h"
+
+namespace headwater {
+
+// No sum of such losses overflows a float.
+inline constexpr double kLargestLoss = 1e30;
+// Of proto::Offer::batches.
+inline constexpr std::size_t kKeptBatches = 6;
+
+struct Vitals {
+  std::string member;
+  double tokens = 0;
+  std::optional<double> loss;
+  double size = 0;  // The root mean square of the parameters' changes, divided by the steps.
+
+  // Becomes the mean of both, by tokens.
+  void Add(const Vitals& more);
+};
+
+struct Health {
+  // The mean by tokens, without members whose loss is far above the others'.
+  std::optional<double> loss;
+  double size = 0;               // The median member's.
+  std::vector<Vitals> outliers;  // Well above the median in either, the furthest first.
+};
+
+Health HealthOf(std::span<const Vitals> members);
+
+// A region's health as the ledger keeps it, and as a member of the run.
+void Write(const Health& health, proto::Tally& tally);
+Vitals VitalsOf(const proto::Judgement& judgement);
+
+}  // namespace headwater
