@@ -322,6 +322,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   }
   agenda.set_bits(terms_.hubs[to].delta_bits);
   agenda.set_closing(closing_);
+  if (const std::optional<float> pace = sharer_.PaceOf(to)) agenda.set_pace(*pace);
   agenda.set_off_beat(terms_.hubs[to].role != HubRole::kPrompt);
   agenda.set_left_behind(terms_.hubs[to].left_behind);
   return agenda;

@@ -2,6 +2,7 @@
 
 #include "base/convert.h"
 #include "global/open_cut.h"
+#include "global/shares.h"
 
 namespace headwater {
 namespace {
@@ -57,7 +58,9 @@ void RegionWork::Adopt(const proto::Task::Adopt& adopt) {
   context_.jobs.Post(
       Queue::kModel,
       [this, adopt, layout = book.whole_layout(), step = book.at(version).name,
-       rule = book.Rule(version)] { maker_.Adopt(adopt, layout, step, rule); },
+       rule = RuleAtPace(book.Rule(version), agenda_.pace())] {
+        maker_.Adopt(adopt, layout, step, rule);
+      },
       [this] {
         result_.emplace();
         context_.wake();
@@ -76,8 +79,9 @@ void RegionWork::Advance() {
   preview_at_ = context_.now() + kPreviewEvery;
   std::vector<ComingStep> coming;
   for (const proto::Cut& cut : agenda_.cuts()) {
-    ComingStep& step = coming.emplace_back(
-        ComingStep{StepName(agenda_.ballot(), cut.serial()), cut.version(), cut.rule()});
+    ComingStep& step =
+        coming.emplace_back(ComingStep{StepName(agenda_.ballot(), cut.serial()), cut.version(),
+                                       RuleAtPace(cut.rule(), agenda_.pace())});
     for (const proto::DeltaId& delta : cut.deltas()) {
       if (delta.region() == context_.self && delta.incarnation() == incarnation_) {
         step.own_sequence = delta.sequence();
