@@ -58,7 +58,12 @@ than another, as loopback hides recovery's round trips.
 A link's silence has no reason to be shorter than `takeover_s`: while a worker is paused
 the hub is stuck either way, and starting again helps only once a spare is there. So the two are one setting.
 
-## Not done
+## Lending the budget
 
-A spare fetches with 1/K of the budget, so on a slow link it takes as long as a whole hub would, for 1/K of the
-bytes. Lending it the other stripes' shares needs the stripes to agree on the budget as it moves.
+A spare first fetched with 1/K of the budget, so on a slow link it took as long as a whole hub would, for 1/K of the
+bytes. Now the head deals the shares by the backlog that each stripe reports. A token bucket shared over the hub's links
+would follow the need more closely, but puts the head on the path of every send. Orders that are confirmed before
+another stripe gets more keep the sum within the budget, even when a link stalls.
+
+The serving hubs must lend too, as only their same stripe has the bytes. They lend at most half, since their other
+stripes still carry the versions. One wiped stripe of four was back in 6.1 s in place of 12.9 s.

@@ -50,3 +50,13 @@ With 4 stripes, `scenarios/pace.toml` took 3.8 s a version in place of 3.15.
 
 With both changes it took 3.4 s. The rest is unexplained. A much thinner share is still costly: 1M values on 0.77 Mbit/s
 took about 7 s a version with 4 stripes and 3.8 s with one, before these changes, and a share that thin keeps chunks of one packet.
+## Again, with whitening
+
+Whitening raises the small directions of a round's mean, and the codec's noise with them. So 4 bits on the way up, free
+before, now cost 3.6% of the steps. On the way down they still cost nothing, since that error is fed back within a round.
+The two directions got a setting each, and a 5-bit codec was added: it costs 0.7% on average over two seeds, for 63% of
+the bytes of 8. [The manual](../docs/sizing.md#bits-inside-a-region) has the table. Two bits now have a zero level and a
+signed step, and are allowed for models only.
+
+A step more of delay costs 7.6%, far more than any of these. So `plan` asks for stripes until both transfers fit a step.
+Overlapping the directions is still not built: the screen must see a whole update before any of it is folded.
