@@ -22,6 +22,9 @@ With `bench/run stripe --values 110e6 --regions 3 --round-s 1 --bits 4`, intake 
 and CPU from 43 ns a value and round without whitening to 33 to 35 with it. That would be about 550 cores for Halvard, so
 **the goal of 240 is not shown**. The machine had 4 to 6 runnable threads for each core, so these are upper bounds.
 
+The main job fills a 32-core Zen 3, so there every core that a hub saves is time. In single runs at 4 bits both ways, its worst
+hub took 191 s of CPU in 150 s and sites were busy 0.957. At 8 bits those were 257 s and 0.874. **The goal of 0.98 is missed.**
+
 ## Options that lost
 
 - **oneTBB.** Its workers spin before they sleep, and a hub shares its machine in every test. It would also go into the

@@ -60,3 +60,7 @@ signed step, and are allowed for models only.
 
 A step more of delay costs 7.6%, far more than any of these. So `plan` asks for stripes until both transfers fit a step.
 Overlapping the directions is still not built: the screen must see a whole update before any of it is folded.
+
+Single runs of the main job on an idle 32-core Zen 3, just before the two settings were split, reached the target in 127 s
+with no LAN at 4 bits. With the LAN they took about 172 s (4 stripes, 2 bits) and 178 s (6 stripes, 4 bits). That is 1.4 times
+as long, and **the goal of 1.1 is missed**, in part because the LAN's emulator fills that machine.
