@@ -26,7 +26,8 @@ Contribution ContributionOf(const proto::DeltaHeader& delta) {
                      delta.noise() > 0 ? std::min(1.0F, delta.noise()) : 0},
           // However few steps it has, a delta also holds what the codec left of the one before.
           .steps = std::max(1.0, steps),
-          .size = delta.drift() > 0 ? Positive(delta.drift()) : 0};
+          .size = delta.drift() > 0 ? Positive(delta.drift()) : 0,
+          .unit = UnitNumbered(delta.tally().counts())};
 }
 
 }  // namespace
