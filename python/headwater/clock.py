@@ -45,9 +45,9 @@ class Clock:
         pairs = list(pairwise(self._versions))
         # News of a version and of the site's part in it don't come together.
         own_doubt = max((new.judged - old.judged for old, new in pairs), default=0)
-        judged = last.judged - first.judged
+        run, judged = last.run - first.run, last.judged - first.judged
         # Never above 1: after a pause the site looks slow, and a jump can't be taken back.
-        pace = min(1, (last.run - first.run + own_doubt) / judged) if judged > 0 else 1
+        pace = run / judged if judged > run + own_doubt else 1
         doubt = max([pace * own_doubt, *(new.run - old.run for old, new in pairs)])
         likely = now.run + pace * (now.own - last.judged)
         return max(now.run, likely - doubt), likely + doubt

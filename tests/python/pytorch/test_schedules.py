@@ -1,0 +1,121 @@
+"""Schedulers follow the run, forwards and by holding still."""
+
+import copy
+import json
+import pickle
+from types import SimpleNamespace
+
+import headwater
+import pytest
+import torch
+from accelerate import Accelerator
+from headwater.pytorch.schedules import Schedulers
+from local_run import PATIENCE_S, headwater_command, step_until
+from loops import Climber
+from torch import nn
+from torch.optim import lr_scheduler as kinds
+
+KINDS = {
+    "sequence": lambda o: kinds.SequentialLR(
+        o, [kinds.LinearLR(o), kinds.CosineAnnealingLR(o, 40)], [5]
+    ),
+    "one cycle": lambda o: kinds.OneCycleLR(o, 0.1, total_steps=40),
+    "restarts": lambda o: kinds.CosineAnnealingWarmRestarts(o, 7, 2),
+    "chain": lambda o: kinds.ChainedScheduler([kinds.ExponentialLR(o, 0.9), kinds.LinearLR(o)]),
+    "accelerate": lambda o: Accelerator(cpu=True).prepare(o, kinds.StepLR(o, 3))[1],
+}
+
+
+def make_optimizer(rate=0.1):
+    return torch.optim.SGD(nn.Linear(2, 2).parameters(), copy.deepcopy(rate), 0.9)
+
+
+def settings_of(optimizer):
+    return [float(optimizer.param_groups[0][key]) for key in ("lr", "momentum")]
+
+
+@pytest.mark.parametrize("rate", [0.1, torch.tensor(0.1)])
+@pytest.mark.parametrize("kind", KINDS)
+def test_skipped_and_repeated_steps_have_the_schedules_own_rates(kind, rate):
+    twin, expected = make_optimizer(rate), []
+    reference = KINDS[kind](twin)
+    for _ in range(40):
+        expected.append(settings_of(twin))
+        twin.step()
+        reference.step()
+    optimizer = make_optimizer(rate)
+    scheduler = KINDS[kind](optimizer)
+    follower = Schedulers(scheduler)
+    for step in [0, 0, 1, 4, 4, 4, 5, 6, 6, 20, 20, 21, 39, 39]:
+        follower.move_to(step)
+        assert settings_of(optimizer) == expected[step]
+        optimizer.step()
+        scheduler.step()
+
+
+def test_a_container_like_torchtitans_moves_all_its_schedulers():
+    optimizers = [make_optimizer(1.0), make_optimizer(2.0)]
+    container = SimpleNamespace(schedulers=[kinds.LambdaLR(each, float) for each in optimizers])
+    Schedulers(container).move_to(7)
+    assert [each.param_groups[0]["lr"] for each in optimizers] == [7, 14]
+
+
+def test_accelerates_scheduler_makes_a_step_for_each_process(monkeypatch):
+    optimizer = make_optimizer(1.0)
+    wrapped = Accelerator(cpu=True).prepare(optimizer, kinds.LambdaLR(optimizer, float))[1]
+    monkeypatch.setattr(
+        "accelerate.state.AcceleratorState", lambda: SimpleNamespace(num_processes=4)
+    )
+    follower = Schedulers(wrapped)
+    follower.move_to(7)
+    assert (follower.step, optimizer.param_groups[0]["lr"]) == (7, 28)
+
+
+def test_what_is_no_scheduler_is_named():
+    with pytest.raises(headwater.HeadwaterError, match="a str is no torch scheduler"):
+        Schedulers("cosine")
+
+
+def test_a_site_with_four_times_the_steps_ends_with_the_others(run):
+    fast = Climber(run, tokens_per_step=1)
+    slow = Climber(run, tokens_per_step=16, region="south")
+
+    def both():
+        fast.climb(4, after=fast.site.catch_up)
+        slow.climb(1, after=slow.site.catch_up)
+
+    step_until(lambda: fast.site.catch_up() >= 400, both)
+    assert slow.site.catch_up() >= 320
+
+
+def test_a_schedule_follows_tokens_from_its_start(any_run):
+    early = Climber(any_run, tokens_per_step=500)
+    early.climb(20)
+    early.site.leave(PATIENCE_S)
+    late = Climber(any_run, tokens_per_step=100)
+    step_until(lambda: late.site.progress.tokens == 10_000)
+    scheduler = kinds.LambdaLR(late.optimizer, lambda step: 1 / (1 + step))
+    assert late.site.catch_up(scheduler, per_tokens=1000, start=4000) == 6
+    late.climb(30, after=scheduler.step)
+    assert late.site.catch_up(scheduler, per_tokens=1000, start=4000) == scheduler.last_epoch == 9
+
+
+def test_status_names_sites_with_the_same_batches_and_copies_of_the_model_work(any_run):
+    def train(seed):
+        model, dice = nn.Linear(8, 8), torch.Generator().manual_seed(seed)
+        optimizer = torch.optim.AdamW(model.parameters())
+        with any_run.join(headwater.join, model, optimizer):
+            for _ in range(20):
+                inputs = torch.randn(4, 8, generator=dice)
+                model(inputs).square().sum().backward()
+                optimizer.step()
+            assert torch.equal(pickle.loads(pickle.dumps(model))(inputs), model(inputs))
+
+    def is_named():
+        status = json.loads(headwater_command("status", any_run.folder, "--json"))
+        notes = [note["text"] for note in status["cluster"]["notes"]]
+        return any("sites site-0 of north and site-2 of north send the" in each for each in notes)
+
+    for seed in (1, 2, 1):
+        train(seed)
+    step_until(is_named)

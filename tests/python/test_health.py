@@ -1,0 +1,106 @@
+"""A run's unit, its loss, and sites that send the same work, on real hubs."""
+
+import json
+
+import headwater
+import numpy as np
+import pytest
+from local_run import PATIENCE_S, headwater_command, step_until
+
+
+class Walker:
+    """Each step is random, by its seed."""
+
+    def __init__(self, run, seed, tokens=100, loss=None, **options):
+        self.weights, self.dice = np.ones(1024, np.float32), np.random.default_rng(seed)
+        self.site = run.join(headwater.ArraySite, {"w": self.weights}, **options)
+        self.tokens, self.loss = tokens, loss
+
+    def step(self):
+        self.weights += 0.001 * self.dice.standard_normal(1024, np.float32)
+        if self.loss is not None:
+            self.site.report_loss(self.loss)
+        self.site.step(self.tokens)
+
+
+def hubs_of(run):
+    lines = headwater_command("status", run.folder, "--json").splitlines()
+    return [json.loads(line) for line in lines]
+
+
+def notes_of(run):
+    return [note["text"] for note in hubs_of(run)[0]["cluster"]["notes"]]
+
+
+def train(walkers, steps):
+    goal = walkers[0].site.progress.steps + steps
+    step_until(lambda: walkers[0].site.progress.steps >= goal, *(each.step for each in walkers))
+
+
+@pytest.mark.parametrize(
+    ("options", "own"), [({"tokens": None}, "steps"), ({"unit": "samples"}, "samples")]
+)
+def test_a_site_with_another_unit_is_stopped_before_it_sends_anything(any_run, options, own):
+    first = Walker(any_run, 1)
+    train([first], 1)
+    other = Walker(any_run, 2, **options)
+    assert other.site.progress.unit == "tokens"
+    with pytest.raises(headwater.RefusedError, match=f"in {own}, but the run's unit is tokens"):
+        other.step()
+    other.site.leave(PATIENCE_S)
+    assert not other.site.receipts
+
+
+def test_of_two_units_that_start_together_one_is_stopped(run):
+    walkers = [Walker(run, 1), Walker(run, 2, tokens=None, region="south")]
+    with pytest.raises(headwater.RefusedError, match="the run's unit is"):
+        step_until(lambda: False, *(each.step for each in walkers))
+
+
+def test_status_names_sites_of_two_regions_that_send_the_same_work(run):
+    twin, other = Walker(run, 1, name="a"), Walker(run, 2, name="b")
+    train([twin, other], 10)
+    assert not any("same work" in note for note in notes_of(run))
+    late = Walker(run, 1, name="a", region="south")
+    assert late.site.seed != twin.site.seed
+
+    def is_named():
+        train([late, twin, other], 50)
+        return any("sites a of north and a of south send the same" in n for n in notes_of(run))
+
+    step_until(is_named)
+
+
+def test_the_loss_is_weighed_by_tokens_and_a_broken_site_is_named(run):
+    walkers = [Walker(run, 1, 100, 2.0), Walker(run, 2, 300, 2.4), Walker(run, 3, 400, 1e4)]
+    walkers.append(Walker(run, 4, 400, 3.0, region="south"))
+
+    def has_settled():
+        train(walkers, 30)
+        north, south = hubs_of(run)
+        found = [north["loss"], south["loss"], north["cluster"]["loss"]]
+        names = [each["site"] for each in north["outliers"]]
+        return found == pytest.approx([2.3, 3.0, 2.65], abs=0.15) and names == ["site-2"]
+
+    step_until(has_settled)
+    entries = map(json.loads, headwater_command("ledger", run.folder, "--json").splitlines())
+    deltas = [delta for entry in entries for delta in entry["judgements"] if delta["outliers"]]
+    assert deltas[-1]["outliers"][0]["loss"] == 1e4
+    assert 0.0001 < deltas[-1]["size"] < 0.0011
+
+
+def test_a_spike_on_all_sites_shows_in_status(run):
+    walkers = [Walker(run, 1, loss=2.0), Walker(run, 2, loss=2.0, region="south")]
+    step_until(lambda: walkers[0].site.version.number > 10, lambda: train(walkers, 40))
+    assert hubs_of(run)[0]["cluster"]["spike"] is None
+    good = walkers[0].site.version.number
+    for each in walkers:
+        each.loss = 6.0
+    step_until(lambda: hubs_of(run)[0]["cluster"]["spike"], lambda: train(walkers, 10))
+    assert hubs_of(run)[0]["cluster"]["spike"]["since_version"] > good
+    assert "the loss has spiked" in headwater_command("status", run.folder)
+
+
+def test_a_loss_must_be_one_number(any_run):
+    with pytest.raises(headwater.HeadwaterError, match="one number"):
+        Walker(any_run, 1).site.report_loss(np.ones(3))
