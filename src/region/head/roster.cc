@@ -12,6 +12,10 @@ bool SiteEntry::attached() const {
   return std::ranges::all_of(ranks, [](const auto& rank) { return rank.second.attached; });
 }
 
+bool SiteEntry::leaving() const {
+  return std::ranges::all_of(ranks, [](const auto& rank) { return rank.second.leaving; });
+}
+
 std::uint64_t SiteEntry::crew() const {
   std::vector<std::uint64_t> sessions;
   for (const auto& [index, rank] : ranks) sessions.push_back(rank.hello.session);

@@ -36,6 +36,7 @@ class StripeGroup {
   bool Open(ConnectionId connection, const Applicant& rank);
   // Reports about it are ignored from now on.
   void Close(ConnectionId connection);
+  UpdateId NewUpdateId() { return ++last_update_; }
   void Expect(ConnectionId connection, UpdateId update, bool lossless);
   void Stream(ConnectionId connection, std::uint64_t round, bool whole);
   void Drop(UpdateId update);
@@ -70,6 +71,7 @@ class StripeGroup {
   std::uint32_t stripes_;
   StripeLinks& links_;
   Set all_;
+  UpdateId last_update_ = 0;
   std::unordered_map<ConnectionId, Rank> ranks_;
   Set passing_;
   std::vector<proto::RegionReport::Passed> passed_;  // By stripe.

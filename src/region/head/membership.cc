@@ -1,17 +1,62 @@
-// The part of Region that lets sites in and out.
+#include "region/head/membership.h"
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/convert.h"
 #include "base/try.h"
-#include "region/head/region.h"
 #include "region/head/screen.h"
 
 namespace headwater::regional {
+namespace {
 
-void Region::OnHello(ConnectionId connection, Applicant applicant, Instant now) {
+// Sites dial again every quarter of a second at most.
+constexpr Duration kResumeWindow = std::chrono::milliseconds(400);
+
+}  // namespace
+
+Membership::Membership(const ClusterConfig& config, std::uint64_t hub_nonce, const Parts& parts)
+    : silence_(config.silence),
+      lan_bits_(config.lan_bits),
+      model_bits_(config.model_bits),
+      hub_nonce_(hub_nonce),
+      driver_(parts.driver),
+      stripes_(parts.stripes),
+      roster_(parts.roster),
+      feed_(parts.feed),
+      mail_(parts.mail),
+      log_(parts.log),
+      listener_(parts.listener),
+      admission_(kResumeWindow) {}
+
+Instant Membership::Advance(Instant now) {
+  const auto has_unread = std::bind_front(&RegionDriver::HasUnread, &driver_);
+  for (const SiteId site : roster_.Silent(now, has_unread)) {
+    Remove(site, "removed", "it fell silent");
+  }
+  Review();
+  AskDonor(now);
+  return now + std::min(roster_.tick(), kResumeWindow / 4);
+}
+
+void Membership::Seeded(bool first_weights) {
+  if (first_weights) {
+    has_first_weights_ = true;
+    admission_.WantFirstWeights(false);
+  }
+  seeding_ = false;
+  review_due_ = true;
+}
+
+void Membership::SetDrained(bool drained) {
+  if (std::exchange(drained_, drained) == drained) return;
+  for (const auto& [connection, place] : roster_.places()) SendDrained(connection);
+}
+
+void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant now) {
   const Roster::Clash clash = roster_.ClashOf(applicant);
   if (clash == Roster::Clash::kNameInUse) {
     SendRefusal(connection,
@@ -36,14 +81,14 @@ void Region::OnHello(ConnectionId connection, Applicant applicant, Instant now) 
   const SiteEntry& site = roster_.Add(connection, std::move(applicant), now);
   RankEntry& rank = *roster_.places().at(connection).rank;
   rank.attached = attached;
-  SendReceipts(rank);
+  mail_.SendReceipts(rank);
   log_.Arrived(site.name);
   review_due_ = true;
   if (!site.complete()) return;
   if (Status status = CheckRanks(site); !status.ok()) Refuse(site.id, status.error().message);
 }
 
-Status Region::CheckModel(Applicant& applicant) const {
+Status Membership::CheckModel(Applicant& applicant) const {
   // A herd then costs the memory of one layout.
   if (const auto& layout = admission_.layout()) {
     HW_TRY(layout->Matches(applicant.layout->tensors()));
@@ -52,12 +97,12 @@ Status Region::CheckModel(Applicant& applicant) const {
   return applicant.layout->FitsStripes(stripes_.size());
 }
 
-void Region::OnAttached(ConnectionId connection) {
+void Membership::OnAttached(ConnectionId connection) {
   roster_.places().at(connection).rank->attached = true;
   review_due_ = true;
 }
 
-void Region::OnDataClosed(StripeId stripe, const proto::RegionReport::Closed& closed) {
+void Membership::OnDataClosed(StripeId stripe, const proto::RegionReport::Closed& closed) {
   const auto place = roster_.Find(closed.connection());
   if (!place) return;
   if (place->rank->finished) {
@@ -68,8 +113,8 @@ void Region::OnDataClosed(StripeId stripe, const proto::RegionReport::Closed& cl
   }
 }
 
-void Region::OnBadHello(ConnectionId connection, const std::string& name,
-                        const std::string& reason) {
+void Membership::OnBadHello(ConnectionId connection, const std::string& name,
+                            const std::string& reason) {
   SendRefusal(connection, reason, false);
   driver_.Disconnect(connection);
   if (roster_.Named(name)) {
@@ -79,11 +124,11 @@ void Region::OnBadHello(ConnectionId connection, const std::string& name,
   }
 }
 
-void Region::OnHeard(ConnectionId connection, Instant now) {
+void Membership::OnHeard(ConnectionId connection, Instant now) {
   if (const auto place = roster_.Find(connection)) place->rank->heard_at = now;
 }
 
-void Region::OnClosed(ConnectionId connection, const std::string& reason) {
+void Membership::OnClosed(ConnectionId connection, const std::string& reason) {
   const auto place = roster_.Find(connection);
   if (!place) return;
   const SiteEntry& site = *place->site;
@@ -93,37 +138,32 @@ void Region::OnClosed(ConnectionId connection, const std::string& reason) {
   }
   stripes_.Close(connection);
   feed_.Unsubscribe(connection);
-  book_.Disconnect(place->rank->hello.session);
+  mail_.book().Disconnect(place->rank->hello.session);
   roster_.Disconnect(connection);
   if (std::ranges::none_of(site.ranks, [](const auto& rank) { return rank.second.connected; })) {
     Remove(site.id, "removed", "it left");
   }
 }
 
-void Region::Welcome(ConnectionId connection, const Applicant& hello) {
-  const bool known = book_.Connect(hello);
+void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
+  const bool known = mail_.book().Connect(hello);
   proto::ToSite message;
   proto::Welcome& welcome = *message.mutable_welcome();
   welcome.set_hub_nonce(hub_nonce_);
   welcome.set_ticket(connection);
-  welcome.set_bits(static_cast<std::uint32_t>(codec_.bits));
+  welcome.set_bits(static_cast<std::uint32_t>(lan_bits_));
   welcome.set_model_bits(static_cast<std::uint32_t>(model_bits_));
   welcome.set_heartbeat_s(ToSeconds(HeartbeatPeriod(silence_)));
   welcome.set_silence_s(ToSeconds(silence_));
   // A rank that missed its first Welcome may still hold updates that were meant for an earlier hub.
-  welcome.set_remembers(known && (book_.has_offered(hello.session) ||
+  welcome.set_remembers(known && (mail_.book().has_offered(hello.session) ||
                                   (hello.held && hello.held->hub_nonce == hub_nonce_)));
-  welcome.set_last_taken(book_.last_taken(hello.session));
+  welcome.set_last_taken(mail_.book().last_taken(hello.session));
   driver_.Send(connection, std::move(message));
   if (drained_) SendDrained(connection);
 }
 
-void Region::Vouch(const Version& version, bool ours) {
-  admission_.Vouch(version, ours);
-  review_due_ = true;
-}
-
-void Region::Review() {
+void Membership::Review() {
   if (!std::exchange(review_due_, false)) return;
   std::vector<std::pair<SiteId, std::string>> refusals;
   for (auto& [id, site] : roster_.sites()) {
@@ -132,7 +172,7 @@ void Region::Review() {
     if (const Status run = site.admitted ? admission_.CheckRun(site) : Status(); !run.ok()) {
       refusals.emplace_back(id, run.error().message);
     }
-    if (site.admitted || (donation_ && donation_->request.site == id)) continue;
+    if (site.admitted || asked(id)) continue;
     Admission::Decision decision = admission_.Decide(site);
     if (decision.kind == Admission::Decision::Kind::kAdmit) {
       Admit(site);
@@ -147,7 +187,7 @@ void Region::Review() {
   for (const auto& [id, reason] : refusals) Refuse(id, reason);
 }
 
-void Region::Admit(SiteEntry& site) {
+void Membership::Admit(SiteEntry& site) {
   site.admitted = true;
   std::vector<TensorSpec> constants;
   std::ranges::copy_if(admission_.layout()->tensors(), std::back_inserter(constants),
@@ -164,7 +204,7 @@ void Region::Admit(SiteEntry& site) {
   }
 }
 
-void Region::AskDonor(Instant now) {
+void Membership::AskDonor(Instant now) {
   if (donation_ || seeding_) return;
   const std::optional<Admission::Request> request = admission_.ChooseDonor(roster_, now);
   if (!request) return;
@@ -174,17 +214,17 @@ void Region::AskDonor(Instant now) {
                    ? fmt::format("its model, of version {}", request->label->version.number)
                    : "the run's first weights");
   donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false)});
-  donation_->exchange.Begin(++last_update_);
+  donation_->exchange.Begin(stripes_.NewUpdateId());
   for (const auto& [index, rank] : site.ranks) {
     donation_->exchange.Offer(rank.hello, {});
-    stripes_.Expect(rank.connection, last_update_, true);
+    stripes_.Expect(rank.connection, donation_->exchange.id(), true);
     proto::ToSite message;
     message.mutable_ask()->set_first_weights(!request->label);
     driver_.Send(rank.connection, std::move(message));
   }
 }
 
-void Region::OnGiftPart(const Roster::Place& place, const Squares& squares) {
+void Membership::OnGiftPart(const Roster::Place& place, const Squares& squares) {
   Donation& donation = donation_.value();
   donation.exchange.Stage(place.rank->hello.rank, squares);
   if (!donation.exchange.due().empty()) return;
@@ -193,18 +233,19 @@ void Region::OnGiftPart(const Roster::Place& place, const Squares& squares) {
     Refuse(place.site->id, refusal);
     return;
   }
-  Seed(std::move(weights), donation.request.label);
+  seeding_ = true;
+  listener_.Seed(std::move(weights), donation.request.label);
   donation_.reset();
 }
 
-void Region::Refuse(SiteId site, const std::string& reason) {
+void Membership::Refuse(SiteId site, const std::string& reason) {
   for (const auto& [index, rank] : roster_.sites().at(site).ranks) {
     SendRefusal(rank.connection, reason, false);
   }
   Remove(site, "refused", reason);
 }
 
-void Region::SendRefusal(ConnectionId connection, const std::string& reason, bool name_in_use) {
+void Membership::SendRefusal(ConnectionId connection, const std::string& reason, bool name_in_use) {
   proto::ToSite message;
   message.mutable_refusal()->set_reason(reason);
   message.mutable_refusal()->set_name_in_use(name_in_use);
@@ -212,7 +253,13 @@ void Region::SendRefusal(ConnectionId connection, const std::string& reason, boo
   driver_.Send(connection, std::move(message));
 }
 
-void Region::Remove(SiteId site, const std::string& state, const std::string& reason) {
+void Membership::SendDrained(ConnectionId connection) {
+  proto::ToSite message;
+  message.set_drained(drained_);
+  driver_.Send(connection, std::move(message));
+}
+
+void Membership::Remove(SiteId site, const std::string& state, const std::string& reason) {
   const SiteEntry& entry = roster_.sites().at(site);
   log_.Gone(entry.name, state, reason);
   for (const auto& [index, rank] : entry.ranks) {
@@ -220,16 +267,13 @@ void Region::Remove(SiteId site, const std::string& state, const std::string& re
     driver_.Disconnect(rank.connection);
     stripes_.Close(rank.connection);
     feed_.Unsubscribe(rank.connection);
-    book_.Disconnect(rank.hello.session);
+    mail_.book().Disconnect(rank.hello.session);
   }
-  if (donation_ && donation_->request.site == site) {
+  if (asked(site)) {
     stripes_.Drop(donation_->exchange.id());
     donation_.reset();
   }
-  if (const auto exchange = exchanges_.extract(site); exchange && exchange.mapped().id() != 0) {
-    stripes_.Drop(exchange.mapped().id());
-  }
-  rounds_.Exit(site);
+  listener_.OnRemoved(site);
   roster_.Remove(site);
 }
 

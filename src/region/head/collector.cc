@@ -1,0 +1,141 @@
+#include "region/head/collector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace headwater::regional {
+namespace {
+
+constexpr double kShortestStepSeconds = 1e-6;
+
+}  // namespace
+
+Collector::Collector(const Parts& parts)
+    : driver_(parts.driver),
+      stripes_(parts.stripes),
+      roster_(parts.roster),
+      rounds_(parts.rounds),
+      model_(parts.model),
+      feed_(parts.feed),
+      mail_(parts.mail) {}
+
+void Collector::Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout) {
+  // The first call may be spent on an update that an earlier connection lost.
+  const bool last = std::exchange(site.called, true) && site.leaving();
+  exchanges_.try_emplace(site.id, site, layout, last);
+  proto::ToSite message;
+  message.mutable_call()->set_last(last);
+  for (const auto& [index, rank] : site.ranks) {
+    mail_.book().Called(rank.hello.session);
+    driver_.Send(rank.connection, message);
+  }
+}
+
+Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer, Instant now) {
+  const SiteId site = place.site->id;
+  const Applicant& rank = place.rank->hello;
+  const auto found = exchanges_.find(site);
+  if (found == exchanges_.end()) return Violation("it offered an update without a call");
+  if (!(offer.noise() >= 0 && offer.noise() <= 1)) return Violation("its noise isn't from 0 to 1");
+  const auto valid = [&](float share) { return share >= 0 && share <= offer.steps(); };
+  if (!offer.decay().empty() &&
+      (std::cmp_not_equal(offer.decay_size(), rank.layout->tensors().size()) ||
+       !std::ranges::all_of(offer.decay(), valid))) {
+    return Violation("its weight decay isn't a share from 0 to 1 for each tensor and step");
+  }
+  Exchange& exchange = found->second;
+  const bool is_new = offer.update() > mail_.book().last_taken(rank.session);
+  if (!(is_new ? exchange.Offer(rank, offer) : exchange.Pass(rank.rank))) {
+    return Violation("it answered a call twice");
+  }
+  mail_.book().Offered(rank.session);
+  if (!is_new) place.rank->finished = exchange.last();
+  if (!is_new && offer.update() != 0) SendCredit(place.rank->connection, offer.update(), nullptr);
+  if (!exchange.answered()) return {};
+  if (!exchange.due().empty()) {
+    const std::string fault = exchange.Fault();
+    if (fault.empty()) {
+      rounds_.Offered(site, now);
+      return {};
+    }
+    RefuseUnseen(*place.site, fault);
+  }
+  rounds_.Passed(site);
+  EndExchange(site);
+  return {};
+}
+
+void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason) {
+  const Exchange& exchange = exchanges_.at(site.id);
+  const UpdateOutcome outcome = model_.Refuse(exchange.update(), reason);
+  for (const UpdateSource& source : outcome.sources) mail_.book().Taken(source);
+  mail_.Settle(outcome, feed_.round() + 1);
+  for (const auto& [index, update] : exchange.due()) {
+    SendCredit(site.ranks.at(index).connection, update, nullptr);
+    mail_.SendReceipts(site.ranks.at(index));
+  }
+}
+
+void Collector::Credit(const SiteEntry& site) {
+  Exchange& exchange = exchanges_.at(site.id);
+  exchange.Begin(stripes_.NewUpdateId());
+  for (const auto& [index, update] : exchange.due()) {
+    const RankEntry& rank = site.ranks.at(index);
+    stripes_.Expect(rank.connection, exchange.id(), false);
+    SendCredit(rank.connection, update, &exchange.update().sources.front());
+  }
+}
+
+void Collector::OnUploaded(const Roster::Place& place, const Squares& squares, Instant now) {
+  const SiteId site = place.site->id;
+  Exchange& exchange = exchanges_.at(site);
+  exchange.Stage(place.rank->hello.rank, squares);
+  if (!exchange.due().empty()) return;
+  const SiteUpdate& update = delivered_[site] = exchange.update();
+  for (const UpdateSource& source : update.sources) mail_.book().Taken(source);
+  rounds_.Delivered(site, now);
+  EndExchange(site);
+}
+
+void Collector::EndExchange(SiteId site) {
+  if (exchanges_.at(site).last()) {
+    rounds_.Exit(site);
+    for (auto& [index, rank] : roster_.sites().at(site).ranks) {
+      rank.finished = true;
+    }
+  }
+  exchanges_.erase(site);
+}
+
+std::vector<SiteUpdate> Collector::Collect(const std::vector<SiteId>& deliveries) {
+  std::vector<SiteUpdate> updates;
+  for (const SiteId site : deliveries) {
+    SiteUpdate& update = updates.emplace_back(std::move(delivered_.extract(site).mapped()));
+    if (update.step_s == 0) update.step_s = ToSeconds(rounds_.typical_step());
+    update.step_s = std::clamp(update.step_s, kShortestStepSeconds, kLongestStepSeconds);
+  }
+  return updates;
+}
+
+// Without `upload_as`, the rank is told to send no chunks.
+void Collector::SendCredit(ConnectionId connection, std::uint64_t update,
+                           const UpdateSource* upload_as) {
+  proto::ToSite message;
+  proto::Credit& credit = *message.mutable_credit();
+  credit.set_update(update);
+  credit.set_skip(upload_as == nullptr);
+  if (upload_as != nullptr) {
+    credit.set_site_session(upload_as->session);
+    credit.set_site_update(upload_as->update);
+  }
+  driver_.Send(connection, std::move(message));
+}
+
+void Collector::OnRemoved(SiteId site) {
+  if (const auto exchange = exchanges_.extract(site); exchange && exchange.mapped().id() != 0) {
+    stripes_.Drop(exchange.mapped().id());
+  }
+  rounds_.Exit(site);
+}
+
+}  // namespace headwater::regional

@@ -1,0 +1,61 @@
+// Collects sites' updates as the rounds ask for them: call, offer, credit and upload.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "region/head/exchange.h"
+#include "region/head/mail.h"
+#include "region/head/model_feed.h"
+#include "region/head/rounds.h"
+
+namespace headwater::regional {
+
+// A longer step time would overflow durations.
+inline constexpr double kLongestStepSeconds = 86'400;
+
+// Of the protocol, by a site.
+inline Error Violation(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
+
+class Collector {
+ public:
+  struct Parts {
+    RegionDriver& driver;
+    StripeGroup& stripes;
+    Roster& roster;
+    Rounds& rounds;
+    RegionalModel& model;
+    const ModelFeed& feed;
+    Mail& mail;
+  };
+
+  explicit Collector(const Parts& parts);
+
+  void Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout);
+  Status OnOffer(const Roster::Place& place, const proto::Offer& offer, Instant now);
+  void Credit(const SiteEntry& site);
+  void OnUploaded(const Roster::Place& place, const Squares& squares, Instant now);
+  std::vector<SiteUpdate> Collect(const std::vector<SiteId>& deliveries);
+  // An update that the site has delivered stays.
+  void OnRemoved(SiteId site);
+
+ private:
+  void RefuseUnseen(const SiteEntry& site, const std::string& reason);
+  void EndExchange(SiteId site);
+  void SendCredit(ConnectionId connection, std::uint64_t update, const UpdateSource* upload_as);
+
+  RegionDriver& driver_;
+  StripeGroup& stripes_;
+  Roster& roster_;
+  Rounds& rounds_;
+  RegionalModel& model_;
+  const ModelFeed& feed_;
+  Mail& mail_;
+
+  std::map<SiteId, Exchange> exchanges_;
+  std::map<SiteId, SiteUpdate> delivered_;
+};
+
+}  // namespace headwater::regional

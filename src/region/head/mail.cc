@@ -1,0 +1,34 @@
+#include "region/head/mail.h"
+
+#include <utility>
+
+namespace headwater::regional {
+
+void Mail::OnGranted(std::uint64_t incarnation) {
+  book_.Grant(incarnation);
+  SendAllReceipts();
+}
+
+void Mail::OnJudged(const proto::Judgement& judgement) {
+  for (const TallyReader::Row& row : books_.Take(judgement)) {
+    if (row.steps > 0) log_.Judged(books_.names()[row.site], judgement);
+  }
+  SendAllReceipts();
+}
+
+void Mail::SendReceipts(const RankEntry& rank) {
+  for (proto::ToSite& message : book_.TakeDue(rank.hello, books_)) {
+    driver_.Send(rank.connection, std::move(message));
+  }
+}
+
+void Mail::SendAllReceipts() {
+  for (const auto& [connection, place] : roster_.places()) SendReceipts(*place.rank);
+}
+
+void Mail::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
+  book_.Settle(outcome, round);
+  log_.Settled(outcome);
+}
+
+}  // namespace headwater::regional

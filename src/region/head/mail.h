@@ -1,0 +1,38 @@
+// Tells sites what became of their updates, and keeps what `status` says of that.
+#pragma once
+
+#include "region/head/receipt_book.h"
+#include "region/head/region_driver.h"
+#include "region/head/roster.h"
+#include "region/head/site_log.h"
+#include "work/books.h"
+
+namespace headwater::regional {
+
+class Mail {
+ public:
+  Mail(RegionId self, RegionDriver& driver, const Roster& roster, SiteLog& log)
+      : driver_(driver), roster_(roster), log_(log), book_(self) {}
+
+  void SetBooks(const Books& books) { books_ = books; }
+  void OnGranted(std::uint64_t incarnation);
+  void OnJudged(const proto::Judgement& judgement);
+  // The model of `round` is the first to account for this update. Send the receipts afterwards.
+  void Settle(const UpdateOutcome& outcome, std::uint64_t round);
+
+  // Whatever is due.
+  void SendReceipts(const RankEntry& rank);
+  void SendAllReceipts();
+
+  ReceiptBook& book() { return book_; }
+  [[nodiscard]] const Books& books() const { return books_; }
+
+ private:
+  RegionDriver& driver_;
+  const Roster& roster_;
+  SiteLog& log_;
+  ReceiptBook book_;
+  Books books_;
+};
+
+}  // namespace headwater::regional

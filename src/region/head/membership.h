@@ -1,0 +1,98 @@
+// Lets sites in and out of a region, and asks one for its weights while the hub has none.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/config.h"
+#include "region/head/admission.h"
+#include "region/head/exchange.h"
+#include "region/head/mail.h"
+#include "region/head/model_feed.h"
+
+namespace headwater::regional {
+
+class Membership {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Just before the roster forgets the site.
+    virtual void OnRemoved(SiteId site) = 0;
+    // Answer with Seeded. `label` is empty for first weights.
+    virtual void Seed(SiteUpdate weights, const std::optional<RegionalLabel>& label) = 0;
+  };
+  struct Parts {
+    RegionDriver& driver;
+    StripeGroup& stripes;
+    Roster& roster;
+    ModelFeed& feed;
+    Mail& mail;
+    SiteLog& log;
+    Listener& listener;
+  };
+
+  Membership(const ClusterConfig& config, std::uint64_t hub_nonce, const Parts& parts);
+
+  // From connections and stripes.
+  void OnHello(ConnectionId connection, Applicant applicant, Instant now);
+  void OnBadHello(ConnectionId connection, const std::string& name, const std::string& reason);
+  void OnHeard(ConnectionId connection, Instant now);
+  void OnClosed(ConnectionId connection, const std::string& reason);
+  void OnAttached(ConnectionId connection);
+  void OnDataClosed(StripeId stripe, const proto::RegionReport::Closed& closed);
+  void OnGiftPart(const Roster::Place& place, const Squares& squares);
+
+  void WantFirstWeights() { admission_.WantFirstWeights(!has_first_weights_); }
+  void Seeded(bool first_weights);
+  void SetDrained(bool drained);
+  void Remove(SiteId site, const std::string& state, const std::string& reason);
+  // Returns when to call it again at the latest.
+  Instant Advance(Instant now);
+
+  // For a change, after which the sites that wait are judged again.
+  Admission& Revise() {
+    review_due_ = true;
+    return admission_;
+  }
+  [[nodiscard]] const Admission& admission() const { return admission_; }
+  [[nodiscard]] bool asked(SiteId site) const {
+    return donation_ && donation_->request.site == site;
+  }
+
+ private:
+  struct Donation {
+    Admission::Request request;
+    Exchange exchange;
+  };
+
+  Status CheckModel(Applicant& applicant) const;
+  void Welcome(ConnectionId connection, const Applicant& hello);
+  void Review();
+  void Admit(SiteEntry& site);
+  void AskDonor(Instant now);
+  void Refuse(SiteId site, const std::string& reason);
+  void SendRefusal(ConnectionId connection, const std::string& reason, bool name_in_use);
+  void SendDrained(ConnectionId connection);
+
+  Duration silence_;
+  int lan_bits_;
+  int model_bits_;
+  std::uint64_t hub_nonce_;
+  RegionDriver& driver_;
+  StripeGroup& stripes_;
+  Roster& roster_;
+  ModelFeed& feed_;
+  Mail& mail_;
+  SiteLog& log_;
+  Listener& listener_;
+
+  Admission admission_;
+  bool review_due_ = false;
+  bool drained_ = false;
+  std::optional<Donation> donation_;
+  bool seeding_ = false;  // A gift waits for its pass.
+  bool has_first_weights_ = false;
+};
+
+}  // namespace headwater::regional
