@@ -1,0 +1,53 @@
+# The end of a run
+
+## The problem
+
+G trails the sites by the momentum's memory, and the codecs hold back about half a delta. So a fine-tuning of 100 steps exported a
+model no better than one site's, and the docs advised plain averaging. At the other end, when sites went on at a rate of zero, the momentum
+ran out into a place where no site had trained, and the export got 2 to 3 times worse.
+
+## Which model to end on
+
+Final losses in virtual time, from a PyTorch copy of the rule, one seed.
+
+| Job | G | Half way | G + L M, with residuals | Without them | The mean of the regions' models |
+|---|---|---|---|---|---|
+| Fine-tuning, 50 steps, decaying | 3.051 | 2.992 | 2.948 | 2.942 | 2.961 |
+| 100 steps, constant rate | 2.578 | 2.550 | 2.547 | 2.564 | 2.543 |
+| 300 steps, constant rate | 2.300 | 2.311 | 2.346 | 2.354 | 2.324 |
+| 300 steps, decaying | 2.352 | 2.349 | 2.346 | 2.346 | 2.347 |
+| ConvNet, 600 steps, decaying | 0.3646 | 0.3638 | 0.3633 | 0.3632 | 0.3636 |
+| Language model, 1,500 steps, decaying | 1.847 | 1.847 | 1.849 | 1.848 | 1.848 |
+| The same, constant rate | 1.896 | 1.907 | 1.937 | 1.944 | 1.917 |
+| Curves, 24 steps a version | 1.1e-4 | 9.2e-5 | 1.1e-4 | 5.2e-4 | 2.6e-5 |
+
+We had expected the look-ahead always to help. But G is a running mean, and beats its newest term once noise outweighs progress. So the
+look-ahead is added up to 200 steps, or 800 with a decayed rate. Otherwise the momentum is kept, so a drain costs a long run nothing.
+
+The regions' own models are best with little noise. They weren't used, because a delta of R - G holds no updates that a checker could
+account for. [More bits](ringing.md) closed that gap instead.
+
+## Momentum that runs out
+
+Only the gain beyond the lead moves the prediction on its own. That part now fades with the size of the sites' steps over the last 22,
+against the last 100. The look-ahead stays, and the memory shortens, so the prediction neither jumps nor drifts, and G converges on it.
+Lowering the gain alone would have changed L, and moved the prediction by several versions' work. The fade gains 0.012 by itself on a
+decaying run of 1,500 steps. Through real hubs, 900 more steps at rate zero take the export from 9.3e-6 to 9.1e-6. Before the bits were
+made steady, three such runs rose by 4, 34 and 87%.
+
+## The protocol
+
+| Option | |
+|---|---|
+| A region marks its last delta | Saves a version, but a site that evaluates before it leaves has no last delta. And regions that leave one by one would each slow a version |
+| **The leader asks for closing deltas once all regions are idle** | Chosen. The closing is one version of its own, with no tokens, and any leader can finish it |
+
+A closing delta gets the share of the region's last delta, since it is the rest of that one. Only a process that has had work applied
+owes one, so opening a stored run makes no version. If every such hub crashes between the last work and the closing, there is none.
+`leave` doesn't wait for it, but `export` and `drain` do.
+
+## A mistake
+
+The first closing of a 50-step run gave 3.056 where the copy of the rule gave 2.847. Its last version held one step, so its momentum was
+near 1, and the same M was suddenly worth a third more. Every version of odd length had always jolted the prediction like that. The
+constants now follow a running mean of the versions' lengths.
