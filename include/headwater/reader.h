@@ -68,8 +68,9 @@ struct LedgerEntry {
   std::uint64_t index = 0;  // From 1.
   Digest digest;
   Digest parent;
-  std::optional<std::uint64_t> version;  // The version that this entry made, if it made one.
-  std::uint64_t time_s = 0;              // Unix time. Zero in the entries of earlier releases.
+  std::optional<std::uint64_t> version;   // The version that this entry made, if it made one.
+  std::uint64_t time_s = 0;               // Unix time. Zero in the entries of earlier releases.
+  std::optional<std::uint64_t> restores;  // The version whose weights this one has again.
   std::uint64_t step_bytes = 0;
   float outer_rate = 0;
   float outer_momentum = 0;
@@ -108,6 +109,9 @@ class Reader {
   virtual Result<Verdict> Lookup(const DeltaId& delta) = 0;
   // What `headwater status --json` prints.
   virtual Result<std::string> StatusJson() = 0;
+  // A kept or recent version, as ReadNewest gives it. Fails with kNotFound if the hub no longer has
+  // it.
+  virtual Result<Model> ReadVersion(std::uint64_t number) = 0;
 };
 
 }  // namespace headwater

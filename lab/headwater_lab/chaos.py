@@ -28,6 +28,31 @@ def draw_scenario(seed: int, stripes: int | None = None) -> Table:
     return source
 
 
+def draw_disk_scenario(seed: int, stripes: int | None = None) -> Table:
+    """The seed's faults, with rot on every replica and with restores. Only the rot takes from the
+    disks, so that each record keeps a good copy."""
+    source = _draw_unstriped(seed)
+    dice = random.Random(f"rot {seed}")
+    source["hub"] |= {
+        "stripes": stripes or dice.choice([1, 1, 2]),
+        "checkpoint_every": dice.choice([4, 8]),
+    }
+    source["model"]["values"] *= source["hub"]["stripes"]
+    events = [event for event in source["event"] if event["do"] not in ("wipe", "old_disk")]
+    for _ in range(dice.randint(2, 4)):
+        at_s = _seconds(dice, FAULTS_FROM_S, FAULTS_UNTIL_S)
+        events.append({"at_s": at_s, "do": "rot", "target": ["all"]})
+        if dice.random() < 0.5:  # Before any scrub can find it.
+            hubs = [f"replica:{region['name']}" for region in source["region"] if region["replica"]]
+            events.append(
+                {"at_s": at_s, "do": "kill", "target": hubs, "for_s": _seconds(dice, 0.2, 2)}
+            )
+    for _ in range(dice.randint(0, 2)):
+        at_s = _seconds(dice, FAULTS_UNTIL_S / 2, FAULTS_UNTIL_S + 8)
+        events.append({"at_s": at_s, "do": "restore", "target": ["leader"]})
+    return source | {"event": sorted(events, key=lambda event: event["at_s"])}
+
+
 def _add_machines(dice: random.Random, source: Table, stripes: int) -> None:
     source["hub"] |= {"stripes": stripes, "takeover_s": dice.choice([2.0, 4.0])}
     source["model"]["values"] *= stripes

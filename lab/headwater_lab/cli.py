@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from headwater_lab.batch import run_seeds
-from headwater_lab.chaos import draw_scenario
+from headwater_lab.chaos import draw_disk_scenario, draw_scenario
 from headwater_lab.errors import RunError, UsageError
 from headwater_lab.folder import RunFolder
 from headwater_lab.hosts.cli import add_commands
@@ -83,6 +83,11 @@ def _parser() -> argparse.ArgumentParser:
         "--uneven",
         action="store_true",
         help="up to 32 unequal regions, with crash loops, hung loops and changing routes",
+    )
+    chaos.add_argument(
+        "--rot",
+        action="store_true",
+        help="damage all replicas' disks at once, and restore old versions",
     )
     _add_run_options(chaos, out="out/chaos")
     chaos.set_defaults(command=_chaos, progress_s=10)
@@ -162,12 +167,12 @@ def _chaos(arguments: argparse.Namespace) -> int:
         options += [f"--bin={arguments.bin}"] if arguments.bin else []
         options += [f"--stripes={arguments.stripes}"] if arguments.stripes else []
         options += ["--keep-disks"] * arguments.keep_disks + ["--loopback"] * arguments.loopback
-        options += ["--uneven"] * arguments.uneven
+        options += ["--uneven"] * arguments.uneven + ["--rot"] * arguments.rot
         return run_seeds(arguments.seed, arguments.jobs, arguments.out, options, _say)
     seed = arguments.seed[0]
     file = arguments.out / "scenario.toml"
     file.parent.mkdir(parents=True, exist_ok=True)
-    source = draw_scenario(seed, arguments.stripes)
+    source = (draw_disk_scenario if arguments.rot else draw_scenario)(seed, arguments.stripes)
     file.write_text(toml_of(make_uneven(source) if arguments.uneven else source))
     return _run_file(file, arguments.out, arguments)
 

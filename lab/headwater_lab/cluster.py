@@ -2,6 +2,7 @@
 
 import json
 import math
+import random
 import shutil
 import signal
 import time
@@ -12,7 +13,8 @@ from headwater_lab.commands import Commands
 from headwater_lab.faults import DOWN, RUNNING, Conditions, conditions_under
 from headwater_lab.lines import append_line
 from headwater_lab.network import Emulator
-from headwater_lab.process import last_words
+from headwater_lab.process import Process, last_words
+from headwater_lab.rot import rot
 from headwater_lab.scenario import Region
 from headwater_lab.usage import HubUsage
 
@@ -40,6 +42,7 @@ class Cluster:
         self._usage = {name: HubUsage(commands.folder.disk(m)) for name, m in self._hubs.items()}
         self._now = Conditions(dict.fromkeys(conditions_under(scenario, []).states, DOWN), links=[])
         self._restart_at: dict[str, float] = {}
+        self._restores: list[Process] = []
 
     def state(self, name: str) -> str:
         return self._now.states[name]
@@ -124,6 +127,21 @@ class Cluster:
             _copy(copy, self._disk(name))
         self._note("disk_lost", name=name)
 
+    def rot_disk(self, name: str, dice: random.Random) -> None:
+        replicas = self._commands.scenario.replicas
+        if name in self._hubs and (region := self._hubs[name].region) in replicas:
+            count = rot(self._disk(name), replicas.index(region), len(replicas), dice)
+            self._note("rot", name=name, records=count)
+
+    def restore(self, region: Region, newest: int) -> None:
+        """Asks for the last checkpoint but one. It may be refused, or take effect much later."""
+        every = int(self._commands.scenario.hub.get("checkpoint_every", 32))
+        if any(machine.name in self._hubs for machine in region.machines):
+            self._restores.append(
+                self._commands.restore(region, max(1, newest // every - 1) * every)
+            )
+            self._restores[-1].start()
+
     def sample_usage(self) -> None:
         for name in self._hubs:
             self._sample(name)
@@ -137,8 +155,8 @@ class Cluster:
 
     def close(self) -> None:
         self.set_states(dict.fromkeys(self._processes, DOWN))
-        for observer in self._observers:
-            observer.kill()
+        for process in (*self._observers, *self._restores):
+            process.kill()
         for name, usage in self._usage.items():
             self._note("usage", name=name, **usage.totals())
 

@@ -77,6 +77,15 @@ class Commands:
         command = [*self._client("headwater-observer", region), *options]
         return self._process(region.observer, command)
 
+    def restore(self, region: Region, version: int) -> Process:
+        command: list[Argument] = [
+            self.programs["headwater"],
+            "restore",
+            self.folder.cluster,
+            str(version),
+        ]
+        return self._process(region.observer, [*command, *flags(region=region.name, wait_s=10)])
+
     def site(self, site: Site) -> Process:
         scenario, model = self.scenario, self.scenario.model
         settings: dict[str, Argument] = {

@@ -66,7 +66,7 @@ def conditions_under(scenario: Scenario, faults: Iterable[Fault]) -> Conditions:
             changes = {key: value for key, value in given.items() if value is not None}
             for region in fault.regions:
                 out.links[region] = replace(out.links[region], **changes)
-        else:
+        elif event.do in ("partition", "cut"):
             out.cuts |= _cuts(fault, len(scenario.regions))
     return out
 

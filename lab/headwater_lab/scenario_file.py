@@ -57,6 +57,8 @@ EVENT_KEYS = {
     "pause": (),
     "wipe": (),
     "old_disk": ("age_s",),
+    "rot": (),
+    "restore": (),
     "partition": ("one_way",),
     "cut": ("one_way",),
     "link": ("mbit_s", "loss_percent", "detour_ms"),

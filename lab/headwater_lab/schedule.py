@@ -1,6 +1,7 @@
 """Applies a scenario's events to a cluster as their times come."""
 
 import math
+import random
 from collections.abc import Callable
 from pathlib import Path
 from textwrap import shorten
@@ -42,9 +43,15 @@ class Schedule:
         self._faults.append(fault)
         named = (f"leader ({self.leader().name})" if t == "leader" else t for t in event.targets)
         text = f"{event.do} {shorten(', '.join(named), 100, placeholder=' and more')}"
-        text += " for good" if event.for_s is None else f" for {event.for_s:g} s"
+        if event.do not in ("rot", "restore"):
+            text += " for good" if event.for_s is None else f" for {event.for_s:g} s"
         self._say(f"{elapsed_s:5.0f} s  {text}")
         append_line(self._folder.actions, "fault", text=text)
+        if event.do == "rot":
+            for name in fault.processes:
+                self._cluster.rot_disk(name, random.Random(f"{self._scenario.seed} {index} {name}"))
+        if event.do == "restore" and fault.regions:
+            self._cluster.restore(self._scenario.regions[fault.regions[0]], self._watch.newest)
         if event.do in ("wipe", "old_disk"):
             self._cluster.set_states(dict.fromkeys(fault.processes, DOWN))
             for name in fault.processes:

@@ -18,6 +18,7 @@ void AddPlan(CommandLine& line);
 void AddCredentials(CommandLine& line);
 void AddServe(CommandLine& line);
 void AddDrain(CommandLine& line);
+void AddHistory(CommandLine& line);
 void AddVouch(CommandLine& line);
 void AddUp(CommandLine& line);
 void AddStatus(CommandLine& line);

@@ -14,6 +14,7 @@ namespace {
 struct Arguments : ReaderArguments {
   std::string out;
   bool allow_old = false;
+  std::optional<std::uint64_t> version;
 };
 
 constexpr Duration kRetry = std::chrono::milliseconds(100);
@@ -60,7 +61,8 @@ struct Source {
 
 Result<Source> FindSource(const ClusterFolder& cluster, const Arguments& arguments) {
   const Duration timeout = FromSeconds(arguments.timeout_s);
-  if (arguments.allow_old) {
+  // An older version is the same at every hub that has it.
+  if (arguments.allow_old || arguments.version) {
     const auto hub = FindServingHub(cluster, arguments.region, timeout);
     HW_TRY(hub);
     return Source{hub->region};
@@ -86,7 +88,12 @@ Status RunExport(const Arguments& arguments) {
   HW_TRY(source);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);
-  const auto model = (*reader)->ReadNewest();
+  const auto model =
+      arguments.version ? (*reader)->ReadVersion(*arguments.version) : (*reader)->ReadNewest();
+  if (arguments.version && !model.ok() && model.error().code == ErrorCode::kNotFound) {
+    return Error{ErrorCode::kNotFound,
+                 model.error().message + "; `headwater history` lists the versions that it has"};
+  }
   HW_TRY(model);
   // Another of the hub's machines may have answered this time.
   if (model->version.number < source->at_least) {
@@ -108,6 +115,8 @@ void AddExport(CommandLine& line) {
                "my-run model.safetensors");
   arguments.AddTo(command);
   command.Add("OUT", &arguments.out, "The file to write").Required();
+  command.Add("--version", &arguments.version, "A kept or recent version, in place of the newest")
+      .ShowAs("N");
   command.Add("--allow-old", &arguments.allow_old,
               "Take what a hub has, also if it is behind or cut off");
 }

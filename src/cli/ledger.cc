@@ -48,6 +48,7 @@ std::string AsText(const LedgerEntry& entry) {
   if (entry.version)
     fmt::format_to(out, "  version {}, {} bytes", *entry.version, entry.step_bytes);
   text += HealthText(entry.loss, entry.size);
+  if (entry.restores) fmt::format_to(out, ", restores version {}", *entry.restores);
   for (const Judgement& judgement : entry.judgements) {
     fmt::format_to(out, FMT_COMPILE("\n  delta {} {}: base {}, {} tokens, share {:.3f}"),
                    judgement.delta.Text(), VerdictName(judgement.verdict), judgement.base,

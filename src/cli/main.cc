@@ -18,6 +18,7 @@ int Main(int count, char** words) {
   AddCredentials(line);
   AddServe(line);
   AddDrain(line);
+  AddHistory(line);
   AddVouch(line);
   AddUp(line);
   AddStatus(line);

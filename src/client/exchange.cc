@@ -265,16 +265,23 @@ void Exchange::Take(const proto::Model& model, std::shared_ptr<CodedVector> code
   if (events_.on_model) {
     events_.on_model(version, model.label().hub_nonce(), model.label().round(), members_);
   }
-  Queue([this, kind = model.kind(), codes = std::move(codes), settled, version]() mutable {
+  Queue([this, kind = model.kind(), codes = std::move(codes), settled, version,
+         restore = FromProto(model.label().progress()).restore]() mutable {
     if (kind == proto::Model::WHOLE) {
       weights_.TakeWhole(std::move(codes), settled);
     } else if (kind == proto::Model::DIFFERENCE) {
       weights_.TakeDifference(std::move(codes), settled);
     }
-    Update([&](Session& /*session*/) {
+    const bool restored = Update([&](Session& session) {
       applied_version_ = version.number;
       applied_any_ = true;
+      return session.OnApplied(restore);
     });
+    if (!restored) return;
+    Log(true,
+        fmt::format(
+            "version {} restored version {}, so this site drops its work and takes those weights",
+            restore.version, restore.from));
   });
 }
 

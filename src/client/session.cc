@@ -60,7 +60,7 @@ void Session::OnDisconnect() { connected_ = called_ = last_call_ = awaits_credit
 void Session::OnCrew(std::uint64_t crew) {
   if (std::exchange(crew_, crew).value_or(crew) == crew) return;
   ++epoch_;
-  crew_changed_ = true;
+  must_reset_ = true;
   if (untaken_) DropNewest("another rank of the site restarted, and its part is gone");
 }
 
@@ -174,16 +174,29 @@ Fingerprints Session::constants() const {
 }
 
 std::uint64_t Session::reset_due() const {
-  if (crew_changed_) return std::max<std::uint64_t>(1, last_refused_);
+  if (must_reset_) return std::max<std::uint64_t>(1, last_refused_);
   return last_refused_ > recovered_from_ ? last_refused_ : 0;
+}
+
+bool Session::OnApplied(const Restore& restore) {
+  const std::optional<Restore> before = std::exchange(applied_restore_, restore);
+  if (!before) shown_restore_ = restore;
+  if (!before || before->version == restore.version) return false;
+  must_reset_ = true;
+  return true;
 }
 
 void Session::OnReset(std::uint64_t refused_update) {
   // A rank that has restarted has made fewer updates than the others.
   recovered_from_ = std::max(recovered_from_, std::min(refused_update, updates_));
-  crew_changed_ = false;
+  must_reset_ = false;
+  shown_restore_ = applied_restore_.value_or(Restore());
 }
 
-Progress Session::progress() const { return held_ ? FromProto(held_->progress()) : Progress{}; }
+Progress Session::progress() const {
+  Progress progress = held_ ? FromProto(held_->progress()) : Progress{};
+  progress.restore = shown_restore_;
+  return progress;
+}
 
 }  // namespace headwater

@@ -70,6 +70,9 @@ class Session {
   // in lacks that rank's part, so it goes like refused work.
   [[nodiscard]] std::uint64_t reset_due() const;
   // All ranks have taken the regional model again, for the largest of their reset_due.
+  // P is now a model with this last restore. Returns whether that is new to a site that had one.
+  // The loop's weights must then be reset, and progress() shows the restore from that moment.
+  bool OnApplied(const Restore& restore);
   void OnReset(std::uint64_t refused_update);
 
   // Whether the hub is waiting for a new update.
@@ -102,7 +105,9 @@ class Session {
   std::uint64_t hub_nonce_ = 0;
   std::uint64_t epoch_ = 0;
   std::optional<std::uint64_t> crew_;
-  bool crew_changed_ = false;  // Since the last reset.
+  bool must_reset_ = false;  // The crew has changed, or the run was restored.
+  std::optional<Restore> applied_restore_;
+  Restore shown_restore_;
   std::uint32_t bits_ = 0;
   std::uint32_t model_bits_ = 0;
   bool called_ = false;

@@ -8,6 +8,8 @@
 namespace headwater {
 namespace {
 
+// While this many wait for a majority, no other version is kept unasked.
+constexpr std::ptrdiff_t kMostUnstored = 2;
 // One that no majority has stored after this many versions, and four checkpoints, never will be.
 constexpr std::uint64_t kVersionsToStore = 256;
 
@@ -78,6 +80,13 @@ void Historian::Amend(proto::Manifest& manifest) const {
   GrantPins(kept);
   RecordStored(kept);
   Thin(kept);
+  const auto unstored = std::ranges::count_if(
+      kept, [](const auto& each) { return !each.second.has_payload() && !each.second.pinned(); });
+  if (const std::uint64_t version = manifest.version();
+      version > 0 && version % config_.checkpoint_every == 0 && config_.history > 0 &&
+      unstored < kMostUnstored) {
+    kept[version].set_version(version);
+  }
   for (const auto& [version, each] : kept) {
     const auto old = before.find(version);
     if (old == before.end() || old->second.pinned() != each.pinned() ||

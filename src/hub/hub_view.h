@@ -9,6 +9,7 @@
 #include "base/layout.h"
 #include "base/time.h"
 #include "headwater/result.h"
+#include "proto/global.pb.h"
 #include "proto/manifest.pb.h"
 #include "proto/status.pb.h"
 
@@ -33,6 +34,10 @@ class HubView {
 
   virtual proto::Picture Look(const proto::Look& look) = 0;
   virtual Result<Version> Newest() = 0;
+  // As Head::VersionAt.
+  virtual Result<Version> VersionAt(std::uint64_t number) = 0;
+  // Passes `wish` on first, if there is one.
+  virtual Result<proto::History> History(const std::optional<proto::Wish>& wish) = 0;
   // The ledger's newest version, once a majority has confirmed that none newer was acknowledged
   // before this call. The hub may not hold its values yet.
   virtual Result<std::optional<std::uint64_t>> Acknowledged(Duration patience) = 0;

@@ -22,6 +22,10 @@ class Lobby final : private HubView, private StripeView {
 
   proto::Picture Look(const proto::Look& look) override { return monitor_.Look(look); }
   Result<Version> Newest() override { return NotReady(); }
+  Result<Version> VersionAt(std::uint64_t /*number*/) override { return NotReady(); }
+  Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
+    return NotReady();
+  }
   Result<std::vector<std::string>> Manifests(std::uint64_t /*first_index*/,
                                              std::uint32_t /*most*/) override {
     return NotReady();

@@ -253,6 +253,23 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     });
   }
 
+  Result<Version> VersionAt(std::uint64_t number) override {
+    return host_.Ask([this, number]() -> Result<Version> {
+      if (!head_->serving()) return NotReady();
+      return head_->VersionAt(number);
+    });
+  }
+
+  Result<proto::History> History(const std::optional<proto::Wish>& wish) override {
+    return host_.Ask([this, wish]() -> Result<proto::History> {
+      if (!head_->serving()) return NotReady();
+      if (wish) HW_TRY(head_->history().Ask(*wish));
+      Result<proto::History> history = head_->history().List();
+      if (history.ok()) history->set_applied(head_->applied().value().number);
+      return history;
+    });
+  }
+
   Result<std::optional<std::uint64_t>> Acknowledged(Duration patience) override {
     const auto ticket = host_.Ask([this]() -> Result<std::uint64_t> {
       if (!head_->agreement().recovered()) return NotReady();

@@ -1,2 +1,2 @@
-headwater_library(reader LINK hw_base hw_dial hw_work)
+headwater_library(reader LINK hw_base hw_dial hw_work hw_work)
 add_subdirectory(service)

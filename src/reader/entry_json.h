@@ -63,7 +63,9 @@ inline std::string EntryJson(const LedgerEntry& entry) {
     fmt::format_to(out, R"({}{{"region":{},"incarnation":{}}})",
                    &one == entry.grants.data() ? "" : ",", one.region, one.incarnation);
   }
-  return fmt::to_string(json) + "]}";
+  fmt::format_to(out, R"(],"restores":{}}})",
+                 entry.restores ? fmt::to_string(*entry.restores) : "null");
+  return fmt::to_string(json);
 }
 
 }  // namespace headwater

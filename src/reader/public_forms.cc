@@ -3,6 +3,7 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "proto/manifest.pb.h"
+#include "work/books.h"
 #include "work/cutback.h"
 #include "work/health.h"
 
@@ -22,13 +23,14 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
                     .outer_carry = parsed.rule().carry(),
                     .closing = parsed.rule().closing()};
   if (parsed.has_payload()) entry.version = parsed.version();
+  if (parsed.has_restore()) entry.restores = parsed.restore().from();
   entry.judgements.reserve(parsed.judgements_size());
   std::vector<Vitals> applied;
   for (const proto::Judgement& judgement : parsed.judgements()) {
     const Vitals vitals = VitalsOf(judgement);
     entry.judgements.push_back(
         {.delta = FromProto(judgement.delta()),
-         .verdict = judgement.applied() ? Verdict::kApplied : Verdict::kRefusedStale,
+         .verdict = VerdictOf(judgement),
          .base = judgement.base(),
          .tokens = judgement.tokens(),
          .share = judgement.share(),

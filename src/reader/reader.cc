@@ -34,16 +34,18 @@ class HubReader final : public Reader {
     return version;
   }
 
-  Result<Model> ReadNewest() override try {
+  Result<Model> ReadVersion(std::uint64_t number) override {
+    std::optional<StripedRead> read;
+    return ReadOnce(read, number);
+  }
+
+  Result<Model> ReadNewest() override {
     std::optional<StripedRead> read;
     Result<Model> model = ReadOnce(read);
     for (int tried = 1; tried < kMostVersionsTried && IsGone(model); ++tried)
       model = ReadOnce(read);
     if (IsGone(model)) return Error{ErrorCode::kUnavailable, model.error().message};
     return model;
-  } catch (const std::bad_alloc&) {
-    head_.Close();
-    return Error{ErrorCode::kIo, "the model doesn't fit in memory, at 4 bytes a value"};
   }
 
   Result<std::vector<LedgerEntry>> Entries(std::uint64_t first_index, std::uint32_t most) override {
@@ -109,13 +111,15 @@ class HubReader final : public Reader {
   }
 
   // `read` keeps the connections to the stripes for another try.
-  Result<Model> ReadOnce(std::optional<StripedRead>& read) {
+  Result<Model> ReadOnce(std::optional<StripedRead>& read,
+                         std::optional<std::uint64_t> number = std::nullopt) try {
     Question question;
     question.mutable_model();
+    if (number) question.set_model_of(*number);
     const auto answer = head_.Ask(question, Answer::kModel);
     HW_TRY(answer);
-    const Version version = FromProto(answer->model().version());
-    HW_TRY(Admit(version));
+    Version version = FromProto(answer->model().version());
+    if (!number) HW_TRY(Admit(version));
     const auto layout = Layout::Of(FromProto(answer->model().spec()));
     if (!layout.ok()) return Broken(layout.error().message);
     if (!read) {
@@ -126,10 +130,15 @@ class HubReader final : public Reader {
     }
     ModelBuilder builder(*layout);
     HW_TRY(read->Pull(version.number, builder));
+    // The ledger has no digest for the versions of earlier releases.
+    if (number && version.digest == Digest()) version.digest = builder.digest();
     if (builder.digest() != version.digest) {
       return Broken(fmt::format("version {} with the wrong digest", version.number));
     }
     return std::move(builder).Finish(version);
+  } catch (const std::bad_alloc&) {
+    head_.Close();
+    return Error{ErrorCode::kIo, "the model doesn't fit in memory, at 4 bytes a value"};
   }
 
   Result<std::vector<AddressBook>> StripesOf(const Answer::Model& model, const Layout& layout) {

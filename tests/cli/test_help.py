@@ -4,7 +4,17 @@ import re
 import select
 
 from headwater_lab.ports import reserve_ports
-from test_commands import COMMANDS, call, eventually, output, start, start_site, up, versions
+from test_commands import (
+    COMMANDS,
+    call,
+    eventually,
+    objects,
+    output,
+    start,
+    start_site,
+    up,
+    versions,
+)
 
 __all__ = ["start"]
 
@@ -38,7 +48,12 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         assert select.select([watcher.stdout], [], [], 120)[0]
         assert watcher.stdout.readline()
         end(watcher)
+    eventually(lambda: any(kept["stored"] for kept in objects("history", run)[0]["kept"]))
     for command in (
+        "history",
+        "pin",
+        "restore",
+        "unpin",
         "members",
         "add-region",
         "remove-region",

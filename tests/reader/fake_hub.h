@@ -119,6 +119,10 @@ class FakeHub final : public HubView {
   }
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
   Status Vouch() override { return {}; }
+  Result<Version> VersionAt(std::uint64_t /*number*/) override { return Newest(); }
+  Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
+    return proto::History();
+  }
   Result<Version> Newest() override {
     stalled.wait(true);
     if (!recovered) return Error{ErrorCode::kUnavailable, "still recovering"};

@@ -29,6 +29,7 @@ ClusterConfig DrawConfig(World& world) {
   config.beat = random.OneOf({BeatKind::kAdaptive, BeatKind::kFastest, BeatKind::kFixed});
   config.beat_period = random.Seconds(0.5, 2);
   config.checkpoint_every = random.OneOf<std::uint64_t>({2, 4, 8});
+  config.history = random.OneOf<std::uint32_t>({0, 2, 4});
   return config;
 }
 
@@ -117,8 +118,12 @@ class HubCluster : public Cluster {
     for (RegionId region = 0; region < world_.regions(); ++region) {
       if (world_.holder(region).process && FollowerOf(region) == nullptr) return true;
     }
-    // Two checkpoints, the steps since the older, and those being made.
-    const std::size_t most = 2 * config_.checkpoint_every + 8;
+    // Two checkpoints, the steps since the older, those being made, and the history.
+    const KeptVersions& kept = *ledger_checker_.chosen().tip().kept;
+    const std::size_t most =
+        2 * config_.checkpoint_every + 8 + config_.history + CountPins(kept) + 1;
+    if (!std::ranges::all_of(kept, [this](const auto& each) { return HasSpread(each.second); }))
+      return false;
     for (RegionId region = 0; region < world_.regions(); ++region) {
       const Disk& disk = world_.holder(region).disk;
       if (disk.Flipped() || !disk.flipped_entries.empty()) return false;
@@ -165,6 +170,20 @@ class HubCluster : public Cluster {
     return step_s > 0.4 ? nullptr : &hub->head();
   }
 
+  // Whether each hub that follows the run holds the kept version, unless all its disks were lost.
+  bool HasSpread(const proto::Kept& kept) {
+    for (StripeId stripe = 0; kept.has_payload() && stripe < config_.stripes; ++stripe) {
+      std::set<bool> holds;
+      for (RegionId region = 0; region < world_.regions(); ++region) {
+        if (FollowerOf(region) == nullptr) continue;
+        holds.insert(
+            world_.holder(region).disk.HoldsSealed(FromProto(kept.payload().name()), stripe));
+      }
+      if (holds.size() > 1) return false;
+    }
+    return true;
+  }
+
   [[nodiscard]] bool Rebuilds(const Disk& disk) const {
     for (StripeId stripe = 0; stripe < config_.stripes; ++stripe) {
       if (!Rebuilds(disk, stripe)) return false;
@@ -182,6 +201,7 @@ class HubCluster : public Cluster {
       if (step == disk.stripes.at(stripe).end()) return false;
       const std::optional<SealedPayload>& sealed = step->second.sealed;
       if (!sealed || sealed->digest != FromProto(part.digest())) return false;
+      if (manifest.has_restore()) return true;
     }
     return true;
   }

@@ -71,6 +71,7 @@ void MarkingRegion::Adopted(const std::shared_ptr<const Layout>& layout, const V
   NoteAdopted(version);
   layout_ = layout;
   void_ = false;
+  sealing_ = {};
   version_ = version.number;
   marks_.resize(layout->values());
 }

@@ -86,9 +86,16 @@ void ModelChecker::FollowLedger() {
       World::Require(offer != offers_.end(), "version 0 is not any site's weights");
       weights_.push_back(offer->second);
       momentum_.resize(offer->second.size());
+    } else if (manifest.has_restore()) {
+      weights_.push_back(weights_.at(manifest.restore().from()));
+      momentum_ = momenta_.at(manifest.restore().from());
+      restored_at_ = manifest.version();
+      if (digests_.contains(manifest.restore().from()))
+        digests_[restored_at_] = digests_[manifest.restore().from()];
     } else if (manifest.has_payload()) {
       Apply(step, manifest.rule());
     }
+    momenta_.resize(weights_.size(), momentum_);
   }
 }
 
@@ -99,6 +106,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
     World::Require(!judged.empty(), "the ledger judges a delta that no region closed");
     if (!judgement.applied()) continue;
     const Delta& delta = judged.mapped();
+    World::Require(delta.work.base >= restored_at_, "work from before a restore was applied");
     CheckAge(judgement, manifest.version() - 1 - delta.work.base, config_.max_staleness);
     World::Require(judgement.share() > 0 && judgement.tokens() == delta.work.tokens,
                    "an applied delta counts for nothing, or for the wrong tokens");

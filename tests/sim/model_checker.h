@@ -45,6 +45,8 @@ class ModelChecker {
   std::map<DeltaId, Delta> unjudged_;
   std::vector<std::vector<double>> weights_;  // Of each version, if nothing is rounded.
   std::vector<double> momentum_;
+  std::vector<std::vector<double>> momenta_;  // Of each version.
+  std::uint64_t restored_at_ = 0;
   std::map<std::uint64_t, Digest> digests_;
   std::vector<std::uint64_t> adopted_;
   std::vector<std::uint64_t> contributed_;

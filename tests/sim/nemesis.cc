@@ -35,7 +35,7 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
        {&Nemesis::CutOneWay, &Nemesis::CutSomeLinks, &Nemesis::Isolate, &Nemesis::Partition,
         &Nemesis::StallLinks, &Nemesis::Pause, &Nemesis::CrashProcess, &Nemesis::CutPower,
         &Nemesis::WipeDisk, &Nemesis::RestoreOldDisk, &Nemesis::FlipBit, &Nemesis::Stop,
-        &Nemesis::Drain}) {
+        &Nemesis::Drain, &Nemesis::Wish}) {
     faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 0, 2, 6}), fault);
   }
   if (faults_.empty() || random_.Chance(0.3)) faults_.push_back(&Nemesis::RestartEverything);
@@ -127,6 +127,12 @@ void Nemesis::Stop() {
       if (active_) Boot(host);
     });
   });
+}
+
+void Nemesis::Wish() {
+  const HostId host = Victim();
+  world_.Trace(host, "== is asked to pin or restore");
+  world_.AfterOn(host, {}, [this](Process& process) { process.Wish(random_); });
 }
 
 void Nemesis::Drain() {

@@ -41,6 +41,7 @@ class Nemesis {
   void CrashProcess();
   void Stop();
   void Drain();
+  void Wish();
   void CutPower();
   void WipeDisk();
   void RestoreOldDisk();

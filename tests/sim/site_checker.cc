@@ -46,6 +46,8 @@ void SiteChecker::CheckApplied(const Update& update) const {
   if (!update.receipt || update.receipt->share == 0) return;
   World::Require(update.receipt->share == update.weight, "a receipt gave the wrong share");
   const std::uint64_t parent = chosen_.at(*chosen_.IndexOf(update.delta.value())).version() - 1;
+  World::Require(update.part.trained_from >= chosen_.ProgressAt(parent).restore.version,
+                 "an update from before a restore was applied");
   World::Require(update.part.trained_from + config_.max_staleness >= parent ||
                      update.receipt->cutback.discount * fate.cutback.discount < 1,
                  "work that is older than S was applied, and its site was told of no discount");

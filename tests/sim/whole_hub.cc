@@ -61,6 +61,19 @@ bool WholeHub::Leave() {
   return head_->left();
 }
 
+void WholeHub::Wish(Random& random) {
+  if (!head_->serving()) return;
+  const LedgerTip& tip = agreement().ledger().tip();
+  proto::Wish wish;
+  wish.set_kind(random.OneOf(
+      {proto::Wish::PIN, proto::Wish::UNPIN, proto::Wish::RESTORE, proto::Wish::RESTORE}));
+  wish.set_restored_at(tip.restored_at);
+  wish.set_version(wish.kind() == proto::Wish::PIN || tip.kept->empty()
+                       ? tip.versions - 1 - random.Below(std::min<std::uint64_t>(tip.versions, 6))
+                       : std::next(tip.kept->begin(), random.Below(tip.kept->size()))->first);
+  std::ignore = head_->history().Ask(wish);
+}
+
 void WholeHub::SendOrders(StripeId to, const proto::StripeOrders& orders) {
   Member& member = members_[to];
   member.orders.push_back(orders);

@@ -25,6 +25,7 @@ class WholeHub : public WanProcess {
   [[nodiscard]] bool finished() const override { return region_->all_judged(); }
   [[nodiscard]] bool superseded() const override { return head().superseded(); }
   void Drain(bool drained) override { head_->Drain(drained); }
+  void Wish(Random& random) override;
   void Vouch() override { std::ignore = head_->Vouch(); }
 
   [[nodiscard]] const Agreement& agreement() const override { return head().agreement(); }

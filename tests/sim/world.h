@@ -34,6 +34,8 @@ class Process {
   virtual bool Leave() = 0;
   [[nodiscard]] virtual bool finished() const { return true; }
   virtual void Drain(bool /*drained*/) {}
+  // Pins, unpins or restores some version.
+  virtual void Wish(Random& /*random*/) {}
   // As an operator does. The hub may refuse.
   virtual void Vouch() = 0;
 };

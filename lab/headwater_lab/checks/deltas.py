@@ -69,6 +69,15 @@ def verdict_by_rule(record: Record, delta: str) -> str:
     return "refused_closed" if closed else "pending"
 
 
+def none_from_before_a_restore(record: Record) -> Iterator[str]:
+    restored_at = 0
+    for entry in record.ledger:
+        restored_at = entry["version"] if entry.get("restores") else restored_at
+        for one in entry["judgements"]:
+            if one["verdict"] == "applied" and one.get("trained_from", one["base"]) < restored_at:
+                yield f"delta {one['delta']} is from before the restore in version {restored_at}"
+
+
 def lookups_agree(record: Record) -> Iterator[str]:
     for asked in only(record.actions, "lookup"):
         for line in only(record.lookups, "lookup"):

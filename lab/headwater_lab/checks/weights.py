@@ -37,10 +37,16 @@ def snapshot_version(record: Record) -> int | None:
 
 
 def gains(record: Record, last: int) -> dict[int, float]:
-    """What one unit in each version's step has become in version `last`."""
-    out, later = {}, 0.0
+    """What one unit in each version's step has become in version `last`. A restore leaves
+    out the versions that it undid."""
+    out, later, followed = {}, 0.0, last
     for version in range(last, 0, -1):
         entry = record.versions[version]
+        if version > followed:
+            continue
+        if entry.get("restores"):
+            followed = entry["restores"]
+            continue
         rate, momentum = entry["outer_rate"], entry["outer_momentum"]
         out[version] = rate * (1 + momentum) + later
         later = entry.get("outer_carry", 0) + momentum * (rate * momentum + later)

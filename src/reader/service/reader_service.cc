@@ -90,7 +90,13 @@ class Conversation {
       case proto::Question::kNewest:
         return Send(AnswerOf(hub_->Newest()));
       case proto::Question::kModel:
-        return Send(Model());
+        return Send(Model(hub_->Newest()));
+      case proto::Question::kModelOf:
+        return Send(Model(hub_->VersionAt(question.model_of())));
+      case proto::Question::kHistory:
+        return Send(History(std::nullopt));
+      case proto::Question::kWish:
+        return Send(History(question.wish()));
       case proto::Question::kEntries:
         return Send(Entries(question.entries()));
       case proto::Question::kLookup:
@@ -201,9 +207,19 @@ class Conversation {
     return answer;
   }
 
-  Result<proto::Answer> Model() {
-    const auto newest = hub_->Newest();
-    HW_TRY(newest);
+  Result<proto::Answer> History(const std::optional<proto::Wish>& wish) {
+    if (wish && !MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
+    if (wish && !proto::Wish::Kind_IsValid(wish->kind()))
+      return Error{ErrorCode::kInvalid, "an unknown wish"};
+    auto history = hub_->History(wish);
+    HW_TRY(history);
+    proto::Answer answer;
+    *answer.mutable_history() = *std::move(history);
+    return answer;
+  }
+
+  Result<proto::Answer> Model(const Result<Version>& version) {
+    HW_TRY(version);
     const std::vector<std::string> addresses = stripe_.addresses();
     if (addresses.size() != config_.stripes) {
       return Error{ErrorCode::kUnavailable, "the hub is waiting for its stripes"};
@@ -211,7 +227,7 @@ class Conversation {
     const auto tensors = stripe_.Tensors();
     HW_TRY(tensors);
     proto::Answer answer;
-    *answer.mutable_model()->mutable_version() = ToProto(*newest);
+    *answer.mutable_model()->mutable_version() = ToProto(*version);
     *answer.mutable_model()->mutable_spec() = ToProto(*tensors);
     answer.mutable_model()->mutable_stripe_addresses()->Assign(addresses.begin(), addresses.end());
     return answer;

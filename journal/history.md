@@ -1,0 +1,34 @@
+# History, and going back
+
+## The problem
+
+Hubs kept two checkpoints and served only the newest version. After one bad hour, the way back was an export that somebody
+had thought of, and a new run without its momentum.
+
+## What to keep
+
+| Option | |
+|---|---|
+| Every step since version 0 | At 1.2 bits, 53 steps are as large as a checkpoint, and going back means replaying them all |
+| Each hub thins its own checkpoints | Hubs would keep different versions, so none could mend another's, and no majority would hold any |
+| **The ledger names the kept versions** | Hubs write the same checkpoints anyway, so keeping one is not deleting it: no write, and no wide-area bytes |
+
+The leader records a kept version's digest once a majority reports the same one. Thinning drops the version whose loss leaves
+the smallest gap for its age. Over 600,000 versions, of ten kept ones each is at most 5.5 times as old as the next.
+That needs no state but the list, so a new leader goes on as the old one would have.
+
+## How to go back
+
+| Option | |
+|---|---|
+| Cut the ledger | It breaks P1 and P4, and every delta's verdict |
+| A step that subtracts the difference | A whole fp32 model over the wide area, and it can't set the momentum |
+| Copy the kept checkpoint to a new name | A write of 8 bytes a value before the version counts |
+| **An entry whose payload is the kept checkpoint** | A majority holds it already, so only the ledger's entry is new |
+
+A separate epoch in every message was the first design. The restore's own version number does the same work: a delta whose base
+is below it is refused, and a site that sees it rise resets. So `newest_seen` and every other comparison of versions stay as they were,
+and [a history's identity](one-history.md) is not touched by a restore.
+
+`progress` could have gone back with the weights. Loops use it to end, and schedulers only step forward, so it rises, and the
+undone steps are given beside it.

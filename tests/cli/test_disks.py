@@ -1,0 +1,109 @@
+"""Damaged disks, disks and sites of another history, and a hub that is served twice."""
+
+import random
+import shutil
+
+import pytest
+from headwater_lab.ports import reserve_ports
+from headwater_lab.rot import flip, rot
+from hubs import Hubs
+from test_commands import REGIONS, eventually, objects, output, refusal
+
+
+@pytest.fixture
+def hubs(tmp_path):
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4") as made:
+        made.serve_all()
+        made.site("site", "north")
+        made.advance("north", 10)
+        yield made
+
+
+def disk(hubs, region):
+    return hubs.root / region / "data" / region
+
+
+def kill(hubs, *names):
+    for name in names:
+        hubs.processes[name].kill()
+        hubs.processes[name].wait()
+
+
+def rot_all(hubs):
+    for rank, region in enumerate(REGIONS):
+        assert rot(disk(hubs, region), rank, len(REGIONS), random.Random(rank)) > 3
+
+
+def test_rot_on_every_replica_is_repaired_at_a_start_and_by_the_scrub(hubs):
+    output("drain", hubs.folder)
+    before = objects("ledger", hubs.folder)
+    for region in REGIONS:
+        hubs.stop(region)
+    rot_all(hubs)
+    assert "damaged" in refusal("verify", disk(hubs, "north"))
+    hubs.serve_all()
+    for region in REGIONS:
+        hubs.advance(region)
+    assert objects("ledger", hubs.folder)[: len(before)] == before
+
+    def repaired():
+        return output("status", hubs.folder).count("has repaired damage") == len(REGIONS)
+
+    eventually(repaired)
+    output("drain", hubs.folder)
+    flip(disk(hubs, "east") / "ledger.hw", 1000)
+    eventually(lambda: "of the ledger is damaged" in output("status", hubs.folder))
+    eventually(repaired)
+    hubs.stop("east")
+    assert "every check passed" in output("verify", disk(hubs, "east"))
+
+
+def test_a_disk_and_a_site_from_before_format_again_are_refused(hubs):
+    kill(hubs, *REGIONS)
+    old = shutil.move(disk(hubs, "west"), hubs.root / "old")
+    for region in REGIONS:
+        shutil.rmtree(disk(hubs, region), ignore_errors=True)
+        output("format", hubs.root / region, "--region", region, "--again")
+    assert "format --again" in refusal(
+        "serve", hubs.root / "west", "--region", "west", "--data", old
+    )
+    hubs.serve_all()
+    assert hubs.processes["site"].wait(120) != 0
+    assert "from another run" in hubs.log("site")
+    hubs.site("new", "north")
+    hubs.advance("north")
+
+    # With its marks gone too, only the other hubs can tell.
+    hubs.stop("west")
+    shutil.rmtree(hubs.root / "west" / "formatted")
+    shutil.rmtree(disk(hubs, "west"))
+    shutil.move(old, disk(hubs, "west"))
+    assert hubs.serve("west").wait(120) != 0
+    assert "another history" in hubs.log("west")
+    hubs.advance("north")
+
+
+def test_a_copy_of_a_hub_stops_and_the_hub_goes_on(hubs):
+    copy = hubs.root / "copy"
+    shutil.copytree(hubs.root / "west", copy, ignore=shutil.ignore_patterns("data"))
+    text, port = (copy / "cluster.toml").read_text(), hubs.site_port("west")
+    for old, new in zip((port - 1, port), reserve_ports(2), strict=True):
+        text = text.replace(f':{old}"', f':{new}"')
+    (copy / "cluster.toml").write_text(text)
+    said = refusal("serve", copy, "--region", "west", "--runtime", copy / "runtime")
+    assert "another process serves as this machine" in said
+    hubs.advance("west")
+
+
+def test_version_0_is_the_given_file_or_nothing(hubs, tmp_path):
+    given = tmp_path / "given"
+    output("export", hubs.folder, given)
+    run = tmp_path / "next"
+    output("init", run, "--region=only", "--base-port", reserve_ports(2)[0], "--from", given)
+    output("format", run, "--region", "only")
+    for file in (given, run / "first-weights.safetensors"):
+        flip(file, file.stat().st_size - 4)
+    assert "damaged" in refusal("init", tmp_path / "other", "--region=only", "--from", given)
+    assert "first_weights" in refusal(
+        "serve", run, "--region", "only", "--runtime", run / "runtime"
+    )

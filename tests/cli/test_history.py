@@ -1,0 +1,107 @@
+"""Kept versions, and going back to one."""
+
+import shutil
+import signal
+
+import pytest
+from hubs import Hubs
+from test_commands import REGIONS, eventually, objects, output, refusal
+
+
+@pytest.fixture(params=[1, 2], ids=["one-stripe", "two-stripes"])
+def hubs(tmp_path, request):
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4\nhistory = 3", request.param) as made:
+        made.serve_all()
+        for region in REGIONS:
+            made.site(f"{region}-0", region)
+        made.advance("north", 6)
+        yield made
+
+
+def history(hubs, *options):
+    return next(iter(objects("history", hubs.folder, *options)), {"kept": []})
+
+
+def export(hubs, version, *options):
+    """Returns the digest, which the reader has checked against the values."""
+    said = output("export", hubs.folder, hubs.root / "model", "--version", version, *options)
+    return said.split("(")[1].split(")")[0]
+
+
+def pin_newest(hubs):
+    output("drain", hubs.folder)
+    version = eventually(lambda: hubs.status("north").get("version"))
+    output("pin", hubs.folder, version)
+    output("resume", hubs.folder)
+    return version
+
+
+def test_history_thins_out_and_a_pin_outlasts_it_and_a_lost_disk(hubs):
+    pinned = pin_newest(hubs)
+    digest = export(hubs, pinned)
+    hubs.advance("north", 30)
+    kept = history(hubs)["kept"]
+    assert [one["version"] for one in kept if one["pinned"]] == [pinned]
+    assert sum(one["stored"] and not one["pinned"] for one in kept) in (3, 4)
+    gone = next(v for v in range(1, pinned) if v % 4)
+    assert "headwater history" in refusal("export", hubs.folder, hubs.root / "x", "--version", gone)
+    assert "is gone" in refusal("pin", hubs.folder, gone)
+    assert "not kept" in refusal("restore", hubs.folder, gone)
+
+    for stripe in range(hubs.stripes):
+        hubs.stop(hubs.machine("west", stripe))
+    shutil.rmtree(hubs.root / "west" / "data")
+    for stripe in range(hubs.stripes):
+        hubs.serve("west", stripe)
+    eventually(
+        lambda: any(
+            one["pinned"] and one["here"] for one in history(hubs, "--region", "west")["kept"]
+        )
+    )
+    assert export(hubs, pinned, "--region", "west") == digest
+
+    output("unpin", hubs.folder, pinned)
+    assert "not pinned" in refusal("unpin", hubs.folder, pinned)
+
+
+def test_a_restore_can_be_undone_and_no_old_work_follows_it(hubs):
+    pinned = pin_newest(hubs)
+    hubs.advance("north", 5)
+    asleep = [hubs.processes[name] for name in ("west", "east-0")]
+    for process in asleep:
+        process.send_signal(signal.SIGSTOP)
+    output("restore", hubs.folder, pinned, "--region", "north")
+    made = history(hubs, "--region", "north")["restore"]["version"]
+    hubs.advance("north")
+    for process in asleep:
+        process.send_signal(signal.SIGCONT)
+
+    def entries():
+        return [
+            entry for entry in objects("ledger", hubs.folder) if (entry["version"] or 0) >= made
+        ]
+
+    def applied():
+        return [
+            one for entry in entries() for one in entry["judgements"] if one["verdict"] == "applied"
+        ]
+
+    eventually(lambda: {one["delta"][0] for one in applied()} == set("012"))
+    assert entries()[0]["restores"] == pinned
+    assert all(one["trained_from"] >= made for one in applied())
+    for region in REGIONS:
+        assert any("restore" in event["line"] for event in hubs.events(f"{region}-0", "log"))
+
+    undone = export(hubs, made - 1, "--region", "north")
+    output("drain", hubs.folder)
+    for version, digest in ((made - 1, undone), (pinned, export(hubs, pinned))):
+        output("restore", hubs.folder, version)
+        assert digest in output("export", hubs.folder, hubs.root / "model")
+
+    names = [hubs.machine("north", stripe) for stripe in range(hubs.stripes)]
+    eventually(
+        lambda: digest in output("export", hubs.folder, hubs.root / "x", "--region", "north")
+    )
+    for name in names:
+        hubs.stop(name)
+    assert digest in output("verify", *(hubs.root / "north" / "data" / name for name in names))
