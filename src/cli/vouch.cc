@@ -31,7 +31,7 @@ Status RunVouch(const ReaderArguments& arguments) {
 void AddVouch(CommandLine& line) {
   auto [vouch, arguments] =
       line.Add("vouch", RunVouch, "Tell a rebooted replica that its disk is no old copy",
-               "my-run --region oslo");
+               "my-run --region north");
   arguments.AddTo(vouch).Required();
 }
 
