@@ -10,7 +10,8 @@
 namespace headwater {
 namespace {
 
-constexpr double kTimesExpected = 3;
+// Honest sites jump by less, as when one unfreezes a layer a round before the others.
+constexpr double kTimesExpected = 5;
 // How far a member may be above its peers for good, as with other data or a smaller batch.
 constexpr double kTimesPeers = 10;
 // The first pieces of work of a warm-up each grow severalfold.
@@ -40,7 +41,7 @@ StepSize UsualSize(std::span<const StepSize> members) {
 }
 
 double SizeLimit::Judge(double size, double steps, const StepSize& usual) {
-  if (size == 0) return 1;
+  if (size == 0 || usual.if_noise == 0) return 1;
   const bool is_new = passed_ < kNewFor;
   const double peers = usual.For(steps);
   const double past = past_.For(steps);

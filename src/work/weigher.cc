@@ -19,9 +19,12 @@ constexpr std::uint64_t kRoundsRemembered = 1000;
 std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Expected& expected,
                                    Instant now) {
   if (work.empty()) return {};
+  std::vector<Member*> newcomers;
   for (const Contribution& one : work) {
     const Stride stride = InCommonUnit(one);
-    Member& member = members_[one.member];
+    const auto [found, is_new] = members_.try_emplace(one.member);
+    Member& member = found->second;
+    if (is_new) newcomers.push_back(&member);
     member.stride = stride;
     member.unit = one.unit;
     member.size = StepSize::Of(one.size, one.steps);
@@ -31,7 +34,13 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
     member.working = true;
   }
   DropIdle(expected, now);
-  const Say say(OfWorking(&Member::stride), noise_);
+  const std::vector<Stride> strides = OfWorking(&Member::stride);
+  // A first piece may be tiny, as when only one of a site's optimizers has stepped. It must not be
+  // all that another member is measured by.
+  for (Member* member : newcomers) {
+    if (strides.size() < 3) member->size = {};
+  }
+  const Say say(strides, noise_);
   const StepSize usual = UsualSize(OfWorking(&Member::size));
   std::vector<Weight> weights;
   for (const Contribution& one : work) {

@@ -183,7 +183,6 @@ TEST_P(Joining, ARestartedHubResumesFromItsSitesAndAdmitsNewOnesOnceRecovered) {
   EXPECT_TRUE(low.Holds(4) && high.Holds(4));
   EXPECT_EQ(hub->OpenBase(), 6);
   EXPECT_FALSE(hub.TakeFirstWeights());
-  hub.Adopt(5, 100);  // Older than what the sites have seen.
   EXPECT_THAT(hub.StatusOf("fresh").reason, HasSubstr("recovery"));
 
   const std::size_t receipts = low.record().receipts.size();

@@ -75,6 +75,7 @@ TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
 }
 
 TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
+  EXPECT_EQ(Round({UpdateOf("sound", 0, 1e-5), UpdateOf("bad", 0)}, 0)[1].share, 0.5F);
   const auto outcomes = Round({UpdateOf("sound", 0), UpdateOf("bad", 0, 20e-3)}, 0);
   EXPECT_EQ(outcomes[0].share, 0.5F);
   EXPECT_FLOAT_EQ(outcomes[1].share, 0.025F);

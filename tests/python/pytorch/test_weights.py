@@ -1,0 +1,67 @@
+"""Each site's say, and what one bad site can do, under the default update rule."""
+
+import time
+
+import headwater
+import pytest
+import torch
+from local_run import LocalRun, step_until
+from safetensors.torch import load_file
+from torch import nn
+
+
+class Puller:
+    """Its data pulls every weight to `target`. A batch's gradient has `noise` beside that."""
+
+    def __init__(self, run, region, kind, target, batches=1, noise=0.0):
+        self.target, self.noise = target, noise / batches**0.5
+        self.model = nn.ParameterDict({"w": torch.full((4096,), 0.5)})
+        self.optimizer = kind(self.model.parameters(), 0.03)
+        options = {"region": region, "tokens_per_step": 1000 * batches}
+        self.site = run.join(headwater.join, self.model, self.optimizer, **options)
+
+    def step(self):
+        weights = self.model["w"]
+        weights.grad = weights.detach() - self.target + self.noise * torch.randn_like(weights)
+        self.optimizer.step()
+
+
+def exported_mean(run):
+    return load_file(run.export())["w"].mean().item()
+
+
+@pytest.mark.parametrize("region", ["north", "south"])
+@pytest.mark.parametrize(
+    ("kind", "noise"), [(torch.optim.SGD, 0), (torch.optim.Adam, 4)], ids=["sgd", "adam"]
+)
+def test_a_site_that_accumulates_four_batches_has_half_the_say(tmp_path, region, kind, noise):
+    """The weights settle at the say of the site that pulls them to 1."""
+    with LocalRun(tmp_path / "run", hub="") as run:
+        quick = Puller(run, "north", kind, 0, noise=noise)
+        accumulating = Puller(run, region, kind, 1, batches=4, noise=noise)
+        for step in range(800):
+            time.sleep(0.005)
+            quick.step()
+            if step % 4 == 0:
+                accumulating.step()
+        assert exported_mean(run) == pytest.approx(0.5, abs=0.05)
+
+
+@pytest.mark.parametrize("region", ["north", "south"])
+def test_a_burst_of_one_site_is_limited_and_the_site_is_told(tmp_path, region):
+    with LocalRun(tmp_path / "run", hub="") as run:
+        sound, bad = (Puller(run, at, torch.optim.SGD, 0.5, noise=0.1) for at in ("north", region))
+        step_until(lambda: bad.site.version.number > 30, sound.step, bad.step)
+        bad.target = 4.5  # Its gradient is 40 times its peer's.
+        for _ in range(10):
+            time.sleep(0.005)
+            sound.step()
+            bad.step()
+        bad.target = 0.5
+        settled = bad.site.version.number + 10
+        step_until(lambda: bad.site.version.number > settled, sound.step, bad.step)
+
+        assert exported_mean(run) < 0.55
+        assert any("limited" in each.reason and each.kept < 0.3 for each in bad.site.receipts)
+        assert bad.site.receipts[0].verdict == "applied"
+        assert not any("limited" in each.reason for each in sound.site.receipts)
