@@ -10,6 +10,8 @@ namespace {
 
 // While this many wait for the worker, the next stays unread. The hub then skips ahead if need be.
 constexpr int kMaxModelsQueued = 4;
+// A busy machine makes work a little late now and then, which only its receipt needs to say.
+constexpr float kWorthAWarning = 0.5;
 // Work that is cut back or lost is so for many updates in a row.
 constexpr Duration kWarnEvery = std::chrono::minutes(1);
 
@@ -321,9 +323,9 @@ void Exchange::PassOn(Fate fate) {
 }
 
 void Exchange::WarnOf(const char* what, std::uint64_t update, const Cutback& cutback) {
-  if (cutback.reason.empty() || !IsDue(cutback.limit < 1 ? warn_of_limit_at_ : warn_of_pace_at_)) {
-    return;
-  }
+  const bool limited = cutback.limit < 1;
+  if (!limited && cutback.discount * cutback.cap > kWorthAWarning) return;
+  if (!IsDue(limited ? warn_of_limit_at_ : warn_of_pace_at_)) return;
   Log(true, fmt::format("{} {} was {}", what, update, cutback.reason));
 }
 
