@@ -21,6 +21,7 @@ was 240. But no machine could have used them, as the work was capped at 4 thread
 With `bench/run stripe --values 110e6 --regions 3 --round-s 1 --bits 4`, intake went from 403M to 1,088M values a second,
 and CPU from 43 ns a value and round without whitening to 33 to 35 with it. That would be about 550 cores for Halvard, so
 **the goal of 240 is not shown**. The machine had 4 to 6 runnable threads for each core, so these are upper bounds.
+At the default of 5 bits, with 6 threads a core, a run took 42 ns.
 
 The main job fills a 32-core Zen 3, so there every core that a hub saves is time. In single runs at 4 bits both ways, its worst
 hub took 191 s of CPU in 150 s and sites were busy 0.957. At 8 bits those were 257 s and 0.874. **The goal of 0.98 is missed.**
