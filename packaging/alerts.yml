@@ -118,6 +118,17 @@ groups:
           summary: "Training in {{ $labels.region }} has diverged, and its deltas are refused"
           action: "Lower the sites' learning rate, and check the model."
 
+      # Its value is the version to go back to. Only a hub that sees a spike has this series.
+      - alert: HeadwaterLossSpike
+        expr: min by (run) (headwater_last_good_kept_version)
+        labels: {severity: page}
+        annotations:
+          summary: "The training loss of {{ $labels.run }} has spiked"
+          action: >-
+            {{ if lt $value 0.0 }}No kept version is from before it. See `headwater status`.
+            {{- else }}The last good kept version is {{ printf "%.0f" $value }}. Mend the cause, then
+            `headwater restore DIR {{ printf "%.0f" $value }}`.{{ end }}
+
       - alert: HeadwaterPeerRefused
         expr: rate(headwater_peer_refusals_total[5m]) > 0
         for: 10m

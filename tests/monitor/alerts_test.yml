@@ -119,3 +119,24 @@ tests:
           - {labels: '{alertname="HeadwaterDiskRots",region="bad"}', value: 1}
           - {labels: '{alertname="HeadwaterDamageUnrepaired",region="bad"}', value: 1}
           - {labels: '{alertname="HeadwaterDiverged",region="bad"}', value: 1}
+
+  - name: a spike of the loss pages once, and names the version to restore
+    interval: 1m
+    input_series:
+      - {series: 'headwater_last_good_kept_version{run="r",region="a"}', values: _x5 1234567x5 stale}
+      - {series: 'headwater_last_good_kept_version{run="r",region="b"}', values: _x5 1234567x5 stale}
+    promql_expr_test:
+      - expr: ALERTS{alertname="HeadwaterLossSpike"}
+        eval_time: 4m
+      - expr: ALERTS{alertname="HeadwaterLossSpike"}
+        eval_time: 13m
+    alert_rule_test:
+      - alertname: HeadwaterLossSpike
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {run: r, severity: page}
+            exp_annotations:
+              summary: The training loss of r has spiked
+              action: >-
+                The last good kept version is 1234567. Mend the cause, then
+                `headwater restore DIR 1234567`.

@@ -18,6 +18,18 @@ HubStatus StatusOf(RegionId self, std::uint64_t version, const std::string& text
   status.mesh.unreachable = {2};
   status.mesh.refused = {{"peer" + text, "cause" + text}};
   if (self == 1) status.waiting_for = "waiting" + text;
+  for (const float loss : {2.5F, 7.25F}) {
+    proto::RunHealth::Point& point = *status.health.add_recent();
+    point.set_version(version - 2 + status.health.recent_size());
+    point.set_loss(loss);
+    point.set_size(loss / 1000);
+  }
+  status.health.mutable_spike()->set_good_version(32);
+  proto::RunHealth::Region& region = *status.health.add_regions();
+  region.set_loss(7);
+  proto::Outlier& outlier = *region.add_outliers();
+  outlier.set_name("outlier" + text + "\xff");
+  outlier.set_loss(99);
   return status;
 }
 

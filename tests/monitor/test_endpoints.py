@@ -42,15 +42,17 @@ def test_the_page_is_live_keeps_names_as_text_and_says_when_its_hub_is_gone(hub,
     with closing(Browser(tmp_path)) as browser:
         browser.call("Page.navigate", url=f"http://{hub.address}/")
         shown = browser.wait_for("waiting" + MARKUP)
-        for name in ("run", "r0", "r2", "slow", "refused", "reason", "peer", "cause"):
+        for name in ("run", "r0", "r2", "slow", "refused", "reason", "peer", "cause", "outlier"):
             assert name + MARKUP in shown
         assert "Advancing" in shown
         assert "unreachable" in shown
+        assert "7.25" in shown
+        assert "The last good kept version is 32" in shown
         assert browser.value("document.querySelectorAll('img, body script').length") == 0
 
         hub.stdin.write(b"\n" * 1000)
         browser.wait_for("1,040")
-        assert browser.value("document.querySelectorAll('svg path[d^=M]').length") == 6
+        assert browser.value("document.querySelectorAll('svg path[d^=M]').length") == 8
         browser.call(
             "Emulation.setDeviceMetricsOverride",
             width=360,

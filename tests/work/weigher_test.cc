@@ -173,5 +173,25 @@ TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {
   EXPECT_TRUE(TooOld(1, 41, 4));
 }
 
+TEST(Weigher, WeighsOtherUnitsByTheirStepsAndForgetsOneThatHasGone) {
+  Weigher weigher;
+  const Contribution steps{"steps", {1, 1, 1}, 1, 1, Unit::kSteps};
+  const Contribution tokens{"tokens", {512, 1, 512}, 1, 1, Unit::kTokens};
+  const auto both = [](const std::string&) { return true; };
+  const double first = weigher.Enter({&steps, 1}, both, {}).at(0).claim;
+  EXPECT_EQ(weigher.Enter({&tokens, 1}, both, {}).at(0).claim, first);
+  EXPECT_DOUBLE_EQ(weigher.Close(both, {}).value().scale() * first, 0.5);
+
+  const auto one = [](const std::string& name) { return name == "tokens"; };
+  double batch = 0;
+  for (int round = 0; round < 2; ++round) {
+    const double claim = weigher.Enter({&tokens, 1}, one, {}).at(0).claim;
+    const Say say = weigher.Close(one, {}).value();
+    EXPECT_DOUBLE_EQ(say.scale() * claim, 1);
+    batch = say.together().batch;
+  }
+  EXPECT_NEAR(batch, 512, 1e-6);
+}
+
 }  // namespace
 }  // namespace headwater

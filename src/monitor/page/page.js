@@ -8,6 +8,8 @@ const PLOT = { width: 520, height: 150, left: 58, right: 510, top: 10, bottom: 1
 const byId = (id) => document.getElementById(id);
 const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
+const precise = (value) => value.toPrecision(4);
+const tiny = (value) => value.toExponential(1);
 const shown = (value, format = whole) => (value === null || value === undefined ? "–" : format(value));
 const seconds = (value) => (value < 120 ? `${short(value)} s` : `${short(value / 60)} min`);
 
@@ -34,6 +36,7 @@ function showVerdict({ run, region, cluster }) {
     "Replicas voting": `${cluster.voting} of ${cluster.replicas}`,
     "Sites training": whole(cluster.working_sites),
     Goodput: `${short(cluster.goodput_tokens_s)} tok/s`,
+    "Training loss": shown(cluster.loss, precise),
   };
   byId("figures").replaceChildren(
     ...Object.entries(figures).map(([name, value]) =>
@@ -42,13 +45,14 @@ function showVerdict({ run, region, cluster }) {
 }
 
 function cellsOf(hub) {
-  if (hub.error !== undefined) return [hub.region, "unreachable", ...Array(11).fill("–")];
+  if (hub.error !== undefined) return [hub.region, "unreachable", ...Array(13).fill("–")];
   const { training, slow, removed, refused } = hub.site_counts;
   const use = (mbit_s) => `${Math.round((100 * mbit_s) / hub.budget_mbit_s)}%`;
   return [
     hub.region, hub.role, shown(hub.version ?? hub.rebuilt_version), shown(hub.lag),
     `${hub.stripes_up} of ${hub.stripes}`, hub.spares_up, training + slow, slow, removed, refused,
     use(hub.out_mbit_s), use(hub.in_mbit_s), whole(hub.budget_mbit_s),
+    shown(hub.loss, precise), shown(hub.size, tiny),
   ];
 }
 
@@ -68,28 +72,37 @@ function showHubs({ cluster, hubs }) {
     ...hubs.map((hub) =>
       html("tr", { class: hub.role ?? "unreachable" }, ...cellsOf(hub).map((cell) => html("td", {}, cell)))),
   );
+  const notes = [...cluster.notes];
+  byId("spike").textContent = cluster.spike ? notes.shift().text : ""; // Its note comes first.
+  byId("spike").hidden = !cluster.spike;
   byId("notes").replaceChildren(
-    ...cluster.notes.map(({ region, text }) => html("li", {}, region ? `${region}: ${text}` : text)),
+    ...notes.map(({ region, text }) => html("li", {}, region ? `${region}: ${text}` : text)),
     ...hubs.flatMap(siteNotes),
   );
 }
 
-// `lines` gives each line's name and its value at a point. Points come newest first.
-function plot(title, points, lines, { fromZero = true, format = short } = {}) {
+// `lines` gives each line's name and its value at a point. Points come newest first, and are placed
+// by their age unless `byVersion` is set.
+function plot(title, points, lines, { fromZero = true, format = short, byVersion = false } = {}) {
   const values = Object.values(lines).flatMap((value) => points.map(value)).filter((v) => v !== null);
   const low = fromZero || !values.length ? 0 : Math.min(...values);
   const high = Math.max(...values, low) > low ? Math.max(...values) : low + 1;
-  const span_s = Math.max(points.at(-1)?.s_ago ?? 0, 60);
-  const x = (s_ago) => PLOT.right - ((PLOT.right - PLOT.left) * s_ago) / span_s;
+  const age = (point) => (byVersion ? points[0].version - point.version : point.s_ago);
+  const span = Math.max(points.length ? age(points.at(-1)) : 0, byVersion ? 1 : 60);
+  const ends = byVersion
+    ? [`version ${whole(points.at(-1).version)}`, whole(points[0].version)]
+    : [`${seconds(span)} ago`, "now"];
+  const middle = byVersion ? (low + high) / 2 : Math.floor((low + high) / 2);
+  const x = (point) => PLOT.right - ((PLOT.right - PLOT.left) * age(point)) / span;
   const y = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (value - low)) / (high - low);
   const label = (at, height, anchor, text) => svg("text", { x: at, y: height, "text-anchor": anchor }, text);
-  const grid = [...new Set([low, Math.floor((low + high) / 2), high])].flatMap((value) => [
+  const grid = [...new Set([low, middle, high])].flatMap((value) => [
     svg("line", { x1: PLOT.left, x2: PLOT.right, y1: y(value), y2: y(value) }),
     label(PLOT.left - 6, y(value) + 4, "end", format(value)),
   ]);
   const paths = Object.values(lines).map((value, index) => {
     const known = points.filter((point) => value(point) !== null);
-    const steps = known.map((point, at) => `${at ? "L" : "M"}${x(point.s_ago)} ${y(value(point))}`);
+    const steps = known.map((point, at) => `${at ? "L" : "M"}${x(point)} ${y(value(point))}`);
     return svg("path", { class: `line${index}`, d: steps.join("") });
   });
   const legend = Object.keys(lines).map((name, index) => html("span", { class: `line${index}` }, name));
@@ -97,13 +110,25 @@ function plot(title, points, lines, { fromZero = true, format = short } = {}) {
     html("figcaption", {}, title, ...(legend.length > 1 ? legend : [])),
     svg("svg", { viewBox: `0 0 ${PLOT.width} ${PLOT.height}`, role: "img", "aria-label": title },
       ...grid, ...paths,
-      label(PLOT.left, PLOT.height - 5, "start", `${seconds(span_s)} ago`),
-      label(PLOT.right, PLOT.height - 5, "end", "now")));
+      label(PLOT.left, PLOT.height - 5, "start", ends[0]),
+      label(PLOT.right, PLOT.height - 5, "end", ends[1])));
 }
 
-function showPlots({ region, hubs }, points) {
+function healthPlots(versions) {
+  const points = [...versions].reverse();
+  return [
+    ["Training loss of the run", "loss", { fromZero: false, format: precise }],
+    ["Size of the run's updates, a step", "size", { format: tiny }],
+  ]
+    .filter(([, key]) => points.some((point) => point[key] !== null))
+    .map(([title, key, options]) =>
+      plot(title, points, { [key]: (point) => point[key] }, { ...options, byVersion: true }));
+}
+
+function showPlots({ region, hubs, versions }, points) {
   const budget = hubs.find((hub) => hub.region === region).budget_mbit_s;
   byId("plots").replaceChildren(
+    ...healthPlots(versions),
     plot("Version", points, { version: (point) => point.version }, { fromZero: false, format: whole }),
     plot("Goodput of the run, tokens/s", points, { goodput: (point) => point.goodput_tokens_s }),
     plot(`Link of ${region}, Mbit/s`, points,

@@ -1,0 +1,104 @@
+#include "global/run_health.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+namespace headwater {
+namespace {
+
+// Every tenth version is kept, and each delta was trained from three versions back.
+class RunHealthTest : public testing::Test {
+ protected:
+  void Train(int versions, const std::vector<double>& losses) {
+    for (int count = 0; count < versions; ++count) {
+      proto::Manifest manifest = NextVersion();
+      manifest.set_steps(8);
+      for (const double loss : losses) {
+        proto::Judgement& judgement = *manifest.add_judgements();
+        judgement.mutable_delta()->set_region(manifest.judgements_size());
+        judgement.set_applied(true);
+        judgement.set_base(version_ - std::min<std::uint64_t>(3, version_));
+        judgement.set_tokens(1000);
+        judgement.mutable_tally()->add_steps(8);
+        judgement.mutable_tally()->set_loss(static_cast<float>(loss));
+      }
+      if (version_ % 10 == 0) {
+        kept_[version_].set_version(version_);
+        kept_[version_].mutable_payload();
+        *manifest.add_kept() = kept_[version_];
+      }
+      health_.Take(manifest);
+    }
+  }
+
+  void Restore(std::uint64_t from) {
+    proto::Manifest manifest = NextVersion();
+    manifest.mutable_restore()->set_from(from);
+    health_.Take(manifest);
+  }
+
+  [[nodiscard]] proto::RunHealth report() const { return health_.Report(kept_); }
+
+ private:
+  proto::Manifest NextVersion() {
+    proto::Manifest manifest;
+    manifest.mutable_payload();
+    manifest.set_version(++version_);
+    return manifest;
+  }
+
+  RunHealth health_;
+  std::map<std::uint64_t, proto::Kept> kept_;
+  std::uint64_t version_ = 0;
+};
+
+TEST_F(RunHealthTest, NamesAKeptVersionThatASoundLossWasMeasuredOn) {
+  Train(41, {2, 2, 2});
+  Train(30, {3, 3, 3});
+  ASSERT_TRUE(report().has_spike());
+  EXPECT_EQ(report().spike().since(), 42);
+  EXPECT_EQ(report().spike().good_version(), 30);
+}
+
+TEST_F(RunHealthTest, OneBrokenRegionIsNoSpike) {
+  Train(40, {2, 2, 2});
+  Train(30, {2, 1000, 2});
+  EXPECT_FALSE(report().has_spike());
+  EXPECT_EQ(report().recent().rbegin()->loss(), 2);
+}
+
+TEST_F(RunHealthTest, ASpikeThatPassesEndsAndItsVersionsAreNeverNamed) {
+  Train(45, {2});
+  Train(10, {5});
+  Train(8, {2});
+  EXPECT_FALSE(report().has_spike());
+  Train(5, {5});
+  EXPECT_EQ(report().spike().good_version(), 40);
+}
+
+TEST_F(RunHealthTest, AfterARestoreTheLossIsJudgedByTheOldVersions) {
+  Train(20, {4});
+  Train(100, {2});
+  Train(10, {9});
+  Restore(20);
+  Train(10, {4});
+  EXPECT_FALSE(report().has_spike());
+  Train(2, {9});
+  EXPECT_TRUE(report().has_spike());
+}
+
+TEST_F(RunHealthTest, ANoisyFallingLossIsNoSpikeButItsDoublingIs) {
+  std::mt19937 random(1);
+  std::normal_distribution<double> noise(1, 0.1);
+  for (int version = 1; version <= 5000; ++version) {
+    Train(1, {(2 + 8 / std::sqrt(version)) * noise(random)});
+    ASSERT_FALSE(report().has_spike()) << version;
+  }
+  Train(3, {4.2});
+  EXPECT_TRUE(report().has_spike());
+}
+
+}  // namespace
+}  // namespace headwater
