@@ -13,7 +13,10 @@ class OpenDeltaTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kValues = 1024;
 
-  OpenDeltaTest() { delta_.Reset(layout_); }
+  OpenDeltaTest() {
+    delta_.Reset(layout_);
+    delta_.SetWeights(1);
+  }
 
   SiteUpdate UpdateOf(const std::string& site, std::uint64_t base, double size = 1e-3) {
     return {.site = site,
