@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from headwater_lab import spans
 from headwater_lab.record import Record, only
-from headwater_lab.scenario import Site
+from headwater_lab.scenario import Region, Site
 
 # A list is seen only once its model has reached a site.
 DELIVERY_S = 1.0
@@ -53,11 +53,23 @@ def _starved(record: Record, site: Site, t: float) -> bool:
     return spans.overlap(steps, t - window_s, t) < STARVED_BELOW * window_s
 
 
+def _restored(record: Record, region: Region) -> list[float]:
+    """When the region's hub took each restore. Its sites then join anew."""
+    seen = only(record.observers[region], "version")
+    return [
+        min((line["t"] for line in seen if line["version"] >= entry["version"]), default=record.end)
+        for entry in record.ledger
+        if entry.get("restores")
+    ]
+
+
 def slow_sites_kept(record: Record) -> Iterator[str]:
     """A site that stays up beside its hub is in every round, once it has had time to join."""
     settle_s = record.scenario.silence_s + DELIVERY_S
     for region in record.scenario.regions:
         rounds, hub_ran = record.rounds[region], record.history.running(region.hub)
+        for t in _restored(record, region):
+            rounds = [line for line in rounds if not t - DELIVERY_S < line["t"] < t + settle_s]
         for site in record.scenario.sites_of(region):
             healthy = spans.common(joined(record, site), record.history.training(site))
             for start, end in spans.common(healthy, hub_ran):
