@@ -211,6 +211,16 @@ TEST(Recovery, ALedgerShorterThanItsRecordSaysIsNoProof) {
   EXPECT_THAT(cluster.Names(1), ElementsAre(7, 8));
 }
 
+TEST(Recovery, NobodyCanVouchForALedgerThatLacksEntries) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  cluster.Propose(0, 8);
+  cluster.Run(1);
+  cluster.hub(1).disk.manifests.clear();
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  EXPECT_FALSE(cluster[1].may_be_vouched_for());
+}
+
 TEST(Recovery, SurvivesAPowerCutThatDestroysOneDiskOfThree) {
   ScriptedCluster cluster(3, 3);
   ChooseWithoutTheThird(cluster);

@@ -179,6 +179,7 @@ void Recovery::Finish() {
 }
 
 const char* Recovery::AgainstVouching() const {
+  if (acceptor_.mending()) return "its ledger is damaged";
   if (stage_ == Stage::kDone) return "it isn't recovering";
   if (stage_ == Stage::kIntroducing) return "its disk is newly formatted";
   if (acceptor_.record().blank() || (witnesses_.contains(acceptor_.rank()) &&
