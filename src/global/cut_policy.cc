@@ -23,6 +23,7 @@ constexpr double kRoundTripsS = 0.75;
 constexpr double kLagForAnotherStep = 7;
 constexpr double kSlowestCatchUp = 1.5;
 constexpr double kFastestCatchUp = 2.3;
+constexpr double kMostSlack = 16;
 // Enough for a checkpoint and the steps after it. A hub that needs more is held up by something
 // else.
 constexpr std::uint64_t kMostVersionsOfRoom = 200;
@@ -66,6 +67,10 @@ void CutPolicy::Review(const RunFacts& run, Instant now) {
     const HubFacts& hub = run.hubs[region];
     current.push_back(hub.live && hub.current);
     if (hub.current || !hub.live) current_at_[region] = run.next_version;
+    if (hub.applied_version > applied_version_) {
+      applied_version_ = hub.applied_version;
+      slack_ = 1;
+    }
     if (hub.live) {
       probations_[region].OnHeard(hub.process, FromSeconds(hub.uptime_s), now);
     } else {
@@ -79,6 +84,7 @@ void CutPolicy::Review(const RunFacts& run, Instant now) {
   const bool replanned = Replan(run, kWorthMovingAnyTime);
   if (std::exchange(was_current_, current) == current && !replanned) return;
   SetPace(run, now);
+  AssignRoles(run, now);
   // A pause that has ended, or was cut short, doesn't begin again.
   if (beat_at_ && terms_.seal_at > now) terms_.seal_at = *beat_at_ + FromSeconds(period_s_);
 }
@@ -262,6 +268,11 @@ void CutPolicy::OnCut(const RunFacts& run, Instant now) {
   const Duration period = FromSeconds(period_s_);
   beat_at_ = std::clamp(terms_.seal_at, now - period / 2, now);
   terms_.seal_at = *beat_at_ + period;
+}
+
+void CutPolicy::OnHeldUp(RegionId region, Instant now) {
+  probations_[region].Extend(now);
+  slack_ = std::min(2 * slack_, kMostSlack);
 }
 
 bool CutPolicy::Shuns(RegionId region) const {

@@ -52,15 +52,16 @@ class CutPolicy {
   std::vector<RegionId> Due(const RunFacts& run, Instant now);
   void OnCut(const RunFacts& run, Instant now);
   void OnAbandoned() { waiting_since_.reset(); }
-  void OnHeldUp(RegionId region, Instant now) { probations_[region].Extend(now); }
+  void OnHeldUp(RegionId region, Instant now);
   // Ends the pause that the beat has left.
   void SealNow(Instant now);
 
   [[nodiscard]] const Terms& terms() const { return terms_; }
   // Whether making a cut again is quicker than waiting for this hub's part in it.
   [[nodiscard]] bool Shuns(RegionId region) const;
-  // What a version should take, from its cut until it is stored.
-  [[nodiscard]] double version_s() const { return version_s_; }
+  // What a version should take, from its cut until it is stored. It doubles each time that one
+  // version is held up, as the estimates may be wrong and no hub to blame.
+  [[nodiscard]] double version_s() const { return version_s_ * slack_; }
 
  private:
   [[nodiscard]] std::vector<bool> Reliable(const RunFacts& run, Instant now) const;
@@ -79,8 +80,10 @@ class CutPolicy {
 
   UsualPace usual_;
   double version_s_ = 0;
-  double period_s_ = 0;         // The least time from one seal to the next.
-  std::vector<double> tokens_;  // A second, of each region.
+  double slack_ = 1;
+  std::uint64_t applied_version_ = 0;  // The newest at any hub.
+  double period_s_ = 0;                // The least time from one seal to the next.
+  std::vector<double> tokens_;         // A second, of each region.
   std::vector<bool> keeps_up_;  // Whether its link takes a step and sends a delta in a period.
   std::vector<std::uint64_t> current_at_;  // The version at which it last was, or was not live.
   std::vector<bool> was_current_;          // As the pace was set for.

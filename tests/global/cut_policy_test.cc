@@ -120,6 +120,16 @@ TEST_F(CutPolicyTest, EveryKindOfFailureDoublesTheProbationUntilTheHubHasLongSta
   EXPECT_EQ(TimeUntilPrompt(), 5s);
 }
 
+TEST_F(CutPolicyTest, AVersionThatIsHeldUpAgainAndAgainGetsMoreTimeUntilItIsMade) {
+  const double usual_s = policy_.version_s();
+  policy_.OnHeldUp(0, now_);
+  policy_.OnHeldUp(1, now_);
+  EXPECT_EQ(policy_.version_s(), 4 * usual_s);
+  ++last().applied_version;
+  Pass(0s);
+  EXPECT_LT(policy_.version_s(), 2 * usual_s);
+}
+
 TEST_F(CutPolicyTest, ANewLeaderDoesNotRelyOnAYoungProcess) {
   last().uptime_s = 1;
   CutPolicy next(config_, policy_.terms().owners, now_);
@@ -134,7 +144,6 @@ TEST_F(CutPolicyTest, HubsThatRestartTogetherAreAllReliedOn) {
 
 TEST_F(CutPolicyTest, ALinkThatFallsToAFifthIsShunnedAtOnceAndSlowsNobody) {
   last().bytes_per_s /= 5;
-  Pass(0s);
   Pass(0s);
   EXPECT_TRUE(policy_.Shuns(kLast));
   EXPECT_EQ(Wait(), 0s);
