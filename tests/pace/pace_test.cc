@@ -29,7 +29,7 @@ TEST(Pace, HalfALinkSlowsTheOthersLittleAndKeepsItsWork) {
   run.SetLink(kWeak, 0.5);
   run.RunUntil(80);
   EXPECT_LT(run.PeriodsIn(kSettledS, 80).mean_s, kMostSlower * UsualPeriodS(5));
-  EXPECT_GT(run.Kept(kWeak, kSettledS, 80), 0.9);
+  EXPECT_GT(run.Kept(kWeak, kSettledS, 80), 0.95);
 }
 
 TEST(Pace, AFifthOfALinkSlowsNobodyAndRejoinsWhenItIsMended) {

@@ -60,10 +60,12 @@ void PacedRun::Record(const Ledger& ledger) {
   while (chosen_.size() < ledger.size()) {
     const proto::Manifest manifest = ledger.at(chosen_.size() + 1);
     chosen_.Append(manifest);
-    if (manifest.version() == 0) continue;
-    versions_.push_back({now_s(), manifest.payload().bytes()});
+    if (manifest.version() > 0) versions_.push_back({now_s(), manifest.payload().bytes()});
     for (const proto::Judgement& judgement : manifest.judgements()) {
-      if (!judgement.applied()) continue;
+      if (!judgement.applied()) {
+        refused_.push_back({now_s(), judgement.delta().region(), 0, judgement.tokens()});
+        continue;
+      }
       const std::uint64_t base =
           judgement.has_trained_from() ? judgement.trained_from() : judgement.base();
       applied_.push_back({now_s(), judgement.delta().region(), AgeOf(base, manifest.version() - 1),
@@ -120,14 +122,20 @@ std::vector<PacedRun::Applied> PacedRun::AppliedIn(RegionId region, double from_
 }
 
 double PacedRun::Kept(RegionId region, double from_s, double to_s) const {
-  const auto tokens = [&](RegionId of) {
-    double sum = 0;
-    for (const Applied& delta : AppliedIn(of, from_s, to_s)) {
-      sum += static_cast<double>(delta.tokens) * Discount(delta.age, config_.max_staleness);
+  const std::vector<Applied> applied = AppliedIn(region, from_s, to_s);
+  if (applied.empty() || 2 * applied.size() < AppliedIn(0, from_s, to_s).size()) return 0;
+  double counted = 0;
+  double judged = 0;
+  for (const Applied& delta : applied) {
+    counted += static_cast<double>(delta.tokens) * Discount(delta.age, config_.max_staleness);
+    judged += static_cast<double>(delta.tokens);
+  }
+  for (const Applied& delta : refused_) {
+    if (delta.region == region && delta.at_s >= from_s && delta.at_s <= to_s) {
+      judged += static_cast<double>(delta.tokens);
     }
-    return sum * step_s_[of];
-  };
-  return tokens(region) / tokens(0);
+  }
+  return counted / judged;
 }
 
 double PacedRun::StepsS(double from_s, double to_s) const {

@@ -37,7 +37,8 @@ class PacedRun {
   // Between versions, and up to `to_s` for the longest.
   [[nodiscard]] Periods PeriodsIn(double from_s, double to_s) const;
   [[nodiscard]] std::vector<Applied> AppliedIn(RegionId region, double from_s, double to_s) const;
-  // The region's applied tokens over those of region 0, each at its discount.
+  // The share of the region's judged tokens that counted, each at its discount. Zero if its work
+  // was in under half of the versions.
   [[nodiscard]] double Kept(RegionId region, double from_s, double to_s) const;
   // What the usual link needs for the steps of the versions in that time.
   [[nodiscard]] double StepsS(double from_s, double to_s) const;
@@ -61,6 +62,7 @@ class PacedRun {
   ModelChecker checker_;
   std::vector<Made> versions_;
   std::vector<Applied> applied_;
+  std::vector<Applied> refused_;
 };
 
 }  // namespace headwater::sim
