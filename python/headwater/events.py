@@ -50,7 +50,10 @@ class Record:
 
 def _receipt_of(event: dict[str, Any]) -> Receipt:
     return Receipt(
-        *(event[field] for field in ("first_update", "last_update", "delta", "refusal")),
+        event["first_update"],
+        event["last_update"],
+        event["delta"],
+        event["refusal"],
         verdict=event.get("verdict", "pending"),
         kept=event["discount"] * event["cap"] * event["limit"],
         reason=event["reason"],
