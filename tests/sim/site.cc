@@ -192,7 +192,7 @@ void SimSite::Train() {
   if (!plan_) {
     if (world_.now() < next_step_) return;
     next_step_ = world_.now() + step_;
-    Plan& plan = plan_.emplace();
+    Plan& plan = plan_.emplace(Plan{});
     for (Rank& rank : ranks_) {
       const Session& session = rank.session.value();
       rank.planned_epoch = session.epoch();
