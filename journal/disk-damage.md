@@ -22,9 +22,14 @@ record can't come from a peer, so it is stored twice, a sector apart.
 | **Is silent, like a hub that is down, but gives and takes entries** | Its promises are intact, so safety needs no new argument. The hash chain proves each entry that it takes |
 
 A payload is mended shard by shard, in a `.part` file beside the sealed one, which goes on serving its good shards.
+One simulator seed in 1,000 found a hub that rebuilt a damaged checkpoint while it also fetched it. The rebuild failed last, and deleted
+the mended file. So giving up now drops only what is neither damaged nor whole.
 
 **Scrubbing** reads past the page cache, or it would check memory. Payloads are read at 8 MB/s, or faster if a pass would take over 6 hours.
 The ledger is read at 128 entries a second, which is under 2 hours for 600,000.
+
+An idle hub with 410 MB of payloads scrubbed 7.5 MB/s, for 2.1 ms of CPU a MB: 1.6% of a core, over what it used between passes.
+By calculation the main job's 8 hubs then add 0.5% to its 28 cores, and a stripe of a 13B hub, with 92 GB, takes 3.4 hours a pass.
 
 ## The format
 

@@ -30,5 +30,8 @@ A separate epoch in every message was the first design. The restore's own versio
 is below it is refused, and a site that sees it rise resets. So `newest_seen` and every other comparison of versions stay as they were,
 and [a history's identity](one-history.md) is not touched by a restore.
 
+With 10M values, three hubs on loopback and a period of 3 s, `headwater restore` returned in 0.5 to 1.0 s, and all hubs served the version
+within 1.5 s (5 tries, on an overloaded machine, with the checkpoint in the page cache).
+
 `progress` could have gone back with the weights. Loops use it to end, and schedulers only step forward, so it rises, and the
 undone steps are given beside it.

@@ -166,7 +166,8 @@ void Archive::Drop(const Digest& name) {
 }
 
 void Archive::Abandon(const Digest& name) {
-  if (const Entry* entry = Find(name); entry != nullptr && !entry->damaged) Drop(name);
+  const Entry* entry = Find(name);
+  if (entry != nullptr && !entry->damaged && entry->missing > 0) Drop(name);
 }
 
 void Archive::SetAside(const Digest& name) {

@@ -52,7 +52,8 @@ class Archive {
   void Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source);
   void AddAll(const PayloadId& id, const Shards& payload);
   void Drop(const Digest& name);
-  // The same, unless it is damaged: its good shards may be the last ones anywhere.
+  // The same, unless it is damaged or has become whole: its good shards may be the last ones
+  // anywhere.
   void Abandon(const Digest& name);
   // Call when a read of it has failed. Only the shards that fail again are given up.
   void Recheck(const Digest& name);

@@ -175,7 +175,10 @@ class HubCluster : public Cluster {
     for (StripeId stripe = 0; kept.has_payload() && stripe < config_.stripes; ++stripe) {
       std::set<bool> holds;
       for (RegionId region = 0; region < world_.regions(); ++region) {
-        if (FollowerOf(region) == nullptr) continue;
+        // A hub fetches history only when it lacks nothing else.
+        const bool lags = model_checker_.adopted(region) + 2 * config_.checkpoint_every <
+                          ledger_checker_.chosen().version();
+        if (FollowerOf(region) == nullptr || lags) continue;
         holds.insert(
             world_.holder(region).disk.HoldsSealed(FromProto(kept.payload().name()), stripe));
       }
