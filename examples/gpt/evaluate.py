@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import torch
 from gpt import DICTIONARY, GPT, Text
-from safetensors.torch import load_file
+from safetensors.torch import load_model
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("files", type=Path, nargs="+")
@@ -21,6 +21,6 @@ for file in options.files:
         values = torch.from_numpy(np.fromfile(file, np.float32))
         torch.nn.utils.vector_to_parameters(values, model.parameters())
     else:
-        model.load_state_dict(load_file(file))
+        load_model(model, file)
     with torch.no_grad():
         print(json.dumps({"file": str(file), "loss": model(text.validation).item()}))

@@ -1,6 +1,7 @@
 // What each DType is, in memory and in the flat vector.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -32,5 +33,12 @@ inline constexpr std::array<TypeFacts, 13> kTypes{{{"F32", 4},
                                                    {"F8_E5M2", 1}}};
 
 inline const TypeFacts& FactsOf(DType dtype) { return kTypes.at(static_cast<std::size_t>(dtype)); }
+
+// How many of a model's parameters are fp32.
+inline std::uint32_t CountFp32(const std::vector<TensorSpec>& tensors) {
+  return static_cast<std::uint32_t>(std::ranges::count_if(tensors, [](const TensorSpec& tensor) {
+    return !tensor.buffer && tensor.fingerprint.empty() && tensor.dtype == DType::kFloat32;
+  }));
+}
 
 }  // namespace headwater

@@ -14,6 +14,8 @@ namespace headwater {
 
 inline constexpr std::string_view kClusterFile = "cluster.toml";
 inline constexpr std::string_view kFirstWeightsFile = "first-weights.safetensors";
+// The configuration and tokenizer that came with them.
+inline constexpr std::string_view kModelFilesFolder = "model-files";
 
 struct ClusterFolder {
   static Result<ClusterFolder> Load(const Path& dir, const Path& chosen_credential = {});

@@ -1,10 +1,12 @@
 // `headwater export`.
 #include <fmt/format.h>
 
+#include <map>
 #include <thread>
 
 #include "base/try.h"
 #include "cli/commands.h"
+#include "cli/first_model.h"
 #include "cli/lookout.h"
 #include "cli/safetensors.h"
 
@@ -14,6 +16,10 @@ namespace {
 struct Arguments : ReaderArguments {
   std::string out;
   bool allow_old = false;
+  std::string dtype;
+  bool repeat_tied = false;
+  double shard_gb = 5;
+  bool sharded = false;
   std::optional<std::uint64_t> version;
 };
 
@@ -81,14 +87,52 @@ Result<Source> FindSource(const ClusterFolder& cluster, const Arguments& argumen
   });
 }
 
+Result<std::optional<DType>> TypeNamed(const std::string& name) {
+  const std::map<std::string, std::optional<DType>> types{{"", std::nullopt},
+                                                          {"fp32", DType::kFloat32},
+                                                          {"bf16", DType::kBFloat16},
+                                                          {"fp16", DType::kFloat16}};
+  if (const auto found = types.find(name); found != types.end()) return found->second;
+  return Error{ErrorCode::kInvalid, "--dtype must be fp32, bf16 or fp16"};
+}
+
+// Without them, `from_pretrained` would make a model's frozen tensors up.
+Status AddFrozen(const ClusterFolder& cluster, Model& model) {
+  const Path file = cluster.dir / kFirstWeightsFile;
+  const auto frozen = [](const TensorSpec& tensor) { return !tensor.fingerprint.empty(); };
+  if (cluster.config.first_weights.empty() || !Exists(file) ||
+      std::ranges::none_of(model.tensors, frozen)) {
+    return {};
+  }
+  const Result<FirstModel> first = FirstModel::Open(file);
+  HW_TRY(first);
+  HW_TRY(first->Is(cluster.config.first_weights));
+  return first->AddFrozen(model);
+}
+
+Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptions& options,
+             const Arguments& arguments) {
+  const Path out = arguments.out;
+  if (std::error_code error;
+      !arguments.sharded && out.has_filename() && !std::filesystem::is_directory(out, error)) {
+    return WriteSafetensors(model, options, out);
+  }
+  const Path folder = out.has_filename() ? out : out.parent_path();
+  HW_TRY(WriteModelFolder(model, options, folder,
+                          static_cast<std::uint64_t>(arguments.shard_gb * 1e9)));
+  return CopyCompanionFiles(cluster.dir / kModelFilesFolder, folder);
+}
+
 Status RunExport(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
+  const auto dtype = TypeNamed(arguments.dtype);
+  HW_TRY(dtype);
   const auto source = FindSource(*cluster, arguments);
   HW_TRY(source);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);
-  const auto model =
+  auto model =
       arguments.version ? (*reader)->ReadVersion(*arguments.version) : (*reader)->ReadNewest();
   if (arguments.version && !model.ok() && model.error().code == ErrorCode::kNotFound) {
     return Error{ErrorCode::kNotFound,
@@ -101,7 +145,8 @@ Status RunExport(const Arguments& arguments) {
                  fmt::format("the hub gave version {}, and {} is acknowledged; try again",
                              model->version.number, source->at_least)};
   }
-  HW_TRY(WriteSafetensors(*model, cluster->config.run, arguments.out));
+  HW_TRY(AddFrozen(*cluster, *model));
+  HW_TRY(Write(*cluster, *model, {cluster->config.run, *dtype, arguments.repeat_tied}, arguments));
   fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
              arguments.out);
   return {};
@@ -110,11 +155,23 @@ Status RunExport(const Arguments& arguments) {
 }  // namespace
 
 void AddExport(CommandLine& line) {
-  auto [command, arguments] =
-      line.Add("export", RunExport, "Save the newest version as a safetensors file",
-               "my-run model.safetensors");
+  auto [command, arguments] = line.Add(
+      "export", RunExport, "Save the newest version as safetensors", "my-run model.safetensors");
   arguments.AddTo(command);
-  command.Add("OUT", &arguments.out, "The file to write").Required();
+  command
+      .Add("OUT", &arguments.out,
+           "A file, or a folder for `from_pretrained` if it exists or ends in /")
+      .Required();
+  command
+      .Add("--dtype", &arguments.dtype,
+           "The parameters' type. The default is the sites', or fp32 if any has that")
+      .ShowAs("fp32|bf16|fp16");
+  command.Add("--shard-gb", &arguments.shard_gb, "Write a folder, with files of at most this size")
+      .Between(0, 1e6)
+      .ShowDefault()
+      .Notes(arguments.sharded);
+  command.Add("--repeat-tied", &arguments.repeat_tied,
+              "Write a tied tensor under each name, for a strict load_state_dict");
   command.Add("--version", &arguments.version, "A kept or recent version, in place of the newest")
       .ShowAs("N");
   command.Add("--allow-old", &arguments.allow_old,

@@ -7,6 +7,7 @@
 #include "cli/cluster_folder.h"
 #include "cli/commands.h"
 #include "cli/credentials.h"
+#include "cli/first_model.h"
 #include "cli/region_text.h"
 #include "cli/safetensors.h"
 #include "store/records.h"
@@ -87,24 +88,6 @@ Result<ClusterFolder> Plan(const InitArguments& arguments, const std::string& te
   return ClusterFolder{arguments.dir, *std::move(config)};
 }
 
-// In pieces, since a model may be larger than this machine's memory.
-Status Copy(const Path& from, const Path& to) {
-  constexpr std::uint64_t kPieceBytes = std::uint64_t{16} << 20;
-  const auto source = FileSystem::Real().Open(from, OpenMode::kRead);
-  HW_TRY(source);
-  const auto size = (*source)->Size();
-  HW_TRY(size);
-  return PublishFile(to, Readers::kAsBefore, [&](File& copy) -> Status {
-    Bytes piece;
-    for (std::uint64_t offset = 0; offset < *size; offset += piece.size()) {
-      piece.resize(std::min(kPieceBytes, *size - offset));
-      HW_TRY((*source)->Read(offset, piece));
-      HW_TRY(copy.Write(offset, piece));
-    }
-    return {};
-  });
-}
-
 // `text` is the cluster file's, or empty if that is on the disk. It comes back with the digest.
 Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& from,
                                      const std::string& text) {
@@ -113,14 +96,19 @@ Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& f
                  "--from comes too late, as this run has been formatted; "
                  "start a new run in another folder"};
   }
-  HW_TRY(CheckSafetensors(from, cluster.config.stripes));
-  const Result<Digest> digest = DigestOfSafetensors(from);
-  HW_TRY(digest);
+  const Result<FirstModel> model = FirstModel::Open(from);
+  HW_TRY(model);
+  HW_TRY(model->Check(cluster.config.stripes));
   const Result<std::string> before =
       text.empty() ? ReadClusterText(cluster.dir / kClusterFile) : text;
   HW_TRY(before);
   HW_TRY(MakeFolders(FileSystem::Real(), cluster.dir));
-  HW_TRY(Copy(from, cluster.dir / kFirstWeightsFile));
+  const Result<Digest> digest = model->SaveAs(cluster.dir / kFirstWeightsFile);
+  HW_TRY(digest);
+  // An earlier --from may have left another model's.
+  std::error_code ignored;
+  std::filesystem::remove_all(cluster.dir / kModelFilesFolder, ignored);
+  HW_TRY(CopyCompanionFiles(from, cluster.dir / kModelFilesFolder));
   return WithTopKey(*before, "first_weights", fmt::format("{:?}", digest->Hex()));
 }
 
@@ -157,7 +145,10 @@ void InitArguments::AddTo(const Command& command) {
   add("--spares", &spares, "Machines in each region that stand by")
       .Between(0, kMaxSpares)
       .ShowDefault();
-  command.Add("--from", &weights, "Start from a file of `headwater export`").ShowAs("FILE");
+  command
+      .Add("--from", &weights,
+           "Start from a safetensors file, an index of shards, or a folder of `save_pretrained`")
+      .ShowAs("PATH");
 }
 
 void AddInit(CommandLine& line) {

@@ -63,7 +63,9 @@ class Rebuilder {
         break;
       }
       result_.versions.push_back(version);
-      if (number == to_export) result_.model = ModelOf(version, *ledger_.layout(), weights_);
+      if (number != to_export) continue;
+      result_.model = ModelOf(version, *ledger_.layout(), weights_);
+      result_.model->tensors = ledger_.TensorsToExport();
     }
     return std::move(result_);
   }

@@ -1,28 +1,37 @@
-// Models as .safetensors files.
+// Writes models as safetensors.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "headwater/reader.h"
-#include "region/regional_tier.h"
 #include "store/file_system.h"
 
 namespace headwater {
 
-// Each tensor gets its own type. A tied tensor is written under each of its names, so that a strict
-// load_state_dict takes the file. The file appears whole or not at all.
-Status WriteSafetensors(const Model& model, const std::string& run, const Path& path);
+// Keys of an export's metadata.
+inline constexpr const char* kTensorList = "headwater.tensors";
+inline constexpr const char* kVersionDigest = "headwater.digest";
+inline constexpr const char* kChecksum = "headwater.checksum";
 
-// The format itself knows neither the tensors' order, nor buffers, nor ties, and a run must have
-// them as its sites do. So this takes only a file with the metadata that WriteSafetensors adds.
-// It reads only the values of that stripe.
-Result<FirstWeights> ReadSafetensors(const Path& path, StripeId stripe = 0,
-                                     std::uint32_t stripes = 1);
-// Whether a run of that many stripes can start from it, and it is as it was exported.
-Status CheckSafetensors(const Path& path, std::uint32_t stripes);
-// Of all the file's bytes.
-Result<Digest> DigestOfSafetensors(const Path& path);
-// A digest of the file's header, which has the digest of an exported version.
-Result<std::string> NameOfSafetensors(const Path& path);
+struct ExportOptions {
+  std::string run;
+  std::optional<DType> dtype;  // Of the parameters. Without it, each has its own.
+  // Writes a tied tensor under each of its names, which a strict load_state_dict needs and
+  // safetensors' load_model refuses.
+  bool repeat_tied = false;
+};
+
+// A frozen tensor is written only if `model` has its values. The file appears whole or not at all.
+Status WriteSafetensors(const Model& model, const ExportOptions& options, const Path& path);
+
+// The weights of a folder for `from_pretrained`: one file, or shards of at most `shard_bytes` with
+// their index. No tensor is split. They replace an earlier export's in one step.
+Status WriteModelFolder(const Model& model, const ExportOptions& options, const Path& folder,
+                        std::uint64_t shard_bytes);
+
+// Copies the files that `save_pretrained` writes beside the weights, such as the configuration and
+// the tokenizer, unless `to` has them. Does nothing if there is no folder `from`.
+Status CopyCompanionFiles(const Path& from, const Path& to);
 
 }  // namespace headwater

@@ -14,7 +14,7 @@
 #include "cli/commands.h"
 #include "cli/credential_keeper.h"
 #include "cli/farewell.h"
-#include "cli/safetensors.h"
+#include "cli/first_model.h"
 #include "cli/signals.h"
 #include "cli/sizing.h"
 #include "hub/background_log.h"
@@ -83,22 +83,33 @@ Result<MachineId> FindMachine(const ClusterFolder& cluster, RegionId region,
   return arguments.spare ? stripes + *arguments.spare : arguments.stripe.value_or(0);
 }
 
-Result<GivenWeights> FindFirstWeights(const ClusterFolder& cluster) {
+// Null if the run has none.
+using SharedFirstModel = std::shared_ptr<const FirstModel>;
+
+Result<SharedFirstModel> FindFirstModel(const ClusterFolder& cluster) {
   const Path file = cluster.dir / kFirstWeightsFile;
-  if (!Exists(file)) return GivenWeights();
-  const auto name = NameOfSafetensors(file);
-  HW_TRY(name);
-  const auto read = [file, config = cluster.config](StripeId stripe) -> Result<FirstWeights> {
-    if (config.first_weights.empty()) return ReadSafetensors(file, stripe, config.stripes);
-    const Result<Digest> digest = DigestOfSafetensors(file);
-    HW_TRY(digest);
-    if (digest->Hex() == config.first_weights) return ReadSafetensors(file, stripe, config.stripes);
-    return Error{ErrorCode::kCorrupt,
-                 fmt::format("{} is not the file that the cluster file's first_weights names; copy "
-                             "it again from where `headwater init` ran",
-                             file.string())};
-  };
-  return GivenWeights{*name, read};
+  if (!Exists(file)) return SharedFirstModel();
+  Result<FirstModel> model = FirstModel::Open(file);
+  HW_TRY(model);
+  return std::make_shared<const FirstModel>(*std::move(model));
+}
+
+Result<GivenStart> StartFrom(const SharedFirstModel& model, const ClusterConfig& config,
+                             StripeId stripe) {
+  if (!config.first_weights.empty()) HW_TRY(model->Is(config.first_weights));
+  if (!model->is_export()) {
+    return GivenStart{.fill = [model, stripe, stripes = config.stripes](const FirstWeights& site) {
+      return model->Fill(site, stripe, stripes);
+    }};
+  }
+  Result<FirstWeights> weights = model->Read(stripe, config.stripes);
+  HW_TRY(weights);
+  return GivenStart{.weights = *std::move(weights)};
+}
+
+GivenWeights WeightsOf(const SharedFirstModel& model, const ClusterConfig& config) {
+  if (!model) return {};
+  return {model->name(), std::bind_front(StartFrom, model, config)};
 }
 
 Status FitsInMemory(const ClusterConfig& config, std::uint64_t values) {
@@ -110,6 +121,11 @@ Status FitsInMemory(const ClusterConfig& config, std::uint64_t values) {
                            "hub, and this one may use {:.3g} GB; `headwater plan` says how many "
                            "stripes it takes",
                            values, sizing->memory_bytes / 1e9, limit / 1e9)};
+}
+
+Status MayBegin(const SharedFirstModel& model, const ClusterConfig& config, const Layout& layout) {
+  if (model && !model->is_export()) HW_TRY(model->Fits(layout));
+  return FitsInMemory(config, layout.values());
 }
 
 // Any thread may run out of memory, and none can go on without it. An end at any moment is safe.
@@ -140,8 +156,8 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   const auto runtime = arguments.runtime.empty() ? DefaultRuntimeFolder(cluster->config.run, data)
                                                  : Path(arguments.runtime);
   HW_TRY(runtime);
-  const auto first_weights = FindFirstWeights(*cluster);
-  HW_TRY(first_weights);
+  const auto first_model = FindFirstModel(*cluster);
+  HW_TRY(first_model);
   return HubOptions{
       .config = cluster->config,
       .live = std::make_shared<LiveConfig>(cluster->config, *self, cluster->dir / kClusterFile),
@@ -151,8 +167,8 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .data_dir = data,
       .runtime_dir = *runtime,
       .restarts = std::max<std::uint64_t>(cluster->Formats(*self, *machine), 1) - 1,
-      .first_weights = *first_weights,
-      .fits = std::bind_front(FitsInMemory, cluster->config)};
+      .first_weights = WeightsOf(*first_model, cluster->config),
+      .fits = std::bind_front(MayBegin, *first_model, cluster->config)};
 }
 
 // Each site's rank and each reader takes a descriptor, and the usual soft limit is 1,024.

@@ -99,7 +99,7 @@ Status RunVerify(const Arguments& arguments) {
     PrintText(owner, rebuilt);
   }
   if (rebuilt.model) {
-    HW_TRY(WriteSafetensors(*rebuilt.model, owner.run, arguments.out));
+    HW_TRY(WriteSafetensors(*rebuilt.model, {owner.run}, arguments.out));
     fmt::print(stderr, "wrote version {} to {}\n", rebuilt.model->version.number, arguments.out);
   } else if (!arguments.out.empty()) {
     return Error{ErrorCode::kNotFound,

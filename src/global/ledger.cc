@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/convert.h"
 #include "base/digest.h"
+#include "base/dtypes.h"
 #include "base/parallel.h"
 #include "base/try.h"
 #include "work/books.h"
@@ -211,6 +212,7 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
     const proto::DeltaId& delta = judgement.delta();
     auto& [applied, refusals, starts] = verdicts_[{delta.region(), delta.incarnation()}];
     applied.push_back(judgement.applied());
+    fp32_tensors_ = std::max(fp32_tensors_, judgement.tally().fp32_tensors());
     if (judgement.cause() != proto::Judgement::STALE)
       refusals[delta.sequence()] = VerdictOf(judgement);
     if (starts.empty() || index - starts.back().second >= kBlockEntries) {
@@ -220,6 +222,15 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
   if (manifest.has_model()) {
     layout_ = std::make_shared<const Layout>(*Layout::Of(FromProto(manifest.model())));
   }
+}
+
+std::vector<TensorSpec> Ledger::TensorsToExport() const {
+  std::vector<TensorSpec> tensors = layout_->tensors();
+  if (fp32_tensors_ <= CountFp32(tensors)) return tensors;
+  for (TensorSpec& tensor : tensors) {
+    if (!tensor.buffer && tensor.dtype != DType::kInt64) tensor.dtype = DType::kFloat32;
+  }
+  return tensors;
 }
 
 std::uint64_t Ledger::size() const { return tip_.size; }

@@ -82,6 +82,9 @@ class Ledger {
   // The newest version's number, and the model's layout. Empty before version 0.
   [[nodiscard]] std::optional<std::uint64_t> version() const;
   [[nodiscard]] std::shared_ptr<const Layout> layout() const;
+  // Its tensors, with every float parameter as fp32 once a site has more such than the first had.
+  // Requires version 0.
+  [[nodiscard]] std::vector<TensorSpec> TensorsToExport() const;
   // The index of the manifest that made `version`, and the run's progress at that version.
   [[nodiscard]] std::uint64_t IndexOf(std::uint64_t version) const;
   [[nodiscard]] Progress ProgressAt(std::uint64_t version) const;
@@ -122,6 +125,7 @@ class Ledger {
   // The first version of each run of manifests that all make one, and its index.
   std::map<std::uint64_t, std::uint64_t> version_runs_;
   std::shared_ptr<const Layout> layout_;
+  std::uint32_t fp32_tensors_ = 0;                                   // The most in any tally.
   std::map<std::pair<RegionId, std::uint64_t>, Verdicts> verdicts_;  // By region and incarnation.
 
   mutable std::uint64_t cached_first_ = 0;  // The first index of the block in `cached_`.

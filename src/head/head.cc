@@ -370,8 +370,9 @@ std::string Head::waiting_for() const {
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
   const std::optional<std::uint64_t> newest = context_.ledger.version();
   if (!newest && !config_.first_weights.empty()) {
-    return "the run has no version 0 yet; it must be the file of `headwater init --from`, so copy "
-           "first-weights.safetensors to all machines of a hub, and restart them";
+    return "the run has no version 0 yet; it must be the file of `headwater init --from`, so all "
+           "machines of a hub must have started with first-weights.safetensors. Unless that is an "
+           "export, a site must join too";
   }
   if (!newest) return "the run has no version 0 yet; the first site to join gives it";
   if (!applied() || applied()->number + kMostVersionsBehind < *newest) {

@@ -34,8 +34,8 @@ struct HeadOptions {
   RegionId self = 0;
   std::uint64_t nonce = 0;  // Random, and not zero.
   JournalContents journal;
-  std::optional<FirstWeights> first_weights;  // Stripe 0's.
-  std::optional<MachineId> machine;           // As in AgreementConfig.
+  GivenStart first_weights;          // Stripe 0's.
+  std::optional<MachineId> machine;  // As in AgreementConfig.
 };
 
 class Head : private AgreementHost {

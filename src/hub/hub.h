@@ -11,13 +11,14 @@
 #include "monitor/hub_status.h"
 #include "net/tls.h"
 #include "region/regional_tier.h"
+#include "stripe/first_weights.h"
 
 namespace headwater {
 
 // Weights that are offered as version 0 in place of a site's, if the run has none yet.
 struct GivenWeights {
   std::string name;  // The same on machines that were given the same. Empty if there are none.
-  std::function<Result<FirstWeights>(StripeId)> read;
+  std::function<Result<GivenStart>(StripeId)> read;
 };
 
 struct HubOptions {
@@ -30,8 +31,8 @@ struct HubOptions {
   std::filesystem::path runtime_dir;  // In memory, so that a reboot empties it.
   std::uint64_t restarts = 0;         // As in DiskOrigin.
   GivenWeights first_weights;
-  // Fails if this machine is too small to begin a run with a model of so many values.
-  std::function<Status(std::uint64_t values)> fits;
+  // Fails if this machine can't begin a run with that model.
+  std::function<Status(const Layout&)> fits;
   // Called if the process can't go on, as when its disk or a port can't be opened.
   std::function<void(const Error&)> on_fatal;
 

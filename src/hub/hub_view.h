@@ -34,6 +34,8 @@ class HubView {
 
   virtual proto::Picture Look(const proto::Look& look) = 0;
   virtual Result<Version> Newest() = 0;
+  // As Ledger::TensorsToExport. Only for a hub that has a version.
+  virtual Result<std::vector<TensorSpec>> Tensors() = 0;
   // As Head::VersionAt.
   virtual Result<Version> VersionAt(std::uint64_t number) = 0;
   // Passes `wish` on first, if there is one.

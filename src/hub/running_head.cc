@@ -253,6 +253,12 @@ class RunningHead final : public Duty, private HubView, private StripeHost::Core
     });
   }
 
+  Result<std::vector<TensorSpec>> Tensors() override {
+    return host_.Ask([this]() -> Result<std::vector<TensorSpec>> {
+      return head_->agreement().ledger().TensorsToExport();
+    });
+  }
+
   Result<Version> VersionAt(std::uint64_t number) override {
     return host_.Ask([this, number]() -> Result<Version> {
       if (!head_->serving()) return NotReady();

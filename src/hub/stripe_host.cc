@@ -70,15 +70,13 @@ StripePorts StripeHost::ports(RegionalStripe& region) {
   return {*mesh_, store_->payloads(), region, *this, *spdlog::default_logger(), Clock::now};
 }
 
-Result<std::optional<FirstWeights>> StripeHost::ReadFirstWeights() const {
+Result<GivenStart> StripeHost::ReadFirstWeights() const {
   const auto past_them = [](const StoredPayload& stored) { return stored.id.version > 1; };
   const GivenWeights& given = station_.options.first_weights;
   if (given.name.empty() || std::ranges::any_of(store_->payloads().List(), past_them)) {
-    return std::optional<FirstWeights>();
+    return GivenStart();
   }
-  auto weights = given.read(station_.stripe);
-  HW_TRY(weights);
-  return std::optional(*std::move(weights));
+  return given.read(station_.stripe);
 }
 
 ReaderHandler StripeHost::reader_handler() {
@@ -99,12 +97,6 @@ void StripeHost::Post(Queue queue, std::function<void()> job, std::function<void
                job();
                Control(std::move(done));
              });
-}
-
-Result<std::vector<TensorSpec>> StripeHost::Tensors() {
-  return Ask([this]() -> Result<std::vector<TensorSpec>> {
-    return stripe_->book().whole_layout()->tensors();
-  });
 }
 
 Status StripeHost::ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) {

@@ -42,7 +42,7 @@ class StripeHost final : private Jobs, private StripeView {
   void Stop();
 
   [[nodiscard]] StripePorts ports(RegionalStripe& region);
-  [[nodiscard]] Result<std::optional<FirstWeights>> ReadFirstWeights() const;
+  [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
   [[nodiscard]] ReaderHandler reader_handler();
   // As StripeView::addresses. Call it before any reader can come.
   void SetAddresses(std::vector<std::string> addresses) { addresses_ = std::move(addresses); }
@@ -78,7 +78,6 @@ class StripeHost final : private Jobs, private StripeView {
   void Post(Queue queue, std::function<void()> job, std::function<void()> done) override;
   [[nodiscard]] StripeId stripe() const override { return station_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return addresses_; }
-  Result<std::vector<TensorSpec>> Tensors() override;
   Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override;
 
   // Fails if the control thread stalls first.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/convert.h"
+#include "base/dtypes.h"
 #include "base/try.h"
 
 namespace headwater::regional {
@@ -88,6 +89,7 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
                       .holds = *std::move(holds),
                       .last_receipt = hello.last_receipt(),
                       .launch = hello.launch()};
+  applicant.fp32_tensors = CountFp32(applicant.layout->tensors());
   if (hello.awaits_size() > kMostAwaited) {
     return Refuse("a site may await the verdicts on at most {} deltas", kMostAwaited);
   }

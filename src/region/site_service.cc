@@ -222,8 +222,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     const proto::Hello& hello = message.hello();
     Result<Applicant> applicant = ReadHello(hello, peer, region_name_);
     if (applicant.ok() && !applicant->newest_seen && !has_model_ && options_.fits) {
-      if (Status fits = options_.fits(applicant->layout->values()); !fits.ok())
-        applicant = fits.error();
+      if (Status fits = options_.fits(*applicant->layout); !fits.ok()) applicant = fits.error();
     }
     Tell([&](Instant now) {
       connections_[connection->id()] = connection;

@@ -66,8 +66,8 @@ class SiteService : public RegionalTier {
     // OpenBase or held() has changed, or stripe 0 has got first weights. May be empty.
     std::function<void()> wake;
     ReaderHandler on_reader;
-    // Fails if the hub is too small to begin a run with so many values. May be empty.
-    std::function<Status(std::uint64_t values)> fits;
+    // Fails if the hub can't begin a run with that model. May be empty.
+    std::function<Status(const Layout&)> fits;
   };
 
   static Result<std::unique_ptr<SiteService>> Start(const ClusterConfig& config, RegionId self,

@@ -1,20 +1,29 @@
 #include "stripe/first_weights.h"
 
 #include "base/convert.h"
+#include "base/try.h"
 
 namespace headwater {
 namespace {
 
 constexpr Duration kSeekEvery = std::chrono::milliseconds(50);
+constexpr Duration kRetryAfter = std::chrono::seconds(10);
 
 }  // namespace
 
 LocalFirstWeights::LocalFirstWeights(const StripeContext& context, Archive& archive,
-                                     RegionalStripe& region, std::optional<FirstWeights> given)
+                                     RegionalStripe& region, GivenStart given)
     : context_(context), archive_(archive), region_(region), given_(std::move(given)) {}
 
+Result<FirstWeights> LocalFirstWeights::Take() {
+  if (given_.weights) return *given_.weights;
+  const std::optional<FirstWeights> sites = region_.TakeFirstWeights();
+  if (!sites) return Error{ErrorCode::kNotFound, "no site has given its weights"};
+  return given_.fill ? given_.fill(*sites) : *sites;
+}
+
 void LocalFirstWeights::Seek() {
-  if (!given_ && !may_take_a_sites()) return;
+  if (!given_.weights && !may_take_a_sites()) return;
   const StepBook& book = context_.book;
   // If the disk lost them before any were chosen, they are asked for again.
   const Archive::Entry* stored = found_ ? archive_.Find(found_->id.name) : nullptr;
@@ -24,9 +33,9 @@ void LocalFirstWeights::Seek() {
   seek_at_ = context_.now() + kSeekEvery;
   context_.jobs.Run(
       Queue::kModel,
-      [this, stripe = book.stripe(), stripes = context_.config.stripes]() -> std::optional<Found> {
-        const std::optional<FirstWeights> first = given_ ? given_ : region_.TakeFirstWeights();
-        if (!first) return std::nullopt;
+      [this, stripe = book.stripe(), stripes = context_.config.stripes]() -> Result<Found> {
+        const Result<FirstWeights> first = Take();
+        HW_TRY(first);
         const Layout layout = first->layout->Stripe(stripe, stripes);
         return Found{
             {layout.DigestOfModel(*first->weights), PayloadKind::kStep, 0, layout.shards()},
@@ -34,11 +43,16 @@ void LocalFirstWeights::Seek() {
             first->layout->shards(),
             FirstPayload(layout, *first->weights)};
       },
-      [this, &book](std::optional<Found> found) {
+      [this, &book](Result<Found> found) {
         seeking_ = false;
-        if (!found) return;
+        if (!found.ok()) {
+          if (found.error().code == ErrorCode::kNotFound) return;
+          context_.log.error("can't read the first weights: {}", found.error().message);
+          seek_at_ = context_.now() + kRetryAfter;
+          return;
+        }
         const Shards payload = std::move(found->payload);
-        found_ = std::move(found);
+        found_ = *std::move(found);
         if (!book.version() || book.at(0).name == found_->id.name) {
           archive_.AddAll(found_->id, payload);
         }

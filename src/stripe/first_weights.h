@@ -1,6 +1,7 @@
 // Gets this stripe of version 0 from a local site, which saves fetching it over the WAN.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "region/regional_tier.h"
@@ -8,15 +9,24 @@
 
 namespace headwater {
 
+// What `headwater init --from` gives one stripe. At most one of the two is set.
+struct GivenStart {
+  // Offered as version 0 in place of a site's weights.
+  std::optional<FirstWeights> weights;
+  // Replaces the values of a site's weights, for a file that doesn't describe the model.
+  std::function<Result<FirstWeights>(const FirstWeights&)> fill;
+};
+
 class LocalFirstWeights {
  public:
-  // `given` takes the place of a site's weights.
   LocalFirstWeights(const StripeContext& context, Archive& archive, RegionalStripe& region,
-                    std::optional<FirstWeights> given);
+                    GivenStart given);
 
   // Call while the stripe lacks version 0. Stores a site's weights, unless others have been chosen.
   void Seek();
-  [[nodiscard]] bool wants_a_site() const { return !given_ && !found_ && may_take_a_sites(); }
+  [[nodiscard]] bool wants_a_site() const {
+    return !given_.weights && !found_ && may_take_a_sites();
+  }
   // Once they are fsynced.
   [[nodiscard]] std::optional<proto::FirstOffer> offer() const;
 
@@ -28,15 +38,18 @@ class LocalFirstWeights {
     Shards payload;
   };
 
-  // If the cluster file names a file, a site's weights can only be a copy of the chosen ones.
+  // If the cluster file names a file, a site's weights must be filled from it, or be a copy
+  // of the chosen ones.
   [[nodiscard]] bool may_take_a_sites() const {
-    return context_.config.first_weights.empty() || context_.book.version();
+    return context_.config.first_weights.empty() || given_.fill || context_.book.version();
   }
+  // For a job on Queue::kModel. Fails with kNotFound while no site has given its weights.
+  Result<FirstWeights> Take();
 
   const StripeContext& context_;
   Archive& archive_;
   RegionalStripe& region_;  // Only for jobs on Queue::kModel.
-  const std::optional<FirstWeights> given_;
+  const GivenStart given_;
   std::optional<Found> found_;
   bool seeking_ = false;
   Instant seek_at_;

@@ -29,8 +29,7 @@ struct StripePorts {
 struct StripeOptions {
   RegionId self = 0;
   StripeId stripe = 0;
-  // Offered as version 0 in place of a site's weights, if the run has none yet.
-  std::optional<FirstWeights> first_weights;
+  GivenStart first_weights;
 };
 
 class Stripe {

@@ -7,6 +7,7 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "cli/first_model.h"
 #include "cli/safetensors.h"
 #include "net/channel.h"
 #include "net/credentials.h"
@@ -87,7 +88,7 @@ TEST_F(Big, AModelIsReadAndExportedInOneCopy) {
   hub.join();
   ASSERT_TRUE(model.ok()) << model.error().message;
   EXPECT_EQ(LargestError(0, model->values[0]), 0);
-  ASSERT_TRUE(WriteSafetensors(*model, "run", folder_ / "model").ok());
+  ASSERT_TRUE(WriteSafetensors(*model, {"run"}, folder_ / "model").ok());
   model->values.clear();
 
   rusage usage{};
@@ -97,7 +98,7 @@ TEST_F(Big, AModelIsReadAndExportedInOneCopy) {
   EXPECT_LT(copies, 1.02);
 
   constexpr std::uint32_t kStripes = 16;
-  const auto last = ReadSafetensors(folder_ / "model", kStripes - 1, kStripes);
+  const auto last = FirstModel::Open(folder_ / "model")->Read(kStripes - 1, kStripes);
   ASSERT_TRUE(last.ok()) << last.error().message;
   EXPECT_EQ(LargestError(layout.StripeValues(kStripes - 1, kStripes).first, *last->weights), 0);
 }

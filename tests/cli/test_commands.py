@@ -311,6 +311,9 @@ def test_a_run_starts_from_a_file_and_exports_the_same(tmp_path, start):
     up(start, run, f"--base-port={reserve_ports(6)[0]}", "--from", first)
     eventually(lambda: versions(run) == [0, 0, 0])
     output("export", run, again)
+    assert load_file(again).keys() == tensors.keys() - {"in"}
+    assert "must be fp32" in refusal("export", run, again, "--dtype=int4")
+    output("export", run, again, "--repeat-tied")
     loaded = load_file(again)
     assert loaded.keys() == tensors.keys()
     for name, tensor in tensors.items():
@@ -322,8 +325,21 @@ def test_a_run_starts_from_a_file_and_exports_the_same(tmp_path, start):
 def test_a_bad_first_file_is_refused_with_its_cause(tmp_path):
     file = tmp_path / "first"
     arguments = ["init", tmp_path / "run", "--region=a", "--from", file]
-    save_file({"w": np.ones(3, np.float32)}, file)
-    assert "Load it in your training script" in refusal(*arguments)
+    save_file({"w": np.full(3, np.inf, np.float32)}, file)
+    assert '"w" has values that aren\'t finite' in refusal(*arguments)
+    save_file({"w": np.full(3, 1e9, np.float32)}, file)
+    assert "huge" in refusal(*arguments)
+    from_folder, index = [*arguments[:-1], tmp_path], tmp_path / "model.safetensors.index.json"
+    assert "has neither model.safetensors nor" in refusal(*from_folder)
+    for text, cause in {
+        '{"weight_map": {"w": "gone"}}': 'its shard "gone"',
+        '{"weight_map": {"v": "first"}}': "lacks tensor",
+        '{"weight_map": {}}': "no tensors",
+        "[" * 100_000: "its index is malformed",
+    }.items():
+        index.write_text(text)
+        assert cause in refusal(*from_folder)
+    assert not (tmp_path / "run").exists()
     write_model(file, bias=np.full(5, np.nan, np.float32))
     assert '"bias" has values that aren\'t finite' in refusal(*arguments)
     write_model(file, bias=np.ones(5, np.float64))

@@ -79,9 +79,9 @@ class LocalRun:
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         return subprocess.Popen([sys.executable, *words], env=environment, **pipes | popen)
 
-    def export(self, region="north"):
-        file = self.folder / "model.safetensors"
-        headwater_command("export", self.folder, file, "--region", region)
+    def export(self, region="north", *, options=(), to=None):
+        file = to or self.folder / "model.safetensors"
+        headwater_command("export", self.folder, file, "--region", region, *options)
         return file
 
     def exported_header(self):

@@ -36,7 +36,6 @@ class FakeHub final : public HubView {
       for (const Process& process : hub.processes) all.push_back(process.address());
       return all;
     }
-    Result<std::vector<TensorSpec>> Tensors() override { return hub.layout->tensors(); }
     Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override {
       if (on_pull) on_pull(skip);
       if (version < oldest) return Error{ErrorCode::kNotFound, "it is gone"};
@@ -119,6 +118,7 @@ class FakeHub final : public HubView {
   }
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
   Status Vouch() override { return {}; }
+  Result<std::vector<TensorSpec>> Tensors() override { return layout->tensors(); }
   Result<Version> VersionAt(std::uint64_t /*number*/) override { return Newest(); }
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
     return proto::History();

@@ -17,7 +17,7 @@ WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& con
   head_ = std::make_unique<Head>(
       config,
       HeadOptions{self, world.random().Next() | 1U, world.machine(host).disk.Contents(),
-                  std::nullopt, world.MachineOf(host)},
+                  GivenStart(), world.MachineOf(host)},
       HeadPorts{PortsOf(members_.front()), journal_, *region_,
                 std::bind_front(&WholeHub::SendOrders, this)});
 }

@@ -224,7 +224,7 @@ class Conversation {
     if (addresses.size() != config_.stripes) {
       return Error{ErrorCode::kUnavailable, "the hub is waiting for its stripes"};
     }
-    const auto tensors = stripe_.Tensors();
+    const auto tensors = hub_->Tensors();
     HW_TRY(tensors);
     proto::Answer answer;
     *answer.mutable_model()->mutable_version() = ToProto(*version);

@@ -21,8 +21,6 @@ class StripeView {
   [[nodiscard]] virtual StripeId stripe() const = 0;
   // Where readers reach each stripe, the head first. A stripe that isn't the head has only that.
   [[nodiscard]] virtual std::vector<std::string> addresses() const = 0;
-  // The whole model's. Only for a hub that has a version.
-  virtual Result<std::vector<TensorSpec>> Tensors() = 0;
   // Passes this stripe of the version's weights to `take`, in order, all but the first `skip`. It
   // stops at the first failure. That is kNotFound if the hub no longer holds the version.
   virtual Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) = 0;

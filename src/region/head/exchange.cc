@@ -33,6 +33,7 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   }
   if (!counted_rank_ || rank.rank < *counted_rank_) {
     counted_rank_ = rank.rank;
+    update_.fp32_tensors = rank.fp32_tensors;
     update_.tokens = offer.tokens();
     update_.steps = offer.steps();
     update_.step_s = offer.step_seconds();

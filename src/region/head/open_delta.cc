@@ -144,6 +144,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   open.base = std::min(open.base, update.base_version);
   open.tokens += update.tokens;
   unit_ = std::max(unit_, update.unit);
+  fp32_tensors_ = std::max(fp32_tensors_, update.fp32_tensors);
   vitals_.try_emplace(update.site, Vitals{update.site}).first->second.Add(VitalsOf(update));
   // The leader weighs a delta by its tokens a step. Counting the cutbacks here would undo them.
   open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
@@ -175,6 +176,7 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
   closed.tally = tally_.Close();
   closed.tally.set_counts(static_cast<std::uint32_t>(std::exchange(unit_, Unit::kUnknown)));
+  closed.tally.set_fp32_tensors(std::exchange(fp32_tensors_, 0));
   std::vector<Vitals> sites;
   for (auto& [name, vitals] : std::exchange(vitals_, {})) sites.push_back(std::move(vitals));
   Write(HealthOf(sites), closed.tally);

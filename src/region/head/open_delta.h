@@ -85,6 +85,7 @@ class OpenDelta {
   double unclaimed_s_ = 0;      // The time of rounds that had no update, while sites were working.
   TallyWriter tally_;
   Unit unit_ = Unit::kUnknown;            // Of the open delta's tokens.
+  std::uint32_t fp32_tensors_ = 0;        // As in its tally.
   std::map<std::string, Vitals> vitals_;  // Of its sites.
   std::deque<std::uint64_t> unjudged_;    // The began_at_ of each.
   // How many versions the last delta aged from its beginning until it was judged, below S.

@@ -7,7 +7,7 @@ import pytest
 import torch
 from local_run import PATIENCE_S, LocalRun, step_until
 from loops import DEVICES
-from safetensors.torch import load_file
+from safetensors.torch import load_file, load_model
 from torch import nn
 
 
@@ -128,7 +128,7 @@ def test_tied_weights_stay_tied_and_frozen_ones_stay_home(run, device):
     step_until(lambda: not torch.equal(second[1].weight, before), leader.step, follower.idle)
     assert second[1].weight is second[0].weight
     assert torch.equal(second[0].bias, frozen)
-    assert set(load_file(run.export())) == {"0.weight", "1.weight", "1.bias"}
+    assert set(load_file(run.export())) == {"0.weight", "1.bias"}
 
 
 def test_buffers_are_averaged_with_no_outer_momentum(tmp_path, device):
@@ -278,7 +278,7 @@ def test_an_export_loads_into_the_model_and_starts_a_new_run(run, tmp_path):
     step_until(lambda: loop.site.version.number >= 3, loop.step)
     loop.site.leave(PATIENCE_S)
     file, loaded = run.export(), make()
-    loaded.load_state_dict(load_file(file))
+    load_model(loaded, file)
     assert torch.allclose(loaded[0].weight, loop.model[0].weight, atol=0.02)
 
     with LocalRun(tmp_path / "second", start_from=file) as second:

@@ -1,0 +1,130 @@
+"""Models as they are published go into a run, and come out of it."""
+
+import json
+
+import headwater
+import pytest
+import torch
+from headwater.huggingface import HeadwaterCallback
+from local_run import PATIENCE_S, LocalRun
+from loops import RATE, Climber, make_model
+from safetensors.torch import load_file, load_model, save_file
+from torch import nn
+from transformers import GPT2Config, GPT2LMHeadModel, GPT2Model, Trainer, TrainingArguments
+
+CONFIG = {"vocab_size": 64, "n_positions": 16, "n_embd": 32, "n_layer": 2, "n_head": 2}
+
+
+def gpt(kind=GPT2LMHeadModel):
+    return kind(GPT2Config(**CONFIG, bos_token_id=0, eos_token_id=0))
+
+
+def join(run, model, **options):
+    trained = [each for each in model.parameters() if each.requires_grad]
+    return Climber(run, model, torch.optim.SGD(trained, RATE), **options)
+
+
+def assert_same(model, other):
+    torch.testing.assert_close(model.state_dict(), other.state_dict(), rtol=0, atol=0)
+
+
+def assert_near(model, other):
+    """Sites get a version in a lossy code."""
+    torch.testing.assert_close(model.state_dict(), other.state_dict(), rtol=0, atol=0.002)
+
+
+def test_a_sharded_folder_is_trained_by_the_trainer_and_comes_back_as_one(tmp_path):
+    published, out = gpt(), tmp_path / "out"
+    published.save_pretrained(tmp_path / "in", max_shard_size="40KB")
+    with LocalRun(tmp_path / "run", start_from=tmp_path / "in") as run:
+        # The first site's own weights are random, and count for nothing.
+        first = join(run, gpt(), region="south")
+        assert_near(first.model, published)
+        first.site.leave()
+        run.export(to=f"{out}/")
+        assert_same(GPT2LMHeadModel.from_pretrained(out), published)
+
+        text = torch.arange(16).repeat(2)[::2]
+        model, rows = gpt(), [{"input_ids": text, "labels": text}] * 64
+        callback = HeadwaterCallback(durable_within_s=PATIENCE_S, **run.options())
+        options = {"max_steps": 20, "learning_rate": 0.003, "save_strategy": "no", "use_cpu": True}
+        arguments = TrainingArguments(tmp_path / "trainer", **options)
+        Trainer(model, arguments, train_dataset=rows, callbacks=[callback]).train()
+        run.export(to=out, options=["--shard-gb=0.00004"])
+    shards = set(
+        json.loads((out / "model.safetensors.index.json").read_text())["weight_map"].values()
+    )
+    assert len(shards) > 2
+    assert {file.name for file in out.glob("*.safetensors")} == shards
+    trained, notes = GPT2LMHeadModel.from_pretrained(out, output_loading_info=True)
+    assert not any(notes.values())
+    before, after = (
+        each.eval()(text[None], labels=text[None]).loss for each in (published, trained)
+    )
+    assert after < before - 0.3
+
+    with LocalRun(tmp_path / "next", start_from=out, regions=["north"]) as run:
+        join(run, gpt()).site.leave()
+        run.export(to=out)
+    assert [file.name for file in out.glob("model*")] == ["model.safetensors"]
+    assert_same(GPT2LMHeadModel.from_pretrained(out), trained)
+
+
+@pytest.mark.parametrize("kinds", [(GPT2Model, GPT2LMHeadModel), (GPT2LMHeadModel, GPT2Model)])
+def test_a_base_model_is_found_with_or_without_its_prefix(tmp_path, kinds):
+    published, model = map(gpt, kinds)
+    published.save_pretrained(tmp_path / "in")
+    with LocalRun(tmp_path / "run", start_from=tmp_path / "in", regions=["north"]) as run:
+        join(run, model)
+    assert_near(model.base_model, published.base_model)
+
+
+def net(width=8):
+    model = nn.Sequential(*(nn.Linear(width, width) for _ in range(3)), nn.BatchNorm1d(width))
+    model[2].weight = model[1].weight
+    model[0].requires_grad_(False)
+    return model
+
+
+def test_a_plain_file_gives_tied_tensors_and_buffers_and_vets_frozen_ones(tmp_path):
+    published, file = net(), tmp_path / "in.safetensors"
+    published(torch.randn(4, 8))
+    published.bfloat16()
+    tensors = published.state_dict() | {"unused": torch.ones(3, dtype=torch.uint16)}
+    del tensors["1.weight"]
+    save_file(tensors, file)
+    published.float()
+
+    with LocalRun(tmp_path / "run", start_from=file) as run:
+        with pytest.raises(headwater.RefusedError, match=r'"1.weight" as BF16 \[8, 8\].*\[9, 9\]'):
+            join(run, net(9))
+        with pytest.raises(headwater.RefusedError, match=r'has no tensor "4\.weight"'):
+            join(run, net().append(nn.Linear(8, 8)))
+        with pytest.raises(headwater.RefusedError, match=r"frozen tensor '0\.weight' differs"):
+            join(run, net()).climb(1)
+
+        loaded = net()
+        load_model(loaded, run.export())
+        assert_same(loaded, published)
+        loaded = net()
+        loaded.load_state_dict(load_file(run.export(options=["--repeat-tied"])))
+        assert_same(loaded, published)
+
+        loop = join(run, loaded, region="south")
+        loop.climb(8)
+        climbed = (loop.finish()["1.bias"] - published[1].bias) / RATE
+        assert climbed.tolist() == pytest.approx([8] * 8, abs=0.5)
+
+
+def test_an_export_keeps_fp32_if_any_site_has_it_unless_a_type_is_chosen(run):
+    first = Climber(run, make_model().bfloat16())
+    first.climb(2)
+    assert first.finish()["w"].dtype == torch.bfloat16
+    second = Climber(run, make_model(), region="south")
+    second.climb(2)
+    weights = second.finish()["w"]
+    assert weights.dtype == torch.float32
+    assert not torch.equal(weights, weights.bfloat16().float())
+    for name, dtype in {"bf16": torch.bfloat16, "fp16": torch.float16}.items():
+        found = load_file(run.export(options=["--dtype", name]))["w"]
+        torch.testing.assert_close(found, weights.to(dtype), rtol=0, atol=0)
