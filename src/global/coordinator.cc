@@ -224,9 +224,10 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
 
 // Puts the deltas into the cut, with their shares and the outer constants.
 void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now) {
-  const auto closing =
-      std::ranges::stable_partition(deltas, std::not_fn(&proto::DeltaHeader::has_closing_share));
-  const std::span work(deltas.begin(), closing.begin());
+  const auto end_of_work = std::stable_partition(
+      deltas.begin(), deltas.end(), std::not_fn(&proto::DeltaHeader::has_closing_share));
+  const std::span work(deltas.begin(), end_of_work);
+  const std::span closing(end_of_work, deltas.end());
   const std::uint64_t version = ledger_.version().value();
   const Progress progress = ledger_.ProgressAt(version);
   const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_};

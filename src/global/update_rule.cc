@@ -12,6 +12,8 @@ constexpr double kLeastMomentum = 0.7;
 // With more regions than this, the delay limits the gain, and not the noise.
 constexpr double kMostRegions = 8;
 constexpr double kMostPullSteps = 8.2;
+// More gain than this age gives only acts as a higher learning rate, and a long run ends worse.
+constexpr double kMostAgeForGain = 2;
 // Below this Vigor, the sites' learning rate is running out.
 constexpr double kSpentVigor = 0.7;
 // Up to these lengths, a run is better closed on its prediction than on G.
@@ -91,8 +93,8 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
   const double young_gain =
       std::max(lead, std::lerp(1.0, std::pow(regions, tuning.gain_power), warmth));
   // The gain grows with age only while a version itself makes up at most half of the lead.
-  const double full_gain =
-      std::clamp(lead / 2 / first_share, young_gain, young_gain * std::sqrt(age));
+  const double full_gain = std::clamp(lead / 2 / first_share, young_gain,
+                                      young_gain * std::sqrt(std::min(age, kMostAgeForGain)));
   const double at_once = full_gain * first_share;
   const double look_ahead = std::max(0.0, lead - at_once);
 

@@ -77,8 +77,9 @@ TEST(OuterRuleTest, GainsOnlyFromRegionsThatCount) {
 }
 
 TEST(OuterRuleTest, GainsWithAgeOnlyWhereVersionsAreShort) {
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{4 * kWarm})), 2 * FullGain(), 1e-3);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kOld})), std::sqrt(6) * FullGain(),
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{4 * kWarm})),
+              std::sqrt(2) * FullGain(), 1e-3);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kOld})), std::sqrt(2) * FullGain(),
               1e-3);
   EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 100, RunSoFar{kOld})), FullGain(), 1e-3);
 }

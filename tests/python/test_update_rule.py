@@ -73,7 +73,8 @@ def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_pa
             for site, weights in zip(sites, models, strict=True):
                 weights += 0.01 * noise(1)
                 site.step(1)
-            for site in sites:
-                site.leave(PATIENCE_S)
-                run.export()
-                assert versions(run)[-1]["closing"] == (site is sites[-1])
+            sites[0].leave(PATIENCE_S)
+            run.export()
+            assert not versions(run)[-1]["closing"]
+            sites[1].leave(PATIENCE_S)
+            step_until(lambda: versions(run)[-1]["closing"])

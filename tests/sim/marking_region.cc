@@ -54,7 +54,7 @@ std::optional<std::uint64_t> MarkingRegion::OpenBase() const {
 ClosedDelta MarkingRegion::Close(std::optional<double> seal_bits) {
   World::Require(open_ || seal_bits, "a delta with no work was dropped");
   if (!open_) open_ = {.sequence = closed() + 1, .base = version_};
-  const ClosedDelta work = std::exchange(open_, std::nullopt).value();
+  ClosedDelta work = std::exchange(open_, std::nullopt).value();
   NoteClosed(work, marks_);
   if (seal_bits) sealing_ = {work.sequence, *seal_bits};
   std::ranges::fill(marks_, 0.0F);
