@@ -54,12 +54,12 @@ SiteEvents RecordedEvents(const Record& record, StateFile& state) {
   events.on_receipt = [&](const Receipt& receipt) {
     Json line = LineOf(receipt);
     line.update({{"share", receipt.share}, {"round", receipt.round}});
-    record.Write("receipt", std::move(line));
+    record.Write("receipt", line);
   };
   events.on_fate = [&](const Fate& fate) {
     Json line = LineOf(fate);
     line["verdict"] = VerdictName(fate.verdict);
-    record.Write("fate", std::move(line));
+    record.Write("fate", line);
   };
   events.on_model = [&, last = std::optional<std::vector<std::string>>()](
                         const Version& version, auto hub_nonce, auto round,

@@ -175,5 +175,6 @@ def _tokens_in(inputs: object) -> torch.Tensor | int | None:
     if not isinstance(inputs, Mapping) or not torch.is_tensor(ids := inputs.get("input_ids")):
         return None
     mask = inputs.get("attention_mask")
-    is_padded = torch.is_tensor(mask) and mask.shape == ids.shape
-    return torch.count_nonzero(mask) if is_padded else ids.numel()
+    if torch.is_tensor(mask) and mask.shape == ids.shape:
+        return torch.count_nonzero(mask)
+    return ids.numel()

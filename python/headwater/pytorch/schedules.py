@@ -70,7 +70,7 @@ def _stride_of(wrapper: Any) -> int:
     """Accelerate steps a scheduler once for each process, unless they split one batch."""
     if not getattr(wrapper, "step_with_optimizer", False) or wrapper.split_batches:
         return 1
-    from accelerate.state import AcceleratorState
+    from accelerate.state import AcceleratorState  # type: ignore[import-untyped]
 
     return int(AcceleratorState().num_processes)
 
