@@ -72,11 +72,11 @@ period undo that noise, their deltas carry the undoing, and coding those makes n
 | Full size only at the regions | 0.0016 | 0.17 | 9.4e-5 | |
 | Centroids | 0.0016 | 0.0024 | 6.1e-5 | |
 | 2.5 bits at the same period | 0.0016 | 0.0016 | 1.3e-5 | 1.1e-5 |
-| **Bits that follow the alignment, with the period that they need** | 0.0016 | 0.0016 | 1.9 to 3.2e-5 | 1.8 to 2.8e-5 |
+| **Bits that follow the alignment, with the period that they need** | 0.0016 | 0.0016 | 2.1e-5 | 1.9e-5 |
 
 The alignment is the cosine between a region's delta and M. It is 0.06 to 0.12 for a language model at 8 steps a version, about 0 at 24,
-and -0.04 to -0.7 in the failing runs. Bits rise from 1.2 to 2.5 as it falls from 0.02 to -0.01. The last row has the two ranges that we
-tried on either side of that. A language model pays 0.005 of loss at 24 steps, and gains 0.01 to 0.02 at 100. Through real hubs the bits
+and -0.04 to -0.7 in the failing runs. Bits rise from 1.2 to 2.5 as it falls from -0.005 to -0.03. We first began at 0.02, which cost a language
+model 0.005 of loss at 24 steps and gained it 0.02 at 100. But pure noise has an alignment of 0, and the lab's synthetic runs took twice as long a version. Through real hubs the bits
 first swung up and down every 8 versions, since they remove their own cause, so a negative alignment now recovers slowly.
 
 ## Left
@@ -85,4 +85,4 @@ first swung up and down every 8 versions, since they remove their own cause, so 
   site bears 3.8. Sites would have to merge gradually, which would cost the main job far more than the pull.
 - The pull is sized for a momentum of 0.9, and 0.95 passed at a = 0.5. For 0.99, sites would have to report theirs.
 - Runs that set their own outer constants have no pull, and a fixed `wan_bits` is never raised.
-- We don't know the alignment of a large model after many thousands of steps. If it is under 0.02, its versions take up to twice as long.
+- We don't know the alignment of a large model after many thousands of steps. If it is negative, its versions take up to twice as long.

@@ -18,8 +18,8 @@ constexpr double kStretchPower = 3;
 constexpr double kMostStretch = 3;
 
 // Bits rise to kQuietBits between these two alignments. journal/ringing.md has the measurements.
-constexpr double kFirstUndoing = 0.02;
-constexpr double kFullUndoing = -0.01;
+constexpr double kFirstUndoing = -0.005;
+constexpr double kFullUndoing = -0.03;
 constexpr double kQuietBits = 2.5;
 constexpr double kAlignmentSmoothing = 0.3;
 constexpr double kRecoverySmoothing = 0.03;
@@ -49,14 +49,13 @@ proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps,
   after.set_version_steps(static_cast<float>(UsualSteps(before, steps)));
   after.set_peak(std::max(before.peak(), after.lasting()));
   // More bits end the undoing that called for them, so they would come and go if this rose as fast.
-  const bool recovers = before.alignment() < 0 && alignment > before.alignment();
+  const bool recovers = before.alignment() < kFirstUndoing && alignment > before.alignment();
   after.set_alignment(static_cast<float>(std::lerp(
       before.alignment(), alignment, recovers ? kRecoverySmoothing : kAlignmentSmoothing)));
   return after;
 }
 
 double BitsAgainstNoise(double bits, const proto::Drift& drift) {
-  if (drift.alignment() == 0) return bits;  // Nothing has been measured yet.
   const double need = (drift.alignment() - kFirstUndoing) / (kFullUndoing - kFirstUndoing);
   return std::max(bits, std::lerp(bits, kQuietBits, std::clamp(need, 0.0, 1.0)));
 }

@@ -39,7 +39,7 @@ TEST(Beat, SpendsMoreBitsOnlyWhileSitesUndoTheLastVersions) {
     for (int version = 0; version < 10; ++version) drift = FollowDrift(drift, 1, 8, alignment);
     return ChooseBits({}, 2.6, 1.6, drift);
   };
-  EXPECT_EQ(bits_after(0), kFewestBits);
+  EXPECT_EQ(bits_after(-0.002), kFewestBits);  // Pure noise.
   EXPECT_EQ(bits_after(0.1), kFewestBits);
   EXPECT_EQ(bits_after(-0.1), 2.5);
   EXPECT_EQ(ChooseBits({.wan_bits = 1}, 2.6, 1.6, drift), 1);
