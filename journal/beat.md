@@ -61,3 +61,16 @@ bytes are free, use `"fastest"`.
 
 Not tried: having sites report their learning rate, which would let the stretch start early and stay mild.
 Not known: whether drift at a constant rate stays above 0.8 of its peak over many thousands of steps.
+
+## Under whitening
+
+Whitening sizes a round's step by the sites' own updates, so drift now follows the learning rate closely, and the same curve saves more. On the
+stand-in of 300K values with 96 sites and 2,400 steps, in virtual time and from one seed, the closing version's loss is:
+
+| Beat | Bits a value | Loss |
+|---|---|---|
+| Fastest | 363 | 1.5131 |
+| Adaptive | 269, or 26% less | 1.5211, or 0.53% more |
+| Fixed, 10.9 steps | 267 | 1.5195 |
+
+So it now meets the target for bytes, just misses that for loss, and still gains nothing over a fixed beat of equal bytes.

@@ -27,12 +27,15 @@ look-ahead is added up to 200 steps, or 800 with a decayed rate. Otherwise the m
 The regions' own models are best with little noise. They weren't used, because a delta of R - G holds no updates that a checker could
 account for. [More bits](ringing.md) closed that gap instead.
 
+On the stand-in after 2,400 steps, even that ordinary step adds 0.001 to 0.003 to the version before it, since it moves G toward the prediction.
+With the product's rule, two sites beat one in all 18 runs of `bench/run rule short`: three jobs, 50 to 300 steps, with and without decay.
+
 ## Momentum that runs out
 
 Only the gain beyond the lead moves the prediction on its own. That part now fades with the size of the sites' steps over the last 22,
 against the last 100. The look-ahead stays, and the memory shortens, so the prediction neither jumps nor drifts, and G converges on it.
 Lowering the gain alone would have changed L, and moved the prediction by several versions' work. The fade gains 0.012 by itself on a
-decaying run of 1,500 steps. Through real hubs, 900 more steps at rate zero take the export from 9.3e-6 to 9.1e-6. Before the bits were
+decaying run of 1,500 steps. Through real hubs, 900 more steps at rate zero changed the export's loss by -10, -2 and 18%. Before the bits were
 made steady, three such runs rose by 4, 34 and 87%.
 
 ## The protocol
