@@ -355,6 +355,7 @@ std::string Head::Estrangement() const {
 void Head::LogDamage() {
   const proto::Damage damage = agreement_.damage();
   if (std::exchange(logged_damage_, damage.found()) == damage.found()) return;
+  reports_.NoteLaterDamageElsewhere();
   context_.log.error("on this disk, {}; it will be repaired from a good copy", damage.newest());
 }
 

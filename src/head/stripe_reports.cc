@@ -79,7 +79,7 @@ void StripeReports::AddDamage(proto::Damage& damage) const {
     const proto::Damage& own = reports_[stripe].damage();
     const std::string where = reports_.size() == 1 ? "" : " on stripe " + std::to_string(stripe);
     damage.set_found(damage.found() + own.found());
-    if (own.found() > 0 && stripe == newest_damage_) damage.set_newest(own.newest() + where);
+    if (own.found() > 0 && newest_damage_ == stripe) damage.set_newest(own.newest() + where);
     if (!own.unrepaired().empty()) damage.set_unrepaired(own.unrepaired() + where);
   }
 }

@@ -28,6 +28,7 @@ class StripeReports {
   [[nodiscard]] bool disk_failing() const;
   // Adds what the stripes have found to `damage`.
   void AddDamage(proto::Damage& damage) const;
+  void NoteLaterDamageElsewhere() { newest_damage_.reset(); }
   [[nodiscard]] bool want_first_weights() const;
   [[nodiscard]] std::optional<proto::FirstOffer> offer() const;
 
@@ -52,7 +53,7 @@ class StripeReports {
 
   std::vector<proto::StripeReport> reports_;
   std::vector<proto::TaskResult> results_;
-  std::uint32_t newest_damage_ = 0;  // The stripe that last found some.
+  std::optional<std::uint32_t> newest_damage_;  // The stripe that last found some.
 };
 
 }  // namespace headwater

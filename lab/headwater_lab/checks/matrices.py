@@ -70,7 +70,7 @@ class Replay:
         self._rows = len(record.matrices) // record.scenario.stripes // COLUMNS
         self._whitens = not record.scenario.hub.keys() & {"outer_rate", "outer_momentum"}
         self._codecs = codecs_near(record)
-        self._in_doubt = _deltas_in_doubt(record)
+        self._in_doubt = _deltas_in_doubt(record) | _never_corrected(record)
         self.deltas = {delta: self._delta(updates) for delta, updates in record.carried.items()}
         self.factors = {delta: self._weights.of_delta.get(delta, 0) for delta in self.deltas}
         self._expected = sum(self.factors[delta] * matrix for delta, matrix in self.deltas.items())
@@ -139,6 +139,13 @@ def _held_back(bits: float) -> float:
     Each misses about 2^(-1.3 bits) of Gaussian values, and enlarges the rest to make up for it."""
     sent = min(1, ENLARGED * (1 - 2 ** (-1.3 * bits)))
     return 0 if bits in (4, 8, 32) else float(1 - sent**2)
+
+
+def _never_corrected(record: Record) -> set[str]:
+    """A restore undoes the steps that carried the codec's errors in the restored version."""
+    restored = {entry.get("restores") for entry in record.ledger} - {None}
+    deltas = {delta for delta in record.carried if record.applied_in(delta) in restored}
+    return set() if is_lossless(record) else deltas
 
 
 def _deltas_in_doubt(record: Record) -> set[str]:
