@@ -54,7 +54,10 @@ TEST(Entropy, DecodesToTheFullSizeOfItsValues) {
 // quantizer needs up to 0.255 bits more.
 TEST(Entropy, IsNearTheRateDistortionBound) {
   for (const double bits : {0.5, 1.0, 1.5, 2.5, 3.5}) {
-    EXPECT_LT(UnexplainedShare(bits, Gaussian(kCount, 2)), std::pow(4, 0.35 - bits)) << bits;
+    const double bound = std::pow(4, 0.35 - bits);
+    EXPECT_LT(UnexplainedShare(bits, Gaussian(kCount, 2)), bound) << bits;
+    // That holds at any scale. Decoding to the full size may cost this much more, and no more.
+    EXPECT_LT(RelativeError(bits, Gaussian(kCount, 2)), bound / (1 - bound)) << bits;
   }
 }
 

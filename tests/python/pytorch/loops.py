@@ -51,9 +51,9 @@ def exported(run):
 
 
 def assert_climbed(run, weights, steps):
-    """Under the default rule, an export may hold only a quarter of the last 30 steps so far."""
+    """The default rule may discount late work, and its closing version takes in the rest."""
     found = (weights - first_weights()) / RATE
     if run.is_plain:
         assert found.tolist() == pytest.approx([steps] * 256, abs=0.1)
     else:
-        assert 0.15 * steps <= found.min() <= found.max() <= 1.7 * steps, found
+        assert 0.8 * steps <= found.min() <= found.max() <= 1.2 * steps, found
