@@ -9,11 +9,12 @@ import torch.distributed as dist
 from torch.distributed.tensor import DTensor, Replicate, Shard
 
 from headwater.errors import HeadwaterError
+from headwater.pytorch.edits import Change, Echo
 from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import ModelTensor, Role
 from headwater.records import Plan
 
-VOTE_NUMBERS = 6
+VOTE_NUMBERS = 7
 
 Thing = TypeVar("Thing")
 
@@ -22,7 +23,8 @@ class Vote(NamedTuple):
     """What a rank wants of a step, or what all have agreed on."""
 
     plan: Plan
-    loaded: bool  # The step began from loaded weights.
+    change: Change
+    echo: Echo
     frozen_changed: bool
 
 
@@ -81,8 +83,9 @@ class Ranks:
         )
         if agreed is None:
             return None
-        no_merge, no_seal, refused, loaded, frozen_changed = agreed
-        return Vote(Plan(not no_merge, not no_seal, refused), bool(loaded), bool(frozen_changed))
+        no_merge, no_seal, refused, change, echo, frozen_changed = agreed
+        plan = Plan(not no_merge, not no_seal, refused)
+        return Vote(plan, Change(change), Echo(echo), bool(frozen_changed))
 
     def step_out(self) -> None:
         """Answers the others' next vote in advance, with word that no more will come."""

@@ -1,49 +1,89 @@
 """Finds setups in which a merge wouldn't stay merged or work wouldn't arrive."""
 
+import itertools
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import torch
 from torch.distributed.tensor import DTensor
+from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.optimizers import tensors_in
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import Values, as_values, plain, spread_over
-from headwater.pytorch.tensors import ModelTensor
+from headwater.pytorch.tensors import Inventory, Role
 
 NEAR = 0.1  # Of the spread of a tensor's values.
 FEWEST_VALUES = 16  # Fewer could be near by chance.
 MOST_UNSEEN_STEPS = 8  # SAM and its like move the weights a few times within one step.
+LONGEST_PROBE = 256  # Backward passes on other weights, as for a measure of sharpness.
 
 
 class UnseenSteps:
     """Counts the backward passes since the last optimizer step that met other weights."""
 
-    def __init__(self, parameter: ModelTensor) -> None:
-        self._name = parameter.name
+    def __init__(self, edits: Edits) -> None:
+        watched = [each for each in edits.parameters if each.found.requires_grad][-1]
+        self._edits, self._name, self._weights = edits, watched.name, watched.found
         self._last: torch.Tensor | None = None
-        self._count: torch.Tensor | int = 0  # It stays on the device, so no pass has to wait.
-        register = parameter.found.register_post_accumulate_grad_hook
-        self.close = register(self._on_pass).remove  # type: ignore[no-untyped-call]
+        self._count: torch.Tensor | int = 0  # It stays on the device, so few passes have to wait.
+        self._passes = 0
+        # Only the first kind of hook sees autograd.grad, and FSDP runs only the second.
+        register: Callable[..., RemovableHandle] = self._weights.register_hook
+        if isinstance(self._weights, DTensor):
+            register = self._weights.register_post_accumulate_grad_hook
+        hook = unserializable_hook(lambda _: self._on_pass())  # type: ignore[no-untyped-call]
+        self.close = register(hook).remove
 
     def forget(self) -> None:
-        self._count, self._last = 0, None
+        self._count, self._last, self._passes = 0, None, 0
 
-    def check(self) -> None:
-        if (count := self._count) > MOST_UNSEEN_STEPS:
+    def check(self, most: int = MOST_UNSEEN_STEPS) -> None:
+        """A loop that has put its weights back was only probing them."""
+        if (count := self._count) > most and not self._edits.are_as_left():
             raise HeadwaterError(
                 f"{self._name!r} was trained for {int(count)} steps that no torch optimizer made "
                 "on it, so they can't be sent; train the parameters through optimizer.step()"
             )
 
-    def _on_pass(self, parameter: torch.Tensor) -> None:
-        now = spread_over(parameter).nan_to_num()
+    def _on_pass(self) -> None:
+        now = spread_over(self._weights).nan_to_num()
         if self._last is not None:
             self._count = self._count + (now != self._last).any()
         self._last = now
+        self._passes += 1
+        if self._passes % LONGEST_PROBE == 0:  # No step may ever come to raise it.
+            self.check(LONGEST_PROBE // 2)
+
+
+class Masks:
+    """Float buffers of zeros and ones. An average of their changes would be no mask."""
+
+    def __init__(self, inventory: Inventory) -> None:
+        self._masks = {
+            tensor: tensor.value.bool()
+            for tensor in inventory.having(Role.STATISTIC)
+            if tensor.value.numel() >= FEWEST_VALUES and not inventory.is_named_buffer(tensor)
+            if _is_mask(tensor.value)
+        }
+
+    def check(self) -> None:
+        flags = [(tensor.value != mask).any() for tensor, mask in self._masks.items()]
+        for tensor in list(itertools.compress(self._masks, flags)):
+            if _is_mask(tensor.value):
+                raise HeadwaterError(
+                    f"the loop changed the mask {tensor.name!r}, and the sites' average would be "
+                    "no mask. Prune before headwater.join, in a new run. Or pass "
+                    f"local=[{tensor.name!r}] to keep it here, or buffers= to average it anyway"
+                )
+            del self._masks[tensor]  # A statistic that only began at zero or one.
+
+
+def _is_mask(tensor: torch.Tensor) -> bool:
+    return not isinstance(tensor, DTensor) and bool((tensor == tensor.bool()).all())
 
 
 def check_no_own_weights(optimizers: list[object], edits: Edits) -> None:

@@ -1,5 +1,6 @@
 """A few values of each tensor: enough to tell what happened to it, and cheap at every step."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -38,8 +39,15 @@ def spread_over(tensor: torch.Tensor) -> torch.Tensor:
     tensor = in_memory_order(plain(tensor))
     while not tensor.is_contiguous():
         tensor = tensor[0]
-    # An odd stride meets every column of the usual widths.
-    return tensor.view(-1)[:: tensor.numel() // VALUES_PER_TENSOR | 1]
+    return tensor.view(-1)[:: _stride(tensor.numel())]
+
+
+def _stride(count: int) -> int:
+    """It has nothing in common with the usual widths, or with the period of a regular mask."""
+    stride = max(1, int(count / (VALUES_PER_TENSOR + math.pi / 4)))
+    while math.gcd(stride, 2 * 3 * 5) > 1:
+        stride -= 1
+    return stride
 
 
 def as_values(view: torch.Tensor) -> Values:

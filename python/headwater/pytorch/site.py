@@ -24,7 +24,7 @@ from headwater.pytorch.memory import Memory
 from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.ranks import Ranks, Vote
-from headwater.pytorch.safeguards import UnseenSteps, check_no_own_weights, check_replicas
+from headwater.pytorch.safeguards import Masks, UnseenSteps, check_no_own_weights, check_replicas
 from headwater.pytorch.schedules import Schedulers
 from headwater.pytorch.tensors import Inventory, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
@@ -79,8 +79,8 @@ class TorchSite(Site):
             self.first_step = ranks.most(self.progress.steps)
             self._run_is_new = ranks.most(self.version.number) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
-            trained = [each for each in self._edits.parameters if each.found.requires_grad]
-            self._unseen = UnseenSteps(trained[-1])
+            self._masks = Masks(inventory)
+            self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
             self._inputs = Inputs(inventory.model)
             cleanup.callback(self._inputs.close)
@@ -121,6 +121,7 @@ class TorchSite(Site):
                 "a replayed CUDA graph runs no hooks; keep optimizer.step() out of the capture"
             )
         with self._timed(), self._stopping_on_error():
+            self._inventory.follow()
             self._memory.check_shapes()
             self._unseen.check()
             self._edits.look()
@@ -151,16 +152,16 @@ class TorchSite(Site):
             return
         if self._exchange.finish():
             self._spread()
-        vote = Vote(Plan(*self._native.plan()), self._edits.loaded, self._constants.changed())
-        agreed = self._ranks.agree(vote)
+        plan, edits = Plan(*self._native.plan()), self._edits
+        agreed = self._ranks.agree(Vote(plan, edits.change, edits.echo, self._constants.changed()))
         if agreed is None:
             self._unreported.append(tokens)
             return
-        self._edits.end_step(agreed.loaded, self._run_is_new)
-        if agreed.loaded:  # The step goes too, since its gradient was that of the loaded weights.
-            self._put_back()
+        if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
+            self._put_back()  # The step goes too, since its gradient was that of other weights.
             return
         self._audit(agreed.frozen_changed)
+        self._masks.check()
         self._memory.pull()
         self._report_steps()
         if (batch := self._inputs.take_digest()) is not None:
@@ -227,7 +228,7 @@ class TorchSite(Site):
         """The model itself is read only if a step is unfinished, so a last load does no harm."""
         if self._stopped_by is None and (self._is_mid_step or self._steps == 0):
             self._edits.look()
-            if self._is_mid_step and self._steps > 0 and not self._edits.loaded:
+            if self._is_mid_step and self._steps > 0 and not self._edits.change:
                 self._exchange.finish()
                 self._memory.pull()
                 self._unreported.append(self._count(self.tokens_per_step))

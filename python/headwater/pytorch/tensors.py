@@ -61,7 +61,8 @@ class ModelTensor:
     @property
     def value(self) -> torch.Tensor:
         """A buffer is looked up each time, since a forward pass may replace it."""
-        buffer = self.owner._buffers.get(self.attribute)
+        buffers = self.owner._buffers  # TorchScript's has no get().
+        buffer = buffers[self.attribute] if self.attribute in buffers else None  # noqa: SIM401
         return self.found if buffer is None else buffer
 
     @property
@@ -104,7 +105,8 @@ class Inventory:
                 first.aliases.append(each.name)
                 first.role = min(first.role, each.role, key=lambda role: role.value)
         self.tensors = list(by_memory.values())
-        if not self.having(Role.PARAMETER):
+        self._parameters = self.having(Role.PARAMETER)
+        if not self._parameters:
             raise HeadwaterError("the model has no parameter with requires_grad=True")
         _check_apart(self.shared)
 
@@ -121,6 +123,14 @@ class Inventory:
 
     def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
         return _matches(self._local, name, tensor)
+
+    def is_named_buffer(self, tensor: ModelTensor) -> bool:
+        return _matches(self._buffers, tensor.name, tensor.found)
+
+    def follow(self) -> None:
+        """Cheap enough for every step. Pruning and parametrizing take a parameter's name away."""
+        if any(each.attribute not in each.owner._parameters for each in self._parameters):
+            self.refresh()
 
     def refresh(self) -> None:
         """Follows tensors that were replaced by others of the same name, as a load may do."""

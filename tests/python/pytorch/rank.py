@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import time
+from unittest.mock import MagicMock, call
 
 import headwater
 import pytest
@@ -93,6 +94,30 @@ def restart():
         site.leave(120)
 
 
+def decay_and_prune():
+    """Each rank reports the decay, even of a tensor that it has none of. One's edit stops all."""
+    model = Sum()
+    model.one_row = nn.Parameter(torch.ones(1, 4))
+    model.plain = nn.Parameter(torch.ones(64))
+    fully_shard(model, mesh=init_device_mesh("cpu", (2,)))
+    groups = [{"params": [model.w, model.one_row]}, {"params": [model.plain], "weight_decay": 0}]
+    optimizer = torch.optim.AdamW(groups, 2**-10, weight_decay=0.5)
+    site = headwater.join(model, optimizer)
+    print("joined", flush=True)
+    site._native = MagicMock(wraps=site._native)
+    for each in model.parameters():
+        each.grad = torch.ones_like(each)
+    for _ in range(5):
+        optimizer.step()
+    assert site._native.report_decay.call_args_list == [call([2**-11, 2**-11, 0])] * 5
+    if dist.get_rank() == 1:
+        model.w.data.to_local().zero_()
+    with pytest.raises(headwater.HeadwaterError, match="changed outside an optimizer step"):
+        for _ in range(2):
+            optimizer.step()
+    site.leave(120)
+
+
 def differ():
     """Like two stages of a pipeline, whether or not they start from the same seed."""
     model = Sum()
@@ -106,10 +131,9 @@ def differ():
 
 
 def main(how, task):
-    torch.manual_seed(0)
+    torch.manual_seed(dist.get_rank())
     device = "cuda" if how == "ddp" and torch.cuda.is_available() else "cpu"
     model = wrap(make_model().to(device), how)
-    torch.manual_seed(dist.get_rank())
     optimizer = torch.optim.SGD(model.parameters(), 0.02 if task == "train" else 0.0)
     dist.new_group([0])  # Rank 0 is now in more groups than the others.
     with torch.no_grad():  # This leaves the root's parameters gathered.
@@ -148,7 +172,6 @@ def main(how, task):
 
 if __name__ == "__main__":
     dist.init_process_group("gloo")
-    {"uneven": uneven, "restart": restart, "differ": differ}.get(
-        sys.argv[2], lambda: main(*sys.argv[1:])
-    )()
+    tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
+    tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

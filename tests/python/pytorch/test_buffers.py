@@ -88,6 +88,19 @@ def test_positions_stay_the_loops_own_and_counters_reach_the_export(any_run):
     assert 40 <= weights["count"] <= 70
 
 
+def test_a_mask_is_not_averaged_unless_the_loop_asks(any_run):
+    loop = Climber(any_run, holding(mask=torch.ones(100), statistic=torch.ones(100)))
+    loop.climb(5, after=lambda: loop.model.statistic.mul_(0.9))
+    loop.model.mask[7] = 0
+    with pytest.raises(headwater.HeadwaterError, match="changed the mask 'mask'"):
+        loop.climb(1)
+    assert loop.finish()["mask"].eq(1).all()
+    loop = Climber(any_run, loop.model, buffers=["mask"])
+    loop.model.mask[7] = 0
+    loop.climb(1)
+    assert loop.finish()["mask"][7] < 0.5
+
+
 def test_a_local_buffer_is_left_alone(any_run):
     loops = [Climber(any_run, holding(queue=torch.ones(n)), local=["queue"]) for n in (3, 5)]
     loops[1].model.queue = torch.zeros(9)

@@ -6,6 +6,7 @@ import pickle
 import headwater
 import pytest
 import torch
+from headwater.pytorch.samples import spread_over
 from local_run import LocalRun
 from loops import RATE, Climber, assert_climbed, exported, first_weights, make_model
 from torch import nn
@@ -108,16 +109,95 @@ def test_a_clamp_after_the_last_of_two_optimizers_is_work(run):
     assert loop.finish()["critic"].max() < 1.1  # It was 2.
 
 
-def test_a_target_network_may_be_loaded_from_the_trained_one(any_run):
+def with_target(run, **options):
     model = nn.ModuleDict({"online": make_model(), "target": make_model()})
-    loop = Climber(any_run, model, torch.optim.SGD(model.online.parameters(), RATE))
-    for _ in range(3):
-        loop.climb(20)
-        model.target.load_state_dict(model.online.state_dict())
+    loop = Climber(run, model, torch.optim.SGD(model.online.parameters(), RATE), **options)
+    return loop, lambda: model.target.load_state_dict(model.online.state_dict())
+
+
+@pytest.mark.parametrize(("period", "buffers"), [(20, ["target"]), (1, [])])
+def test_a_target_network_may_be_loaded_from_the_trained_one(any_run, period, buffers):
+    loop, update = with_target(any_run, buffers=buffers)
+    for _ in range(60 // period):
+        loop.climb(period)
+        update()
     loop.climb(20)
-    weights = loop.finish()
-    assert_climbed(any_run, weights["online.w"], 80)
-    assert_climbed(any_run, weights["target.w"], 60)
+    weights, dropped = loop.finish(), 0 if buffers else 2
+    assert_climbed(any_run, weights["online.w"], 80 - dropped)
+    assert_climbed(any_run, weights["target.w"], 60 - dropped)
+
+
+def test_a_target_network_that_jumps_must_be_called_a_buffer(any_run):
+    loop, update = with_target(any_run)
+    loop.climb(20)
+    update()
+    with pytest.raises(headwater.HeadwaterError, match=r"buffers=\['target.w'\]"):
+        loop.climb(2)
+    assert torch.equal(loop.finish()["target.w"], first_weights())
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        lambda model: model["w"].data.normal_(),
+        lambda model: model["w"].data.mul_(torch.arange(256) % 5 > 0),
+        lambda model: [each.data.mul_(torch.arange(256) % 5 == 0) for each in model.values()],
+    ],
+    ids=["reset", "pruned a little", "all pruned"],
+)
+def test_one_large_edit_that_is_no_load_is_named_and_not_sent(any_run, edit):
+    loop = Climber(any_run, make_model("w", "v"))
+    loop.climb(30)
+    edit(loop.model)
+    with pytest.raises(headwater.HeadwaterError, match="was changed outside an optimizer step"):
+        loop.climb(2)
+    assert_climbed(any_run, loop.finish()["w"], 30)
+
+
+@pytest.mark.parametrize("width", [64, 768, 1000, 4096])
+def test_a_sample_meets_every_part_of_a_matrix(width):
+    places = spread_over(torch.arange(width * width, dtype=torch.int32).view(width, width))
+    for parts in (places // width * 8 // width, places % width * 8 // width, places % 8):
+        assert len(parts.unique()) == 8
+    assert len((places % 5).unique()) == 5
+
+
+def test_a_clamp_does_not_hide_a_load_in_a_new_run(run):
+    loop = Climber(run, make_model("w", "v"))
+    for each in loop.model.values():
+        each.data.neg_()
+    with pytest.raises(headwater.HeadwaterError, match="was loaded after"):
+        loop.climb(3, after=lambda: loop.model["w"].clamp_(max=1.5))
+
+
+@pytest.mark.parametrize("critic_steps", [2, 3])
+def test_a_critic_may_be_clamped_before_each_of_its_steps(run, critic_steps):
+    model = make_model("critic", "w")
+    critic, other = (torch.optim.SGD([model[name]], RATE) for name in ("critic", "w"))
+    loop = Climber(run, model, [critic, other])
+    for _ in range(20):
+        for _ in range(critic_steps):
+            model["critic"].data.clamp_(max=1)
+            loop.climb(1, critic)
+        loop.climb(1, other)
+    assert loop.finish()["critic"].max() < 1.1
+
+
+def test_an_edit_at_every_step_may_vary_in_size(run):
+    run.is_plain, loop = True, Climber(run, make_model("w", "u", "v"))
+    loop.climb(1)
+    for size in ([1] * 30 + [10]) * 4:
+        loop.model["w"].data += size * RATE
+        loop.climb(1)
+    assert_climbed(run, loop.finish()["w"], 1 + 4 * (31 + 40))
+
+
+def test_leaving_fails_if_the_model_only_ever_got_loads(run):
+    loop = Climber(run)
+    for step in range(20):
+        announce(loop.model, first_weights() + step * RATE)
+    with pytest.raises(headwater.HeadwaterError, match="so nothing was sent"):
+        loop.finish()
 
 
 def test_a_large_edit_that_keeps_being_undone_is_named(run):

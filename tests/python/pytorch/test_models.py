@@ -55,12 +55,13 @@ def test_each_type_of_parameter_trains(run, device, dtype):
 
 def test_changes_below_one_bf16_step_add_up(run, device):
     model = nn.ParameterList([torch.ones(200)])
-    leader = Loop(run, model)
+    leader = Loop(run, model, rate=2**-11, kind=torch.optim.SGD)
     follower = Loop(run, nn.ParameterList([torch.zeros(200)]).to(device, torch.bfloat16))
-    leader.optimizer.step()  # A change before the first step would be a load.
     for _ in range(16):  # Each is a sixteenth of bf16's step at 1, and lands in a round of its own.
         receipts = len(leader.site.receipts)
-        model[0].data += 2**-11
+        model[0].grad = -torch.ones(200)
+        leader.optimizer.step()
+        leader.optimizer.zero_grad()
         step_until(
             lambda count=receipts: len(leader.site.receipts) > count + 1,
             leader.optimizer.step,
@@ -135,11 +136,13 @@ def test_buffers_are_averaged_with_no_outer_momentum(tmp_path, device):
     hub = "outer_rate = 0.5\nouter_momentum = 0.9\nbeat = 0.1"
     with LocalRun(tmp_path / "run", hub) as run:
         norm, other = nn.BatchNorm1d(8, momentum=0.5).to(device), nn.BatchNorm1d(8).to(device)
-        leader, follower = Loop(run, norm), Loop(run, other, region="south")
+        leader = Loop(run, norm, rate=0.01, kind=torch.optim.SGD)
+        follower = Loop(run, other, region="south")
         for _ in range(12):
             norm(torch.randn(4096, 8, device=device) * 2 + 3)
+            norm.bias.grad = -torch.ones_like(norm.bias)
             leader.optimizer.step()
-            norm.bias.data += 0.01
+        leader.optimizer.zero_grad()
         step_until(lambda: follower.site.version.number >= 8, leader.optimizer.step, follower.idle)
         assert other.bias.min() > 0.2  # Momentum has carried the parameter past 0.12.
         assert torch.allclose(other.running_mean, torch.tensor(3.0), atol=0.2)
@@ -159,8 +162,11 @@ class Odd(nn.Module):
 
 def test_channels_last_scalars_masks_and_replaced_buffers(run, device):
     model = Odd().to(device)
-    loop = Loop(run, model)
+    loop = Loop(run, model, rate=1, kind=torch.optim.SGD)
     model.convolve.weight.grad = torch.randn_like(model.convolve.weight)
+    loop.optimizer.step()
+    loop.optimizer.zero_grad()
+    step_until(lambda: len(loop.site.receipts) >= 3, loop.optimizer.step)  # They send its rounding.
     for _ in range(5):
         model.count = model.count + 1
         loop.optimizer.step()
@@ -168,7 +174,7 @@ def test_channels_last_scalars_masks_and_replaced_buffers(run, device):
     other = Odd().to(device, memory_format=torch.contiguous_format)
     follower = Loop(run, other)
     step_until(lambda: other.count == 5, follower.idle)
-    assert torch.allclose(other.convolve.weight, model.convolve.weight, atol=0.02)
+    assert torch.allclose(other.convolve.weight, model.convolve.weight, atol=0.05)
     assert torch.equal(other.mask, model.mask)
 
 

@@ -10,6 +10,7 @@ from headwater.pytorch.tensors import Inventory
 from local_run import step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim
+from torch.nn.utils import prune
 
 
 def test_an_optimizer_that_is_made_after_joining_is_followed(any_run):
@@ -55,6 +56,41 @@ def test_leaving_fails_if_the_weights_were_trained_with_no_optimizer(run, steps_
         loop.model["w"].data += RATE
     with pytest.raises(headwater.HeadwaterError, match="'w' was trained for 19 steps"):
         loop.finish()
+
+
+def test_a_loop_that_never_steps_is_stopped_long_before_it_leaves(run):
+    weights = Climber(run).model["w"]
+    with pytest.raises(headwater.HeadwaterError, match="'w' was trained for 255 steps"):
+        for _ in range(1000):
+            weights.data += RATE * torch.autograd.grad(weights.sum(), weights)[0]
+
+
+def test_gradients_may_be_probed_at_other_weights(any_run):
+    loop = Climber(any_run)
+    for _ in range(2):
+        loop.climb(20)
+        own = loop.model["w"].detach().clone()
+        for _ in range(20):
+            loop.model["w"].data.normal_()
+            loop.model["w"].sum().backward()
+        loop.model["w"].data.copy_(own)
+    assert_climbed(any_run, loop.finish()["w"], 40)
+
+
+def test_a_scripted_model_trains(any_run):
+    layer = nn.Linear(256, 1, bias=False)
+    layer.weight.data[0] = first_weights()
+    loop = Climber(any_run, torch.jit.script(nn.Sequential(layer)))
+    loop.climb(40)
+    assert_climbed(any_run, loop.finish()["0.weight"][0], 40)
+
+
+def test_pruning_after_joining_is_named_at_the_next_step(run):
+    loop = Climber(run, nn.Linear(8, 8))
+    loop.climb(9)
+    prune.l1_unstructured(loop.model, "weight", 0.5)
+    with pytest.raises(headwater.HeadwaterError, match="'weight_orig' was added"):
+        loop.climb(1)
 
 
 def test_a_parameter_outside_the_model_must_be_called_local(run):
@@ -123,9 +159,9 @@ def test_two_parameters_on_the_same_memory_are_one(any_run):
     model["w"].data = model["v"].data
     loop = Climber(any_run, model)
     loop.climb(30)
-    weights = loop.finish()
-    assert_climbed(any_run, weights["w"], 60)
-    assert torch.equal(weights["v"], weights["w"])
+    (weights,) = loop.finish().values()
+    assert_climbed(any_run, weights, 60)
+    assert model["w"].data_ptr() == model["v"].data_ptr()
 
 
 def test_parameters_that_overlap_are_named():

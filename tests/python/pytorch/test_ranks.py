@@ -49,6 +49,14 @@ def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
     assert_climbed(any_run, exported(any_run)["w"], 60)
 
 
+def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(run):
+    output_of(torchrun(run, 2, "fsdp", "decay"))
+    expected = first_weights()
+    for _ in range(5):
+        expected = expected * (1 - 2**-11) - 2**-10
+    torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
+
+
 def test_ranks_with_different_plain_tensors_are_stopped(run):
     output_of(torchrun(run, 2, "none", "differ"))
     assert torch.equal(exported(run)["w"], first_weights())
