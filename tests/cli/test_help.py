@@ -68,6 +68,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
     end(cluster)
 
     output(*example("verify"))
+    assert "first set the new number" in call(*example("restripe")).stderr
     start("headwater", *example("serve"))
     eventually(lambda: any(versions(run)))
     assert not untried
