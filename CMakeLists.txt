@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(headwater VERSION 0.1.0 LANGUAGES CXX)
 
 option(HEADWATER_TESTS "Build the tests and benchmarks" ON)
+option(HEADWATER_LAB "Build the lab, which the tests need" ON)
 option(HEADWATER_PYTHON "Build the Python module, with the nanobind of Python_EXECUTABLE" OFF)
 set(HEADWATER_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
@@ -10,7 +11,9 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 headwater_add_folders(src)
-headwater_add_folders(lab)
+if(HEADWATER_LAB)
+  add_subdirectory(lab)
+endif()
 if(HEADWATER_PYTHON)
   add_subdirectory(python)
 endif()

@@ -14,8 +14,8 @@ TORCH_PYTHON := .venv/torch/bin/python
 MYPY := $(PYTHON) -m mypy --python-executable $(TORCH_PYTHON)
 PYTEST := -m pytest -ra --numprocesses $(CLUSTERS) --dist loadgroup
 
-.PHONY: build deb demo all test test-cpp test-python test-torch lint lint-style lint-types lint-tidy \
-        format sanitize fuzz packages dev-packages
+.PHONY: build deb wheel demo all test test-cpp test-python test-torch lint lint-style lint-types lint-tidy \
+        lint-compilers format sanitize fuzz packages dev-packages
 
 # The programs in build/bin, the C++ library, and .venv/bin/headwater-lab.
 build: packages .venv/bin/headwater-lab
@@ -28,6 +28,10 @@ deb: packages
 	test -f build/build.ninja || cmake -S . -B build -G Ninja -DHEADWATER_TESTS=OFF
 	cmake --build build -j $(JOBS) --target headwater
 	packaging/build-deb
+
+# dist/headwater-*.whl, for sites, and dist/headwater_lab-*.whl.
+wheel: packages
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) packaging/build-wheel
 
 demo: build
 	.venv/bin/headwater-lab demo
@@ -51,21 +55,25 @@ test-python: all
 test-torch: all .venv/torch-installed
 	$(TORCH_PYTHON) $(PYTEST) tests/python/pytorch
 
-lint: lint-style lint-types lint-tidy
+lint: lint-style lint-types lint-tidy lint-compilers
 
 lint-style: dev-packages .venv/tools-installed
 	@echo clang-format; clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
 
-# Two runs, since some benchmarks and examples have the same module names.
+# Two runs, since some benchmarks and examples have the same module names. The second is as
+# the oldest Python that the wheel serves.
 lint-types: .venv/tools-installed .venv/torch-installed
-	$(MYPY) lab python bench bench/run
-	$(MYPY) examples
+	$(MYPY) lab python bench bench/run .ci/check-compilers
+	$(MYPY) --python-version 3.10 python examples
 
 lint-tidy: all
 	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CXX_FILES)) \
 	  | xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-fno-caret-diagnostics --extra-arg="-I$(CURDIR)/include"
+
+lint-compilers: all
+	$(PYTHON) .ci/check-compilers $(JOBS)
 
 format: dev-packages .venv/tools-installed
 	@clang-format -i $(CXX_FILES)

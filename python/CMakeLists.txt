@@ -1,11 +1,12 @@
-# The extension module. A wheel also gets the programs; a checkout gets the module beside its sources.
+# The extension module. A wheel also gets the command; a checkout gets the module beside its sources.
 
-find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(Python 3.10 REQUIRED COMPONENTS Interpreter Development.Module ${SKBUILD_SABI_COMPONENT})
 execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir OUTPUT_VARIABLE nanobind_ROOT
                 OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
 find_package(nanobind CONFIG REQUIRED)
 
-nanobind_add_module(_native NB_STATIC NB_SUPPRESS_WARNINGS bindings/module.cc)
+# From Python 3.12 on, a wheel's module serves every later version too.
+nanobind_add_module(_native STABLE_ABI NB_STATIC NB_SUPPRESS_WARNINGS bindings/module.cc)
 target_link_libraries(_native PRIVATE hw_client)
 target_link_options(_native PRIVATE -Wl,--exclude-libs,ALL)
 
@@ -14,8 +15,5 @@ if(NOT SKBUILD)
   return()
 endif()
 
-set(programs headwater headwater-eval headwater-observer headwater-site headwater-wan)
-add_custom_target(wheel DEPENDS _native ${programs})
 install(TARGETS _native DESTINATION headwater COMPONENT wheel)
-install(TARGETS ${programs} DESTINATION headwater/bin COMPONENT wheel)
-install(FILES ${PROJECT_BINARY_DIR}/share/corpus.txt DESTINATION headwater/share COMPONENT wheel)
+install(TARGETS headwater DESTINATION headwater/bin COMPONENT wheel)

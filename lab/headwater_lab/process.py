@@ -29,7 +29,8 @@ class Programs:
 
     def __getitem__(self, name: str) -> Path:
         packages = Path(__file__).resolve().parent.parent
-        usual = [packages.parent / "build/bin", packages / "headwater/bin", *os.get_exec_path()]
+        wheels = [packages / "headwater_lab/bin", packages / "headwater/bin"]
+        usual = [packages.parent / "build/bin", *wheels, *os.get_exec_path()]
         folders = [self.folder] if self.folder else [*usual, Path(sys.executable).parent]
         found = shutil.which(name, path=os.pathsep.join(str(folder) for folder in folders))
         if not found:

@@ -13,7 +13,7 @@ MOST_SIGNS = 64
 
 
 def digest_of(parts: Iterable[bytes]) -> int:
-    return int.from_bytes(hashlib.blake2b(b"\0".join(parts), digest_size=8).digest())
+    return int.from_bytes(hashlib.blake2b(b"\0".join(parts), digest_size=8).digest(), "big")
 
 
 def digest_of_step(before: npt.NDArray[Any], after: npt.NDArray[Any]) -> int | None:

@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from types import TracebackType
-from typing import Self, SupportsFloat, SupportsIndex
+from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 
 from headwater import _native
 from headwater.batches import digest_of
@@ -19,6 +19,9 @@ from headwater.errors import HeadwaterError
 from headwater.events import EventPump, Record, say
 from headwater.records import Progress, Receipt, Version
 from headwater.settings import Settings
+
+if TYPE_CHECKING:
+    from typing_extensions import Self  # Python 3.10's typing lacks it.
 
 LONGEST_WAIT_S = 365 * 86_400
 
@@ -178,7 +181,7 @@ class Site:
         self._final = self.version, self.progress
         self._stop()
 
-    def __enter__(self) -> Self:
+    def __enter__(self) -> "Self":
         return self
 
     def __exit__(
