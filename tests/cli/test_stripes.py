@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 
+import headwater
 import numpy as np
 import pytest
 from headwater_lab.ports import reserve_ports
@@ -317,6 +318,26 @@ def test_stripes_start_from_a_file_and_their_disks_give_it_back(make, tmp_path):
     for name, tensor in load_file(again).items():
         np.testing.assert_array_equal(tensor, tensors.pop(name), strict=True)
     assert not tensors
+
+
+def test_stripes_fill_a_sites_model_from_a_file_that_does_not_describe_it(make, tmp_path):
+    first, again = tmp_path / "first", tmp_path / "again"
+    values = np.random.default_rng(1).normal(size=9000).astype(np.float32)
+    tensors = {"z": values[:7001], "counts": np.arange(2000) + 2**40, "a": values[7001:]}
+    save_file(tensors, first)
+    cluster = make(3, 0, "--from", first)
+    cluster.serve_all()
+    cluster.waits_for("a site must join")
+    arrays = {name: np.zeros_like(tensor) for name, tensor in tensors.items()}
+    options = {
+        "buffers": ["counts", "own"],
+        "credentials": cluster.run / "credentials/site-north.pem",
+    }
+    tensors["own"], arrays["own"] = np.ones(3, np.float32), np.ones(3, np.float32)
+    with headwater.ArraySite(arrays, f"127.0.0.1:{cluster.port + 1}", **options):
+        output("export", cluster.run, again, "--region", REGIONS[-1])
+    np.testing.assert_equal(load_file(again), tensors)
+    np.testing.assert_allclose(arrays["z"], tensors["z"], atol=0.05)
 
 
 def test_up_runs_every_machine(tmp_path):
