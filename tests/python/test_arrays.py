@@ -43,8 +43,9 @@ def test_work_reaches_another_region_once(run):
     (receipt,) = site.receipts
     assert "applied" in headwater_command("ledger", run.folder, "--delta", receipt.delta)
     other = run.join(ArraySite, {"w": theirs}, region="south")
-    step_until(lambda: other.version.number == 1 and near(theirs, 1), lambda: other.step(0))
-    assert other.progress == headwater.Progress(steps=1, tokens=7)
+    # The second version is the closing one.
+    step_until(lambda: other.version.number == 2 and near(theirs, 1), lambda: other.step(0))
+    assert other.progress == headwater.Progress(steps=1, tokens=7, unit="tokens")
     assert 0 < site.busy_share < 1
 
 
