@@ -12,6 +12,6 @@ The goal was 34 bytes a value. A hub took 48, since a checkpoint, a reader and a
 What is left is in [the manual](../docs/sizing.md#memory). The five vectors are 20 bytes. Staged updates are the largest
 of the rest, and they stay: the screen judges a round's updates against each other before any is folded.
 
-A stripe of 110M values with 3 regions and 6 cores now peaks at 38.0 bytes a value, or about 36 at Halvard's size, so **the
-goal is missed**. The fifth bit of updates costs 1.5 of that, and saves 3% of the steps. With `MALLOC_ARENA_MAX=1` the same
-stripe took 35.9, but 6% more CPU in that one run, so the hub doesn't set it.
+A stripe of 110M values with 3 regions and 6 cores now peaks at 36.0 to 38.0 bytes a value, or about 36 at Halvard's size, so **the
+goal is missed**. The fifth bit of updates costs 1.5 of that, and saves 3% of the steps. `MALLOC_ARENA_MAX=1` made no
+clear difference.

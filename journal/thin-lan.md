@@ -64,3 +64,6 @@ Overlapping the directions is still not built: the screen must see a whole updat
 Single runs of the main job on an idle 32-core Zen 3, just before the two settings were split, reached the target in 127 s
 with no LAN at 4 bits. With the LAN they took about 172 s (4 stripes, 2 bits) and 178 s (6 stripes, 4 bits). That is 1.4 times
 as long, and **the goal of 1.1 is missed**, in part because the LAN's emulator fills that machine.
+
+In one region on a busy machine, a seal was answered in 1.18 s with 4 stripes at the default bits, and in 0.76 s with 8 stripes
+and `model_bits = 2`. Without a LAN it is 0.28 s, so even then a model comes a step later.
