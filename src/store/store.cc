@@ -55,7 +55,10 @@ Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir
       payloads_(files, data_dir / kPayloadFolder, owner.Mark(), DiskPayloads::Access::kReadWrite) {}
 
 Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& files) {
-  auto claimed = ClaimFolder(files, data_dir, owner);
+  // The run isn't started over until this succeeds.
+  DiskOwner any_start = owner;
+  any_start.origin.restarts = 0;
+  auto claimed = ClaimFolder(files, data_dir, any_start);
   HW_TRY(claimed);
   const auto payloads = files.List(data_dir / kPayloadFolder);
   HW_TRY(payloads);

@@ -15,6 +15,7 @@ struct FakeReader : Reader {
   Result<Model> ReadNewest() override {
     return Model{version, {{"marks", {2}}, {"noise", {3}}}, {{1, 2}, {3, 4, 5}}};
   }
+  Result<Model> ReadVersion(std::uint64_t /*number*/) override { return ReadNewest(); }
   Result<std::vector<LedgerEntry>> Entries(std::uint64_t first_index,
                                            std::uint32_t /*most*/) override {
     if (first_index > ledger.size()) return std::vector<LedgerEntry>();
