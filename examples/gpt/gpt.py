@@ -40,13 +40,12 @@ class GPT(nn.Module):
         self.embed = nn.Embedding(256, WIDTH)
         self.position = nn.Parameter(0.02 * torch.randn(CONTEXT, WIDTH))
         self.blocks = nn.Sequential(*(Block(WIDTH) for _ in range(layers)), nn.LayerNorm(WIDTH))
-        self.head = nn.Linear(WIDTH, 256, bias=False)
-        self.head.weight = self.embed.weight
         nn.init.normal_(self.embed.weight, std=0.02)
 
     def forward(self, text: torch.Tensor) -> torch.Tensor:
         """The loss, in nats a byte, on rows of CONTEXT + 1 bytes."""
-        logits = self.head(self.blocks(self.embed(text[:, :-1]) + self.position))
+        hidden = self.blocks(self.embed(text[:, :-1]) + self.position)
+        logits = functional.linear(hidden, self.embed.weight)
         return functional.cross_entropy(logits.flatten(0, 1), text[:, 1:].flatten())
 
 
