@@ -122,3 +122,25 @@ Whitening raises weak directions, and in those the LAN codec's error is no longe
 | 8, 4 | 290 |
 | 4, 8 | 304 |
 | 4, 4; with seed 2 | 304; 292 |
+
+## In the real system
+
+`halvard.toml` at `ad50fc2`, on an idle Zen 3 machine with no bf16, one run each:
+
+| | Seconds | Busy | Busiest hub's cores |
+|---|---|---|---|
+| 4 bits inside a region | 127 | 0.957 | 1.3 |
+| 8 bits | 147 | 0.874 | 1.5 |
+| 8 bits, and 0.9 between regions | 135 | 0.929 | 1.5 |
+| 4 bits, rounds of one step | 147 | 0.884 | 1.5 |
+
+The study had 8 bits 4% ahead of 4, and rounds of one step 7% ahead of two. The real run reverses both, because the sites and hubs share 32 cores and
+each extra byte is paid for in sites' steps. The defaults became 5 bits up and 4 down. Against b76baea they then took 139, 126 and 120 s, for over 275, 254 and 243.
+
+The study predicts about 110 s at that busy share. The likeliest cause of the rest is that a real site gets its model back after one or two steps,
+where the study always takes one. That was not checked.
+
+A hub takes about a third more CPU than b76baea's. That is net of a cheaper data path, and the rule's own share was not measured. By its 1,700
+operations a value it is about 0.3 to 0.4 of a Zen 3 core a hub, which would be 35 to 45% on top of the rest.
+
+How the gain holds on wider matrices is still open. At 10M values, panels of 256 rows lose 5% against whole matrices, and nothing wider was run.
