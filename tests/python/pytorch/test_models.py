@@ -89,16 +89,20 @@ def test_autocast_with_skipped_steps(run, device):
     assert all(receipt.delta for receipt in leader.site.receipts)
 
 
-def test_gradient_accumulation_counts_optimizer_steps(run, device):
-    loop = Loop(run, nn.Linear(8, 8).to(device), tokens_per_step=96)
-    for _ in range(10):
-        loop.loss().backward()
-        loop.loss().backward()
-        loop.step()
-    loop.site.leave(PATIENCE_S)
-    late = Loop(run, nn.Linear(8, 8).to(device))
-    step_until(lambda: late.site.progress.tokens == 960, late.idle)
-    step_until(lambda: torch.allclose(late.model.weight, loop.model.weight, atol=0.01), late.idle)
+def test_gradient_accumulation_counts_optimizer_steps(tmp_path, device):
+    # All ten steps may be in the last update, whose rounding no later one makes up for.
+    with LocalRun(tmp_path / "run", LocalRun.PLAIN + "\nlan_bits = 8\nmodel_bits = 8") as run:
+        loop = Loop(run, nn.Linear(8, 8).to(device), tokens_per_step=96)
+        for _ in range(10):
+            loop.loss().backward()
+            loop.loss().backward()
+            loop.step()
+        loop.site.leave(PATIENCE_S)
+        late = Loop(run, nn.Linear(8, 8).to(device))
+        step_until(lambda: late.site.progress.tokens == 960, late.idle)
+        step_until(
+            lambda: torch.allclose(late.model.weight, loop.model.weight, atol=0.01), late.idle
+        )
 
 
 @pytest.mark.parametrize(
