@@ -1,6 +1,6 @@
 # The baseline and the target loss
 
-The tag `baseline` is commit `2b779bfca85c4e16791eafb0599d750c0d2c343c`. It is the first whole system, on
+The baseline is commit `2b779bfca85c4e16791eafb0599d750c0d2c343c`. It is the first whole system, on
 the starting design's constants: 4 bits, a round every 4 steps, eta about 0.47, mu 0.9, beta 0.7. From it
 on, the stand-in's model, corpus, batch and validation set are frozen.
 

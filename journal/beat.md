@@ -25,7 +25,7 @@ make all its savings in the last 40% of the run.
 
 ## Options
 
-`bench/links beat`: the stand-in at 1M values, 8 regions of 2 sites, 1,200 steps, 1.2 bits, Halvard's links
+`bench/run links beat`: the stand-in at 1M values, 8 regions of 2 sites, 1,200 steps, 1.2 bits, Halvard's links
 scaled and time compressed twice. Final loss for seeds 1 and 2. The machine was busy, so tokens vary by 2%.
 
 | Beat | WAN MB | Saved | Thousand tokens | Final loss |
@@ -39,7 +39,7 @@ scaled and time compressed twice. Final loss for seeds 1 and 2. The machine was 
 
 B would have stretched the transformer's period at a constant rate, by up to 1.9 times. Replaying its
 logged drift with C's peak gave no stretch in seven runs of a few hundred steps, nor in two of the
-stand-in's, whose lowest share was 0.90. `bench/links steady` confirms it on the stand-in: 1.80 s at first, 1.78 s at last.
+stand-in's, whose lowest share was 0.90. `bench/run links steady` confirms it on the stand-in: 1.80 s at first, 1.78 s at last.
 
 B and C measure a delta by itself, where A divided by the size of the weights. The stand-in's weights keep
 their size to within 5%, but weights that grow would have looked like a model that settles.

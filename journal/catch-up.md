@@ -18,7 +18,7 @@ that had been down for 16 s (2M values, 1.54 Mbit/s; back after 29 s) showed whe
 
 ## Options
 
-Seconds until it is back, one run each (`bench/faults cut-off`).
+Seconds until it is back, one run each (`bench/run faults cut-off`).
 
 | | Cut for 25 s | Cut for 90 s |
 |---|---|---|

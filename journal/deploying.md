@@ -66,7 +66,7 @@ Each began from `debootstrap --variant=minbase`, with pip pointed at a certifica
 
 ## A long ledger
 
-With `bench/commands` at 300,000 versions, on a busy machine:
+With `bench/run commands` at 300,000 versions, on a busy machine:
 
 | | Before | After |
 |---|---|---|

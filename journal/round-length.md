@@ -36,7 +36,7 @@ back. Three steps a round is untried.
 
 | Change | Seconds to the target |
 |---|---|
-| `baseline`: 4 bits, the starting rule | 480 |
+| Commit `2b779bf`: 4 bits, the starting rule | 480 |
 | 1.2 bits, previewed slices, constants that follow the steps (`cf00fbd`) | 296, 295, 298 |
 | A warm-up of the outer rule, which transformers need (`18cac8f`) | 295, 289, 298 |
 | 2 steps a round (`f316274`) | 278, 260, 254 |

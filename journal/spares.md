@@ -51,7 +51,7 @@ In the placement test, two hours of such a partition bring five swaps in all.
 
 ## Times
 
-With `bench/takeover` (10M values, 4 stripes, loopback), a hub served again 5.7 to 6.0 s after a kill or a
+With `bench/run takeover` (10M values, 4 stripes, loopback), a hub served again 5.7 to 6.0 s after a kill or a
 pause, of which 5 s is the wait. [The manual](../docs/stripes.md#times) has the table. Stripe 0 cost no more
 than another, as loopback hides recovery's round trips.
 

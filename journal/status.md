@@ -45,7 +45,7 @@ and an offset for every 256, and reads the rest back. The price is a new failure
 running hub. A reader gets an error and a peer asks elsewhere. If the hub needs the entry itself, it exits, and
 its next start repairs the file.
 
-| `bench/commands`, 8 regions | A hub's memory |
+| `bench/run commands`, 8 regions | A hub's memory |
 |---|---|
 | 2,000 versions | 22 MiB |
 | 300,000 versions, read back from the disk | 158 MiB: the start reads the whole file, and `free` kept it |

@@ -7,7 +7,7 @@ no link may pass its budget over any 5 s, in either direction, counting all wire
 study showed that TCP alone won't do: unpaced BBR made small messages wait up to 2.2 s, and 16
 unpaced streams took three times as long as 4 paced ones.
 
-The figures here are single runs of `bench/mesh/run.py` on a busy 32-core machine, at 8 hubs and
+The figures here are single runs of `bench/run transport` on a busy 32-core machine, at 8 hubs and
 7.7 Mbit/s. Differences under 2 points are noise. `docs/transport.md` has the present ones.
 
 ## Counting wire bytes

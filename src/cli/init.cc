@@ -21,7 +21,7 @@ constexpr std::string_view kSettings =
 run = {run:?}
 
 [promises]
-# max_staleness = {staleness}  # S: a delta whose base is more versions behind is refused.
+# max_staleness = {staleness}  # S: older work is discounted, and far older work is refused.
 # silence_s = {silence}  # T: a site that is silent for this long leaves its region's round.
 
 [hub]
@@ -32,7 +32,7 @@ run = {run:?}
 # round_steps = {round_steps}  # Optimizer steps in a regional round.
 # checkpoint_every = {checkpoint_every}  # In versions.
 # history = {history}  # Older versions to keep for `headwater restore`. Each takes 8 bytes a value.
-stripes = {stripes}  # K: machines that share a hub's work. It is fixed for the run.
+stripes = {stripes}  # K: machines that share a hub's work. See `headwater restripe`.
 # takeover_s = {takeover}  # A spare takes a stripe whose machine is silent for this long.
 
 # Other hubs dial hub_address. The region's sites and readers dial site_address.
