@@ -1,0 +1,115 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and why one was chosen. An entry describes
+the code at the time that it was written. [The manual](../docs/architecture.md) describes the product as it is.
+
+Some entries cite the design study, or a review. Those were earlier experiments, and are not in this repository.
+
+## The job and its measurement
+
+| Entry | Subject |
+|---|---|
+| [main-job](main-job.md) | Halvard's job, its scaled copy and what is timed |
+| [stand-in](stand-in.md) | A language model that 96 sites can train on one machine |
+| [baseline](baseline.md) | Commit `2b779bf`, and the target loss that it set |
+| [bottleneck](bottleneck.md) | What limits GeoMX, and such systems in general |
+| [other-systems](other-systems.md) | Running and tuning other systems through the same emulator |
+| [fair-rival](fair-rival.md) | Stronger setups of torchft, which undid our first lead |
+
+## The update rule
+
+| Entry | Subject |
+|---|---|
+| [update-rule](update-rule.md) | The outer constants and the prediction that sites train from |
+| [update-rule-runs](update-rule-runs.md) | The raw figures behind that entry |
+| [growing-momentum](growing-momentum.md) | A memory and a gain that grow with the run |
+| [whitening](whitening.md) | Evening out the directions of each round's mean, and weight decay |
+| [delay](delay.md) | What each step of delay costs once updates are whitened |
+| [ringing](ringing.md) | Why sites with momentum oscillated, and the cure |
+| [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
+| [closing-version](closing-version.md) | How a run ends, so that its export holds the last work |
+| [round-length](round-length.md) | How many steps a regional round has |
+| [beat](beat.md) | Making versions less often as the learning rate decays |
+
+## What work weighs
+
+| Entry | Subject |
+|---|---|
+| [say](say.md) | Giving each site and region its share of the tokens |
+| [old-work](old-work.md) | One discount for late work, in both tiers |
+| [long-cuts](long-cuts.md) | Whether a cut-off region's work is worth keeping |
+| [one-bad-site](one-bad-site.md) | Limiting work that is far larger than its peers' |
+| [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
+
+## Between regions
+
+| Entry | Subject |
+|---|---|
+| [codec](codec.md) | The entropy codec |
+| [quiet-tensors](quiet-tensors.md) | Tensors with small steps, and values that nobody moves |
+| [sliced-combining](sliced-combining.md) | Owners of slices, and cutting before the pieces arrive |
+| [cut-policy](cut-policy.md) | One policy for thin, slow and crashing regions |
+| [catch-up](catch-up.md) | Getting a returning hub's work into a version |
+| [transport](transport.md) | Filling a link without passing its budget |
+| [handshakes-and-routes](handshakes-and-routes.md) | Handshakes on a thin link, and routes that grow |
+| [many-regions](many-regions.md) | From 8 regions to 32 |
+
+## Inside a hub
+
+| Entry | Subject |
+|---|---|
+| [regional-rounds](regional-rounds.md) | When sites are called, and when a round closes |
+| [stripes](stripes.md) | Where to cut a hub into machines |
+| [regional-stripes](regional-stripes.md) | Rounds on several stripes |
+| [restriping](restriping.md) | Changing the number of stripes |
+| [spares](spares.md) | Who holds a stripe |
+| [thin-lan](thin-lan.md) | The main job on a thin network inside its regions |
+| [data-path](data-path.md) | Using all of a machine's cores |
+| [hub-memory](hub-memory.md) | Doing without whole copies of the model |
+
+## Agreement and storage
+
+| Entry | Subject |
+|---|---|
+| [agreement](agreement.md) | Why agreement is our own, and what checking it found |
+| [two-heads](two-heads.md) | Two live heads of one replica |
+| [vouching](vouching.md) | A rebooted replica in a bare majority |
+| [storage](storage.md) | What a hub can know of its disk after a crash |
+| [disk-damage](disk-damage.md) | Scrubbing, and mending single records |
+| [one-history](one-history.md) | Refusing disks, checkpoints and sites of another history |
+| [finite-versions](finite-versions.md) | Why no version is infinite |
+| [history](history.md) | Keeping old versions, and going back to one |
+
+## Clients and models
+
+| Entry | Subject |
+|---|---|
+| [client](client.md) | The site library, and what the training thread pays |
+| [what-is-work](what-is-work.md) | Telling training from loads, edits and constants |
+| [training-code-retried](training-code-retried.md) | Those checks, tried with new training loops |
+| [library-contracts-client](library-contracts-client.md) | The wrapper and the export, read against PyTorch and safetensors |
+| [units-and-schedules](units-and-schedules.md) | One unit and one schedule for a run, and different data for its sites |
+| [published-models](published-models.md) | Starting from a published model, and exporting like one |
+| [wheel](wheel.md) | A wheel that needs no Debian libraries |
+
+## Operating a run
+
+| Entry | Subject |
+|---|---|
+| [deploying](deploying.md) | Following the guide as a new operator |
+| [credentials](credentials.md) | Renewing and revoking credentials |
+| [status](status.md) | Seeing a whole run from one hub |
+| [run-health](run-health.md) | The loss, outliers and spikes |
+| [changing-a-run](changing-a-run.md) | Changing budgets and regions while a run goes on |
+| [stopping](stopping.md) | Stopping a hub without loss |
+| [true-commands](true-commands.md) | Exports, drains and removals that report what happened |
+| [host-troubles](host-troubles.md) | Name servers, descriptors, firewalls and logs |
+
+## Checking the promises
+
+| Entry | Subject |
+|---|---|
+| [emulator](emulator.md) | A WAN of real packets on one machine |
+| [outside-checker](outside-checker.md) | The lab's checker, and evidence that hubs don't write |
+| [outside-checks](outside-checks.md) | The independent audit, and what it found at each commit |
+| [separate-machines](separate-machines.md) | The lab on up to 1,000 machines |
