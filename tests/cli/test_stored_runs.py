@@ -25,3 +25,14 @@ def test_format_1_with_stripes_opens_whole():
     assert (found["ledger_size"], found["version"]) == (14, 9)
     assert [(disk["stripe"], disk["term"]) for disk in found["disks"]] == [(0, 2), (1, 2)]
     assert found["digest"] == "877a631f86356715aed9a688a1f64763"
+
+
+def test_format_2_opens_whole():
+    """It has a pinned version, a restore of it, a slow tensor's steps and a closing version.
+    Another hub's disk gave the digests."""
+    command = [HEADWATER, "verify", HERE / "stored" / "format-2", "--json"]
+    found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert (found["ledger_size"], found["version"]) == (30, 19)
+    assert 8 in found["disks"][0]["checkpoints"]
+    assert found["digests"]["13"] == "21ca4a375320f10c44d549e9a4a15421"
+    assert found["digest"] == "13ab3714fa769498a35304ace4a6ee25"
