@@ -12,6 +12,7 @@
 
 #include "base/dtypes.h"
 #include "event_queue.h"
+#include "gil.h"
 #include "headwater/site.h"
 #include "net/tls.h"
 
@@ -39,7 +40,7 @@ using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
 template <typename Call>
 auto WithoutGil(Call call) {
   auto result = [&] {
-    const nb::gil_scoped_release release;
+    const GilRelease release;
     return call();
   }();
   if (!result.ok()) Raise(result.error());
@@ -89,8 +90,7 @@ class PythonSite {
                         .events = events_.Callbacks()};
     if (seen) options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
     options.events.interrupted = [this] {
-      const nb::gil_scoped_acquire acquire;
-      return PyErr_CheckSignals() != 0 || closed_;
+      return GilRelease::Suspended([this] { return PyErr_CheckSignals() != 0 || closed_; });
     };
     site_ = *WithoutGil([&] { return Site::Join(std::move(options)); });
   }
@@ -107,7 +107,7 @@ class PythonSite {
   void Close() {
     closed_ = true;
     std::shared_ptr<Site> site = std::move(site_);
-    const nb::gil_scoped_release release;
+    const GilRelease release;
     site.reset();
     events_.Close();
   }
@@ -148,7 +148,7 @@ void BindTraining(nb::class_<PythonSite>& site) {
   });
   site.def("before_update", [](PythonSite& self) {
     const std::shared_ptr<Site> site = self.site();
-    const nb::gil_scoped_release release;
+    const GilRelease release;
     site->BeforeUpdate();
   });
   site.def("leave", [](PythonSite& self, std::int64_t durable_within_ms) {
@@ -172,7 +172,7 @@ void BindState(nb::class_<PythonSite>& site) {
   });
   site.def(
       "next_event", [](PythonSite& self) { return self.events().Next(); },
-      nb::call_guard<nb::gil_scoped_release>());
+      nb::call_guard<GilRelease>());
 }
 
 }  // namespace

@@ -125,6 +125,28 @@ site.leave(600)
     output_of(process)
 
 
+@pytest.mark.parametrize("call", ["headwater.ArraySite({'w': weights})", "site.leave(600)"])
+def test_a_program_may_end_while_a_daemon_thread_waits_for_the_hub(run, call):
+    script = f"""{ONE_STEP}
+import atexit, threading, time, types
+class SlowEnd:
+    def __del__(self, sleep=time.sleep):
+        sleep(1)  # The thread asks for the GIL while the interpreter is ending.
+sys.modules["slow"] = types.ModuleType("slow")
+sys.modules["slow"].end = SlowEnd()
+atexit.unregister(site._at_exit)
+input("joined\\n")
+site.step(7)
+threading.Thread(target=lambda: {call}, daemon=True).start()
+time.sleep(0.5)
+"""
+    process = run.python("-c", script, stdin=subprocess.PIPE)
+    assert process.stdout.readline() == "joined\n"
+    run.stop()
+    process.stdin.write("\n")
+    output_of(process)
+
+
 def test_dialing_the_port_that_is_for_hubs_is_explained(run):
     regions = tomllib.loads((run.folder / "cluster.toml").read_text())["region"]
     script = (
