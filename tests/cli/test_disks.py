@@ -3,10 +3,12 @@
 import random
 import shutil
 
+import numpy as np
 import pytest
 from headwater_lab.ports import reserve_ports
 from headwater_lab.rot import flip, rot
 from hubs import Hubs
+from safetensors.numpy import load_file
 from test_commands import REGIONS, eventually, objects, output, refusal
 
 
@@ -56,6 +58,33 @@ def test_rot_on_every_replica_is_repaired_at_a_start_and_by_the_scrub(hubs):
     eventually(repaired)
     hubs.stop("east")
     assert "every check passed" in output("verify", disk(hubs, "east"))
+
+
+def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(tmp_path):
+    def export(region):
+        output("export", hubs.folder, tmp_path / f"{region}.model", "--region", region)
+        return load_file(tmp_path / f"{region}.model")
+
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4", stripes=2) as hubs:
+        hubs.serve_all()
+        hubs.site("site", "north", values=32_768)  # Equal stripes, so that no size tells.
+        hubs.advance("west", 10)
+        output("drain", hubs.folder)
+        right = export("north")
+        eventually(lambda: hubs.status("west")["version"] == hubs.status("north")["version"])
+        kill(hubs, "west", "west@1")
+        first, second = (tmp_path / "west/data" / name / "payloads" for name in ("west", "west@1"))
+        aside = first.rename(tmp_path / "aside")
+        second.rename(first)
+        aside.rename(second)
+        (tmp_path / "west.log").write_text("")
+        for stripe in range(2):
+            hubs.serve("west", stripe)
+        eventually(lambda: "serving from version" in hubs.log("west"))
+        before, _, after = hubs.log("west").partition("serving from version")
+        assert "rebuilding it" in before
+        assert "rebuilding it" not in after
+        np.testing.assert_equal(export("west"), right)
 
 
 def test_a_disk_and_a_site_from_before_format_again_are_refused(hubs):

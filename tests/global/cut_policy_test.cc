@@ -105,6 +105,18 @@ TEST_F(CutPolicyTest, AHubOnProbationOwnsNothingAndItsWorkJoinsOnceItHasArrived)
   EXPECT_THAT(policy_.Due(run_, now_), ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST_F(CutPolicyTest, AHubThatIsLeavingOrNotLiveOwnsNothing) {
+  EXPECT_THAT(policy_.terms().owners, Contains(kLast));
+  last().leaving = true;
+  Pass(0s);
+  EXPECT_THAT(policy_.terms().owners, Not(Contains(kLast)));
+  EXPECT_EQ(role(), HubRole::kPrompt);
+  EXPECT_THAT(policy_.terms().owners, Contains(1));
+  run_.hubs[1].live = false;
+  Pass(0s);
+  EXPECT_THAT(policy_.terms().owners, Not(Contains(1)));
+}
+
 TEST_F(CutPolicyTest, EveryKindOfFailureDoublesTheProbationUntilTheHubHasLongStayedUp) {
   ++last().process;
   EXPECT_EQ(TimeUntilPrompt(), 5s);

@@ -183,6 +183,14 @@ def a_site_is_told_another_verdict(record):
     only(site(record, "lima/0"), "fate")[1]["verdict"] = "refused_stale"
 
 
+@caught_by("none_from_before_a_restore")
+def work_outlives_a_restore(record):
+    version = record.applied_in(late_delta(record))
+    for entry in entries(record):
+        if entry["version"] == version:
+            entry["restores"] = 1
+
+
 @caught_by("old_work_is_discounted")
 def stale_work_gets_a_new_label(record):
     for lines in region(record, "lima"):
@@ -230,6 +238,16 @@ def a_cut_off_region_stops_its_rounds(record):
 @caught_by("regions_rejoin")
 def a_hub_never_catches_up(record):
     drop(record, record.observers[record.scenario.regions[1]], "version", after_s=4)
+
+
+@caught_by("regions_rejoin")
+def a_hub_on_a_full_but_equal_link_never_catches_up_and_its_sites_are_told(record):
+    a_hub_never_catches_up(record)
+    for entry in entries(record):
+        entry["step_bytes"] = 10**6
+    for lines in region(record, "tokyo"):
+        for fate in only(lines, "fate"):
+            fate["verdict"] = "refused_stale"
 
 
 @caught_by("no_loss_spike")

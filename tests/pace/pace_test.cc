@@ -41,8 +41,10 @@ TEST(Pace, AFifthOfALinkSlowsNobodyAndRejoinsWhenItIsMended) {
   EXPECT_LT(run.PeriodsIn(kSettledS, 60).mean_s, kMostSlower * usual_s);
   EXPECT_LT(run.PeriodsIn(kSettledS, 60).longest_s, 2 * usual_s);
   run.SetLink(kWeak, 1);
-  run.RunUntil(130);
+  run.RunUntil(250);
   EXPECT_GT(run.Kept(kWeak, 110, 130), 0.9);
+  // It also does as much as another region. Rounds have random sizes, so this takes longer to see.
+  EXPECT_GT(run.Counted(kWeak, 110, 250) / run.Counted(0, 110, 250), 0.9);
 }
 
 TEST(Pace, ARoundThatLastsSeveralVersionsSlowsNobody) {

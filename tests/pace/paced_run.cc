@@ -121,21 +121,25 @@ std::vector<PacedRun::Applied> PacedRun::AppliedIn(RegionId region, double from_
   return found;
 }
 
+double PacedRun::Counted(RegionId region, double from_s, double to_s) const {
+  double counted = 0;
+  for (const Applied& delta : AppliedIn(region, from_s, to_s)) {
+    counted += static_cast<double>(delta.tokens) * Discount(delta.age, config_.max_staleness);
+  }
+  return counted;
+}
+
 double PacedRun::Kept(RegionId region, double from_s, double to_s) const {
   const std::vector<Applied> applied = AppliedIn(region, from_s, to_s);
   if (applied.empty() || 2 * applied.size() < AppliedIn(0, from_s, to_s).size()) return 0;
-  double counted = 0;
   double judged = 0;
-  for (const Applied& delta : applied) {
-    counted += static_cast<double>(delta.tokens) * Discount(delta.age, config_.max_staleness);
-    judged += static_cast<double>(delta.tokens);
-  }
+  for (const Applied& delta : applied) judged += static_cast<double>(delta.tokens);
   for (const Applied& delta : refused_) {
     if (delta.region == region && delta.at_s >= from_s && delta.at_s <= to_s) {
       judged += static_cast<double>(delta.tokens);
     }
   }
-  return counted / judged;
+  return Counted(region, from_s, to_s) / judged;
 }
 
 double PacedRun::StepsS(double from_s, double to_s) const {

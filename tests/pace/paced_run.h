@@ -37,6 +37,8 @@ class PacedRun {
   // Between versions, and up to `to_s` for the longest.
   [[nodiscard]] Periods PeriodsIn(double from_s, double to_s) const;
   [[nodiscard]] std::vector<Applied> AppliedIn(RegionId region, double from_s, double to_s) const;
+  // The region's applied tokens, each at its discount.
+  [[nodiscard]] double Counted(RegionId region, double from_s, double to_s) const;
   // The share of the region's judged tokens that counted, each at its discount. Zero if its work
   // was in under half of the versions.
   [[nodiscard]] double Kept(RegionId region, double from_s, double to_s) const;

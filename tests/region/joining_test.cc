@@ -161,6 +161,31 @@ TEST_P(Joining, RanksMustHoldEachValueOnce) {
   EXPECT_THAT(RefusalOf(low.FinishJoin()), HasSubstr("exactly once"));
 }
 
+TEST_P(Joining, ARestartedHubThatAdoptsAnOlderVersionTakesNoSiteBack) {
+  TestHub hub = MakeHub();
+  hub->Grant(1);
+  hub.Adopt(6, 4);
+  TestSite site(hub, "ahead");
+  ASSERT_TRUE(site.Join().ok());
+  ASSERT_TRUE(Eventually([&] { return site.Step(), !site.record().receipts.empty(); }));
+
+  hub.Restart();
+  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
+  hub->Grant(2);
+  hub.Adopt(5, 100);
+  TestSite fresh(hub, "fresh", 9);
+  ASSERT_TRUE(fresh.Join().ok());
+  ASSERT_TRUE(
+      Eventually([&] { return site.Step(), fresh.Step(), !fresh.record().receipts.empty(); }));
+  EXPECT_TRUE(site.Holds(4));
+
+  ASSERT_TRUE(Eventually([&] { return !hub->Unvouched().empty(); }));
+  hub->Vouch(TestHub::VersionOf(6), true);
+  hub.Adopt(7, 8);
+  ASSERT_TRUE(Eventually([&] { return site.Step(), fresh.Step(), site.Holds(8); }));
+  for (const auto& version : site.record().versions) EXPECT_GE(version.number, 6);
+}
+
 TEST_P(Joining, ARestartedHubResumesFromItsSitesAndAdmitsNewOnesOnceRecovered) {
   TestHub hub = MakeHub();
   hub->Grant(1);

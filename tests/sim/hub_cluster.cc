@@ -115,8 +115,9 @@ class HubCluster : public Cluster {
 
   bool Tidy() override {
     // A hub that is left behind keeps a lease on old steps.
+    bool leased = false;
     for (RegionId region = 0; region < world_.regions(); ++region) {
-      if (world_.holder(region).process && FollowerOf(region) == nullptr) return true;
+      if (world_.holder(region).process && FollowerOf(region) == nullptr) leased = true;
     }
     // Two checkpoints, the steps since the older, those being made, and the history.
     const KeptVersions& kept = *ledger_checker_.chosen().tip().kept;
@@ -128,7 +129,7 @@ class HubCluster : public Cluster {
       const Disk& disk = world_.holder(region).disk;
       if (disk.Flipped() || !disk.flipped_entries.empty()) return false;
       for (const Disk::Payloads& payloads : disk.stripes) {
-        if (payloads.size() > most) return false;
+        if (!leased && payloads.size() > most) return false;
       }
     }
     return true;

@@ -119,6 +119,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
 }
 
 void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
+  World::Require(rule.carry() == 0 || rule.closing(), "a version that closes nothing has a carry");
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {
     const bool buffer = index >= chosen_.layout()->parameter_values();

@@ -31,6 +31,7 @@ DEVIATIONS = 6
 # Rounding, also of the hubs' bf16, changes a delta's size by less than this share.
 EXACT, LOSSY = 0.02, 0.1
 ENLARGED = 1.3  # A low estimate of what the entropy codec multiplies its levels by.
+MOST_ENLARGED = 1.4  # It lifts a level by at most 0.4 steps.
 # An update that lost its receipt is in one of this many rounds after it left, or in none.
 ROUNDS_IN_DOUBT = 3
 
@@ -70,7 +71,8 @@ class Replay:
         self._rows = len(record.matrices) // record.scenario.stripes // COLUMNS
         self._whitens = not record.scenario.hub.keys() & {"outer_rate", "outer_momentum"}
         self._codecs = codecs_near(record)
-        self._in_doubt = _deltas_in_doubt(record) | _never_corrected(record)
+        self._in_doubt = _deltas_in_doubt(record)
+        self._uncorrected = _never_corrected(record)
         self.deltas = {delta: self._delta(updates) for delta, updates in record.carried.items()}
         self.factors = {delta: self._weights.of_delta.get(delta, 0) for delta in self.deltas}
         self._expected = sum(self.factors[delta] * matrix for delta, matrix in self.deltas.items())
@@ -101,6 +103,8 @@ class Replay:
         late = max(map(_held_back, self._codecs[first.steps[0]["version"] if first.steps else 0]))
         low = factor * (1 - late) * (1 - rounding)
         high = (factor + late * max(0, most - factor)) * (1 + rounding)
+        if delta in self._uncorrected:
+            high *= MOST_ENLARGED**2  # At its region, and again at the owner.
         size = np.linalg.norm(matrix)
         for stripe, copy in enumerate(self.snapshot):
             beyond = copy - self._expected + extra * matrix
@@ -126,7 +130,8 @@ class Replay:
         yield from filter(None, map(self.misfit, self.deltas))
         # An error in all deltas at once would pass for chance in each of them.
         late = max(_held_back(bits) for near in self._codecs.values() for bits in near)
-        doubt = sum(self.factors[d] ** 2 * np.sum(self.deltas[d] ** 2) for d in self._in_doubt)
+        loose = self._in_doubt | self._uncorrected
+        doubt = sum(self.factors[d] ** 2 * np.sum(self.deltas[d] ** 2) for d in loose)
         if whole := np.vdot(self._expected, self._expected):
             for stripe, copy in enumerate(self.snapshot):
                 times = np.vdot(copy, self._expected) / whole

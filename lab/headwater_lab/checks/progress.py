@@ -13,6 +13,8 @@ from headwater_lab.scenario import Region
 SPIKE = 1.05
 # Of a link, for steps. Headers take much of the rest, and a hub that lags needs room to gain.
 MOST_FOLLOWED = 0.6
+# P6 lets a region be left behind only if its link is under about half of the others'.
+THINNER = 0.6
 
 
 def _working(record: Record, region: Region) -> list[spans.Span]:
@@ -70,20 +72,26 @@ def regions_rejoin(record: Record) -> Iterator[str]:
 
 
 def _too_thin(record: Record, region: Region, span: spans.Span) -> bool:
-    """Whether the steps that were made in this time were too much for the region's link."""
+    """Whether the steps that were made in this time were too much for the region's link, and the
+    link was far thinner than another. Equal links are as full in any run at full pace."""
     step_bytes = sum(
         entry["step_bytes"]
         for version, entry in record.versions.items()
         if version > 0 and span[0] <= record.acknowledged.get(version, 0) <= span[1]
     )
-    link_bytes = sum(
+    links = [_link_bytes(record, each, span) for each in record.scenario.regions]
+    own = links[region.index]
+    return bool(step_bytes > MOST_FOLLOWED * own and own < THINNER * max(links))
+
+
+def _link_bytes(record: Record, region: Region, span: spans.Span) -> float:
+    return sum(
         spans.overlap([phase.span], *span)
         * min(region.budget_mbit_s, phase.conditions.links[region.index].mbit_s)
         * 1e6
         / 8
         for phase in record.history.during(*span)
     )
-    return bool(step_bytes > MOST_FOLLOWED * link_bytes)
 
 
 def _told(record: Record, region: Region, span: spans.Span) -> bool:

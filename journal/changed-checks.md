@@ -1,0 +1,40 @@
+# A review of the checks that changed
+
+A fault test may be replaced only by one as strict. This is a second reading of those that changed after b76baea.
+None was found to hide a fault of the product. Several were looser than they had to be.
+
+## Tightened
+
+| Check | What it let through | Now |
+|---|---|---|
+| The lab's P6, for thin links | At full pace, equal links pass its test of thinness too. So any region that never rejoined was excused, if its sites heard of refusals | The link must also be under 0.6 of another. A forged record shows it |
+| The matrix replay, for a restored version's deltas | Any weight, even none | The usual lower bound, and 1.4 squared times the upper. A doubled delta can still pass, under lossy codecs only |
+| The simulator's disks, with a hub left behind | The whole check, on every hub | Only the count of payloads, since that hub holds a lease |
+| The closing version's carry | A carry on any version | Only on a closing one. The simulator takes its size from the ledger; `update_rule_test` checks that |
+| `Kept` in tests/pace | A region that did half as much work | The old ratio is back beside it, with its bound of 0.9, over 140 s. It is 0.95. Over 10 to 50 s it ranged from 0.95 to 1.05, so 0.8947 over 20 s may well have been chance |
+| `hub_roster_test`'s owners | Nothing else tested that a leaving hub owns no shards | `cut_policy_test` does |
+| `Adopt(5)` in `joining_test` | A hub now gives up a resumed model that is newer than its version, and nothing tested that | A test of its own: the site waits, and never goes back |
+
+**The delta at 1.55 times its weight** is the codec's doing. `chaos --rot --seed 8` restores version 4, and showed it again: that version's
+larger delta was held 1.50 ± 0.04 times, and its smaller 0.55 ± 0.21. With 32 bits, the same seed gave 1.00 for both. The entropy codec
+keeps a frame's whole length, so it enlarges what is loud and holds back what is quiet. The next steps would correct that, but a restore drops them.
+
+**A mutant that trusts any checkpoint** survived the simulator. By our reading, that is because it forges only checkpoints whose digest is in the ledger
+already, so the hub rebuilds before it could serve. `lockstep_test` now covers the time of doubt, and fails with that mutant. `test_disks.py`
+swaps two stripes' payloads in a real hub.
+
+## Kept
+
+| Check | Why |
+|---|---|
+| P5 around a restore | Sites join anew then. They get the time that any join gets, and only the check that members stay is paused |
+| `old_work_is_discounted`, and the simulator's check of age | P3 now discounts old work. Both bound a share by 1.6 times its discount, which a small share meets undiscounted; `shares_test` covers that. The lab's allows twice the rule's discount |
+| No history on a lagging hub; history in the disk bound | As designed. The check is that hubs agree, so it misses a kept version that all have lost |
+| Only served digests, under `--rot` | A forged checkpoint must be loaded to be found out |
+| 900 s for progress, under `--uneven` | Ten times the limit, for links of a tenth |
+| A hold only when versions are skipped | Rounds now go on while a region moves by one version |
+| A pause of 40 versions | Work is refused only past 8 S + 7 |
+| `NeverOvershootsTheFirstStep` | The warm-up that it tested [is gone](ringing.md). The test of convergence has no run younger than 200 steps |
+| A round of over 2 s in `sizing_test` | 5 bits for 8 would make the old 3 s 1.9 |
+| `ATornTail`, `ALedgerShorter` | A lost entry is now [mended](disk-damage.md). The hub must still not vote without it, and now may only fetch |
+| `lan_bits = 8` in the test of the Trainer's best model | The test is about loading. A leaving site loses its last update's rounding, there 0.5% of one update, once. A crash loses the whole update |
