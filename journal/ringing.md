@@ -72,17 +72,28 @@ period undo that noise, their deltas carry the undoing, and coding those makes n
 | Full size only at the regions | 0.0016 | 0.17 | 9.4e-5 | |
 | Centroids | 0.0016 | 0.0024 | 6.1e-5 | |
 | 2.5 bits at the same period | 0.0016 | 0.0016 | 1.3e-5 | 1.1e-5 |
-| **Bits that follow the alignment, with the period that they need** | 0.0016 | 0.0016 | 2.1e-5 | 1.9e-5 |
+| Bits that follow the alignment, with the period that they need | 0.0016 | 0.0016 | 2.1e-5 | 1.9e-5 |
+| **Centroids and no stretch, while the alignment is under -0.01** | 0.0016 | 0.0026 | 1.9e-5 | 1.9e-5 |
 
 The alignment is the cosine between a region's delta and M. It is 0.06 to 0.12 for a language model at 8 steps a version, about 0 at 24,
-and -0.04 to -0.7 in the failing runs. Bits rise from 1.2 to 2.5 as it falls from -0.005 to -0.03. We first began at 0.02, which cost a language
-model 0.005 of loss at 24 steps and gained it 0.02 at 100. But pure noise has an alignment of 0, and the lab's synthetic runs took twice as long a version. Through real hubs the bits
-first swung up and down every 8 versions, since they remove their own cause, so a negative alignment now recovers slowly.
+and -0.04 to -0.7 in the failing runs. A language model's loss is the same under both of the last two rules: 1.994 at 8 steps and 2.021 at 24.
+
+**Raising the bits was our first cure, and it was wrong.** They rose from 1.2 to 2.5 as the alignment fell from -0.005 to -0.03. We took
+pure noise to have an alignment of 0, which holds only for centroids. Let a frame send q and leave e, which opens the next delta. Centroids
+make q and e orthogonal. At full size e is orthogonal to q + e instead, so their product is -|e|^2, and every delta takes back a part of the
+last one although no site undid anything. Synthetic runs therefore raised the alarm, and it doubled their period: with one thin link,
+25 versions instead of 40, and in a crash loop a gap of 13.2 s instead of 6.3. The main job's 99th percentile went from 3.4 to 4.8 s.
+
+The hub can't take that part out of the signal without a vector for e alone. So the alarm now removes the added noise itself, in deltas and
+steps alike. A false alarm costs at most the 5.5% and never lengthens the period, and a fixed `wan_bits` is covered too. The price is the bowl
+at 24 steps. The cure removes its own cause, so a negative alignment recovers slowly: without that, the bits swung every 8 versions.
+Synthetic runs now make 41 versions with the thin link, and the gap is 5.6 s. They use centroids, so a run that ends with no closing version
+holds about 0.54 of its last deltas, and the lab's replay of matrices has to allow for that.
 
 ## Left
 
 - Inside a region the third mode is stable up to a = 1 with rounds of 2 steps, and 0.28 with rounds of 4 and a reply 2 steps late. One
   site bears 3.8. Sites would have to merge gradually, which would cost the main job far more than the pull.
 - The pull is sized for a momentum of 0.9, and 0.95 passed at a = 0.5. For 0.99, sites would have to report theirs.
-- Runs that set their own outer constants have no pull, and a fixed `wan_bits` is never raised.
-- We don't know the alignment of a large model after many thousands of steps. If it is negative, its versions take up to twice as long.
+- Runs that set their own outer constants have no pull.
+- We don't know the alignment of a large model after many thousands of steps. If it is negative, the run loses what the full size gains, and the beat's stretch.

@@ -102,8 +102,7 @@ void UpdateRule::Rejoin(Region& region) {
 
 void UpdateRule::Seal(double now, bool closing) {
   const double steps = now - std::exchange(sealed_at_, now);
-  const double bits = closing ? std::max(settings_.bits, kClosingBits)
-                              : BitsAgainstNoise(settings_.bits, run_.drift);
+  const double bits = closing ? std::max(settings_.bits, kClosingBits) : settings_.bits;
   const double sending_steps = settings_.version_steps * bits / settings_.bits;
   const auto values = static_cast<double>(weights_.size());
   const float missing_share = CutOff(0, now) ? regions_[0].share : 0;
@@ -165,10 +164,11 @@ void UpdateRule::See(std::size_t flight, const Range& shard) {
 }
 
 Floats UpdateRule::Quantize(double bits, Floats& values) const {
+  const Codec codec{.bits = bits, .least_error = UndoesNoise(run_.drift)};
   Floats decoded(values.size(), 0.0F);
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
     const Range& shard = shards_[index];
-    AddDecoded(Encode(Codec{bits}, shard.Of(values)), 1, shard.Of(decoded));
+    AddDecoded(Encode(codec, shard.Of(values)), 1, shard.Of(decoded));
   });
   return decoded;
 }

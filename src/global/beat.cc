@@ -17,10 +17,8 @@ constexpr double kStretchBelow = 0.8;
 constexpr double kStretchPower = 3;
 constexpr double kMostStretch = 3;
 
-// Bits rise to kQuietBits between these two alignments. journal/ringing.md has the measurements.
-constexpr double kFirstUndoing = -0.005;
-constexpr double kFullUndoing = -0.03;
-constexpr double kQuietBits = 2.5;
+// journal/ringing.md has the measurements.
+constexpr double kUndoingBelow = -0.01;
 constexpr double kAlignmentSmoothing = 0.3;
 constexpr double kRecoverySmoothing = 0.03;
 
@@ -48,20 +46,16 @@ proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps,
   after.set_lasting(follow(before.lasting(), after.recent(), kLastingSteps));
   after.set_version_steps(static_cast<float>(UsualSteps(before, steps)));
   after.set_peak(std::max(before.peak(), after.lasting()));
-  // More bits end the undoing that called for them, so they would come and go if this rose as fast.
-  const bool recovers = before.alignment() < kFirstUndoing && alignment > before.alignment();
+  // Less noise ends the undoing that called for it, so it would come and go if this rose as fast.
+  const bool recovers = UndoesNoise(before) && alignment > before.alignment();
   after.set_alignment(static_cast<float>(std::lerp(
       before.alignment(), alignment, recovers ? kRecoverySmoothing : kAlignmentSmoothing)));
   return after;
 }
 
-double BitsAgainstNoise(double bits, const proto::Drift& drift) {
-  const double need = (drift.alignment() - kFirstUndoing) / (kFullUndoing - kFirstUndoing);
-  return std::max(bits, std::lerp(bits, kQuietBits, std::clamp(need, 0.0, 1.0)));
-}
+bool UndoesNoise(const proto::Drift& drift) { return drift.alignment() < kUndoingBelow; }
 
-double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,
-                  const proto::Drift& drift) {
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s) {
   if (config.wan_bits) return *config.wan_bits;
   const double free_s =
       std::max(round_s, config.beat == BeatKind::kFixed ? ToSeconds(config.beat_period) : 0);
@@ -70,15 +64,15 @@ double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double ro
     if ((bits + 0.25) * seconds_per_bit <= free_s) return bits;
   }
   for (const double bits : {3.5, 2.5, 1.75}) {
-    if (bits * seconds_per_bit <= free_s) return BitsAgainstNoise(bits, drift);
+    if (bits * seconds_per_bit <= free_s) return bits;
   }
-  return BitsAgainstNoise(kFewestBits, drift);
+  return kFewestBits;
 }
 
 double BeatS(const ClusterConfig& config, double fastest_s, const proto::Drift& drift) {
   if (config.beat == BeatKind::kFixed) return ToSeconds(config.beat_period);
-  // Longer periods are what makes the codec's noise matter, so more bits come out of the pause.
-  const double stretch = Stretch(drift) * kFewestBits / BitsAgainstNoise(kFewestBits, drift);
+  // Longer periods are what makes the codec's noise matter.
+  const double stretch = UndoesNoise(drift) ? 1 : Stretch(drift);
   return config.beat == BeatKind::kAdaptive && stretch > 1 ? stretch * fastest_s : 0;
 }
 

@@ -16,14 +16,13 @@ proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps,
 inline constexpr double kFewestBits = 1.2;
 
 // Sites that converge within a period undo the codec's noise, and coding that makes new noise. At
-// few bits this feeds on itself, and the loss stalls. Returns `bits`, or more if the run shows
-// that.
-double BitsAgainstNoise(double bits, const proto::Drift& drift);
+// few bits this feeds on itself, unless the codec has the least error. Deltas of pure noise give
+// the same sign, so the answer must never lengthen the period.
+bool UndoesNoise(const proto::Drift& drift);
 
 // The bits a value for the next version, given what each one costs the links and the time that
 // there is anyway: a round, or the period of a fixed beat.
-double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,
-                  const proto::Drift& drift = {});
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s);
 
 // The least time from one seal to the next, where a version takes `fastest_s` with no pause. With
 // zero, the links alone set the pace.

@@ -213,6 +213,7 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   }
   Weigh(deltas, cut, now);
   cut.set_bits(std::max(terms.step_bits, cut.rule().closing() ? kClosingBits : 0));
+  cut.set_least_error(terms.least_error);
   cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
   OpenCut& made = cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
   for (const RegionId region : regions) {
@@ -322,6 +323,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
     if (terms_.hubs[region].role == HubRole::kFarBehind) agenda.add_far_behind(region);
   }
   agenda.set_bits(terms_.hubs[to].delta_bits);
+  agenda.set_least_error(terms_.least_error);
   agenda.set_closing(closing_);
   if (const std::optional<float> pace = sharer_.PaceOf(to)) agenda.set_pace(*pace);
   agenda.set_off_beat(terms_.hubs[to].role != HubRole::kPrompt);

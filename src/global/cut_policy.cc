@@ -159,8 +159,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   const double seconds_per_byte =
       hubs > 1 ? SecondsPerByte(terms_.owners, OwnerRates(run), hubs, config_.stripes) : 0;
   const double plain_bytes_per_bit = static_cast<double>(run.values) / 8;
-  const double bits =
-      ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s, run.drift);
+  const double bits = ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s);
   const double bytes_per_bit = Typical(run, &HubFacts::bytes_per_bit);
   const double bytes = bits * (bytes_per_bit > 0 ? bytes_per_bit : plain_bytes_per_bit);
   const double links_s = bytes * seconds_per_byte;
@@ -204,6 +203,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   period_s_ = std::max(beat_s, concession.period_s);
   version_s_ = std::max(fastest_s, concession.period_s);
   terms_.step_bits = concession.step_bits;
+  terms_.least_error = UndoesNoise(run.drift);
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     Terms::Hub& terms = terms_.hubs[region];
     terms.delta_bits = BitsToFit(usual_, link_s[region], std::max(usual_.period_s, period_s_));

@@ -210,7 +210,7 @@ bool Contributor::SealIsDue() const {
 
 void Contributor::Seal() {
   const double bits = open_base_ ? agenda_.bits() : std::max(agenda_.bits(), kClosingBits);
-  const ClosedDelta work = region_.Close(bits);
+  const ClosedDelta work = region_.Close(Codec{.bits = bits, .least_error = agenda_.least_error()});
   task_ = {.closed = work,
            .aimed_version = agenda_.next_version(),
            .bits = bits,
@@ -221,6 +221,7 @@ void Contributor::Seal() {
   seal.set_base(work.base);
   seal.set_aimed_version(agenda_.next_version());
   seal.set_bits(bits);
+  seal.set_least_error(agenda_.least_error());
   orders_.SetTask(std::move(task));
 }
 

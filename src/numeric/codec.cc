@@ -203,7 +203,7 @@ std::size_t EncodeTile(Codec codec, std::span<float> values, Seams seams, bool p
   }
   quiet.Amplify(values);
   if (format == kEntropyFormat) {
-    size += entropy::EncodeFrame(codec.bits, values, out + size);
+    size += entropy::EncodeFrame(codec.bits, codec.least_error, values, out + size);
   } else if (format == kRawFormat) {
     EncodeRaw(values, out + std::exchange(size, size + values.size_bytes()));
   } else {
@@ -261,7 +261,8 @@ Bytes Encode(Codec codec, std::span<float> values) {
 }
 
 Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams) {
-  codec = {codec.bits, /*keeps_zero=*/true, /*leveled=*/codec.bits != kLossless.bits};
+  codec.keeps_zero = true;
+  codec.leveled = codec.bits != kLossless.bits;
   Bytes encoded(MaxEncodedBytes(codec, values.size()));
   encoded.resize(EncodeRun(codec, values, seams, /*padded=*/false, encoded));
   return encoded;

@@ -27,6 +27,9 @@ struct Codec {
   bool keeps_zero = false;
   // Keeps a tensor from starving beside far larger ones, as numeric/quiet_stretches.h describes.
   bool leveled = false;
+  // Only for the entropy codec: decodes with the least error, and so to less than the values' full
+  // size. Training then needs 5% more steps, unless noise is what limits it (journal/ringing.md).
+  bool least_error = false;
 };
 
 // Where tensors begin in a vector, ascending, and where in it a run begins.
@@ -45,10 +48,16 @@ inline Codec LanCodec(Codec codec, bool buffers) {
   return buffers ? kLossless : Codec{codec.bits, true, /*leveled=*/codec.bits != kLossless.bits};
 }
 
+// The codec that a message orders.
+template <typename Order>
+Codec CodecOf(const Order& order) {
+  return {.bits = order.bits(), .least_error = order.least_error()};
+}
+
 // The codec of one shard between hubs. Running statistics must stay exact: a rounding error could
 // make a variance negative.
-inline Codec WanCodec(const Layout& layout, std::uint32_t shard, double wan_bits) {
-  return layout.holds_buffers(shard) ? kLossless : Codec{wan_bits};
+inline Codec WanCodec(const Layout& layout, std::uint32_t shard, Codec codec) {
+  return layout.holds_buffers(shard) ? kLossless : codec;
 }
 
 // The most that Encode writes for `count` values. At a fixed width, exactly what it writes.

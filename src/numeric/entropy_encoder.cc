@@ -62,8 +62,8 @@ class FrameEncoder {
   }
 
   // Writes the last try, and takes what it carries out of the values.
-  void Commit(std::byte* out) {
-    const FrameHeader header{.levels = AtFullSize(Centroids()),
+  void Commit(bool least_error, std::byte* out) {
+    const FrameHeader header{.levels = least_error ? Centroids() : AtFullSize(Centroids()),
                              .coded_bytes = static_cast<std::uint16_t>(coded_stream_.size()),
                              .plain_bytes = static_cast<std::uint16_t>(plain_stream().size())};
     std::memcpy(out, &header, sizeof header);
@@ -181,7 +181,7 @@ std::size_t MaxFrameBytes(double bits, std::size_t count) {
          static_cast<std::size_t>(kOvershootMax * TargetBits(bits, count) / 8);
 }
 
-std::size_t EncodeFrame(double bits, std::span<float> values, std::byte* out) {
+std::size_t EncodeFrame(double bits, bool least_error, std::span<float> values, std::byte* out) {
   const float largest = LargestMagnitude(values);
   if (!std::isfinite(largest)) {
     std::ranges::fill(values, 0.0F);
@@ -195,7 +195,7 @@ std::size_t EncodeFrame(double bits, std::span<float> values, std::byte* out) {
   for (auto budget_bits = static_cast<double>(8 * (bytes_max - kFixedBytes));; budget_bits *= 0.9) {
     const std::size_t size = encoder.Try(budget_bits);
     if (size > bytes_max) continue;
-    encoder.Commit(out);
+    encoder.Commit(least_error, out);
     return size;
   }
 }

@@ -12,6 +12,7 @@
 #include "base/floats.h"
 #include "base/layout.h"
 #include "headwater/types.h"
+#include "numeric/codec.h"
 #include "numeric/tiles.h"
 #include "work/books.h"
 #include "work/say.h"
@@ -32,7 +33,7 @@ struct ClosedDelta {
 // How the stripes are to take a closed delta out of A.
 struct SealOrder {
   std::uint64_t sequence = 0;
-  double bits = 0;
+  Codec codec;
 };
 
 // One stripe of it.
@@ -91,10 +92,10 @@ class RegionalTier {
   [[nodiscard]] virtual bool held() const = 0;
   virtual void Release() = 0;
 
-  // Requires held() and Grant. With `seal_bits`, every stripe must then Seal the delta, and the
+  // Requires held() and Grant. With a `codec`, every stripe must then Seal the delta, and the
   // region may be released at once. Without, they must clear A before it is. With no OpenBase, the
   // delta holds only what the codec left of earlier ones.
-  virtual ClosedDelta Close(std::optional<double> seal_bits) = 0;
+  virtual ClosedDelta Close(std::optional<Codec> codec) = 0;
   // Requires held(). If the model rests on a version before this one, the next Move is kAnew.
   virtual void Void(std::uint64_t before) = 0;
   [[nodiscard]] virtual Move MoveOnto(const Layout& layout, const Version& version) const = 0;

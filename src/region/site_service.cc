@@ -126,9 +126,9 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.Release(); });
   }
 
-  ClosedDelta Close(std::optional<double> seal_bits) override {
+  ClosedDelta Close(std::optional<Codec> codec) override {
     ClosedDelta closed;
-    Tell([&](Instant) { closed = region_.Close(seal_bits); });
+    Tell([&](Instant) { closed = region_.Close(codec); });
     return closed;
   }
 

@@ -96,7 +96,7 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   context_.jobs.Run(
       Queue::kCombine,
       [this, step = task.step.name, shard, layout, range = layout->shard(shard),
-       codec = WanCodec(*layout, shard, task.cut.bits()), pieces = std::move(pieces),
+       codec = WanCodec(*layout, shard, CodecOf(task.cut)), pieces = std::move(pieces),
        shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
         return mixer_.Mix(step, shard, range.count, codec, pieces, shares,
                           {layout->seams(), range.first});

@@ -12,7 +12,7 @@ DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model,
     : config_(config), model_(model), region_(region), predictor_(config, model) {}
 
 std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
-  SealedDelta delta = region_.Seal({seal.delta().sequence(), seal.bits()});
+  SealedDelta delta = region_.Seal({seal.delta().sequence(), CodecOf(seal)});
   if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.pieces);
   delta.alignment = predictor_.Alignment();

@@ -33,19 +33,24 @@ TEST(Beat, IgnoresABriefPeak) {
   }
 }
 
-TEST(Beat, SpendsMoreBitsOnlyWhileSitesUndoTheLastVersions) {
+TEST(Beat, SeesSitesUndoTheLastVersionsAndForgetsItSlowly) {
   proto::Drift drift;
-  const auto bits_after = [&](double alignment) {
+  const auto undoes_after = [&](double alignment) {
     for (int version = 0; version < 10; ++version) drift = FollowDrift(drift, 1, 8, alignment);
-    return ChooseBits({}, 2.6, 1.6, drift);
+    return UndoesNoise(drift);
   };
-  EXPECT_EQ(bits_after(-0.002), kFewestBits);  // Pure noise.
-  EXPECT_EQ(bits_after(0.1), kFewestBits);
-  EXPECT_EQ(bits_after(-0.1), 2.5);
-  EXPECT_EQ(ChooseBits({.wan_bits = 1}, 2.6, 1.6, drift), 1);
-  EXPECT_EQ(bits_after(0.1), 2.5);
-  bits_after(0.1);
-  EXPECT_EQ(bits_after(0.1), kFewestBits);
+  EXPECT_FALSE(undoes_after(-0.002));
+  EXPECT_FALSE(undoes_after(0.1));
+  EXPECT_TRUE(undoes_after(-0.1));
+  EXPECT_TRUE(undoes_after(0.1));
+  undoes_after(0.1);
+  EXPECT_FALSE(undoes_after(0.1));
+}
+
+TEST(Beat, DoesNotStretchWhileSitesUndoTheLastVersions) {
+  proto::Drift drift = DriftAfter({1, 1e-6});
+  drift.set_alignment(-0.1F);
+  EXPECT_LT(BeatS({}, 10, drift), 10);
 }
 
 TEST(Beat, SpendsSpareLinkTimeOnBits) {

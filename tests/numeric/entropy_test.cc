@@ -50,6 +50,17 @@ TEST(Entropy, DecodesToTheFullSizeOfItsValues) {
   }
 }
 
+// Otherwise each delta takes back a part of the last one, even where the sites undo nothing.
+TEST(Entropy, TheLeastErrorLeavesNothingAlongWhatWasSent) {
+  const auto left_along_sent = [](Codec codec) {
+    std::vector<float> residual = Gaussian(kCount, 4);
+    const std::vector<float> sent = Decode(EncodeTensors(codec, residual, {}), kCount);
+    return std::inner_product(sent.begin(), sent.end(), residual.begin(), 0.0) / SumOfSquares(sent);
+  };
+  EXPECT_NEAR(left_along_sent({.bits = 1.2, .least_error = true}), 0, 0.01);
+  EXPECT_LT(left_along_sent({.bits = 1.2}), -0.1);
+}
+
 // No code can have less error than 4^-bits on Gaussian values, and an ideal entropy-coded scalar
 // quantizer needs up to 0.255 bits more.
 TEST(Entropy, IsNearTheRateDistortionBound) {

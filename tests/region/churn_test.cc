@@ -67,7 +67,7 @@ class Churn : RegionDriver {
   void ExpectEachUpdateOnceOnAllRanks() {
     std::vector<float> progress;
     for (Stripe& stripe : stripes_) {
-      for (const Blob& piece : stripe.model.Seal({1, kLossless.bits}).pieces) {
+      for (const Blob& piece : stripe.model.Seal({1, kLossless}).pieces) {
         const std::size_t count = (piece->size() - 1) / sizeof(float);
         progress.resize(progress.size() + count);
         AddDecoded(*piece, 1, std::span(progress).last(count));

@@ -19,7 +19,7 @@ class SharedVectorsTest : public testing::Test {
   }
 
   [[nodiscard]] std::vector<float> Sealed(std::uint64_t sequence) {
-    const SealedDelta delta = vectors_.Seal({sequence, kLossless.bits});
+    const SealedDelta delta = vectors_.Seal({sequence, kLossless});
     std::vector<float> values(all_.count);
     for (std::uint32_t shard = 0; shard < layout_.shards(); ++shard) {
       AddDecoded(*delta.pieces.at(shard), 1, layout_.shard(shard).Of(values));
@@ -34,7 +34,7 @@ class SharedVectorsTest : public testing::Test {
 
 TEST_F(SharedVectorsTest, AFoldThatOvertakesASealGoesIntoTheNextDelta) {
   Add(all_, 1);
-  vectors_.Follow({1, kLossless.bits});
+  vectors_.Follow({1, kLossless});
   Add({0, 100'001}, 2);
   // A preview must count the work that has left A, since the predictor has yet to get its pieces.
   vectors_.Edit(vectors_.tiles(), [](const Tile& tile, auto progress, auto /*regional*/) {
@@ -49,7 +49,7 @@ TEST_F(SharedVectorsTest, EachDeltaIsWholeRoundsThoughFoldsAndSealsRace) {
   Add(all_, 1);
   for (std::uint64_t sequence = 1; sequence <= 50; ++sequence) {
     const auto fold = std::async(std::launch::async, [&] {
-      vectors_.Follow({sequence, kLossless.bits});
+      vectors_.Follow({sequence, kLossless});
       for (std::uint64_t end = all_.count; end > 0; end -= 2048) {
         Add({end - 2048, 2048}, static_cast<float>(sequence + 1));
       }

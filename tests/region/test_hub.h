@@ -173,12 +173,12 @@ class TestHub {
   // Closes the open delta, and takes all of it.
   ClosedDelta Seal(std::vector<float>& delta) {
     Hold();
-    ClosedDelta closed = head_->Close(kLossless.bits);
+    ClosedDelta closed = head_->Close(kLossless);
     head_->Release();
     delta.assign(layout->values(), 0);
     std::uint32_t shard = 0;
     for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
-      for (const Blob& piece : Stripe(stripe).Seal({closed.sequence, kLossless.bits}).pieces) {
+      for (const Blob& piece : Stripe(stripe).Seal({closed.sequence, kLossless}).pieces) {
         AddDecoded(*piece, 1, layout->shard(shard++).Of(delta));
       }
     }

@@ -51,12 +51,12 @@ std::optional<std::uint64_t> MarkingRegion::OpenBase() const {
   return open_ ? std::optional(open_->base) : std::nullopt;
 }
 
-ClosedDelta MarkingRegion::Close(std::optional<double> seal_bits) {
-  World::Require(open_ || seal_bits, "a delta with no work was dropped");
+ClosedDelta MarkingRegion::Close(std::optional<Codec> codec) {
+  World::Require(open_ || codec, "a delta with no work was dropped");
   if (!open_) open_ = {.sequence = closed() + 1, .base = version_};
   ClosedDelta work = std::exchange(open_, std::nullopt).value();
   NoteClosed(work, marks_);
-  if (seal_bits) sealing_ = {work.sequence, *seal_bits};
+  if (codec) sealing_ = {work.sequence, *codec};
   std::ranges::fill(marks_, 0.0F);
   return work;
 }

@@ -38,7 +38,7 @@ class MarkingRegion : public SimRegion {
   void Hold() override { hold_ = true; }
   [[nodiscard]] bool held() const override { return hold_ && folds_under_way_ == 0; }
   void Release() override { hold_ = false; }
-  ClosedDelta Close(std::optional<double> seal_bits) override;
+  ClosedDelta Close(std::optional<Codec> codec) override;
   void Void(std::uint64_t before) override { void_ = void_ || version_ < before; }
   [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,

@@ -136,7 +136,7 @@ void RealRegion::MakePass(SimStripe& stripe, const proto::RegionPass& pass) {
   }
   if (pass.kind() == Pass::RESUME && pass.has_model()) stripe.Reset(first_.layout);
   if (pass.has_after_seal()) {
-    stripe.shared.value().Follow({pass.after_seal().sequence(), pass.after_seal().bits()});
+    stripe.shared.value().Follow({pass.after_seal().sequence(), CodecOf(pass.after_seal())});
   }
   for (const Pass::Weighted& update : pass.updates()) {
     for (const auto& [part, holds] : stripe.staged[update.update()]) {
@@ -177,8 +177,8 @@ void RealRegion::Judged(const proto::Judgement& judgement, std::uint64_t parent)
 
 std::optional<std::uint64_t> RealRegion::OpenBase() const { return region_.model().open_base(); }
 
-ClosedDelta RealRegion::Close(std::optional<double> seal_bits) {
-  ClosedDelta work = region_.Close(seal_bits);
+ClosedDelta RealRegion::Close(std::optional<Codec> codec) {
+  ClosedDelta work = region_.Close(codec);
   const DeltaId delta = NoteClosed(work, marks_);
   std::ranges::fill(marks_, 0.0F);
   for (const auto& [update, folded] : std::exchange(folded_, {})) {

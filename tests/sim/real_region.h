@@ -35,7 +35,7 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   void Hold() override { region_.Hold(); }
   [[nodiscard]] bool held() const override { return region_.held(); }
   void Release() override { region_.Release(); }
-  ClosedDelta Close(std::optional<double> seal_bits) override;
+  ClosedDelta Close(std::optional<Codec> codec) override;
   [[nodiscard]] std::vector<Version> Unvouched() const override { return region_.unvouched(); }
   void Vouch(const Version& version, bool ours) override;
   void Void(std::uint64_t before) override { region_.Void(before); }

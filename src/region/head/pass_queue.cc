@@ -34,7 +34,8 @@ void PassQueue::Begin() {
   jobs_.pop_front();
   if (sealing_) {
     running_->order.mutable_after_seal()->set_sequence(sealing_->sequence);
-    running_->order.mutable_after_seal()->set_bits(sealing_->bits);
+    running_->order.mutable_after_seal()->set_bits(sealing_->codec.bits);
+    running_->order.mutable_after_seal()->set_least_error(sealing_->codec.least_error);
   }
   stripes_.Pass(running_->order);
 }

@@ -92,10 +92,10 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
   return {};
 }
 
-ClosedDelta Region::Close(std::optional<double> seal_bits) {
+ClosedDelta Region::Close(std::optional<Codec> codec) {
   HW_CHECK(held());
   ClosedDelta closed = model_.Close();
-  if (seal_bits) passes_.SetSealing(SealOrder{closed.sequence, *seal_bits});
+  if (codec) passes_.SetSealing(SealOrder{closed.sequence, *codec});
   return closed;
 }
 

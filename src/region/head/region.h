@@ -44,7 +44,7 @@ class Region : private Membership::Listener {
   void Hold() { passes_.Hold(); }
   [[nodiscard]] bool held() const { return passes_.held(); }
   void Release() { passes_.Release(); }
-  ClosedDelta Close(std::optional<double> seal_bits);
+  ClosedDelta Close(std::optional<Codec> codec);
   void OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                  const Progress& progress);
   void SetBooks(const Books& books) { mail_.SetBooks(books); }

@@ -82,7 +82,7 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   const Tile& tile = tiles_[index];
   const std::span<float> values = tile.values.Of(progress_);
   state.squares = layout_.holds_buffers(tile.shard) ? 0 : SumOfSquares(values);
-  state.piece = EncodeTensors(WanCodec(layout_, tile.shard, order.bits), values,
+  state.piece = EncodeTensors(WanCodec(layout_, tile.shard, order.codec), values,
                               {layout_.seams(), tile.values.first});
   state.sealed_sequence = order.sequence;
 }

@@ -22,7 +22,7 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   if (pass.kind() == Pass::FIRST_WEIGHTS) return {.first_weights = FirstWeightsOf(work)};
   if (work.layout) Reset(*work.layout);
   RegionalVectors& vectors = vectors_.value();
-  vectors.shared().Follow({pass.after_seal().sequence(), pass.after_seal().bits()});
+  vectors.shared().Follow({pass.after_seal().sequence(), CodecOf(pass.after_seal())});
   if (pass.kind() == Pass::RESUME) vectors.Resume(work.updates.at(0));
 
   Done done;
