@@ -30,8 +30,7 @@ COLUMNS = 256
 DEVIATIONS = 6
 # Rounding, also of the hubs' bf16, changes a delta's size by less than this share.
 EXACT, LOSSY = 0.02, 0.1
-ENLARGED = 1.3  # A low estimate of what the entropy codec multiplies its levels by.
-MOST_ENLARGED = 1.4  # It lifts a level by at most 0.4 steps.
+MOST_ENLARGED = 1.4  # The entropy codec lifts a level by at most 0.4 steps.
 # An update that lost its receipt is in one of this many rounds after it left, or in none.
 ROUNDS_IN_DOUBT = 3
 
@@ -141,8 +140,9 @@ class Replay:
 
 def _held_back(bits: float) -> float:
     """The most of a delta that the entropy codec leaves for later, at its region and the owner.
-    Each misses about 2^(-1.3 bits) of Gaussian values, and enlarges the rest to make up for it."""
-    sent = min(1, ENLARGED * (1 - 2 ** (-1.3 * bits)))
+    Each misses about 2^(-1.3 bits) of Gaussian values. It doesn't make up for that while deltas
+    point against the momentum, as those of synthetic sites do."""
+    sent = 1 - 2 ** (-1.3 * bits)
     return 0 if bits in (4, 8, 32) else float(1 - sent**2)
 
 
