@@ -69,10 +69,10 @@ def scale_marks(least, most):
     return change
 
 
-def set_bases(base):
+def set_bases(base, field=2):
     def change(line):
         for judgement in line["judgements"]:
-            judgement[2] = base(line["version"] or 1)
+            judgement[field] = base(line["version"] or 1)
 
     return change
 
@@ -124,6 +124,7 @@ LIES = {
     "false Leave": ("site-*", "receipt", put(delta="1/99/1"), "Leave said durable"),
     "stale": ("reader-*", "entry", set_bases(lambda _: 0), "with base 0 is in version"),
     "relabelled": ("reader-*", "entry", set_bases(lambda v: v - 1), "claims a later base"),
+    "old, in full": ("reader-*", "entry", set_bases(lambda _: 0, field=5), "versions old, and has"),
     "went back": ("reader-r0*", "newest", put(version=1), "version 1 after"),
     "two digests": ("site-r2*", "model", put(digest="0"), "has digests"),
     "other bytes": ("reader-r2*", "values", put(hashes=[0, 0]), "has other bytes"),

@@ -32,8 +32,8 @@ Json AsJson(const LedgerEntry& entry) {
       {"parent", entry.parent.Hex()}, {"version", entry.version ? Json(*entry.version) : Json()},
       {"judgements", Json::array()},  {"grants", Json::array()}};
   for (const Judgement& one : entry.judgements) {
-    json["judgements"].push_back(
-        {one.delta.Text(), NameOf(one.verdict), one.base, one.tokens, one.share});
+    json["judgements"].push_back({one.delta.Text(), NameOf(one.verdict), one.base, one.tokens,
+                                  one.share, one.trained_from, one.cutback.discount});
   }
   for (const auto& [region, incarnation] : entry.grants) {
     json["grants"].push_back({region, incarnation});

@@ -71,7 +71,11 @@ def test_a_drained_run_rests_until_it_is_resumed_or_started(hubs):
     assert_all_judged(hubs)
     at_rest, deltas = objects("ledger", hubs.folder), receipted(hubs)
     time.sleep(1)
-    assert objects("ledger", hubs.folder) == at_rest
+    ledger = objects("ledger", hubs.folder)
+    assert ledger[: len(at_rest)] == at_rest
+    # The leader may still record the last version's digest, in an entry that changes nothing.
+    later = [(one["version"], one["judgements"], one["grants"]) for one in ledger[len(at_rest) :]]
+    assert later in ([], [(None, [], [])])
     assert receipted(hubs) == deltas
     assert "drained" in hubs.status("east")["waiting_for"]
 

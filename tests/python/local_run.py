@@ -24,7 +24,11 @@ def headwater_command(*words):
 class LocalRun:
     """By default a version is the plain mean of its deltas, so tests can predict the weights."""
 
-    PLAIN = "outer_rate = 1.0\nouter_momentum = 0.0\nown_share = 1.0\nwan_bits = 8\nbeat = 0.1"
+    # A site's last update keeps its rounding, so it is sent whole.
+    PLAIN = (
+        "outer_rate = 1.0\nouter_momentum = 0.0\nown_share = 1.0\n"
+        "wan_bits = 8\nlan_bits = 32\nbeat = 0.1"
+    )
 
     def __init__(self, folder, hub=PLAIN, start_from=None, regions=REGIONS, silence_s=5):
         self.folder = folder
@@ -32,7 +36,11 @@ class LocalRun:
         self._process = None
         addresses = (f"127.0.0.1:{port}" for port in reserve_ports(2 * len(regions)))
         self.addresses = {region: next(addresses) for region in regions}
-        text = f'run = "test"\n[promises]\nsilence_s = {silence_s}\n[hub]\n{hub}\n'
+        text = f'run = "test"\n[promises]\nsilence_s = {silence_s}\n'
+        if self.PLAIN in hub:
+            # At this beat, a busy machine would soon make work old enough for a discount.
+            text += "max_staleness = 30\n"
+        text += f"[hub]\n{hub}\n"
         for region, address in self.addresses.items():
             text += f'[[region]]\nname = "{region}"\nbudget_mbit_s = 10000\n'
             text += f'hub_address = "{next(addresses)}"\nsite_address = "{address}"\n'

@@ -6,7 +6,7 @@ from functools import cached_property
 
 from world import World
 
-Judged = namedtuple("Judged", "verdict base tokens share version")
+Judged = namedtuple("Judged", "verdict base tokens share trained_from discount version")
 KINDS = ("machine", "host", "site", "reader", "disk", "command")
 
 

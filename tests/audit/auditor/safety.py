@@ -88,20 +88,28 @@ def exactly_once(record, count):
 
 
 def fresh(record, count):
+    most = record.plan["max_staleness"]
     for delta, judged in record.judged.items():
         if judged.verdict == "applied":
             staleness = judged.version - 1 - judged.base
             count[f"applied at staleness {staleness}"] += 1
-            if not 0 <= staleness <= record.plan["max_staleness"]:
+            if not 0 <= staleness <= most:
                 yield f"{delta} with base {judged.base} is in version {judged.version}"
-    # A receipt shows that its delta has begun, so whatever the hub holds after it bounds the base.
+            age = judged.version - 1 - judged.trained_from
+            count["rebased"] += age > most
+            discount = min(1, (most + 1) / (age + 1))
+            if age > 8 * most + 7 or max(judged.discount, judged.share) > discount + 1e-6:
+                yield f"{delta} is {age} versions old, and has a share of {judged.share}"
+    # A receipt shows that its delta has begun, so whatever the hub holds after it bounds its age.
     for life in record.sites:
         statuses = [line for line in record.statuses[life.region] if line["version"] is not None]
         for line in life.events["receipt"]:
             later = bisect(statuses, line["t"], key=lambda one: one["t"] - one["waited"])
             if later < len(statuses) and record.applied(delta := line["delta"]):
                 count["bases compared with the hub's version"] += 1
-                if record.judged[delta].base > (held := statuses[later]["version"]):
+                judged = record.judged[delta]
+                claimed = judged.trained_from if judged.discount < 1 else judged.base
+                if claimed > (held := statuses[later]["version"]):
                     yield f"{delta} began by version {held}, but claims a later base"
 
 

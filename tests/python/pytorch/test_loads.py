@@ -256,7 +256,7 @@ def test_the_trainers_best_model_is_not_sent(tmp_path):
         report_to=[],
     )
     # At fewer bits, the rounding of one update of 32 steps is over the tolerance.
-    with LocalRun(tmp_path / "run", LocalRun.PLAIN + "\nround_steps = 32\nlan_bits = 8") as run:
+    with LocalRun(tmp_path / "run", LocalRun.PLAIN + "\nround_steps = 32") as run:
         run.is_plain, model = True, Model()
         callback = HeadwaterCallback(durable_within_s=120, **run.options())
         up, down = ([{"labels": torch.tensor(sign)}] * 8 for sign in (-1.0, 1.0))

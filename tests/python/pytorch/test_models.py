@@ -91,7 +91,7 @@ def test_autocast_with_skipped_steps(run, device):
 
 def test_gradient_accumulation_counts_optimizer_steps(tmp_path, device):
     # All ten steps may be in the last update, whose rounding no later one makes up for.
-    with LocalRun(tmp_path / "run", LocalRun.PLAIN + "\nlan_bits = 8\nmodel_bits = 8") as run:
+    with LocalRun(tmp_path / "run", LocalRun.PLAIN + "\nmodel_bits = 8") as run:
         loop = Loop(run, nn.Linear(8, 8).to(device), tokens_per_step=96)
         for _ in range(10):
             loop.loss().backward()
