@@ -82,7 +82,8 @@ and -0.04 to -0.7 in the failing runs. A language model's loss is the same under
 pure noise to have an alignment of 0, which holds only for centroids. Let a frame send q and leave e, which opens the next delta. Centroids
 make q and e orthogonal. At full size e is orthogonal to q + e instead, so their product is -|e|^2, and every delta takes back a part of the
 last one although no site undid anything. Synthetic runs therefore raised the alarm, and it doubled their period: with one thin link,
-25 versions instead of 40, and in a crash loop a gap of 13.2 s instead of 6.3. The main job's 99th percentile went from 3.4 to 4.8 s.
+25 versions instead of 40, and in a crash loop a gap of 13.2 s instead of 6.3. The main job's 99th percentile went from 3.4 to 4.8 s at the same time,
+but we haven't shown that this was the cause: in virtual time, at 300,000 values and for 400 steps, neither rule ever fires.
 
 The hub can't take that part out of the signal without a vector for e alone. So the alarm now removes the added noise itself, in deltas and
 steps alike. A false alarm costs at most the 5.5% and never lengthens the period, and a fixed `wan_bits` is covered too. The price is the bowl
