@@ -45,20 +45,36 @@ class ArraySite(Site):
             native.add(key, array.shape, key in buffers, [], array, 0, kind)
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
         self.unit = unit
+        self._is_trained = {key: key not in buffers for key in arrays}
         trained = [array for key, array in arrays.items() if key not in buffers]
         largest = max(trained, key=np.size, default=np.zeros(0)).reshape(-1)
         self._sample = largest[:: largest.size // (2 * MOST_SIGNS) | 1]
         self._sample_before = self._sample.copy()
 
-    def step(self, tokens: int | None = None) -> None:
-        """May change the arrays. It never waits for the network."""
+    def step(self, tokens: int | None = None, *, decay: float | Mapping[str, float] = 0) -> None:
+        """May change the arrays. It never waits for the network.
+
+        `decay` is the share that decoupled weight decay took off the arrays in this step: the
+        learning rate times the weight decay. Give one number for all but the buffers, or one for
+        each decayed array by name.
+        """
         with self._timed():
             tokens = self._count(tokens)
+            if decay:
+                self._native.report_decay(self._shares_of(decay))
             self._count_step(tokens)
             if (batch := digest_of_step(self._sample_before, self._sample)) is not None:
                 self._native.report_batch(batch)
             self._native.step(tokens, self._native.plan())
             self._sample_before = self._sample.copy()
+
+    def _shares_of(self, decay: float | Mapping[str, float]) -> list[float]:
+        if not isinstance(decay, Mapping):
+            decay = {key: decay for key, trained in self._is_trained.items() if trained}
+        for key in decay:
+            if not self._is_trained.get(key):
+                raise HeadwaterError(f"decay= names {key!r}, which is not among the trained arrays")
+        return [float(decay.get(key, 0)) for key in self._is_trained]
 
 
 def _check(name: str, array: object) -> None:

@@ -7,6 +7,7 @@ import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock, call
 
 import headwater
 import numpy as np
@@ -240,6 +241,28 @@ def test_a_credential_of_another_run_is_refused(run, tmp_path):
 def test_bad_input_is_named_at_once(tmp_path, arrays, options, complaint):
     with pytest.raises(headwater.HeadwaterError, match=complaint):
         LocalRun(tmp_path / "run").join(ArraySite, arrays, **options)
+
+
+def test_a_step_reports_the_weight_decay_of_each_array(run):
+    arrays = {"w": filled(1), "mean": filled(1), "bias": filled(1)}
+    site = run.join(ArraySite, arrays, buffers=["mean"])
+    site._native = Mock(wraps=site._native)
+    site.step(1)
+    site.step(1, decay=np.float32(0.25))
+    site.step(1, decay={"w": 0.5})
+    assert site._native.report_decay.call_args_list == [call([0.25, 0, 0.25]), call([0.5, 0, 0])]
+
+    for decay, complaint in [
+        ({"v": 0.1}, "'v', which is not among the trained"),
+        ({"mean": 0.1}, "'mean', which is not among the trained"),
+        (-0.1, "from 0 to 1"),
+        (np.nan, "from 0 to 1"),
+    ]:
+        with pytest.raises(headwater.HeadwaterError, match=complaint):
+            site.step(1, decay=decay)
+    site.step(1)
+    site.leave(PATIENCE_S)
+    assert run.join(ArraySite, arrays, buffers=["mean"]).progress.tokens == 4
 
 
 def test_a_site_finds_its_hub_in_a_list_of_addresses(run):
