@@ -27,3 +27,26 @@ The example's GPT, default settings but a threshold of 3, one run each. The burs
 |---|---|---|---|---|
 | Two regions of two sites | The region | 0.06 | 1.66 | 1.66 |
 | Four regions of one site | The leader | 0.05 | 1.96 | 1.95 |
+
+## What a change by all still costs
+
+Sites are often a round apart, and the first to jump can't be told from a bad one until the others deliver. The loops of
+[training-code-retried.md](training-code-retried.md) ran again on two sites, for 300 steps and about 150 updates each, against a build that never limits.
+Losses are the export's, as the mean of 10 runs for the restarts (two in each run, to a cosine's peak) and of 6 for the unfreezing.
+
+| Change | Regions | Runs with a limit | Factor | Loss | Without the limiter |
+|---|---|---|---|---|---|
+| Warm restarts | 1 | 9 of 10 | 0.04 to 0.10 | 0.0583 ± 0.0001 | 0.0575 ± 0.0001 |
+| Warm restarts | 2 | 6 of 10 | 0.08 to 0.18 | 0.0657 ± 0.0004 | 0.0657 ± 0.0004 |
+| Unfreezing | 1 | 0 of 6, and one earlier run | 0.19 | 0.073 | 0.075 |
+| Unfreezing | 2 | 0 of 6 | | 0.080 | 0.080 |
+
+No site was limited twice in a run. So the cost is one piece of work for each member that is ahead, and it doesn't grow with the run's
+length. It is not the nothing that we aimed for. The rule stays, since each quick cure lets some of a bad site's burst in. These were weighed on paper:
+
+| Option | Trouble |
+|---|---|
+| Pass one piece that is no larger than the run's largest usual size so far | Late in a run that is far above the usual size, and a burst may be a single piece. It does nothing for unfreezing |
+| Cut a first piece to the threshold, not to the usual size | A burst gets in at five times the usual size, and a restart still loses half of the piece or more |
+| Give later work the lost weight once the peers follow | It is other work, at more than its share |
+| Hold a suspect piece for a round, and judge it again | The true cure, not built. A region must keep a staged update across a fold, and the leader must leave a delta out of a cut |

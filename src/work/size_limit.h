@@ -18,7 +18,7 @@ struct StepSize {
 };
 
 // The lower median of those that aren't zero. So of two members the smaller sets the size, and a
-// change that all make limits nobody.
+// change that all make in one round limits nobody.
 StepSize UsualSize(std::span<const StepSize> members);
 
 // One member's.

@@ -166,6 +166,22 @@ TEST(SizeLimit, CostsHonestMembersNothing) {
   }
 }
 
+TEST(SizeLimit, AChangeByAllCostsOnlyTheWorkThatComesBeforeMostHaveMadeIt) {
+  const auto jump_after = [](int last) {
+    return [last](int tick) { return tick > last ? 30 : 1; };
+  };
+  for (const int members : {2, 3, 12}) {
+    for (const int rounds_ahead : {0, 1, 3}) {
+      std::vector<Trainer> all(members, {.size = jump_after(100)});
+      all.back().size = jump_after(100 - 2 * rounds_ahead);
+      Train(all, 200);
+      EXPECT_EQ(all.back().limited, rounds_ahead) << members;
+      all.pop_back();
+      EXPECT_THAT(all, Each(testing::Field(&Trainer::limited, 0))) << members;
+    }
+  }
+}
+
 TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {
   EXPECT_THAT((std::vector{Discount(0, 4), Discount(4, 4), Discount(9, 4), Discount(19, 4)}),
               ElementsAre(1, 1, DoubleNear(0.5, 1e-9), DoubleNear(0.25, 1e-9)));
