@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kShortest = std::chrono::seconds(5);
 // A failure costs the others about two periods, which is little once in this time.
 constexpr Duration kLongest = std::chrono::seconds(80);
+// A hub that stays up this long is in no quick crash loop. Without room to catch up it may fall
+// further behind with every version, so it doesn't wait out a long probation for that.
+constexpr Duration kLongestRelapse = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -29,6 +32,9 @@ void Probation::Extend(Instant now) {
   ends_at_ = now + length_;
 }
 
-bool Probation::relapsed(Instant now) const { return now < ends_at_ && length_ > kShortest; }
+bool Probation::relapsed(Instant now) const {
+  const Instant failed_at = ends_at_ - length_;
+  return length_ > kShortest && now < failed_at + std::min(length_, kLongestRelapse);
+}
 
 }  // namespace headwater

@@ -17,7 +17,7 @@ class Probation {
   void Extend(Instant now);
 
   [[nodiscard]] Instant ends_at() const { return ends_at_; }
-  // Whether it is on probation for a failure that soon followed another.
+  // Whether it has just failed, soon after another failure.
   [[nodiscard]] bool relapsed(Instant now) const;
 
  private:

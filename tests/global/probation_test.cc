@@ -1,0 +1,25 @@
+#include "global/probation.h"
+
+#include <gtest/gtest.h>
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Probation, ARelapseEndsLongBeforeALongProbationDoes) {
+  Probation probation;
+  const Instant now{1h};
+  probation.Extend(now);
+  EXPECT_FALSE(probation.relapsed(now));
+  probation.Extend(now);
+  EXPECT_TRUE(probation.relapsed(now + 9s));
+  EXPECT_FALSE(probation.relapsed(now + 10s));
+  for (int failure = 0; failure < 5; ++failure) probation.Extend(now);
+  EXPECT_EQ(probation.ends_at(), now + 80s);
+  EXPECT_TRUE(probation.relapsed(now + 19s));
+  EXPECT_FALSE(probation.relapsed(now + 20s));
+}
+
+}  // namespace
+}  // namespace headwater
