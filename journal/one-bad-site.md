@@ -41,8 +41,9 @@ Losses are the export's, as the mean of 10 runs for the restarts (two in each ru
 | Unfreezing | 1 | 0 of 6, and one earlier run | 0.19 | 0.073 | 0.075 |
 | Unfreezing | 2 | 0 of 6 | | 0.080 | 0.080 |
 
-No site was limited twice in a run. So the cost is one piece of work for each member that is ahead, and it doesn't grow with the run's
-length. It is not the nothing that we aimed for. The rule stays, since each quick cure lets some of a bad site's burst in. These were weighed on paper:
+The factors are from the sites' warnings, which leave out repeats. Receipts of 8 more runs of each layout show 0 to 5 limited updates in a run's 300,
+with a mean of 1.6 in one region and 1.0 in two. So each change costs the members that are ahead their work until the others follow.
+It is not the nothing that we aimed for. The rule stays, since each quick cure lets some of a bad site's burst in. These were weighed on paper:
 
 | Option | Trouble |
 |---|---|
