@@ -50,3 +50,17 @@ Their sweeps stay in [other-systems.md](other-systems.md), and their code is at 
 | **Evaluate only the newest snapshot, on one core in the idle class** | Chosen. It decides only when to stop; the curve is still made afterwards, from all snapshots |
 
 The comparison's runs then ended 18 to 25 s after the crossing, on a machine at load 50 to 80, in place of at 400 s.
+
+## After the rule's tuning
+
+Seconds to the target at each inner rate, on a shared machine. Three figures are three seeds, and one is seed 1.
+
+| System | 0.0014 | 0.002 | 0.003 | 0.006 |
+|---|---|---|---|---|
+| Headwater | | | 97, 94, 95 | 99 |
+| Whitened torchft | 155 | 146, 139, 146 | 154 | |
+| Regions as replicas | | 258, 243, 256 | 258 | |
+
+Three runs of ours at 0.004 were refused, having lost 1.1 to 1.4% of their time to other work. The ratios are 0.65 and 0.37, against goals of 0.6 and
+0.33. Synchronous AdamW with free communication needs 70 s, so the goals leave 15 to 18 s for all of our delay. One period here is 3.9 s, of which
+the payload is 2.7 s, and a version trails the sites by about two periods. [Delay](delay.md) lists what could still be taken out.
