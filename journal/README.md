@@ -24,6 +24,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [update-rule-runs](update-rule-runs.md) | The raw figures behind that entry |
 | [growing-momentum](growing-momentum.md) | A memory and a gain that grow with the run |
 | [whitening](whitening.md) | Evening out the directions of each round's mean, and weight decay |
+| [rows-of-one-site](rows-of-one-site.md) | Why embedding rows that one site trains still learn slowly |
 | [delay](delay.md) | What each step of delay costs once updates are whitened |
 | [ringing](ringing.md) | Why sites with momentum oscillated, and the cure |
 | [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
@@ -112,4 +113,5 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [emulator](emulator.md) | A WAN of real packets on one machine |
 | [outside-checker](outside-checker.md) | The lab's checker, and evidence that hubs don't write |
 | [outside-checks](outside-checks.md) | The independent audit, and what it found at each commit |
+| [changed-checks](changed-checks.md) | A second reading of the tests and checks that were replaced |
 | [separate-machines](separate-machines.md) | The lab on up to 1,000 machines |
