@@ -20,7 +20,7 @@ Status StripedRead::Pull(std::uint64_t version, ModelBuilder& builder) {
                                   std::ref(builder)));
   }
   for (StripeId stripe = 0; stripe < channels_.size(); ++stripe) {
-    const Status status = outcomes[stripe].get();
+    Status status = outcomes[stripe].get();
     if (status.ok()) continue;
     if (channels_.size() == 1) return status;
     return Error{status.error().code, fmt::format("stripe {}: {}", stripe, status.error().message)};
