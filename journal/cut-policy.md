@@ -65,13 +65,14 @@ The goodput after a cut comes from discounting old work instead of refusing it. 
 | Several hubs chased one holder for ever | The room for catching up counted only the fetcher's link | It counts the sources' too |
 | A recovering replica on a thin link never finished | That room was bounded by one version's worth | It is an investment, bounded by 200 versions |
 | A current hub never sealed again | It was always a little late for the moment to seal, and cuts no longer wait at the last chance | After a missed cut it seals at once. So cuts start to wait only when half the tokens are in |
-| Three hubs of four never caught up with a lone holder | They had restarted often, and got no room during a probation of 80 s. Their 200 versions ran out meanwhile, unused | Room is withheld for at most 20 s after a failure. That figure is a judgement, and was not tuned |
+| Three hubs of four never caught up with a lone holder | They had restarted often, and got no room during a probation of 80 s. Their 200 versions ran out meanwhile, unused | Room is withheld for at most 20 s after a failure, and those versions don't count. The 20 s are a judgement, and were not tuned |
 
 By reading, we also found that a hub that is left behind adopted nothing, so its sites never heard of their loss. It now drops work that is
 too old every 10 s.
 
 ## Left
 
+- A hub that uses up its 200 versions of room while something else holds it up gets no more until it restarts or the leader changes.
 - A replica that is left behind still counts as one. If the majority comes to need it, versions stop until it has caught up.
 - With 28 regions on links of 1.6 Mbit/s, hubs at half a link hover a few versions behind, and steps were near 0.6 bits for half of a run.
 - After an owner's link falls to a fifth, the leader cuts again as soon as the hub's estimate falls. Before that rule the gap was 11 s.

@@ -62,11 +62,14 @@ CutPolicy::CutPolicy(const ClusterConfig& config, SlicePlan former_owners, Insta
 
 void CutPolicy::Review(const RunFacts& run, Instant now) {
   std::vector<bool> current;
-  current_at_.resize(run.hubs.size(), run.next_version);
+  room_from_.resize(run.hubs.size(), run.next_version);
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
     current.push_back(hub.live && hub.current);
-    if (hub.current || !hub.live) current_at_[region] = run.next_version;
+    // Versions that pass while room is withheld don't use it up.
+    if (hub.current || !hub.live || probations_[region].relapsed(now)) {
+      room_from_[region] = run.next_version;
+    }
     if (hub.applied_version > applied_version_) {
       applied_version_ = hub.applied_version;
       slack_ = 1;
@@ -191,7 +194,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
     if (hubs > 1) link_s[region] = FollowS(bytes, hub.bytes_per_s);
     tokens_[region] = hub.tokens_per_s > 0 ? hub.tokens_per_s : typical_tokens;
     const bool gets_room = !hub.current && behind < hubs && !probations_[region].relapsed(now) &&
-                           run.next_version < current_at_[region] + kMostVersionsOfRoom;
+                           run.next_version < room_from_[region] + kMostVersionsOfRoom;
     const double pace = CatchUpPace(run, hub);
     const double catch_up_s = std::max(links_s + pace * sources_s, pace * link_s[region]);
     followers.push_back({.step_s = link_s[region],

@@ -86,9 +86,9 @@ class CutPolicy {
   double period_s_ = 0;                // The least time from one seal to the next.
   std::vector<double> tokens_;         // A second, of each region.
   std::vector<bool> keeps_up_;  // Whether its link takes a step and sends a delta in a period.
-  std::vector<std::uint64_t> current_at_;  // The version at which it last was, or was not live.
-  std::vector<bool> was_current_;          // As the pace was set for.
-  std::optional<Instant> beat_at_;         // About when the last cut's deltas were sealed.
+  std::vector<std::uint64_t> room_from_;  // The last version at which it needed or was due no room.
+  std::vector<bool> was_current_;         // As the pace was set for.
+  std::optional<Instant> beat_at_;        // About when the last cut's deltas were sealed.
   std::optional<Instant> waiting_since_;
 };
 

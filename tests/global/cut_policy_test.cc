@@ -164,6 +164,22 @@ TEST_F(CutPolicyTest, ALinkThatFallsToAFifthIsShunnedAtOnceAndSlowsNobody) {
   EXPECT_LT(policy_.terms().hubs[kLast].delta_bits, 0.5);
 }
 
+TEST_F(CutPolicyTest, RoomThatIsWithheldAfterARelapseIsNotUsedUp) {
+  last().current = false;
+  last().applied_version = 50;
+  for (int crash = 0; crash < 5; ++crash) {
+    ++last().process;
+    Pass(1s);
+  }
+  run_.next_version += 1000;
+  Pass(10s);
+  policy_.OnCut(run_, now_);
+  EXPECT_EQ(policy_.terms().step_bits, 1.2);
+  Pass(10s);
+  policy_.OnCut(run_, now_);
+  EXPECT_LT(policy_.terms().step_bits, 1.2);
+}
+
 TEST_F(CutPolicyTest, AHubThatIsFarBehindGetsRoomButNotForEver) {
   last().current = false;
   last().applied_version = 50;
