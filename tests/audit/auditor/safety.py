@@ -98,7 +98,8 @@ def fresh(record, count):
             age = judged.version - 1 - judged.trained_from
             count["rebased"] += age > most
             discount = min(1, (most + 1) / (age + 1))
-            if age > 8 * most + 7 or max(judged.discount, judged.share) > discount + 1e-6:
+            # A weight passes 1 beside slower regions, up to the 1.6 of docs/weights.md.
+            if age > 8 * most + 7 or max(judged.discount, judged.share / 1.6) > discount + 1e-6:
                 yield f"{delta} is {age} versions old, and has a share of {judged.share}"
     # A receipt shows that its delta has begun, so whatever the hub holds after it bounds its age.
     for life in record.sites:
