@@ -6,13 +6,37 @@ The lab's checker was written beside the product, and runs on one machine. It ca
 blind spots, and SIGKILL leaves the page cache, so it can't see a missing `fsync`. The audit in
 `tests/audit` was written apart from both, with its own client, marks and checker.
 [docs/guarantees.md](../docs/guarantees.md) lists the promises, and [docs/audit.md](../docs/audit.md) what the audit requires of each.
-It was done twice: for release 0.1.0, and again with stripes, spares and the operator's commands. The second is told first.
+It was done twice: for release 0.1.0, and again with stripes, spares and the operator's commands. The second is told first, after a later, shorter check.
 
 | Choice | Instead of | Why |
 |---|---|---|
 | Judge every version that each hub shows | One last snapshot, as the lab does | It sees a mark that comes early or goes away again |
 | Mark a buffer as well as a parameter | Undoing momentum and allowing for the codec | Buffers cross the WAN exactly, so default settings get a tight check. The lossy codec itself is left to the lab |
 | Learn reachability from UDP probes | A list of the faults | Any tool can then cause the faults |
+
+## A short check of the new update rule, history and format 2
+
+Between 476854c and 3335c90, on one busy machine, in runs of under two minutes. Lossless marks were judged by the audit, and by a
+NumPy client and checker from outside this repository. That checker was taught closing versions, restores, fates and discounts.
+
+| Runs | Faults | Marks judged | Result |
+|---|---|---|---|
+| Audit, seeds 9101 to 9103 | A stop of everything, kills, a pause, spoiled and old disks, cuts, a drain | 48,097 | All held but P3, whose check took a rebase for a new label. These records lack the discounts, so P3 is unjudged |
+| Audit, seeds 9104 to 9106 | A stop of everything, two stripes killed, a stopped machine, a region cut off, a bare majority | 41,334 | All held, with 12 rebased deltas. One alarm was a share of 1.09, which the rule allows, and the check was corrected |
+| Outside checker, two stripes | A restore while a region was cut off, a killed worker, a wiped hub, a paused head, a reboot of all | 11,936 | All held, and all 559 fates matched the ledger |
+| The same, begun by b76baea and killed, twice | The upgrade, then a restore under a cut and a wiped hub. Once vectors and defaults, once matrices and set outer constants | 28,803 | All held |
+
+- **Marks that were too large were no fault.** The outside checker didn't know the closing version's `outer_carry`. With that one term, a record
+  with 1,047 alarms had none. Whitening was our first guess. It does change matrices where a region has several sites, but vectors are exact,
+  and so are matrices with `outer_rate` or `outer_momentum`.
+- **Python aborted at exit** if a daemon thread was waiting in `join` or `leave`. Fixed in 028028b.
+- **P3's factor is an estimate when a head rebases.** Steps that were 7 versions old had 0.83, where the formula gives 0.63. No step older than S
+  counted in full. The promise now says so.
+- **The bits doubled on pure noise.** With one link of five at a fifth, steps grew from 1.5 to 2.9 MB and the period was 4.8 s. It was 2.8 s
+  with a fixed `wan_bits`, and is 2.8 s by default at 3335c90, after 9f9517c changed that rule.
+
+**Not shown.** No real power cut, revocation or loss spike. The audit's calm end was cut from 70 to 42 s, and its links peaked at 90% of
+their budget. P8 was tested near its limit only by the lab, at 98.9%.
 
 ## The second audit
 
