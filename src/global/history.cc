@@ -20,6 +20,11 @@ const proto::Kept* FindStored(const proto::Report& report, std::uint64_t version
 
 }  // namespace
 
+bool IsStored(const proto::Kept& kept, std::uint32_t stripes) {
+  const auto parts = static_cast<std::uint32_t>(std::max(1, kept.payload().parts_size()));
+  return kept.has_payload() && parts == stripes;
+}
+
 std::size_t CountPins(const KeptVersions& kept) {
   return std::ranges::count_if(kept, [](const auto& each) { return each.second.pinned(); });
 }
@@ -50,7 +55,7 @@ std::optional<proto::Manifest> Historian::Restore() const {
     const proto::Wish& wish = roster_.report(region).wish();
     const auto kept = tip.kept->find(wish.version());
     if (wish.kind() != proto::Wish::RESTORE || Granted(wish, tip) || kept == tip.kept->end() ||
-        !kept->second.has_payload()) {
+        !IsStored(kept->second, config_.stripes)) {
       continue;
     }
     const Result<proto::Manifest> old = ledger_.Read(ledger_.IndexOf(wish.version()));
@@ -90,7 +95,8 @@ void Historian::Amend(proto::Manifest& manifest) const {
   for (const auto& [version, each] : kept) {
     const auto old = before.find(version);
     if (old == before.end() || old->second.pinned() != each.pinned() ||
-        old->second.has_payload() != each.has_payload()) {
+        old->second.has_payload() != each.has_payload() ||
+        old->second.payload().parts_size() != each.payload().parts_size()) {
       *manifest.add_kept() = each;
     }
   }
@@ -119,7 +125,7 @@ void Historian::GrantPins(KeptVersions& kept) const {
 void Historian::RecordStored(KeptVersions& kept) const {
   for (auto& [version, each] : kept) {
     for (const RegionId region :
-         each.has_payload() ? std::vector<RegionId>() : roster_.live_regions()) {
+         IsStored(each, config_.stripes) ? std::vector<RegionId>() : roster_.live_regions()) {
       const proto::Kept* candidate = FindStored(roster_.report(region), version);
       const auto alike = [&](const proto::Report& report) {
         const proto::Kept* stored = FindStored(report, candidate->version());

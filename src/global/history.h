@@ -14,6 +14,9 @@ namespace headwater {
 
 inline constexpr std::size_t kMaxPins = 32;
 
+// Whether a majority has stored it, in parts for this many stripes. After `headwater restripe` the
+// ledger's digests are of the old parts, until the hubs have reported the new ones.
+bool IsStored(const proto::Kept& kept, std::uint32_t stripes);
 std::size_t CountPins(const KeptVersions& kept);
 // Whether the wish needs nothing more of the ledger. Any later restore settles a wish for one.
 bool Granted(const proto::Wish& wish, const LedgerTip& tip);

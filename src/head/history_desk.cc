@@ -31,7 +31,7 @@ Result<proto::History> HistoryDesk::List() const {
     *entry.mutable_progress() = ToProto(ledger.ProgressAt(version));
     entry.set_time_s(manifest->time_s());
     entry.set_pinned(kept.pinned());
-    entry.set_stored(kept.has_payload());
+    entry.set_stored(IsStored(kept, context_.config.stripes));
     entry.set_here(!reports_.LackKept(version));
     entry.set_bytes(kept.payload().bytes());
   }
@@ -60,7 +60,7 @@ Status HistoryDesk::Check(const proto::Wish& wish) const {
         version);
   }
   // Versions stop until a majority holds it, so there must be a hub to fetch it from.
-  if (kept.at(version).has_payload() && !reports_.LackKept(version)) return {};
+  if (IsStored(kept.at(version), context_.config.stripes) && !reports_.LackKept(version)) return {};
   return Error{ErrorCode::kUnavailable, fmt::format("version {} is still being stored", version)};
 }
 

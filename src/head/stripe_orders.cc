@@ -1,6 +1,7 @@
 #include "head/stripe_orders.h"
 
 #include "base/convert.h"
+#include "global/history.h"
 #include "global/parts.h"
 
 namespace headwater {
@@ -94,7 +95,9 @@ void StripeOrders::AddHistory(Batch& batch) {
     proto::KeptParts& parts = *batch[stripe].mutable_history();
     for (const auto& [version, kept] : *all) {
       proto::Kept& part = *parts.add_kept() = kept;
-      if (kept.has_payload()) *part.mutable_payload() = PartOf(kept.payload(), stripe);
+      part.clear_payload();
+      if (IsStored(kept, context_.config.stripes))
+        *part.mutable_payload() = PartOf(kept.payload(), stripe);
     }
   }
 }

@@ -34,6 +34,7 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         hubs.serve_all()
         hubs.site("oslo", "north", values=VALUES)
         hubs.advance("north", 4)
+        output("pin", hubs.folder, 3)
         output("drain", hubs.folder)
         ledger = objects("ledger", hubs.folder)
         hubs.stop("oslo")
@@ -65,3 +66,4 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         hubs.site("bergen", "north", values=VALUES)
         for region in REGIONS:
             hubs.advance(region, 4)
+        output("restore", hubs.folder, 3)

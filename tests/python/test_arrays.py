@@ -262,7 +262,12 @@ def test_a_step_reports_the_weight_decay_of_each_array(run):
             site.step(1, decay=decay)
     site.step(1)
     site.leave(PATIENCE_S)
-    assert run.join(ArraySite, arrays, buffers=["mean"]).progress.tokens == 4
+    # The region may not hold the acknowledged version yet when the next site joins.
+    late = run.join(ArraySite, arrays, buffers=["mean"])
+    deadline = time.monotonic() + PATIENCE_S
+    while late.progress.tokens == 0 and time.monotonic() < deadline:
+        time.sleep(0.02)
+    assert late.progress.tokens == 4
 
 
 def test_a_site_finds_its_hub_in_a_list_of_addresses(run):
