@@ -35,3 +35,9 @@ within 1.5 s (5 tries, on an overloaded machine, with the checkpoint in the page
 
 `progress` could have gone back with the weights. Loops use it to end, and schedulers only step forward, so it rises, and the
 undone steps are given beside it.
+
+## What it costs
+
+`smoke.toml` with 1M values, 45 s and a checkpoint every 4 versions, twice with `history = 0` and twice with 8, all at once on a busy machine: 253 and 256
+versions without, and 256 and 257 with. The busiest hub took 32.2 s of CPU without, and 32.7 and 32.2 s with. Its disk grew from 26 to 74 MB.
+So any cost in time is within the noise of about 1%. The main job itself was not run both ways.
