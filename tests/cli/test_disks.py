@@ -65,7 +65,8 @@ def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(
         output("export", hubs.folder, tmp_path / f"{region}.model", "--region", region)
         return load_file(tmp_path / f"{region}.model")
 
-    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4", stripes=2) as hubs:
+    # With history, a kept checkpoint's own digest could give the swap away first.
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4\nhistory = 0", stripes=2) as hubs:
         hubs.serve_all()
         hubs.site("site", "north", values=32_768)  # Equal stripes, so that no size tells.
         hubs.advance("west", 10)
