@@ -179,7 +179,7 @@ class Study {
       sums.decay += weight * scale * static_cast<float>(site->decay);
     }
     const RuleSettings& rule = settings_.rule;
-    if (rule.whitens && !rule.hub.outer_rate && !rule.hub.outer_momentum) {
+    if (rule.whitens && rule.hub.whitens()) {
       MakeStep(rule.panel, panel, values.Of(regional), gain, sums);
     }
   }

@@ -56,8 +56,6 @@ proto::OuterRule RuleOf(double rate, double momentum, double look_ahead) {
   return rule;
 }
 
-bool UserChose(const ClusterConfig& config) { return config.outer_rate || config.outer_momentum; }
-
 // These runs aren't whitened, and bear less gain. Regions look ahead only by what the next step is
 // known to hold.
 proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double steps,
@@ -82,7 +80,7 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
                               double steps, const RunSoFar& run, const OuterTuning& tuning) {
   const double regions = std::min(kMostRegions, EffectiveRegions(shares));
   const double warmth = std::min(1.0, run.steps / tuning.warm_up_steps);
-  if (UserChose(config)) return UsersRule(config, regions, steps, warmth);
+  if (!config.whitens()) return UsersRule(config, regions, steps, warmth);
 
   const double age = std::clamp(run.steps / tuning.warm_up_steps, 1.0, tuning.most_age);
   const double lead = std::min(tuning.most_lead, std::sqrt(regions));
@@ -116,7 +114,7 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
   const bool mean_is_better =
       run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps);
   proto::OuterRule rule = last;
-  if (!mean_is_better && !UserChose(config)) {
+  if (!mean_is_better && config.whitens()) {
     rule = RuleOf(1, 0, 0);
     rule.set_carry(last.look_ahead());
   }
