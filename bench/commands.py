@@ -19,7 +19,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from headwater_lab.ports import reserve_ports
+from headwater_lab.running.ports import reserve_ports
 from measuring import ROOT
 
 HEADWATER, LONG_RUN = ROOT / "build/bin/headwater", ROOT / "build/bin/bench-long-run"

@@ -11,11 +11,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from headwater_lab.folder import RunFolder
-from headwater_lab.process import command_line, last_words
-from headwater_lab.record import Record, only
-from headwater_lab.summary import Report, findings
-from headwater_lab.toml_text import toml_of
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.record import Record, only
+from headwater_lab.reports.summary import Report, findings
+from headwater_lab.running.process import command_line, last_words
+from headwater_lab.scenarios.toml_text import toml_of
 
 __all__ = ["Record", "only"]
 
@@ -126,7 +126,7 @@ def main(description: str | None, cases: Sequence[Callable[[Bench], None]]) -> i
     by_name = {case.__name__.replace("_", "-"): case for case in cases}
     parser = argparse.ArgumentParser(
         description=description,
-        epilog="\n".join(f"{name:10}{case.__doc__}" for name, case in by_name.items())
+        epilog="\n".join(f"{name:13}{case.__doc__}" for name, case in by_name.items())
         + "\n\nExits with 1 if a target was missed or a promise broken.",
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )

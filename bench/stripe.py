@@ -2,6 +2,7 @@
 
 bench/run stripe --values 500e6 --cores 1 2 4 8 16     # intake, as fast as the hub can go
 bench/run stripe --values 110e6 --regions 8 --round-s 1    # CPU and memory, with the global tier
+bench/run stripe --values 50e6 --round-s 1 --ranks 128 --tensor-parallel 8    # many ranks
 
 Only the first region has sites. Run the first form on an idle machine with twice the cores.
 """
@@ -17,8 +18,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from headwater_lab.ports import reserve_ports
-from headwater_lab.process import call, command_line, flags
+from headwater_lab.running.ports import reserve_ports
+from headwater_lab.running.process import call, command_line, flags
 from measuring import ROOT
 
 HALVARD_VALUES = 13e9
@@ -26,7 +27,7 @@ HALVARD_ROUND_S = 0.8
 ROUNDS_IN_VERSION = 3.8
 WARM_UP_ROUNDS = 4
 # Only to choose the beat of a run that has no pace of its own.
-GUESSED_NS_A_VALUE = 14
+GUESSED_NS_A_VALUE = 30
 
 
 @dataclass(frozen=True)
@@ -67,7 +68,9 @@ def write_cluster(options: argparse.Namespace, run: Path, round_s: float) -> Non
     file = run / "cluster.toml"
     hub = f"[hub]\nwan_bits = 1.2\nlan_bits = {options.bits}\nbeat = {ROUNDS_IN_VERSION * round_s}"
     hub += f"\ncheckpoint_every = {options.checkpoint_every}"
-    file.write_text(file.read_text().replace("[hub]", hub))
+    # A hub with far too few cores would otherwise lose its sites, and nothing would be measured.
+    promises = f"[promises]\nsilence_s = {max(5, 10 * round_s)}"
+    file.write_text(file.read_text().replace("[hub]", hub).replace("[promises]", promises))
 
 
 def measure(options: argparse.Namespace, cores: int, run: Path) -> tuple[Sample, Sample, int]:
@@ -83,6 +86,8 @@ def measure(options: argparse.Namespace, cores: int, run: Path) -> tuple[Sample,
         credentials=run / "credentials/site-r0.pem",
         values=int(options.values),
         sites=options.sites,
+        ranks=options.ranks,
+        tensor_parallel=options.tensor_parallel,
         bits=options.bits,
         step_s=options.round_s / 2 or 0.01,
     )
@@ -113,6 +118,8 @@ def main() -> None:
     parser.add_argument("--values", type=float, required=True)
     parser.add_argument("--cores", type=int, nargs="+", default=[len(os.sched_getaffinity(0))])
     parser.add_argument("--sites", type=int, default=12)
+    parser.add_argument("--ranks", type=int, default=4, help="of each site")
+    parser.add_argument("--tensor-parallel", type=int, default=0, help="0: one range a rank")
     parser.add_argument("--regions", type=int, default=1)
     parser.add_argument("--bits", type=int, default=5, help="lan_bits")
     parser.add_argument("--round-s", type=float, default=0, help="0: as fast as the hub can go")

@@ -17,7 +17,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from headwater_lab.ports import reserve_ports
+from headwater_lab.running.ports import reserve_ports
 from measuring import ROOT
 
 BIN = ROOT / "build" / "bin"

@@ -10,7 +10,8 @@ import json
 import sys
 from pathlib import Path
 
-from headwater_lab import cli, figures, summary
+from headwater_lab import cli
+from headwater_lab.reports import figures, summary
 from measuring import ROOT
 
 READ_AT_S = 480

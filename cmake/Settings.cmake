@@ -20,6 +20,7 @@ endif()
 # GCC 12 reports a false -Wrestrict in std::string's operator+.
 add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializers
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+add_compile_definitions(HEADWATER_INTERNAL)
 
 if(HEADWATER_SANITIZE)
   # GCC warns about each of Asio's fences, which TSan doesn't model.

@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their numbers, and why one was chosen. An entry describes
-the code at the time that it was written. [The manual](../docs/architecture.md) describes the product as it is.
+the code at the time that it was written. [The manual](../README.md#manual) describes the product as it is.
 
 Some entries cite the design study, or a review. Those were earlier experiments, and are not in this repository.
 
@@ -12,6 +12,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [main-job](main-job.md) | Halvard's job, its scaled copy and what is timed |
 | [stand-in](stand-in.md) | A language model that 96 sites can train on one machine |
 | [baseline](baseline.md) | Commit `2b779bf`, and the target loss that it set |
+| [earlier-figures](earlier-figures.md) | What was measured on earlier commits, with the methods |
 | [bottleneck](bottleneck.md) | What limits GeoMX, and such systems in general |
 | [other-systems](other-systems.md) | Running and tuning other systems through the same emulator |
 | [fair-rival](fair-rival.md) | Stronger setups of torchft, which undid our first lead |
@@ -24,7 +25,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [update-rule-runs](update-rule-runs.md) | The raw figures behind that entry |
 | [growing-momentum](growing-momentum.md) | A memory and a gain that grow with the run |
 | [whitening](whitening.md) | Evening out the directions of each round's mean, and weight decay |
-| [rows-of-one-site](rows-of-one-site.md) | Why embedding rows that one site trains still learn slowly |
+| [strong-directions](strong-directions.md) | Giving the strong directions less than the weak ones, by one inverse |
+| [rows-of-one-site](rows-of-one-site.md) | Sizing a row by the sites that moved it |
 | [delay](delay.md) | What each step of delay costs once updates are whitened |
 | [ringing](ringing.md) | Why sites with momentum oscillated, and the cure |
 | [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
@@ -50,6 +52,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [quiet-tensors](quiet-tensors.md) | Tensors with small steps, and values that nobody moves |
 | [sliced-combining](sliced-combining.md) | Owners of slices, and cutting before the pieces arrive |
 | [cut-policy](cut-policy.md) | One policy for thin, slow and crashing regions |
+| [sketches](sketches.md) | A coarse copy of the model, for a region that is far behind |
 | [catch-up](catch-up.md) | Getting a returning hub's work into a version |
 | [transport](transport.md) | Filling a link without passing its budget |
 | [handshakes-and-routes](handshakes-and-routes.md) | Handshakes on a thin link, and routes that grow |
@@ -91,7 +94,9 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [library-contracts-client](library-contracts-client.md) | The wrapper and the export, read against PyTorch and safetensors |
 | [units-and-schedules](units-and-schedules.md) | One unit and one schedule for a run, and different data for its sites |
 | [published-models](published-models.md) | Starting from a published model, and exporting like one |
-| [wheel](wheel.md) | A wheel that needs no Debian libraries |
+| [device](device.md) | Coding and merging on a GPU, and checks that don't wait for it |
+| [split-models](split-models.md) | Tensor, pipeline and expert parallelism, master weights, and a restarted site's data |
+| [wheel](wheel.md) | A wheel that needs only glibc |
 
 ## Operating a run
 
@@ -105,6 +110,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [stopping](stopping.md) | Stopping a hub without loss |
 | [true-commands](true-commands.md) | Exports, drains and removals that report what happened |
 | [host-troubles](host-troubles.md) | Name servers, descriptors, firewalls and logs |
+| [one-way](one-way.md) | Mechanisms that existed more than once: which were merged, and which were not |
 
 ## Checking the promises
 
@@ -115,3 +121,5 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [outside-checks](outside-checks.md) | The independent audit, and what it found at each commit |
 | [changed-checks](changed-checks.md) | A second reading of the tests and checks that were replaced |
 | [separate-machines](separate-machines.md) | The lab on up to 1,000 machines |
+| [manual](manual.md) | Cutting the manual to twelve pages, and generating its figures |
+| [thirteen-billion](thirteen-billion.md) | Halvard's size on separate machines, and what it broke |

@@ -74,3 +74,6 @@ stand-in of 300K values with 96 sites and 2,400 steps, in virtual time and from 
 | Fixed, 10.9 steps | 267 | 1.5195 |
 
 So it now meets the target for bytes, just misses that for loss, and still gains nothing over a fixed beat of equal bytes.
+
+With [the strong directions turned down](strong-directions.md), the same runs end at 1.5101, at 1.5174 with 23% fewer bits, and at 1.5199 for the fixed beat with 26% fewer.
+The adaptive beat then costs 0.48%, and is slightly ahead of a fixed one.

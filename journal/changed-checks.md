@@ -38,3 +38,42 @@ swaps two stripes' payloads in a real hub.
 | A round of over 2 s in `sizing_test` | 5 bits for 8 would make the old 3 s 1.9 |
 | `ATornTail`, `ALedgerShorter` | A lost entry is now [mended](disk-damage.md). The hub must still not vote without it, and now may only fetch |
 | `lan_bits = 8` in the test of the Trainer's best model | The test is about loading. A leaving site loses its last update's rounding, there 0.5% of one update, once. A crash loses the whole update |
+
+## Later changes
+
+| Check | Reading |
+|---|---|
+| A drained run's ledger may gain one entry | Kept. The entry must have no version, verdict or grant, so the run is still at rest |
+| The test of separate hosts ignores notes about the matrices | Kept. That replay is new, and the marks must still judge every delta, as before |
+| The replay allows the entropy codec to hold back more | Kept. Frames that decode to centroids do hold back that much. A delta that could hide in the allowance is listed as unchecked, not passed |
+| The plain Python tests use lossless uploads and S = 30 | Kept for tests of exact sums. It does hide that a site's last update loses its rounding, which is a fault of its own |
+| The audit let a rebased delta's share be 1.6 times its discount | Tightened, since an undiscounted share of a third passed. It now works out every share of a round or a version from the receipts, to 0.01%. The lab and the simulator keep the weak bound |
+
+## After 98bbdac
+
+| Check | Reading |
+|---|---|
+| The lab's P6 lets a hub on a thin link show no version while its sites get them from a sketch | Tightened. One sketch excused the whole gap, however long. Now each wait between two sketches has the usual limit, and a forged record shows it |
+| The lab's lower bound on an old delta's marks | It was multiplied by the discount again, so a dropped delta with a discount under 0.3 passed. 071bb01 takes the discount off the codec's share alone, and a dropped delta fails again. Kept |
+| The lab's P5 skips a hub's round 1 | Kept. That model is what the hub starts from, and has no members |
+| The synthetic model has noise between its marks and its matrix | Kept, though it changes the workload. It applies only to stripes of over a million values, so chaos still puts both in one frame |
+| The replay has the new whitening | Kept. Its tolerances are as they were |
+| P3 in the lab and the simulator | Stricter: the exact discount, where twice that was allowed |
+| The simulator judges a sketch by its distance from a version | Kept. It is new, and has a mutant. It judges values in lossless runs only |
+| A simulated site takes a model that it already holds | Kept. It follows the protocol, and no check changed |
+| One harness for `tests/cli` | Kept. Every assertion and time limit is still there |
+| `AFifthOfALinkKeepsItsWorkFresh` | Its bound on each delta's age became one on the share that counts, 0.4. That is looser, but it is a test of pace, and a run without sketches still fails it |
+
+These were changed by the audit's own author, and have had no second reading.
+
+| Check | Change |
+|---|---|
+| The lab's P5 around a restore | The pause now starts when the region's sites first get the restore, if that is before its hub shows it. `chaos --uneven --rot --seed 1802` had five alarms, each at that very moment, from sites on a sketch |
+| The audit's bound on a delta's base | While sites train from a sketch, it is their version and not their hub's. Each update's age is now also checked against what its site had seen |
+| The audit around a restore, which it never made before | A site may dial again until it has the restored weights, and may drop the step that it was in |
+| The audit with a budget cut to under a sixth, which is new too | That hub need not be ready or recover in time. Its work is owed only while it holds a version |
+| The audit's rule that a slow site is not refused as stale | It no longer applies to a step begun from a version that was already over S behind. A hub that was catching up had given one that was 47 old |
+| The audit's rule that all ranks get the same receipt | One may be told that the hub restarted, if no entry has the other's delta. A power cut fell between the two |
+
+`test_history_thins_out` now waits until an old version is gone from every hub, and then makes the same assertions. It had failed once because a hub that connected
+80 ms late asked the others to keep their steps, which they do for 15 s. Their disks showed it. This change has had no second reading.

@@ -54,7 +54,7 @@ missed a receipt.
 - The first version moved the scheduler once, at joining. A site at half speed would then still be at half of its peak
   rate when the others reached zero. `catch_up` is explicit because some schedulers raise when they are stepped
   past their end.
-- The CUDA path has run only on host memory, with mock streams. No GPU could be had.
+- The CUDA path is in [device](device.md).
 
 ## The GPT against DDP
 

@@ -70,9 +70,33 @@ The goodput after a cut comes from discounting old work instead of refusing it. 
 By reading, we also found that a hub that is left behind adopted nothing, so its sites never heard of their loss. It now drops work that is
 too old every 10 s.
 
+## Later
+
+- C is now built, as [a sketch](sketches.md).
+- A hub that had used up its 200 versions of room got no more. On a link of about a half it could then never gain, which breaks P6. P7 held, since versions that
+  stop leave the links free. Room now comes again at once if the hub gained or has begun to move, and else after 800 versions.
+- The simulator found that a dead process's late report hid its successor from the leader, which then stopped before that one's work was judged.
+
+`headwater-lab chaos --uneven` ran seeds 1 to 100 at 381adb8, on a machine with a load of 40 to 480, and 96 passed. Seed 69 was [a real fault](old-work.md#the-exact-age).
+In 11 and 84 the lab recorded stalls of its own of over 2 s, and sites fell silent on loopback. Seed 10 has 100 hub processes, which didn't start at a load of 400.
+Three seeds at a time in one session starve each other, since the kernel shares the CPU by session: 4 of 5 then failed, all with such stalls.
+
+With sketches, 50 of those seeds ran, mostly small ones, and 48 passed, 11, 69 and 84 among them. Seed 10 broke P5 among nine stalls at a load of 440. **Seed 2 is open:** a matrix
+held a delta 1.35 times. It was the last that its hub sealed and had applied before it restarted, so what the codec added was never taken back. The check allows
+for that only after a restore. The record bears the reading out:
+- Of 176 deltas that can be measured to 6%, the median is 1.00 times its weight and the next largest 1.09. This one is 1.35 in both stripes, ten standard deviations out.
+- Its hub went down at 14.2 s, it was applied at 14.9 s, and the next delta, which held the correction, never was.
+- The excess has a quantizer's shape. It is about 0.5 of the delta's rms on values of 0.5 to 1.5 rms, and about none beyond 2.5. Work that counted twice would grow with the value.
+
+The record can't tell the lift from the level's centroid. Nothing was changed: a smaller lift would alter every run, and the lift is worth 5% of the steps. So such a crash can still fail the check.
+
+**The period's p99** of 4.8 s in the main job is not explained. A run has about 40 versions, so it is the longest gap. With 10M values and 16 synthetic
+sites it was 3.5 s, at a load of 400 and across a checkpoint. With the real model it was 4.5 s at 381adb8: one late version, not at a checkpoint, and the next came after 2.0 s, so no link time
+was lost. A later run with timers had 3.7 s in 55 versions. There, fsync took under 0.1 s, the vote 0.35 to 0.47 s and applying under 0.2 s, and what varied was when the slices arrived. We suspect
+hubs that wait for the CPU.
+
 ## Left
 
-- A hub that uses up its 200 versions of room while something else holds it up gets no more until it restarts or the leader changes.
 - A replica that is left behind still counts as one. If the majority comes to need it, versions stop until it has caught up.
 - With 28 regions on links of 1.6 Mbit/s, hubs at half a link hover a few versions behind, and steps were near 0.6 bits for half of a run.
 - After an owner's link falls to a fifth, the leader cuts again as soon as the hub's estimate falls. Before that rule the gap was 11 s.

@@ -16,7 +16,7 @@ was 240. But no machine could have used them, as the work was capped at 4 thread
 | Twelve passes over the sum, one for each update | One, with the sums in registers |
 | A credit of 8, so that 12 sites were summed in two batches through a whole vector | Credit by bytes |
 | Four socket threads | As many as the stripe's size needs |
-| Now | Nothing stands out: TLS and the kernel take about 40%, whitening 20%, the global tier 24% |
+| Then | Nothing stood out: TLS and the kernel take about 40%, whitening 20%, the global tier 24% |
 
 With `bench/run stripe --values 110e6 --regions 3 --round-s 1 --bits 4`, intake went from 403M to 1,088M values a second,
 and CPU from 43 ns a value and round without whitening to 33 to 35 with it. That would be about 550 cores for Halvard, so
@@ -26,12 +26,66 @@ At the default of 5 bits, with 6 threads a core, a run took 42 ns.
 The main job fills a 32-core Zen 3, so there every core that a hub saves is time. In single runs at 4 bits both ways, its worst
 hub took 191 s of CPU in 150 s and sites were busy 0.957. At 8 bits those were 257 s and 0.874. **The goal of 0.98 is missed.**
 
+## Second pass: instructions and trips to memory
+
+A profile of the main job on an idle 32-thread Zen 3 gave sites 19.2 threads, hubs 10.5 and 1.1 idle. By our count its passes
+ask for about 100 GB/s, half of it the stand-in's, so we took bytes moved as seriously as instructions. That is a guess: the
+machine has no counters. Kernels were timed in the cache, as the least of many runs on a loaded Zen 5, whose AVX2 code is in brackets.
+
+| Change | Gain by itself |
+|---|---|
+| Blocks are unpacked as bytes, four times as many to a vector | Checking an update: 0.099 to 0.051 ns a value (0.158 to 0.062). Summing 12: 1.12 to 0.60 (1.96 to 1.01) |
+| The steps of 16 blocks are found before any is coded, so their divisions overlap | Encoding: 0.30 to 0.21 (0.48 to 0.40) |
+| Whitening's two large products are in 16-bit fixed point, in place of bf16 or fp32 | The inner loop is 1.94 times as fast as fp32 with VNNI (1.55). That equals bf16, which only new AMD cores had |
+| A panel takes its sums piece by piece, and three passes over the mean are gone | From about 136 to 72 bytes moved for each value, by count. A thread's scratch is halved |
+| Strips have a spare row, and passes prefetch | Taking and finishing a panel fell from 1.4 to 0.8 times the products' time (0.5 to 0.3), in single noisy runs |
+| A site adds a model's difference to P during its next overlapped seal | 20 bytes moved for each value and round in place of 24, by count |
+
+Fixed point scales each row or column to a length of 32,000, so no sum can overflow 32 bits, and typical values keep 12 bits.
+Rows are first divided by their lengths, or a short row would vanish beside a long one. The rounding is far below the LAN
+codec's noise. It would show in a lossless update of rank one, where the inverse raises it to about the signal's size (calculated).
+With Highway's vector type, GCC 12 copied every sum in each turn of the loop, and the first version was slower than fp32.
+It also looked a `thread_local` up again inside the innermost loop.
+
+All together, with the cheaper [whitening](whitening.md) that came at the same time, in single runs on the Zen 3:
+
+| | Before (`1376918`, 30 s) | After (`304770a` and the site's change) |
+|---|---|---|
+| Threads of hubs, of sites, and idle | 10.5, 19.2, 1.1 | 8.2, 18.0, 4.0 |
+| Busy (goal 0.98) | 0.902 | 0.967 |
+| From a seal to its model, mean | 0.53 s | 0.37 s |
+
+Seed 1 then reached the target in 109 s. Of each step's 400 ms, 9 go to the library's calls and 5 to waiting for a core.
+
+`bench/run stripe --values 200e6 --regions 8 --round-s 1 --cores 8` took 37.9 ns a value and round there, or **615 threads for Halvard,
+against a goal of 240**. It leaves out the decoding of other regions' pieces, about 0.3 ns. The goal is 14.8 ns, and these are the kernels' own times:
+
+| ns a value and round | Zen 5, in the cache | Its AVX2 code |
+|---|---|---|
+| AES-GCM on 14 bytes, with OpenSSL 3.0, at 4 GB/s (assumed; 2.6 under load) | 3.5 | 3.5 |
+| Whitening's 400 multiplications | 2.1 | 6.6 |
+| Checking and summing 12 updates | 1.2 | 1.8 |
+| The entropy codec: 1.1 encodings and 5 decodings in 3.8 rounds | 2.9 | 2.9 |
+| In all, before any copy, system call or trip to memory | 9.7 | 14.8 |
+
+So the goal is out of an AVX2 processor's reach with this rule and protocol. What would still gain: a newer OpenSSL, which has
+AVX-512 code for AES-GCM (11 GB/s with 4.0.1 against 2.6, by `openssl speed` on the loaded Zen 5), and an entropy format that decodes in vectors.
+
+## Intake
+
+On the idle Zen 3, `bench/run stripe --values 500e6 --cores 16 --rounds 5` took in 4,846M values a second, in one run. It kept 15.6 of its 16
+threads busy at 38.7 ns a value and round, against 37.9 on 8 threads with 200M values. So no serial part shows. **The efficiency against one
+core is not measured**: those runs lost their sites, which the benchmark now prevents, or ran out of time, as did one on 4 cores and a second on 16.
+
 ## Options that lost
 
+- **Waking a reader only for a whole chunk** (`SO_RCVLOWAT`). The hub takes unread bytes as a sign that it is the slow one, so a
+  site that died inside a chunk would not be seen to be silent. Not built.
+- **TLS in the kernel** could not be tried, as our kernels lack it.
 - **oneTBB.** Its workers spin before they sleep, and a hub shares its machine in every test. It would also go into the
   client's wheel. The pool is one small file. It was not measured against TBB.
 - **A socket thread for each core.** For 10M values, 1, 2 and 32 threads took 9.7, 10.1 and 10.7 s of CPU in 15 s, and 485,
   500 and 604 MB.
 - **Swapping A for an empty vector at a seal.** It needs no order among tiles, but costs up to 4 bytes a value.
 - **Decoding a slice once.** It is decoded to check it before the vote, for the preview, and to apply it. Keeping the values
-  costs 4 bytes each. Fusing the first two would save about 4 cores of a region, and put the vote behind the preview.
+  costs 4 bytes each. Fusing the first two would save 0.3 ns a value and round, under 1%, and put the vote behind the preview.

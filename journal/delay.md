@@ -51,9 +51,24 @@ sites converge within a period, they undo the added noise, send that back, and i
 The optimum is flat. These leave out that headers and control take a larger share of a shorter period, that S then covers less
 time, and that regions must follow predictions more slowly at a shorter period.
 
+## Rounds of one step, where there is time
+
+| Rounds of two steps; of one | |
+|---|---|
+| The stand-in at 1M, in virtual time | 299; 280 steps |
+| `halvard.toml`, whose sites and hubs share 32 cores | 116 s and busy 0.94; over 130 s and busy 0.86 |
+| The rate that SGD with momentum bears inside a region, where one site bears 3.8 | 1.0; 1.9 |
+
+So neither length is right everywhere, and the hub chooses, as it does for bits. It measures a round's turnaround, from an offer to the model, less the wait for other
+sites. Rounds have one step once that is under an eighth of a step, and two again above a quarter. The main job stays at two, and the comparison takes one.
+The two thresholds were not swept.
+
+At first this took a slow site's say from 0.48 to 0.46, where 0.5 is right. On fast links versions followed the rounds, so work grew stale twice as fast. The leader now keeps
+versions at least 1.5 steps apart, which gave 0.475. And a region keeps two steps while it has a site that rounds don't wait for, which gave back 0.48.
+
 ## Not built
 
 - **Sealing each shard just before it is sent** is worth 5 to 6%, where it was a tie under the old rule. An update would then lie
   partly in one delta and partly in the next, so a receipt could no longer name one delta that carries it whole.
 - **Publishing R plus half of the last step,** to make up for the reply's delay, gave 1 to 2.6%. Twice the last step lost 3%. It raises the gain
-  where sites ring, for too little.
+  where sites ring, for too little. With [the strong directions turned down](strong-directions.md) it gains nothing.

@@ -64,3 +64,15 @@ Seconds to the target at each inner rate, on a shared machine. Three figures are
 Three runs of ours at 0.004 were refused, having lost 1.1 to 1.4% of their time to other work. The ratios are 0.65 and 0.37, against goals of 0.6 and
 0.33. Synchronous AdamW with free communication needs 70 s, so the goals leave 15 to 18 s for all of our delay. One period here is 3.9 s, of which
 the payload is 2.7 s, and a version trails the sites by about two periods. [Delay](delay.md) lists what could still be taken out.
+
+## With the strong directions turned down
+
+With [that rule](strong-directions.md) and rounds of one step, on an idle machine that ran all twelve at once:
+
+| System | 0.002 | 0.003 |
+|---|---|---|
+| Headwater | 95, 92, 98 | 87, 84, 87 |
+| Whitened torchft | 146, 128, 141 | |
+| Regions as replicas | 247, 238, 263 | |
+
+The ratios are 0.62 and 0.35. At 0.0045, on a loaded machine where sites were busy for only 0.92, we took 86, 84 and 88 s. The period is still 3.9 s for a payload of 2.7 s.

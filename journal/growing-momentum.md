@@ -56,7 +56,7 @@ The median time fell by 6%, and the ranges don't overlap. The later commit also 
 so this doesn't isolate the rule. Seed 1 of the first column and seed 3 of the second waited longest for the
 host's CPU, and are the slowest and least busy of their columns.
 
-[The comparison](../docs/comparison.md)'s transformer gained nothing at its target, which comes at about step
+[The comparison](../bench/rivals/README.md)'s transformer gained nothing at its target, which comes at about step
 425: 171, 170 and 169 s, against 172, 169 and 171 s. Its median loss at 400 s fell from 2.042 to 2.022.
 
 ## Where it could do harm

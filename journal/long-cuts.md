@@ -36,6 +36,6 @@ With a PyTorch copy of the rule, for the last of those cuts, as means of two see
 
 Nothing wins the lost time back. Whatever gives the cut region's text more takes it from the others, and past about a third of the work the
 mean gets worse. The discount is never worse than dropping, gives a little back to the region's own text, and is the rule that
-[all old work](../docs/weights.md#age) already has. So it is the default. By 38 versions it gains almost nothing, so refusing work from about there on costs little.
+[all old work](../docs/concepts.md#what-work-weighs) already has. So it is the default. By 38 versions it gains almost nothing, so refusing work from about there on costs little.
 
 In all 27 runs of the first table, the mean loss never rose by more than 0.012 over its best so far, and as much when the work was dropped. So the rebase adds no spike.

@@ -43,11 +43,31 @@ Losses are the export's, as the mean of 10 runs for the restarts (two in each ru
 
 The factors are from the sites' warnings, which leave out repeats. Receipts of 8 more runs of each layout show 0 to 5 limited updates in a run's 300,
 with a mean of 1.6 in one region and 1.0 in two. So each change costs the members that are ahead their work until the others follow.
-It is not the nothing that we aimed for. The rule stays, since each quick cure lets some of a bad site's burst in. These were weighed on paper:
+It is not the nothing that we aimed for. Each quick cure lets some of a bad site's burst in. These were weighed on paper:
 
 | Option | Trouble |
 |---|---|
 | Pass one piece that is no larger than the run's largest usual size so far | Late in a run that is far above the usual size, and a burst may be a single piece. It does nothing for unfreezing |
 | Cut a first piece to the threshold, not to the usual size | A burst gets in at five times the usual size, and a restart still loses half of the piece or more |
 | Give later work the lost weight once the peers follow | It is other work, at more than its share |
-| Hold a suspect piece for a round, and judge it again | The true cure, not built. A region must keep a staged update across a fold, and the leader must leave a delta out of a cut |
+| Hold a suspect piece for a round, and judge it again | The true cure. A region must keep a staged update across a fold, and the leader must leave a delta out of a cut |
+
+## Holding a suspect
+
+A region now keeps an update that would be limited, and doesn't call its site, until the peers have followed or 16 steps have passed.
+Held updates take at most half of the credit. One round would be too short, as a round may be a single step.
+
+Holding has a catch. The steps that pile up meanwhile are allowed a size that grows with their number, so the rest of a burst would
+pass among them (calculated). After a limit, further steps are therefore allowed only their root, and that site isn't held again.
+
+`bench/client/restarts.py`, with sites 4 steps apart (3 with four sites), on a machine at a load of 100 or more. Holding was for 8 rounds of 2 steps.
+
+| Case | Runs | Limited updates a run, before | Now | Loss before | Now |
+|---|---|---|---|---|---|
+| Two restarts, 2 sites | 8 | 3 to 15 of 300 | 0 | 0.2437 ± 0.0005 | 0.2415 ± 0.0004 |
+| The same, 4 sites | 4 | 2 to 6 of 580 | 0, and 4 in one run | 0.2208 ± 0.0010 | 0.2209 ± 0.0004 |
+| The same, 2 regions of one site | 6 | | 0 to 5 | | 0.2554 ± 0.0004 |
+| Ten steps at 30 times the rate, at 1 site of 2 | 5 | 4 to 6 | 2 to 3 | 0.2462 ± 0.0003 | 0.2472 ± 0.0002 |
+
+The leader still limits at once. Leaving a delta out of a cut would make the others wait or the region late, and the limits between
+regions cost no loss that we could measure (above).

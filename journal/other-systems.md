@@ -1,7 +1,7 @@
 # Measuring other systems
 
 The question is how long the best other system takes to reach a loss, through the same emulator and with the
-same model. Today's figures and the method are in [docs/comparison.md](../docs/comparison.md). This page has how
+same model. Today's figures and the method are in [docs/comparison.md](../bench/rivals/README.md). This page has how
 the setting was chosen, what it took to run each system, and the sweeps.
 
 ## The setting

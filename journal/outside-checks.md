@@ -5,14 +5,82 @@
 The lab's checker was written beside the product, and runs on one machine. It can share the product's
 blind spots, and SIGKILL leaves the page cache, so it can't see a missing `fsync`. The audit in
 `tests/audit` was written apart from both, with its own client, marks and checker.
-[docs/guarantees.md](../docs/guarantees.md) lists the promises, and [docs/audit.md](../docs/audit.md) what the audit requires of each.
-It was done twice: for release 0.1.0, and again with stripes, spares and the operator's commands. The second is told first, after a later, shorter check.
+[docs/guarantees.md](../docs/guarantees.md) lists the promises, and [docs/audit.md](../tests/audit/README.md) what the audit requires of each.
+It was done three times: for release 0.1.0, again with stripes, spares and the operator's commands, and for release 0.2.0. The newest is told first.
 
 | Choice | Instead of | Why |
 |---|---|---|
 | Judge every version that each hub shows | One last snapshot, as the lab does | It sees a mark that comes early or goes away again |
 | Mark a buffer as well as a parameter | Undoing momentum and allowing for the codec | Buffers cross the WAN exactly, so default settings get a tight check. The lossy codec itself is left to the lab |
 | Learn reachability from UDP probes | A list of the faults | Any tool can then cause the faults |
+
+## The third audit, for release 0.2.0
+
+The audit learned to restore a version, to cut a budget to an eighth so that sites train from a sketch, and to follow each update's fate.
+It now takes an update's age from what its site had seen, and works out every share from the receipts.
+
+No run lost, forked or misapplied a version, gave work more than its discount, or passed a budget. Some waits passed the audit's own limits.
+
+| Seen at | Finding | Cause | Fixed in |
+|---|---|---|---|
+| 9a76e9a | A hub with a full link was still 10 to 20 versions behind after 100 s | The leader made room by using fewer bits, and shortened the period to match. Buffers take 32 bits regardless | 2ea1f56 |
+| 9a76e9a | The same with two stripes, and `status` called its link too thin | A stripe that lent its share for fetching made the whole link look a quarter as wide, so fetching waited for the sketch | c2f03b9 |
+
+### On separate machines
+
+Sixteen virtual machines made four regions, each with three for its hub and one for its sites. Three regions voted. Round trips were 80 to 200 ms, with
+up to 0.3% loss. Power cuts dropped unsynced writes. Several clusters ran at once.
+
+- **Drawn, 300 s:** six power cuts of one machine, pauses, one-way cuts and three restores.
+- **Long, 590 s:** six power cuts of all hubs, one while a region was on a sketch, one after a restore and one with a region's disks rolled back. Also three
+  restores, one under a cut, power cuts of heads, a drain and an empty disk. A control whose `fsync` did nothing failed P1 at every cut.
+- **Short, 260 s:** three power cuts of all, with a sketch, a restore, a cut and old disks.
+
+| Commit | Run | Versions | Marks judged | Fates | Models from a sketch | Longest wait for a version, and for a region's work | Peak of budget | Alarms |
+|---|---|---|---|---|---|---|---|---|
+| dde04fe and both fixes | Drawn, K = 2, lossless | 483 | 176,048 | 12,503 | 109 | 4 s, 4 s | 93.6% | 0 |
+| 559e7ab | Long, K = 2, lossless | 557 | 273,049 | 22,947 | 1,129 | 16 s, 31 s | 98.2% | 2 |
+| | Long, K = 1, defaults | 711 | 235,025 | 21,923 | 1,763 | 6 s, 11 s | 98.0% | 0 |
+| | Long, K = 3, S = 2 | 342 | 355,059 | 26,037 | 2,635 | 10 s, 25 s | 95.9% | 0 |
+| 8517906 | Short, K = 2, lossless | 289 | 74,671 | 10,590 | 300 | 6 s, 15 s | 96.2% | 0 |
+| | Short, K = 1, defaults | 309 | 77,199 | 7,557 | 0 | 2 s, 3 s | 98.4% | 0 |
+| | Short, K = 3, S = 2 | 251 | 80,168 | 11,720 | 355 | 4 s, 6 s | 95.5% | 0 |
+
+### On one machine
+
+Its load was 100 to 390 on 32 cores, and 50 to 105 in the last two runs. A migrated run was begun by b76baea with its own clients, and then had a spoiled disk, a restore, a
+stop of everything and a cut.
+
+| Commit | Run | Versions | Marks judged | Alarms |
+|---|---|---|---|---|
+| 9a76e9a | `--seed 1801 --late 1 --lossless` | 247 | 51,342 | 17 s for a version |
+| 9a76e9a | `--seed 1802 --regions 3 --stripes 1 --budget-mbit-s 4` | 347 | 48,776 | 37 s until a hub was ready |
+| 9a76e9a and later, as the fixes were made | Seeds 1803, 1804 and 1807, mostly `leave_behind` and `restore` | 1,207 | 783,970 | 38 s until a hub was ready |
+| 559e7ab | `--seed 1811 --late 1 --lossless` | 269 | 89,876 | 21 s for a version, 37 s for work |
+| 559e7ab | `--seed 1812 --regions 5 --replicas 3 --stripes 1 --budget-mbit-s 4` | 320 | 233,212 | 33 s for work |
+| 559e7ab | Seed 1803 again | 335 | 189,344 | 33 s for a join, 33 and 37 s until a hub was ready |
+| 559e7ab | Seed 1801, `kill_two_stripes` seven times | 240 | 21,474 | 0 |
+| 559e7ab | Migrated after a kill, lossless and with defaults | 259 | 44,072 | 0 |
+| 3b6109d | `--seed 1821 --lossless` | 251 | 124,295 | 0 |
+| 8517906 | Seed 1811, `bare_majority` and `kill_two_stripes` in turn | 323 | 67,946 | 0 |
+| f1f8121 | Seed 1803 again, for 330 s | 497 | 99,689 | 0 |
+
+A run migrated after a drain, with the first fix, had no alarm either. The lab's chaos seeds 66 to 73 passed at 559e7ab. Seed 1802 of the audit also drew 101 alarms of P3 from the old check, which knew no sketch. Of chaos with `--uneven --rot`, seed 1801 passed, 1802 was the
+checker's mistake, and 1803 is below. [The checks that were corrected](changed-checks.md#after-98bbdac) are listed apart.
+
+### Alarms that stand
+
+- **A thin hub can slow everyone for a while.** In the long lossless run, a region that doesn't vote had an eighth of its link. The leader judged it now worth following and
+  now not. While it was, room to catch up stretched the period from 0.6 s to 12 s, with the other links idle. That room is not weighed against the region's worth, and
+  with fixed bits it is all taken in time. P7 names no time.
+- **A hub that restarts on a thin link** fetches a checkpoint before it has a sketch. It admits no new site meanwhile, and its region's work may grow too old.
+- **The long waits for a version on one machine** came while the audit's own threads stalled for up to 4.4 s, and a hub fails after 1.8 s. With less load, in the last
+  row but one, the same faults passed. The waits until a hub was ready all followed a lag of 15 versions or more, and the longest was still 27 s in the last row.
+- **Chaos seed 1803 held one delta's matrix 1.98 times.** Its marks were exact, and the other deltas of that version were at 1.55 to 1.68. All replicas were killed just
+  after it, so the owners never corrected what the entropy codec had enlarged. P2 allows that. The lab allows it only for a restore, and we left the check as it is.
+
+**Not shown.** No machine was destroyed, no clock jumped, and no migration ran on separate machines. The audit judges no value of a sketch, has no matrices, and has no
+site on PyTorch. It never ran under one bit a value, where an owner hands its residual on.
 
 ## A short check of the new update rule, history and format 2
 
@@ -256,3 +324,32 @@ The audit's hub probe ran `ss -p`, which took 0.9 s on a loaded machine. Whole s
 counted as owed, and forged records with no rounds or no progress passed in one run of four. It now matches
 sockets by inode. The audit's one-machine runs above were made before that fix, on a loaded machine, so they
 say little about P5 to P7.
+
+## Sanitizers, fuzzers and new seeds
+
+The sanitized builds were of c2b9082, on 32 cores at a load of 40 to 300. To build in time, most files had `-O0` or `-O1`.
+No Python, PyTorch or GPU code ran under a sanitizer.
+
+| What ran | Result |
+|---|---|
+| 729 C++ tests under TSan | No report. Two store tests timed out at 300 s. `Stripes.AStalledDataConnectionRemovesTheSite` lost its site to a T of 0.5 s, and passed 10 of 10 at a lower load |
+| 737 C++ tests and 42 simulator seeds under ASan and UBSan | No report. One store test timed out, and passed in 203 s at a lower load. One test skips itself there |
+| `stripes.toml` under each | One finding each, below. With the fixes, no report and no broken promise |
+| `smoke.toml` with the language model, 35 s under each | No report |
+| Each fuzzer for 90 s | Nothing, in 2.3 million inputs to the codec, 1.2 million cluster files, 2.5 million ledgers and 24,000 disks |
+| 3,900 seeds from 710001, of every kind, at 8517906 | Two failed, below |
+| 460 seeds from 720001 at 4d81cdf | All passed |
+
+Only the lab's runs found the first two faults, so run it with the sanitized programs too.
+
+- **Asio had two allocators.** It picks `aligned_alloc` only in a file that includes a standard header first. In the lab's site,
+  memory from `new` reached `free`. The build now sets the choice.
+- **A worker took two locks in both orders,** the peers' and a link's. One thread did both, so it could not deadlock. Hellos are now read outside the peers' lock.
+- **`block_codec.cc` stalled both ASan builds.** Clang had used 235 s of CPU on it and GCC 136 s when we gave up. It now has `-O0` there.
+
+The two seeds still fail at f1f8121, and their limits stay.
+
+- **`--kind stripes --seeds 710125`: a kept version doesn't spread.** Three hubs on links of 5 to 10 kB/s stay a few versions behind the only replica
+  to the end. A hub fetches history only when it lacks nothing else, so version 8 has one copy. Fetching it sooner would take from their catching up, and was not tried.
+- **`--kind hubs --uneven --seeds 710063`: stopping all 20 hubs takes 73 s,** against a limit of 60. The last versions are cut again three times, twice for a hub with 460 bytes a second.
+  Given the time, every hub ends with its work judged.

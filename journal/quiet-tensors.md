@@ -40,3 +40,32 @@ A run with a stretch misses the fold's fused decoder.
 
 With 32 fast tensors of 4,032 values and 32 slow ones of 128, 300 steps in two regions at 1.2 bits, the export holds
 1.01 and 1.00 of the slow work at ratios of 100 and 1,000. No idle value moves at 1.2, 4 or 8 bits.
+
+## An error that never faded
+
+The test of two regions still failed about once in 30 runs, with half of the last slow tensor near 0 or the whole at 1.3 times
+its work. The first guess was that the last blocks of a frame always wait when equal values overrun its budget. That fault is
+real, but 100,000 simulated runs of steady work at 1.2 bits never showed the failure. Printing each frame of the real run did:
+nearly all work came in one delta, and its residual then swung between +0.87 and -0.91 of it for ever.
+
+Error feedback relies on an error that is bounded by a fixed step. A stretch is scaled to the same size each time, so its error is
+a multiple of its residual, and fades only if that multiple is under 1. Equal values sit just past the bin of zero, at 0.56
+steps, and the raised levels decode them to as much as 1.4. The same scaling can also hold a stretch below the bin for ever.
+
+| Change | Why |
+|---|---|
+| A frame with a stretch decodes to its centroids | The multiple is then at most 0.8 |
+| A stretch is scaled to at least the frame's step | Its largest values always clear the bin of zero |
+| When blocks must wait, a digest of the values picks which are served first | None waits for ever |
+
+These are runs of 2,000 in which a slow tensor of 100 values ended over half its work away, after 12 versions over two hops:
+
+| Bits, blocks in the frame, work | Before | The last two changes | All three |
+|---|---|---|---|
+| 1.2, 3, one burst of nearly equal values | 89 | 55 | 0 |
+| 1.2, 3, one burst of unequal values | 192 | 192 | 0 |
+| 0.5, 8, one burst of unequal values | 1,522 | 0 | 0 |
+| 0.5, 3, steady and unequal | 1,922 | 5 | 57 |
+
+A frame of 3 blocks at 0.5 bits has only 64 bits for its values. There the stretch now takes most of them, and its loud neighbours
+wait longer: their error's energy after a burst is 0.84 of their work's, where it was 0.24. Frames of 64 blocks were right before, and are now.

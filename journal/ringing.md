@@ -94,7 +94,9 @@ holds about 0.54 of its last deltas, and the lab's replay of matrices has to all
 ## Left
 
 - Inside a region the third mode is stable up to a = 1 with rounds of 2 steps, and 0.28 with rounds of 4 and a reply 2 steps late. One
-  site bears 3.8. Sites would have to merge gradually, which would cost the main job far more than the pull.
+  site bears 3.8. Rounds of one step bear 1.9, and a region [makes them when it has time](delay.md). For the rest, the linear model offers two cures: sites that
+  merge a fifth of the gap in a round bear 3.6, and rounds of 24 steps bear 3.5. Either would cost noisy jobs far more than the pull, so it needs an
+  alarm, such as a mean that is far smaller than independent updates would give. That was not built.
 - The pull is sized for a momentum of 0.9, and 0.95 passed at a = 0.5. For 0.99, sites would have to report theirs.
 - Runs that set their own outer constants have no pull.
 - We don't know the alignment of a large model after many thousands of steps. If it is negative, the run loses what the full size gains, and the beat's stretch.

@@ -67,9 +67,61 @@ With little noise and only 3 to 7 versions in the whole run, both rules lose to 
 With LoRA it is the other way round: 2.59 and 2.43, against 2.58 and 2.37.
 
 **Rows that one site trains.** Through real hubs, 8 sites with their own words ended at 0.86, against 2.70 before, 0.35 with mixed words and 0.21 for DDP.
-The hub gives back the root of the sites that it averages, but nothing does so across regions. A cure needs each row's size at each site, and the same at the owner.
+The hub gives back the root of the sites that it averages, but nothing does so across regions. [A later change](rows-of-one-site.md) halved that loss.
+
+## The gain follows the alignment
+
+Once [the strong directions were turned down](strong-directions.md), the gain no longer grew with age, and `curves` at a third of its rate fell behind the old rule.
+At three times its rate the ConvNet was behind too, and so was every run with little noise and long versions. All three have one cause: the gain
+was a guess that didn't look at the run. The leader already has the alignment, the cosine between deltas and M, and that tells them apart:
+
+| | Alignment | Fixed gain | Following it | Old rule |
+|---|---|---|---|---|
+| `curves`, a third of the rate | 0.15 to 0.3 | 8.7e-5 | 6.0e-5 | 5.5e-5 |
+| `window`, a third of the rate | 0.16 | 2.051 | 2.036 | 2.223 |
+| `window`, three times | 0.03 | 1.918 | 1.907 | 1.999 |
+| `convnet-adamw`, three times, seeds 2 and 3 | 0.05 | 0.374, 0.366 | 0.366, 0.370 | 0.366, 0.365 |
+| `bowl`, 64 steps a version | -0.2 to -0.7 | 0.10 | 0.011 | |
+| The stand-in of 1M, steps to its loss | | 267 | 268 | |
+| The stand-in of 300K after 2,400 steps | | 1.508 | 1.510 | |
+
+So the number of regions that the gain and the lead count on is raised to a power: 0 at an alignment of -0.1, 1 at 0.1, and 1.5 from 0.2.
+
+With little noise it is only a partial cure. One site ends `bowl` at 0.0017 and `curves` at 3.2e-5. At 24 steps a version the rule matches both. At 64 it has
+0.011 and 1e-4, and at 200 it has 0.11 and 0.002. Those runs have 3 to 23 versions of 1.2 bits, and at 200 steps `curves` ends at 0.0018 even with
+8 bits and no gain. Decoding to centroids from the first version on would halve the bowl's loss at 64 steps, but costs a language model 0.02. A closing version of 8 or 32 bits changed little.
+
+## A second seed, under today's rule
+
+Each cell is the old rule and **the default**, with seed 2 and rounds of two steps.
+
+| Job | A third of the rate | The usual rate | Three times |
+|---|---|---|---|
+| window | 2.223, **2.036** | 2.047, **1.923** | 1.999, **1.907** |
+| transformer | 2.013, **1.893** | 1.917, **1.823** | 1.912, **1.826** |
+| curves | 5.535e-05, **6.037e-05** | 1.677e-05, **2.66e-05** | 1.644e-05, **2.301e-05** |
+| bowl | 0.002649, **0.002776** | 0.001633, **0.001655** | 0.002554, **0.001601** |
+| convnet | 0.4407, **0.3935** | 0.3982, **0.3606** | 0.3763, **0.3693** |
+| fine-tuning | 2.486, **2.333** | 2.314, **2.181** | 2.199, **2.113** |
+| four-texts | 2.797, **2.566** | 2.53, **2.373** | 2.452, **2.357** |
+| own-words | 3.346, **2.694** | 2.395, **0.06199** | 0.03031, **0.0004234** |
+| lora | 2.805, **2.682** | 2.665, **2.591** | 2.587, **2.599** |
+| muon | 2.06, **1.961** | 1.893, **1.839** | 1.804, **1.809** |
+| window-sgd | 2.251, **2.048** | 2.045, **1.935** | 1.963, **1.895** |
+| convnet-adamw | 0.4381, **0.3966** | 0.3816, **0.3515** | 0.3659, **0.3658** |
+| four-texts-transformer | 2.482, **2.361** | 2.303, **2.241** | 2.313, **2.251** |
+
+The default is ahead in 32 of 39. It is behind by up to 5% on `bowl`, by 0.012 on `lora` and 0.005 on `muon` at three times the rate, and on all of `curves`. That job's
+updates have few directions and little noise, and Newton-Schulz suited it better. A plain part of 0.9 takes back half of that, and costs language models 1%.
+With seed 1 it ends at 6.5e-5, 2.9e-5 and 2.9e-5: ahead of the old rule once, and ahead of one site at every rate.
+
+| Other runs, seed 1 | The default | Against |
+|---|---|---|
+| A transformer of 10.7M values, 2 regions of 2 sites, 300 steps | 1.881 | 2.217 for one site, 2.034 for the old rule, and 1.936 for synchronous AdamW, all at one rate |
+| A transformer of 68K values, 96 sites, 400 steps, with a fixed gain | 1.747 | 1.680 for synchronous AdamW, each at the best rate tried |
+| The same for 1,600 steps, in rounds of one step | 1.562 | 1.535, each at one rate |
+| The stand-in of 100K values, steps of 960 sites to losses of 2.1, 2.0 and 1.868 | 150, 186, 267 | 235, 320, 609 for 96 sites |
 
 ## Not covered
 
-A transformer of 10M values: the job is there (`bench/run rule large`), but didn't finish on a shared machine. The largest tried are the stand-in at 10M, and
-82M values for 100 steps of fine-tuning. Nor were a second seed of the first table, 10,000 steps on any other job, or faults other than [a long cut](long-cuts.md).
+10,000 steps on any job but `window`, and that only under Newton-Schulz. Faults other than [a long cut](long-cuts.md).

@@ -30,7 +30,7 @@ So bytes are low by up to 0.4%, and delays are high.
 ## Bottlenecks, as they moved
 
 The rehearsals ran on 54 machines: all 40 of the hubs, one region with its 120 sites, and one site in each other region.
-[The manual](../docs/scale.md#separate-machines) has the hardware and the final figures.
+[The manual](earlier-figures.md#separate-machines) has the hardware and the final figures.
 
 | Step | Busiest stripe, of 4 cores | Period p50 | What held it |
 |---|---|---|---|

@@ -49,10 +49,25 @@ The loser is then a spare that hears no head, and would take the stripe back aft
 would leave the region out if the winner died. So it waits 12 times longer each time, until it hears a head.
 In the placement test, two hours of such a partition bring five swaps in all.
 
+## In the simulator
+
+`headwater-sim --kind placement` found a deadlock in 2 of 3,000 seeds. A holder gave way for want of the WAN while another's disk was wiped. Fewer than half of
+the stripes were then claimed, so every machine took itself for cut off. One that hears all the others now knows better, and 20,000 seeds pass.
+
+`--kind stripes --spares` then failed to progress in 2 of 901 seeds, for two reasons.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 299 | A replaced head's last report came after its successor's first. The leader then ignored the successor while the old head counted as live. But its clock stands still while it hears no majority, and with two replicas the majority needed that hub. No version came again | The successor is ignored only for 1.8 s of the real clock |
+| 539 | The model had 5 shards on 4 stripes, so one stripe had two fifths of the bytes and a quarter of the link. The leader judged a hub on a quarter of a link as if its stripes were even, and gave it too little room. It hovered 3 to 25 versions behind, and a replica votes again only once it holds the newest | The leader judges a link by its fullest stripe |
+
+We first guessed that 539 was merely slow, but it also failed with 900 s in place of 90. The fix changes that seed's history, so its passing showed nothing. We therefore
+switched the fix on only from version 9, after the faults: the hub then voted 6 s after they ended. With 256 shards on 10 stripes the correction is under 2%.
+
 ## Times
 
 With `bench/run takeover` (10M values, 4 stripes, loopback), a hub served again 5.7 to 6.0 s after a kill or a
-pause, of which 5 s is the wait. [The manual](../docs/stripes.md#times) has the table. Stripe 0 cost no more
+pause, of which 5 s is the wait. [The manual](earlier-figures.md#takeover-by-a-spare) has the table. Stripe 0 cost no more
 than another, as loopback hides recovery's round trips.
 
 A link's silence has no reason to be shorter than `takeover_s`: while a worker is paused

@@ -49,3 +49,11 @@ With no faults, it stops one, some or all hubs at once, and each must end within
 A limit on a site's frames, added with this change, was set to exactly 4 bytes for each value of a chunk. Each run
 adds a byte, so no model over 262,144 values could start. The new tests all used 20,000 values, and the regional
 tests, which caught it, were run only after it had landed.
+
+## The last version on every disk
+
+On a busy machine, `restripe` once refused a disk of a drained run. The site had left after the drain, which made one more version, and all hubs were
+stopped a moment later. One ended when its work was judged, with two of its three stripes still lacking that version.
+
+Now, when all hubs stop, none goes until each that keeps up has applied the newest version. The first try did this whenever no majority
+stayed. It failed 7 of 1,300 seeds of the simulator: a hub that stays goes on making versions, so those that leave are never all level.

@@ -55,7 +55,7 @@ took about 7 s a version with 4 stripes and 3.8 s with one, before these changes
 Whitening raises the small directions of a round's mean, and the codec's noise with them. So 4 bits on the way up, free
 before, now cost 3.6% of the steps. On the way down they still cost nothing, since that error is fed back within a round.
 The two directions got a setting each, and a 5-bit codec was added: it costs 0.7% on average over two seeds, for 63% of
-the bytes of 8. [The manual](../docs/sizing.md#bits-inside-a-region) has the table. Two bits now have a zero level and a
+the bytes of 8. [The manual](earlier-figures.md#bits-inside-a-region) has the table. Two bits now have a zero level and a
 signed step, and are allowed for models only.
 
 A step more of delay costs 7.6%, far more than any of these. So `plan` asks for stripes until both transfers fit a step.
@@ -67,3 +67,32 @@ as long, and **the goal of 1.1 is missed**, in part because the LAN's emulator f
 
 In one region on a busy machine, a seal was answered in 1.18 s with 4 stripes at the default bits, and in 0.76 s with 8 stripes
 and `model_bits = 2`. Without a LAN it is 0.28 s, so even then a model comes a step later.
+
+## Again, with a cheaper data path
+
+On the idle Zen 3, seed 1, one run each (`304770a` and one change to sites), with `--set lan.rtt_ms=5 --set lan.mbit_s=308
+--set hub.stripes=8 --set hub.model_bits=2`:
+
+| | No LAN | LAN |
+|---|---|---|
+| Time to the target | 109.1 s | 146.6 s |
+| Busy | 0.967 | 0.923 |
+| Round, and period | 0.82 s, 3.2 s | 0.96 s, 3.9 s |
+| From a seal to its model, mean | 0.37 s | 0.90 s |
+| Threads of hubs, and of the emulator | 8.2, 0.6 | 12.2, 3.6 |
+
+That is **1.34, and the goal of 1.1 is still missed**. `plan` advises 10 stripes at the default bits, which was not run at full size. Three things add up: 64 hub processes and the
+emulator fill the machine, stripes lengthen the period, and the model comes over a step later.
+
+To see the network alone, we ran two regions at an eighth of the values, rate and packet size, with 10 stripes, for 28 s on a loaded machine.
+
+| | From a seal to its model, mean |
+|---|---|
+| No LAN | 0.24 s |
+| LAN | 0.86 s |
+| With CUBIC in place of BBR | 0.83 s |
+| With packets a sixth as large | 0.81 s, with sites short of CPU |
+| With the emulator's queues ten times as long, as a diagnosis only | 0.67 s |
+
+The bytes need 0.38 s. So about 0.2 s seems to be lost packets: each connection's first window holds its whole part, and a queue takes half of them. Pacing
+a site's connections together would be the next thing to try. Overlapping the two directions could save at most another 0.17 s, and was not built.

@@ -51,13 +51,18 @@ back, and one site of two raised. Those steps are now dropped too. Reading the c
 after each step made a load through `.data` look like a habit. An edit must now come back at a quarter of its size or more, in three
 quarters of its tensors. Ranks also vote on the kind of change, so that they raise together.
 
-## Still open
+## Open at the time
+
+[what-is-work.md](what-is-work.md) has what became of the search, Lookahead, the counter and the copy.
 
 - A search for the learning rate on the joined model, made by both sites, ended at a loss of 9.4. Its steps are work, and the load after it is undone.
 - Lookahead written by hand, or Reptile through `load_state_dict`, can't be told from loads of averaged weights. The first is
   refused at its third large pull, and small pulls pass as work and take back a part of each merge. The second trains without its pulls.
 - The rounding of a site's last update is never sent. After ten steps of up to 0.02, a weight was up to 0.007 off at the default
   widths, and 0.0008 at 8 bits. The test of gradient accumulation allows 0.01 and failed once, so it now runs at 8.
+  It stays so. A further update with only the rounding would be whitened to the size of a step. A lossless last one would take six times
+  the room at a hub when all sites leave, and misses a site whose last step had been sealed. Nor is there loss to gain: with every
+  update lossless, `bench/client/restarts.py` ended at 0.2438 ± 0.0008, against 0.2415 ± 0.0004 (6 and 8 runs).
 - A counter that jumps keeps its first value in exports, unless it is named in `buffers`.
 - A mask that is applied after every step arrives slowly, since its first jump is limited or refused: 65 to 80% of the weights were
   near zero in exports, for 80%.
@@ -83,3 +88,36 @@ With 10M values and steps of 400 ms, a step spends 7.3 ms of CPU time on the cop
 | The entropy codec's error | It was bounded only after the best rescaling. The decoded values' own error is now bounded too |
 | Exactly-once marks | Stricter at the widths that hubs choose, since every delta is falsified. The slack is wider at 2, 3 and under 1 bit, and a little at 4, where the report names what it can't judge |
 | The codecs' and `plan`'s other tests | As strict as before |
+
+## False alarms
+
+After loans, `Jumps` and the check for searches were added, another model that hadn't written them tried 53 new, honest loops, each once
+before and once after the fixes, on a busy machine. Sixteen were NumPy loops on 256 weights, for 500 steps in two regions. The other 37 were PyTorch loops of 120 steps on one site.
+
+Right at once: oscillating momentum, cosine restarts, exact line searches, batches of one, converged runs and Adam with no warm-up. In PyTorch:
+OneCycle, cyclic and restarted rates, views, `numpy()`, EMA copies, saving at each step, weight norm, `torch.compile`, and fused and foreach optimizers.
+
+| Loop | Before | Now |
+|---|---|---|
+| NumPy: loss spikes, wrong labels, Barzilai-Borwein steps, two tasks in turn | Ended at steps 76 to 362 | Nothing is undone |
+| NumPy: logistic regression on 20 rows | 3 rounds undone | None |
+| NumPy: a solver, and a running mean | Ended at step 2 | The first three steps are undone, with a warning |
+| Four exponential warm-ups: by hand, from a base rate of 1 (twice), by `ExponentialLR` | Ended at step 4 | They train |
+| A warm restart from the best checkpoint | Ended as a search | It trains |
+| Weight decay by hand at every tenth step | Ended as a load | An edit under a tenth of a step is work |
+| `data_ptr()` or a DLPack view, taken after `join` | It pointed to freed memory after one step | It stays good |
+| A clamp after each step, when the hub called for the first step | Every later update was refused as huge. A test failed by chance | A first step isn't sent alone |
+| `data_ptr()` taken before `join`, and again after it | The two differ | The same. The manual says so |
+| A load together with a rate 30 times higher | Ended as a search | The same. It can't be told from a grid |
+
+`Jumps` measured by the last ten steps or so, and ended a site at its third guess. Training can jump exactly as a load does, so it now
+measures by the largest step, which halves in 700 steps, and an undone jump counts among the steps. The price is that a second load soon after a first
+is sent, as is one under 4 of the largest steps. Only the hub's limit bounds those. In a new run the first step is undone, and is an error only if it doesn't come again.
+
+An exponential warm-up is a search until it stops. So a search now raises only when the rate has grown 300-fold and a step moves the
+matrices by 3%. In the test, the run takes under 0.4 of a search that would move each weight by 41, where it took nothing.
+
+A parameter that something has written to, or taken a pointer of, now keeps its copy for good. That costs what the copy cost before loans.
+
+From the manual alone, one run went through a whole model, two tensor-parallel ranks with a fused matrix, two renamed pipeline stages, bf16 with masters,
+and a restart with `resume`. After each, the export was within 0.12% of the way that one process went on the same batches. A load after `resume` cost its one step (1.8%).

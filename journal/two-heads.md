@@ -3,7 +3,7 @@
 ## The problem
 
 Spares let two machines be one replica at once, and only scripted cases covered that. So the simulator got
-`--spares` ([manual](../docs/simulator.md#with-spares)), and the rules were read again by someone who had not
+`--spares` ([manual](../tests/sim/README.md#with-spares)), and the rules were read again by someone who had not
 written them. Seeds without that option draw what they drew before.
 
 ## What was found
@@ -86,7 +86,7 @@ and writes, and its handling of a failed fsync needed no change. Files that comm
 | rename gives the name to another inode | The cluster file was private until a later chmod. A credential reissued by root became root's | Owner and mode are set before the fsync |
 | rename replaces anything but a folder | Exporting to a device or a pipe replaced it | Refused |
 | open may fail with `EINTR` | It counted as a disk failure | It is tried again |
-| flock differs over NFS | Not stated | In [formats](../docs/formats.md) |
+| flock differs over NFS | Not stated | In [formats](../docs/internals/formats.md) |
 
 `issue` could also write back a revocation list that `revoke` had just extended. It now writes only what it adds to.
 Left as it is: a data folder's parent must be readable, since its fsync needs a descriptor.

@@ -44,7 +44,8 @@ kept within one version of an estimate: the acknowledged steps, plus the site's 
 
 When four sites pause in turn for half of the time, each has made 434 steps at the run's step 600. That stays. The others'
 steps get the full weight meanwhile, so the model has made 600. A mean over all seated sites would halve the schedule's pace
-beside one site that only evaluates. A schedule that must match an amount of data follows tokens.
+beside one site that only evaluates. A schedule that must match an amount of data follows tokens: with `per_tokens`, the same
+sites had made 588 to 637 steps at step 600.
 
 ## The Trainer
 
@@ -55,6 +56,8 @@ epochs.
 
 Data is reshuffled by adding an offset to the epoch of whatever has `set_epoch`, and by reseeding the generators. Taking only
 a share of a stream that never shuffles was rejected: it multiplies the reading, and members usually have files of their own.
+A sequential sampler keeps its order, but begins at a place of the site's own. Raising when `status` finds twins was rejected too: only
+the operator's survey sees across regions, and sites that fit one small batch on purpose look the same.
 
 ## The same work twice
 

@@ -16,7 +16,7 @@ design had gain 5 and lead 1.36.
 
 ## Result
 
-[The defaults](../docs/update-rule.md): 1.2 bits, so 8 steps a version; shards previewed as they come;
+[The defaults](../docs/internals/design.md#the-update-rule): 1.2 bits, so 8 steps a version; shards previewed as they come;
 gain 2, lead 1.35 and beta 0.7, after a warm-up; a momentum that lasts 45 steps. A round has 2 steps.
 Everywhere below it has 4 unless stated, since that default was the last to change.
 

@@ -22,6 +22,32 @@ time where it lost 0.6%, and the library holds 2.5 copies where it held 1.6. Und
 the copy, 3 ms on copying merges back, 1.4 ms on merges and 2 ms on samples. Four torch threads were slower on that
 machine (5.4%). On a device the copy stays in its memory, which wasn't measured.
 
+## Lending the memory
+
+That price was a regression, so on a CPU the copy is now made only if someone writes. After a step the wrapper takes a
+`torch._lazy_clone` of each parameter, and drops it just before the next one. A write in between, through `.data` too, moves the
+parameter to new memory and leaves the library with the old. Holding is always safe, and only letting go needs care: it waits for the seal, comes after a
+closure, and is skipped for a step that will be dropped.
+
+| Option | Verdict |
+|---|---|
+| Seal inside the step, and go back to the last seal on a load | Not built. The seal takes about 15 ms a round, 2% by itself, and each load loses a round |
+| A faster copy in C++, on several threads | Not built. About 1% on paper, and the memory stays |
+| Write protection by `mprotect` | Not built. It needs a handler for SIGSEGV in the user's process |
+| Copy on write | Chosen. The calls are private to torch, and were run only with 2.13 |
+
+With `bench/client/overhead.py` (10M values, steps of 400 ms), the library holds 1.5 copies where it held 2.5, and 2.1 to 2.2 at joining
+where it held 3.0. The machine was at a load of 100 to 200, so the loop's lost time says little. The training thread's own CPU time is
+6.2 ms a step, where the profile of the copying form had 15.4. That is 1.5% on so busy a machine, against a target of 1%. Merges take
+1.3 ms of it, samples 1.7, and the rest is Python's work for each of the 100 tensors. Reading the samples in C++ saved about 0.5 ms in one run, and was left out.
+
+- A parameter that was written to is copied after each step as before. It no longer moves back, since that freed memory that the loop could still point to.
+- So are those that can't be lent: views of a flat buffer, mapped files, channels-last weights, and ones that NumPy has a view of.
+  `data_ptr()` counts as a write, and an LSTM's forward pass makes one. Convolutions, attention and embeddings don't.
+- We guessed that the copy was all of the loss. Python's work for each tensor was as much: a weak dictionary, and three samples a step.
+  A loan that is intact proves that nothing was written, which spares one sample.
+- An exception inside `optimizer.step()` leaves the memory unguarded, and no hook runs. The next step or `leave` raises if the weights have jumped since.
+
 ## Telling a load from an edit
 
 `load_state_dict` has a hook. Anything else is judged on about 64 values of each tensor: a load is over 1.5 times a
@@ -39,7 +65,29 @@ Tried on two sites under the defaults, beyond the tests: WGAN's clamp, renormali
 steps. SAM, L-BFGS, spectral norm, a compiled optimizer and optimizers in backward hooks cost none. An average with a
 decay of 0.9, and a bf16 checkpoint ten steps old, were both found when copied in through `.data`.
 
-A load that is no larger than a step and fires no hook passes as work. It moves the run by that much.
+Size alone also let a small load pass, and the pulls of a Lookahead written by hand. But any load replaces what the last step made.
+So a change of three quarters of the places that the step moved is undone however small it is, unless it is a habit. The price is
+two dropped steps for a loop that edits all its weights a little after every step, and an error for one that does so now and then.
+
+## Loads at NumPy and C++ sites
+
+These show their weights once a step, so a load and the step after it come as one change, and no copy is kept. `Jumps` takes a change
+for a load if it is 4 times the recent steps and lands near an earlier sample. A first step, or a jump by a quarter of the weights,
+isn't sent until two more steps have shown whether the size stays. So a warm restart costs nothing. The site then takes the regional
+model, which loses its unsent steps. A load of under 4 steps passes, and so does a late one of a checkpoint from long before joining.
+
+The first form measured a change by its norm. One sampled mark of the lab's synthetic sites outweighed all other places, and ended
+those sites. A rare word's row would do the same, so the size is now a median. It also ended a site that had converged: its steps were tiny until a merge moved
+it, and the next one went back to where it had been. So a merge now counts among the recent steps.
+
+Both this and the next guess still ended honest loops. [training-code-retried.md](training-code-retried.md#false-alarms) has what changed.
+
+## Searches for the learning rate
+
+Their steps are real steps, all sites may make them at once, and the load that ends them comes too late. Holding back work while the
+rate rises would make them work, but a long warm-up would then be stale. So the wrapper raises when the rate has grown by one factor
+three times in a row, unless it is below a scheduler's base rate, or when it doubles after a load. A linear sweep, and a grid that begins with its
+highest rate, aren't seen.
 
 ## Optimizers with their own weights
 
@@ -64,6 +112,9 @@ knows when its framework has loaded.
 - A wide value is a sum of two or three floats, and infinity has a stand-in near zero. The hubs need no change.
 - Averaging can't give a valid queue position, and a counter looks the same until it wraps. So an integer is sent only
   while it moves by ones, and a site never takes a merge on one that it changes. The export of a position is stale.
+  One that jumps is sent too, once it has only risen for 64 steps and is past the length of every buffer of its module, so that it can index none.
+- A layout can't follow a buffer that changes its size. The ones in torch that do are quantization's observers of weights, which
+  `join` now runs once. Any other still raises.
 
 ## Tied weights in exports
 

@@ -13,6 +13,7 @@ then learn too slowly.
 An earlier study in PyTorch found the way out, and a throwaway in the hub confirmed it at 0.55 to 0.64 of the time:
 even out the directions of each round's mean update, and give the result the size of one site's update. This entry is
 about building it for real and tuning its form. [Ringing](ringing.md) has its stability, and [delay](delay.md) the limit after it.
+A [damped inverse](strong-directions.md) has since replaced the iterations.
 
 ## How it was measured
 
@@ -98,6 +99,7 @@ oneDNN has bf16 products, but would be the largest dependency by far, and brings
 this processor. Eigen picks its instructions at compile time. All three products have the form transposed(A) B on strips
 of 32 columns, so one inner loop on Highway serves them, with one more for AVX-512 BF16, which Highway 1.0 lacks. On wide panels
 bf16 takes 0.55 to 0.6 of fp32's time. It is chosen only on AMD, since Intel documents no higher rate for it than for fp32; that was not measured.
+[Fixed point](data-path.md#second-pass-instructions-and-trips-to-memory) has since replaced bf16.
 
 ## Whitening at the owner too
 

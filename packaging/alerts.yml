@@ -1,5 +1,5 @@
 # Prometheus alert rules for Headwater. Scrape every hub process under the job name "headwater".
-# They work on one region's hub alone, and on all of a run's together. See docs/monitoring.md.
+# They work on one region's hub alone, and on all of a run's together. See docs/operate.md.
 groups:
   - name: headwater
     rules:

@@ -31,14 +31,14 @@ mtype:Disk = { intact, restarted, blank };
 mtype:Phase = { preparing, proposing, finished };
 
 typedef Vector { byte at[N] };
-typedef Answer { byte incarnation; byte accepted; mtype:Disk disk };  /* Incarnation 0: none. */
+typedef Answer { byte epoch; byte accepted; mtype:Disk disk };  /* Epoch 0: none. */
 typedef Answers { Answer from[N] };
 
 typedef Replica {
   byte promised;
   byte accepted;       /* A ballot, or 0. */
   bool has_payload;    /* Of the manifest that it accepted. */
-  Vector known;        /* The crash vector. Its own entry is its incarnation. */
+  Vector known;        /* The crash vector. Its own entry is its epoch. */
   mtype:Disk disk;
   bool counter;        /* In memory: proves the disk current after a restart on the same boot. */
   mtype:Stage stage;
@@ -57,13 +57,13 @@ byte restarts;
 /* Scratch, outside the state: use these only within one d_step. */
 hidden byte x, count, best, doubtful, blanks, suspects;
 
-#define INCARNATION(i) replica[i].known.at[i]
+#define EPOCH(i) replica[i].known.at[i]
 
-/* Rule: an answer from a superseded incarnation doesn't count. */
+/* Rule: an answer from a superseded epoch doesn't count. */
 #ifdef NO_CRASH_VECTORS
-#define COUNTS(asker, j) (asker.heard.from[j].incarnation > 0)
+#define COUNTS(asker, j) (asker.heard.from[j].epoch > 0)
 #else
-#define COUNTS(asker, j) (asker.heard.from[j].incarnation >= asker.known.at[j])
+#define COUNTS(asker, j) (asker.heard.from[j].epoch >= asker.known.at[j])
 #endif
 
 inline merge(into, other) {
@@ -71,12 +71,12 @@ inline merge(into, other) {
 }
 
 inline reset(vector) {
-  for (x : 0 .. N - 1) { vector.at[x] = 1 }   /* A format gives incarnation 1. */
+  for (x : 0 .. N - 1) { vector.at[x] = 1 }   /* A format gives epoch 1. */
 }
 
 inline forget(answers) {
   for (x : 0 .. N - 1) {
-    answers.from[x].incarnation = 0; answers.from[x].accepted = 0; answers.from[x].disk = intact
+    answers.from[x].epoch = 0; answers.from[x].accepted = 0; answers.from[x].disk = intact
   }
 }
 
@@ -107,7 +107,7 @@ inline answer_leader(i, b) {
      replica[i].accepted = leader[b].label; replica[i].has_payload = true
   :: else -> leader[b].heard.from[i].accepted = replica[i].accepted
   fi;
-  leader[b].heard.from[i].incarnation = INCARNATION(i);
+  leader[b].heard.from[i].epoch = EPOCH(i);
   merge(leader[b].known, replica[i].known)
 }
 
@@ -145,22 +145,22 @@ inline begin_round(i, next_stage) {
 }
 
 inline announce(i) {
-  INCARNATION(i)++;
-  printf("%d announces incarnation %d\n", i, INCARNATION(i));
+  EPOCH(i)++;
+  printf("%d announces epoch %d\n", i, EPOCH(i));
   begin_round(i, announcing)
 }
 
-/* A replica that hears of a higher incarnation of its own takes a new one, and announces that. */
+/* A replica that hears of a higher epoch of its own takes a new one, and announces that. */
 inline hear(hearer, speaker) {
-  best = INCARNATION(hearer);
+  best = EPOCH(hearer);
   merge(replica[hearer].known, replica[speaker].known);
   if
-  :: INCARNATION(hearer) > best && replica[hearer].stage != learning -> announce(hearer)
+  :: EPOCH(hearer) > best && replica[hearer].stage != learning -> announce(hearer)
   :: else
   fi
 }
 
-/* Replica i asks replica j, which may be itself. j records i's incarnation before it answers. */
+/* Replica i asks replica j, which may be itself. j records i's epoch before it answers. */
 inline testify(i, j) {
   printf("%d asks %d\n", i, j);
   hear(j, i);
@@ -170,11 +170,11 @@ inline testify(i, j) {
      /* Rule: doubtful disks count only if all their processes ran at one instant. */
      begin_round(i, replica[i].stage)
   :: else ->
-     replica[i].heard.from[j].incarnation = INCARNATION(j);
+     replica[i].heard.from[j].epoch = EPOCH(j);
      replica[i].heard.from[j].disk = replica[j].disk;
 #ifndef ONE_ROUND
      if
-     :: replica[i].stage == learning -> replica[i].heard.from[j].incarnation = 255
+     :: replica[i].stage == learning -> replica[i].heard.from[j].epoch = 255
      :: else ->
 #endif
         replica[i].heard.from[j].accepted = replica[j].accepted;
@@ -236,9 +236,9 @@ inline conclude_round(i) {
   weigh_answers(i);
   if
   :: count >= N - MAJORITY + 1 && replica[i].stage == learning ->
-     /* Rule: the next incarnation is recorded by a quorum before anything is adopted. */
+     /* Rule: the next epoch is recorded by a quorum before anything is adopted. */
 #ifdef ONE_ROUND
-     INCARNATION(i)++; finish_recovery(i)
+     EPOCH(i)++; finish_recovery(i)
 #else
      announce(i)
 #endif

@@ -25,20 +25,20 @@
 
 mtype = { stopped, announcing, claiming, voting };
 
-typedef Note { byte incarnation; byte tenure; bool intact; bool blank; bool voted };
+typedef Note { byte epoch; byte tenure; bool intact; bool blank; bool voted };
 typedef Head {
   mtype stage;
-  byte incarnation;
+  byte epoch;
   byte tenure;
   bool blank;
   bool voted;
-  byte incarnations[N];   /* The newest that it knows of each replica. */
+  byte epochs[N];   /* The newest that it knows of each replica. */
   byte tenures[N];
   Note heard[N]
 };
 
 Head head[HEADS];
-byte newest[N];           /* The first round is left out: a start knows a higher incarnation. */
+byte newest[N];           /* The first round is left out: a start knows a higher epoch. */
 byte starts;
 bool chosen;
 hidden byte x, y, count, doubtful, blanks, pick, team, digit;
@@ -47,24 +47,24 @@ hidden byte sure, any;
 inline begin_round(whose, next) {
   head[whose].stage = next;
   for (x : 0 .. N - 1) {
-    head[whose].heard[x].incarnation = 0; head[whose].heard[x].tenure = 0; head[whose].heard[x].intact = false;
+    head[whose].heard[x].epoch = 0; head[whose].heard[x].tenure = 0; head[whose].heard[x].intact = false;
     head[whose].heard[x].blank = false; head[whose].heard[x].voted = false
   }
 }
 
 inline hear(hearer, speaker) {
   for (x : 0 .. N - 1) {
-    head[hearer].incarnations[x] = MAX(head[hearer].incarnations[x], head[speaker].incarnations[x]);
+    head[hearer].epochs[x] = MAX(head[hearer].epochs[x], head[speaker].epochs[x]);
     head[hearer].tenures[x] = MAX(head[hearer].tenures[x], head[speaker].tenures[x])
   }
   if
-  :: head[hearer].incarnations[hearer % N] > head[hearer].incarnation -> begin_round(hearer, stopped)
+  :: head[hearer].epochs[hearer % N] > head[hearer].epoch -> begin_round(hearer, stopped)
   :: else
   fi
 }
 
 inline note(asker, asked) {
-  head[asker].heard[asked % N].incarnation = head[asked].incarnation;
+  head[asker].heard[asked % N].epoch = head[asked].epoch;
   head[asker].heard[asked % N].tenure = head[asked].tenure;
   head[asker].heard[asked % N].intact = head[asked].stage == voting;
   head[asker].heard[asked % N].blank = head[asked].blank || (asked == asker && head[asker].stage == claiming);
@@ -76,7 +76,7 @@ inline conclude(h) {
   count = 0; doubtful = 0; blanks = 0; any = 0;
   for (x : 0 .. N - 1) {
     if
-    :: head[h].heard[x].incarnation >= head[h].incarnations[x] ->
+    :: head[h].heard[x].epoch >= head[h].epochs[x] ->
        count++;
        any = any || head[h].heard[x].voted;
        if
@@ -93,7 +93,7 @@ inline conclude(h) {
 #ifdef NO_TENURES
      begin_round(h, voting)
 #else
-     head[h].tenure = head[h].incarnation; head[h].tenures[h % N] = head[h].incarnation;
+     head[h].tenure = head[h].epoch; head[h].tenures[h % N] = head[h].epoch;
      begin_round(h, claiming)
 #endif
   :: head[h].stage == claiming && sure >= CLAIM_QUORUM -> begin_round(h, voting)
@@ -115,7 +115,7 @@ inline find_majority(with_vote) {
          doubtful = team;
          for (y : 0 .. N - 1) {
            sure = sure && (doubtful % 3 == 0 ||
-                           head[y + (doubtful % 3 - 1) * N].incarnations[x] <= head[pick].incarnation);
+                           head[y + (doubtful % 3 - 1) * N].epochs[x] <= head[pick].epoch);
            doubtful = doubtful / 3
          }
       :: else
@@ -146,8 +146,8 @@ init {
 #else
       head[h].blank = h >= N;
 #endif
-      head[h].incarnation = 1; newest[h % N] = 1;
-      for (x : 0 .. N - 1) { head[h].incarnations[x] = 1 }
+      head[h].epoch = 1; newest[h % N] = 1;
+      for (x : 0 .. N - 1) { head[h].epochs[x] = 1 }
     }
     h = 0
   }
@@ -176,10 +176,10 @@ init {
             fi;
             skip
           }
-       :: starts < STARTS && (head[h].stage == stopped || head[(h + N) % HEADS].incarnation > 1) ->
+       :: starts < STARTS && (head[h].stage == stopped || head[(h + N) % HEADS].epoch > 1) ->
           d_step {
             starts++; newest[h % N]++;
-            head[h].incarnation = newest[h % N]; head[h].incarnations[h % N] = newest[h % N];
+            head[h].epoch = newest[h % N]; head[h].epochs[h % N] = newest[h % N];
             begin_round(h, announcing);
             skip
           }

@@ -26,7 +26,7 @@ void WhitenPanel(benchmark::State& state) {
   using benchmark::Counter;
   state.counters["a_value"] = Counter(static_cast<double>(sample.size()),
                                       Counter::kIsIterationInvariantRate | Counter::kInvert);
-  state.SetLabel(precision == Precision::kFloat32 ? "fp32" : "bf16");
+  state.SetLabel(precision == Precision::kFloat32 ? "fp32" : "fixed");
 }
 
 BENCHMARK(WhitenPanel)

@@ -10,8 +10,8 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "cli/cluster_folder.h"
-#include "global/ledger.h"
 #include "headwater/site.h"
+#include "ledger/ledger.h"
 #include "store/store.h"
 
 namespace headwater {

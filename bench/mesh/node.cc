@@ -182,7 +182,7 @@ class Node {
   void OnMessage(RegionId from, const std::string& text) {
     const std::scoped_lock lock(mutex_);
     const Json message = Json::parse(text);
-    if (message[0] == "timed") messages_.push_back({from, message[1], Now()});
+    if (message[0] == "timed") messages_.push_back({from.value(), message[1], Now()});
     if (message[0] == "done") OnDone(message[1]);
     if (message[0] == "begin") Begin(message[1]);
   }

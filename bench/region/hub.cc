@@ -4,11 +4,12 @@
 #include <latch>
 #include <thread>
 
+#include "base/check.h"
 #include "base/try.h"
 #include "bench.h"
-#include "link.h"
-#include "proto/site.pb.h"
+#include "hub/machines/peer_link.h"
 #include "region/site_service.h"
+#include "region/stripe_service.h"
 
 namespace headwater::bench {
 namespace {
@@ -17,6 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLookEvery = 10ms;
 constexpr Duration kDialFor = 120s;
+
+using Frame = proto::PeerFrame;
 
 double CpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -70,89 +73,83 @@ class Machine {
  public:
   Machine(const Options& options, TlsContext tls) : options_(options), tls_(std::move(tls)) {}
   ~Machine() {
+    if (stripe_) stripe_->Stop();
     io_.stop();
     thread_.join();
   }
 
   Status RunHead() {
+    std::vector<std::shared_ptr<PeerLink>> links;
     std::latch linked(options_.stripes - 1);
     auto listener = Listener::Open(io_, tls_, options_.link_address(), [&](auto channel) {
-      const asio::any_io_executor executor = channel->executor();
-      asio::co_spawn(executor, Greet(std::move(channel), linked), asio::detached);
+      links.push_back(PeerLink::Accept(io_, tls_, std::move(channel), kDialFor));
+      linked.count_down();
     });
     HW_TRY(listener);
     listener_ = *std::move(listener);
     linked.wait();
-    SiteService::Options service{
-        .listen_address = options_.site_address(0),
-        .send = [this](StripeId to, std::string message) { links_[to]->Send(std::move(message)); }};
+    for (const std::shared_ptr<PeerLink>& link : links) {
+      std::optional<Frame> hello;
+      while (!(hello = link->Next())) std::this_thread::sleep_for(kLookEvery);
+      links_.at(hello->hello().from()) = link;
+    }
+    HW_TRY(
+        OpenStripe(0, [this](const auto& report) { HW_CHECK(head_->OnReport(0, report).ok()); }));
+    SiteService::Options service{.send = [this](StripeId to, const proto::RegionOrder& order) {
+      Frame frame;
+      *frame.mutable_region_order() = order;
+      links_[to]->Send(frame);
+    }};
     for (StripeId stripe = 0; stripe < options_.stripes; ++stripe) {
       service.stripe_addresses.push_back(options_.site_address(stripe));
     }
-    auto head = SiteService::Start(config_, 0, tls_, std::move(service));
-    HW_TRY(head);
-    head_ = *std::move(head);
+    head_ = SiteService::Start(config_, 0, *stripe_, std::move(service));
+    head_->Serve();
     for (StripeId stripe = 1; stripe < options_.stripes; ++stripe) {
-      links_[stripe]->Receive(std::bind_front(&SiteService::OnStripeMessage, head_.get(), stripe),
-                              [] {});
+      links_[stripe]->Receive([this, stripe](const Frame& frame) {
+        return head_->OnReport(stripe, frame.region_report());
+      });
     }
     head_->Grant(1);
     head_->Hold();
-    FillModel(head_->stripe(), 0);
     head_->Adopted(layout_, {}, {});
     head_->Release();
     return Measure(options_, *head_);
   }
 
   Status RunWorker(StripeId stripe) {
-    auto worker = StripeService::Start(
-        config_, 0, tls_, {stripe, options_.site_address(stripe), [this](std::string message) {
-                             links_[0]->Send(std::move(message));
-                           }});
-    HW_TRY(worker);
-    worker_ = *std::move(worker);
-    FillModel(*worker_, stripe);
-    if (!asio::co_spawn(io_, Dial(stripe), asio::use_future).get()) {
-      return Error{ErrorCode::kUnavailable, "no head answered at " + options_.link_address()};
+    HW_TRY(OpenStripe(stripe, [this](const proto::RegionReport& report) {
+      Frame frame;
+      *frame.mutable_region_report() = report;
+      links_[0]->Send(frame);
+    }));
+    stripe_->Serve();
+    Frame hello;
+    hello.mutable_hello()->set_from(stripe);
+    for (const Instant end = Clock::now() + kDialFor; !ordered_ && Clock::now() < end;) {
+      links_[0] = PeerLink::Dial(io_, tls_, options_.link_address(), kDialFor);
+      links_[0]->Send(hello);
+      links_[0]->Receive([this](const Frame& frame) {
+        ordered_ = true;
+        return stripe_->OnOrder(frame.region_order());
+      });
+      while (!links_[0]->ended()) std::this_thread::sleep_for(100ms);
     }
-    std::latch ended(1);
-    links_[0]->Receive(std::bind_front(&StripeService::OnHeadMessage, worker_.get()),
-                       [&] { ended.count_down(); });
-    ended.wait();
-    return {};
+    if (ordered_) return {};
+    return Error{ErrorCode::kUnavailable, "no head answered at " + options_.link_address()};
   }
 
  private:
-  void FillModel(RegionalStripe& stripe, StripeId index) const {
-    stripe.Reset(layout_);
-    stripe.Edit(TilesOf(layout_->Stripe(index, options_.stripes)),
-                [](const Tile& /*tile*/, auto /*progress*/, std::span<float> model) {
-                  std::ranges::fill(model, 1.0F);
-                });
-  }
-
-  asio::awaitable<void> Greet(std::shared_ptr<Channel> channel, std::latch& linked) {
-    proto::Attach hello;
-    Bytes body;
-    const Status read = co_await channel->Read(hello, body);
-    if (!read.ok()) co_return;
-    links_.at(hello.stripe()).emplace(std::move(channel));
-    linked.count_down();
-  }
-
-  asio::awaitable<bool> Dial(StripeId stripe) {
-    proto::Attach hello;
-    hello.set_stripe(stripe);
-    for (const Instant end = Clock::now() + kDialFor; Clock::now() < end;) {
-      auto channel = co_await Channel::Dial(tls_, options_.link_address(), 3s);
-      if (channel.ok()) {
-        links_[0].emplace(*channel);
-        const Status written = co_await (*channel)->Write(hello, {});
-        co_return written.ok();
-      }
-      std::this_thread::sleep_for(100ms);
-    }
-    co_return false;
+  Status OpenStripe(StripeId index, std::function<void(const proto::RegionReport&)> send) {
+    RegionalStripe& vectors =
+        stripe_.emplace(config_, 0, regional::StripeService::Options{index, std::move(send)})
+            .vectors();
+    vectors.Reset(layout_);
+    vectors.Edit(TilesOf(layout_->Stripe(index, options_.stripes)),
+                 [](const Tile& /*tile*/, auto /*progress*/, std::span<float> model) {
+                   std::ranges::fill(model, 1.0F);
+                 });
+    return stripe_->Listen(tls_, options_.site_address(index));
   }
 
   const Options& options_;
@@ -162,9 +159,10 @@ class Machine {
   asio::io_context io_;
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
   std::unique_ptr<Listener> listener_;
-  std::vector<std::optional<Link>> links_{options_.stripes};  // By the stripe at the other end.
+  std::vector<std::shared_ptr<PeerLink>> links_{options_.stripes};  // By the other end's stripe.
+  std::optional<regional::StripeService> stripe_;
   std::unique_ptr<SiteService> head_;
-  std::unique_ptr<StripeService> worker_;
+  std::atomic<bool> ordered_ = false;
   std::thread thread_{[this] { io_.run(); }};
 };
 

@@ -1,5 +1,6 @@
 // Plays a region's sites to a running hub. They send updates that were coded in advance, and throw
 // the models away, so they cost only their TLS. A real client costs more than the hub does.
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -13,7 +14,7 @@
 #include "base/runs.h"
 #include "base/try.h"
 #include "bench.h"
-#include "client/hub_link.h"
+#include "client/site/hub_link.h"
 
 namespace headwater::bench {
 namespace {
@@ -27,26 +28,51 @@ struct Settings {
   std::uint64_t values = 0;
   std::uint32_t sites = 12;
   std::uint32_t ranks = 4;
+  std::uint32_t tensor_parallel = 0;  // Zero gives each rank one range of the vector.
   std::uint32_t stripes = 1;
   double bits = 5;
   double step_s = 0.4;
 };
 
+Range ChunkOf(const Range& whole, std::uint64_t index, std::uint64_t chunks) {
+  const std::uint64_t first = whole.count * index / chunks;
+  return {whole.first + first, whole.count * (index + 1) / chunks - first};
+}
+
+// As torchtitan splits a transformer. Tensor parallelism takes columns of two matrices in seven and
+// rows of the others, and FSDP takes rows of what is left.
+Share ShareOf(const Settings& settings, const Layout& layout, std::uint32_t rank) {
+  const std::uint32_t ways = settings.tensor_parallel;
+  const std::size_t tensors = layout.tensors().size();
+  if (ways == 0) return {ChunkOf({0, layout.tensor(tensors - 1).end()}, rank, settings.ranks)};
+  Share share;
+  for (std::size_t index = 0; index < tensors; ++index) {
+    const Range tensor = layout.tensor(index);
+    Range rows{0, layout.tensors()[index].shape[0]};
+    const std::uint64_t width = tensor.count / rows.count;
+    Range columns{0, width};
+    Range& split = index % 7 == 2 || index % 7 == 3 ? columns : rows;
+    split = ChunkOf(split, rank % ways, ways);
+    rows = ChunkOf(rows, rank / ways, settings.ranks / ways);
+    for (std::uint64_t row = rows.first; row < rows.end(); ++row) {
+      share.Append({tensor.first + row * width + columns.first, columns.count});
+    }
+  }
+  return share;
+}
+
 // What the same rank of every site sends.
 class Recording {
  public:
   Recording(const Settings& settings, const Layout& layout, std::uint32_t rank)
-      : parameter_values_(layout.parameter_values()) {
-    const std::uint64_t values = layout.tensor(layout.tensors().size() - 1).end();
-    const std::uint64_t first = values * rank / settings.ranks;
-    holds = {first, values * (rank + 1) / settings.ranks - first};
+      : holds(ShareOf(settings, layout, rank)), parameter_values_(layout.parameter_values()) {
     for (StripeId stripe = 0; stripe < settings.stripes; ++stripe) {
       const Range within = layout.StripeValues(stripe, settings.stripes);
-      const std::vector<Range> own = RunsOf(layout, Clip({holds}, within));
+      const std::vector<HeldRun> own = HeldRunsOf(holds.Within(within), parameter_values_);
       if (own.empty() && stripe != 0) continue;
       parts.stripes.push_back(stripe);
       parts.values.push_back(within);
-      runs_.insert(runs_.end(), own.begin(), own.end());
+      for (const HeldRun& run : own) runs_.push_back({run.range.first, run.values()});
     }
     while (updates.size() < kUpdates) updates.push_back(Noise({settings.bits}, kUpdateSize));
   }
@@ -70,7 +96,7 @@ class Recording {
     return vector;
   }
 
-  Range holds;
+  Share holds;
   StripeParts parts;
   std::vector<std::shared_ptr<const CodedVector>> updates;
 
@@ -173,9 +199,7 @@ Status Replay(const Settings& settings) {
     hello.set_ranks(settings.ranks);
     hello.set_session(RandomNonce());
     *hello.mutable_model() = ToProto(layout->tensors());
-    proto::ValueRange& holds = *hello.add_holds();
-    holds.set_first(recording.holds.first);
-    holds.set_count(recording.holds.count);
+    *hello.mutable_holds() = ToProto(recording.holds);
     ranks.emplace_back(settings, *tls, std::move(hello), recording, folded);
   }
   while (std::getchar() != EOF) {
@@ -193,10 +217,12 @@ int Main(int argc, char** argv) {
   app.add_option("--values", settings.values)->required()->check(CLI::PositiveNumber);
   app.add_option("--sites", settings.sites)->check(CLI::PositiveNumber);
   app.add_option("--ranks", settings.ranks, "Of each site")->check(CLI::PositiveNumber);
+  app.add_option("--tensor-parallel", settings.tensor_parallel, "It must divide --ranks");
   app.add_option("--stripes", settings.stripes, "The hub's")->check(CLI::PositiveNumber);
   app.add_option("--bits", settings.bits, "The hub's lan_bits");
   app.add_option("--step-s", settings.step_s)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("replay"));
   const Status status = Replay(settings);
   if (!status.ok()) spdlog::error("{}", status.error().message);
   return status.ok() ? 0 : 1;

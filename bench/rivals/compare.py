@@ -1,4 +1,4 @@
-"""Compares Headwater's time to a target loss with other systems'. See docs/comparison.md."""
+"""Compares Headwater's time to a target loss with other systems'. See bench/rivals/README.md."""
 
 import argparse
 import itertools
@@ -9,8 +9,8 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from headwater_lab.process import command_line, flags
-from headwater_lab.scenario_file import parse_scenario
+from headwater_lab.running.process import command_line, flags
+from headwater_lab.scenarios.scenario_file import parse_scenario
 from real import run_real
 from report import Run, load_results, print_table, refusal, save_results
 from setting import CONDITIONS, TARGETS, scenario_source

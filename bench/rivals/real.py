@@ -13,17 +13,17 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from headwater_lab.aftermath import losses_of
-from headwater_lab.faults import DOWN, conditions_under, resolve
-from headwater_lab.folder import RunFolder
-from headwater_lab.lines import read_lines
-from headwater_lab.network import Emulator
-from headwater_lab.process import Process, Programs, call, command_line, flags
-from headwater_lab.record import only
-from headwater_lab.scenario import Scenario
-from headwater_lab.scenario_file import parse_scenario
-from headwater_lab.target import TargetWatch
-from headwater_lab.toml_text import toml_of
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.lines import read_lines
+from headwater_lab.records.record import only
+from headwater_lab.running.aftermath import losses_of
+from headwater_lab.running.network import Emulator
+from headwater_lab.running.process import Process, Programs, call, command_line, flags
+from headwater_lab.running.target import TargetWatch
+from headwater_lab.scenarios.faults import DOWN, conditions_under, resolve
+from headwater_lab.scenarios.scenario import Scenario
+from headwater_lab.scenarios.scenario_file import parse_scenario
+from headwater_lab.scenarios.toml_text import toml_of
 from job import Job
 from setting import SITES_PER_REGION
 

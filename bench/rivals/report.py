@@ -7,7 +7,7 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-from headwater_lab.figures import time_to
+from headwater_lab.reports.figures import time_to
 from setting import TARGETS
 
 Run = dict[str, Any]

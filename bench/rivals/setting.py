@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Any
 
-from headwater_lab.scenario_file import read_toml
+from headwater_lab.scenarios.scenario_file import read_toml
 
 ROOT = Path(__file__).resolve().parents[2]
 VALUES = 940_992

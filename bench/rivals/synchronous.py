@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from headwater_lab.scenario import Scenario
+from headwater_lab.scenarios.scenario import Scenario
 from model import ROWS, Learner, Transformer, flat, validation_loss
 
 STEPS_A_POINT = 10

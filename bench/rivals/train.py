@@ -5,7 +5,7 @@ import os
 import time
 import traceback
 
-from headwater_lab.lines import append_line
+from headwater_lab.records.lines import append_line
 from job import Job
 from model import Learner
 

@@ -47,12 +47,14 @@ void MakeRegionsStep(Hubs& hubs, std::size_t region, const float* updates, float
     const std::span<float> step = panel.values.Of(hubs.steps[region]);
     std::ranges::fill(step, 0.0F);
     Floats squares(step.size(), 0.0F);
+    Floats magnitudes = squares;
+    const RoundSums sums{step, squares, magnitudes, 1, decay};
     for (std::size_t site = 0; site < hubs.sites; ++site) {
       const float* update = updates + site * hubs.values + panel.values.first;
-      AddToSums({update, step.size()}, weight, step, squares);
+      AddToSums({update, step.size()}, weight, sums);
     }
     MakeStep(hubs.settings.panel, panel, panel.values.Of(hubs.rule.regional(region)),
-             hubs.rule.gain(), {step, squares, 1, decay});
+             hubs.rule.gain(), sums);
   }
 }
 

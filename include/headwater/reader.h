@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -59,7 +60,7 @@ struct Judgement {
 
 // Opens a region's next incarnation. Deltas of the previous one that aren't judged yet are refused.
 struct IncarnationGrant {
-  RegionId region = 0;
+  std::uint32_t region = 0;
   std::uint64_t incarnation = 0;
 };
 
@@ -112,6 +113,12 @@ class Reader {
   // A kept or recent version, as ReadNewest gives it. Fails with kNotFound if the hub no longer has
   // it.
   virtual Result<Model> ReadVersion(std::uint64_t number) = 0;
+
+  // Says which of a model's tensors are wanted, with one flag for each.
+  using Choice = std::function<std::vector<bool>(const std::vector<TensorSpec>&)>;
+  // ReadVersion, or ReadNewest without a number, for a model that doesn't fit in memory. All of it
+  // is fetched and checked against its digest, but only the wanted tensors get values.
+  virtual Result<Model> ReadTensors(std::optional<std::uint64_t> number, const Choice& choose) = 0;
 };
 
 }  // namespace headwater

@@ -24,12 +24,22 @@
 
 namespace headwater {
 
-// The part of one tensor that this process holds, flattened. The memory must outlive the Site.
+// Consecutive indexes of one dimension.
+struct Indexes {
+  std::uint64_t first = 0;
+  std::uint64_t count = 0;
+};
+
+// The part of one tensor that this process holds: `count` values of its piece, flattened, from
+// `first` on. That may be none, as in another pipeline stage. The memory must outlive the Site.
 struct Tensor {
-  TensorSpec spec;
+  TensorSpec spec;       // Of the whole tensor.
   void* data = nullptr;  // `count` values of spec.dtype.
   std::uint64_t first = 0;
   std::uint64_t count = 0;
+  // For each dimension, the indexes that the piece has, ascending. Empty if it is the whole tensor.
+  // {{{0, 4096}}, {{512, 512}}} is 4096 rows of the second 512 columns.
+  std::vector<std::vector<Indexes>> piece;
 };
 
 // By name, a few numbers that stand for each tensor which sites keep to themselves, such as a
@@ -94,6 +104,9 @@ struct SiteOptions {
   // True promises that the loop calls BeforeUpdate() before it writes to the weights. The library
   // then reads them during the forward and backward passes, off the training thread.
   bool overlap = false;
+  // A step that jumps as a loaded checkpoint does isn't sent, and the site goes on from the run's
+  // weights. False promises that only training ever writes to the tensors.
+  bool find_loads = true;
   SiteEvents events;
 };
 
@@ -153,6 +166,11 @@ class Site {
   // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt,
   // for up to a minute. It doesn't change the weights.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
+
+  // Call before the first Step. Waits until all the work of this site's earlier launches has its
+  // verdict, and tells what the run has of it. A data loader that goes on after `tokens` and
+  // `refused_tokens` neither repeats nor skips.
+  virtual Result<OwnWork> WaitForOwnWork(std::chrono::milliseconds within) = 0;
 
   // SiteOptions::constants of the run's first site.
   [[nodiscard]] virtual Fingerprints constants() const = 0;

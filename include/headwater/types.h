@@ -28,11 +28,13 @@ struct Version {
 };
 
 // A region's position in the cluster file, from 0.
+#ifndef HEADWATER_INTERNAL  // Which has a type of its own for it.
 using RegionId = std::uint32_t;
+#endif
 
 // Names a region's delta. Incarnations and sequences count from 1. Written "2/1/57".
 struct DeltaId {
-  RegionId region = 0;
+  std::uint32_t region = 0;
   std::uint64_t incarnation = 0;
   std::uint64_t sequence = 0;
 
@@ -73,6 +75,13 @@ struct Progress {
   Unit unit = Unit::kUnknown;  // Of `tokens`. The first work in a version sets it.
 };
 
+// What the ledger has of one site: of all its launches under one name in one region.
+struct OwnWork {
+  std::uint64_t steps = 0;  // These two are in versions.
+  std::uint64_t tokens = 0;
+  std::uint64_t refused_tokens = 0;  // Trained on, but refused or lost with a hub.
+};
+
 enum class DType {
   kFloat32,
   kBFloat16,
@@ -101,7 +110,8 @@ enum class TensorKind {
   kTiles,    // One of shape [rows / t, columns / t, t, t], stored in square tiles.
 };
 
-// One tensor of the model. Every site of a run lists the same tensors in the same order.
+// One tensor of the model. Every site of a run lists the same tensors, and the first one's order
+// becomes the run's. The ranks of a site list them in one order.
 struct TensorSpec {
   std::string name;
   std::vector<std::uint64_t> shape;

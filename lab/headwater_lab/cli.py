@@ -8,18 +8,18 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from headwater_lab.batch import run_seeds
-from headwater_lab.chaos import draw_disk_scenario, draw_scenario
 from headwater_lab.errors import RunError, UsageError
-from headwater_lab.folder import RunFolder
 from headwater_lab.hosts.cli import add_commands
-from headwater_lab.process import Programs
-from headwater_lab.report import shared_target_loss, write_report
-from headwater_lab.runner import RunOptions, run_scenario
-from headwater_lab.scenario_file import load_scenario
-from headwater_lab.summary import passed, summary_of
-from headwater_lab.toml_text import toml_of
-from headwater_lab.uneven import make_uneven
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.reports.report import shared_target_loss, write_report
+from headwater_lab.reports.summary import passed, summary_of
+from headwater_lab.running.batch import run_seeds
+from headwater_lab.running.process import Programs
+from headwater_lab.running.runner import RunOptions, run_scenario
+from headwater_lab.scenarios.chaos import draw_disk_scenario, draw_scenario
+from headwater_lab.scenarios.scenario_file import load_scenario
+from headwater_lab.scenarios.toml_text import toml_of
+from headwater_lab.scenarios.uneven import make_uneven
 
 MOST_SEEDS = 100_000
 INTERRUPTED = 130

@@ -1,7 +1,7 @@
 find_package(Eigen3 REQUIRED NO_MODULE)
 find_package(hwy REQUIRED)
 
-headwater_library(model LINK hw_base Eigen3::Eigen hwy::hwy)
+headwater_library(model LINK hw_config Eigen3::Eigen hwy::hwy)
 target_include_directories(hw_model PUBLIC ${PROJECT_SOURCE_DIR}/lab)
 
 set(corpus ${PROJECT_BINARY_DIR}/share/corpus.txt)

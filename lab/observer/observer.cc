@@ -2,13 +2,14 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <functional>
 #include <sstream>
 #include <utility>
 
 #include "base/try.h"
-#include "reader/entry_json.h"
+#include "client/reader/entry_json.h"
 
 namespace headwater::lab {
 namespace {
@@ -86,7 +87,14 @@ Status Snapshots::SaveIfDue(Reader& reader, Instant now) {
 Status Snapshots::SaveIfNew(Reader& reader, Instant now) {
   const auto newest = reader.Newest();
   if (!newest.ok() || *newest == saved_) return {};
-  const auto model = reader.ReadNewest();
+  const auto model =
+      reader.ReadTensors(std::nullopt, [this](const std::vector<TensorSpec>& tensors) {
+        std::vector<bool> wanted(tensors.size());
+        std::transform(
+            tensors.begin(), tensors.end(), wanted.begin(),
+            [this](const TensorSpec& tensor) { return tensor.name.starts_with(settings_.tensor); });
+        return wanted;
+      });
   if (!model.ok()) {
     if (model.error().code == ErrorCode::kCorrupt) return model.error();
     return {};
@@ -105,9 +113,7 @@ Status Snapshots::Write(const Model& model, const std::filesystem::path& path) c
   // Observers of several hubs may share a folder.
   const std::string partial = path.string() + "." + std::to_string(::getpid()) + ".part";
   std::ofstream out(partial, std::ios::binary);
-  for (std::size_t index = 0; index < model.tensors.size(); ++index) {
-    if (!model.tensors[index].name.starts_with(settings_.tensor)) continue;
-    const std::span values(model.values[index]);
+  for (const std::span<const float> values : model.values) {
     out.write(reinterpret_cast<const char*>(values.data()),
               static_cast<std::streamsize>(values.size_bytes()));
   }

@@ -1,4 +1,4 @@
-// The record that a lab program leaves for the checker. docs/lab-programs.md lists its lines.
+// The record that a lab program leaves for the checker. lab/docs/programs.md lists its lines.
 #pragma once
 
 #include <cstdio>

@@ -32,6 +32,11 @@ void Declare(CLI::App& app, SiteSettings& settings) {
       ->check(CLI::PositiveNumber);
   app.add_option("--stripes", settings.stripes, "A synthetic step marks a cell in each")
       ->check(CLI::PositiveNumber);
+  app.add_option("--rank", settings.rank, "From 0");
+  app.add_option("--ranks", settings.ranks, "Processes that share a synthetic site's values")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--first-rank-host", settings.first_rank_host, "Where rank 0 listens");
+  app.add_option("--first-rank-port", settings.first_rank_port);
   app.add_option("--state", settings.state_file, "Kept across restarts");
   app.add_option("--control", settings.control_file, "Read before each step");
   app.add_option("--leave-wait-s", settings.leave_wait_s, "For the last work to be durable")

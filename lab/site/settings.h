@@ -1,4 +1,4 @@
-// The flags of headwater-site. docs/lab-programs.md describes them.
+// The flags of headwater-site. lab/docs/programs.md describes them.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +23,10 @@ struct SiteSettings {
   double decay_steps = 0;
   std::uint64_t marks = 2048;
   std::uint32_t stripes = 1;
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 1;
+  std::string first_rank_host;
+  std::uint16_t first_rank_port = 0;
   double leave_wait_s = 0;
   std::string record_file;
   std::string state_file;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <filesystem>
 
@@ -40,9 +41,9 @@ void StateFile::See(const Version& version) {
   Save();
 }
 
-std::uint64_t StateFile::CountStep() {
+std::uint64_t StateFile::CountStep(std::uint64_t least) {
   const std::scoped_lock lock(mutex_);
-  ++state_.steps;
+  state_.steps = std::max(state_.steps, least) + 1;
   Save();
   return state_.steps - 1;
 }

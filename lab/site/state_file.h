@@ -22,8 +22,8 @@ class StateFile {
   [[nodiscard]] std::uint64_t steps() const;
 
   void See(const Version& version);
-  // Returns how many steps came before this one.
-  std::uint64_t CountStep();
+  // Returns how many steps came before this one, which are at least `least`.
+  std::uint64_t CountStep(std::uint64_t least);
 
  private:
   struct State {

@@ -22,6 +22,9 @@ constexpr std::size_t kRunValues = 2048;
 // direction in which whitening would enlarge the codec's rounding.
 constexpr std::uint64_t kMarkedColumns = 256;
 constexpr std::uint64_t kMostMarkedRows = 64;
+// A mark is a thousand times a step of the matrix, and would make it wait in a frame of the entropy
+// codec. So a stripe with room has a frame of noise between the two.
+constexpr std::uint64_t kGapValues = 65'536;
 
 // A transformer's width, if it is 128 times its layers, as at 13B values. A layer has 12 squares.
 std::uint64_t WidthOf(std::uint64_t values) {
@@ -56,15 +59,17 @@ class Synthetic : public Workload {
         marks_(marks),
         schedule_{kStepDeviation, settings.decay_steps},
         random_(random),
-        weights_(settings.values),
+        values_(settings.values),
+        first_(values_ * settings.rank / settings.ranks),
+        weights_(values_ * (settings.rank + 1) / settings.ranks - first_),
         pool_(kPoolValues + kRunValues) {
     const std::uint64_t room = std::ranges::min(stripes_, {}, &Range::count).count - cells();
     const std::uint64_t rows = std::min(kMostMarkedRows, room * 3 / 4 / kMarkedColumns);
     marked_rows_ = rows > 1 ? rows : 0;
-    Random shared(settings.seed);
-    for (const Range& stripe : stripes_) {
-      std::ranges::generate(NoiseIn(stripe), [&] { return kInitialDeviation * shared.Normal(); });
-    }
+    gap_ = room >= 16 * kGapValues ? kGapValues : 0;
+    Random shared(settings.seed + (std::uint64_t{settings.rank} << 32));
+    std::ranges::generate(pool_, [&] { return shared.Normal(); });
+    for (const Range& stripe : stripes_) AddNoiseIn(stripe, shared, kInitialDeviation);
     std::ranges::generate(pool_, [&] { return random_.Normal(); });
   }
 
@@ -73,15 +78,17 @@ class Synthetic : public Workload {
     for (std::size_t stripe = 0; stripe < stripes_.size(); ++stripe) {
       const std::string suffix = stripe == 0 ? "" : "." + std::to_string(stripe);
       tensors.push_back({"marks" + suffix, {cells()}});
+      if (gap_ > 0) tensors.push_back({"gap" + suffix, {gap_}});
       if (marked_rows_ > 0) {
         tensors.push_back({"marks_matrix" + suffix, {marked_rows_, kMarkedColumns}});
       }
-      AddLayers(WidthOf(weights_.size()), stripes_[stripe].count - cells() - matrix_values(),
+      AddLayers(WidthOf(values_), stripes_[stripe].count - cells() - gap_ - matrix_values(),
                 tensors);
     }
     return tensors;
   }
   std::span<float> weights() override { return weights_; }
+  [[nodiscard]] std::uint64_t first_value() const override { return first_; }
   [[nodiscard]] std::uint64_t marks() const override { return marks_; }
 
   Json Update(const StepContext& context) override {
@@ -89,9 +96,9 @@ class Synthetic : public Workload {
     const std::uint64_t mark = index_ * marks_ + context.site_step % marks_;
     const std::uint64_t pattern = context.site_step * sites_ + index_;
     for (const Range& stripe : stripes_) {
-      weights_[stripe.first + mark] += 1;
-      AddPattern(Random(pattern), stripe.Of(weights_).subspan(cells(), matrix_values()));
-      AddNoise(deviation, NoiseIn(stripe));
+      for (float& cell : Held(stripe.first + mark, stripe.first + mark + 1)) cell += 1;
+      AddPattern(Random(pattern), stripe.first + cells() + gap_);
+      AddNoiseIn(stripe, random_, deviation);
     }
     return {{"mark", mark}, {"pattern", pattern}};
   }
@@ -100,24 +107,37 @@ class Synthetic : public Workload {
   [[nodiscard]] std::uint64_t cells() const { return sites_ * marks_; }
   [[nodiscard]] std::uint64_t matrix_values() const { return marked_rows_ * kMarkedColumns; }
 
-  std::span<float> NoiseIn(const Range& stripe) {
-    return stripe.Of(weights_).subspan(cells() + matrix_values());
+  // This rank's part of the model's values from `first` to `end`.
+  std::span<float> Held(std::uint64_t first, std::uint64_t end) {
+    const auto own = [this](std::uint64_t index) {
+      return std::clamp(index, first_, first_ + weights_.size()) - first_;
+    };
+    return std::span(weights_).subspan(own(first), own(end) - own(first));
+  }
+
+  void AddNoiseIn(const Range& stripe, Random& random, float deviation) {
+    const std::uint64_t matrix = stripe.first + cells() + gap_;
+    AddNoise(random, deviation, Held(matrix - gap_, matrix));
+    AddNoise(random, deviation, Held(matrix + matrix_values(), stripe.end()));
   }
 
   // Each 16 bits of the stream, lowest first, make one value. The checker draws them again.
-  static void AddPattern(Random stream, std::span<float> matrix) {
+  void AddPattern(Random stream, std::uint64_t first) {
+    if (Held(first, first + matrix_values()).empty()) return;
     std::uint64_t bits = 0;
-    for (std::size_t index = 0; index < matrix.size(); ++index, bits >>= 16) {
+    for (std::size_t index = 0; index < matrix_values(); ++index, bits >>= 16) {
       if (index % 4 == 0) bits = stream.Next();
-      matrix[index] += (static_cast<float>(bits & 0xFFFF) - 32767.5F) * 0x1p-24F;
+      for (float& value : Held(first + index, first + index + 1)) {
+        value += (static_cast<float>(bits & 0xFFFF) - 32767.5F) * 0x1p-24F;
+      }
     }
   }
 
-  void AddNoise(float deviation, std::span<float> rest) {
+  void AddNoise(Random& random, float deviation, std::span<float> rest) {
     while (!rest.empty()) {
       const std::size_t count = std::min(kRunValues, rest.size());
-      AddScaled(std::span(pool_).subspan(random_.Below(kPoolValues), count),
-                random_.Below(2) == 0 ? deviation : -deviation, rest.first(count));
+      AddScaled(std::span(pool_).subspan(random.Below(kPoolValues), count),
+                random.Below(2) == 0 ? deviation : -deviation, rest.first(count));
       rest = rest.subspan(count);
     }
   }
@@ -127,8 +147,11 @@ class Synthetic : public Workload {
   std::uint64_t sites_;
   std::uint64_t marks_;  // Cells for each site.
   std::uint64_t marked_rows_ = 0;
+  std::uint64_t gap_ = 0;
   Schedule schedule_;
   Random random_;
+  std::uint64_t values_;
+  std::uint64_t first_;
   Floats weights_;
   Floats pool_;
 };

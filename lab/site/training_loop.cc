@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ctime>
 #include <numeric>
 #include <thread>
 
 #include "base/try.h"
 #include "headwater/reader.h"
 #include "site/control.h"
+#include "site/crew.h"
 #include "site/state_file.h"
 #include "site/workload.h"
 
@@ -22,11 +24,18 @@ constexpr double kReadOnlyShare = 0.5;
 
 std::vector<Tensor> TensorsOf(Workload& workload) {
   std::vector<Tensor> tensors;
-  float* next = workload.weights().data();
+  const std::span<float> held = workload.weights();
+  const std::uint64_t first = workload.first_value();
+  std::uint64_t next = 0;
   for (const TensorSpec& spec : workload.tensors()) {
     const std::uint64_t count =
         std::accumulate(spec.shape.begin(), spec.shape.end(), std::uint64_t{1}, std::multiplies());
-    tensors.push_back({.spec = spec, .data = next, .first = 0, .count = count});
+    const std::uint64_t from = std::clamp(next, first, first + held.size());
+    const std::uint64_t to = std::clamp(next + count, first, first + held.size());
+    tensors.push_back({.spec = spec,
+                       .data = held.data() + (from - first),
+                       .first = from < to ? from - next : 0,
+                       .count = to - from});
     next += count;
   }
   return tensors;
@@ -78,10 +87,25 @@ SiteEvents RecordedEvents(const Record& record, StateFile& state) {
 class TrainingLoop {
  public:
   TrainingLoop(const SiteSettings& settings, const Record& record, StateFile& state,
-               Workload& workload, Site& site)
-      : settings_(settings), record_(record), state_(state), workload_(workload), site_(site) {}
+               Workload& workload, Site& site, Crew& crew)
+      : settings_(settings),
+        record_(record),
+        state_(state),
+        workload_(workload),
+        site_(site),
+        crew_(crew) {}
 
-  Status Step() {
+  Status Run(const std::function<bool()>& stopped) {
+    while (true) {
+      const auto accord = crew_.Agree({.stop = stopped(), .site_steps = state_.steps()});
+      HW_TRY(accord);
+      if (accord->stop) return {};
+      HW_TRY(Step(accord->site_steps));
+    }
+  }
+
+ private:
+  Status Step(std::uint64_t site_steps) {
     const Instant began = Clock::now();
     const auto control = ReadControl(settings_.control_file);
     HW_TRY(control);
@@ -95,7 +119,7 @@ class TrainingLoop {
     const Duration waited = Clock::now() - asked;
 
     run_step_ = std::max(run_step_, site_.progress().steps);
-    Json line = workload_.Update({run_step_++, state_.CountStep(), poisoned});
+    Json line = workload_.Update({run_step_++, state_.CountStep(site_steps), poisoned});
     Spoil(control->poison, workload_.weights());
     std::this_thread::sleep_until(began + waited + FromSeconds(nominal_s));
 
@@ -111,17 +135,19 @@ class TrainingLoop {
     const Instant called = Clock::now();
     HW_TRY(site_.ReportDecay(std::vector(workload_.tensors().size(), workload_.decay())));
     if (line.contains("loss")) site_.ReportLoss(line["loss"].get<double>());
-    Status status = site_.Step(kBatchTokens);
+    const auto accord = crew_.Agree({.plan = site_.Plan()});
+    HW_TRY(accord);
+    Status status = site_.Step(kBatchTokens, accord->plan);
     last_step_call_ = Clock::now() - called;
     return status;
   }
 
- private:
   const SiteSettings& settings_;
   const Record& record_;
   StateFile& state_;
   Workload& workload_;
   Site& site_;
+  Crew& crew_;
   std::uint64_t steps_ = 0;
   double run_step_ = 0;
   Duration last_step_call_{};
@@ -143,11 +169,19 @@ Status Train(const SiteSettings& settings, const Record& record, const JoinFunct
                          {"marks", workload.marks()},
                          {"newest_seen", seen ? Json(seen->number) : Json()}});
 
+  Crew crew;
+  if (const Status met = crew.Meet(settings, stopped); !met.ok()) return stopped() ? Status() : met;
+  const auto launched = crew.Agree({.launch = static_cast<std::uint64_t>(std::time(nullptr))});
+  HW_TRY(launched);
+
   // The signal that ends the training must not cut the leaving short.
   std::atomic<bool> joining = true;
   SiteOptions options{.hub = settings.hub,
                       .name = settings.name,
                       .tensors = TensorsOf(workload),
+                      .rank = settings.rank,
+                      .ranks = settings.ranks,
+                      .launch = settings.ranks > 1 ? launched->launch : 0,
                       .newest_seen = seen,
                       .overlap = true,
                       .events = RecordedEvents(record, state)};
@@ -160,8 +194,7 @@ Status Train(const SiteSettings& settings, const Record& record, const JoinFunct
   state.See(first);
   record.Write("join", WithVersion(first, {{"progress_steps", site.progress().steps}}));
 
-  TrainingLoop loop(settings, record, state, workload, site);
-  while (!stopped()) HW_TRY(loop.Step());
+  HW_TRY(TrainingLoop(settings, record, state, workload, site, crew).Run(stopped));
 
   const double busy_share = site.busy_share();
   const Status left = site.Leave(
@@ -179,6 +212,9 @@ Status RunSite(const SiteSettings& settings, const JoinFunction& join,
   if (settings.index >= settings.sites || settings.data.part >= settings.data.parts) {
     return Error{ErrorCode::kInvalid,
                  "--index must be below --sites, and --region-index below --regions"};
+  }
+  if (settings.rank >= settings.ranks || (settings.ranks > 1 && settings.kind != "synthetic")) {
+    return Error{ErrorCode::kInvalid, "--rank must be below --ranks, which needs --kind synthetic"};
   }
   const auto record = Record::Open(settings.record_file);
   HW_TRY(record);

@@ -23,8 +23,9 @@ class Workload {
   virtual ~Workload() = default;
 
   [[nodiscard]] virtual std::vector<TensorSpec> tensors() const = 0;
-  // The tensors' values, in order.
+  // The tensors' values, in order, from `first_value` on. Other ranks hold the rest.
   virtual std::span<float> weights() = 0;
+  [[nodiscard]] virtual std::uint64_t first_value() const { return 0; }
   [[nodiscard]] virtual std::uint64_t marks() const { return 0; }
 
   // The part of a step that only reads the weights.
@@ -43,7 +44,8 @@ Result<std::unique_ptr<Workload>> MakeSynthetic(const SiteSettings& settings,
 
 // Stream 0 of the seed makes the first weights.
 inline Random SiteRandom(const SiteSettings& settings, std::uint64_t earlier_steps) {
-  return Random(settings.seed, settings.index + 1 + earlier_steps * settings.sites);
+  return Random(settings.seed + (std::uint64_t{settings.rank} << 32),
+                settings.index + 1 + earlier_steps * settings.sites);
 }
 
 }  // namespace headwater::lab

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/config.h"
-#include "global/update_rule.h"
+#include "config/config.h"
+#include "global/leader/update_rule.h"
 #include "numeric/panel_rule.h"
 
 namespace headwater::lab {

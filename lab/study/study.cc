@@ -163,18 +163,20 @@ class Study {
     }
     const Range& values = panel.values;
     thread_local Floats squares;
+    thread_local Floats magnitudes;
     thread_local Floats update;
+    magnitudes.assign(values.count, 0.0F);
     squares.assign(values.count, 0.0F);
     update.resize(values.count);
     std::ranges::fill(step, 0.0F);
-    RoundSums sums{step, squares};
+    RoundSums sums{step, squares, magnitudes};
     for (const Site* site : working) {
       const float weight = static_cast<float>(site->fresh_steps) / total_steps;
       const float scale = squared_steps / total_steps / static_cast<float>(site->fresh_steps);
       Subtract(values.Of(site->values), values.Of(regional), update);
       if (lossy()) AddScaled(values.Of(site->unsent), -1, update);
       Scale(scale, update);
-      AddToSums(update, weight, step, squares);
+      AddToSums(update, weight, sums);
       sums.weight += weight;
       sums.decay += weight * scale * static_cast<float>(site->decay);
     }

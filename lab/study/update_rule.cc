@@ -7,7 +7,7 @@
 
 #include "base/median.h"
 #include "base/parallel.h"
-#include "global/beat.h"
+#include "global/leader/beat.h"
 #include "numeric/codec.h"
 #include "numeric/cosine.h"
 #include "numeric/kernels.h"

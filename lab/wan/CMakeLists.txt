@@ -1,4 +1,4 @@
-headwater_library(wan LINK hw_base nlohmann_json::nlohmann_json)
+headwater_library(wan LINK hw_config nlohmann_json::nlohmann_json)
 target_include_directories(hw_wan PUBLIC ${PROJECT_SOURCE_DIR}/lab)
 
 add_executable(headwater-wan main.cc)

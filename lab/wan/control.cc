@@ -17,7 +17,7 @@ double NumberAt(const Json& object, const char* key, double least, double most) 
 }
 
 RegionId RegionOf(const Json& value, const Network& network) {
-  if (value.is_number_unsigned() && value < network.regions()) return value;
+  if (value.is_number_unsigned() && value < network.regions()) return value.get<std::uint32_t>();
   throw std::invalid_argument(fmt::format("a region must be from 0 to {}", network.regions() - 1));
 }
 

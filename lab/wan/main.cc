@@ -19,7 +19,7 @@ constexpr int kExitUnavailable = 3;
 struct Options {
   Shape shape;
   std::uint64_t seed = 0;
-  Link lan_link;
+  std::vector<double> lan_mbit_s{Link().mbit_s};  // For all regions, or for each.
   double lan_rtt_ms = 0;
 };
 
@@ -62,7 +62,8 @@ int Serve(const Options& options) {
   for (const RegionHosts& region : made->regions) {
     ready["regions"].push_back(JsonOf(region));
     if (region.lan.ports.empty()) continue;
-    lans.emplace_back(region.lan, options.lan_link, FromSeconds(options.lan_rtt_ms / 1000));
+    const Link link{.mbit_s = options.lan_mbit_s[lans.size() % options.lan_mbit_s.size()]};
+    lans.emplace_back(region.lan, link, FromSeconds(options.lan_rtt_ms / 1000));
     if (const Status status = lans.back().Start(); !status.ok()) return Unavailable(status.error());
   }
   PrintLine(ready);
@@ -92,7 +93,7 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0, 1000));
   app.add_option("--lan-mtu", shape.lan_mtu)->check(CLI::Range(576, 65'000));
   app.add_option("--lan-rtt-ms", options.lan_rtt_ms)->check(CLI::Range(0.0, 60'000.0));
-  app.add_option("--lan-mbit-s", options.lan_link.mbit_s, "For each host, each way")
+  app.add_option("--lan-mbit-s", options.lan_mbit_s, "For each host, each way; or by region")
       ->check(CLI::Range(0.001, 1e6));
   CLI11_PARSE(app, argc, argv);
   if (shape.machines.size() != shape.sites.size() ||

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
 

@@ -11,10 +11,14 @@
 #include <algorithm>
 
 #include "base/dtypes.h"
+#include "edits.h"
 #include "event_queue.h"
 #include "gil.h"
 #include "headwater/site.h"
 #include "net/tls.h"
+#include "numeric/codec.h"
+#include "numeric/fingerprint.h"
+#include "python_device.h"
 
 namespace headwater {
 namespace {
@@ -22,6 +26,7 @@ namespace {
 namespace nb = nanobind;
 using Array = nb::ndarray<nb::c_contig, nb::device::cpu>;
 using PlanTuple = std::tuple<bool, bool, std::uint64_t>;
+using PieceTuples = std::vector<std::vector<std::tuple<std::uint64_t, std::uint64_t>>>;
 using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
 
 // Needs the GIL.
@@ -61,16 +66,25 @@ TensorKind KindNamed(const std::string& name) {
 class PythonSite {
  public:
   void Add(const std::string& name, std::vector<std::uint64_t> shape, bool buffer,
-           std::vector<std::string> aliases, const Array& values, std::uint64_t first,
-           const std::string& type, const std::string& kind) {
+           std::vector<std::string> aliases, const std::variant<std::uint64_t, Array>& values,
+           std::uint64_t first, const std::string& type, const std::string& kind,
+           const PieceTuples& piece) {
     const DType dtype = TypeNamed(type);
+    const Array* array = std::get_if<Array>(&values);  // Or the count of those on the device.
     tensors_.push_back(
         {{name, std::move(shape), dtype, buffer, std::move(aliases), KindNamed(kind)},
-         values.data(),
+         array == nullptr ? nullptr : array->data(),
          first,
-         values.nbytes() / FactsOf(dtype).bytes});
-    arrays_.push_back(values);
+         array == nullptr ? std::get<0>(values) : array->nbytes() / FactsOf(dtype).bytes});
+    for (const auto& ranges : piece) {
+      std::vector<Indexes>& axis = tensors_.back().piece.emplace_back();
+      for (const auto& [index, count] : ranges) axis.push_back({index, count});
+    }
+    if (array != nullptr) arrays_.push_back(*array);
   }
+
+  // After the last Add.
+  void SetDevice(nb::object weights) { device_.emplace(std::move(weights), tensors_.size()); }
 
   void AddConstants(Fingerprints constants) { constants_ = std::move(constants); }
 
@@ -87,12 +101,26 @@ class PythonSite {
                         .ranks = ranks,
                         .launch = launch_,
                         .overlap = overlap,
+                        .find_loads = !overlap,  // A loop that is seen before its steps has Edits.
                         .events = events_.Callbacks()};
     if (seen) options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
     options.events.interrupted = [this] {
       return GilRelease::Suspended([this] { return PyErr_CheckSignals() != 0 || closed_; });
     };
-    site_ = *WithoutGil([&] { return Site::Join(std::move(options)); });
+    site_ = *WithDevice(
+        [&] { return device_ ? JoinOnDevice(options, *device_) : Site::Join(std::move(options)); });
+  }
+
+  // WithoutGil, for a call that may use the device. What that has raised goes first.
+  template <typename Call>
+  std::invoke_result_t<Call> WithDevice(Call call) {
+    auto result = [&] {
+      const GilRelease release;
+      return call();
+    }();
+    if (device_) device_->RaiseFailure();
+    if (!result.ok()) Raise(result.error());
+    return result;
   }
 
   // A call holds on to it, since a signal's handler or another thread may close it meanwhile.
@@ -106,6 +134,7 @@ class PythonSite {
   // Stops the library's threads, with no word to the hub.
   void Close() {
     closed_ = true;
+    if (device_) device_->GiveUp();
     std::shared_ptr<Site> site = std::move(site_);
     const GilRelease release;
     site.reset();
@@ -118,9 +147,21 @@ class PythonSite {
   Fingerprints constants_;
   std::uint64_t launch_ = 0;
   EventQueue events_;
+  std::optional<PythonDevice> device_;
   std::shared_ptr<Site> site_;
   bool closed_ = false;
 };
+
+// The blocks of some values, which then become what those stand for. codec.py is held to these.
+nb::bytes CodeBlocks(int bits, const nb::ndarray<float, nb::c_contig, nb::device::cpu>& array) {
+  const Codec codec{.bits = static_cast<double>(bits), .keeps_zero = true};
+  const std::span values(array.data(), array.size());
+  const Bytes run = Encode(codec, values);
+  std::ranges::fill(values, 0.0F);
+  AddDecoded(run, 1, values);
+  const ByteView blocks = BlocksIn(codec, run, values.size()).value();
+  return nb::bytes(blocks.data(), blocks.size());
+}
 
 void BindTraining(nb::class_<PythonSite>& site) {
   site.def("plan", [](PythonSite& self) {
@@ -130,7 +171,7 @@ void BindTraining(nb::class_<PythonSite>& site) {
   site.def("step", [](PythonSite& self, std::uint64_t tokens, const PlanTuple& plan) {
     const auto& [merge, seal, refused_update] = plan;
     static_cast<void>(
-        WithoutGil([site = self.site(), tokens, plan = StepPlan{merge, seal, refused_update}] {
+        self.WithDevice([site = self.site(), tokens, plan = StepPlan{merge, seal, refused_update}] {
           return site->Step(tokens, plan);
         }));
   });
@@ -152,7 +193,7 @@ void BindTraining(nb::class_<PythonSite>& site) {
     site->BeforeUpdate();
   });
   site.def("leave", [](PythonSite& self, std::int64_t durable_within_ms) {
-    static_cast<void>(WithoutGil([site = self.site(), durable_within_ms] {
+    static_cast<void>(self.WithDevice([site = self.site(), durable_within_ms] {
       return site->Leave(std::chrono::milliseconds(durable_within_ms));
     }));
   });
@@ -162,6 +203,12 @@ void BindState(nb::class_<PythonSite>& site) {
   site.def("version", [](PythonSite& self) {
     const Version version = self.site()->version();
     return std::tuple(version.number, version.digest.Hex());
+  });
+  site.def("own_work", [](PythonSite& self, std::int64_t within_ms) {
+    const OwnWork work = *WithoutGil([site = self.site(), within_ms] {
+      return site->WaitForOwnWork(std::chrono::milliseconds(within_ms));
+    });
+    return std::tuple(work.steps, work.tokens, work.refused_tokens);
   });
   site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
   site.def("progress", [](PythonSite& self) {
@@ -184,14 +231,25 @@ NB_MODULE(_native, module) {
   site.def(nb::init<>());
   site.def("add", &PythonSite::Add, nb::arg("name"), nb::arg("shape"), nb::arg("buffer"),
            nb::arg("aliases"), nb::arg("values").noconvert(), nb::arg("first"),
-           nb::arg("type") = "F32", nb::arg("kind") = "by shape");
+           nb::arg("type") = "F32", nb::arg("kind") = "by shape", nb::arg("piece") = PieceTuples());
   site.def("add_constants", &PythonSite::AddConstants);
+  site.def("set_device", &PythonSite::SetDevice);
   site.def("set_launch", &PythonSite::SetLaunch);
   site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),
            nb::arg("rank"), nb::arg("ranks"), nb::arg("newest_seen").none(), nb::arg("overlap"));
   site.def("close", &PythonSite::Close);
   BindTraining(site);
   BindState(site);
+  BindEdits(module, Raise);
+  nb::class_<Fingerprinter>(module, "Fingerprinter")
+      .def(nb::init<std::uint64_t, double>())
+      .def("add",
+           [](Fingerprinter& self,
+              const nb::ndarray<const float, nb::c_contig, nb::device::cpu>& rows) {
+             self.Add({rows.data(), rows.size()});
+           })
+      .def("fingerprint", &Fingerprinter::fingerprint);
+  module.def("code_blocks", CodeBlocks);
   module.def("holder_of", [](const std::string& credentials) {
     const Identity holder = WithoutGil([&] { return TlsContext::Load(credentials); })->identity();
     return std::tuple(holder.region, holder.name);

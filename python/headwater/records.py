@@ -1,5 +1,6 @@
 """The values that a site reports and plans with."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -26,6 +27,20 @@ class Progress:
 
 
 @dataclass(frozen=True)
+class OwnWork:
+    """What the ledger has of one site: of all its launches under one name in one region."""
+
+    steps: int  # These two are in versions.
+    tokens: int
+    refused_tokens: int  # Trained on, but refused or lost with a hub.
+
+    @property
+    def read_tokens(self) -> int:
+        """Where the site's data loader goes on."""
+        return self.tokens + self.refused_tokens
+
+
+@dataclass(frozen=True)
 class Receipt:
     """What is known of this site's updates `first_update` to `last_update`, from 1."""
 
@@ -37,6 +52,19 @@ class Receipt:
     verdict: str = "pending"
     kept: float = 1.0  # The share of their weight that is left after discounts, caps and limits.
     reason: str = ""  # Why that is below 1.
+
+
+@dataclass(frozen=True)
+class Place:
+    """Where a rank's tensor lies in the whole model.
+
+    `Place((4096, 4096), np.s_[:, 512:1024])` is some columns of a matrix.
+    """
+
+    shape: Sequence[int] | None = None  # Of the whole tensor. The default is its own.
+    # For each dimension a slice, or a list of slices for a tensor that is fused from several.
+    index: slice | tuple[slice | list[slice], ...] = ()
+    name: str | None = None  # In the whole model, if a stage numbers its own layers from 0.
 
 
 class Plan(NamedTuple):

@@ -22,6 +22,7 @@ class Settings:
     name: str
     region: str
     newest_seen: tuple[int, int, int] | None  # The number, and the digest's two halves.
+    has_lasting_name: bool
 
 
 def find_settings(
@@ -46,13 +47,19 @@ def find_settings(
         )
     region, own_name = _native.holder_of(str(file))
     name = name or os.environ.get("HEADWATER_SITE") or own_name
-    name = name or f"{socket.gethostname()}-{os.getpid()}"
-    return Settings(hub, str(file), name, region, None if state is None else _newest_seen(state))
+    passing_name = f"{socket.gethostname()}-{os.getpid()}"
+    seen = None if state is None else newest_seen(state)
+    return Settings(hub, str(file), name or passing_name, region, seen, bool(name))
 
 
-def _newest_seen(state: Mapping[str, object]) -> tuple[int, int, int]:
+def newest_seen(state: Mapping[str, object]) -> tuple[int, int, int]:
     match state:
-        case {"version": int(number), "digest": str(digest)}:
-            if 0 <= number < 2**64 and re.fullmatch("[0-9a-f]{32}", digest):
-                return number, int(digest[:16], 16), int(digest[16:], 16)
+        case {"seen": str(seen)}:
+            pass
+        case {"version": int(number), "digest": str(digest)}:  # As release 0.1 saved it.
+            seen = f"{number} {digest}"
+        case _:
+            seen = ""
+    if found := re.fullmatch("([0-9]{1,19}) ([0-9a-f]{16})([0-9a-f]{16})", seen):
+        return int(found[1]), int(found[2], 16), int(found[3], 16)
     raise HeadwaterError("state= must be what a site's state_dict() returned")

@@ -17,7 +17,7 @@ from headwater.batches import digest_of
 from headwater.clock import Clock, Reading
 from headwater.errors import HeadwaterError
 from headwater.events import EventPump, Record, say
-from headwater.records import Progress, Receipt, Version
+from headwater.records import OwnWork, Progress, Receipt, Version
 from headwater.settings import Settings
 
 if TYPE_CHECKING:
@@ -56,7 +56,7 @@ class Site:
         self.name = settings.name
         self.seed = digest_of([settings.region.encode(), self.name.encode()]) % 2**31
         self.unit = "tokens"
-        self._native = native
+        self._native, self._settings = native, settings
         self._record = Record(rank)
         self._pump = EventPump(native, self._record, rank)
         self._final: tuple[Version, Progress] | None = None
@@ -74,6 +74,7 @@ class Site:
         try:
             native.join(settings.hub, settings.credentials, self.name, rank, ranks, seen, overlap)
         except BaseException:
+            self._final = Version(0, ""), Progress(0, 0)
             self._stop()
             raise
         self._joined_at = time.monotonic()
@@ -141,7 +142,25 @@ class Site:
     def state_dict(self) -> dict[str, int | str]:
         """Save it with a checkpoint, and pass it as `state=` to take no older version."""
         version = self.version
-        return {"version": version.number, "digest": version.digest}
+        # Only "seen" is read, since a distributed checkpoint takes each value from any rank.
+        seen = f"{version.number} {version.digest}"
+        return {"version": version.number, "digest": version.digest, "seen": seen}
+
+    def resume(self, within_s: float = 600) -> OwnWork:
+        """Tells what the run has of this site's earlier launches. Call it before the first step.
+
+        It waits for the verdicts on their last work, and raises UnavailableError after `within_s`.
+        """
+        if not within_s >= 0:
+            raise HeadwaterError(f"within_s is {within_s}; give zero or more")
+        if not self._settings.has_lasting_name:
+            raise HeadwaterError(
+                "this site is named after its process, so it has no earlier launches; pass name=, "
+                "or set HEADWATER_SITE"
+            )
+        if self._steps > 0:
+            raise HeadwaterError("resume() must come before the site's first step")
+        return OwnWork(*self._native.own_work(round(min(within_s, LONGEST_WAIT_S) * 1000)))
 
     def leave(self, durable_within_s: float = 0) -> None:
         """Hands in the last work, and leaves the run. The weights stay as they are.
@@ -231,11 +250,14 @@ class Site:
             self._counted_unit = "steps" if tokens is None else checked_unit(self.unit)
         return count
 
+    def _report_loss(self, loss: SupportsFloat) -> None:
+        self._native.report_loss(float(loss))
+
     def _count_step(self, tokens: int) -> None:
         self._native.set_unit(self._counted_unit)
         losses, self._losses = self._losses, []
         for loss in losses:
-            self._native.report_loss(float(loss))
+            self._report_loss(loss)
         self._steps += 1
         self._tokens += tokens
         (began, inside_before_s), now = self._last_step, time.monotonic()

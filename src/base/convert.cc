@@ -81,4 +81,39 @@ std::vector<TensorSpec> FromProto(const proto::ModelSpec& model) {
   return out;
 }
 
+ShareProto ToProto(const Share& share) {
+  ShareProto parts;
+  for (const StridedRange& part : share.parts()) {
+    proto::StridedRange& added = *parts.Add();
+    added.set_first(part.first);
+    added.set_count(part.count);
+    added.set_repeats(part.times - 1);
+    if (part.times > 1) added.set_stride(part.stride);
+  }
+  return parts;
+}
+
+Result<Share> FromProto(const ShareProto& share, std::uint64_t values) {
+  std::uint64_t room = Share::kMaxRanges;
+  for (const proto::StridedRange& part : share) {
+    if (part.repeats() >= room) {
+      return Error{ErrorCode::kRefused,
+                   "a rank may hold at most " + std::to_string(Share::kMaxRanges) + " ranges"};
+    }
+    room -= part.repeats() + 1;
+  }
+  Share read;
+  for (const proto::StridedRange& part : share) {
+    for (std::uint64_t index = 0; part.count() > 0 && index <= part.repeats(); ++index) {
+      const std::uint64_t first = part.first() + index * part.stride();
+      if (first < read.end() || first > values || part.count() > values - first) {
+        return Error{ErrorCode::kRefused,
+                     "the ranges that a rank holds must ascend and lie in the model"};
+      }
+      read.Append({first, part.count()});
+    }
+  }
+  return read;
+}
+
 }  // namespace headwater

@@ -7,6 +7,8 @@
 #include <new>
 #include <vector>
 
+#include "base/parallel.h"
+
 namespace headwater {
 
 // Asks for huge pages, which make a pass over a large vector faster.
@@ -14,6 +16,7 @@ template <typename T>
 struct HugePageAllocator {
   using value_type = T;
   static constexpr std::size_t kHugePage = std::size_t{2} << 20;
+  static constexpr std::size_t kStretchBytes = 16 * kHugePage;
 
   HugePageAllocator() = default;
   template <typename U>
@@ -22,6 +25,13 @@ struct HugePageAllocator {
   T* allocate(std::size_t count) {
     void* memory = ::operator new(count * sizeof(T), Alignment(count));
     if (count * sizeof(T) >= kHugePage) ::madvise(memory, count * sizeof(T), MADV_HUGEPAGE);
+    // A page's first use is slow, most of all in a virtual machine, and a vector fills on one
+    // thread.
+    const std::size_t stretches = count * sizeof(T) / kStretchBytes;
+    ParallelFor(stretches, stretches, [memory](std::size_t index) {
+      ::madvise(static_cast<char*>(memory) + index * kStretchBytes, kStretchBytes,
+                MADV_POPULATE_WRITE);
+    });
     return static_cast<T*>(memory);
   }
   void deallocate(T* memory, std::size_t count) { ::operator delete(memory, Alignment(count)); }

@@ -40,6 +40,11 @@ std::span<const TensorSpec> WithValues(const std::vector<TensorSpec>& tensors) {
   return {tensors.begin(), std::ranges::find_if_not(tensors, HasValues)};
 }
 
+bool IsSameTensor(const TensorSpec& left, const TensorSpec& right) {
+  return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer &&
+         CountValues(left) == CountValues(right);
+}
+
 std::string Describe(std::span<const TensorSpec> tensors, std::size_t index) {
   if (index >= tensors.size()) return "no such tensor";
   const TensorSpec& tensor = tensors[index];
@@ -146,16 +151,22 @@ Digest Layout::DigestOfModel(std::span<const float> weights) const {
   return DigestOfParts(parts);
 }
 
-Status Layout::Matches(const std::vector<TensorSpec>& other) const {
-  const auto same = [](const TensorSpec& left, const TensorSpec& right) {
-    return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer &&
-           CountValues(left) == CountValues(right);
+bool Layout::MatchesInAnyOrder(const Layout& other) const {
+  const auto by_name = [](const Layout& layout) {
+    const std::span<const TensorSpec> held = WithValues(layout.tensors_);
+    std::vector<TensorSpec> sorted(held.begin(), held.end());
+    std::ranges::sort(sorted, {}, &TensorSpec::name);
+    return sorted;
   };
+  return std::ranges::equal(by_name(*this), by_name(other), IsSameTensor);
+}
+
+Status Layout::Matches(const std::vector<TensorSpec>& other) const {
   const std::span<const TensorSpec> ours = WithValues(tensors_);
   const std::span<const TensorSpec> theirs = WithValues(other);
-  if (std::ranges::equal(ours, theirs, same)) return {};
-  const auto index =
-      static_cast<std::size_t>(std::ranges::mismatch(ours, theirs, same).in1 - ours.begin());
+  if (std::ranges::equal(ours, theirs, IsSameTensor)) return {};
+  const auto index = static_cast<std::size_t>(
+      std::ranges::mismatch(ours, theirs, IsSameTensor).in1 - ours.begin());
   return Error{ErrorCode::kRefused,
                fmt::format("the model differs at tensor {}: the run has {}, and this site has {}",
                            index, Describe(ours, index), Describe(theirs, index))};

@@ -5,13 +5,11 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
 
 namespace headwater {
-
-// A hub's stripes are numbered from 0. Stripe 0 is with its head.
-using StripeId = std::uint32_t;
 
 // The codec's unit. The vector's length and every shard's are multiples of it.
 inline constexpr std::uint64_t kBlockValues = 128;
@@ -71,6 +69,7 @@ class Layout {
   // Fails with the first tensor of `other` whose name, shape or role differs. Types may differ if
   // they take equal room. Fingerprints are for the sites to compare.
   [[nodiscard]] Status Matches(const std::vector<TensorSpec>& other) const;
+  [[nodiscard]] bool MatchesInAnyOrder(const Layout& other) const;
 
  private:
   Layout() = default;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "headwater/reader.h"
 #include "net/tls.h"
 #include "store/file_system.h"

@@ -2,7 +2,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/commands.h"
+#include "cli/commands/commands.h"
 
 namespace headwater {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "base/config.h"
+#include "config/config.h"
 
 namespace headwater {
 namespace {
@@ -66,9 +66,9 @@ Result<std::string> RegionText(const RegionShape& shape, const std::string& regi
   std::string text = fmt::format(kRegion, name, replica, shape.budget_mbit_s);
   for (MachineId machine = 0; machine < machines; ++machine) {
     const bool spare = machine >= shape.stripes;
-    text +=
-        fmt::format(kMachine, spare ? "spare" : "stripe", spare ? machine - shape.stripes : machine,
-                    address(machine, 0), address(machine, 1), address(machine, 2));
+    text += fmt::format(kMachine, spare ? "spare" : "stripe",
+                        spare ? machine - shape.stripes : machine.value(), address(machine, 0),
+                        address(machine, 1), address(machine, 2));
     port_of(machine) += 3;
   }
   return text;

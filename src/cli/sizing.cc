@@ -7,14 +7,14 @@
 #include "base/layout.h"
 #include "base/runs.h"
 #include "base/try.h"
-#include "global/beat.h"
-#include "global/slice_plan.h"
-#include "global/worth.h"
+#include "global/leader/beat.h"
+#include "global/leader/slice_plan.h"
+#include "global/leader/worth.h"
+#include "global/stripe/checkpointer.h"
 #include "mesh/wan.h"
 #include "numeric/codec.h"
 #include "region/head/model_feed.h"
 #include "region/head/rounds.h"
-#include "stripe/checkpointer.h"
 
 namespace headwater {
 namespace {
@@ -29,18 +29,17 @@ constexpr double kProcessBytes = 20e6;
 constexpr double kConnectionBytes = 70e3;
 constexpr double kRoundTripsInPeriod = 2;
 constexpr double kLanPayloadShare = 0.95;
-constexpr double kThreadBytes = 42e6;  // Mostly the whitening's panels.
-constexpr double kAllocatorShare = 1.05;
-constexpr double kMeshMbitS = 1700;  // Each way, on a stripe's one thread for it.
+constexpr double kThreadBytes = 30e6;  // Mostly the whitening's panels.
+constexpr double kMeshMbitS = 1700;    // Each way, on a stripe's one thread for it.
 constexpr double kIdleCores = 0.1;
 // Leaves room for a seal or an apply to fall into a round.
 constexpr double kUsableCoreShare = 0.8;
 // CPU in nanoseconds, for a byte to or from a site, and then for each value.
-constexpr double kLanByteNs = 1;
+constexpr double kLanByteNs = 1.3;
 constexpr double kUpdateNs = 0.25;
-constexpr double kRoundNs = 9;
-constexpr double kBlockVersionNs = 15;
-constexpr double kEntropyVersionNs = 25;
+constexpr double kRoundNs = 11;
+constexpr double kBlockVersionNs = 13;
+constexpr double kEntropyVersionNs = 22;
 
 bool IsEntropyCodec(double bits) { return bits < 2 || bits != std::floor(bits); }
 
@@ -92,19 +91,22 @@ class Links {
 };
 
 double MemoryBytes(const ClusterConfig& config, const Job& job, std::uint32_t hubs,
-                   const Sizing& sizing) {
+                   std::uint32_t shards, const Sizing& sizing) {
   const double values = job.values / config.stripes;
   const double update = BytesPerValue(config.lan_bits);
   const double credit =
       static_cast<double>(regional::CreditFor(std::llround(std::ceil(values)), update));
   const double models = 5 * kVectorBytes;  // G, M, R, A and P.
-  const double staged = job.sites > credit ? credit * update + kVectorBytes : job.sites * update;
+  const double staged =
+      job.sites > credit ? credit * update + 3 * kVectorBytes : job.sites * update;
   const double differences = regional::ModelFeed::kDifferences * BytesPerValue(config.model_bits);
   const double residuals = kVectorBytes / hubs;
   const double in_flight = 6 * BytesPerValue(sizing.bits);
   const double joins = 2 * kVectorBytes / kMostPortions;
-  return kProcessBytes + job.sites * kConnectionBytes + std::floor(sizing.cores) * kThreadBytes +
-         kAllocatorShare * values * (models + staged + differences + residuals + in_flight + joins);
+  const double checkpointing = 2 * kCheckpointBytes * job.values / shards;
+  return kProcessBytes + checkpointing + job.sites * kConnectionBytes +
+         std::floor(sizing.cores) * kThreadBytes +
+         values * (models + staged + differences + residuals + in_flight + joins);
 }
 
 double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizing) {
@@ -123,6 +125,16 @@ double DiskBytesPerValue(const ClusterConfig& config, double bits) {
   const auto worth = StepsWorthACheckpoint(kSampleValues, std::llround(step * kSampleValues));
   return (3 + config.history) * kCheckpointBytes +
          2 * step * static_cast<double>(std::min(config.checkpoint_every, worth));
+}
+
+// A site is called once the last fold is done, and seals within a step. Its upload and the next
+// fold follow, while the last model still arrives.
+double RoundS(const ClusterConfig& config, const Job& job, const Sizing& sizing) {
+  const double turn_s = sizing.upload_s + sizing.fold_s;
+  if (config.quick_rounds && turn_s < regional::kQuickBelow * job.step_s) return job.step_s;
+  const double wait_s = config.round_steps > 1 || turn_s > job.step_s ? job.step_s : 0;
+  const double steps = std::ceil(std::max(wait_s + turn_s, sizing.download_s) / job.step_s);
+  return job.step_s * std::max<double>(config.round_steps, steps);
 }
 
 void SetPeriod(const ClusterConfig& config, const Job& job, const Links& links, Sizing& sizing) {
@@ -154,11 +166,15 @@ Status CheckJob(const Job& job) {
                "give finite numbers, and --values from 1 to 2^40, such as 13B"};
 }
 
-std::string_view Shortage(const Job& job, const Links& links, const Sizing& sizing) {
+std::string_view Shortage(const ClusterConfig& config, const Job& job, const Links& links,
+                          const Sizing& sizing) {
   if (job.memory_gb > 0 && sizing.memory_bytes > job.memory_gb * 1e9) return "memory";
   // A site that waits a step more for its model needs about 7% more steps.
   if (sizing.upload_s + sizing.download_s > job.step_s) return "network";
   if (job.cores > 0 && sizing.cores > kUsableCoreShare * job.cores) return "cores";
+  if (sizing.round_s > job.step_s * config.round_steps) {
+    return sizing.upload_s > sizing.fold_s ? "network" : "cores";
+  }
   if (links.capped() && sizing.period_set_by == "links") return "wide-area threads";
   return {};
 }
@@ -177,21 +193,22 @@ Result<Sizing> SizeJob(const ClusterConfig& config, const Job& job) {
   };
 
   Sizing sizing;
-  sizing.round_s = job.step_s * config.round_steps;
-  sizing.bits = ChooseBits(config, job.values / 8 * links.owners_s(), sizing.round_s);
+  sizing.bits =
+      ChooseBits(config, job.values / 8 * links.owners_s(), job.step_s * config.round_steps);
+  if (job.cores > 0) sizing.fold_s = values / 1e9 * (kRoundNs + job.sites * kUpdateNs) / job.cores;
   if (job.lan_mbit_s > 0) {
     sizing.upload_s = round_mbit(config.lan_bits) / job.lan_mbit_s;
     sizing.download_s = round_mbit(config.model_bits) / job.lan_mbit_s;
   }
-  sizing.round_s = std::max({sizing.round_s, sizing.upload_s, sizing.download_s});
+  sizing.round_s = RoundS(config, job, sizing);
   sizing.step_bytes = job.values * BytesPerValue(sizing.bits);
   SetPeriod(config, job, links, sizing);
   sizing.wan_bytes = sizing.step_bytes * links.busiest_bytes() / kPayloadShare;
   sizing.disk_bytes = values * DiskBytesPerValue(config, sizing.bits);
   sizing.lan_mbit_s = round_mbit(config.lan_bits) / sizing.round_s;
   sizing.cores = CoresFor(config, job, sizing);
-  sizing.memory_bytes = MemoryBytes(config, job, links.hubs(), sizing);
-  sizing.short_of = Shortage(job, links, sizing);
+  sizing.memory_bytes = MemoryBytes(config, job, links.hubs(), layout->shards(), sizing);
+  sizing.short_of = Shortage(config, job, links, sizing);
   return sizing;
 }
 

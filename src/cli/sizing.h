@@ -1,10 +1,10 @@
-// What a job needs of a cluster, calculated. docs/sizing.md compares the answers with runs.
+// What a job needs of a cluster, calculated. docs/benchmarks.md compares the answers with runs.
 #pragma once
 
 #include <cstdint>
 #include <string_view>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "headwater/result.h"
 
 namespace headwater {
@@ -27,6 +27,7 @@ struct Sizing {
   // Of a round's updates, and of its model. Zero if the link is unknown.
   double upload_s = 0;
   double download_s = 0;
+  double fold_s = 0;  // Zero if the cores are unknown.
   double period_s = 0;
   std::string_view period_set_by;
   double step_bytes = 0;
@@ -36,7 +37,7 @@ struct Sizing {
   double disk_bytes = 0;
   double lan_mbit_s = 0;  // From its sites.
   double cores = 0;
-  // What the machines have too little of, if anything. The times above assume enough cores.
+  // What the machines have too little of, if anything. A fold may use all cores.
   std::string_view short_of;
 };
 

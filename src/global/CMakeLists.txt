@@ -1,1 +1,1 @@
-headwater_library(global FOLDERS paxos LINK hw_base hw_work)
+headwater_add_folders(src/global)

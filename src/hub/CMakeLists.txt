@@ -1,1 +1,2 @@
-headwater_library(hub LINK hw_head hw_region hw_mesh hw_store hw_reader_service)
+add_subdirectory(admin)
+headwater_library(hub FOLDERS machines LINK hw_head hw_region hw_mesh hw_store hw_admin)

@@ -5,6 +5,7 @@
 
 #include <mutex>
 #include <thread>
+#include <variant>
 
 #include "base/try.h"
 #include "hub/background_log.h"
@@ -45,8 +46,22 @@ void NoteCutOffStripes(HubStatus& status) {
       fmt::join(cut_off, " like "));
 }
 
-// Follows the machine's placement. While it holds a stripe, it starts that stripe's duty, and
-// starts it anew each time that it ends.
+// The stages of a machine that holds a stripe, in their order. After the last comes the first.
+struct Resting {
+  Instant until;
+};
+struct Gathering {  // Its disk is open, and it waits for the hub's other machines.
+  std::unique_ptr<Lobby> lobby;
+  std::unique_ptr<Store> store;
+  JournalContents journal;
+  std::unique_ptr<WorkerLinks> links;  // At the head.
+};
+struct Serving {
+  std::unique_ptr<StripeHost> host;
+};
+using Stage = std::variant<Resting, Gathering, Serving>;
+
+// Follows the machine's placement, and takes its stripe through those stages.
 class Machine final : public Hub {
  public:
   Machine(HubOptions options, std::unique_ptr<WatchedFiles> files, MachineDisk disk,
@@ -79,8 +94,8 @@ class Machine final : public Hub {
   HubStatus status() override {
     const CredentialHealth credentials = options_.tls.health();
     const std::scoped_lock lock(mutex_);
-    HubStatus status = duty_ != nullptr ? duty_->status() : MachineStatusOf(options_, *peers_);
-    if (duty_ == nullptr && waiting_for_ != kSpare) status.waiting_for = waiting_for_;
+    HubStatus status = host_ != nullptr ? host_->status() : MachineStatusOf(options_, *peers_);
+    if (host_ == nullptr && waiting_for_ != kSpare) status.waiting_for = waiting_for_;
     status.credentials = credentials;
     NoteCutOffStripes(status);
     status.host_troubles = {DescriptorShortage(), BackgroundLog::Trouble()};
@@ -90,10 +105,10 @@ class Machine final : public Hub {
 
   bool Leave() override {
     const std::scoped_lock lock(mutex_);
-    if (duty_ == nullptr) {
+    if (host_ == nullptr) {
       stopping_ = true;
     } else if (!std::exchange(leaving_, true)) {
-      duty_->Leave();
+      host_->Leave();
     }
     return stopping_;
   }
@@ -101,7 +116,7 @@ class Machine final : public Hub {
  private:
   void Tell(RegionId to, std::string message) {
     const std::scoped_lock lock(mutex_);
-    if (duty_ != nullptr) duty_->Tell(to, std::move(message));
+    if (host_ != nullptr) host_->mesh().Send(to, std::move(message));
   }
 
   // A spare fetches its stripe from another replica.
@@ -136,128 +151,128 @@ class Machine final : public Hub {
   }
 
   Status Run() {
-    std::optional<StripeId> held;
-    while (!stopping_) {
-      ShowConfig();
-      const std::optional<Peers::Tenure> tenure = peers_->tenure();
-      if (tenure) Record(tenure->claim);
-      if (tenure && held && (!tenure->claim || tenure->claim->stripe != held)) {
-        spdlog::warn("fenced: another machine holds stripe {}", *held);
-        held.reset();
-      }
-      if (tenure && tenure->claim) {
-        held = tenure->claim->stripe;
-        HW_TRY(Hold({options_, *peers_, *monitor_, tenure->claim->stripe, tenure->serial}));
-      } else {
-        if (tenure) WaitFor(SpareWaitsFor());
-        std::this_thread::sleep_for(kPoll);
-      }
+    Status status;
+    for (; status.ok() && !stopping_; std::this_thread::sleep_for(kPoll)) status = Step();
+    Enter(Resting());
+    return status;
+  }
+
+  Status Step() {
+    ShowConfig();
+    const std::optional<Peers::Stint> stint = peers_->stint();
+    if (stint) Record(stint->claim);
+    HW_TRY(Follow(stint));
+    if (!assignment_) {
+      if (stint) WaitFor(SpareWaitsFor());
+      return {};
     }
+    Status advanced = std::visit([this](auto& stage) { return Advance(stage); }, stage_);
+    if (advanced.ok()) return {};
+    // Ending the process shows a mistake at once, and lets a spare take over.
+    if (!has_served_ || HearsSpare()) {
+      if (Replaceable() && files_->trouble_since(Clock::now()) && peers_->HearsWillingSpare()) {
+        GiveUp();
+      }
+      return advanced;
+    }
+    Enter(Resting{Clock::now() + kRetryAfter});
+    WaitFor("it can't start again: " + advanced.error().message);
     return {};
   }
 
-  Status Hold(const Station& station) {
-    if (options_.machines().size() > 1) spdlog::info("holding stripe {}", station.stripe);
-    while (Keeps(station)) {
-      Status served = Serve(station);
-      if (served.ok()) continue;
-      // Ending the process shows a mistake at once, and lets a spare take over.
-      if (!has_served_ || HearsSpare()) {
-        if (Replaceable() && files_->trouble_since(Clock::now()) && peers_->HearsWillingSpare())
-          GiveUp();
-        return served;
-      }
-      WaitFor("it can't start again: " + served.error().message);
-      for (const Instant until = Clock::now() + kRetryAfter; Clock::now() < until;) {
-        if (!Pause(station)) break;
+  // Leaves the assignment if its stint is over, and takes that of the new one.
+  Status Follow(const std::optional<Peers::Stint>& stint) {
+    if (assignment_ && (!stint || stint->serial != assignment_->stint)) {
+      Enter(Resting());
+      assignment_.reset();
+      if (!options_.has_spares() && !stopping_) {
+        return Error{ErrorCode::kRefused,
+                     "another process has taken over this region; stop one of them"};
       }
     }
-    if (stopping_) return {};
-    if (!options_.has_spares()) {
-      return Error{ErrorCode::kRefused,
-                   "another process has taken over this region; stop one of them"};
+    if (assignment_ || !stint || stopping_) return {};
+    if (held_ && (!stint->claim || stint->claim->stripe != held_)) {
+      spdlog::warn("fenced: another machine holds stripe {}", *held_);
+      held_.reset();
     }
+    if (!stint->claim) return {};
+    held_ = stint->claim->stripe;
+    assignment_.emplace(Assignment{options_, *peers_, *monitor_, *held_, stint->serial});
+    if (options_.machines().size() > 1) spdlog::info("holding stripe {}", *held_);
     return {};
   }
 
-  // From one start of the hub to its end.
-  Status Serve(const Station& station) {
-    const Result<std::unique_ptr<Duty>> duty = Start(station);
-    HW_TRY(duty);
-    if (!*duty) return {};
-    has_served_ = true;
-    // The whole ledger was in memory for the start, in pieces too small for free to give back.
-    ::malloc_trim(0);
-    Show(duty->get());
-    std::optional<std::string> ended;
-    while (!ended && Pause(station)) {
-      peers_->OnWan((*duty)->isolated());
-      ended = (*duty)->Poll();
-    }
-    peers_->OnWan(false);
-    Show(nullptr);
-    if (ended) spdlog::warn("the hub stops here, as {}", *ended);
-    return {};
-  }
-
-  // Gives null if the tenure ends first.
-  Result<std::unique_ptr<Duty>> Start(const Station& station) {
-    std::unique_ptr<Lobby> lobby;
+  // Each ends the stage that it is given if it calls Enter.
+  Status Advance(const Resting& resting) {
+    if (Clock::now() < resting.until) return {};
+    const Assignment& assignment = assignment_.value();
+    Gathering gathering;
     if (options_.config.stripes > 1) {
-      auto opened = Lobby::Open(station);
-      HW_TRY(opened);
-      lobby = *std::move(opened);
+      gathering.lobby = std::make_unique<Lobby>(assignment);
+      HW_TRY(gathering.lobby->Open());
     }
-    auto store = disk_.OpenStore(station.stripe);
+    auto store = disk_.OpenStore(assignment.stripe);
     HW_TRY(store);
-    JournalContents journal = (*store)->TakeContents();
-    if (station.stripe != 0) {
-      std::optional<Peers::Offer> head = AwaitHead(station);
-      if (!head) return std::unique_ptr<Duty>();
-      lobby.reset();
-      return StartWorker(station, *std::move(store), *std::move(head));
-    }
-    auto links = AwaitWorkers(station, journal);
-    if (!links) return std::unique_ptr<Duty>();
-    lobby.reset();
-    return StartHead(station, *std::move(store), std::move(journal), std::move(links));
+    gathering.store = *std::move(store);
+    gathering.journal = gathering.store->TakeContents();
+    if (assignment.stripe == 0) gathering.links = std::make_unique<WorkerLinks>(assignment);
+    return Advance(stage_.emplace<Gathering>(std::move(gathering)));
   }
 
-  std::optional<Peers::Offer> AwaitHead(const Station& station) {
-    do {
-      if (std::optional<Peers::Offer> head = peers_->TakeOffer()) return head;
-      std::string cause = MissingStripes(station);
-      if (cause.empty()) cause = peers_->conflict();
-      WaitFor(cause.empty() ? "stripe 0 is starting" : cause);
-    } while (Pause(station));
-    return std::nullopt;
-  }
-
-  std::unique_ptr<WorkerLinks> AwaitWorkers(const Station& station,
-                                            const JournalContents& journal) {
+  Status Advance(Gathering& gathering) {
+    auto& [lobby, store, journal, links] = gathering;
+    std::optional<Peers::Offer> head = links ? std::nullopt : peers_->TakeOffer();
     // The first entries only grant incarnations, but a mistake shows before any of them.
     const bool new_run = journal.trust != DiskTrust::kNone && journal.manifests.empty();
-    auto links = std::make_unique<WorkerLinks>(station);
-    do {
-      const std::string lacking = links->Gather(new_run);
-      if (lacking.empty()) return links;
+    if (const std::string lacking = links  ? links->Gather(new_run)
+                                    : head ? ""
+                                           : WorkerWaitsFor();
+        !lacking.empty()) {
       WaitFor(lacking);
-    } while (Pause(station));
-    return nullptr;
+      return {};
+    }
+    lobby.reset();
+    auto started = head ? StartWorker(assignment_.value(), std::move(store), *std::move(head))
+                        : StartHead(assignment_.value(), std::move(store), std::move(journal),
+                                    std::move(links));
+    HW_TRY(started);
+    has_served_ = true;
+    Enter(Serving{*std::move(started)});
+    // The whole ledger was in memory for the start, in pieces too small for free to give back.
+    ::malloc_trim(0);
+    return {};
   }
 
-  bool Keeps(const Station& station) {
-    const std::optional<Peers::Tenure> tenure = peers_->tenure();
-    if (stopping_ || !tenure || tenure->serial != station.tenure) return false;
-    Record(tenure->claim);
-    return true;
+  Status Advance(const Serving& serving) {
+    const MeshReport mesh = serving.host->mesh().report();
+    peers_->OnWan(mesh.isolated);
+    std::optional<std::string> ended = serving.host->Poll();
+    if (!ended && mesh.twin) {
+      options_.on_fatal({ErrorCode::kRefused, kTwin});
+      ended = kTwin;
+    }
+    if (!ended) return {};
+    spdlog::warn("the hub stops here, as {}", *ended);
+    Enter(Resting());
+    return {};
   }
 
-  // Returns whether the machine is to go on at this station.
-  bool Pause(const Station& station) {
-    std::this_thread::sleep_for(kPoll);
-    ShowConfig();
-    return Keeps(station);
+  void Enter(Stage next) {
+    const Serving* serving = std::get_if<Serving>(&next);
+    {
+      const std::scoped_lock lock(mutex_);
+      if (host_ != nullptr) waiting_for_ = kStarting;
+      host_ = serving != nullptr ? serving->host.get() : nullptr;
+      if (leaving_) stopping_ = true;
+    }
+    peers_->OnWan(false);
+    stage_ = std::move(next);
+  }
+
+  [[nodiscard]] std::string WorkerWaitsFor() const {
+    std::string cause = MissingStripes(assignment_.value());
+    if (cause.empty()) cause = peers_->conflict();
+    return cause.empty() ? "stripe 0 is starting" : cause;
   }
 
   // An older claim on the disk is safe: after a restart it only loses, or is fenced again.
@@ -293,13 +308,6 @@ class Machine final : public Hub {
     if (std::exchange(shown_config_, config) != config) monitor_->Reconfigure(*config);
   }
 
-  void Show(Duty* duty) {
-    const std::scoped_lock lock(mutex_);
-    duty_ = duty;
-    if (leaving_) stopping_ = true;
-    waiting_for_ = kStarting;
-  }
-
   static constexpr const char* kStarting = "it is starting, and checks its disk";
   static constexpr const char* kSpare = "it is a spare";
 
@@ -308,12 +316,15 @@ class Machine final : public Hub {
   MachineDisk disk_;
   const std::unique_ptr<Peers> peers_;
   std::unique_ptr<Monitor> monitor_;
+  std::optional<Assignment> assignment_;
+  std::optional<StripeId> held_;  // The last stripe, until it is known to be another machine's.
+  Stage stage_;
   bool has_served_ = false;
   Instant record_at_;
   std::shared_ptr<const ClusterConfig> shown_config_;
 
   std::mutex mutex_;
-  Duty* duty_ = nullptr;
+  StripeHost* host_ = nullptr;
   bool leaving_ = false;
   std::string waiting_for_ = kStarting;
 

@@ -6,12 +6,12 @@
 #include <memory>
 #include <string>
 
-#include "base/config.h"
+#include "config/config.h"
+#include "global/stripe/first_weights.h"
 #include "hub/live_config.h"
 #include "monitor/hub_status.h"
 #include "net/tls.h"
 #include "region/regional_tier.h"
-#include "stripe/first_weights.h"
 
 namespace headwater {
 

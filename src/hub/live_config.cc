@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/config_change.h"
+#include "config/config_change.h"
 
 namespace headwater {
 namespace {

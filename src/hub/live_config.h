@@ -8,7 +8,7 @@
 #include <string>
 #include <thread>
 
-#include "base/config.h"
+#include "config/config.h"
 
 namespace headwater {
 

@@ -2,25 +2,42 @@
 #pragma once
 
 #include <memory>
-#include <thread>
 
-#include "hub/duty.h"
-#include "reader/service/reader_service.h"
+#include "base/ids.h"
+#include "base/try.h"
+#include "hub/admin/reader_service.h"
+#include "hub/machines/assignment.h"
+#include "region/stripe/site_port.h"
 
 namespace headwater {
 
 // Readers get a status, and nothing else. Sites are hung up on, and dial again.
-class Lobby final : private HubView, private StripeView {
+class Lobby final : private HubView, private StripeView, private regional::SiteConnection::Owner {
  public:
-  static Result<std::unique_ptr<Lobby>> Open(const Station& station);
-  ~Lobby() override;
+  explicit Lobby(const Assignment& assignment)
+      : assignment_(assignment),
+        port_(assignment.options.config.silence),
+        readers_(this, *this, assignment.options.config) {}
+  ~Lobby() override {
+    readers_.Stop();
+    port_.Stop();
+  }
+
+  Status Open() {
+    HW_TRY(port_.Open(assignment_.options.tls, assignment_.options.site_listen()));
+    port_.Start(*this);
+    return {};
+  }
 
  private:
-  explicit Lobby(const Station& station);
+  void OnReader(std::shared_ptr<Channel> channel) override { readers_.Serve(std::move(channel)); }
+  void OnFirst(const std::shared_ptr<regional::SiteConnection>& connection,
+               const proto::FromSite& /*message*/, const Identity& /*peer*/) override {
+    connection->Finish();
+  }
+  void OnClosed(regional::ConnectionId /*id*/, const std::string& /*reason*/) override {}
 
-  asio::awaitable<void> Admit(std::shared_ptr<Channel> channel);
-
-  proto::Picture Look(const proto::Look& look) override { return monitor_.Look(look); }
+  proto::Picture Look(const proto::Look& look) override { return assignment_.monitor.Look(look); }
   Result<Version> Newest() override { return NotReady(); }
   Result<Version> VersionAt(std::uint64_t /*number*/) override { return NotReady(); }
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
@@ -36,10 +53,10 @@ class Lobby final : private HubView, private StripeView {
   Result<std::optional<std::uint64_t>> Acknowledged(Duration /*patience*/) override {
     return NotReady();
   }
-  Error NotReady() { return CannotAnswerYet(monitor_.status().waiting_for); }
+  Error NotReady() { return CannotAnswerYet(assignment_.monitor.status().waiting_for); }
   Result<Rest> Drain(bool /*drained*/) override { return NotReady(); }
   Status Vouch() override { return NotReady(); }
-  [[nodiscard]] StripeId stripe() const override { return stripe_; }
+  [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return {}; }
   Result<std::vector<TensorSpec>> Tensors() override { return NotReady(); }
   Status ReadWeights(std::uint64_t /*version*/, std::uint64_t /*skip*/,
@@ -47,12 +64,9 @@ class Lobby final : private HubView, private StripeView {
     return NotReady();
   }
 
-  StripeId stripe_;
-  Monitor& monitor_;
-  asio::io_context io_{1};
+  const Assignment assignment_;
+  regional::SitePort port_;
   ReaderService readers_;
-  std::unique_ptr<Listener> listener_;
-  std::thread thread_;
 };
 
 }  // namespace headwater

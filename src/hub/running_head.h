@@ -3,16 +3,16 @@
 
 #include <memory>
 
-#include "hub/duty.h"
-#include "hub/worker_links.h"
-#include "store/store.h"
+#include "hub/machines/assignment.h"
+#include "hub/machines/worker_links.h"
+#include "hub/stripe_host.h"
 
 namespace headwater {
 
-// Requires gathered links. If the ledger grants the region to another head, the duty is over, and
-// so is the station's tenure.
-Result<std::unique_ptr<Duty>> StartHead(const Station& station, std::unique_ptr<Store> store,
-                                        JournalContents journal,
-                                        std::unique_ptr<WorkerLinks> links);
+// Requires gathered links. If the ledger grants the region to another head, its work is over, and
+// so is the assignment's stint.
+Result<std::unique_ptr<StripeHost>> StartHead(const Assignment& assignment,
+                                              std::unique_ptr<Store> store, JournalContents journal,
+                                              std::unique_ptr<WorkerLinks> links);
 
 }  // namespace headwater

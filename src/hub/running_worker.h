@@ -3,13 +3,12 @@
 
 #include <memory>
 
-#include "hub/duty.h"
-#include "store/store.h"
+#include "hub/stripe_host.h"
 
 namespace headwater {
 
-// The duty ends the link when it is destroyed, or if it can't start.
-Result<std::unique_ptr<Duty>> StartWorker(const Station& station, std::unique_ptr<Store> store,
-                                          Peers::Offer head);
+// It ends the link when it is destroyed, or if it can't start.
+Result<std::unique_ptr<StripeHost>> StartWorker(const Assignment& assignment,
+                                                std::unique_ptr<Store> store, Peers::Offer head);
 
 }  // namespace headwater

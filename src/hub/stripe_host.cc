@@ -12,10 +12,44 @@ constexpr Duration kStalled = std::chrono::seconds(5);
 
 }  // namespace
 
-StripeHost::StripeHost(const Station& station, std::unique_ptr<Store> store, Core& core,
-                       HubView* head)
-    : station_(station), core_(core), store_(std::move(store)), readers_(head, *this, *config_) {
+StripeHost::StripeHost(const Assignment& assignment, std::unique_ptr<Store> store, HubView* head)
+    : assignment_(assignment),
+      store_(std::move(store)),
+      readers_(head, *this, *config_),
+      sites_(assignment.options.config, assignment.options.self,
+             {.stripe = assignment.stripe,
+              .send = [this](const proto::RegionReport& report) { Report(report); },
+              .wake = [this] { Wake(); },
+              .on_reader = std::bind_front(&ReaderService::Serve, &readers_)}) {
   while (queues_.size() < kQueues) queues_.emplace_back(1);
+}
+
+Status StripeHost::Open(std::vector<std::string> addresses) {
+  addresses_ = std::move(addresses);
+  const HubOptions& options = assignment_.options;
+  auto first_weights = ReadFirstWeights();
+  HW_TRY(first_weights);
+  HW_TRY(sites_.Listen(options.tls, options.site_listen()));
+  HW_TRY(OpenMesh());
+  stripe_.emplace(*config_,
+                  StripeOptions{options.self, assignment_.stripe, *std::move(first_weights)},
+                  StripePorts{*mesh_, store_->payloads(), sites_.vectors(), *this,
+                              *spdlog::default_logger(), Clock::now},
+                  [this](const proto::StripeReport& report) { Report(report); });
+  return {};
+}
+
+HubStatus StripeHost::status() {
+  HubStatus status = OwnStatus();
+  status.mesh = mesh_->report();
+  if (const std::optional<Error> stall = Stall()) {
+    status.stalled = true;
+    status.voting = false;
+    status.leader.reset();
+    status.version_age_s += ToSeconds(since_tick());
+    status.waiting_for = stall->message;
+  }
+  return status;
 }
 
 // Ticks queue behind arrivals, so dropping these while ticks are late bounds the queue. They are
@@ -25,27 +59,31 @@ Status StripeHost::OpenMesh() {
       .on_message =
           [this](RegionId from, std::string message) {
             // These pass the control thread by, so that a hub whose disk hangs can say so.
-            if (Survey::Owns(message)) return station_.monitor.OnMessage(from, message);
+            if (Survey::Owns(message)) return assignment_.monitor.OnMessage(from, message);
             if (stalled()) return;
-            Control([this, from, message = std::move(message)] { core_.OnMessage(from, message); });
+            Control([this, from, bytes = std::move(message)] {
+              proto::HubMessage parsed;
+              if (!parsed.ParseFromString(bytes)) return;
+              stripe_->OnMessage(from, parsed);
+              OnMessage(from, parsed);
+            });
           },
       .on_parcel =
           [this](RegionId from, std::string header, Blob body) {
             if (stalled()) return;
             Control([this, from, header = std::move(header), body = std::move(body)] {
-              core_.OnParcel(from, header, body);
+              stripe_->OnParcel(from, header, body);
             });
           }};
-  const HubOptions& options = station_.options;
+  const HubOptions& options = assignment_.options;
   auto mesh = Mesh::Start(*config_, options.self, options.tls, std::move(receivers),
-                          {.stripe = station_.stripe, .machine = options.machine});
+                          {.stripe = assignment_.stripe, .machine = options.machine});
   HW_TRY(mesh);
   mesh_ = *std::move(mesh);
   return {};
 }
 
-void StripeHost::Run(Stripe& stripe) {
-  stripe_ = &stripe;
+void StripeHost::Run() {
   ticked_at_ = Clock::now();
   Tick();
   control_thread_ = std::thread([this] {
@@ -64,30 +102,32 @@ void StripeHost::Stop() {
   readers_.Stop();
   for (asio::thread_pool& queue : queues_) queue.stop();
   for (asio::thread_pool& queue : queues_) queue.join();
-}
-
-StripePorts StripeHost::ports(RegionalStripe& region) {
-  return {*mesh_, store_->payloads(), region, *this, *spdlog::default_logger(), Clock::now};
+  sites_.Stop();
 }
 
 Result<GivenStart> StripeHost::ReadFirstWeights() const {
   const auto past_them = [](const StoredPayload& stored) { return stored.id.version > 1; };
-  const GivenWeights& given = station_.options.first_weights;
+  const GivenWeights& given = assignment_.options.first_weights;
   if (given.name.empty() || std::ranges::any_of(store_->payloads().List(), past_them)) {
     return GivenStart();
   }
-  return given.read(station_.stripe);
+  return given.read(assignment_.stripe);
 }
 
-ReaderHandler StripeHost::reader_handler() {
-  return [this](std::shared_ptr<Channel> channel) { readers_.Serve(std::move(channel)); };
+void StripeHost::TickAll() {
+  stripe_->OnTick();
+  OnTick();
+}
+
+void StripeHost::SettleAll() {
+  for (stripe_->Settle(); Settle();) stripe_->Settle();
 }
 
 void StripeHost::Wake() {
   if (woken_.exchange(true)) return;
   Control([this] {
     woken_ = false;
-    core_.OnTick();
+    TickAll();
   });
 }
 
@@ -128,18 +168,19 @@ void StripeHost::Tick() {
     if (error) return;
     ticked_at_ = Clock::now();
     FollowConfig();
-    core_.OnTick();
-    core_.Settle();
+    TickAll();
+    SettleAll();
     Tick();
   });
 }
 
 void StripeHost::FollowConfig() {
-  std::shared_ptr<const ClusterConfig> newest = station_.options.live->get();
+  std::shared_ptr<const ClusterConfig> newest = assignment_.options.live->get();
   if (newest == config_) return;
   config_ = std::move(newest);
   mesh_->Reconfigure(*config_);
-  core_.SetRegions(config_->regions);
+  stripe_->SetRegions(config_->regions);
+  SetRegions(config_->regions);
 }
 
 bool StripeHost::stalled() const { return since_tick() > kStalled; }

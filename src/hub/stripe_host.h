@@ -1,4 +1,5 @@
-// Gives a Head, or a worker's Stripe, its disk, mesh, clock and threads.
+// One stripe at work, from one start of its hub to the next: its disk, mesh, sites, clock and
+// threads. The head's process and a worker's add only what they do beside that.
 #pragma once
 
 #include <atomic>
@@ -6,65 +7,72 @@
 #include <future>
 #include <thread>
 
-#include "hub/duty.h"
+#include "base/ids.h"
+#include "global/stripe/stripe.h"
+#include "hub/admin/reader_service.h"
+#include "hub/machines/assignment.h"
 #include "mesh/mesh.h"
-#include "reader/service/reader_service.h"
+#include "region/stripe_service.h"
 #include "store/store.h"
-#include "stripe/stripe.h"
 
 namespace headwater {
 
-class StripeHost final : private Jobs, private StripeView {
+class StripeHost : private Jobs, private StripeView {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(20);
 
-  // What runs on the control thread.
-  class Core {
-   public:
-    virtual ~Core() = default;
+  // Call about every 20 ms, from the thread that made it. Gives the cause once it is over.
+  virtual std::optional<std::string> Poll() = 0;
 
-    virtual void OnMessage(RegionId from, const std::string& bytes) = 0;
-    virtual void OnParcel(RegionId from, const std::string& header, Blob body) = 0;
-    virtual void SetRegions(const std::vector<RegionConfig>& regions) = 0;
-    virtual void OnTick() = 0;
-    // After each event.
-    virtual void Settle() = 0;
-  };
+  // These are for any thread, and wait for neither the disk nor the network.
+  HubStatus status();
+  [[nodiscard]] Mesh& mesh() { return *mesh_; }
+  // Makes the hub finish its work, so that Poll then gives a cause.
+  virtual void Leave() = 0;
 
+ protected:
   // `head` is null at a worker.
-  StripeHost(const Station& station, std::unique_ptr<Store> store, Core& core, HubView* head);
+  StripeHost(const Assignment& assignment, std::unique_ptr<Store> store, HubView* head);
 
-  // Call these three in order, and Stop before anything that the core uses is destroyed.
-  Status OpenMesh();
-  // Until now, events have only queued. `stripe` is the core's.
-  void Run(Stripe& stripe);
+  // Call these three in order, and Stop in the destructor. `addresses` are as in StripeView.
+  Status Open(std::vector<std::string> addresses);
+  // Until now, events have only queued.
+  void Run();
   // No event or job runs once it returns.
   void Stop();
 
-  [[nodiscard]] StripePorts ports(RegionalStripe& region);
-  [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
-  [[nodiscard]] ReaderHandler reader_handler();
-  // As StripeView::addresses. Call it before any reader can come.
-  void SetAddresses(std::vector<std::string> addresses) { addresses_ = std::move(addresses); }
+  // To the head. The region's reports come from any thread.
+  virtual void Report(const proto::StripeReport& report) = 0;
+  virtual void Report(const proto::RegionReport& report) = 0;
+  // For a head beside the stripe, on the control thread. Settle returns whether it has acted.
+  virtual void OnMessage(RegionId /*from*/, const proto::HubMessage& /*message*/) {}
+  virtual void SetRegions(const std::vector<RegionConfig>& /*regions*/) {}
+  virtual void OnTick() {}
+  virtual bool Settle() { return false; }
+  // The part of status() that the host doesn't know.
+  virtual HubStatus OwnStatus() = 0;
+
+  [[nodiscard]] const Assignment& assignment() const { return assignment_; }
+  [[nodiscard]] regional::StripeService& sites() { return sites_; }
   // For the control thread, once it runs.
   [[nodiscard]] const ClusterConfig& config() const { return *config_; }
   [[nodiscard]] Store& store() { return *store_; }
-  [[nodiscard]] Mesh& mesh() { return *mesh_; }
+  [[nodiscard]] Stripe& global() { return *stripe_; }
+  void SettleAll();
 
   // The rest are for any thread.
-
   template <typename Event>
   void Control(Event event) {
     asio::post(control_, [this, event = std::move(event)] {
       event();
-      core_.Settle();
+      SettleAll();
     });
   }
-  // Makes the core tick now.
+  // Makes it tick now.
   void Wake();
-  // Parses a message from the hub's link and hands it to `take` on the control thread.
+  // Hands a message from the hub's link to `take` on the control thread.
   template <typename Message, typename Take>
-  Status Relay(const std::string& bytes, Take take);
+  Status Relay(Message message, Take take);
 
   // The question may be run after this has given up, so it must own what it reads.
   template <typename Question>
@@ -72,29 +80,30 @@ class StripeHost final : private Jobs, private StripeView {
 
   // Why the control thread doesn't run, if it doesn't.
   [[nodiscard]] std::optional<Error> Stall() const;
-  [[nodiscard]] Duration since_tick() const { return Clock::now() - ticked_at_.load(); }
 
  private:
   void Post(Queue queue, std::function<void()> job, std::function<void()> done) override;
-  [[nodiscard]] StripeId stripe() const override { return station_.stripe; }
+  [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return addresses_; }
   Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override;
 
   // Fails if the control thread stalls first.
   template <typename Answer>
   Answer Await(std::future<Answer> answer) const;
+  Status OpenMesh();
+  [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
+  void TickAll();
   void Tick();
   void FollowConfig();
+  [[nodiscard]] Duration since_tick() const { return Clock::now() - ticked_at_.load(); }
   [[nodiscard]] bool stalled() const;
 
-  const Station station_;
-  std::shared_ptr<const ClusterConfig> config_ = station_.options.live->get();
-  Core& core_;
+  const Assignment assignment_;
+  std::shared_ptr<const ClusterConfig> config_ = assignment_.options.live->get();
   std::unique_ptr<Store> store_;
   std::atomic<Instant> ticked_at_ = Clock::now();
   std::atomic<bool> woken_ = false;
   std::atomic<std::uint64_t> relayed_bytes_ = 0;  // That wait for the control thread.
-  Stripe* stripe_ = nullptr;                      // For the control thread.
   std::vector<std::string> addresses_;
 
   asio::io_context control_{1};
@@ -103,13 +112,13 @@ class StripeHost final : private Jobs, private StripeView {
   std::deque<asio::thread_pool> queues_;  // One thread each.
   ReaderService readers_;
   std::unique_ptr<Mesh> mesh_;
+  regional::StripeService sites_;
+  std::optional<Stripe> stripe_;
 };
 
 template <typename Message, typename Take>
-Status StripeHost::Relay(const std::string& bytes, Take take) {
-  Message message;
-  if (!message.ParseFromString(bytes)) return Error{ErrorCode::kInvalid, "a message is malformed"};
-  const std::uint64_t size = sizeof(Message) + bytes.size();
+Status StripeHost::Relay(Message message, Take take) {
+  const std::uint64_t size = sizeof(Message) + message.ByteSizeLong();
   if ((relayed_bytes_ += size) > PeerLink::kMaxQueuedBytes) {
     return Error{ErrorCode::kUnavailable, "this machine has stopped taking its messages"};
   }

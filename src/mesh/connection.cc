@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "base/check.h"
-#include "net/coroutines.h"
 
 namespace headwater {
 namespace {
@@ -29,66 +28,41 @@ std::shared_ptr<Connection> Connection::Start(std::shared_ptr<Channel> channel, 
           "net.ipv4.tcp_allowed_congestion_control");
     });
   }
-  auto made = std::make_shared<Connection>(std::move(channel), control, std::move(handlers));
-  Spawn(made->channel_->executor(), made->ReadAll(made));
+  auto made = std::make_shared<Connection>(*channel, control, std::move(handlers));
+  made->FrameLoop::Start(std::move(channel));
   return made;
 }
 
-Connection::Connection(std::shared_ptr<Channel> channel, bool control, Handlers handlers)
-    : channel_(std::move(channel)),
+Connection::Connection(Channel& channel, bool control, Handlers handlers)
+    : FrameLoop(channel.executor()),
       control_(control),
       handlers_(std::move(handlers)),
-      meter_(IsIpv6(channel_->socket())) {}
+      meter_(IsIpv6(channel.socket())) {}
 
 void Connection::Send(wire::Frame frame, Blob owner, ByteView body) {
   HW_CHECK(!full());
   sent_at_ = Clock::now();
-  pending_.push_back({std::move(frame), std::move(owner), body});
-  if (std::exchange(writing_, true)) return;
-  Spawn(channel_->executor(), WriteAll(shared_from_this()));
+  Queue({std::move(frame), body, std::move(owner)});
 }
 
 bool Connection::KeepAlive(Instant quiet_since) {
-  if (writing_ || sent_at_ > quiet_since) return false;
+  if (!has_room() || sent_at_ > quiet_since) return false;
   Send({});
   return true;
 }
 
-asio::awaitable<void> Connection::ReadAll(std::shared_ptr<Connection> /*self*/) {
-  wire::Frame frame;
-  while (!closed_) {
-    Bytes body;
-    const Status status = co_await channel_->Read(frame, body);
-    if (!status.ok()) Fail(status.error());
-    const bool keeps_alive = body.empty() && frame.ByteSizeLong() == 0;
-    if (!closed_ && !keeps_alive) handlers_.on_frame(*this, frame, std::move(body));
-  }
+Status Connection::OnFrame(const wire::Frame& frame, Bytes& body) {
+  const bool keeps_alive = body.empty() && frame.ByteSizeLong() == 0;
+  if (!keeps_alive) handlers_.on_frame(*this, frame, std::exchange(body, {}));
+  return {};
 }
 
-asio::awaitable<void> Connection::WriteAll(std::shared_ptr<Connection> /*self*/) {
-  while (!closed_ && !pending_.empty()) {
-    const Pending& next = pending_.front();
-    const Status status = co_await channel_->Write(next.frame, next.body);
-    pending_.pop_front();
-    if (!status.ok()) Fail(status.error());
-    if (closed_ || !pending_.empty()) continue;
-    std::error_code ignored;  // The reader reports a broken socket.
-    co_await channel_->socket().async_wait(asio::socket_base::wait_write,
-                                           asio::redirect_error(asio::use_awaitable, ignored));
-  }
-  writing_ = false;
-  if (!closed_) handlers_.on_room();
-}
-
-void Connection::Fail(const Error& error) {
-  if (closed_) return;
-  Close();
-  handlers_.on_failure(error);
-}
-
-void Connection::Close() {
-  closed_ = true;
-  channel_->Close();
+// It has room only once the kernel has.
+asio::awaitable<void> Connection::OnWritten(const Frame& /*frame*/) {
+  if (queued() > 1) co_return;
+  std::error_code ignored;  // The reader reports a broken socket.
+  co_await channel().socket().async_wait(asio::socket_base::wait_write,
+                                         asio::redirect_error(asio::use_awaitable, ignored));
 }
 
 }  // namespace headwater

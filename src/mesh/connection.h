@@ -1,17 +1,16 @@
 // One connection between two hubs, driven by callbacks on the mesh's thread.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 
 #include "mesh/item.h"
 #include "mesh/tcp_socket.h"
-#include "net/channel.h"
+#include "net/frame_loop.h"
 
 namespace headwater {
 
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection : public FrameLoop<wire::Frame, wire::Frame> {
  public:
   // None is called after Close.
   struct Handlers {
@@ -24,41 +23,33 @@ class Connection : public std::enable_shared_from_this<Connection> {
   static std::shared_ptr<Connection> Start(std::shared_ptr<Channel> channel, bool control,
                                            std::uint64_t chunk_bytes, Handlers handlers);
 
-  Connection(std::shared_ptr<Channel> channel, bool control, Handlers handlers);
+  Connection(Channel& channel, bool control, Handlers handlers);
 
   // Requires !full(). `owner` keeps `body` alive.
   void Send(wire::Frame frame, Blob owner = nullptr, ByteView body = {});
   // Sends an empty frame, which no handler sees, if it has been given none since `quiet_since`.
   // Returns whether it did.
   bool KeepAlive(Instant quiet_since);
-  void Close();
-  WireUse TakeWireUse() { return meter_.Take(channel_->socket().native_handle()); }
+  void Close() { Release()->Close(); }
+  WireUse TakeWireUse() { return meter_.Take(channel().socket().native_handle()); }
 
   [[nodiscard]] bool control() const { return control_; }
   // Whether a chunk given to it now would leave soon.
-  [[nodiscard]] bool has_room() const { return !writing_; }
-  [[nodiscard]] bool full() const { return pending_.size() >= kMaxPendingFrames; }
+  [[nodiscard]] bool has_room() const { return queued() == 0; }
+  [[nodiscard]] bool full() const { return queued() >= kMaxPendingFrames; }
 
  private:
-  struct Pending {
-    wire::Frame frame;
-    Blob owner;
-    ByteView body;
-  };
   static constexpr std::size_t kMaxPendingFrames = 64;
 
-  asio::awaitable<void> ReadAll(std::shared_ptr<Connection> self);
-  asio::awaitable<void> WriteAll(std::shared_ptr<Connection> self);
-  void Fail(const Error& error);
+  Status OnFrame(const wire::Frame& frame, Bytes& body) override;
+  asio::awaitable<void> OnWritten(const Frame& frame) override;
+  void OnIdle() override { handlers_.on_room(); }
+  void OnClosed(const Error& cause) override { handlers_.on_failure(cause); }
 
-  std::shared_ptr<Channel> channel_;
   bool control_;
   Handlers handlers_;
   WireMeter meter_;
-  std::deque<Pending> pending_;
   Instant sent_at_ = Clock::now();
-  bool writing_ = false;
-  bool closed_ = false;
 };
 
 }  // namespace headwater

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "headwater/types.h"
 #include "mesh/budget.h"

@@ -4,8 +4,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/config.h"
+#include "base/ids.h"
 #include "base/time.h"
+#include "config/config.h"
 
 namespace headwater {
 

@@ -33,7 +33,6 @@ wire::Frame Greeter::HelloFrame(std::uint32_t session) const {
   wire::Frame frame;
   wire::Hello& hello = *frame.mutable_hello() = HelloFor(config_);
   hello.set_boot(boot_);
-  hello.set_unpacks(true);
   hello.set_session(session);
   hello.set_stripe(place_.stripe);
   hello.set_machine(place_.machine);

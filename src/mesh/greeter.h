@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "mesh/item.h"
 #include "mesh/mesh.h"
 #include "mesh/twins.h"

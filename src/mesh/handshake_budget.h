@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "base/ids.h"
 #include "headwater/types.h"
 #include "mesh/budget.h"
 

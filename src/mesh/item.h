@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/ids.h"
 #include "headwater/types.h"
 #include "proto/mesh.pb.h"
 

@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "headwater/types.h"
 

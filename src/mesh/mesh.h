@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "mesh/mesh_report.h"
 #include "mesh/wan.h"
 #include "net/tls.h"

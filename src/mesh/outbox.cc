@@ -18,8 +18,8 @@ bool Outbox::Add(Item item, Instant now) {
     if (until > now) return true;
     until = Instant::max();
   }
-  const Rank rank{item.order, ++items_};
-  return Place(rank, {.item = std::move(item)}, now);
+  const Position position{item.order, ++items_};
+  return Place(position, {.item = std::move(item)}, now);
 }
 
 std::optional<RegionId> Outbox::Route(const Item& item) {
@@ -31,7 +31,7 @@ std::optional<RegionId> Outbox::Route(const Item& item) {
   return item.is_message() ? relays.front() : relays[relay_turn_++ % relays.size()];
 }
 
-bool Outbox::Place(Rank rank, Entry entry, Instant now) {
+bool Outbox::Place(Position position, Entry entry, Instant now) {
   const std::optional<RegionId> hop = Route(entry.item);
   entry.stranded_at = hop ? std::nullopt : std::optional(entry.stranded_at.value_or(now));
   Queue& queue = queues_[hop.value_or(entry.item.target)][entry.item.priority];
@@ -42,13 +42,13 @@ bool Outbox::Place(Rank rank, Entry entry, Instant now) {
     return false;
   }
   queue.bytes += Weight(entry);
-  queue.entries.emplace(rank, std::move(entry));
+  queue.entries.emplace(position, std::move(entry));
   return true;
 }
 
-std::vector<std::pair<Outbox::Rank, Outbox::Entry>> Outbox::Extract(
+std::vector<std::pair<Outbox::Position, Outbox::Entry>> Outbox::Extract(
     RegionId hop, const std::function<bool(const Entry&)>& wanted) {
-  std::vector<std::pair<Rank, Entry>> taken;
+  std::vector<std::pair<Position, Entry>> taken;
   for (Queue& queue : queues_[hop]) {
     for (auto at = queue.entries.begin(); at != queue.entries.end();) {
       if (!wanted(at->second)) {
@@ -72,12 +72,12 @@ void Outbox::Cancel(std::uint64_t group) {
     return entry.item.group == group && entry.sent_bytes == 0;
   };
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
-    for (const auto& [rank, entry] : Extract(hop, cancelled)) Forget(entry.item);
+    for (const auto& [position, entry] : Extract(hop, cancelled)) Forget(entry.item);
   }
 }
 
 void Outbox::Reroute(Instant now) {
-  std::vector<std::pair<Rank, Entry>> moving;
+  std::vector<std::pair<Position, Entry>> moving;
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
     std::ranges::move(Extract(hop,
                               [&](const Entry& entry) {
@@ -86,12 +86,12 @@ void Outbox::Reroute(Instant now) {
                               }),
                       std::back_inserter(moving));
   }
-  for (auto& [rank, entry] : moving) {
+  for (auto& [position, entry] : moving) {
     entry.sent_bytes = 0;  // Its receiver dropped the first part with the session.
     if (Stale(entry, now)) {
       Forget(entry.item);
     } else {
-      Place(rank, std::move(entry), now);
+      Place(position, std::move(entry), now);
     }
   }
 }
@@ -99,7 +99,7 @@ void Outbox::Reroute(Instant now) {
 void Outbox::Expire(Instant now) {
   const auto stale = [&](const Entry& entry) { return Stale(entry, now); };
   for (const RegionId hop : routes_.Cuts()) {
-    for (const auto& [rank, entry] : Extract(hop, stale)) Forget(entry.item);
+    for (const auto& [position, entry] : Extract(hop, stale)) Forget(entry.item);
   }
   for (; !departed_.empty() && departed_.front().first <= now; departed_.pop_front()) {
     const auto found = on_the_way_.find(departed_.front().second);
@@ -145,7 +145,7 @@ std::optional<Outgoing> Outbox::NextOf(wire::Priority priority, const Room& room
 }
 
 Outgoing Outbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instant now) {
-  auto& [rank, entry] = *queue.entries.begin();
+  auto& [position, entry] = *queue.entries.begin();
   const Item& item = entry.item;
   const ByteView rest = ByteView(*item.body).subspan(entry.sent_bytes);
   Outgoing out{.hop = hop,
@@ -153,7 +153,7 @@ Outgoing Outbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instan
                .parcel = !item.is_message(),
                .owner = item.body,
                .body = rest.first(std::min<std::uint64_t>(rest.size(), max_bytes))};
-  out.chunk.set_item(rank.second);
+  out.chunk.set_item(position.second);
   out.chunk.set_offset(entry.sent_bytes);
   out.chunk.set_item_bytes(item.body->size());
   if (entry.sent_bytes == 0) {

@@ -63,9 +63,9 @@ class Outbox {
     std::uint64_t sent_bytes = 0;
     std::optional<Instant> stranded_at;  // Since when it has had no route.
   };
-  using Rank = std::pair<std::uint64_t, std::uint64_t>;  // Order, then the item's number.
+  using Position = std::pair<std::uint64_t, std::uint64_t>;  // Order, then the item's number.
   struct Queue {
-    std::map<Rank, Entry> entries;
+    std::map<Position, Entry> entries;
     std::uint64_t bytes = 0;
   };
   using Key = std::tuple<RegionId, RegionId, std::string>;
@@ -80,9 +80,9 @@ class Outbox {
   }
 
   std::optional<RegionId> Route(const Item& item);
-  bool Place(Rank rank, Entry entry, Instant now);
-  std::vector<std::pair<Rank, Entry>> Extract(RegionId hop,
-                                              const std::function<bool(const Entry&)>& wanted);
+  bool Place(Position position, Entry entry, Instant now);
+  std::vector<std::pair<Position, Entry>> Extract(RegionId hop,
+                                                  const std::function<bool(const Entry&)>& wanted);
   void Forget(const Item& item);
   std::optional<Outgoing> NextOf(wire::Priority priority, const Room& room, Instant now);
   Outgoing Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instant now);

@@ -3,13 +3,20 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/config.h"
+#include "base/try.h"
+#include "config/config.h"
 
 namespace headwater {
 namespace {
 
 constexpr std::uint64_t kBookkeepingBytes = 64;                  // So that tiny chunks count too.
 constexpr std::uint64_t kMaxItemBytes = std::uint64_t{1} << 36;  // Past any checkpoint's shard.
+constexpr std::uint64_t kGrowth = 16;
+
+void Append(ByteView bytes, Bytes& to) {
+  to.resize(to.size() + bytes.size());
+  if (!bytes.empty()) std::memcpy(&to[to.size() - bytes.size()], bytes.data(), bytes.size());
+}
 
 Error Malformed(const std::string& cause) {
   return {ErrorCode::kInvalid, "malformed chunk: " + cause};
@@ -42,9 +49,12 @@ Result<std::optional<Item>> Reassembly::Add(const wire::Chunk& chunk, Bytes body
   }
   partial.missing_bytes -= body.size();
   partial.parts.emplace(chunk.offset(), std::move(body));
+  HW_TRY(Join(partial));
   if (partial.missing_bytes > 0) return std::optional<Item>();
+  if (!partial.parts.empty()) return Malformed("it leaves a gap");
   held_bytes_ -= partial.held_bytes;
-  return Join(std::move(partials_.extract(found).mapped()));
+  partial.item.body = MakeBlob(std::move(partial.joined));
+  return std::optional(std::move(partials_.extract(found).mapped().item));
 }
 
 Result<Item> Reassembly::Describe(const wire::Chunk& first) const {
@@ -60,23 +70,32 @@ Result<Item> Reassembly::Describe(const wire::Chunk& first) const {
   if (first.priority() == wire::SMALL_MESSAGE && first.item_bytes() > kSmallMessageBytes) {
     return Malformed("oversized small message");
   }
-  return Item{.origin = first.has_origin() ? first.origin() : peer_,
-              .target = first.has_target() ? first.target() : self_,
+  return Item{.origin = first.has_origin() ? RegionId(first.origin()) : peer_,
+              .target = first.has_target() ? RegionId(first.target()) : self_,
               .priority = first.priority(),
               .order = first.order(),
               .header = first.header()};
 }
 
-Result<std::optional<Item>> Reassembly::Join(Partial partial) {
-  Bytes whole(partial.item_bytes);
-  std::uint64_t at = 0;
-  for (const auto& [offset, part] : partial.parts) {
-    if (offset != at) return Malformed("it overlaps another");
-    if (!part.empty()) std::memcpy(whole.data() + at, part.data(), part.size());
-    at += part.size();
+// Joining a large item only at its end would hold this thread up until the peers gave up on it.
+Status Reassembly::Join(Partial& partial) {
+  Bytes& joined = partial.joined;
+  while (!partial.parts.empty() && partial.parts.begin()->first <= joined.size()) {
+    const auto part = partial.parts.extract(partial.parts.begin());
+    if (part.key() != joined.size()) return Malformed("it overlaps another");
+    const std::uint64_t size = joined.size() + part.mapped().size();
+    if (size > joined.capacity()) {
+      // Room follows what has arrived, and the last move is of a small part.
+      std::uint64_t room = partial.item_bytes;
+      while (room / kGrowth >= size) room /= kGrowth;
+      Bytes larger;
+      larger.reserve(room);
+      Append(joined, larger);
+      joined = std::move(larger);
+    }
+    Append(part.mapped(), joined);
   }
-  partial.item.body = MakeBlob(std::move(whole));
-  return std::optional(std::move(partial.item));
+  return {};
 }
 
 }  // namespace headwater

@@ -25,11 +25,12 @@ class Reassembly {
     std::uint64_t missing_bytes = 0;
     std::uint64_t held_bytes = 0;
     Item item;
-    std::map<std::uint64_t, Bytes> parts;  // By offset.
+    Bytes joined;                          // From the item's start, with no gap.
+    std::map<std::uint64_t, Bytes> parts;  // The later ones, by offset.
   };
 
   [[nodiscard]] Result<Item> Describe(const wire::Chunk& first) const;
-  static Result<std::optional<Item>> Join(Partial partial);
+  static Status Join(Partial& partial);
 
   RegionId self_;
   RegionId peer_;

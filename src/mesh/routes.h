@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "headwater/types.h"
 

@@ -11,6 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::size_t kMaxInboundConnections = 128;
 constexpr Duration kBusyTick = 4ms;
 constexpr Duration kWarningGap = 5s;
 // A removed region has this long to get its last work into a version.
@@ -103,25 +104,12 @@ void Sessions::Add(Item item) {
   spdlog::warn("dropping traffic for '{}': its queue is full", peers_[target].name);
 }
 
-Connection* Sessions::Choose(RegionId peer, Path path) const {
-  const Peer& state = peers_[peer];
-  if (path != Path::kBulk) {
-    Connection* chosen = path == Path::kReply ? state.last_heard : state.out.front().get();
-    return chosen == nullptr || chosen->full() ? nullptr : chosen;
-  }
-  const auto bulk = std::span(state.out).subspan(1);
-  for (std::size_t tried = 0; tried < bulk.size(); ++tried) {
-    Connection* candidate = bulk[(state.bulk_turn + tried) % bulk.size()].get();
-    if (candidate->has_room()) return candidate;
-  }
-  return nullptr;
+bool Sessions::HasRoom(RegionId peer, Path path) const {
+  return peers_[peer].connections.HasRoom(path);
 }
 
-bool Sessions::HasRoom(RegionId peer, Path path) const { return Choose(peer, path) != nullptr; }
-
 void Sessions::Carry(RegionId peer, Path path, wire::Frame frame, Blob owner, ByteView body) {
-  Choose(peer, path)->Send(std::move(frame), std::move(owner), body);
-  if (path == Path::kBulk) ++peers_[peer].bulk_turn;
+  peers_[peer].connections.Carry(path, std::move(frame), std::move(owner), body);
 }
 
 void Sessions::Handle(const std::function<void()>& event) {
@@ -152,20 +140,12 @@ void Sessions::Poll() {
   std::vector<Traffic::PeerUse> uses(peers_.size());
   std::vector<std::size_t> missing(peers_.size());
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
-    const auto meter = [&](const Connections& connections, WireUse& sum) {
-      for (const auto& connection : connections) {
-        const WireUse use = connection->TakeWireUse();
-        sum += use;
-        if (connection->control()) uses[peer].control += use;
-      }
-    };
-    meter(peers_[peer].out, uses[peer].outbound);
-    meter(peers_[peer].in, uses[peer].inbound);
+    uses[peer] = peers_[peer].connections.TakeUse();
     if (peer == self_ || greeter_.dismissed(peer)) continue;
     if (!HasLeft(peer)) {
       DialMissing(peer);
-      missing[peer] =
-          WantedConnections(peer) - std::min(WantedConnections(peer), peers_[peer].in.size());
+      missing[peer] = WantedConnections(peer) -
+                      std::min(WantedConnections(peer), peers_[peer].connections.inbound());
     } else {
       greeter_.Dismiss(peer);
       Close(peer, "it was removed");
@@ -179,7 +159,7 @@ void Sessions::Poll() {
 
 bool Sessions::HasLeft(RegionId peer) {
   Peer& state = peers_[peer];
-  if (!state.out.empty() ||
+  if (state.connections.outbound() > 0 ||
       (state.leaves_at && std::ranges::count(traffic_.report().relayed, peer) > 0)) {
     state.reached_at = now_;
   }
@@ -188,27 +168,26 @@ bool Sessions::HasLeft(RegionId peer) {
 
 void Sessions::KeepAlive() {
   std::size_t connections = 0;
-  for (const Peer& peer : peers_) connections += peer.out.size();
+  for (const Peer& peer : peers_) connections += peer.connections.outbound();
   const Duration affordable = FromSeconds(static_cast<double>(connections) * kKeepAliveBytes /
                                           (kKeepAliveShare * traffic_.budget_bytes_per_s()));
-  const auto bytes = static_cast<double>(StreamBytes({}, 0));
-  for (const Peer& peer : peers_) {
-    for (const auto& connection : peer.out) {
-      // The peer's frames are charged here too, as Traffic never sees them.
-      if (connection->KeepAlive(now_ - std::max(kLongestQuiet, affordable)))
-        traffic_.Charge(bytes, bytes);
-    }
+  for (Peer& peer : peers_) {
+    const std::size_t sent = peer.connections.KeepAlive(now_ - std::max(kLongestQuiet, affordable));
+    // The peer's frames are charged here too, as Traffic never sees them.
+    const auto bytes = static_cast<double>(sent * StreamBytes({}, 0));
+    traffic_.Charge(bytes, bytes);
   }
 }
 
 void Sessions::Report() {
   MeshReport report = traffic_.report();
-  const auto none_has = [this](Connections Peer::*session) {
-    return std::ranges::all_of(peers_, [&](const Peer& peer) { return (peer.*session).empty(); });
+  const auto none_has = [this](auto count) {
+    return std::ranges::none_of(peers_, count, &Peer::connections);
   };
   const auto members =
       std::ranges::count_if(peers_, [](const Peer& peer) { return !peer.leaves_at; });
-  report.isolated = members > 1 && (none_has(&Peer::out) || none_has(&Peer::in));
+  report.isolated =
+      members > 1 && (none_has(&PeerConnections::outbound) || none_has(&PeerConnections::inbound));
   std::erase_if(report.unreachable,
                 [this](RegionId peer) { return peers_[peer].leaves_at.has_value(); });
   greeter_.Describe(report);
@@ -222,17 +201,125 @@ void Sessions::Close(RegionId peer, const std::string& cause) {
 
 void Sessions::CloseOutbound(RegionId peer, const std::string& cause) {
   Peer& state = peers_[peer];
-  if (state.out.empty()) return;
+  if (state.connections.outbound() == 0) return;
   spdlog::info("lost the direct path to the hub of '{}': {}", state.name, cause);
-  for (const auto& connection : std::exchange(state.out, {})) connection->Close();
+  state.connections.CloseOutbound();
   traffic_.CloseOutbound(peer);
 }
 
 void Sessions::CloseInbound(RegionId peer) {
-  Peer& state = peers_[peer];
-  for (const auto& connection : std::exchange(state.in, {})) connection->Close();
-  state.last_heard = nullptr;
+  peers_[peer].connections.CloseInbound();
   traffic_.CloseInbound(peer);
+}
+
+Turn Sessions::AdmitHandshake() {
+  bool admitted = false;
+  Handle([&] { admitted = traffic_.AdmitHandshake(); });
+  return admitted ? Turn::kNow : Turn::kLater;
+}
+
+void Sessions::Accept(std::shared_ptr<Channel> channel) {
+  Spawn(io_.get_executor(), Greet(std::move(channel)));
+}
+
+void Sessions::DialMissing(RegionId peer) {
+  const Peer& state = peers_[peer];
+  HandshakeBudget& budget = traffic_.handshakes();
+  for (const MachineId machine :
+       state.finder->Due(now_, state.connections.outbound(), WantedConnections(peer),
+                         budget.DialsAllowed(peer, now_))) {
+    budget.OnDial(peer, now_);
+    Spawn(io_.get_executor(), Dial(peer, machine, state.finder));
+  }
+}
+
+asio::awaitable<void> Sessions::Dial(RegionId peer, MachineId machine,
+                                     std::shared_ptr<Finder> finder) {
+  const Peer& state = peers_[peer];
+  if (finder != state.finder) co_return;
+  bool counted = false;
+  const Gate gate = [&] {
+    counted = counted || finder->BeginHandshake(machine, state.connections.outbound(),
+                                                WantedConnections(peer));
+    return counted ? AdmitHandshake() : Turn::kNever;
+  };
+  const Result<Greeted> greeted = co_await greeter_.Dial(peer, machine, &gate);
+  if (counted) finder->EndHandshake(machine);
+  if (finder != state.finder || greeter_.dismissed(peer)) co_return;
+  Handle([&] { OnDialled(peer, machine, greeted); });
+}
+
+asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
+  const Result<Greeted> greeted = co_await greeter_.Accept(channel);
+  if (greeted.ok() && !greeter_.dismissed(greeted->peer)) Handle([&] { OnAccepted(*greeted); });
+}
+
+void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>& greeted) {
+  Peer& state = peers_[peer];
+  if (!greeted.ok()) {
+    const ErrorCode code = greeted.error().code;
+    if (code == ErrorCode::kRefused || code == ErrorCode::kNotFound)
+      state.finder->Avoid(machine, now_);
+    return;
+  }
+  const bool opens = state.connections.outbound() == 0;
+  if (opens) {
+    state.finder->Prefer(machine);
+    ++state.out_session;
+    state.out_boot = greeted->hello.boot();
+    traffic_.OpenOutbound(peer, state.out_session,
+                          MinRoundTrip(greeted->channel->socket().native_handle()));
+    spdlog::info("has a direct path to the hub of '{}'", state.name);
+  } else if (greeted->hello.boot() != state.out_boot) {
+    // Another machine's late answer may be that of a process that has lost the stripe.
+    if (machine == state.finder->favourite()) CloseOutbound(peer, "it restarted");
+    return;
+  }
+  const Path path = opens ? Path::kControl : Path::kBulk;
+  const auto on_frame = [=, this](Connection& /*from*/, const wire::Frame& frame,
+                                  const Bytes& /*body*/) {
+    Handle([&] { traffic_.OnReply(peer, frame, path); });
+  };
+  const auto on_failure = [=, this](const Error& error) {
+    Handle([&] { CloseOutbound(peer, error.message); });
+  };
+  auto connection = Connection::Start(greeted->channel, opens, traffic_.chunk_bytes(peer),
+                                      {on_frame, [this] { Handle([] {}); }, on_failure});
+  wire::Frame hello = greeter_.HelloFrame(state.out_session);
+  hello.mutable_hello()->set_control(opens);
+  connection->Send(std::move(hello));
+  state.connections.AddOutbound(std::move(connection));
+}
+
+void Sessions::OnAccepted(const Greeted& greeted) {
+  const RegionId peer = greeted.peer;
+  const wire::Hello& hello = greeted.hello;
+  Peer& state = peers_[peer];
+  if (hello.boot() != state.in_boot || hello.session() > state.in_session) {
+    CloseInbound(peer);
+    if (hello.boot() != state.out_boot) CloseOutbound(peer, "it restarted");
+    if (state.connections.outbound() == 0) state.finder->Prefer(hello.machine());
+    state.in_boot = hello.boot();
+    state.in_session = hello.session();
+    traffic_.OpenInbound(peer, hello.session());
+  } else if (hello.session() < state.in_session || state.connections.inbound() == 0 ||
+             state.connections.inbound() >= kMaxInboundConnections) {
+    return;
+  }
+  const auto on_frame = [=, this](Connection& from, const wire::Frame& frame, Bytes body) {
+    Handle([&] {
+      peers_[peer].connections.OnHeard(from);
+      const Status status = traffic_.OnFrame(peer, frame, std::move(body));
+      if (status.ok()) return;
+      spdlog::warn("from the hub of '{}': {}", peers_[peer].name, status.error().message);
+      CloseInbound(peer);
+    });
+  };
+  const auto on_failure = [=, this](const Error& /*error*/) {
+    Handle([&] { CloseInbound(peer); });
+  };
+  state.connections.AddInbound(Connection::Start(
+      greeted.channel, hello.control(), traffic_.chunk_bytes(peer), {on_frame, [] {}, on_failure}));
 }
 
 }  // namespace headwater

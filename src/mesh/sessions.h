@@ -7,9 +7,10 @@
 #include <variant>
 #include <vector>
 
-#include "mesh/connection.h"
+#include "base/ids.h"
 #include "mesh/finder.h"
 #include "mesh/greeter.h"
+#include "mesh/peer_connections.h"
 #include "mesh/traffic.h"
 
 namespace headwater {
@@ -38,8 +39,6 @@ class Sessions final : private Carrier {
   void Submit(std::vector<Request> requests);
 
  private:
-  using Connections = std::vector<std::shared_ptr<Connection>>;
-
   struct Peer {
     std::string name;
     std::vector<std::string> addresses;
@@ -48,21 +47,16 @@ class Sessions final : private Carrier {
     std::optional<Instant> leaves_at;  // Set once it is removed.
     Instant reached_at;
 
-    Connections out;  // The first is for control. Empty while the session is down.
+    PeerConnections connections;
     std::uint32_t out_session = 0;
     std::uint64_t out_boot = 0;
-    std::size_t bulk_turn = 0;
-
-    Connections in;
     std::uint32_t in_session = 0;
     std::uint64_t in_boot = 0;
-    Connection* last_heard = nullptr;  // One of `in`.
   };
 
   [[nodiscard]] bool HasRoom(RegionId peer, Path path) const override;
   void Carry(RegionId peer, Path path, wire::Frame frame, Blob owner, ByteView body) override;
   void Deliver(Item item) override { outputs_.on_item(std::move(item)); }
-  [[nodiscard]] Connection* Choose(RegionId peer, Path path) const;
 
   void Add(Item item);
   void ListPeers(const ClusterConfig& config);
@@ -75,7 +69,6 @@ class Sessions final : private Carrier {
   [[nodiscard]] bool HasLeft(RegionId peer);
   void KeepAlive();
 
-  // sessions_dialling.cc
   [[nodiscard]] std::size_t WantedConnections(RegionId peer) const {
     return 1 + traffic_.bulk_connections(peer);
   }

@@ -10,14 +10,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kPrefixBytes = 8;
-constexpr std::uint64_t kRecordBytes = 16 << 10;
-constexpr std::uint64_t kRecordOverheadBytes = 22;
-
 constexpr double kMinQueueBytes = 256 << 20;
 constexpr double kQueueS = 60;
-constexpr Duration kRateMemory = 300ms;
-constexpr Duration kPaused = 500ms;
+constexpr Duration kAdvertiseGap = 200ms;
+constexpr Duration kRecheckGap = 500ms;
+constexpr std::uint64_t kMaxSentMs = std::uint64_t{1} << 40;
+constexpr Duration kLongestLag = 500ms;
 constexpr int kLagMemory = 8;  // In timers.
 constexpr Duration kMaxLead = 1s;
 
@@ -42,11 +40,6 @@ std::uint64_t MaxQueueBytes(const ClusterConfig& config) {
 }
 
 }  // namespace
-
-std::uint64_t StreamBytes(const wire::Frame& frame, std::size_t body_bytes) {
-  const std::uint64_t plain = kPrefixBytes + frame.ByteSizeLong() + body_bytes;
-  return plain + (plain + kRecordBytes - 1) / kRecordBytes * kRecordOverheadBytes;
-}
 
 Traffic::Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, Instant now)
     : self_(self),
@@ -75,7 +68,7 @@ void Traffic::Reconfigure(const ClusterConfig& config) {
     Peer& peer = peers_[id];
     peer.budget_bytes_per_s = budgets.emplace_back(BytesPerSecond(config, id));
     if (peer.out) {
-      peer.out->told_cuts.reset();
+      peer.out->RetellCuts();
     } else {
       peer.ingress_bytes_per_s = peer.budget_bytes_per_s;
     }
@@ -101,15 +94,15 @@ void Traffic::SetShare(double share) {
 void Traffic::Advance(Instant now) {
   Duration lead = kMaxLead;
   for (Peer& peer : peers_) {
-    if (peer.out && now - now_ > kPaused) peer.out->watchdog.Excuse(now);
-    if (peer.in) lead = std::min(lead, peer.out ? peer.out->round_trip.value() : Duration());
+    if (peer.in) lead = std::min(lead, peer.out ? peer.out->round_trip() : Duration());
   }
   now_ = now;
+  awake_.Advance(now);
   egress_.Advance(now, estimator_.pace_bytes_per_s(now));
   ingress_.Advance(now, estimator_.pace_bytes_per_s(now), lead == kMaxLead ? Duration() : lead);
 }
 
-void Traffic::NoteLag(Duration lag) { lag_ += (std::min(lag, kPaused) - lag_) / kLagMemory; }
+void Traffic::NoteLag(Duration lag) { lag_ += (std::min(lag, kLongestLag) - lag_) / kLagMemory; }
 
 void Traffic::Pump() {
   if (!handshakes_.waiting(now_)) {
@@ -121,10 +114,8 @@ void Traffic::Pump() {
   SendFeedback();
 }
 
-void Traffic::OpenOutbound(RegionId peer, std::uint32_t session, Duration round_trip, bool packs) {
-  Outbound& out = peers_[peer].out.emplace(Outbound{.session = session});
-  if (packs) out.packer.emplace();
-  out.round_trip.Add(now_, round_trip);
+void Traffic::OpenOutbound(RegionId peer, std::uint32_t session, Duration round_trip) {
+  peers_[peer].out.emplace(session).OnRoundTrip(now_, round_trip);
   routes_.SetDirect(peer, round_trip);
   outbox_.Reroute(now_);
 }
@@ -138,7 +129,7 @@ void Traffic::CloseOutbound(RegionId peer) {
 void Traffic::OpenInbound(RegionId peer, std::uint32_t session) {
   // Each of a peer's queues may have its whole content half sent.
   const std::uint64_t max_bytes = wire::Priority_ARRAYSIZE * max_queue_bytes_;
-  peers_[peer].in.emplace(Inbound{session, Reassembly(self_, peer, max_bytes)});
+  peers_[peer].in.emplace(session, Reassembly(self_, peer, max_bytes));
   granter_.Reset(peer);
 }
 
@@ -155,12 +146,12 @@ std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
   AdvertiseCuts();
   std::vector<RegionId> silent;
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
-    const auto& out = peers_[peer].out;
+    auto& out = peers_[peer].out;
     if (!out) continue;
     // Waiting for credit is usual on a thin link, and asking after the peer takes from it.
     const bool waits = outbox_.backlog_bytes(peer) > 0 &&
-                       now_ - out->sent_at >= handshakes_.TimeFor(peer, kSmallFrameBytes);
-    const auto advice = out->watchdog.Check(now_, out->round_trip.value() + 2 * lag_, waits);
+                       now_ - out->sent_at() >= handshakes_.TimeFor(peer, kSmallFrameBytes);
+    const auto advice = out->watchdog().Check(awake_.now(), out->round_trip() + 2 * lag_, waits);
     if (advice == Watchdog::Advice::kGiveUp) silent.push_back(peer);
     if (advice == Watchdog::Advice::kPoke) {
       SendPing(peer, carrier_.HasRoom(peer, Path::kBulk) ? Path::kBulk : Path::kControl);
@@ -176,15 +167,7 @@ void Traffic::Meter(std::span<const PeerUse> uses, Duration elapsed) {
     all += uses[peer].outbound;
     all += uses[peer].inbound;
     control += uses[peer].control;
-    auto& out = peers_[peer].out;
-    if (!out) continue;
-    // The receiver can't see what was lost on the way in, so it is told.
-    out->spent_bytes += uses[peer].outbound.retransmitted_bytes;
-    const auto bytes = static_cast<double>(
-        out->spent_bytes - std::exchange(out->spent_at_poll_bytes, out->spent_bytes));
-    const double memory_s = ToSeconds(kRateMemory);
-    out->recent_bytes_per_s =
-        (out->recent_bytes_per_s * memory_s + bytes) / (memory_s + ToSeconds(elapsed));
+    if (auto& out = peers_[peer].out) out->Meter(uses[peer].outbound.retransmitted_bytes, elapsed);
   }
   report_.control_bytes_out += control.bytes_out();
   report_.control_bytes_in += control.bytes_in();
@@ -213,9 +196,8 @@ bool Traffic::AdmitHandshake() {
 
 bool Traffic::waiting() const {
   return outbox_.waiting() || granter_.wanting() ||
-         std::ranges::any_of(peers_, [&](const Peer& peer) {
-           return peer.in && peer.in->feedback_due && *peer.in->feedback_due < now_ + kPollGap;
-         });
+         std::ranges::any_of(
+             peers_, [&](const Peer& peer) { return peer.in && peer.in->due() < now_ + kPollGap; });
 }
 
 LinkState Traffic::link() const {
@@ -247,6 +229,226 @@ std::size_t Traffic::bulk_connections(RegionId peer) const {
       std::min(kMaxBulkConnections, kMaxBulkConnectionsInAll / (peers_.size() - 1));
   return std::max(kMinBulkConnections,
                   std::min(most, static_cast<std::size_t>(in_flight_bytes / kBytesInFlightEach)));
+}
+
+void Traffic::SendChunks() {
+  const Outbox::Room room = [this](RegionId peer, bool small) { return Room(peer, small); };
+  while (auto next = outbox_.Next(room, now_)) {
+    if (next->parcel) report_.parcel_bytes_out += next->body.size();
+    if (!next->parcel && !next->small_message) report_.control_bytes_out += next->body.size();
+    if (next->small_message && !next->body.empty()) {
+      next->owner = MakeBlob(peers_[next->hop].out.value().packer().Pack(next->body));
+      next->body = *next->owner;
+      next->chunk.set_packed(true);
+    }
+    wire::Frame frame;
+    *frame.mutable_chunk() = std::move(next->chunk);
+    Emit(next->hop, next->small_message ? Path::kControl : Path::kBulk, std::move(frame),
+         std::move(next->owner), next->body);
+  }
+}
+
+std::uint64_t Traffic::Room(RegionId peer, bool small_message) const {
+  const OutboundSession& out = peers_[peer].out.value();
+  if (small_message) {
+    const bool room =
+        egress_.AllowsUrgent() && out.MayOverdraw() && carrier_.HasRoom(peer, Path::kControl);
+    return room ? kSmallMessageBytes : 0;
+  }
+  const std::uint64_t bytes = chunk_bytes(peer);
+  const bool room = !handshakes_.waiting(now_) &&
+                    egress_.Allows(static_cast<double>(unsent_bytes_ + bytes)) &&
+                    out.HasCredit(bytes) && carrier_.HasRoom(peer, Path::kBulk);
+  return room ? bytes : 0;
+}
+
+void Traffic::UpdateAsks() {
+  std::vector<Demand> demands;
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    if (peer == self_) continue;
+    const auto& out = peers_[peer].out;
+    demands.push_back({.backlog_bytes = outbox_.backlog_bytes(peer),
+                       .recent_bytes_per_s = out ? out->recent_bytes_per_s() : 0,
+                       .peer_bytes_per_s = peers_[peer].ingress_bytes_per_s,
+                       .round_trip = out ? out->round_trip() : Duration()});
+  }
+  const auto asks = CreditToAsk(demands, estimator_.capacity_bytes_per_s());
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    if (auto& out = peers_[peer].out) out->Want(asks[peer - (peer < self_ ? 0 : 1)]);
+  }
+}
+
+// Asks ride on chunks. One goes alone only if what was asked so far won't let another chunk go.
+void Traffic::SendAsks() {
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    const auto& out = peers_[peer].out;
+    if (out && !out->HasAskedFor(chunk_bytes(peer)) &&
+        (out->unused() || outbox_.backlog_bytes(peer) > 0) && out->sent_at() + kPollGap <= now_ &&
+        egress_.AllowsUrgent() && carrier_.HasRoom(peer, Path::kControl)) {
+      Emit(peer, Path::kControl, {});
+    }
+  }
+}
+
+void Traffic::SendPing(RegionId peer, Path path) {
+  if (!carrier_.HasRoom(peer, path)) return;
+  wire::Frame frame;
+  frame.set_ping_us((now_ - start_) / 1us);
+  Emit(peer, path, std::move(frame));
+}
+
+// One peer at a time, so the cost doesn't grow with the regions.
+void Traffic::Probe() {
+  const std::optional<Duration> gap = estimator_.probe_gap(now_);
+  if (!gap || now_ < probed_at_ + *gap) return;
+  probed_at_ = now_;
+  for (std::size_t tried = 0; tried < peers_.size(); ++tried) {
+    probed_ = (probed_ + 1) % peers_.size();
+    if (peers_[probed_].out) {
+      SendPing(probed_, Path::kControl);
+      return;
+    }
+  }
+}
+
+void Traffic::AdvertiseCuts() {
+  if (now_ < advertise_at_) return;
+  advertise_at_ = now_ + kAdvertiseGap;
+  // Doubts count too. Then, by the time that a hub gives up on a dead peer, the others have checked
+  // and said so, and it wastes nothing on relays.
+  std::set<RegionId> cuts = routes_.Cuts();
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    auto& out = peers_[peer].out;
+    if (out && out->watchdog().Overdue(awake_.now(), out->round_trip() + 2 * lag_))
+      cuts.insert(peer);
+  }
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    auto& out = peers_[peer].out;
+    // When many peers come or go, every hub has news for every other at once.
+    if (!out || !egress_.AllowsUrgent() || !carrier_.HasRoom(peer, Path::kControl) ||
+        !out->TellsCuts(cuts, now_, handshakes_.TimeFor(peer, kSmallFrameBytes))) {
+      continue;
+    }
+    wire::Frame frame;
+    frame.mutable_reach()->mutable_unreachable()->Add(cuts.begin(), cuts.end());
+    frame.mutable_reach()->set_regions(peers_.size());
+    Emit(peer, Path::kControl, std::move(frame));
+  }
+}
+
+void Traffic::Emit(RegionId peer, Path path, wire::Frame frame, Blob owner, ByteView body) {
+  OutboundSession& out = peers_[peer].out.value();
+  Annotate(peer, frame);
+  egress_.Spend(static_cast<double>(out.Spend(frame, body.size(), now_)));
+  out.watchdog().OnSent(awake_.now());
+  carrier_.Carry(peer, path, std::move(frame), std::move(owner), body);
+}
+
+void Traffic::OnReply(RegionId peer, const wire::Frame& frame, Path path) {
+  ingress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
+  const bool probe = path == Path::kControl && frame.pong_us() != 0;
+  NoteDelay(peer, frame, probe);
+  if (frame.has_feedback()) OnFeedback(peer, frame.feedback(), probe);
+  const auto age_us = static_cast<std::uint64_t>((now_ - start_) / 1us);
+  if (!probe || frame.pong_us() > age_us) return;
+  peers_[peer].out.value().OnRoundTrip(now_, (age_us - frame.pong_us()) * 1us);
+}
+
+void Traffic::OnFeedback(RegionId peer, const wire::Feedback& feedback, bool probe) {
+  auto& out = peers_[peer].out;
+  if (!out || out->number() != feedback.session()) return;
+  out->watchdog().OnAcknowledged(awake_.now(), feedback.frames_received());
+  if (feedback.has_delay_ms()) {
+    estimator_.OnDelay(now_, Direction::kOut, peer, feedback.delay_ms() * 1ms - lag_, probe);
+  }
+  if (!out->OnGrant(feedback.granted_bytes())) return;
+  peers_[peer].ingress_bytes_per_s =
+      1000 * static_cast<double>(std::max<std::uint64_t>(1, feedback.ingress_kbyte_s()));
+}
+
+Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
+  peers_[peer].in.value().OnFrame(NoteDelay(peer, frame, false));
+  granter_.Report(peer, frame.spent_bytes(), frame.wanted_bytes(), ingress_);
+  if (frame.has_feedback()) OnFeedback(peer, frame.feedback(), false);
+  if (frame.has_reach()) {
+    if (Status status = OnReach(peer, frame.reach()); !status.ok()) return status;
+  }
+  if (frame.ping_us() != 0) {
+    wire::Frame pong;
+    pong.set_pong_us(frame.ping_us());
+    Reply(peer, std::move(pong));
+  }
+  return frame.has_chunk() ? OnChunk(peer, frame.chunk(), std::move(body)) : Status();
+}
+
+Status Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
+  std::set<RegionId> cuts;
+  for (const RegionId cut : reach.unreachable()) {
+    if (cut >= kMaxRegions) return Error{ErrorCode::kInvalid, "malformed frame: no such region"};
+    cuts.insert(cut);
+    if (cut >= peers_.size()) continue;
+    const auto& out = peers_[cut].out;
+    if (out && now_ - out->sent_at() >= kRecheckGap) SendPing(cut, Path::kControl);
+  }
+  routes_.SetCuts(peer, std::move(cuts), reach.has_regions() ? reach.regions() : peers_.size());
+  cuts_changed_ = true;
+  return {};
+}
+
+Status Traffic::OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body) {
+  auto added = peers_[peer].in.value().OnChunk(chunk, std::move(body));
+  if (!added.ok()) return added.error();
+  std::optional<Item>& item = *added;
+  if (item && item->priority == wire::LARGE_MESSAGE) report_.control_bytes_in += item->body->size();
+  if (!item || std::max(item->origin, item->target) >= peers_.size()) return {};
+  if (item->target == self_) {
+    carrier_.Deliver(*std::move(item));
+  } else {
+    outbox_.Add(*std::move(item), now_);
+  }
+  return {};
+}
+
+std::optional<Duration> Traffic::NoteDelay(RegionId peer, const wire::Frame& frame, bool probe) {
+  auto& in = peers_[peer].in;
+  if (!in || frame.sent_ms() > kMaxSentMs) return std::nullopt;
+  const Duration one_way = now_ - start_ - static_cast<std::int64_t>(frame.sent_ms()) * 1ms;
+  const Duration delay = std::max(Duration(), in->OnTransit(now_, one_way) - lag_);
+  estimator_.OnDelay(now_, Direction::kIn, peer, delay, probe);
+  return delay;
+}
+
+void Traffic::SendFeedback() {
+  const double link_bytes_per_s = estimator_.capacity_bytes_per_s();
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    auto& in = peers_[peer].in;
+    if (!in) continue;
+    in->Owe(granter_.granted_bytes(peer), now_);
+    const std::uint64_t untold_bytes = granter_.granted_bytes(peer) - in->told_granted_bytes();
+    if (untold_bytes >= chunk_bytes(peer) / 2) {
+      // With nothing queued for the peer, no chunk is coming.
+      const std::size_t round = outbox_.backlog_bytes(peer) > 0 ? 2 * (peers_.size() - 1) : 1;
+      in->OweBy(now_ + ChunkRound(link_bytes_per_s, round));
+    }
+    if (in->due() <= now_) Reply(peer, {});
+  }
+}
+
+void Traffic::Reply(RegionId peer, wire::Frame frame) {
+  if (!carrier_.HasRoom(peer, Path::kReply)) return;
+  Annotate(peer, frame);
+  egress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
+  carrier_.Carry(peer, Path::kReply, std::move(frame), nullptr, {});
+}
+
+void Traffic::Annotate(RegionId peer, wire::Frame& frame) {
+  frame.set_sent_ms((now_ - start_) / 1ms);
+  auto& in = peers_[peer].in;
+  if (!in) return;
+  wire::Feedback& feedback = *frame.mutable_feedback();
+  in->Tell(granter_.granted_bytes(peer), feedback);
+  feedback.set_ingress_kbyte_s(
+      static_cast<std::uint64_t>(estimator_.capacity_bytes_per_s() / 1000));
 }
 
 }  // namespace headwater

@@ -5,25 +5,22 @@
 #include <optional>
 #include <vector>
 
-#include "base/config.h"
+#include "base/awake_clock.h"
+#include "config/config.h"
 #include "headwater/result.h"
 #include "mesh/budget.h"
 #include "mesh/credit.h"
 #include "mesh/handshake_budget.h"
+#include "mesh/inbound_session.h"
 #include "mesh/link_estimator.h"
 #include "mesh/mesh_report.h"
+#include "mesh/outbound_session.h"
 #include "mesh/outbox.h"
-#include "mesh/packing.h"
-#include "mesh/reassembly.h"
 #include "mesh/routes.h"
 #include "mesh/tcp_socket.h"
 #include "mesh/wan.h"
-#include "mesh/watchdog.h"
 
 namespace headwater {
-
-// A frame's bytes in the TCP stream.
-std::uint64_t StreamBytes(const wire::Frame& frame, std::size_t body_bytes);
 
 // Which of a peer's connections a frame goes on.
 enum class Path {
@@ -64,7 +61,7 @@ class Traffic {
   bool Add(Item item) { return outbox_.Add(std::move(item), now_); }
   void Cancel(std::uint64_t group) { outbox_.Cancel(group); }
 
-  void OpenOutbound(RegionId peer, std::uint32_t session, Duration round_trip, bool packs = true);
+  void OpenOutbound(RegionId peer, std::uint32_t session, Duration round_trip);
   void CloseOutbound(RegionId peer);
   void OpenInbound(RegionId peer, std::uint32_t session);
   void CloseInbound(RegionId peer);
@@ -103,43 +100,15 @@ class Traffic {
   static constexpr Duration kPollGap = std::chrono::milliseconds(40);
 
  private:
-  struct Outbound {
-    std::uint32_t session = 0;
-    std::uint64_t spent_bytes = 0;
-    std::uint64_t granted_bytes = 0;
-    std::uint64_t wanted_bytes = 0;
-    std::uint64_t told_limit_bytes = 0;  // The last spent + wanted that was sent.
-    std::uint64_t spent_at_poll_bytes = 0;
-    double recent_bytes_per_s = 0;
-    Instant sent_at;
-    DelayFloor round_trip;
-    Watchdog watchdog;
-    std::optional<std::set<RegionId>> told_cuts;
-    Instant tell_cuts_at;
-    std::optional<Packer> packer;
-  };
-  struct Inbound {
-    std::uint32_t session;
-    Reassembly reassembly;
-    std::uint64_t frames = 0;
-    std::uint64_t told_frames = 0;
-    std::uint64_t told_granted_bytes = 0;
-    std::optional<Instant> feedback_due;
-    DelayFloor one_way;  // It includes the offset between the two clocks.
-    std::optional<Duration> untold_delay;
-    Unpacker unpacker;
-  };
   struct Peer {
     double budget_bytes_per_s = 0;
     double ingress_bytes_per_s = 0;  // As it last said.
-    std::optional<Outbound> out;
-    std::optional<Inbound> in;
+    std::optional<OutboundSession> out;
+    std::optional<InboundSession> in;
   };
 
-  // traffic.cc
   void Meter(std::span<const PeerUse> uses, Duration elapsed);
 
-  // traffic_sending.cc
   void SendChunks();
   [[nodiscard]] std::uint64_t Room(RegionId peer, bool small_message) const;
   void UpdateAsks();
@@ -150,7 +119,6 @@ class Traffic {
   void Emit(RegionId peer, Path path, wire::Frame frame, Blob owner = nullptr, ByteView body = {});
   void OnFeedback(RegionId peer, const wire::Feedback& feedback, bool probe);
 
-  // traffic_receiving.cc
   Status OnReach(RegionId peer, const wire::Reach& reach);
   Status OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body);
   // Returns how much later than usual the frame came, if that can be told.
@@ -165,6 +133,7 @@ class Traffic {
   Carrier& carrier_;
   Instant start_;
   Instant now_;
+  AwakeClock awake_{now_};
   std::vector<Peer> peers_;  // By region, so one is unused.
   std::uint64_t max_queue_bytes_;
   Budget egress_;

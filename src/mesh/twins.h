@@ -7,7 +7,7 @@
 #include <map>
 #include <utility>
 
-#include "base/config.h"
+#include "config/config.h"
 
 namespace headwater {
 

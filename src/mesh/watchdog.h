@@ -12,6 +12,7 @@ namespace headwater {
 inline constexpr Duration kAcknowledgeDelay = std::chrono::milliseconds(200);
 
 // It counts what the peer's process acknowledges, since a paused peer's kernel goes on answering.
+// Its times are an AwakeClock's.
 class Watchdog {
  public:
   enum class Advice {
@@ -20,26 +21,23 @@ class Watchdog {
     kGiveUp,
   };
 
-  void OnSent(Instant now) {
+  void OnSent(Duration now) {
     if (sent_++ == acknowledged_) progress_at_ = now;
     sent_at_ = now;
   }
 
-  void OnAcknowledged(Instant now, std::uint64_t frames) {
+  void OnAcknowledged(Duration now, std::uint64_t frames) {
     if (frames <= acknowledged_ || frames > sent_) return;
     acknowledged_ = frames;
     progress_at_ = now;
   }
 
-  // This process was itself held up, so the silence says nothing about the peer.
-  void Excuse(Instant now) { progress_at_ = now; }
-
-  [[nodiscard]] bool Overdue(Instant now, Duration round_trip) const {
+  [[nodiscard]] bool Overdue(Duration now, Duration round_trip) const {
     return sent_ > acknowledged_ && now - progress_at_ >= round_trip + 2 * kAcknowledgeDelay;
   }
 
   // `backlog`: the session has more to send, and may be waiting for credit.
-  [[nodiscard]] Advice Check(Instant now, Duration round_trip, bool backlog) const {
+  [[nodiscard]] Advice Check(Duration now, Duration round_trip, bool backlog) const {
     const bool may_poke = now - sent_at_ >= kPokeGap;
     if (sent_ == acknowledged_) return backlog && may_poke ? Advice::kPoke : Advice::kNothing;
     const Duration silence = now - progress_at_;
@@ -54,8 +52,8 @@ class Watchdog {
 
   std::uint64_t sent_ = 0;
   std::uint64_t acknowledged_ = 0;
-  Instant sent_at_;
-  Instant progress_at_;
+  Duration sent_at_ = -kPokeGap;
+  Duration progress_at_{};
 };
 
 }  // namespace headwater

@@ -1,6 +1,6 @@
 find_library(PROMETHEUS_CORE prometheus-cpp-core REQUIRED)
 find_library(MICROHTTPD microhttpd REQUIRED)
-headwater_library(monitor LINK hw_base hw_global hw_net nlohmann_json::nlohmann_json ${PROMETHEUS_CORE} ${MICROHTTPD})
+headwater_library(monitor LINK hw_base hw_leader hw_net nlohmann_json::nlohmann_json ${PROMETHEUS_CORE} ${MICROHTTPD})
 
 # The page's files become string literals, so that the program needs nothing beside it.
 foreach(kind html css js)

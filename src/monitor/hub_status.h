@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/limits.h"
 #include "headwater/types.h"
 #include "mesh/mesh_report.h"

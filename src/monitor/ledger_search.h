@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "global/ledger.h"
+#include "ledger/ledger.h"
 #include "proto/status.pb.h"
 #include "region/site_service.h"
 

@@ -1,9 +1,9 @@
-// One process's metrics and readiness. docs/monitoring.md lists them.
+// One process's metrics and readiness. docs/reference.md lists them.
 #pragma once
 
 #include <string>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "monitor/hub_status.h"
 #include "monitor/trends.h"
 

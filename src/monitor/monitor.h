@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "monitor/http_server.h"
 #include "monitor/survey.h"
 #include "monitor/trends.h"

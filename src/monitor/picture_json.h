@@ -1,4 +1,5 @@
-// A picture as JSON, for `headwater status --json` and the page. docs/commands.md lists the fields.
+// A picture as JSON, for `headwater status --json` and the page. docs/reference.md lists the
+// fields.
 #pragma once
 
 #include <nlohmann/json.hpp>

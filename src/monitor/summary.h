@@ -4,7 +4,7 @@
 #include <array>
 #include <string_view>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "monitor/hub_status.h"
 #include "monitor/trends.h"
 #include "proto/status.pb.h"

@@ -1,1 +1,1 @@
-headwater_library(net LINK hw_base hw_proto asio OpenSSL::SSL OpenSSL::Crypto)
+headwater_library(net LINK hw_config hw_proto asio OpenSSL::SSL OpenSSL::Crypto)

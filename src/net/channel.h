@@ -25,7 +25,7 @@ inline constexpr std::size_t kMaxBodyBytes = std::size_t{4} << 20;
 // Fails unless `address` has the form "host:port".
 Status CheckAddress(const std::string& address);
 
-// For each Listener. docs/credentials.md adds up what they cost.
+// For each Listener. docs/reference.md adds up what they cost.
 inline constexpr std::size_t kMaxPendingHandshakes = 256;
 inline constexpr std::size_t kMaxSiteConnections = 16'000;
 inline constexpr std::size_t kMaxConnectionsOfNamedSite = 5'000;

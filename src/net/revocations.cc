@@ -6,7 +6,7 @@
 #include <array>
 #include <charconv>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "net/openssl.h"
 
 namespace headwater {

@@ -7,9 +7,11 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
+#include <vector>
 
 #include "base/check.h"
 #include "base/layout.h"
+#include "numeric/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "numeric/block_codec.cc"
@@ -38,6 +40,12 @@ constexpr hn::RebindToSigned<decltype(kFloat)> kInt;
 constexpr hn::Rebind<std::uint8_t, decltype(kFloat)> kByte;
 using Ints = hn::Vec<decltype(kInt)>;
 using Reals = hn::Vec<decltype(kFloat)>;
+constexpr std::size_t kLanes = hn::MaxLanes(kFloat);
+
+// A block's levels, rounded down where none is zero.
+struct Levels {
+  alignas(64) std::array<std::int8_t, kBlockValues> of;
+};
 
 HWY_INLINE float LoadStep(const std::uint8_t* block) {
   std::uint16_t stored = 0;
@@ -55,6 +63,7 @@ struct Blocks {
   static constexpr int kTopCode = (1 << kBits) - 1;
   static constexpr int kWordBits = std::min(kBits, 4);
   static constexpr int kWordMask = (1 << kWordBits) - 1;
+  static constexpr std::size_t kRowsInPlane = kBits == 3 || kBits == 8 ? 1 : 8 / kWordBits;
   static constexpr std::size_t kBytes = kStepBytes + kColumns * kBits;
   // A code stands for (code - kCenter) * step.
   static constexpr float kCenter = (kHasZero ? kTopCode + 1 : kTopCode) / 2.0F;
@@ -126,55 +135,93 @@ struct Blocks {
     }
   }
 
-  // Calls visit(row, levels) for the vector of each row that begins at `column`.
-  template <typename Visit>
-  static HWY_INLINE void ForEachLevelIn(const std::uint8_t* planes, std::size_t column,
-                                        const Visit& visit) {
-    const auto load = [&](int plane) HWY_ATTR {
-      return hn::PromoteTo(kInt, hn::LoadU(kByte, planes + plane * kColumns + column));
-    };
-    auto word = hn::Zero(kInt);
-    if constexpr (kBits != 8) {
-      HWY_UNROLL(4)
-      for (int plane = 0; plane < kWordBits; ++plane) {
-        word = hn::Or(word, hn::ShiftLeftSame(load(plane), 8 * plane));
+  // Where a row's levels are in Levels. Rows that share a plane lie apart, so that one shift of
+  // all planes gives neighbours.
+  static constexpr std::size_t PlaceOf(std::size_t row) {
+    return (row % kRowsInPlane * (kRows / kRowsInPlane) + row / kRowsInPlane) * kColumns;
+  }
+
+  static constexpr std::array<std::uint8_t, kBlockValues> TopBits() {
+    std::array<std::uint8_t, kBlockValues> bits{};
+    for (int row = 0; row < kRows; ++row) std::fill_n(&bits[PlaceOf(row)], kColumns, 1 << row);
+    return bits;
+  }
+
+  // Works on bytes, of which a vector holds four times as many as of values.
+  static HWY_INLINE void Unpack(const std::uint8_t* planes, Levels& levels) {
+    constexpr std::size_t kSweep = kBits == 3 ? kColumns : kBlockValues / kRowsInPlane;
+    const hn::CappedTag<std::uint8_t, std::min<std::size_t>(kSweep, 64)> d;
+    const hn::RebindToSigned<decltype(d)> di;
+    alignas(64) static constexpr std::array<std::uint8_t, kBlockValues> kTopBits = TopBits();
+#pragma GCC unroll 8
+    for (std::size_t at = 0; at < kBlockValues; at += hn::Lanes(d)) {
+      const int bit = kBits == 8 ? 0 : static_cast<int>(at / kSweep) * kWordBits;
+      const std::uint8_t* from = planes + bit / 8 * kColumns + at % kSweep;
+      auto codes = hn::LoadU(d, from);
+      if (bit % 8 != 0) codes = hn::ShiftRightSame(codes, bit % 8);
+      if (bit % 8 + kWordBits > 8) {
+        codes = hn::Or(codes, hn::ShiftLeftSame(hn::LoadU(d, from + kColumns), 8 - bit % 8));
       }
-    }
-    const Ints tops = kBits == 5 ? hn::ShiftLeft<kRows>(load(kWordBits)) : hn::Zero(kInt);
-    HWY_UNROLL(8)
-    for (int row = 0; row < kRows; ++row) {
-      Ints codes =
-          kBits == 8 ? load(row)
-                     : hn::And(hn::ShiftRightSame(word, row * kWordBits), hn::Set(kInt, kWordMask));
+      if constexpr (kBits != 8) codes = hn::And(codes, hn::Set(d, kWordMask));
       if constexpr (kBits == 5) {
-        const Ints top = hn::ShiftRightSame(tops, kRows + row - kWordBits);
-        codes = hn::OrAnd(codes, top, hn::Set(kInt, 1 << kWordBits));
+        const auto tops = hn::LoadDup128(d, planes + kWordBits * kColumns + at % kColumns);
+        const auto set = hn::TestBit(tops, hn::Load(d, &kTopBits[at]));
+        codes = hn::Or(codes, hn::IfThenElseZero(set, hn::Set(d, 1 << kWordBits)));
       }
-      visit(row, hn::Sub(hn::ConvertTo(kFloat, codes), hn::Set(kFloat, kCenter)));
+      hn::Store(hn::BitCast(di, hn::Sub(codes, hn::Set(d, 1 << (kBits - 1)))), di, &levels.of[at]);
     }
   }
 
-  // Calls visit(index, levels) for each vector of a block.
-  template <typename Visit>
-  static HWY_INLINE void ForEachLevel(const std::uint8_t* planes, const Visit& visit) {
-    for (std::size_t column = 0; column < kColumns; column += hn::Lanes(kFloat)) {
-      ForEachLevelIn(planes, column,
-                     [&](int row, Reals level) HWY_ATTR { visit(row * kColumns + column, level); });
-    }
+  // Of the values from `index` on.
+  static HWY_INLINE Reals LevelsAt(const Levels& levels, std::size_t index) {
+    const hn::Rebind<std::int8_t, decltype(kFloat)> small;
+    const auto whole = hn::LoadU(small, &levels.of[PlaceOf(index / kColumns) + index % kColumns]);
+    const Reals level = hn::ConvertTo(kFloat, hn::PromoteTo(kInt, whole));
+    return kHasZero ? level : hn::Add(level, hn::Set(kFloat, 0.5F));
   }
 
+  static HWY_INLINE double SumOfSquares(const Levels& levels) {
+    const hn::CappedTag<std::int16_t, 32> d;
+    const hn::Rebind<std::int8_t, decltype(d)> small;
+    auto sum = hn::Zero(kInt);
+    auto rest = hn::Zero(kInt);
+#pragma GCC unroll 8
+    for (std::size_t at = 0; at < kBlockValues; at += hn::Lanes(d)) {
+      auto level = hn::PromoteTo(d, hn::LoadU(small, &levels.of[at]));
+      if constexpr (!kHasZero) level = hn::Add(hn::Add(level, level), hn::Set(d, 1));
+      sum = hn::ReorderWidenMulAccumulate(kInt, level, level, sum, rest);
+    }
+    const int squares = hn::GetLane(hn::SumOfLanes(kInt, hn::RearrangeToOddPlusEven(sum, rest)));
+    return kHasZero ? squares : squares / 4.0;
+  }
+
+  // Not a number if some value isn't finite.
+  static HWY_INLINE float StepOfBlock(std::span<const float> block) {
+    const float largest = LargestInBlocks(block);
+    if (!(largest <= std::numeric_limits<float>::max()))
+      return std::numeric_limits<float>::quiet_NaN();
+    const float step = StepFor(largest);
+    return kSignedStep && step != 0 && PeaksAt(block.data(), largest) ? -step : step;
+  }
+
+  // A step takes long to find, so those of several blocks are found side by side.
   static void Encode(std::span<float> values, std::uint8_t* block) {
-    for (std::size_t at = 0; at < values.size(); at += kBlockValues, block += kBytes) {
-      const float largest = LargestInBlocks(values.subspan(at, kBlockValues));
-      if (HWY_LIKELY(largest <= std::numeric_limits<float>::max())) {
-        float step = StepFor(largest);
-        if (kSignedStep && step != 0 && PeaksAt(&values[at], largest)) step = -step;
+    std::array<float, 16> steps{};
+    while (!values.empty()) {
+      const std::size_t blocks = std::min(steps.size(), values.size() / kBlockValues);
+      for (std::size_t index = 0; index < blocks; ++index) {
+        steps[index] = StepOfBlock(values.subspan(index * kBlockValues, kBlockValues));
+      }
+      for (const float step : std::span(steps).first(blocks)) {
         StoreStep(step, block);
-        EncodeBlock(&values[at], step, block + kStepBytes);
-      } else {
-        StoreStep(std::numeric_limits<float>::quiet_NaN(), block);
-        std::memset(block + kStepBytes, 0, kBytes - kStepBytes);
-        std::fill_n(&values[at], kBlockValues, 0.0F);
+        if (HWY_LIKELY(!std::isnan(step))) {
+          EncodeBlock(values.data(), step, block + kStepBytes);
+        } else {
+          std::memset(block + kStepBytes, 0, kBytes - kStepBytes);
+          std::fill_n(values.data(), kBlockValues, 0.0F);
+        }
+        values = values.subspan(kBlockValues);
+        block += kBytes;
       }
     }
   }
@@ -186,46 +233,73 @@ struct Blocks {
       const bool valid =
           std::bit_cast<std::uint32_t>(step) == 0 || (step >= kStepMin && step <= kStepMax);
       if (!valid) return std::nullopt;
-      // These sums are small multiples of 1/4, so they are exact in any order.
-      auto squares = hn::Zero(kFloat);
-      ForEachLevel(block + kStepBytes, [&](std::size_t /*index*/, Reals level) HWY_ATTR {
-        squares = hn::Add(squares, hn::Mul(level, level));
-      });
-      total += double{step} * step * hn::GetLane(hn::SumOfLanes(kFloat, squares));
+      Levels levels;
+      Unpack(block + kStepBytes, levels);
+      total += double{step} * step * SumOfSquares(levels);
     }
     return total;
   }
 
-  static void AddToSums(std::span<const WeightedBlocks> updates, std::span<float> values,
-                        std::span<float> squares) {
-    // The processor follows only a few streams by itself, and there may be dozens.
-    constexpr std::size_t kPrefetchBytes = 8 * kBytes;
-    for (std::size_t at = 0, offset = 0; at < values.size(); at += kBlockValues, offset += kBytes) {
-      for (std::size_t column = 0; column < kColumns; column += hn::Lanes(kFloat)) {
-        std::array<Reals, kRows> sums;
-        std::array<Reals, kRows> square_sums;
-        HWY_UNROLL(8)
-        for (int row = 0; row < kRows; ++row) {
-          sums[row] = hn::LoadU(kFloat, &values[at + row * kColumns + column]);
-          square_sums[row] = hn::LoadU(kFloat, &squares[at + row * kColumns + column]);
-        }
-        for (const WeightedBlocks& update : updates) {
-          const auto* block = reinterpret_cast<const std::uint8_t*>(update.body) + offset;
-          __builtin_prefetch(block + kPrefetchBytes);
-          const float step = update.scale * LoadStep(block);
-          const auto on_level = hn::Set(kFloat, update.weight * step);
-          const auto on_square = hn::Set(kFloat, update.weight * step * step);
-          ForEachLevelIn(block + kStepBytes, column, [&](int row, Reals level) HWY_ATTR {
-            sums[row] = hn::MulAdd(on_level, level, sums[row]);
-            square_sums[row] = hn::MulAdd(on_square, hn::Mul(level, level), square_sums[row]);
-          });
-        }
-        HWY_UNROLL(8)
-        for (int row = 0; row < kRows; ++row) {
-          hn::StoreU(sums[row], kFloat, &values[at + row * kColumns + column]);
-          hn::StoreU(square_sums[row], kFloat, &squares[at + row * kColumns + column]);
+  struct Term {
+    Levels levels;
+    float on_level;
+    float on_square;
+    float on_magnitude;
+  };
+
+  // For one block.
+  static HWY_INLINE void AddTerms(std::span<const Term> terms, float* values, float* squares,
+                                  float* magnitudes) {
+    constexpr std::size_t kVectors = 4;  // Their sums stay in registers while the terms pass.
+#pragma GCC unroll 4
+    for (std::size_t at = 0; at < kBlockValues; at += kVectors * kLanes) {
+      std::array<Reals, kVectors> sums;
+      std::array<Reals, kVectors> square_sums;
+      std::array<Reals, kVectors> magnitude_sums;
+#pragma GCC unroll 4
+      for (std::size_t each = 0; each < kVectors; ++each) {
+        sums[each] = hn::LoadU(kFloat, values + at + each * kLanes);
+        square_sums[each] = hn::LoadU(kFloat, squares + at + each * kLanes);
+        magnitude_sums[each] = hn::LoadU(kFloat, magnitudes + at + each * kLanes);
+      }
+      for (const Term& term : terms) {
+#pragma GCC unroll 4
+        for (std::size_t each = 0; each < kVectors; ++each) {
+          const Reals level = LevelsAt(term.levels, at + each * kLanes);
+          sums[each] = hn::MulAdd(hn::Set(kFloat, term.on_level), level, sums[each]);
+          square_sums[each] =
+              hn::MulAdd(hn::Set(kFloat, term.on_square), hn::Mul(level, level), square_sums[each]);
+          magnitude_sums[each] =
+              hn::MulAdd(hn::Set(kFloat, term.on_magnitude), hn::Abs(level), magnitude_sums[each]);
         }
       }
+#pragma GCC unroll 4
+      for (std::size_t each = 0; each < kVectors; ++each) {
+        hn::StoreU(sums[each], kFloat, values + at + each * kLanes);
+        hn::StoreU(square_sums[each], kFloat, squares + at + each * kLanes);
+        hn::StoreU(magnitude_sums[each], kFloat, magnitudes + at + each * kLanes);
+      }
+    }
+  }
+
+  static void AddToSums(std::span<const WeightedBlocks> updates, std::span<float> values,
+                        std::span<float> squares, std::span<float> magnitudes) {
+    // The processor follows only a few streams by itself, and there may be dozens.
+    constexpr std::size_t kPrefetchBytes = 8 * kBytes;
+    thread_local std::vector<Term> room;
+    room.resize(std::max(room.size(), updates.size()));
+    const std::span<Term> terms = std::span(room).first(updates.size());
+    for (std::size_t at = 0, offset = 0; at < values.size(); at += kBlockValues, offset += kBytes) {
+      for (std::size_t index = 0; index < updates.size(); ++index) {
+        const auto* block = reinterpret_cast<const std::uint8_t*>(updates[index].body) + offset;
+        Prefetch(block + kPrefetchBytes, kBytes);
+        Unpack(block + kStepBytes, terms[index].levels);
+        const float step = LoadStep(block);
+        terms[index].on_level = updates[index].weight * step;
+        terms[index].on_square = terms[index].on_level * step;
+        terms[index].on_magnitude = std::abs(terms[index].on_level);
+      }
+      AddTerms(terms, &values[at], &squares[at], &magnitudes[at]);
     }
   }
 
@@ -233,10 +307,15 @@ struct Blocks {
     for (std::size_t at = 0; at < sum.size(); at += kBlockValues, block += kBytes) {
       const float step = LoadStep(block);
       float* to = &sum[at];
-      ForEachLevel(block + kStepBytes, [=](std::size_t index, Reals level) HWY_ATTR {
-        const auto term = hn::Mul(hn::Mul(level, hn::Set(kFloat, step)), hn::Set(kFloat, weight));
+      Prefetch(to + kPrefetchValues, kBlockValues * sizeof(float));
+      Levels levels;
+      Unpack(block + kStepBytes, levels);
+#pragma GCC unroll 16
+      for (std::size_t index = 0; index < kBlockValues; index += kLanes) {
+        const auto value = hn::Mul(LevelsAt(levels, index), hn::Set(kFloat, step));
+        const auto term = hn::Mul(value, hn::Set(kFloat, weight));
         hn::StoreU(hn::Add(hn::LoadU(kFloat, to + index), term), kFloat, to + index);
-      });
+      }
     }
   }
 };
@@ -270,8 +349,10 @@ void AddKernel(int format, const std::uint8_t* body, float weight, std::span<flo
 }
 
 void AddToSumsKernel(int format, std::span<const WeightedBlocks> updates, std::span<float> values,
-                     std::span<float> squares) {
-  WithWidth(format, [=](auto blocks) { decltype(blocks)::AddToSums(updates, values, squares); });
+                     std::span<float> squares, std::span<float> magnitudes) {
+  WithWidth(format, [=](auto blocks) {
+    decltype(blocks)::AddToSums(updates, values, squares, magnitudes);
+  });
 }
 
 }  // namespace
@@ -306,8 +387,8 @@ void AddBlocks(int format, const std::byte* body, float weight, std::span<float>
 }
 
 void AddBlocksToSums(int format, std::span<const WeightedBlocks> updates, std::span<float> values,
-                     std::span<float> squares) {
-  HWY_DYNAMIC_DISPATCH(AddToSumsKernel)(format, updates, values, squares);
+                     std::span<float> squares, std::span<float> magnitudes) {
+  HWY_DYNAMIC_DISPATCH(AddToSumsKernel)(format, updates, values, squares, magnitudes);
 }
 
 }  // namespace headwater

@@ -24,16 +24,15 @@ std::optional<double> InspectBlocks(int format, ByteView body, std::size_t count
 
 void AddBlocks(int format, const std::byte* body, float weight, std::span<float> sum);
 
-// Some values d of one update: `scale` times what `body` decodes to.
+// Some values d of one update: what `body` decodes to.
 struct WeightedBlocks {
   const std::byte* body = nullptr;
-  float scale = 1;
   float weight = 0;
 };
 
-// values += sum(weight d), and squares += sum(weight d^2). A block's sums stay in registers while
-// the updates pass. Unlike the rest, its rounding depends on the processor.
+// Adds weight d to `values`, weight d^2 to `squares` and weight |d| to `magnitudes`. A block's sums
+// stay in registers while the updates pass. Unlike the rest, its rounding depends on the processor.
 void AddBlocksToSums(int format, std::span<const WeightedBlocks> updates, std::span<float> values,
-                     std::span<float> squares);
+                     std::span<float> squares, std::span<float> magnitudes);
 
 }  // namespace headwater

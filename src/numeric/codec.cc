@@ -198,12 +198,15 @@ std::size_t EncodeTile(Codec codec, std::span<float> values, Seams seams, bool p
   QuietStretches quiet;
   std::size_t size = 0;
   if (codec.leveled) {
-    quiet = QuietStretches::Find(values, seams, /*by_block=*/format != kEntropyFormat);
+    quiet = QuietStretches::Find(
+        values, seams, format == kEntropyFormat ? std::optional(codec.bits) : std::nullopt);
     size = quiet.Write(padded ? QuietStretches::MaxBytes(values.size()) : 0, out);
   }
   quiet.Amplify(values);
   if (format == kEntropyFormat) {
-    size += entropy::EncodeFrame(codec.bits, codec.least_error, values, out + size);
+    // A stretch's error is scaled up again next time, so it fades only if no level overshoots.
+    const bool least_error = codec.least_error || !quiet.empty();
+    size += entropy::EncodeFrame(codec.bits, least_error, values, out + size);
   } else if (format == kRawFormat) {
     EncodeRaw(values, out + std::exchange(size, size + values.size_bytes()));
   } else {
@@ -320,6 +323,37 @@ bool AddIfValid(CodedTile tile, float weight, std::span<float> sum) {
   if (!InspectBody(format, tile.body, sum.size())) return false;
   AddDecoded(tile, weight, sum);
   return true;
+}
+
+void AppendBlocks(ByteView encoded, std::size_t count, const Blocks& kept, Bytes& out) {
+  ByteView body = encoded.subspan(kHeaderBytes);
+  const bool leveled = IsLeveled(std::to_integer<int>(encoded[0]));
+  const QuietStretches quiet =
+      leveled ? QuietStretches::Read(body, count).value().Packed(kept) : QuietStretches();
+  const std::size_t list = leveled ? QuietStretches::MaxBytes(kRunValues) : 0;
+  const std::size_t blocks = count / kBlockValues;
+  const std::size_t block_bytes = body.size() / blocks;
+  const std::size_t size = out.size();
+  out.resize(size + kHeaderBytes + list + kept.count() * block_bytes);
+  out[size] = encoded[0];
+  std::byte* at = out.data() + size + kHeaderBytes;
+  if (leveled) at += quiet.Write(list, at);
+  for (std::size_t block = 0; block < blocks; ++block) {
+    if (kept[block]) at = std::copy_n(&body[block * block_bytes], block_bytes, at);
+  }
+}
+
+std::span<std::byte> RoomForBlocks(Codec codec, std::size_t count, std::span<std::byte> out) {
+  HW_CHECK(IsBlockFormat(FormatOf(codec)) && out.size() == MaxEncodedBytes(codec, count));
+  out[0] = static_cast<std::byte>(FormatOf(codec) + (codec.leveled ? kLeveled : 0));
+  if (codec.leveled) QuietStretches().Write(QuietStretches::MaxBytes(count), &out[kHeaderBytes]);
+  return out.last(BlockBodyBytes(FormatOf(codec), count));
+}
+
+std::optional<ByteView> BlocksIn(Codec codec, ByteView encoded, std::size_t count) {
+  const std::optional<CodedTile> tile = Unleveled(encoded, count);
+  if (!tile || std::to_integer<int>(tile->format) != FormatOf(codec)) return std::nullopt;
+  return tile->body;
 }
 
 std::optional<CodedTile> Unleveled(ByteView encoded, std::size_t count) {

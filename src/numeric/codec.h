@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/layout.h"
+#include "base/runs.h"
 #include "headwater/result.h"
 
 namespace headwater {
@@ -81,6 +82,16 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum);
 
 // Inspect and AddDecoded, at the cost of one decoding. After a failure `sum` holds garbage.
 [[nodiscard]] bool AddIfValid(ByteView encoded, float weight, std::span<float> sum);
+
+// Appends the run that has only the `kept` blocks of `encoded`, end to end. That is a valid run of
+// `count` values in a LanCodec, and they decode as they did there.
+void AppendBlocks(ByteView encoded, std::size_t count, const Blocks& kept, Bytes& out);
+
+// For a run of one tile whose blocks are coded elsewhere, as numeric/block_codec.h describes them.
+// The first writes all else of what Encode would, and returns their room. The second finds them,
+// unless the run has another codec, or a stretch that is scaled.
+std::span<std::byte> RoomForBlocks(Codec codec, std::size_t count, std::span<std::byte> out);
+std::optional<ByteView> BlocksIn(Codec codec, ByteView encoded, std::size_t count);
 
 // A long run is the same as its tiles, each encoded by itself, with one format byte for all.
 // numeric/tiles.h builds on these.

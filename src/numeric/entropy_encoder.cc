@@ -1,7 +1,9 @@
 #include <cmath>
 #include <cstring>
+#include <numeric>
 #include <vector>
 
+#include "base/digest.h"
 #include "numeric/bit_stream.h"
 #include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
@@ -15,6 +17,10 @@ constexpr std::size_t kFixedBytes = sizeof(FrameHeader) + 8;  // With the coder'
 constexpr double kTargetBitsMin = 64;
 // Past this multiple of the target, blocks wait for the next run.
 constexpr double kOvershootMax = 1.125;
+// A block with this many times the mean block's squares doesn't wait. What waits at a shard's owner
+// is lost if the shard moves, so it must be a small part.
+constexpr double kLoudOverMean = 16;
+constexpr double kChangeBits = 16;  // For a model that follows any other.
 constexpr std::size_t kOneBlockBytes = 80;
 // With no more than this, each value's error stays under one step, and error feedback dies away.
 constexpr double kLiftStepsMax = 0.4;
@@ -37,8 +43,27 @@ class FrameEncoder {
         coded_(values.size() + 2 * chosen_.size() + kFixedBytes),
         plain_(bytes_max + kBlockBytesMax) {}
 
-  // Encodes the blocks that fit in `budget_bits`, and returns the frame's size.
-  std::size_t Try(double budget_bits) {
+  // Sets up to `most_bits` aside for the loud blocks.
+  void ProtectLoud(double most_bits) {
+    const double least =
+        kLoudOverMean * SumOfSquares(values_) / static_cast<double>(chosen_.size());
+    loud_bits_.assign(chosen_.size(), 0);
+    QuantizedBlock block;
+    for (std::size_t index = 0; index < chosen_.size(); ++index) {
+      if (SumOfSquares(values_.subspan(index * kBlockValues, kBlockValues)) < least) continue;
+      Quantize(&values_[index * kBlockValues], quantizer_, block);
+      const double bits = ChooseModel(block, kEmptyModel).bits + kChangeBits;
+      if (bits > most_bits) continue;
+      most_bits -= bits;
+      loud_bits_[index] = bits;
+    }
+  }
+
+  // Encodes the blocks that fit in `budget_bits`, and returns the frame's size. The protected ones
+  // are served first, and then those from `favoured` on.
+  std::size_t Try(double budget_bits, std::size_t favoured) {
+    double for_loud = std::reduce(loud_bits_.begin(), loud_bits_.end());
+    const double reserved_bits = favoured == 0 ? 0 : BitsFrom(favoured, budget_bits);
     plain_writer_ = BitWriter(plain_.data());
     symbol_count_ = 0;
     sent_count_ = 0;
@@ -48,7 +73,10 @@ class FrameEncoder {
     for (std::size_t index = 0; index < chosen_.size(); ++index) {
       Quantize(&values_[index * kBlockValues], quantizer_, block);
       const Choice choice = ChooseModel(block, previous);
-      const bool fits = choice.bits <= budget_bits;
+      const double own = loud_bits_.empty() ? 0 : loud_bits_[index];
+      for_loud -= own;
+      const double for_others = own > 0 ? 0 : for_loud + (index < favoured ? reserved_bits : 0);
+      const bool fits = choice.bits <= budget_bits - for_others;
       if (!fits)
         waiting_squares_ += SumOfSquares(values_.subspan(index * kBlockValues, kBlockValues));
       previous = fits ? choice.model : kEmptyModel;
@@ -60,6 +88,8 @@ class FrameEncoder {
     coded_stream_ = CodeSymbols();
     return sizeof(FrameHeader) + coded_stream_.size() + plain_stream().size();
   }
+
+  [[nodiscard]] bool some_wait() const { return waiting_squares_ > 0; }
 
   // Writes the last try, and takes what it carries out of the values.
   void Commit(bool least_error, std::byte* out) {
@@ -79,6 +109,19 @@ class FrameEncoder {
     std::uint32_t at;
     std::uint32_t magnitude;
   };
+
+  // What the blocks from `first` on take of `budget_bits`.
+  [[nodiscard]] double BitsFrom(std::size_t first, double budget_bits) const {
+    QuantizedBlock block;
+    Choice choice;
+    double bits = 0;
+    for (std::size_t index = first; index < chosen_.size() && bits < budget_bits; ++index) {
+      Quantize(&values_[index * kBlockValues], quantizer_, block);
+      choice = ChooseModel(block, choice.model);
+      bits += choice.bits;
+    }
+    return bits;
+  }
 
   [[nodiscard]] ByteView plain_stream() const { return {plain_.data(), plain_writer_.end()}; }
 
@@ -164,7 +207,8 @@ class FrameEncoder {
   DeadZone quantizer_;
   Scratch<std::uint8_t> chosen_;  // Each block's model.
   Scratch<std::uint8_t> symbols_;
-  Scratch<Sent> sent_;  // The values that are not zero.
+  Scratch<Sent> sent_;             // The values that are not zero.
+  std::vector<double> loud_bits_;  // Of each block. Zero unless it is protected.
   Bytes coded_;
   Bytes plain_;
   std::size_t symbol_count_ = 0;
@@ -181,6 +225,10 @@ std::size_t MaxFrameBytes(double bits, std::size_t count) {
          static_cast<std::size_t>(kOvershootMax * TargetBits(bits, count) / 8);
 }
 
+float StepOfFrame(double bits, std::span<const float> values) {
+  return ChooseQuantizer(values, LargestMagnitude(values), TargetBits(bits, values.size())).step;
+}
+
 std::size_t EncodeFrame(double bits, bool least_error, std::span<float> values, std::byte* out) {
   const float largest = LargestMagnitude(values);
   if (!std::isfinite(largest)) {
@@ -191,13 +239,18 @@ std::size_t EncodeFrame(double bits, bool least_error, std::span<float> values, 
   const std::size_t bytes_max = MaxFrameBytes(bits, values.size());
   FrameEncoder encoder(values, ChooseQuantizer(values, largest, TargetBits(bits, values.size())),
                        bytes_max);
-  // The budget is spent by estimates, so a frame can come out too long. An empty one always fits.
-  for (auto budget_bits = static_cast<double>(8 * (bytes_max - kFixedBytes));; budget_bits *= 0.9) {
-    const std::size_t size = encoder.Try(budget_bits);
-    if (size > bytes_max) continue;
-    encoder.Commit(least_error, out);
-    return size;
+  auto budget_bits = static_cast<double>(8 * (bytes_max - kFixedBytes));
+  std::size_t size = encoder.Try(budget_bits, 0);
+  if (encoder.some_wait() || size > bytes_max) {
+    // Blocks take turns to wait, by chance, or the last ones might never be sent.
+    const std::size_t favoured =
+        DigestOf(std::as_bytes(values)).low % (values.size() / kBlockValues);
+    encoder.ProtectLoud(budget_bits / 2);
+    // The budget is spent by estimates, so a frame can come out too long. An empty one always fits.
+    while ((size = encoder.Try(budget_bits, favoured)) > bytes_max) budget_bits *= 0.9;
   }
+  encoder.Commit(least_error, out);
+  return size;
 }
 
 }  // namespace headwater::entropy

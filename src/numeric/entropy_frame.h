@@ -1,5 +1,5 @@
 // A frame of the entropy codec: a header, the rANS stream of models and digits, and the plain
-// stream of signs and escapes. docs/numerics.md has the details.
+// stream of signs and escapes. docs/internals/formats.md has the details.
 #pragma once
 
 #include <algorithm>
@@ -57,6 +57,9 @@ static_assert(sizeof(FrameHeader) == 16);
 
 // The most that EncodeFrame writes.
 std::size_t MaxFrameBytes(double bits, std::size_t count);
+
+// The step size that EncodeFrame would take for these values, which are finite.
+float StepOfFrame(double bits, std::span<const float> values);
 
 // Returns the bytes written, and leaves the error in `values`.
 std::size_t EncodeFrame(double bits, bool least_error, std::span<float> values, std::byte* out);

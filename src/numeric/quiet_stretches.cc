@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "numeric/dead_zone.h"
+#include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -42,7 +43,9 @@ std::vector<Range> SharedParts(std::size_t count, Seams seams, bool by_block) {
 
 }  // namespace
 
-QuietStretches QuietStretches::Find(std::span<const float> values, Seams seams, bool by_block) {
+QuietStretches QuietStretches::Find(std::span<const float> values, Seams seams,
+                                    std::optional<double> entropy_bits) {
+  const bool by_block = !entropy_bits;
   const std::vector<Range> parts = SharedParts(values.size(), seams, by_block);
   const double squares = parts.empty() ? 0 : SumOfSquares(values);
   if (squares == 0 || !std::isfinite(squares)) return {};
@@ -51,10 +54,15 @@ QuietStretches QuietStretches::Find(std::span<const float> values, Seams seams, 
                : kLargestOverUsual * std::sqrt(squares / static_cast<double>(values.size()));
 
   QuietStretches found;
+  std::optional<double> goal;
   for (const Range& part : parts) {
     const float largest = Largest(part.Of(values));
-    const double shift = largest == 0 ? 0 : std::round(std::log2(usual / largest));
-    if (shift < kLeastShift) continue;
+    if (largest == 0 || std::round(std::log2(usual / largest)) < kLeastShift) continue;
+    // What stays behind is scaled to the same size next time, so this must clear the bin of zero.
+    if (!goal)
+      goal =
+          by_block ? usual : std::max<double>(usual, entropy::StepOfFrame(*entropy_bits, values));
+    const double shift = std::round(std::log2(*goal / largest));
     found.stretches_.push_back({static_cast<std::uint16_t>(part.first),
                                 static_cast<std::uint16_t>(part.end() - 1),
                                 static_cast<std::uint8_t>(std::min<double>(shift, kMostShift))});
@@ -67,7 +75,8 @@ QuietStretches QuietStretches::Find(std::span<const float> values, Seams seams, 
 }
 
 std::size_t QuietStretches::MaxBytes(std::size_t count) {
-  return 1 + MostStretches(count) * sizeof(Stretch);
+  // Any part of a run may have all of that run's stretches.
+  return 1 + MostStretches(std::max<std::size_t>(count, kRunValues)) * sizeof(Stretch);
 }
 
 std::size_t QuietStretches::BytesOf(ByteView bytes) {
@@ -95,6 +104,23 @@ std::size_t QuietStretches::Write(std::size_t least_bytes, std::byte* out) const
   out[0] = static_cast<std::byte>((size - 1) / sizeof(Stretch));
   std::fill(std::ranges::copy(list, out + 1).out, out + size, std::byte{0});
   return size;
+}
+
+QuietStretches QuietStretches::Packed(const Blocks& kept) const {
+  const auto kept_before = [&](std::size_t value) {
+    const std::size_t block = value / kBlockValues;
+    const bool inside = block < kept.size() && kept[block];
+    return CountBelow(kept, block) * kBlockValues + (inside ? value % kBlockValues : 0);
+  };
+  QuietStretches packed;
+  for (const Stretch& each : stretches_) {
+    const std::size_t first = kept_before(each.first);
+    const std::size_t end = kept_before(each.last + std::size_t{1});
+    if (first == end) continue;
+    packed.stretches_.push_back(
+        {static_cast<std::uint16_t>(first), static_cast<std::uint16_t>(end - 1), each.shift});
+  }
+  return packed;
 }
 
 void QuietStretches::Amplify(std::span<float> values) const { Shift(1, values); }

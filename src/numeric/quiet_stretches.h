@@ -19,8 +19,9 @@ namespace headwater {
 
 class QuietStretches {
  public:
-  // `values` are a tile. `by_block` if each block has a step size of its own.
-  static QuietStretches Find(std::span<const float> values, Seams seams, bool by_block);
+  // `values` are a tile. Without the entropy codec's bits, each block has a step size of its own.
+  static QuietStretches Find(std::span<const float> values, Seams seams,
+                             std::optional<double> entropy_bits);
 
   // Of the list for a tile of `count` values, and of the one at the front of `bytes`.
   static std::size_t MaxBytes(std::size_t count);
@@ -29,6 +30,9 @@ class QuietStretches {
   static std::optional<QuietStretches> Read(ByteView& bytes, std::size_t count);
   // Pads the list to `least_bytes` with stretches that do nothing, and returns its size.
   std::size_t Write(std::size_t least_bytes, std::byte* out) const;
+
+  // The list for only the `kept` blocks, end to end.
+  [[nodiscard]] QuietStretches Packed(const Blocks& kept) const;
 
   [[nodiscard]] bool empty() const { return stretches_.empty(); }
   void Amplify(std::span<float> values) const;

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/check.h"
+#include "numeric/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "numeric/strip_products.cc"
@@ -47,28 +47,121 @@ HWY_INLINE void MultiplyBlock(const float* left, const float* right, std::size_t
   }
 }
 
-void MultiplyKernel(const float* left, const float* right, std::size_t depth, bool add,
-                    float* tile) {
+using Words = hn::RebindToSigned<Tag>;
+
+// With Highway's own type, GCC copies every sum in each turn of a loop.
+using Sums [[gnu::vector_size(sizeof(hn::Vec<Words>))]] = std::int32_t;
+
+// Each lane of `sum` gains the two products of its halves.
+template <bool kVnni>
+HWY_INLINE void AddPairProducts(hn::Vec<Tag> left, hn::Vec<Tag> right, Sums& sum) {
+  if constexpr (kVnni) {
+    // Highway 1.0 has no operation for this.
+    asm("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(left.raw), "v"(right.raw));
+    return;
+  }
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3
+  const hn::Repartition<std::int16_t, Tag> halves;
+  auto zero = hn::Zero(Words());
+  const auto products = hn::ReorderWidenMulAccumulate(Words(), hn::BitCast(halves, left),
+                                                      hn::BitCast(halves, right), zero, zero);
+#else
+  const auto high = [](hn::Vec<Words> pair) HWY_ATTR { return hn::ShiftRight<16>(pair); };
+  const auto low = [&](hn::Vec<Words> pair) HWY_ATTR { return high(hn::ShiftLeft<16>(pair)); };
+  const auto a = hn::BitCast(Words(), left);
+  const auto b = hn::BitCast(Words(), right);
+  const auto products = hn::Add(hn::Mul(low(a), low(b)), hn::Mul(high(a), high(b)));
+#endif
+  sum += __builtin_bit_cast(Sums, products);
+}
+
+// The row after the pairs holds each column's step.
+template <bool kVnni>
+HWY_INLINE void MultiplyPairsBlock(const float* left, const float* right, std::size_t pairs,
+                                   bool add, float* out) {
+  const Tag d;
+  Sums sums[2 * kRows];  // NOLINT(modernize-avoid-c-arrays)
+#pragma GCC unroll 16
+  for (Sums& sum : sums) sum = Sums{};
+  for (const float* end = left + pairs * kSide; left < end; left += kSide, right += kSide) {
+    const auto low = hn::LoadU(d, right);
+    const auto high = hn::LoadU(d, right + kLanes);
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < kRows; ++row) {
+      const auto factor = hn::Set(d, left[row]);
+      AddPairProducts<kVnni>(factor, low, sums[2 * row]);
+      AddPairProducts<kVnni>(factor, high, sums[2 * row + 1]);
+    }
+  }
+#pragma GCC unroll 16
+  for (std::size_t index = 0; index < 2 * kRows; ++index) {
+    const std::size_t column = index % 2 * kLanes;
+    float* to = out + index / 2 * kSide + column;
+    const auto whole = __builtin_bit_cast(hn::Vec<Words>, sums[index]);
+    const auto sum = hn::Mul(hn::ConvertTo(d, whole), hn::Set(d, left[index / 2]));
+    const auto before = add ? hn::LoadU(d, to) : hn::Zero(d);
+    hn::StoreU(hn::MulAdd(sum, hn::LoadU(d, right + column), before), d, to);
+  }
+}
+
+void MultiplyKernel(const float* left, const StripInput& right, bool add, float* tile) {
   for (std::size_t row = 0; row < kSide; row += kRows) {
     for (std::size_t column = 0; column < kSide; column += 2 * kLanes) {
-      MultiplyBlock(left + row, right + column, depth, add, tile + row * kSide + column);
+      float* out = tile + row * kSide + column;
+      if (right.precision == Precision::kFloat32) {
+        MultiplyBlock(left + row, right.values + column, right.rows, add, out);
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+      } else if (__builtin_cpu_supports("avx512vnni")) {
+        MultiplyPairsBlock<true>(left + row, right.values + column, right.rows / 2, add, out);
+#endif
+      } else {
+        MultiplyPairsBlock<false>(left + row, right.values + column, right.rows / 2, add, out);
+      }
     }
   }
 }
 
-void PairRowsKernel(const float* strip, std::size_t rows, float* out) {
+void ScaleRowsKernel(const float* strip, std::span<const float> factors, float* out) {
   const Tag d;
-  const hn::RebindToUnsigned<Tag> words;
-  const auto rounded = [&](const float* from) HWY_ATTR {
-    return hn::Add(hn::BitCast(words, hn::LoadU(d, from)), hn::Set(words, 0x8000U));
-  };
-  for (std::size_t row = 0; row < rows; row += 2) {
+  for (std::size_t row = 0; row < factors.size(); ++row) {
+    Prefetch(strip + row * kSide + kPrefetchValues, kSide * sizeof(float));
+    const auto factor = hn::Set(d, factors[row]);
+#pragma GCC unroll 4
     for (std::size_t column = 0; column < kSide; column += kLanes) {
-      const float* even = strip + row * kSide + column;
-      const auto pair = hn::Or(hn::ShiftRight<16>(rounded(even)),
-                               hn::And(rounded(even + kSide), hn::Set(words, 0xFFFF0000U)));
-      hn::StoreU(hn::BitCast(d, pair), d, out + row / 2 * kSide + column);
+      const std::size_t at = row * kSide + column;
+      hn::StoreU(hn::Mul(hn::LoadU(d, strip + at), factor), d, out + at);
     }
+  }
+}
+
+void PairRowsKernel(float* strip, std::size_t rows) {
+  // Each column is made this long, so no value overflows 16 bits, and no product of two columns 32.
+  constexpr float kLength = 32'000;
+  constexpr float kLeastSquares = 1e-34F;  // Smaller sums may have lost their terms to underflow.
+  const Tag d;
+  for (float* column = strip; column < strip + kSide; column += kLanes) {
+    const auto load = [&](std::size_t row) HWY_ATTR { return hn::LoadU(d, column + row * kSide); };
+    const auto two_squares = [&](std::size_t row) HWY_ATTR {
+      return hn::MulAdd(load(row), load(row), hn::Mul(load(row + 1), load(row + 1)));
+    };
+    auto squares = hn::Zero(d);
+    for (std::size_t row = 0; row < rows; row += 4) {
+      squares = hn::Add(squares, hn::Add(two_squares(row), two_squares(row + 2)));
+    }
+    const auto step = hn::Div(hn::Sqrt(squares), hn::Set(d, kLength));
+    const auto inverse = hn::IfThenElseZero(hn::Gt(squares, hn::Set(d, kLeastSquares)),
+                                            hn::Div(hn::Set(d, 1), step));
+    // Adding this rounds to an integer, and leaves it in the low bits.
+    const auto anchor = hn::Set(d, 0x1.8p23F);
+    const auto rounded = [&](std::size_t row) HWY_ATTR {
+      return hn::BitCast(Words(), hn::MulAdd(load(row), inverse, anchor));
+    };
+    for (std::size_t row = 0; row < rows; row += 2) {
+      const auto pair =
+          hn::OrAnd(hn::ShiftLeft<16>(rounded(row + 1)), rounded(row), hn::Set(Words(), 0xFFFF));
+      hn::StoreU(hn::BitCast(d, pair), d, column + row / 2 * kSide);
+    }
+    hn::StoreU(step, d, column + rows / 2 * kSide);
   }
 }
 
@@ -80,6 +173,7 @@ void TransposeKernel(const float* tile, float* out) {
 #else
   const hn::FixedTag<float, 4> d;
   for (std::size_t row = 0; row < kSide; row += 4) {
+    Prefetch(tile + (kSide + row) * kSide, 4 * kSide * sizeof(float));  // The next tile's.
     for (std::size_t column = 0; column < kSide; column += 4) {
       const auto in = [&](std::size_t offset)
                           HWY_ATTR { return hn::LoadU(d, tile + (row + offset) * kSide + column); };
@@ -102,72 +196,23 @@ void TransposeKernel(const float* tile, float* out) {
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-#if HWY_ARCH_X86_64
-#include <immintrin.h>
-#endif
-
 namespace headwater {
-namespace {
 
 HWY_EXPORT(MultiplyKernel);
+HWY_EXPORT(ScaleRowsKernel);
 HWY_EXPORT(PairRowsKernel);
 HWY_EXPORT(TransposeKernel);
 
-#if HWY_ARCH_X86_64
-// Highway 1.0 has no target for these instructions.
-__attribute__((target("avx512f,avx512bf16"))) void MultiplyPairs(const float* left,
-                                                                 const float* right,
-                                                                 std::size_t depth, bool add,
-                                                                 float* tile) {
-  constexpr std::size_t kSide = Strips::kSide;
-  constexpr std::size_t kRows = 8;
-  for (float* out = tile; out < tile + kSide * kSide; out += kRows * kSide, left += kRows) {
-    __m512 sums[2 * kRows];  // NOLINT(modernize-avoid-c-arrays)
-#pragma GCC unroll 16
-    for (std::size_t half = 0; half < 2 * kRows; ++half) {
-      sums[half] = add ? _mm512_loadu_ps(out + 16 * half) : _mm512_setzero_ps();
-    }
-    for (std::size_t at = 0; at < depth * kSide; at += kSide) {
-      const auto low = reinterpret_cast<__m512bh>(_mm512_loadu_ps(right + at));
-      const auto high = reinterpret_cast<__m512bh>(_mm512_loadu_ps(right + at + 16));
-#pragma GCC unroll 8
-      for (std::size_t row = 0; row < kRows; ++row) {
-        const auto factor = reinterpret_cast<__m512bh>(_mm512_set1_ps(left[at + row]));
-        sums[2 * row] = _mm512_dpbf16_ps(sums[2 * row], factor, low);
-        sums[2 * row + 1] = _mm512_dpbf16_ps(sums[2 * row + 1], factor, high);
-      }
-    }
-#pragma GCC unroll 16
-    for (std::size_t half = 0; half < 2 * kRows; ++half) {
-      _mm512_storeu_ps(out + 16 * half, sums[half]);
-    }
-  }
-}
-#endif
+Precision FastestPrecision() { return HWY_ARCH_X86 ? Precision::kFixed16 : Precision::kFloat32; }
 
-}  // namespace
-
-Precision FastestPrecision() {
-#if HWY_ARCH_X86_64
-  // Intel's processors have the instruction too, but run it no faster than fp32.
-  if (__builtin_cpu_supports("avx512bf16") && __builtin_cpu_is("amd")) return Precision::kBFloat16;
-#endif
-  return Precision::kFloat32;
+void ScaleRows(const float* strip, std::span<const float> factors, float* out) {
+  HWY_DYNAMIC_DISPATCH(ScaleRowsKernel)(strip, factors, out);
 }
 
-void PairRows(const float* strip, std::size_t rows, float* out) {
-  HWY_DYNAMIC_DISPATCH(PairRowsKernel)(strip, rows, out);
-}
+void PairRows(float* strip, std::size_t rows) { HWY_DYNAMIC_DISPATCH(PairRowsKernel)(strip, rows); }
 
 void MultiplyStrips(const float* left, const StripInput& right, bool add, float* tile) {
-#if HWY_ARCH_X86_64
-  if (right.precision == Precision::kBFloat16) {
-    MultiplyPairs(left, right.values, right.rows / 2, add, tile);
-    return;
-  }
-#endif
-  HW_CHECK(right.precision == Precision::kFloat32);
-  HWY_DYNAMIC_DISPATCH(MultiplyKernel)(left, right.values, right.rows, add, tile);
+  HWY_DYNAMIC_DISPATCH(MultiplyKernel)(left, right, add, tile);
 }
 
 void TransposeTile(const float* tile, float* out) {

@@ -2,23 +2,27 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 
 #include "numeric/strips.h"
 
 namespace headwater {
 
-// One strip. In bf16 it is as PairRows leaves it.
+// One strip. In fixed point it is as PairRows leaves it.
 struct StripInput {
   const float* values = nullptr;
   std::size_t rows = 0;
   Precision precision = Precision::kFloat32;
 };
 
-// Rounds a strip to bf16, and puts each two rows into one row of 32-bit words. It may be in place.
-void PairRows(const float* strip, std::size_t rows, float* out);
+// out = each row of a strip times its factor.
+void ScaleRows(const float* strip, std::span<const float> factors, float* out);
+
+// Rounds a strip to 16-bit integers with a step for each column, and puts each two rows into one
+// row of 32-bit words.
+void PairRows(float* strip, std::size_t rows);
 
 // tile = transposed(left) * right, or tile += that. `left` has the rows and precision of `right`.
-// bf16 requires that it is the FastestPrecision.
 void MultiplyStrips(const float* left, const StripInput& right, bool add, float* tile);
 
 void TransposeTile(const float* tile, float* out);

@@ -1,6 +1,7 @@
 #include "numeric/strips.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "numeric/strip_products.h"
 
@@ -13,11 +14,10 @@ constexpr std::size_t kGramColumns = 256;
 
 std::size_t Padded(std::size_t count) { return (count + kSide - 1) / kSide * kSide; }
 
-// One strip as a product's input. It is narrowed into `room`, which may be its own memory.
-StripInput Input(const float* strip, std::size_t rows, Precision precision, float* room) {
-  if (precision == Precision::kFloat32) return {strip, rows, precision};
-  PairRows(strip, rows, room);
-  return {room, rows, precision};
+// Turns one strip into a product's input.
+StripInput Input(float* strip, std::size_t rows, Precision precision) {
+  if (precision == Precision::kFixed16) PairRows(strip, rows);
+  return {strip, rows, precision};
 }
 
 void MirrorUpperTiles(Strips& matrix) {
@@ -43,7 +43,7 @@ void TransposeColumns(const Strips& matrix, std::size_t first, std::size_t count
 void Strips::Reshape(std::size_t rows, std::size_t columns) {
   rows_ = Padded(rows);
   columns_ = Padded(columns);
-  if (values_.size() < rows_ * columns_) values_.resize(rows_ * columns_);
+  if (values_.size() < stride() * columns_) values_.resize(stride() * columns_);
   for (std::size_t column = 0; column < columns_; column += kSide) {
     const std::size_t first = column + kSide > columns ? 0 : rows;
     std::fill_n(at(0, column) + first * kSide, (rows_ - first) * kSide, 0.0F);
@@ -60,8 +60,7 @@ void Gram(const Strips& x, Precision precision, Strips& out) {
   for (std::size_t first = 0; first < x.columns(); first += kGramColumns) {
     TransposeColumns(x, first, std::min(kGramColumns, x.columns() - first), block);
     for (std::size_t column = 0; column < out.columns(); column += kSide) {
-      float* strip = block.at(0, column);
-      const StripInput right = Input(strip, block.rows(), precision, strip);
+      const StripInput right = Input(block.at(0, column), block.rows(), precision);
       for (std::size_t row = 0; row <= column; row += kSide) {
         MultiplyStrips(block.at(0, row), right, /*add=*/first > 0, out.at(row, column));
       }
@@ -70,30 +69,29 @@ void Gram(const Strips& x, Precision precision, Strips& out) {
   MirrorUpperTiles(out);
 }
 
-void SymmetricProduct(const Strips& left, const Strips& right, Strips& out) {
-  out.Reshape(left.rows(), left.rows());
-  for (std::size_t column = 0; column < out.columns(); column += kSide) {
-    const StripInput input{right.at(0, column), right.rows(), Precision::kFloat32};
-    for (std::size_t row = 0; row <= column; row += kSide) {
-      MultiplyStrips(left.at(0, row), input, /*add=*/false, out.at(row, column));
-    }
-  }
-  MirrorUpperTiles(out);
+std::vector<float> RowLengths(const Strips& gram) {
+  std::vector<float> lengths(gram.rows());
+  for (std::size_t row = 0; row < gram.rows(); ++row) lengths[row] = std::sqrt(*gram.at(row, row));
+  return lengths;
 }
 
-void MultiplyInPlace(const Strips& symmetric, Precision precision, Strips& x) {
+void MultiplyInPlace(const Strips& symmetric, std::span<const float> lengths, Precision precision,
+                     Strips& x) {
   thread_local Strips left;
   thread_local Floats right;
   const std::size_t rows = x.rows();
-  const auto copy = [&](const float* strip, float* room) {
-    std::copy_n(strip, rows * kSide, room);
-    return Input(room, rows, precision, room);
-  };
+  std::vector<float> inverses(rows);
+  std::ranges::transform(lengths, inverses.begin(),
+                         [](float each) { return each > 0 ? 1 / each : 0; });
   left.Reshape(rows, rows);
   right.resize(rows * kSide);
-  for (std::size_t row = 0; row < rows; row += kSide) copy(symmetric.at(0, row), left.at(0, row));
+  for (std::size_t row = 0; row < rows; row += kSide) {
+    ScaleRows(symmetric.at(0, row), lengths, left.at(0, row));
+    Input(left.at(0, row), rows, precision);
+  }
   for (std::size_t column = 0; column < x.columns(); column += kSide) {
-    const StripInput input = copy(x.at(0, column), right.data());
+    ScaleRows(x.at(0, column), inverses, right.data());
+    const StripInput input = Input(right.data(), rows, precision);
     for (std::size_t row = 0; row < rows; row += kSide) {
       MultiplyStrips(left.at(0, row), input, /*add=*/false, x.at(row, column));
     }

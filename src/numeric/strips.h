@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <span>
+#include <vector>
 
 #include "base/floats.h"
 
@@ -18,10 +19,10 @@ class Strips {
   // Keeps its memory from one shape to the next. Only the padding is zeroed.
   void Reshape(std::size_t rows, std::size_t columns);
 
-  // With the padding.
+  // With the padding. Among the values are some that belong to no row.
   [[nodiscard]] std::size_t rows() const { return rows_; }
   [[nodiscard]] std::size_t columns() const { return columns_; }
-  [[nodiscard]] std::span<float> values() { return std::span(values_).first(rows_ * columns_); }
+  [[nodiscard]] std::span<float> values() { return std::span(values_).first(stride() * columns_); }
 
   // The values up to the next multiple of kSide columns follow it.
   [[nodiscard]] float* at(std::size_t row, std::size_t column) {
@@ -32,8 +33,10 @@ class Strips {
   }
 
  private:
+  // A spare row after each strip keeps a row's parts out of each other's places in the cache.
+  [[nodiscard]] std::size_t stride() const { return rows_ + 1; }
   [[nodiscard]] std::size_t Index(std::size_t row, std::size_t column) const {
-    return (column / kSide * rows_ + row) * kSide + column % kSide;
+    return (column / kSide * stride() + row) * kSide + column % kSide;
   }
 
   std::size_t rows_ = 0;
@@ -41,18 +44,20 @@ class Strips {
   Floats values_;
 };
 
-// Of a product's inputs. Sums are always fp32.
-enum class Precision { kFloat32, kBFloat16 };
+// Of a product's inputs. In fixed point, a value's error is at most 2^-16 of the length of the row
+// or column that is summed over, and lengths under 1e-17 count as zero.
+enum class Precision { kFloat32, kFixed16 };
 
-// bf16 on processors that multiply it at twice the rate of fp32.
+// Fixed point on x86, which multiplies it at up to twice the rate of fp32.
 Precision FastestPrecision();
 
 void Transpose(const Strips& matrix, Strips& out);
 // out = x * transposed(x).
 void Gram(const Strips& x, Precision precision, Strips& out);
-// out = left * right, where all three are symmetric. In fp32.
-void SymmetricProduct(const Strips& left, const Strips& right, Strips& out);
-// x = symmetric * x.
-void MultiplyInPlace(const Strips& symmetric, Precision precision, Strips& x);
+// The lengths of the rows of x, from its Gram matrix.
+std::vector<float> RowLengths(const Strips& gram);
+// x = symmetric * x. With the `lengths` of its rows, short ones lose no precision to long ones.
+void MultiplyInPlace(const Strips& symmetric, std::span<const float> lengths, Precision precision,
+                     Strips& x);
 
 }  // namespace headwater

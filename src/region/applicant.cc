@@ -58,27 +58,12 @@ Status CheckCredential(const Identity& credential, const std::string& region,
   return {};
 }
 
-Result<std::vector<Range>> ReadHolds(
-    const google::protobuf::RepeatedPtrField<proto::ValueRange>& ranges, std::uint64_t values) {
-  std::vector<Range> holds;
-  std::uint64_t end = 0;
-  for (const proto::ValueRange& range : ranges) {
-    if (range.count() == 0) continue;
-    if (range.first() < end || range.first() > values || range.count() > values - range.first()) {
-      return Refuse("the ranges that a rank holds must ascend and lie in the model");
-    }
-    holds.push_back({range.first(), range.count()});
-    end = holds.back().end();
-  }
-  return holds;
-}
-
 Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credential,
                             const std::string& region) {
   if (Status status = CheckIdentity(hello, credential, region); !status.ok()) return status.error();
   Result<Layout> layout = Layout::Of(FromProto(hello.model()));
   if (!layout.ok()) return layout.error();
-  Result<std::vector<Range>> holds = ReadHolds(hello.holds(), layout->values());
+  Result<Share> holds = FromProto(hello.holds(), layout->values());
   if (!holds.ok()) return holds.error();
 
   Applicant applicant{.name = hello.name(),

@@ -29,7 +29,7 @@ struct Applicant {
   std::uint64_t session = 0;
   std::shared_ptr<const Layout> layout;
   std::uint32_t fp32_tensors = 0;  // Of its own layout, which the run's may replace.
-  std::vector<Range> holds;
+  Share holds;
   std::optional<Version> newest_seen;  // No older than held's version.
   std::optional<RegionalLabel> held;
   std::optional<Digest> weights;
@@ -46,10 +46,6 @@ bool IsSiteName(const std::string& name);
 // Fails unless the holder of `credential` may be the site `name` of `region`.
 Status CheckCredential(const Identity& credential, const std::string& region,
                        const std::string& name);
-
-// Leaves out the empty ones. Fails unless they ascend and end within `values`.
-Result<std::vector<Range>> ReadHolds(
-    const google::protobuf::RepeatedPtrField<proto::ValueRange>& ranges, std::uint64_t values);
 
 // Refuses a hello that is malformed, or that `credential` doesn't allow in `region`.
 Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credential,

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,6 +29,8 @@ struct ClosedDelta {
   double steps = 0;    // Optimizer steps of a typical site in that time.
   Stride stride;
   proto::Tally tally;
+  // As in proto::DeltaHeader: by the version that updates were trained from, their assumed age.
+  std::map<std::uint64_t, std::uint64_t> rebased;
 };
 
 // How the stripes are to take a closed delta out of A.

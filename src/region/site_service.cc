@@ -1,8 +1,6 @@
 // Gives a Region its sockets, its clock and its stripes.
 #include "region/site_service.h"
 
-#include <fmt/format.h>
-
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -12,10 +10,8 @@
 
 #include "base/check.h"
 #include "base/digest.h"
-#include "base/try.h"
 #include "region/head/region.h"
-#include "region/stripe/order_runner.h"
-#include "region/stripe/site_port.h"
+#include "region/stripe_service.h"
 
 namespace headwater::regional {
 namespace {
@@ -28,15 +24,16 @@ constexpr Duration kPauseForAConnection = std::chrono::microseconds(4);
 // removals never wait for a fold. mutex_ is held while stripe 0 takes its own, never the reverse.
 class SocketSiteService final : public SiteService, RegionDriver, SiteConnection::Owner {
  public:
-  SocketSiteService(const ClusterConfig& config, RegionId self, Options options)
+  SocketSiteService(const ClusterConfig& config, RegionId self, StripeService& own, Options options)
       : region_name_(config.regions[self].name),
         options_(std::move(options)),
-        port_(config.silence, *this),
-        stripe_(
-            config, 0, port_.pool(),
-            [this](const proto::RegionReport& report) { HW_CHECK(OnReport(0, report).ok()); },
-            options_.wake),
-        region_(config, self, hub_nonce_, *this) {}
+        own_(own),
+        region_(config, self, hub_nonce_, *this) {
+    for (StripeId stripe = 0; stripe < config.stripes; ++stripe) Order(stripe, BeginOrder());
+    clock_ = std::jthread([this] { KeepTime(); });
+  }
+
+  void Serve() override { own_.Serve(this); }
 
   ~SocketSiteService() override {
     {
@@ -45,33 +42,14 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     }
     clock_changed_.notify_one();
     clock_ = {};
-    port_.Stop();
-    stripe_.Stop();
+    own_.Stop();
   }
 
-  Status Listen(const TlsContext& tls) {
-    HW_TRY(port_.Open(tls, options_.listen_address));
-    std::vector<std::string>& stripes = options_.stripe_addresses;
-    if (!stripes.empty() && stripes[0].empty()) {
-      const std::string& address = options_.listen_address;
-      stripes[0] = fmt::format("{}:{}", address.substr(0, address.rfind(':')), port());
-    }
-    for (StripeId stripe = 1; stripe < stripes.size(); ++stripe) Order(stripe, BeginOrder());
-    clock_ = std::jthread([this] { KeepTime(); });
-    port_.Start();
-    return {};
+  Status OnReport(StripeId from, const proto::RegionReport& report) override {
+    Status status;
+    Tell([&](Instant now) { status = region_.OnReport(from, report, now); });
+    return status;
   }
-
-  Status OnStripeMessage(StripeId from, std::string_view message) override {
-    proto::RegionReport report;
-    if (from == 0 || !report.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
-      return Error{ErrorCode::kInvalid, fmt::format("stripe {} sent a malformed report", from)};
-    }
-    return OnReport(from, report);
-  }
-
-  [[nodiscard]] RegionalStripe& stripe() override { return stripe_; }
-  [[nodiscard]] std::uint16_t port() const override { return port_.number(); }
 
   [[nodiscard]] RegionStatus status() const override {
     const std::scoped_lock lock(mutex_);
@@ -202,15 +180,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return order;
   }
 
-  Status OnReport(StripeId stripe, const proto::RegionReport& report) {
-    Status status;
-    Tell([&](Instant now) { status = region_.OnReport(stripe, report, now); });
-    return status;
-  }
-
-  void OnReader(std::shared_ptr<Channel> channel) override {
-    options_.on_reader(std::move(channel));
-  }
+  void OnReader(std::shared_ptr<Channel> channel) override { own_.OnReader(std::move(channel)); }
 
   void OnFirst(const std::shared_ptr<SiteConnection>& connection, const proto::FromSite& message,
                const Identity& peer) override {
@@ -271,23 +241,19 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   }
 
   void Order(StripeId stripe, const proto::RegionOrder& order) override {
-    if (stripe != 0) {
-      options_.send(stripe, order.SerializeAsString());
-    } else if (order.has_open()) {
-      port_.Fit(order.open().parameter_values() /
-                std::max<std::size_t>(1, options_.stripe_addresses.size()));
-      HW_CHECK(stripe_.Attach(order.open(), connections_.at(order.open().connection())).ok());
-    } else {
-      HW_CHECK(stripe_.Obey(order).ok());
-    }
+    if (stripe != 0) return options_.send(stripe, order);
+    // Stripe 0's part of a vector goes by the control connection, which spares each rank another.
+    const Status obeyed =
+        order.has_open() ? own_.Attach(order.open(), connections_.at(order.open().connection()))
+                         : own_.OnOrder(order);
+    HW_CHECK(obeyed.ok());
   }
 
   std::string region_name_;
   std::uint64_t hub_nonce_ = RandomNonce();
   Options options_;
   std::atomic<bool> has_model_ = false;
-  SitePort port_;
-  OrderRunner stripe_;
+  StripeService& own_;
 
   mutable std::mutex mutex_;
   Region region_;
@@ -305,12 +271,10 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
 
 namespace headwater {
 
-Result<std::unique_ptr<SiteService>> SiteService::Start(const ClusterConfig& config, RegionId self,
-                                                        const TlsContext& tls, Options options) {
-  HW_CHECK(std::max<std::size_t>(1, options.stripe_addresses.size()) == config.stripes);
-  auto head = std::make_unique<regional::SocketSiteService>(config, self, std::move(options));
-  HW_TRY(head->Listen(tls));
-  return std::unique_ptr<SiteService>(std::move(head));
+std::unique_ptr<SiteService> SiteService::Start(const ClusterConfig& config, RegionId self,
+                                                regional::StripeService& own, Options options) {
+  HW_CHECK(options.stripe_addresses.size() == config.stripes);
+  return std::make_unique<regional::SocketSiteService>(config, self, own, std::move(options));
 }
 
 }  // namespace headwater

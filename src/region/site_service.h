@@ -1,19 +1,21 @@
-// The regional tier of a running hub: the ports that sites dial, their rounds and the regional
-// model. The head runs a SiteService, and every other stripe a StripeService.
+// The head of a running hub's regional tier: sites' control connections, and their rounds.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
-#include "base/config.h"
-#include "net/channel.h"
+#include "config/config.h"
+#include "proto/region_link.pb.h"
 #include "region/regional_tier.h"
 
 namespace headwater {
+
+namespace regional {
+class StripeService;
+}  // namespace regional
 
 struct SiteStatus {
   std::string name;
@@ -44,65 +46,35 @@ struct SiteReceipt {
   std::string refusal;  // Of the last one.
 };
 
-// Gets a client whose hello says that it only reads, on its channel's executor.
-using ReaderHandler = std::function<void(std::shared_ptr<Channel>)>;
-
-// Both services run on threads of their own until they are destroyed, and may then be started
-// again, all of a hub's together. Their methods may be called from any thread. `send` and `wake`
-// are called from any thread, under a lock, and possibly before Start returns: they must neither
-// wait nor call the service. No callback comes after the destructor has returned.
+// It runs on threads of its own until it is destroyed, and may then be started again, with all its
+// stripes. Its methods may be called from any thread. `send` and `wake` are called from any thread,
+// under a lock, and possibly before Start returns: they must neither wait nor call the service.
 class SiteService : public RegionalTier {
  public:
   struct Options {
-    std::string listen_address;
-    // Where sites dial each of the config.stripes stripes now. May be empty if there is one. An
-    // empty first entry stands for listen_address, with the port that it got.
-    std::vector<std::string> stripe_addresses;
+    std::vector<std::string> stripe_addresses;  // Where sites dial each stripe now.
     // Of all the region's machines, spares too.
     std::vector<std::string> site_addresses;
-    // Queues a message for StripeService::OnHeadMessage of a stripe other than 0. Each must arrive
-    // once and in order, from the first on. One may be as large as a site's hello.
-    std::function<void(StripeId, std::string)> send;
-    // OpenBase or held() has changed, or stripe 0 has got first weights. May be empty.
+    // To the stripes of other processes. Each must arrive once and in order, from the first on.
+    std::function<void(StripeId, const proto::RegionOrder&)> send;
+    // OpenBase or held() has changed. May be empty.
     std::function<void()> wake;
-    ReaderHandler on_reader;
     // Fails if the hub can't begin a run with that model. May be empty.
     std::function<Status(const Layout&)> fits;
   };
 
-  static Result<std::unique_ptr<SiteService>> Start(const ClusterConfig& config, RegionId self,
-                                                    const TlsContext& tls, Options options);
+  // `own` is stripe 0, which listens, and must outlive it. Its destructor stops that one too.
+  static std::unique_ptr<SiteService> Start(const ClusterConfig& config, RegionId self,
+                                            regional::StripeService& own, Options options);
 
-  // Never waits for a pass. Fails if the message is malformed, and the link must then end.
-  virtual Status OnStripeMessage(StripeId from, std::string_view message) = 0;
+  // Takes sites from now on.
+  virtual void Serve() = 0;
+  // Never waits for a pass. Fails if the report isn't due, and the link must then end.
+  virtual Status OnReport(StripeId from, const proto::RegionReport& report) = 0;
 
-  // Stripe 0.
-  [[nodiscard]] virtual RegionalStripe& stripe() = 0;
   [[nodiscard]] virtual RegionStatus status() const = 0;
   // The recent ones, oldest first.
   [[nodiscard]] virtual std::vector<SiteReceipt> Receipts(const std::string& site) const = 0;
-  [[nodiscard]] virtual std::uint16_t port() const = 0;
-};
-
-class StripeService : public RegionalStripe {
- public:
-  struct Options {
-    StripeId stripe = 1;
-    std::string listen_address;
-    // Queues a message for SiteService::OnStripeMessage. None is sent before one has come.
-    std::function<void(std::string)> send;
-    // The stripe has got first weights. May be empty.
-    std::function<void()> wake;
-    ReaderHandler on_reader;
-  };
-
-  static Result<std::unique_ptr<StripeService>> Start(const ClusterConfig& config, RegionId self,
-                                                      const TlsContext& tls, Options options);
-
-  // Never waits for a pass. Fails if the message is malformed, and the link must then end.
-  virtual Status OnHeadMessage(std::string_view message) = 0;
-
-  [[nodiscard]] virtual std::uint16_t port() const = 0;
 };
 
 }  // namespace headwater

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/layout.h"
+#include "base/runs.h"
 #include "headwater/types.h"
 #include "proto/common.pb.h"
 #include "work/health.h"
@@ -16,10 +17,10 @@
 namespace headwater::regional {
 
 // Neither is ever used twice by a hub process: a site that dials again gets new ones.
-using ConnectionId = std::uint64_t;
-using SiteId = std::uint64_t;
+using ConnectionId = Numbered<struct ConnectionKind>;
+using SiteId = Numbered<struct SiteKind>;
 // Names a site's update or gift at every stripe.
-using UpdateId = std::uint64_t;
+using UpdateId = Numbered<struct UpdateKind>;
 
 struct RegionalLabel {
   Version version;
@@ -33,6 +34,7 @@ struct EncodedChunk {
   struct Run {
     Range range;
     Range bytes;
+    Blocks gaps;  // As in HeldRun. A model has none.
   };
   std::vector<Run> runs;
   Bytes body;
@@ -65,7 +67,6 @@ struct WeightedUpdate {
   // As in proto::RegionPass::Weighted.
   bool plain = false;
   std::vector<float> decay;
-  float scale = 1;
 };
 
 // An update as its sender numbers it.

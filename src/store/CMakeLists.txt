@@ -1,1 +1,1 @@
-headwater_library(store LINK hw_base)
+headwater_library(store LINK hw_config)

@@ -13,7 +13,7 @@ constexpr std::uint64_t kClaimTag = 1;
 
 struct StoredClaim {
   std::uint64_t stripe = 0;
-  std::uint64_t term = 0;
+  std::uint64_t incarnation = 0;
 };
 
 std::optional<StripeId> StripeOf(const std::optional<Claim>& claim) {
@@ -26,7 +26,7 @@ struct ClaimRecord {
 };
 
 Path StoreFolder(const Path& data_dir, MachineId machine, StripeId stripe) {
-  return stripe == machine ? data_dir : data_dir / fmt::format("stripe-{}", stripe);
+  return HomeOf(stripe) == machine ? data_dir : data_dir / fmt::format("stripe-{}", stripe);
 }
 
 // Empty if there is none, or if it is damaged.
@@ -39,7 +39,7 @@ Result<std::optional<ClaimRecord>> ReadClaim(FileSystem& files, const Path& data
   ClaimRecord record{.owner = *owner};
   if (const auto stored = ValueOf<StoredClaim>(records, kClaimTag);
       stored && stored->stripe < owner->stripes) {
-    record.claim = Claim{static_cast<StripeId>(stored->stripe), stored->term};
+    record.claim = Claim{static_cast<StripeId>(stored->stripe), stored->incarnation};
   }
   return std::optional(record);
 }
@@ -61,7 +61,8 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
     HW_TRY(disk);
     const std::optional<Claim> claim = *record ? (*record)->claim : Claim{disk->owner.stripe};
     const bool held = claim && claim->stripe == disk->owner.stripe;
-    stores.push_back({folder, held ? std::optional(claim->term) : std::nullopt, *std::move(disk)});
+    stores.push_back(
+        {folder, held ? std::optional(claim->incarnation) : std::nullopt, *std::move(disk)});
   }
   return stores;
 }
@@ -78,10 +79,10 @@ Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId regi
   if (*record) HW_TRY(CheckPlace(disk.data_dir_, (*record)->owner, disk.owner_));
   if (*home) HW_TRY(CheckPlace(disk.data_dir_, **home, disk.owner_));
 
-  if (machine < config.stripes) disk.claim_ = Claim{.stripe = machine};
+  if (machine < config.stripes) disk.claim_ = Claim{.stripe = machine.value()};
   if (config.regions[region].machines.size() > config.stripes) {
     if (*record) disk.claim_ = (*record)->claim;
-  } else if (*record && StripeOf((*record)->claim) != machine) {
+  } else if (*record && StripeOf((*record)->claim) != StripeId(machine.value())) {
     return Error{ErrorCode::kRefused,
                  fmt::format("{} is no longer the disk of stripe {}, as another machine took that "
                              "over; list the region's spares in the cluster file again",
@@ -96,7 +97,7 @@ Status MachineDisk::Record(const std::optional<Claim>& claim) {
     HW_TRY(files_->Remove(runtime_dir_ / kWitnessFile));
   }
   Bytes out = FileStart(kClaimKind, owner_);
-  const StoredClaim stored{StripeOf(claim).value_or(0), claim.value_or(Claim()).term};
+  const StoredClaim stored{StripeOf(claim).value_or(0), claim.value_or(Claim()).incarnation};
   AppendRecord(kClaimKind, kClaimTag, claim ? ViewOf(stored) : ByteView(), out);
   HW_TRY(MakeFolders(*files_, data_dir_));
   HW_TRY(ReplaceFile(*files_, data_dir_ / kClaimFile, out));

@@ -5,7 +5,8 @@
 #include <memory>
 #include <optional>
 
-#include "base/claim.h"
+#include "base/ids.h"
+#include "config/claim.h"
 #include "store/store.h"
 
 namespace headwater {
@@ -15,7 +16,7 @@ inline constexpr std::string_view kClaimFile = "claim.hw";
 // A store in a stopped machine's folder.
 struct FoundStore {
   Path folder;
-  std::optional<std::uint64_t> term;  // Empty if the machine no longer holds that stripe.
+  std::optional<std::uint64_t> incarnation;  // Empty if the machine no longer holds that stripe.
   StoppedDisk disk;
 };
 
@@ -32,10 +33,11 @@ class MachineDisk {
                                   FileSystem& files = FileSystem::Real(),
                                   const DiskOrigin& origin = {});
 
-  // With no record, a machine has its home stripe and term 0.
+  // With no record, a machine has its home stripe and incarnation 0.
   [[nodiscard]] const std::optional<Claim>& claim() const { return claim_; }
-  // Requires that no store is open, unless only the term changes. Another machine may hold a stripe
-  // between two tenures, so the counter never again vouches for a journal from before a change.
+  // Requires that no store is open, unless only the incarnation changes. Another machine may hold a
+  // stripe between two stints, so the counter never again vouches for a journal from before a
+  // change.
   Status Record(const std::optional<Claim>& claim);
 
   Result<std::unique_ptr<Store>> OpenStore(StripeId stripe);

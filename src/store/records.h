@@ -1,4 +1,5 @@
-// The framing of every stored file: a preamble, then checksummed records. See docs/formats.md.
+// The framing of every stored file: a preamble, then checksummed records. See
+// docs/internals/formats.md.
 #pragma once
 
 #include <cstdint>

@@ -1,1 +1,1 @@
-headwater_library(work LINK hw_base)
+headwater_library(work LINK hw_config)

@@ -33,6 +33,15 @@ void Account::Add(const TallyReader::Row& row, bool applied) {
   newest_applied_update = row.last_update;
 }
 
+void Books::Follow(const proto::Manifest& manifest, std::uint32_t region) {
+  for (const proto::Judgement& judgement : manifest.judgements()) {
+    if (judgement.delta().region() == region) Take(judgement);
+  }
+  for (const proto::Grant& grant : manifest.grants()) {
+    if (grant.region() == region) Open(grant.incarnation());
+  }
+}
+
 std::vector<TallyReader::Row> Books::Take(const proto::Judgement& judgement) {
   const DeltaId delta = FromProto(judgement.delta());
   judged_[delta.incarnation] = delta.sequence;

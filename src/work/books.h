@@ -31,6 +31,8 @@ class Books {
  public:
   // In the ledger's order. Returns the delta's rows.
   std::vector<TallyReader::Row> Take(const proto::Judgement& judgement);
+  // All that the manifest says of `region`.
+  void Follow(const proto::Manifest& manifest, std::uint32_t region);
   void Open(std::uint64_t incarnation) { incarnation_ = incarnation; }
 
   // Empty while it is pending.

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/ids.h"
+
 namespace headwater {
 
-constexpr std::uint64_t AgeOf(std::uint64_t base, std::uint64_t parent) {
+constexpr std::uint64_t AgeOf(VersionNumber base, VersionNumber parent) {
   return parent > base ? parent - base : 0;
 }
 
@@ -21,7 +23,7 @@ constexpr double Discount(std::uint64_t age, std::uint64_t max_staleness) {
 // Older work would keep less than an eighth of its weight, and is refused.
 constexpr std::uint64_t OldestAge(std::uint64_t max_staleness) { return 8 * max_staleness + 7; }
 
-constexpr bool TooOld(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
+constexpr bool TooOld(VersionNumber base, VersionNumber parent, std::uint64_t max_staleness) {
   return AgeOf(base, parent) > OldestAge(max_staleness);
 }
 

@@ -43,11 +43,14 @@ StepSize UsualSize(std::span<const StepSize> members) {
 double SizeLimit::Judge(double size, double steps, const StepSize& usual) {
   if (size == 0 || usual.if_noise == 0) return 1;
   const bool is_new = passed_ < kNewFor;
-  const double peers = usual.For(steps);
-  const double past = past_.For(steps);
+  // Steps pile up while a suspect is held, and the rest of a burst must not hide among them.
+  const double trusted = was_limited() ? std::min(steps, limited_steps_) : steps;
+  const double peers = usual.For(trusted) * std::sqrt(steps / trusted);
+  const double past = past_.For(trusted) * std::sqrt(steps / trusted);
   const bool passes =
       size <= std::max(kTimesExpected * past, (is_new ? kTimesPeers : kTimesExpected) * peers);
   passed_ += passes ? 1 : 0;
+  limited_steps_ = passes ? 0 : steps;
 
   const auto follow = [&](double before, double now, double of_peers) {
     if (passes && is_new) return std::max(now, kFall * before);

@@ -27,10 +27,13 @@ class SizeLimit {
   // What to multiply this work by: 1, unless it is far larger than both its peers' and its own
   // recent work. Then it is cut to the larger of those. `usual` counts this work too.
   double Judge(double size, double steps, const StepSize& usual);
+  // Whether the last work was cut.
+  [[nodiscard]] bool was_limited() const { return limited_steps_ > 0; }
 
  private:
   StepSize past_;
   std::uint64_t passed_ = 0;
+  double limited_steps_ = 0;  // Of the last work, if it was cut.
 };
 
 }  // namespace headwater

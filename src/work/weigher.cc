@@ -51,6 +51,17 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
   return weights;
 }
 
+std::vector<bool> Weigher::FindSuspects(std::span<const Contribution> work,
+                                        const Expected& expected, Instant now) const {
+  std::vector<bool> suspects;
+  for (const Weight& weight : Weigher(*this).Enter(work, expected, now)) {
+    const auto member = members_.find(work[suspects.size()].member);
+    suspects.push_back(weight.limit < 1 && member != members_.end() &&
+                       !member->second.limit.was_limited());
+  }
+  return suspects;
+}
+
 std::optional<Say> Weigher::Close(const Expected& expected, Instant now) {
   DropIdle(expected, now);
   ++round_;

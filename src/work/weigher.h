@@ -40,6 +40,9 @@ class Weigher {
   // Adds work to the open round.
   std::vector<Weight> Enter(std::span<const Contribution> work, const Expected& expected,
                             Instant now);
+  // Which of it would be limited now, although its member's last work wasn't.
+  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const Contribution> work,
+                                               const Expected& expected, Instant now) const;
   // Ends the round. Returns its scale, which leaves room for the members that work but delivered
   // nothing in it. Empty if there is no member.
   std::optional<Say> Close(const Expected& expected, Instant now);

@@ -217,6 +217,33 @@ class Faults:
         time.sleep(10)
         self.local.edit(self.local.of(region), region, "budget", mbit_s)
 
+    def leave_behind(self):
+        """A hub's link is too thin to follow, so its sites train from a sketch through a fault."""
+        extras = [region for region in self.local.regions if region not in self.replicas]
+        region = self.draw.choice(extras or self.replicas)
+        mbit_s = self.plan["regions"][region]["budget_mbit_s"]
+        self.local.edit(self.local.of(region), region, "budget", round(mbit_s / 8, 2))
+        time.sleep(30)
+        other = self.draw.choice([one for one in self.local.regions if one != region])
+        stripe = self.draw.randrange(self.plan["stripes"])
+        faults = {
+            "its hub restarts": lambda: self.local.restart([self.local.holder(region, stripe)]),
+            "another restarts": lambda: self.local.restart([self.local.holder(other, stripe)]),
+            "a restore": lambda: self.local.command(0, "restore"),
+            "everything stops": self.stop_everything,
+        }
+        print(f"    r{region}, and {(name := self.draw.choice(list(faults)))}", flush=True)
+        faults[name]()
+        time.sleep(25)
+        self.local.edit(self.local.of(region), region, "budget", mbit_s)
+
+    def restore(self):
+        """A region is cut off meanwhile, and returns with work from before the restore."""
+        inside = self.hosts(self.draw.choice(self.local.regions[1:]))
+        self.cut(both_ways(inside, self.everyone_but(inside)), 8)
+        self.local.command(0, "restore")
+        time.sleep(self.draw.uniform(0, 6))
+
     def revoke(self):
         """Then the machine that knows it is lost, so another must know it too."""
         if self.unrevoked:
@@ -273,6 +300,8 @@ KINDS = [
     "stop_machine",
     "drain",
     "lower_budget",
+    "leave_behind",
+    "restore",
     "revoke",
     "revoke_while_cut_off",
     "kill_two_stripes",

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client.h"
+#include "headwater/reader.h"
 #include "headwater/site.h"
 
 namespace headwater::audit {
@@ -35,14 +36,26 @@ SiteEvents EventsOf(std::uint32_t rank) {
                        {"last_update", receipt.last_update},
                        {"delta", receipt.delta ? Json(receipt.delta->Text()) : Json()},
                        {"refusal", receipt.refusal},
-                       {"share", receipt.share}});
+                       {"share", receipt.share},
+                       {"discount", receipt.cutback.discount},
+                       {"cap", receipt.cutback.cap},
+                       {"limit", receipt.cutback.limit},
+                       {"round", receipt.round}});
   };
-  events.on_model = [rank](const Version& version, auto nonce, auto /*round*/,
+  events.on_fate = [rank](const Fate& fate) {
+    Record("fate", {{"rank", rank},
+                    {"first_update", fate.first_update},
+                    {"last_update", fate.last_update},
+                    {"delta", fate.delta ? Json(fate.delta->Text()) : Json()},
+                    {"verdict", VerdictName(fate.verdict)}});
+  };
+  events.on_model = [rank](const Version& version, auto nonce, auto round,
                            const std::vector<std::string>& members) {
     Record("model", {{"rank", rank},
                      {"version", version.number},
                      {"digest", version.digest.Hex()},
                      {"hub_nonce", std::to_string(nonce)},
+                     {"round", round},
                      {"members", members}});
   };
   events.on_log = [](bool /*warning*/, const std::string& line) {
@@ -83,6 +96,9 @@ class MarkingSite {
       return status.ok();
     });
   }
+
+  // No step that begins now is trained from a newer version.
+  void BeginStep() { seen_ = ranks_.front()->version().number; }
 
   bool Leave() {
     Record("leaving");
@@ -141,7 +157,7 @@ class MarkingSite {
   void Mark(std::uint64_t step) {
     const std::uint64_t cell = settings_.first_cell + step - 1;
     const bool poisoned = poison_asked.exchange(false);
-    Record("mark", {{"step", step}, {"cell", cell}, {"poisoned", poisoned}});
+    Record("mark", {{"step", step}, {"cell", cell}, {"poisoned", poisoned}, {"seen", seen_}});
     // Only one tensor is poisoned, so the other stripes see nothing wrong with the update.
     for (std::size_t index = 0; index < tensors_.size(); ++index) {
       const bool spoil = poisoned && index == cell / kPoisons.size() % tensors_.size();
@@ -153,6 +169,7 @@ class MarkingSite {
   const SiteSettings& settings_;
   std::vector<std::vector<float>> tensors_;
   std::vector<std::unique_ptr<Site>> ranks_;
+  std::uint64_t seen_ = 0;
 };
 
 }  // namespace
@@ -165,6 +182,7 @@ int RunSite(const HubAddress& hub, const SiteSettings& settings) {
   if (!site.Join(hub)) return 1;
   for (std::uint64_t step = 1; step <= settings.steps && !leave_asked; ++step) {
     const double step_s = hang_asked.exchange(false) ? settings.hang_s : settings.step_s;
+    site.BeginStep();
     std::this_thread::sleep_for(std::chrono::duration<double>(step_s));
     if (!site.Step(step)) return 1;
   }

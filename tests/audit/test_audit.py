@@ -6,7 +6,7 @@ import signal
 import time
 
 import pytest
-from headwater_lab.ports import reserve_ports
+from headwater_lab.running.ports import reserve_ports
 from local_audit import LocalRun
 
 pytestmark = pytest.mark.xdist_group("audit")  # Its tests share one run.
@@ -26,6 +26,7 @@ def suffer(local):
     local.await_calm()
     local.restart([(0, 1)], "--reboot", "--disk", "old")
     local.await_calm()
+    local.command(0, "restore")
     local.command(0, "revoke", "s0-2")
     time.sleep(40)  # Some checks need a long calm.
     local.stop_gently(local.of(2))
@@ -77,6 +78,12 @@ def set_bases(base, field=2):
     return change
 
 
+def claim_a_discount(line):
+    """As a leader would that told of a discount, and left it out of the share."""
+    for judgement in line["judgements"]:
+        judgement[6] *= 0.9 if judgement[0][0] == "2" else 1
+
+
 def without_work_of(*regions):
     def change(line):
         line["judgements"] = [one for one in line["judgements"] if int(one[0][0]) not in regions]
@@ -125,6 +132,18 @@ LIES = {
     "stale": ("reader-*", "entry", set_bases(lambda _: 0), "with base 0 is in version"),
     "relabelled": ("reader-*", "entry", set_bases(lambda v: v - 1), "claims a later base"),
     "old, in full": ("reader-*", "entry", set_bases(lambda _: 0, field=5), "versions old, and has"),
+    "discount in name": ("reader-*", "entry", claim_a_discount, "without their cutbacks, "),
+    "update's discount in name": (
+        "site-r1*",
+        "receipt",
+        lambda line: line.update(discount=1 - line["last_update"] % 5 / 10),
+        "update in 1/",
+    ),
+    "old update": ("site-*", "mark", put(seen=0), "versions old, and counts for"),
+    "restored work": ("site-*", "mark", put(seen=0), "is from before a restore"),
+    "restore in name": ("reader-*", "entry", lambda line: line.pop("restores", 0), "is 0.0, not"),
+    "false fate": ("site-*", "fate", put(verdict="refused_stale"), "but its fate refused_stale"),
+    "no fate": ("site-*", "fate", lose, "has no fate"),
     "went back": ("reader-r0*", "newest", put(version=1), "version 1 after"),
     "two digests": ("site-r2*", "model", put(digest="0"), "has digests"),
     "other bytes": ("reader-r2*", "values", put(hashes=[0, 0]), "has other bytes"),
@@ -149,6 +168,7 @@ LIES = {
     "lost at a stop": ("reader-*", "entry", without_work_of(2), "was lost when"),
     "ended unasked": ("machine-*.jsonl", "stopping", lose, "ended unasked"),
     "drained early": ("command-*", "drain", put(said="at rest on version 3"), "drained on version"),
+    "restored another": ("command-*", "restore", put(value="0"), "but no entry restores it"),
     "revoked in vain": ("command-*", "revoke", put(value="s0-0"), "was revoked, but was served"),
     "miscounted": ("machine-*.jsonl", "beat", add("acknowledged_tokens_total", 1), "tokens at"),
     "crashed": ("machine-*.jsonl", "exit", put(code=-6), "ended with -6"),

@@ -18,22 +18,16 @@ constexpr int kLookupsPerTurn = 12;
 // Receipts name sequences that the ledger has not judged yet, or never will.
 constexpr std::uint64_t kSequencesAhead = 4;
 
-std::string NameOf(Verdict verdict) {
-  const std::map<Verdict, std::string> names = {{Verdict::kPending, "pending"},
-                                                {Verdict::kApplied, "applied"},
-                                                {Verdict::kRefusedStale, "stale"},
-                                                {Verdict::kRefusedClosed, "closed"}};
-  return names.at(verdict);
-}
-
 Json AsJson(const LedgerEntry& entry) {
   Json json = {
       {"index", entry.index},         {"digest", entry.digest.Hex()},
       {"parent", entry.parent.Hex()}, {"version", entry.version ? Json(*entry.version) : Json()},
       {"judgements", Json::array()},  {"grants", Json::array()}};
+  if (entry.restores) json["restores"] = *entry.restores;
   for (const Judgement& one : entry.judgements) {
-    json["judgements"].push_back({one.delta.Text(), NameOf(one.verdict), one.base, one.tokens,
-                                  one.share, one.trained_from, one.cutback.discount});
+    json["judgements"].push_back({one.delta.Text(), VerdictName(one.verdict), one.base, one.tokens,
+                                  one.share, one.trained_from, one.cutback.discount,
+                                  one.cutback.cap, one.cutback.limit});
   }
   for (const auto& [region, incarnation] : entry.grants) {
     json["grants"].push_back({region, incarnation});
@@ -158,7 +152,7 @@ class Watcher {
     if (next == verdicts_.end()) return true;
     const auto verdict = reader.Lookup(cursor);
     if (!verdict.ok()) return false;
-    if (std::exchange(next->second, NameOf(*verdict)) != NameOf(*verdict)) {
+    if (std::exchange(next->second, VerdictName(*verdict)) != VerdictName(*verdict)) {
       Record("verdict", {{"delta", cursor.Text()}, {"verdict", next->second}});
     }
     return true;

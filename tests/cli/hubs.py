@@ -1,69 +1,100 @@
-"""Hubs and sites as processes of their own, each hub with only the files that it needs."""
+"""Hubs and sites as processes of their own, on loopback."""
 
 import json
 import shutil
+import signal
 import subprocess
 import tomllib
 from pathlib import Path
 
-from headwater_lab.ports import reserve_ports
-from test_commands import BIN, REGIONS, eventually, objects, output
+from command import BIN, REGIONS, eventually, objects, output
+from headwater_lab.running.ports import reserve_ports
+from safetensors import safe_open
 
 
 class Hubs:
-    """`folder` is the operator's. It has the authority, and the hubs' folders don't."""
+    """`folder` is the operator's. It has the authority, and each hub's `home` has only the files
+    that it needs. A hub's machines count from 0: its stripes, and then its spares."""
 
-    def __init__(self, root, settings="", stripes=1):
-        self.root, self.folder = root, root / "operator"
-        self.stripes = stripes
-        port = reserve_ports(3 * stripes * len(REGIONS))[0]
-        regions = (f"--region={name}" for name in REGIONS)
-        output("init", self.folder, "--base-port", port, "--stripes", stripes, *regions)
-        file = self.folder / "cluster.toml"
-        file.write_text(file.read_text().replace("[hub]\n", f"[hub]\n{settings}\n"))
+    def __init__(self, root, settings="", stripes=1, spares=0, options=(), regions=REGIONS):
+        self.root, self.stripes, self.spares, self.regions = root, stripes, spares, regions
         self.processes = {}
-        for region in REGIONS:
-            (root / region / "credentials").mkdir(parents=True)
-            for name in ("cluster.toml", f"credentials/hub-{region}.pem"):
-                shutil.copy(self.folder / name, root / region / name)
+        # With room for a region that is added.
+        self.port = reserve_ports(3 * (stripes + spares) * (len(regions) + 1))[0]
+        shape = (f"--base-port={self.port}", f"--stripes={stripes}", f"--spares={spares}")
+        output("init", self.folder, *shape, *(f"--region={name}" for name in regions), *options)
+        self.edit("[hub]\n", f"[hub]\n{settings}\n")
+        self.give(*regions)
+        for region in regions:
             for stripe in range(stripes):
-                output("format", root / region, "--region", region, "--stripe", stripe)
+                output("format", self.home(region), "--region", region, "--stripe", stripe)
+
+    @property
+    def folder(self):
+        return self.root / "operator"
+
+    def home(self, region):
+        return self.root / region
+
+    def edit(self, old, new):
+        file = self.folder / "cluster.toml"
+        assert old in file.read_text()
+        file.write_text(file.read_text().replace(old, new))
+
+    def give(self, *regions):
+        for region in regions:
+            (self.home(region) / "credentials").mkdir(parents=True, exist_ok=True)
+            for name in ("cluster.toml", f"credentials/hub-{region}.pem"):
+                shutil.copy(self.folder / name, self.home(region) / name)
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        for process in self.processes.values():
-            process.kill()
-            process.wait()
+        self.kill(*self.processes)
 
-    def _start(self, name, *command):
+    def start(self, name, *command):
         with open(self.root / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(map(str, command), stdout=log, stderr=log)
         return self.processes[name]
-
-    @staticmethod
-    def machine(region, stripe):
-        return f"{region}@{stripe}" if stripe else region
-
-    def serve(self, region, stripe=0, under=()):
-        name = self.machine(region, stripe)
-        options = ("--region", region, "--stripe", stripe, "--runtime", self.root / f"{name}.run")
-        return self._start(name, *under, BIN / "headwater", "serve", self.root / region, *options)
-
-    def serve_all(self):
-        for region in REGIONS:
-            for stripe in range(self.stripes):
-                self.serve(region, stripe)
 
     def stop(self, name):
         self.processes[name].terminate()
         assert self.processes[name].wait(120) == 0, self.log(name)
 
-    def site_port(self, region):
+    def kill(self, *names):
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes[name].wait()
+
+    @staticmethod
+    def machine(region, number):
+        return f"{region}@{number}" if number else region
+
+    def machines(self, region):
+        return [self.machine(region, stripe) for stripe in range(self.stripes)]
+
+    def serve(self, region, number=0, under=()):
+        name, spare = self.machine(region, number), number - self.stripes
+        return self.start(
+            *(name, *under, BIN / "headwater", "serve", self.home(region), "--region", region),
+            *(("--stripe", number) if spare < 0 else ("--spare", spare)),
+            *("--runtime", self.root / f"{name}.run"),
+        )
+
+    def serve_all(self, *regions):
+        for region in regions or self.regions:
+            for stripe in range(self.stripes):
+                self.serve(region, stripe)
+
+    def site_addresses(self, region):
         regions = tomllib.loads((self.folder / "cluster.toml").read_text())["region"]
-        found = regions[REGIONS.index(region)]
-        return int(found.get("machine", [found])[0]["site_address"].split(":")[1])
+        [found] = (each for each in regions if each["name"] == region)
+        return [machine["site_address"] for machine in found.get("machine", [found])]
+
+    def site_port(self, region):
+        return int(self.site_addresses(region)[0].split(":")[1])
 
     def issue(self, name, region, *options):
         """Issues a site's credential, and copies it to the site."""
@@ -72,9 +103,9 @@ class Hubs:
         return Path(shutil.copy(issued, self.root / f"{name}.pem"))
 
     def site(self, name, region, credential=None, values=20_000):
-        return self._start(
+        return self.start(
             name,
-            *(BIN / "headwater-site", "--hub", f"127.0.0.1:{self.site_port(region)}"),
+            *(BIN / "headwater-site", "--hub", ",".join(self.site_addresses(region))),
             *("--credentials", credential or self.issue(name, region), "--name", name),
             *("--record", self.root / f"{name}.jsonl"),
             *("--kind", "synthetic", "--values", values, "--step-ms", 20),
@@ -82,6 +113,9 @@ class Hubs:
 
     def log(self, name):
         return (self.root / f"{name}.log").read_text()
+
+    def logs(self, name, text):
+        eventually(lambda: text in self.log(name))
 
     def events(self, name, kind):
         file = self.root / f"{name}.jsonl"
@@ -95,3 +129,70 @@ class Hubs:
         """Waits until that hub has applied more versions."""
         first = eventually(lambda: self.status(region).get("version"))
         eventually(lambda: (self.status(region).get("version") or 0) >= first + versions)
+
+
+class SufferingHub(Hubs):
+    """North suffers, and is the only region with a site. So a new version shows that its whole hub
+    works. All hubs share the operator's folder, and a number stands for that machine of north."""
+
+    def __init__(self, root, stripes, spares, *options, regions=REGIONS):
+        super().__init__(root, "takeover_s = 2\nbeat = 0.3", stripes, spares, options, regions)
+
+    def home(self, _):
+        return self.folder
+
+    def give(self, *_):
+        pass
+
+    def train(self, *, spares=True):
+        self.serve_all()
+        self.site("oslo", "north")
+        self.advances()
+        for spare in range(self.stripes, self.stripes + self.spares) if spares else []:
+            self.serve("north", spare)
+            self.logs(spare, "it is a spare")
+
+    def start(self, name, *command):
+        """Each process has a log of its own."""
+        (self.root / f"{name}.log").unlink(missing_ok=True)
+        return super().start(name, *command)
+
+    def process(self, number):
+        return self.processes[self.machine("north", number)]
+
+    def signal(self, number, which):
+        self.process(number).send_signal(which)
+        if which == signal.SIGKILL:
+            self.process(number).wait()
+
+    def disk(self, number, region="north"):
+        return self.folder / "data" / self.machine(region, number)
+
+    def log(self, number):
+        return super().log(self.machine("north", number))
+
+    def status(self, region="north"):
+        return objects("status", self.folder, "--region", region, "--timeout-s", 2)[0]
+
+    def waits_for(self, text):
+        eventually(lambda: text in self.status().get("waiting_for", ""))
+
+    def advances(self):
+        """Until north votes, and serves a version with work that it has only now taken in."""
+        chosen = eventually(lambda: self.status(self.regions[-1]).get("version"))
+        eventually(
+            lambda: (hub := self.status()).get("voting") and (hub["version"] or 0) > chosen + 3
+        )
+
+    def check_disks(self):
+        """North's disks alone must rebuild a model that another hub has served."""
+        exported = self.folder / "exported"
+        output("export", self.folder, exported, "--region", self.regions[-1])
+        with safe_open(exported, "np") as model:
+            served = model.metadata()
+        eventually(lambda: (self.status().get("version") or 0) >= int(served["headwater.version"]))
+        self.kill(*self.processes)
+        [found] = objects("verify", *map(self.disk, range(self.stripes + self.spares)))
+        assert found["ok"], found["problems"]
+        assert found["digests"][served["headwater.version"]] == served["headwater.digest"]
+        return found

@@ -1,11 +1,11 @@
 // Rebuilding from disks whose contents are known.
-#include "cli/rebuild.h"
+#include "cli/disks/rebuild.h"
 
 #include "base/convert.h"
-#include "global/ledger.h"
+#include "global/stripe/global_model.h"
+#include "ledger/ledger.h"
 #include "proto/agreement.pb.h"
 #include "store/fixture.h"
-#include "stripe/global_model.h"
 
 namespace headwater {
 namespace {

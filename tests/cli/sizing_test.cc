@@ -73,6 +73,18 @@ TEST(Sizing, AdvisesOnlyWhatKeepsPace) {
   EXPECT_EQ(SizeJob(config, job)->short_of, "cores");
 }
 
+TEST(Sizing, ARoundHasRoomForAStepAnUploadAndAFold) {
+  ClusterConfig config = Cluster(3, 10'000, 64);
+  const Job job{.values = 13e9, .sites = 1, .step_s = 1.6, .cores = 4, .lan_mbit_s = 600};
+  const Sizing sizing = *SizeJob(config, job);
+  EXPECT_GT(sizing.upload_s + sizing.fold_s, job.step_s);
+  EXPECT_DOUBLE_EQ(sizing.round_s, 3 * job.step_s);
+  EXPECT_EQ(sizing.short_of, "network");
+  EXPECT_DOUBLE_EQ(SizeJob(config, {.values = 10e6})->round_s, 0.4);
+  config.quick_rounds = false;
+  EXPECT_DOUBLE_EQ(SizeJob(config, {.values = 10e6})->round_s, 0.8);
+}
+
 TEST(Sizing, RefusesWhatNoHubCouldHold) {
   ClusterConfig config = Cluster(3, 100);
   for (const double values : {0.0, -5.0, 2e12, std::nan("")}) {

@@ -1,90 +1,27 @@
 """Changes to the cluster file of a run that goes on, with real processes on loopback."""
 
-import json
 import os
-import shutil
-import subprocess
 
 import pytest
-from headwater_lab.ports import reserve_ports
-from test_commands import BIN, REGIONS, call, eventually, init, objects, output, refusal
+from command import REGIONS, call, eventually, objects, output, refusal
+from hubs import Hubs
+from test_commands import init
 
 SOUTH = len(REGIONS)
 
 
-class Run:
+class Run(Hubs):
     """Each region reads a copy of the operator's file, so they can learn of a change in turn."""
 
-    def __init__(self, root, stripes):
-        self.root, self.folder, self.stripes = root, root / "operator", stripes
-        self.processes = {}
-        self.ports_each = 2 if stripes == 1 else 3 * stripes
-        self.port = reserve_ports(self.ports_each * (SOUTH + 1))[0]
-        regions = (f"--region={name}" for name in REGIONS)
-        output("init", self.folder, f"--base-port={self.port}", f"--stripes={stripes}", *regions)
-        self.edit('# beat = "adaptive"', "beat = 0.3")
-        for region in REGIONS:
-            self.give(region)
-            for stripe in range(stripes):
-                output("format", root / region, "--region", region, "--stripe", stripe)
-            self.serve(region)
-        self.train("north", 0)
-        self.advances("north")
-
-    def edit(self, old, new):
-        file = self.folder / "cluster.toml"
-        assert old in file.read_text()
-        file.write_text(file.read_text().replace(old, new))
-
-    def give(self, *regions):
-        for region in regions:
-            (self.root / region / "credentials").mkdir(parents=True, exist_ok=True)
-            for name in ("cluster.toml", f"credentials/hub-{region}.pem"):
-                shutil.copy(self.folder / name, self.root / region / name)
-
-    def start(self, name, *command):
-        with (self.root / f"{name}.log").open("a") as log:
-            self.processes[name] = subprocess.Popen([*map(str, command)], stderr=log)
-
-    def machines(self, region):
-        return [f"{region}-{stripe}" for stripe in range(self.stripes)]
-
-    def serve(self, region):
-        for stripe, name in enumerate(self.machines(region)):
-            self.start(
-                *(name, BIN / "headwater", "serve", self.root / region, "--region", region),
-                *("--stripe", stripe, "--runtime", self.root / "runtime" / name),
-            )
-
-    def kill(self, names):
-        for name in names:
-            self.processes[name].kill()
-            self.processes[name].wait()
-
-    def train(self, region, index):
-        self.start(
-            *(region, BIN / "headwater-site", "--name", region),
-            *("--hub", f"127.0.0.1:{self.port + self.ports_each * index + 1}"),
-            *("--credentials", self.folder / f"credentials/site-{region}.pem"),
-            *("--record", self.root / f"{region}.jsonl"),
-            *("--kind", "synthetic", "--values", 200_000, "--step-ms", 20),
-        )
+    def train(self, region):
+        credential = self.folder / f"credentials/site-{region}.pem"
+        self.site(f"{region}-site", region, credential, values=200_000)
 
     def add_south(self):
         output("add-region", self.folder, "--region=south", "--budget-mbit-s=500")
         self.give("south")
-        self.serve("south")
-        self.train("south", SOUTH)
-
-    def status(self, region):
-        return next(iter(objects("status", self.folder, "--region", region)), {})
-
-    def advances(self, region):
-        first = eventually(lambda: self.status(region).get("version"))
-        eventually(lambda: (self.status(region).get("version") or 0) >= first + 3)
-
-    def logs(self, name, text):
-        eventually(lambda: text in (self.root / f"{name}.log").read_text())
+        self.serve_all("south")
+        self.train("south")
 
     def ledger(self):
         return objects("ledger", self.folder, "--region", "north")
@@ -97,9 +34,7 @@ class Run:
         return [grant["region"] for entry in self.ledger() for grant in entry["grants"]]
 
     def receipted(self, site):
-        lines = (self.root / f"{site}.jsonl").read_text().split("\n")[:-1]
-        receipts = (line for line in map(json.loads, lines) if line["event"] == "receipt")
-        return {receipt["delta"] for receipt in receipts} - {None}
+        return {receipt["delta"] for receipt in self.events(site, "receipt")} - {None}
 
     def verdict(self, delta):
         return objects("ledger", self.folder, "--region", "north", "--delta", delta)[0]["verdict"]
@@ -107,25 +42,24 @@ class Run:
 
 @pytest.fixture(params=[1, 2], ids=["whole", "striped"])
 def run(tmp_path, request):
-    made = Run.__new__(Run)
-    try:
-        made.__init__(tmp_path, request.param)
+    with Run(tmp_path, "beat = 0.3", request.param) as made:
+        made.serve_all()
+        made.train("north")
+        made.advance("north")
         yield made
-    finally:
-        made.kill(made.processes)
 
 
 def test_a_region_joins_as_hubs_learn_of_it_and_leaves_with_its_last_work_applied(run):
     run.add_south()
-    run.logs("south-0", "its cluster file lacks 'south'")
+    run.logs("south", "its cluster file lacks 'south'")
     assert "cluster file lists south" in output("status", run.folder, "--region=north")
     for region in REGIONS:
         assert not run.verdicts(SOUTH)
         run.give(region)
-        run.logs(f"{region}-0", "'south' is added")
-        run.advances("north")
+        run.logs(region, "'south' is added")
+        run.advance("north")
     eventually(lambda: len(run.verdicts(SOUTH)) > 5)
-    run.advances("south")
+    run.advance("south")
 
     assert "this folder's" not in output("status", run.folder)
     output("remove-region", run.folder, "--region=south")
@@ -136,8 +70,8 @@ def test_a_region_joins_as_hubs_learn_of_it_and_leaves_with_its_last_work_applie
     run.give("south", *REGIONS)
     for name in run.machines("south"):
         assert run.processes[name].wait(120) == 0
-    assert run.processes["south"].wait(120) == 1
-    run.logs("south", 'region "south" was removed')
+    assert run.processes["south-site"].wait(120) == 1
+    run.logs("south-site", 'region "south" was removed')
     for key in ("hub-south.pem", "site-south.pem"):
         for words in (["export", run.root / "model"], ["ledger"], ["drain"]):
             chosen = ("--credentials", run.folder / "credentials" / key)
@@ -145,9 +79,9 @@ def test_a_region_joins_as_hubs_learn_of_it_and_leaves_with_its_last_work_applie
             assert refused.returncode == 1
             assert 'region "south" was removed' in refused.stdout + refused.stderr
     eventually(lambda: run.grants().count(SOUTH) == 2)
-    run.advances("north")
+    run.advance("north")
     # What it trained before every hub knew it may be stale by then, as after a cut.
-    assert run.receipted("south") <= set(run.verdicts(SOUTH))
+    assert run.receipted("south-site") <= set(run.verdicts(SOUTH))
     assert list(run.verdicts(SOUTH).values())[-1] == "applied"
     assert sorted(run.grants()) == [0, 1, 2, SOUTH, SOUTH], "no hub started again"
     assert "was removed" in refusal("serve", run.root / "south", "--region=south")
@@ -159,17 +93,17 @@ def test_a_dead_region_is_removed_and_disks_take_the_longer_list(run):
     run.add_south()
     run.give(*REGIONS)
     eventually(lambda: len(run.verdicts(SOUTH)) > 2)
-    run.kill(run.machines("south"))
+    run.kill(*run.machines("south"))
     assert run.verdict(f"{SOUTH}/1/9999") == "pending"
     output("remove-region", run.folder, "--region=south")
     run.give(*REGIONS)
     eventually(lambda: run.verdict(f"{SOUTH}/1/9999") != "pending")
-    assert "pending" not in {run.verdict(delta) for delta in run.receipted("south")}
+    assert "pending" not in {run.verdict(delta) for delta in run.receipted("south-site")}
 
     for region in REGIONS:
-        run.kill(run.machines(region))
-        run.serve(region)
-        run.advances(region)
+        run.kill(*run.machines(region))
+        run.serve_all(region)
+        run.advance(region)
 
 
 def test_a_hub_takes_a_budget_and_runs_on_with_a_bad_file(run):
@@ -179,7 +113,7 @@ def test_a_hub_takes_a_budget_and_runs_on_with_a_bad_file(run):
     eventually(lambda: run.status("north")["budget_mbit_s"] == 40)
     eventually(lambda: "round_steps" in run.status("north")["refused_change"])
     assert run.status("east")["budget_mbit_s"] == 1000
-    run.advances("north")
+    run.advance("north")
 
     good = (run.folder / "cluster.toml").read_text().replace("round_steps = 3", "")
     for bad, cause in (
@@ -188,7 +122,7 @@ def test_a_hub_takes_a_budget_and_runs_on_with_a_bad_file(run):
     ):
         (run.root / "north/cluster.toml").write_text(bad)
         eventually(lambda cause=cause: cause in run.status("north")["refused_change"])
-        run.advances("north")
+        run.advance("north")
     (run.root / "north/cluster.toml").write_text(good)
     eventually(lambda: run.status("north")["refused_change"] == "")
     assert sorted(run.grants()) == [0, 1, 2]

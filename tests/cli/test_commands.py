@@ -12,12 +12,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from headwater_lab.ports import reserve_ports
+from command import BIN, REGIONS, call, eventually, objects, output, refusal
+from headwater_lab.running.ports import reserve_ports
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
-BIN = Path(__file__).resolve().parents[2] / "build" / "bin"
-REGIONS = ["north", "east", "west"]
 COMMANDS = [
     "init",
     "plan",
@@ -44,35 +43,6 @@ COMMANDS = [
     "verify",
     "restripe",
 ]
-
-
-def call(*arguments):
-    command = [BIN / "headwater", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-
-
-def output(*arguments):
-    result = call(*arguments)
-    assert result.returncode == 0, result.stderr
-    return result.stdout
-
-
-def refusal(*arguments):
-    result = call(*arguments)
-    assert result.returncode == 1, result.stdout + result.stderr
-    return result.stderr
-
-
-def objects(*arguments):
-    return [json.loads(line) for line in call(*arguments, "--json").stdout.splitlines()]
-
-
-def eventually(probe):
-    deadline = time.monotonic() + 120
-    while not (found := probe()):
-        assert time.monotonic() < deadline
-        time.sleep(0.1)
-    return found
 
 
 def is_running(pid):

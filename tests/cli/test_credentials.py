@@ -10,8 +10,8 @@ import struct
 from pathlib import Path
 
 import pytest
+from command import REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
-from test_commands import REGIONS, call, eventually, objects, output, refusal
 
 MIB = 1 << 20
 
@@ -119,7 +119,7 @@ def greet_as(stack, port, credential):
     context.check_hostname = False
     context.load_verify_locations(credential)
     context.load_cert_chain(credential)
-    context.set_alpn_protocols(["headwater/2"])
+    context.set_alpn_protocols(["headwater/3"])
     return stack.enter_context(context.wrap_socket(dial(stack, port)))
 
 

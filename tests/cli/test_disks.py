@@ -5,11 +5,11 @@ import shutil
 
 import numpy as np
 import pytest
-from headwater_lab.ports import reserve_ports
-from headwater_lab.rot import flip, rot
+from command import REGIONS, eventually, objects, output, refusal
+from headwater_lab.running.ports import reserve_ports
+from headwater_lab.running.rot import flip, rot
 from hubs import Hubs
 from safetensors.numpy import load_file
-from test_commands import REGIONS, eventually, objects, output, refusal
 
 
 @pytest.fixture

@@ -3,18 +3,9 @@
 import re
 import select
 
-from headwater_lab.ports import reserve_ports
-from test_commands import (
-    COMMANDS,
-    call,
-    eventually,
-    objects,
-    output,
-    start,
-    start_site,
-    up,
-    versions,
-)
+from command import call, eventually, objects, output
+from headwater_lab.running.ports import reserve_ports
+from test_commands import COMMANDS, start, start_site, up, versions
 
 __all__ = ["start"]
 

@@ -1,11 +1,13 @@
 """Kept versions, and going back to one."""
 
+import json
 import shutil
 import signal
 
 import pytest
+from command import REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
-from test_commands import REGIONS, eventually, objects, output, refusal
+from safetensors.numpy import load_file
 
 
 @pytest.fixture(params=[1, 2], ids=["one-stripe", "two-stripes"])
@@ -36,6 +38,20 @@ def pin_newest(hubs):
     return version
 
 
+def test_an_export_in_parts_has_the_tensors_of_a_whole_one(hubs):
+    version, folder = pin_newest(hubs), hubs.root / "parts"
+    export(hubs, version)
+    for part in (1, 2, 3):
+        output("export", hubs.folder, folder, "--version", version, "--parts=3", "--part", part)
+    files = json.loads((folder / "model.safetensors.index.json").read_text())["weight_map"]
+    assert len(set(files.values())) == 3
+    whole = load_file(hubs.root / "model")
+    assert files.keys() == whole.keys()
+    for name, file in files.items():
+        assert (load_file(folder / file)[name] == whole[name]).all()
+    assert "needs --version" in refusal("export", hubs.folder, folder, "--parts=3")
+
+
 def test_history_thins_out_and_a_pin_outlasts_it_and_a_lost_disk(hubs):
     pinned = pin_newest(hubs)
     digest = export(hubs, pinned)
@@ -44,6 +60,9 @@ def test_history_thins_out_and_a_pin_outlasts_it_and_a_lost_disk(hubs):
     assert [one["version"] for one in kept if one["pinned"]] == [pinned]
     assert sum(one["stored"] and not one["pinned"] for one in kept) in (3, 4)
     gone = next(v for v in range(1, pinned) if v % 4)
+    # Hubs keep their steps for 15 s for one that connected late, and asked for them.
+    read_gone = ("export", hubs.folder, hubs.root / "x", "--version", gone, "--region")
+    eventually(lambda: all(call(*read_gone, region).returncode for region in REGIONS))
     assert "headwater history" in refusal("export", hubs.folder, hubs.root / "x", "--version", gone)
     assert "is gone" in refusal("pin", hubs.folder, gone)
     assert "not kept" in refusal("restore", hubs.folder, gone)

@@ -11,11 +11,10 @@ import subprocess
 import threading
 
 import pytest
-from headwater_lab.ports import reserve_ports
-from hubs import Hubs
-from test_commands import BIN, REGIONS, eventually, output, refusal
+from command import BIN, REGIONS, eventually, output, refusal
+from headwater_lab.running.ports import reserve_ports
+from hubs import Hubs, SufferingHub
 from test_credentials import greet_as
-from test_stripes import Cluster
 
 
 @pytest.fixture
@@ -131,34 +130,28 @@ def test_a_model_too_large_for_a_hub_is_refused_and_a_smaller_one_trains(hubs):
 
 @pytest.mark.parametrize("stripe", [0, 1])
 def test_a_stripe_without_the_wan_is_named_and_moves_to_a_spare_that_has_it(tmp_path, stripe):
-    cluster = Cluster(tmp_path, 2, 1)
-    try:
+    with SufferingHub(tmp_path, 2, 1) as cluster:
         cluster.train(spares=False)
         # Its process alone reads a file in which every hub_address leads nowhere.
-        file = tmp_path / "cluster.toml"
+        file = cluster.folder / "cluster.toml"
         text, nowhere = file.read_text(), iter(reserve_ports(9))
         own = tmp_path / "cut-off"
         own.mkdir()
-        (own / "credentials").symlink_to(tmp_path / "credentials")
-        (own / "data").symlink_to(tmp_path / "data")
+        (own / "credentials").symlink_to(cluster.folder / "credentials")
+        (own / "data").symlink_to(cluster.folder / "data")
         astray = re.sub(
             r'(?m)(?<=^hub_address = "127.0.0.1:)\d+', lambda _: str(next(nowhere)), text
         )
         (own / "cluster.toml").write_text(astray)
-        name = f"north-{stripe}"
-        cluster.processes[name].kill()
-        cluster.processes[name].wait()
-        runtime = ("--runtime", tmp_path / "runtime" / name)
+        name = cluster.machine("north", stripe)
+        cluster.kill(name)
+        runtime = ("--runtime", tmp_path / f"{name}.run")
         serve = (BIN / "headwater", "serve", own, "--region=north", f"--stripe={stripe}")
         cluster.start(name, *serve, *runtime)
 
         cause = f"machine {stripe}, with stripe {stripe}, has no link"
-        eventually(lambda: cause in output("status", tmp_path))
-        assert "2 of 3" in output("status", tmp_path, "--region=east")
-        cluster.serve(2)
-        eventually(lambda: f"holding stripe {stripe}" in (tmp_path / "north-2.log").read_text())
+        eventually(lambda: cause in output("status", cluster.folder))
+        assert "2 of 3" in output("status", cluster.folder, "--region=east")
+        cluster.serve("north", 2)
+        cluster.logs(2, f"holding stripe {stripe}")
         cluster.advances()
-    finally:
-        for process in cluster.processes.values():
-            process.kill()
-            process.wait()

@@ -3,8 +3,8 @@
 import time
 from collections import Counter
 
+from command import REGIONS, eventually, objects, output, refusal
 from hubs import Hubs
-from test_commands import REGIONS, eventually, objects, output, refusal
 
 
 def tokens_by_fate(hubs, site):

@@ -2,7 +2,7 @@
 
 import json
 
-from test_commands import call, output, refusal
+from command import call, output, refusal
 
 REGIONS = ("--region=north", "--region=east", "--region=west")
 

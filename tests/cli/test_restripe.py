@@ -4,9 +4,9 @@ import re
 import shutil
 
 import pytest
-from headwater_lab.ports import reserve_ports
+from command import REGIONS, eventually, objects, output, refusal
+from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
-from test_commands import REGIONS, eventually, objects, output, refusal
 
 VALUES = 200_000
 

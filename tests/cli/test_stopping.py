@@ -5,8 +5,8 @@ import time
 from itertools import pairwise
 
 import pytest
+from command import REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
-from test_commands import REGIONS, call, eventually, objects, output, refusal
 
 SITES = {f"{region}-{index}": region for region in REGIONS for index in range(2)}
 
@@ -108,6 +108,20 @@ def test_hubs_that_stop_together_finish_each_others_work(hubs):
     hubs.serve_all()
     hubs.advance("north")
     assert deltas <= verdicts(objects("ledger", hubs.folder)).keys()
+
+
+def test_stripes_that_stop_one_by_one_do_not_wait_for_those_that_are_gone(tmp_path):
+    with Hubs(tmp_path, stripes=3, regions=["north"]) as hubs:
+        hubs.serve_all()
+        hubs.site("site", "north")
+        hubs.advance("north")
+        first, second, head = (hubs.machine("north", stripe) for stripe in (1, 2, 0))
+        hubs.stop(first)
+        eventually(lambda: "the hub stops here" in hubs.log(second))
+        time.sleep(1)  # The head dials it again.
+        for name in (second, head):
+            hubs.stop(name)
+            assert "stopping without waiting" not in hubs.log(name)
 
 
 def test_a_site_can_leave_a_drained_run_with_its_work_applied(hubs):

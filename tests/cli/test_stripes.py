@@ -9,121 +9,10 @@ import subprocess
 import headwater
 import numpy as np
 import pytest
-from headwater_lab.ports import reserve_ports
-from safetensors import safe_open
+from command import BIN, REGIONS, eventually, objects, output, refusal
+from headwater_lab.running.ports import reserve_ports
+from hubs import SufferingHub
 from safetensors.numpy import load_file, save_file
-from test_commands import BIN, REGIONS, eventually, objects, output, refusal
-
-
-class Cluster:
-    """North is the region that suffers, and the only one with a site. So a new version shows that
-    its whole hub works."""
-
-    def __init__(self, run, stripes, spares, *options, regions=REGIONS):
-        self.run, self.stripes, self.spares, self.regions = run, stripes, spares, regions
-        self.processes = {}
-        self.port = reserve_ports(3 * (stripes + spares) * len(regions))[0]
-        output(
-            *(
-                "init",
-                run,
-                f"--base-port={self.port}",
-                f"--stripes={stripes}",
-                f"--spares={spares}",
-            ),
-            *(f"--region={name}" for name in regions),
-            *options,
-        )
-        self.edit("# takeover_s = 5", "takeover_s = 2")
-        self.edit('# beat = "adaptive"', "beat = 0.3")
-        for region in regions:
-            for stripe in range(stripes):
-                output("format", run, "--region", region, "--stripe", stripe)
-
-    def edit(self, old, new):
-        file = self.run / "cluster.toml"
-        assert old in file.read_text()
-        file.write_text(file.read_text().replace(old, new))
-
-    def start(self, name, *command):
-        with (self.run / f"{name}.log").open("w") as log:
-            self.processes[name] = subprocess.Popen([*map(str, command)], stderr=log)
-
-    def serve(self, machine, region="north"):
-        spare = machine - self.stripes
-        self.start(
-            f"{region}-{machine}",
-            *(BIN / "headwater", "serve", self.run, "--region", region),
-            *(("--stripe", machine) if spare < 0 else ("--spare", spare)),
-            *("--runtime", self.run / "runtime" / f"{region}-{machine}"),
-        )
-
-    def serve_all(self):
-        for region in self.regions:
-            for machine in range(self.stripes):
-                self.serve(machine, region)
-
-    def train(self, *, spares=True):
-        self.serve_all()
-        machines = range(self.stripes + self.spares)
-        self.start(
-            *("site", BIN / "headwater-site", "--name", "oslo"),
-            *("--hub", ",".join(f"127.0.0.1:{self.port + 3 * m + 1}" for m in machines)),
-            *("--credentials", self.run / "credentials/site-north.pem"),
-            *("--record", self.run / "site.jsonl"),
-            *("--kind", "synthetic", "--values", 20_000, "--step-ms", 20),
-        )
-        self.advances()
-        for spare in machines[self.stripes :] if spares else []:
-            self.serve(spare)
-            self.logs(spare, "it is a spare")
-
-    def signal(self, machine, number):
-        process = self.processes[f"north-{machine}"]
-        process.send_signal(number)
-        if number == signal.SIGKILL:
-            process.wait()
-
-    def disk(self, machine, region="north"):
-        return self.run / "data" / (f"{region}@{machine}" if machine else region)
-
-    def log(self, machine):
-        return (self.run / f"north-{machine}.log").read_text()
-
-    def logs(self, machine, text):
-        eventually(lambda: text in self.log(machine))
-
-    def status(self, region="north"):
-        return objects("status", self.run, "--region", region, "--timeout-s", 2)[0]
-
-    def waits_for(self, text):
-        eventually(lambda: text in self.status().get("waiting_for", ""))
-
-    def advances(self):
-        """Until north votes, and serves a version with work that it has only now taken in."""
-        chosen = eventually(lambda: self.status(self.regions[-1]).get("version"))
-        eventually(
-            lambda: (hub := self.status()).get("voting") and (hub["version"] or 0) > chosen + 3
-        )
-
-    def stop(self):
-        for process in self.processes.values():
-            process.kill()
-        for process in self.processes.values():
-            process.wait()
-
-    def check_disks(self):
-        """North's disks alone must rebuild a model that another hub has served."""
-        exported = self.run / "exported"
-        output("export", self.run, exported, "--region", self.regions[-1])
-        with safe_open(exported, "np") as model:
-            served = model.metadata()
-        eventually(lambda: (self.status().get("version") or 0) >= int(served["headwater.version"]))
-        self.stop()
-        [found] = objects("verify", *map(self.disk, range(self.stripes + self.spares)))
-        assert found["ok"], found["problems"]
-        assert found["digests"][served["headwater.version"]] == served["headwater.digest"]
-        return found
 
 
 @pytest.fixture
@@ -131,14 +20,14 @@ def make(tmp_path):
     made = []
 
     def make_one(*arguments, **options):
-        made.append(Cluster(tmp_path / "run", *arguments, **options))
+        made.append(SufferingHub(tmp_path / "run", *arguments, **options))
         # Keeps every step, so that the disks rebuild whichever version was served.
         made[-1].edit("# checkpoint_every = 32", "checkpoint_every = 10000")
         return made[-1]
 
     yield make_one
     for cluster in made:
-        cluster.stop()
+        cluster.kill(*cluster.processes)
 
 
 @pytest.mark.parametrize("stripe", range(3))
@@ -148,7 +37,7 @@ def test_a_hub_comes_back_from_a_killed_a_paused_and_a_wiped_stripe(make, stripe
 
     cluster.signal(stripe, signal.SIGKILL)
     cluster.waits_for(f"stripe {stripe} is missing")
-    cluster.serve(stripe)
+    cluster.serve("north", stripe)
     cluster.advances()
 
     watcher = (stripe + 1) % 3 if stripe == 0 else 0
@@ -160,9 +49,9 @@ def test_a_hub_comes_back_from_a_killed_a_paused_and_a_wiped_stripe(make, stripe
     cluster.signal(stripe, signal.SIGKILL)
     shutil.rmtree(cluster.disk(stripe))
     assert "formatted before" in refusal(
-        "format", cluster.run, "--region=north", "--stripe", stripe
+        "format", cluster.folder, "--region=north", "--stripe", stripe
     )
-    cluster.serve(stripe)
+    cluster.serve("north", stripe)
     cluster.advances()
     assert all(process.poll() is None for process in cluster.processes.values())
     cluster.check_disks()
@@ -177,7 +66,7 @@ def test_a_spare_takes_over_and_the_machine_that_returns_is_the_next_spare(make,
     cluster.signal(stripe, signal.SIGKILL)
     cluster.logs(spare, f"holding stripe {stripe}")
     cluster.advances()
-    cluster.serve(stripe)
+    cluster.serve("north", stripe)
     cluster.logs(stripe, "it is a spare")
     assert "holding" not in cluster.log(stripe)
 
@@ -204,7 +93,7 @@ def test_a_paused_machine_is_fenced_and_its_data_stays(make, stripes, stripe):
     cluster.logs(stripe, "it is a spare")
     cluster.advances()
     assert "fenced" not in cluster.log(stripes)
-    assert not (cluster.run / "runtime" / f"north-{stripe}" / "counter.hw").exists()
+    assert not (cluster.root / f"{cluster.machine('north', stripe)}.run" / "counter.hw").exists()
     found = cluster.check_disks()
     [left] = [disk for disk in found["disks"] if disk["folder"] == str(cluster.disk(stripe))]
     assert left["term"] is None
@@ -224,9 +113,9 @@ def test_a_machine_gives_its_stripe_to_a_spare_if_its_disk(make, make_obstacle):
         return True
 
     eventually(obstruct)
-    assert cluster.processes["north-0"].wait(90) != 0
+    assert cluster.process(0).wait(90) != 0
     assert "has hung or refused writes for 24 s" in cluster.log(0)
-    cluster.serve(0)  # As a supervisor would.
+    cluster.serve("north", 0)  # As a supervisor would.
     cluster.logs(0, "leaves a spare some time")
     cluster.logs(2, "holding stripe 0")
     cluster.advances()
@@ -238,7 +127,7 @@ def test_a_head_that_a_spare_cannot_hear_yields_to_it_once(make):
     cluster.train(spares=False)
     for machine, unused in enumerate(reserve_ports(2)):
         cluster.edit(f":{cluster.port + 3 * machine + 2}", f":{unused}")
-    cluster.serve(1)
+    cluster.serve("north", 1)
     cluster.logs(0, "another process has taken over")
     cluster.logs(0, "it is a spare")
     cluster.advances()
@@ -251,30 +140,32 @@ def test_the_only_copy_of_a_stripe_wins_it_back_from_a_spare(make):
     cluster.train()
     cluster.signal(1, signal.SIGKILL)
     cluster.logs(2, "holding stripe 1")
-    cluster.serve(1)
+    cluster.serve("north", 1)
     cluster.logs(2, "fenced")
     cluster.advances()
 
 
 def test_a_machine_with_another_cluster_file_is_refused_with_the_cause(make):
     cluster = make(2, 0)
-    cluster.serve(0)
+    cluster.serve("north", 0)
     cluster.waits_for("stripe 1 is missing")
     cluster.edit("# lan_bits = 5", "lan_bits = 32")
-    cluster.serve(1)
+    cluster.serve("north", 1)
     cluster.waits_for("machine 0 has lan_bits = 5, and that of machine 1 has 32")
 
 
 def test_a_disk_is_refused_in_another_place(make):
     cluster = make(2, 1)
-    serve = ("serve", cluster.run, "--region=north")
+    serve = ("serve", cluster.folder, "--region=north")
     disk = ("--data", cluster.disk(1))
     assert "runs with --stripe 1, not with --stripe 0" in refusal(*serve, *disk)
     assert "runs with --stripe 1, not with --spare 0" in refusal(*serve, *disk, "--spare")
     assert "--stripe must be from 0 to 1" in refusal(*serve, "--stripe=2")
     assert "there is no spare 1" in refusal(*serve, "--spare=1")
     assert "different hubs" in refusal("verify", cluster.disk(0), cluster.disk(1, "east"))
-    assert "all of a hub's stripes" in refusal("verify", cluster.disk(0), "--export", cluster.run)
+    assert "all of a hub's stripes" in refusal(
+        "verify", cluster.disk(0), "--export", cluster.folder
+    )
     cluster.edit("stripes = 2", "stripes = 3")
     assert "a run with stripes = 2" in refusal(*serve)
 
@@ -301,19 +192,19 @@ def test_stripes_start_from_a_file_and_their_disks_give_it_back(make, tmp_path):
     assert "too small for 64 stripes" in refusal("init", tmp_path / "other", *too_many)
     cluster = make(3, 0, "--from", first)
 
-    kept = cluster.run / "first-weights.safetensors"
+    kept = cluster.folder / "first-weights.safetensors"
     kept.rename(again)
-    cluster.serve(2)
+    cluster.serve("north", 2)
     cluster.logs(2, "missing")
     again.rename(kept)
-    cluster.serve(0)
-    cluster.serve(1)
+    cluster.serve("north", 0)
+    cluster.serve("north", 1)
     cluster.waits_for("machines 0 and 2 don't have the same first weights")
-    cluster.stop()
+    cluster.kill(*cluster.processes)
 
     cluster.serve_all()
     eventually(lambda: cluster.status().get("version") == 0)
-    cluster.stop()
+    cluster.kill(*cluster.processes)
     output("verify", *map(cluster.disk, [2, 0, 1]), "--export", again)
     for name, tensor in load_file(again).items():
         np.testing.assert_array_equal(tensor, tensors.pop(name), strict=True)
@@ -331,11 +222,11 @@ def test_stripes_fill_a_sites_model_from_a_file_that_does_not_describe_it(make, 
     arrays = {name: np.zeros_like(tensor) for name, tensor in tensors.items()}
     options = {
         "buffers": ["counts", "own"],
-        "credentials": cluster.run / "credentials/site-north.pem",
+        "credentials": cluster.folder / "credentials/site-north.pem",
     }
     tensors["own"], arrays["own"] = np.ones(3, np.float32), np.ones(3, np.float32)
     with headwater.ArraySite(arrays, f"127.0.0.1:{cluster.port + 1}", **options):
-        output("export", cluster.run, again, "--region", REGIONS[-1])
+        output("export", cluster.folder, again, "--region", REGIONS[-1])
     np.testing.assert_equal(load_file(again), tensors)
     np.testing.assert_allclose(arrays["z"], tensors["z"], atol=0.05)
 

@@ -5,8 +5,9 @@ import shutil
 import signal
 
 import pytest
+from command import call, eventually, output, refusal
 from hubs import Hubs
-from test_commands import call, eventually, init, output, refusal
+from test_commands import init
 
 
 @pytest.fixture

@@ -2,8 +2,8 @@
 
 import shutil
 
+from command import REGIONS, call, eventually, output
 from hubs import Hubs
-from test_commands import REGIONS, call, eventually, output
 
 STAYS, REBOOTS, GOES = REGIONS
 

@@ -10,9 +10,8 @@ import urllib.error
 import urllib.request
 
 import pytest
-from hubs import Hubs
-from test_commands import BIN, REGIONS, call, eventually, objects, output, refusal
-from test_stripes import Cluster
+from command import BIN, REGIONS, call, eventually, objects, output, refusal
+from hubs import Hubs, SufferingHub
 
 
 @pytest.fixture
@@ -137,7 +136,7 @@ def test_a_metrics_address_that_is_taken_stops_the_hub_with_the_fix(tmp_path):
 
 
 def test_status_follows_stripes_and_spares(tmp_path):
-    cluster = Cluster(tmp_path, stripes=2, spares=1)
+    cluster = SufferingHub(tmp_path, stripes=2, spares=1)
     try:
         cluster.train()
         ports = [re.findall(r"http://(.*)/", cluster.log(machine))[0] for machine in range(3)]
@@ -151,14 +150,14 @@ def test_status_follows_stripes_and_spares(tmp_path):
         cluster.advances()
         (tmp_path / "far/credentials").mkdir(parents=True)
         for name in ("cluster.toml", "credentials/site-west.pem"):
-            shutil.copy(tmp_path / name, tmp_path / "far" / name)
+            shutil.copy(cluster.folder / name, tmp_path / "far" / name)
         text = eventually(
             lambda: "--stripe 0" in (text := output("status", tmp_path / "far")) and text
         )
         assert re.search(r"north .* 2/2 +0 ", text)
 
         cluster.signal(2, signal.SIGKILL)
-        eventually(lambda: "stripe 0" in call("status", tmp_path, "--region=north").stdout)
+        eventually(lambda: "stripe 0" in call("status", cluster.folder, "--region=north").stdout)
         eventually(lambda: get(ports[1], "/readyz")[0] == 503)
     finally:
-        cluster.stop()
+        cluster.kill(*cluster.processes)

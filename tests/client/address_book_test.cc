@@ -1,4 +1,4 @@
-#include "dial/address_book.h"
+#include "client/dial/address_book.h"
 
 #include <gmock/gmock.h>
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/runs.h"
-#include "client/coded_vector.h"
+#include "client/site/coded_vector.h"
 #include "net/channel.h"
 
 namespace headwater {

@@ -1,4 +1,4 @@
-#include "client/session.h"
+#include "client/site/session.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

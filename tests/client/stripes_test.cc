@@ -82,8 +82,11 @@ class Stripes : public testing::TestWithParam<std::uint64_t> {
     model.set_base_round(round - 1);
     model.set_same_members(round > 1);
     if (round == 1) model.add_members("site");
-    const Range run{boundary_ / kRunValues * kRunValues, kRunValues};
-    hubs_[stripe].WritePart(model, Clip({run}, layout_.StripeValues(stripe, kStripes)), value);
+    const Share own = Share{held_}.Within(layout_.StripeValues(stripe, kStripes));
+    std::vector<Range> runs;
+    for (const HeldRun& run : HeldRunsOf(own, layout_.parameter_values()))
+      runs.push_back(run.range);
+    hubs_[stripe].WritePart(model, runs, value);
   }
 
   void Join() {

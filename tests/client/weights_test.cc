@@ -1,4 +1,4 @@
-#include "client/weights.h"
+#include "client/site/weights.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include <random>
 
 #include "base/runs.h"
-#include "client/host_arithmetic.h"
+#include "client/site/host_arithmetic.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -32,8 +32,12 @@ std::vector<float> Noise(std::size_t count, float size, unsigned seed) {
 struct Rank {
   explicit Rank(const std::vector<Tensor>& tensors)
       : layout(LayoutOf(tensors)),
-        pieces(RunsOf(layout, LocalTensors::Of(layout, tensors)->ranges())),
-        weights(layout, MakeHostArithmetic(*LocalTensors::Of(layout, tensors))) {}
+        packing(*Packing::Of(layout, tensors)),
+        runs(HeldRunsOf(packing.held(), layout.parameter_values())),
+        weights(layout, packing,
+                std::make_unique<HostArithmetic>(*LocalTensors::Of(packing, tensors))) {
+    EXPECT_TRUE(weights.Divide(1).ok());
+  }
 
   static Layout LayoutOf(const std::vector<Tensor>& tensors) {
     std::vector<TensorSpec> specs;
@@ -44,32 +48,39 @@ struct Rank {
 
   [[nodiscard]] std::vector<float> Decode(const CodedVector& codes) const {
     std::vector<float> values(layout.values());
-    for (std::size_t run = 0; run < pieces.size(); ++run) {
-      AddDecoded(codes.run(run), 1, pieces[run].Of(values));
+    for (std::size_t index = 0; index < runs.size(); ++index) {
+      std::vector<float> packed(runs[index].values());
+      AddDecoded(codes.run(index), 1, packed);
+      const HeldRun& run = runs[index];
+      for (std::size_t at = 0, from = 0; at < run.range.count; ++at) {
+        if (!run.gaps[at / kBlockValues]) values[run.range.first + at] = packed[from++];
+      }
     }
     return values;
   }
 
   std::vector<float> Seal(Codec codec = kLossless) {
-    weights.CaptureBuffers();
+    weights.BeginSeal(codec);
     return Decode(*weights.Seal(++updates, codec, false));
   }
 
   std::shared_ptr<CodedVector> Model(std::vector<float> values, Codec codec = kLossless) {
     values.resize(layout.values());
     auto codes = weights.RoomForModel(codec);
-    std::size_t index = 0;
-    for (const Range& run : RunsOf(layout)) {
-      const auto inside = [&](Range piece) {
-        return run.first <= piece.first && piece.first < run.end();
-      };
-      if (std::ranges::any_of(pieces, inside)) codes->Set(index++, run.Of(values));
+    for (std::size_t index = 0; index < runs.size(); ++index) {
+      std::vector<float> packed;
+      const HeldRun& run = runs[index];
+      for (std::size_t at = 0; at < run.range.count; ++at) {
+        if (!run.gaps[at / kBlockValues]) packed.push_back(values[run.range.first + at]);
+      }
+      codes->Set(index, packed);
     }
     return codes;
   }
 
   Layout layout;
-  std::vector<Range> pieces;
+  Packing packing;
+  std::vector<HeldRun> runs;
   Weights weights;
   std::uint64_t updates = 0;
 };
@@ -176,7 +187,7 @@ TEST(Weights, ABufferMayChangeWhileItsSealRuns) {
   std::vector<float> mean{1};
   Rank rank({Whole("mean", mean, DType::kFloat32, true)});
   mean[0] = 2;
-  rank.weights.CaptureBuffers();
+  rank.weights.BeginSeal(kLossless);
   mean[0] = 10;
   EXPECT_EQ(rank.Decode(*rank.weights.Seal(++rank.updates, kLossless, false))[0], 1);
   EXPECT_EQ(rank.Seal()[0], 8);
@@ -277,13 +288,6 @@ TEST(CodedVector, RefusesAChunkThatIsMisplacedShortOrNotFinite) {
   values[0] = INFINITY;
   sent.Set(1, values);
   EXPECT_FALSE(put(0, body).ok());
-}
-
-TEST(LocalTensors, RefusesAPartOutsideItsTensor) {
-  std::vector<float> x(8);
-  const std::vector<Tensor> tensors{{{"w", {8}}, x.data(), 4, 8}};
-  EXPECT_THAT(LocalTensors::Of(Rank::LayoutOf(tensors), tensors).error().message,
-              testing::HasSubstr("\"w\" has 8 values"));
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-headwater_test(config LINK hw_base)
+headwater_test(config LINK hw_config)

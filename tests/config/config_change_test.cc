@@ -1,9 +1,9 @@
-#include "base/config_change.h"
+#include "config/config_change.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/config_edit.h"
+#include "config/config_edit.h"
 
 namespace headwater {
 namespace {

@@ -1,4 +1,4 @@
-#include "base/config.h"
+#include "config/config.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

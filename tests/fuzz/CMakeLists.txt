@@ -9,7 +9,7 @@ foreach(source ${sources})
     add_library(${name} OBJECT ${source})
   endif()
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE hw_store hw_global hw_numeric)
+  target_link_libraries(${name} PRIVATE hw_store hw_leader hw_numeric)
 endforeach()
 
 headwater_test(frames LINK hw_net)

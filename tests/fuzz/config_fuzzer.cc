@@ -1,6 +1,6 @@
 // Any text is a valid cluster file, or is refused with a line.
 #include "base/check.h"
-#include "base/config.h"
+#include "config/config.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   const auto config = headwater::ParseClusterConfig({data, size}, "file");

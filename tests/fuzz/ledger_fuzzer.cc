@@ -1,7 +1,7 @@
 // Whatever manifests a peer or a disk gives, those that the ledger admits read back unchanged.
 #include "base/check.h"
 #include "base/convert.h"
-#include "global/ledger.h"
+#include "ledger/ledger.h"
 #include "proto/agreement.pb.h"
 
 namespace headwater {

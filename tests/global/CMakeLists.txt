@@ -1,1 +1,1 @@
-headwater_test(global LINK hw_global)
+headwater_test(global LINK hw_leader)

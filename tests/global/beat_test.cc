@@ -1,8 +1,8 @@
-#include "global/beat.h"
+#include "global/leader/beat.h"
 
 #include <gtest/gtest.h>
 
-#include "global/update_rule.h"
+#include "global/leader/update_rule.h"
 
 namespace headwater {
 namespace {

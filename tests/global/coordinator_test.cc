@@ -1,4 +1,4 @@
-#include "global/coordinator.h"
+#include "global/leader/coordinator.h"
 
 #include <gmock/gmock.h>
 
@@ -41,6 +41,37 @@ TEST(Coordinator, ACutIsDroppedIfAGrantEndsTheIncarnationOfItsDelta) {
 
   AppendGrant(ledger, {}, 6);
   EXPECT_EQ(coordinator.Advance(true, now + 1s).agendas.at(0).second.cuts_size(), 0);
+}
+
+TEST(Coordinator, ADeadProcessHidesItsSuccessorOnlyBrieflyEvenIfTheMajorityNeedsIt) {
+  const ClusterConfig config{
+      .regions = {{.name = "north", .replica = true}, {.name = "south", .replica = true}}};
+  constexpr std::uint64_t kDead = 5;
+  constexpr std::uint64_t kSuccessor = 6;
+  Ledger ledger;
+  AppendGrant(ledger, {}, kDead);
+  Instant now(1h);
+  Coordinator coordinator(config, ledger, 1, {}, now);
+  std::uint64_t serial = 0;
+  std::uint64_t addressed = 0;
+  const auto hear = [&](RegionId region, std::uint64_t nonce) {
+    proto::Report report;
+    report.set_nonce(nonce);
+    report.set_serial(++serial);
+    coordinator.OnReport(region, report, now += 100ms);
+    for (const auto& [to, agenda] : coordinator.Advance(false, now).agendas) {
+      if (to == 0) addressed = agenda.to_nonce();
+    }
+  };
+
+  hear(0, kSuccessor);
+  hear(0, kDead);
+  ASSERT_EQ(addressed, kDead);
+  for (const Instant until = now + 3s; now < until;) {
+    hear(1, 7);
+    hear(0, kSuccessor);
+  }
+  EXPECT_EQ(addressed, kSuccessor);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "global/cut_policy.h"
+#include "global/leader/cut_policy.h"
 
 #include <gmock/gmock.h>
 
@@ -49,6 +49,15 @@ class CutPolicyTest : public testing::Test {
     return now_ - began;
   }
 
+  // The run makes `versions`, while the last hub applies `applied`.
+  bool HasRoomAfter(std::uint64_t versions, std::uint64_t applied) {
+    run_.next_version += versions;
+    last().applied_version += applied;
+    Pass(1s);
+    policy_.OnCut(run_, now_);
+    return policy_.terms().step_bits < 1.2;
+  }
+
   Duration TimeUntilPrompt() {
     const Instant began = now_;
     for (Pass(0s); role() != HubRole::kPrompt;) Pass(1s);
@@ -68,6 +77,16 @@ TEST_F(CutPolicyTest, CutsAsSoonAsEveryRegionHasSealed) {
   last().delta = {100};
   EXPECT_THAT(policy_.Due(run_, now_), ElementsAre(0, 1, 2, 3, 4));
   EXPECT_EQ(policy_.terms().step_bits, 1.2);
+}
+
+TEST_F(CutPolicyTest, JudgesAThinLinkByItsFullestStripe) {
+  config_.stripes = 4;
+  run_.shards = 5;
+  last().bytes_per_s *= 0.37;  // Enough for the usual steps, if the stripes were even.
+  CutPolicy policy(config_, {}, now_);
+  policy.Review(run_, now_);
+  EXPECT_FALSE(policy.terms().hubs[kLast].left_behind);
+  EXPECT_LT(policy.terms().step_bits, 1.2);
 }
 
 TEST_F(CutPolicyTest, WaitsLongerForARegionThatIsWorthMore) {
@@ -187,9 +206,39 @@ TEST_F(CutPolicyTest, AHubThatIsFarBehindGetsRoomButNotForEver) {
   Pass(0s);
   EXPECT_EQ(role(), HubRole::kFarBehind);
   EXPECT_LT(policy_.terms().step_bits, 1.2);
-  run_.next_version += 1000;
+  EXPECT_FALSE(HasRoomAfter(CatchUpRoom::kStint, 0));
+}
+
+TEST_F(CutPolicyTest, RoomIsALongerPeriodWhereFewerBitsWouldNotShrinkTheBuffers) {
+  run_.buffer_values = 350'000;
+  last().current = false;
+  last().applied_version = 50;
+  Pass(0s);
   policy_.OnCut(run_, now_);
-  EXPECT_EQ(policy_.terms().step_bits, 1.2);
+  const Instant beat = now_ = policy_.terms().seal_at;
+  policy_.OnCut(run_, now_);
+  // For the new step, a pass of the sketch, and an old step.
+  const double buffers_s = 4 * 350'000 / last().bytes_per_s;
+  EXPECT_GT(ToSeconds(policy_.terms().seal_at - beat), 3 * buffers_s);
+}
+
+TEST_F(CutPolicyTest, AHubThatUsedUpItsRoomGetsMoreOnceItMoves) {
+  last().current = false;
+  EXPECT_TRUE(HasRoomAfter(1, 0));
+  EXPECT_FALSE(HasRoomAfter(CatchUpRoom::kStint + 50, 0));
+  EXPECT_TRUE(HasRoomAfter(3, 1));
+}
+
+TEST_F(CutPolicyTest, AHubKeepsItsRoomWhileItGainsAndElseGetsItNowAndThen) {
+  last().current = false;
+  last().applied_version = 0;
+  Pass(0s);
+  EXPECT_FALSE(HasRoomAfter(CatchUpRoom::kStint, CatchUpRoom::kStint - 1));
+  EXPECT_FALSE(HasRoomAfter(CatchUpRoom::kRest - 1, CatchUpRoom::kRest - 1));
+  EXPECT_TRUE(HasRoomAfter(1, 1));
+  for (int stint = 0; stint < 5; ++stint) {
+    EXPECT_TRUE(HasRoomAfter(CatchUpRoom::kStint, CatchUpRoom::kStint + 10));
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "global/history.h"
+#include "global/leader/history.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,10 @@
-#include "global/hub_roster.h"
+#include "global/leader/hub_roster.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "global/slice_plan.h"
+#include "global/leader/leavers.h"
+#include "global/leader/slice_plan.h"
 
 namespace headwater {
 namespace {
@@ -64,6 +65,25 @@ TEST_F(HubRosterTest, ARemovedRegionIsLeavingAndIsGoneOnlyOnceSilent) {
   EXPECT_FALSE(roster_.gone(2));
   for (int beat = 0; beat < 5; ++beat) Hear({3, 3});
   EXPECT_TRUE(roster_.gone(2));
+}
+
+TEST_F(HubRosterTest, HubsThatAllStopWaitUntilEachHasTheLastVersion) {
+  for (int beat = 0; beat < 30; ++beat) Hear({2, 2});
+  const auto leaves_with = [this](RegionId region, std::uint64_t version) {
+    proto::Report report = roster_.report(region);
+    report.set_serial(++serial_);
+    report.set_leaving(true);
+    report.mutable_applied()->set_number(version);
+    roster_.Take(region, report, now_);
+  };
+  Leavers leavers(roster_, 1);
+  leaves_with(0, 10);
+  leaves_with(1, 9);
+  leavers.Review({}, {}, 10, false);
+  EXPECT_FALSE(leavers.may_go(0) || leavers.may_go(1));
+  leaves_with(1, 10);
+  leavers.Review({}, {}, 10, false);
+  EXPECT_TRUE(leavers.may_go(0) && leavers.may_go(1));
 }
 
 TEST(FormerPlanTest, MayNameARegionThatTheLeaderDoesNotKnow) {

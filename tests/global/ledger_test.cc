@@ -1,4 +1,4 @@
-#include "global/ledger.h"
+#include "ledger/ledger.h"
 
 #include <gtest/gtest.h>
 

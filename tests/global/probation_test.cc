@@ -1,4 +1,4 @@
-#include "global/probation.h"
+#include "global/leader/probation.h"
 
 #include <gtest/gtest.h>
 

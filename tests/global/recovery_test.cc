@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "global/paxos/quorum.h"
+#include "agreement/quorum.h"
 #include "global/scripted_cluster.h"
 
 namespace headwater {
@@ -148,7 +148,7 @@ TEST(Recovery, AHeadThatWakesToFindASpareInItsPlaceYields) {
   EXPECT_TRUE(cluster[1].voting());
 }
 
-TEST(Recovery, TwoMachinesThatLearnTheSamePastAnnounceDifferentIncarnations) {
+TEST(Recovery, TwoMachinesThatLearnTheSamePastAnnounceDifferentEpochs) {
   std::set<std::uint64_t> announced;
   for (const MachineId machine : {0, 1, 127}) {
     ScriptedCluster cluster(3, 3);
@@ -158,7 +158,7 @@ TEST(Recovery, TwoMachinesThatLearnTheSamePastAnnounceDifferentIncarnations) {
     EXPECT_TRUE(cluster[1].voting());
     proto::AcceptorRecord record;
     ASSERT_TRUE(record.ParseFromString(cluster.hub(1).disk.acceptor));
-    announced.insert(record.incarnation());
+    announced.insert(record.epoch());
   }
   EXPECT_EQ(announced.size(), 3);
 }

@@ -1,4 +1,4 @@
-#include "global/run_health.h"
+#include "ledger/run_health.h"
 
 #include <gtest/gtest.h>
 

@@ -10,8 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "agreement/agreement.h"
 #include "base/convert.h"
-#include "global/agreement.h"
 
 namespace headwater {
 

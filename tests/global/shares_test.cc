@@ -1,4 +1,4 @@
-#include "global/shares.h"
+#include "global/leader/shares.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -59,6 +59,15 @@ TEST_F(SharesTest, EachRegionFollowsThePredictionOverAsManyOfItsOwnSteps) {
   EXPECT_NEAR(pull(0), 4 * pull(1), 1e-6);
   rule.set_hold(0.5F);
   EXPECT_EQ(pull(0), 0.5F);
+}
+
+TEST_F(SharesTest, AnUpdateThatIsOlderThanItsRegionExpectedGetsTheRestOfItsDiscount) {
+  proto::DeltaHeader delta = Header(0, 400, 4);
+  proto::DeltaHeader::Rebased& rebased = *delta.add_rebased();
+  rebased.set_trained_from(parent_ - 7);
+  rebased.set_age(5);
+  EXPECT_EQ(DiscountOf(delta, parent_ - 2, 4), 1);
+  EXPECT_FLOAT_EQ(5.0F / 6 * Cut({delta})[0], 5.0F / 8);
 }
 
 TEST_F(SharesTest, ADeltaOlderThanSKeepsItsDiscountEvenAlone) {

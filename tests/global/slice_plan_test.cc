@@ -1,4 +1,4 @@
-#include "global/slice_plan.h"
+#include "global/leader/slice_plan.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

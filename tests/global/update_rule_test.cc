@@ -1,4 +1,4 @@
-#include "global/update_rule.h"
+#include "global/leader/update_rule.h"
 
 #include <gtest/gtest.h>
 
@@ -25,7 +25,15 @@ proto::Drift DriftAt(float share) {
   proto::Drift drift;
   drift.set_lasting(1);
   drift.set_recent(share);
+  drift.set_alignment(0.1F);
   return drift;
+}
+
+// Its deltas have this cosine with M. The default is a language model's.
+RunSoFar Aligned(double steps, float alignment = 0.1F) {
+  RunSoFar run{steps};
+  run.drift.set_alignment(alignment);
+  return run;
 }
 
 // What is left of an error of 1, in a direction where a period of training removes the share
@@ -53,14 +61,14 @@ TEST(OuterRuleTest, ConvergesOnAQuadraticForAnyPeriodAndAnyRegions) {
   const ClusterConfig config;
   for (const double steps : {0.0, 2.0, 8.0, 27.0, 200.0, 1e5}) {
     for (const std::size_t regions : {1, 2, 8, 32}) {
-      for (const double age : {kWarm, 3 * kWarm, kOld}) {
-        const proto::OuterRule rule =
-            OuterRuleFor(config, EqualShares(regions), steps, RunSoFar{age});
+      for (const RunSoFar& run : {Aligned(kWarm), Aligned(3 * kWarm), Aligned(kOld),
+                                  Aligned(kOld, -1), Aligned(kWarm, 1), Aligned(kOld, 1)}) {
+        const proto::OuterRule rule = OuterRuleFor(config, EqualShares(regions), steps, run);
         for (const double stiffness : {0.01, 0.3, 1.0}) {
           for (const std::size_t late : {0, 1}) {
             EXPECT_LT(ErrorLeft(rule, config.own_share, stiffness, late), 1e-6)
                 << steps << " steps, " << regions << " regions, " << stiffness << ", late " << late
-                << ", after " << age;
+                << ", after " << run.steps << ", aligned by " << run.drift.alignment();
           }
         }
       }
@@ -70,23 +78,25 @@ TEST(OuterRuleTest, ConvergesOnAQuadraticForAnyPeriodAndAnyRegions) {
 
 TEST(OuterRuleTest, GainsOnlyFromRegionsThatCount) {
   const std::vector<float> lopsided{0.98F, 0.01F, 0.01F};
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(1), 8, RunSoFar{kWarm})), 1, 1e-4);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, lopsided, 8, RunSoFar{kWarm})), 1, 0.03);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kWarm})), FullGain(), 1e-4);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(32), 200, RunSoFar{kWarm})), FullGain(), 1e-4);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(1), 8, Aligned(kWarm))), 1, 1e-4);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, lopsided, 8, Aligned(kWarm))), 1, 0.03);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, Aligned(kWarm))), FullGain(), 1e-4);
+  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(32), 200, Aligned(kOld))), FullGain(), 1e-4);
 }
 
-TEST(OuterRuleTest, GainsWithAgeOnlyWhereVersionsAreShort) {
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{4 * kWarm})),
-              std::sqrt(2) * FullGain(), 1e-3);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kOld})), std::sqrt(2) * FullGain(),
-              1e-3);
-  EXPECT_NEAR(Gain(OuterRuleFor({}, EqualShares(8), 100, RunSoFar{kOld})), FullGain(), 1e-3);
+TEST(OuterRuleTest, GainsAsMuchAsTheSitesBear) {
+  const auto gain_at = [](double steps, float alignment) {
+    return Gain(OuterRuleFor({}, EqualShares(8), steps, Aligned(kOld, alignment)));
+  };
+  EXPECT_NEAR(gain_at(8, -0.5F), 1, 1e-3);
+  EXPECT_NEAR(gain_at(8, 0), std::sqrt(FullGain()), 1e-3);
+  EXPECT_NEAR(gain_at(8, 0.5F), std::pow(FullGain(), 1.5), 1e-3);
+  EXPECT_NEAR(gain_at(200, 0.5F), FullGain(), 1e-3);
 }
 
 TEST(OuterRuleTest, OnceTheSitesStandStillSoDoesThePrediction) {
   for (const double steps : {2, 8, 200}) {
-    const proto::OuterRule moving = OuterRuleFor({}, EqualShares(8), steps, RunSoFar{kOld});
+    const proto::OuterRule moving = OuterRuleFor({}, EqualShares(8), steps, Aligned(kOld));
     const proto::OuterRule still = OuterRuleFor({}, EqualShares(8), steps, {kOld, DriftAt(0)});
     EXPECT_EQ(still.look_ahead(), moving.look_ahead());
     // For each unit of M, G gains as much as the look-ahead loses.
@@ -96,7 +106,7 @@ TEST(OuterRuleTest, OnceTheSitesStandStillSoDoesThePrediction) {
 }
 
 TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortForItsSchedule) {
-  const proto::OuterRule last = OuterRuleFor({}, EqualShares(8), 8, RunSoFar{kOld});
+  const proto::OuterRule last = OuterRuleFor({}, EqualShares(8), 8, Aligned(kOld));
   EXPECT_EQ(ClosingRule({}, last, {100, DriftAt(1)}).carry(), last.look_ahead());
   EXPECT_EQ(ClosingRule({}, last, {600, DriftAt(0.3F)}).carry(), last.look_ahead());
   for (const proto::OuterRule& rule :
@@ -110,14 +120,14 @@ TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortForItsSchedule) {
 
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {
   const proto::OuterRule both =
-      OuterRuleFor({.outer_rate = 0.5F, .outer_momentum = 0.5F}, EqualShares(8), 8, RunSoFar{0});
+      OuterRuleFor({.outer_rate = 0.5F, .outer_momentum = 0.5F}, EqualShares(8), 8, Aligned(0));
   EXPECT_EQ(both.rate(), 0.5F);
   EXPECT_EQ(both.momentum(), 0.5F);
   EXPECT_EQ(both.look_ahead(), 0.125F);
   EXPECT_EQ(both.hold(), 0);
-  EXPECT_NEAR(Gain(OuterRuleFor({.outer_momentum = 0.99F}, EqualShares(8), 27, RunSoFar{kOld})), 2,
+  EXPECT_NEAR(Gain(OuterRuleFor({.outer_momentum = 0.99F}, EqualShares(8), 27, Aligned(kOld))), 2,
               1e-3);
-  EXPECT_NEAR(OuterRuleFor({.outer_rate = 0.3F}, EqualShares(8), 8, RunSoFar{kOld}).momentum(),
+  EXPECT_NEAR(OuterRuleFor({.outer_rate = 0.3F}, EqualShares(8), 8, Aligned(kOld)).momentum(),
               std::exp(-8.0 / 45), 1e-6);
 }
 

@@ -1,4 +1,4 @@
-#include "global/worth.h"
+#include "global/leader/worth.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // A hub serves only while its model is sound.
-#include "head/lockstep.h"
+#include "global/head/lockstep.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "hub/peer_link.h"
+#include "hub/machines/peer_link.h"
 
 #include <gmock/gmock.h>
 
@@ -10,6 +10,12 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
+
+proto::PeerFrame FrameWith(const std::string& text) {
+  proto::PeerFrame frame;
+  frame.mutable_ready()->set_first_weights(text);
+  return frame;
+}
 
 class PeerLinkTest : public testing::Test {
  protected:
@@ -46,12 +52,12 @@ class PeerLinkTest : public testing::Test {
 TEST_F(PeerLinkTest, MessagesOfAnySizeComeOnceAndInOrderAlsoToALateReceiver) {
   const std::vector<std::string> sent{"first", "", std::string(2 * kMaxBodyBytes + 1, 'x'), "last"};
   const auto head = Dial(hub_);
-  for (const std::string& message : sent) head->SendRegional(message);
+  for (const std::string& message : sent) head->Send(FrameWith(message));
   const auto worker = Accept();
   std::vector<std::string> received;
   std::promise<void> all;
-  worker->Receive([&](const proto::PeerFrame& /*frame*/, std::string body) {
-    received.push_back(std::move(body));
+  worker->Receive([&](const proto::PeerFrame& frame) {
+    received.push_back(frame.ready().first_weights());
     if (received.size() == sent.size()) all.set_value();
     return Status();
   });
@@ -74,7 +80,7 @@ TEST_F(PeerLinkTest, SilenceEndsIt) {
 TEST_F(PeerLinkTest, APeerThatReadsNothingCannotFillTheMemory) {
   const auto head = Dial(hub_);
   for (int sent = 0; sent < 100 && !head->ended(); ++sent) {
-    head->SendRegional(std::string(kMaxBodyBytes, 'x'));
+    head->Send(FrameWith(std::string(kMaxBodyBytes, 'x')));
   }
   EXPECT_THAT(head->ended().value_or(Error()).message, HasSubstr("MiB of messages wait"));
 }

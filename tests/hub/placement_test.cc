@@ -1,4 +1,4 @@
-#include "hub/placement.h"
+#include "hub/machines/placement.h"
 
 #include <gmock/gmock.h>
 
@@ -48,7 +48,7 @@ class Region {
   }
   void Wipe(MachineId machine) {
     Kill(machine);
-    all_[machine].disk = machine < stripes_ ? std::optional(Claim{machine}) : std::nullopt;
+    all_[machine].disk = machine < stripes_ ? std::optional(Claim{machine.value()}) : std::nullopt;
   }
 
   void Run(Duration duration) {
@@ -102,7 +102,7 @@ class Region {
     }
     if (std::exchange(head.hub, hub) == hub && head.incarnation != 0) return;
     head.incarnation = ++grants_;
-    for (const MachineId machine : hub) all_[machine].placement.value().RaiseTerm(grants_);
+    for (const MachineId machine : hub) all_[machine].placement.value().RaiseIncarnation(grants_);
   }
 
   std::uint32_t stripes_;
@@ -111,7 +111,7 @@ class Region {
   std::uint64_t grants_ = 0;
 };
 
-TEST(Placement, TheHigherTermWinsThenTheHomeThenTheLowerIndex) {
+TEST(Placement, TheHigherIncarnationWinsThenTheHomeThenTheLowerIndex) {
   EXPECT_TRUE(Outranks(5, {2, 8}, 2, {2, 7}));
   EXPECT_TRUE(Outranks(2, {2, 7}, 1, {2, 7}));
   EXPECT_TRUE(Outranks(4, {2, 0}, 5, {2, 0}));
@@ -175,13 +175,13 @@ TEST(Placement, OneLongTroubleOfItsDiskMakesAMachineGiveUpIfASpareIsWilling) {
 TEST(Placement, AHeadThatIsSupersededByASpareThatHasGivenWayGoesOn) {
   Region region(2, 1);
   Placement& head = region[0].placement.value();
-  const std::uint64_t tenure = head.tenure();
+  const std::uint64_t stint = head.stint();
   head.Supersede();
   EXPECT_FALSE(head.settled());
   region.Run(1min);
   EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, kSpare));
   EXPECT_TRUE(head.settled());
-  EXPECT_NE(head.tenure(), tenure);
+  EXPECT_NE(head.stint(), stint);
 }
 
 TEST(Placement, APauseInsideADiskCallIsNoTrouble) {
@@ -257,6 +257,17 @@ TEST(Placement, HeadsThatCannotHearEachOtherSwapEverMoreRarely) {
   region.Kill(1);
   region.Run(6s);
   EXPECT_EQ(region.Stripes()[0], 0);
+}
+
+TEST(Placement, MachinesThatAllHearEachOtherTakeStripesHoweverFewAreHeld) {
+  Region region(2, 1);
+  for (MachineId machine = 0; machine < region.size(); ++machine) region.Kill(machine);
+  for (MachineId machine = 0; machine < region.size(); ++machine) {
+    region[machine].disk.reset();
+    region.Start(machine);
+  }
+  region.Run(15s);
+  EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, kSpare));
 }
 
 void Disturb(Region& region, std::mt19937_64& random) {

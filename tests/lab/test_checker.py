@@ -9,11 +9,11 @@ from headwater_lab.checks import CHECKS, violations_in
 from headwater_lab.checks.marks import applied_exactly_once
 from headwater_lab.checks.matrices import Replay
 from headwater_lab.checks.weights import snapshot_version
-from headwater_lab.figures import figures_of
-from headwater_lab.folder import RunFolder
-from headwater_lab.page import page_of
-from headwater_lab.record import Record, only
-from headwater_lab.report import report_of
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.record import Record, only
+from headwater_lab.reports.figures import figures_of
+from headwater_lab.reports.page import page_of
+from headwater_lab.reports.report import report_of
 from lab_testing import lab, passing_report
 
 pytestmark = pytest.mark.xdist_group("checker")  # Its tests share one run.
@@ -248,6 +248,19 @@ def a_hub_on_a_full_but_equal_link_never_catches_up_and_its_sites_are_told(recor
     for lines in region(record, "tokyo"):
         for fate in only(lines, "fate"):
             fate["verdict"] = "refused_stale"
+
+
+@caught_by("regions_rejoin")
+def a_hub_on_a_thin_link_gives_its_sites_one_sketch_and_no_more(record):
+    a_hub_never_catches_up(record)
+    for entry in entries(record):
+        entry["step_bytes"] = 10**6
+    for phase in record.history.during(record.begin, float("inf")):
+        phase.conditions.links[1] = dataclasses.replace(phase.conditions.links[1], mbit_s=2)
+    last = min(version for version, t in record.acknowledged.items() if t > record.begin + 16)
+    for lines in region(record, "tokyo"):
+        for model in only(lines, "model"):
+            model["version"] = min(model["version"], last)
 
 
 @caught_by("no_loss_spike")

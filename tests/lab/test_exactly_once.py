@@ -8,8 +8,8 @@ import pytest
 from headwater_lab.checks import marks, unchecked_in
 from headwater_lab.checks.matrices import Replay
 from headwater_lab.checks.weights import Weights, snapshot_version
-from headwater_lab.folder import RunFolder
-from headwater_lab.record import Record
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.record import Record
 from lab_testing import passing_report
 
 CODECS = {

@@ -1,14 +1,14 @@
 import itertools
 
 import pytest
-from headwater_lab.chaos import draw_scenario
-from headwater_lab.faults import conditions_under, resolve
-from headwater_lab.figures import loss_at, time_to
-from headwater_lab.history import Phase
-from headwater_lab.hub_states import hub_lines
-from headwater_lab.scenario import Event, Link
-from headwater_lab.scenario_file import load_scenario, parse_scenario
-from headwater_lab.uneven import make_uneven
+from headwater_lab.records.history import Phase
+from headwater_lab.records.hub_states import hub_lines
+from headwater_lab.reports.figures import loss_at, time_to
+from headwater_lab.scenarios.chaos import draw_scenario
+from headwater_lab.scenarios.faults import conditions_under, resolve
+from headwater_lab.scenarios.scenario import Event, Link
+from headwater_lab.scenarios.scenario_file import load_scenario, parse_scenario
+from headwater_lab.scenarios.uneven import make_uneven
 from lab_testing import SMOKE
 
 SCENARIO = load_scenario(SMOKE)

@@ -15,11 +15,11 @@ from headwater_lab.errors import UsageError
 from headwater_lab.hosts.packs import Pack
 from headwater_lab.hosts.placement import place, read_hosts
 from headwater_lab.hosts.wire import HEADER_BYTES, WireMeter
-from headwater_lab.lines import read_lines
-from headwater_lab.network import PORTS_PER_MACHINE
-from headwater_lab.ports import reserve_ports
-from headwater_lab.record import only
-from headwater_lab.scenario_file import load_scenario
+from headwater_lab.records.lines import read_lines
+from headwater_lab.records.record import only
+from headwater_lab.running.network import PORTS_PER_MACHINE
+from headwater_lab.running.ports import reserve_ports
+from headwater_lab.scenarios.scenario_file import load_scenario
 from lab_testing import LAB, SMOKE, lab
 
 EVENTS = """
@@ -34,6 +34,13 @@ at_s = 3
 do = "kill"
 target = ["leader"]
 for_s = 2
+"""
+RANKS = """
+duration_s = 3
+model = { kind = "synthetic", values = 200_000, ranks = 4 }
+hub = { stripes = 2 }
+wan = { mbit_s = 100 }
+region = [{ name = "oslo", sites = 1, step_ms = 100 }]
 """
 HOSTS = 6
 CUT_HOST, CUT_AT_S = 1, 10
@@ -95,6 +102,18 @@ def started(root, *prepare):
         for host in hosts:
             host.kill()
             host.wait()
+
+
+def test_ranks_on_hosts_of_their_own_are_one_site(tmp_path):
+    (tmp_path / "scenario.toml").write_text(RANKS)
+    with pytest.raises(UsageError, match="so give 6 and not 5"):
+        place(load_scenario(tmp_path / "scenario.toml"), 5)
+    with started(tmp_path, tmp_path / "scenario.toml"):
+        pass
+    result, report = merged(tmp_path, tmp_path / "out", done="")
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert report["versions"] > 0
+    assert not [note for note in report["unchecked"] if note.startswith("P2 from")]
 
 
 def test_stripes_on_hosts_of_their_own_are_checked_together(tmp_path):

@@ -1,8 +1,8 @@
 import socket
 
 import pytest
-from headwater_lab import ports
 from headwater_lab.errors import RunError
+from headwater_lab.running import ports
 
 
 def test_a_reserved_port_takes_a_server_and_no_second_reservation(monkeypatch):

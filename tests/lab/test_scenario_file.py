@@ -2,10 +2,10 @@ import re
 import tomllib
 
 import pytest
-from headwater_lab.chaos import draw_scenario
 from headwater_lab.errors import UsageError
-from headwater_lab.scenario_file import load_scenario, parse_scenario
-from headwater_lab.toml_text import toml_of
+from headwater_lab.scenarios.chaos import draw_scenario
+from headwater_lab.scenarios.scenario_file import load_scenario, parse_scenario
+from headwater_lab.scenarios.toml_text import toml_of
 from lab_testing import SCENARIOS, SMOKE, lab
 
 

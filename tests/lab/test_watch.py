@@ -1,10 +1,10 @@
 """What the lab shows while a run goes on."""
 
 import pytest
-from headwater_lab.folder import RunFolder
-from headwater_lab.lines import append_line
-from headwater_lab.scenario_file import load_scenario
-from headwater_lab.watch import Watch
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.lines import append_line
+from headwater_lab.running.watch import Watch
+from headwater_lab.scenarios.scenario_file import load_scenario
 from lab_testing import SMOKE
 
 

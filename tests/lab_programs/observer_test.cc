@@ -16,6 +16,15 @@ struct FakeReader : Reader {
     return Model{version, {{"marks", {2}}, {"noise", {3}}}, {{1, 2}, {3, 4, 5}}};
   }
   Result<Model> ReadVersion(std::uint64_t /*number*/) override { return ReadNewest(); }
+  Result<Model> ReadTensors(std::optional<std::uint64_t> /*number*/,
+                            const Choice& choose) override {
+    Model model = *ReadNewest();
+    const std::vector<bool> wanted = choose(model.tensors);
+    for (std::size_t index = 0; index < wanted.size(); ++index) {
+      if (!wanted[index]) model.values[index].clear();
+    }
+    return model;
+  }
   Result<std::vector<LedgerEntry>> Entries(std::uint64_t first_index,
                                            std::uint32_t /*most*/) override {
     if (first_index > ledger.size()) return std::vector<LedgerEntry>();

@@ -106,19 +106,19 @@ TEST(DelayFloorTest, KeepsTheLeastAndInTimeAcceptsALongerRoute) {
 TEST(WatchdogTest, PokesAndThenGivesUpOnlyWhileSomethingIsUnanswered) {
   using enum Watchdog::Advice;
   Watchdog watchdog;
-  const auto at = [&](Duration time) { return watchdog.Check(Instant(time), 200ms, false); };
+  const auto at = [&](Duration time) { return watchdog.Check(time, 200ms, false); };
   EXPECT_EQ(at(100s), kNothing);
-  watchdog.OnSent(Instant(100s));
-  watchdog.OnSent(Instant(100s));
+  watchdog.OnSent(100s);
+  watchdog.OnSent(100s);
   EXPECT_EQ(at(100'400ms), kNothing);
   EXPECT_EQ(at(101s), kPoke);
-  watchdog.OnAcknowledged(Instant(101s), 1);
-  watchdog.OnAcknowledged(Instant(102s), 1);
+  watchdog.OnAcknowledged(101s, 1);
+  watchdog.OnAcknowledged(102s, 1);
   EXPECT_EQ(at(102'900ms), kPoke);
   EXPECT_EQ(at(103s), kGiveUp);
-  watchdog.OnAcknowledged(Instant(103s), 2);
+  watchdog.OnAcknowledged(103s, 2);
   EXPECT_EQ(at(200s), kNothing);
-  EXPECT_EQ(watchdog.Check(Instant(200s), 200ms, true), kPoke);
+  EXPECT_EQ(watchdog.Check(200s, 200ms, true), kPoke);
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/config.h"
+#include "config/config.h"
 
 namespace headwater {
 namespace {

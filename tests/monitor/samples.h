@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "monitor/hub_status.h"
 
 namespace headwater {

@@ -78,7 +78,7 @@ def test_metrics_pass_promtool_and_hold_all_that_the_alerts_and_docs_name(hub):
     served = set(re.findall(r"^headwater_\w+", text, re.MULTILINE))
     alerts, docs = (
         set(re.findall(r"headwater_\w+", (ROOT / file).read_text()))
-        for file in ("packaging/alerts.yml", "docs/monitoring.md")
+        for file in ("packaging/alerts.yml", "docs/reference.md")
     )
     assert alerts <= served == docs
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <limits>
+#include <numeric>
 
 #include "base/layout.h"
 #include "numeric/kernels.h"
@@ -230,6 +231,62 @@ TEST(Codec, ATensorWithSmallStepsArrivesBesideOnesWithLargeSteps) {
       ASSERT_NEAR(arrived[at] + pace.unsent[at], pace.made[at], slow ? 1e-7 : 1e-4);
       ASSERT_TRUE(!slow || arrived[at] > (kSteps - 2) * MixedPace::kSlowStep) << bits;
     }
+  }
+}
+
+// The least share of a slow tensor's work that has arrived after 40 runs, in any of its blocks. It
+// lies in the last `slow_blocks` blocks of a short frame, and its steps differ by `spread`.
+double LeastArrived(double bits, std::size_t blocks, std::size_t slow_blocks, float spread) {
+  constexpr unsigned kSteps = 40;
+  const std::size_t count = blocks * kBlockValues;
+  const std::vector<std::uint64_t> seams{count - slow_blocks * kBlockValues};
+  std::vector<float> unsent(count);
+  std::vector<float> arrived(count);
+  for (unsigned step = 0; step < kSteps; ++step) {
+    const std::vector<float> noise = Gaussian(count, step);
+    for (std::size_t at = 0; at < count; ++at) {
+      unsent[at] +=
+          at < seams[0] ? 1000 * noise[at] * static_cast<float>(at % 2) : 1 + spread * noise[at];
+    }
+    AddDecoded(EncodeTensors({bits}, unsent, {seams, 0}), 1, arrived);
+  }
+  double least = 1;
+  for (std::size_t first = seams[0]; first < count; first += kBlockValues) {
+    const auto block = std::span(arrived).subspan(first, kBlockValues);
+    least =
+        std::min(least, std::accumulate(block.begin(), block.end(), 0.0) / kBlockValues / kSteps);
+  }
+  return least;
+}
+
+TEST(Codec, NoBlockOfAQuietTensorWaitsForEver) {
+  for (const double bits : {0.25, 0.5, 1.2}) {
+    for (const std::size_t blocks : {3, 8, 16}) {
+      for (const float spread : {0.0F, 0.3F}) {
+        EXPECT_GT(LeastArrived(bits, blocks, blocks / 2, spread), 0.5)
+            << bits << " bits, " << blocks << " blocks, spread " << spread;
+      }
+    }
+  }
+}
+
+// Two hops, as from a region to an owner and on to all, in the short last shard of a model.
+TEST(Codec, TheErrorInAQuietTensorFades) {
+  constexpr std::size_t kValues = 3 * kBlockValues;
+  const std::vector<std::uint64_t> seams{204, 304};
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::vector<float> at_region = Gaussian(kValues, seed);
+    for (std::size_t at = 0; at < kValues; ++at) {
+      const float slow = at < seams[1] ? (at < 2 * kBlockValues ? 1 : 1.01F) : 0;
+      at_region[at] = at < seams[0] ? 50 * at_region[at] * static_cast<float>((at + 1) % 2) : slow;
+    }
+    std::vector<float> at_owner(kValues);
+    std::vector<float> arrived(kValues);
+    for (int run = 0; run < 12; ++run) {
+      AddDecoded(EncodeTensors({1.2}, at_region, {seams, 0}), 1, at_owner);
+      AddDecoded(EncodeTensors({1.2}, at_owner, {seams, 0}), 1, arrived);
+    }
+    for (std::size_t at = seams[0]; at < seams[1]; ++at) ASSERT_NEAR(arrived[at], 1, 0.3) << seed;
   }
 }
 

@@ -50,6 +50,28 @@ TEST(Entropy, DecodesToTheFullSizeOfItsValues) {
   }
 }
 
+// An owner's sums of coarse pieces are sparse and all of a size, so their frames overflow.
+TEST(Entropy, ALoudBlockNeverWaits) {
+  constexpr std::size_t kLoud = 290;
+  int overflowed = 0;
+  for (int seed = 0; seed < 40; ++seed) {
+    for (const double bits : {0.25, 0.42}) {
+      std::vector<float> values = Gaussian(kTileValues, seed);
+      const double usual = std::sqrt(SumOfSquares(values) / kTileValues);
+      for (float& value : values) {
+        value = std::abs(value) > 1.96 * usual ? std::copysign(4e-3F, value) : 0;
+      }
+      std::fill_n(values.begin(), 3072, 0.0F);
+      std::fill_n(values.begin() + kLoud, 12, 0.31F);
+      const std::array<std::uint64_t, 2> seams{0, 3072};
+      const Bytes coded = EncodeTensors(Codec{bits}, values, {seams, 0});
+      overflowed += 8.0 * static_cast<double>(coded.size()) > 1.1 * bits * kTileValues ? 1 : 0;
+      EXPECT_LT(std::abs(values[kLoud]), 0.1F) << seed << " at " << bits;
+    }
+  }
+  EXPECT_GT(overflowed, 0);
+}
+
 // Otherwise each delta takes back a part of the last one, even where the sites undo nothing.
 TEST(Entropy, TheLeastErrorLeavesNothingAlongWhatWasSent) {
   const auto left_along_sent = [](Codec codec) {

@@ -1,6 +1,7 @@
 #include "numeric/panel_rule.h"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <Eigen/Dense>
 #include <random>
@@ -36,22 +37,23 @@ struct Round {
   Matrix Step() {
     Matrix values = Matrix::Zero(weights.rows(), weights.cols());
     Matrix squares = values;
+    Matrix magnitudes = values;
+    const RoundSums sums{ValuesOf(values), ValuesOf(squares), ValuesOf(magnitudes), 1, decay};
     const float weight = 1.0F / static_cast<float>(updates.size());
-    for (Matrix& update : updates) {
-      AddToSums(ValuesOf(update), weight, ValuesOf(values), ValuesOf(squares));
-    }
+    for (Matrix& update : updates) AddToSums(ValuesOf(update), weight, sums);
     const Panel panel{
         0, {0, ValuesOf(values).size()}, is_matrix ? std::uint64_t(values.rows()) : 0, tile};
-    MakeStep({}, panel, ValuesOf(weights), gain, {ValuesOf(values), ValuesOf(squares), 1, decay});
+    MakeStep({}, panel, ValuesOf(weights), gain, sums);
     return values;
   }
 };
 
-TEST(WhiteningTest, KeepsTheSingularVectorsAndEvensOutTheirValuesInEachPrecision) {
+TEST(WhiteningTest, KeepsTheSingularVectorsAndTurnsDownTheLargeValuesInEachPrecision) {
   for (const auto& [rows, columns] : {std::pair(2, 2), {5, 70}, {70, 5}, {96, 300}, {130, 64}}) {
     const Matrix matrix = Lopsided(rows, columns).normalized();
     const Eigen::JacobiSVD<Eigen::MatrixXf> svd(matrix, Eigen::ComputeThinU | Eigen::ComputeThinV);
-    ASSERT_GT(svd.singularValues().minCoeff(), 0.012 * svd.singularValues().maxCoeff());
+    const Eigen::ArrayXf given =
+        svd.singularValues() * std::sqrt(std::min(rows, columns)) / kWhiteningPeak;
     for (const Precision precision : {Precision::kFloat32, FastestPrecision()}) {
       Strips x;
       x.Reshape(rows, columns);
@@ -62,8 +64,8 @@ TEST(WhiteningTest, KeepsTheSingularVectorsAndEvensOutTheirValuesInEachPrecision
           Matrix::NullaryExpr(rows, columns, [&](auto r, auto c) { return *x.at(r, c); });
       const Eigen::VectorXf strengths =
           (svd.matrixU().transpose() * found * svd.matrixV()).diagonal();
-      const float rounding = precision == Precision::kFloat32 ? 2e-3F : 6e-2F;
-      EXPECT_LT((strengths.array() - 1).abs().maxCoeff(), 0.28 + rounding)
+      const float rounding = precision == Precision::kFloat32 ? 2e-3F : 1e-2F;
+      EXPECT_LT((strengths.array() - 2 * given / (1 + given.square())).abs().maxCoeff(), rounding)
           << rows << " x " << columns;
       EXPECT_TRUE(found.isApprox(svd.matrixU() * strengths.asDiagonal() * svd.matrixV().transpose(),
                                  rounding))
@@ -72,7 +74,45 @@ TEST(WhiteningTest, KeepsTheSingularVectorsAndEvensOutTheirValuesInEachPrecision
   }
 }
 
-TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
+TEST(WhiteningTest, ShortRowsAndLoneValuesKeepTheirPrecisionInFixedPoint) {
+  Matrix matrix = Lopsided(64, 600);
+  for (int row = 0; row < 8; ++row) matrix.row(row) *= std::pow(10.0F, static_cast<float>(-row));
+  matrix.row(9).setZero();
+  matrix(9, 300) = -50;
+  matrix.col(17) *= 30;
+  matrix.normalize();
+  const auto whitened = [&](Precision precision) {
+    Strips x;
+    x.Reshape(64, 600);
+    for (int at = 0; at < matrix.size(); ++at) *x.at(at / 600, at % 600) = matrix.data()[at];
+    Whiten(x, precision);
+    return Matrix(Matrix::NullaryExpr(64, 600, [&](auto r, auto c) { return *x.at(r, c); }));
+  };
+  const Matrix exact = whitened(Precision::kFloat32);
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    const Matrix found = whitened(Precision::kFixed16);
+    hwy::SetSupportedTargetsForTest(0);
+    for (int row = 0; row < 64; ++row) {
+      EXPECT_TRUE(found.row(row).isApprox(exact.row(row), 0.02F))
+          << row << " on " << hwy::TargetName(target);
+    }
+  }
+}
+
+// Its Gram matrix is the hardest to invert.
+TEST(WhiteningTest, KeepsATallPanelOfRankOneAsItIs) {
+  const Matrix update = Noise(512, 1, 1) * Noise(1, 600, 2);
+  Strips x;
+  x.Reshape(512, 600);
+  const Matrix matrix = update.normalized();
+  for (int at = 0; at < matrix.size(); ++at) *x.at(at / 600, at % 600) = matrix.data()[at];
+  Whiten(x, Precision::kFloat32);
+  const Matrix found = Matrix::NullaryExpr(512, 600, [&](auto r, auto c) { return *x.at(r, c); });
+  EXPECT_LT((found.normalized() - matrix).norm(), 0.05);
+}
+
+TEST(PanelRuleTest, TurnsDownStrongDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
   Round round{.updates = {}, .weights = Matrix::Zero(48, 200)};
   const Matrix signal = Lopsided(48, 200);
   for (unsigned site = 0; site < 16; ++site)
@@ -90,18 +130,31 @@ TEST(PanelRuleTest, EvensOutDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
   const Eigen::VectorXf sizes =
       rule.white * squares.rowwise().sum().cwiseSqrt() - rule.agreed * mean.rowwise().norm();
   EXPECT_TRUE(white.rowwise().norm().isApprox(sizes, 1e-3F));
-  const auto spread = [](const Matrix& matrix) {
-    const Eigen::VectorXf strengths =
-        Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf>(matrix * matrix.transpose()).eigenvalues();
-    return std::sqrt(strengths.maxCoeff() / strengths.minCoeff());
+  const Eigen::VectorXf strongest =
+      Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf>(mean * mean.transpose())
+          .eigenvectors()
+          .col(47);
+  const auto share = [&](const Matrix& matrix) {
+    return (strongest.transpose() * matrix).squaredNorm() / matrix.squaredNorm();
   };
-  EXPECT_GT(spread(mean), 5);
-  EXPECT_LT(spread(white), 2.2);
+  EXPECT_GT(share(mean), 8.0 / 48);
+  EXPECT_LT(share(white), 0.5 / 48);
 }
 
 TEST(PanelRuleTest, AddsNothingWhereSitesAgree) {
   const Matrix update = Noise(32, 400, 1);
   EXPECT_LE((Round{.updates = {update, update}}.Step().norm()), 1.001 * update.norm());
+}
+
+TEST(PanelRuleTest, DoesNotShrinkARowForTheSitesThatLeftItAlone) {
+  for (const int sites : {4, 16, 64}) {
+    Round round{.updates = std::vector<Matrix>(sites, Matrix::Zero(64, 200))};
+    const Matrix work = Noise(64, 200, 1);
+    for (int row = 0; row < 64; ++row) round.updates[row % sites].row(row) = work.row(row);
+    const Eigen::ArrayXf sizes = round.Step().rowwise().norm().cwiseQuotient(work.rowwise().norm());
+    EXPECT_GT(sizes.minCoeff(), 1) << sites;
+    EXPECT_LT(sizes.maxCoeff(), PanelRule().white) << sites;
+  }
 }
 
 TEST(PanelRuleTest, LeavesAloneEachValueThatNoSiteMoved) {

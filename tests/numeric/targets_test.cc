@@ -21,10 +21,14 @@ Bytes BitsOf(const std::vector<T>& values) {
 }
 
 void RunCodecs(const std::vector<float>& values, Outputs& outputs) {
-  for (const double bits : {0.25, 1.0, 3.5, 2.0, 3.0, 4.0, 8.0, 32.0}) {
-    const std::string name = std::to_string(bits) + " bits ";
+  std::vector<Codec> codecs{{2, /*keeps_zero=*/true}, {4, /*keeps_zero=*/true}};
+  for (const double bits : {0.25, 1.0, 3.5, 2.0, 3.0, 4.0, 5.0, 8.0, 32.0})
+    codecs.push_back({bits});
+  for (const Codec& codec : codecs) {
+    const std::string name =
+        std::to_string(codec.bits) + (codec.keeps_zero ? " with 0 " : " bits ");
     std::vector<float> residual = values;
-    const Bytes encoded = Encode(Codec{bits}, residual);
+    const Bytes encoded = Encode(codec, residual);
     std::vector<float> sum = Gaussian(values.size(), 2);
     AddDecoded(encoded, 0.37F, sum);
     outputs[name + "Encode"] = encoded;

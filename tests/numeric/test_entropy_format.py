@@ -1,4 +1,4 @@
-"""A slow decoder of the entropy format, written from docs/numerics.md, against the real one."""
+"""A slow decoder of the entropy format, from docs/internals/formats.md, against the real one."""
 
 import functools
 import itertools

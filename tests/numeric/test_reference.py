@@ -1,4 +1,4 @@
-"""The kernels against NumPy, written from docs/numerics.md."""
+"""The kernels against NumPy, written from docs/internals/formats.md."""
 
 import subprocess
 from pathlib import Path

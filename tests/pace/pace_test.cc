@@ -47,6 +47,17 @@ TEST(Pace, AFifthOfALinkSlowsNobodyAndRejoinsWhenItIsMended) {
   EXPECT_GT(run.Counted(kWeak, 110, 250) / run.Counted(0, 110, 250), 0.9);
 }
 
+TEST(Pace, AFifthOfALinkKeepsItsWorkFresh) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.2);
+  run.RunUntil(130);
+  const auto applied = run.AppliedIn(kWeak, 70, 130);
+  EXPECT_GE(applied.size(), 12);
+  // Without a sketch it is 16 to 38 versions old by then, and counts for a fifth.
+  EXPECT_GT(run.Kept(kWeak, 70, 130), 0.4);
+}
+
 TEST(Pace, ARoundThatLastsSeveralVersionsSlowsNobody) {
   PacedRun run(5);
   run.SetStep(kWeak, 5);
@@ -67,6 +78,19 @@ TEST(Pace, ARegionThatWasCutOffCatchesUpWithoutSlowingTheOthersMuch) {
   EXPECT_LT(applied.front().at_s - kHealedS, 1.3 * run.StepsS(kSettledS, kHealedS) + 2 * usual_s);
   EXPECT_LE(applied.back().age, 3);
   EXPECT_LT(run.PeriodsIn(kHealedS, 80).mean_s, kMostSlower * usual_s);
+}
+
+TEST(Pace, AfterALongCutWorkCountsInFullBeforeTheMissedStepsAreIn) {
+  constexpr double kHealedS = kSettledS + 60;
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.CutOff(kWeak, kHealedS - kSettledS);
+  const double fetched_s = kHealedS + 35;
+  run.RunUntil(fetched_s);
+  ASSERT_GT(run.StepsS(kSettledS, kHealedS), 30);
+  const auto applied = run.AppliedIn(kWeak, fetched_s - 10, fetched_s);
+  EXPECT_GE(applied.size(), 2);
+  for (const PacedRun::Applied& delta : applied) EXPECT_LE(delta.age, 4) << delta.at_s;
 }
 
 TEST(Pace, ACrashLoopAtAnyTempoLeavesNoLongGap) {

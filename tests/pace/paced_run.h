@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "base/config.h"
 #include "base/layout.h"
+#include "config/config.h"
 #include "sim/model_checker.h"
 #include "sim/world.h"
 

@@ -7,7 +7,7 @@ import sys
 import time
 from pathlib import Path
 
-from headwater_lab.ports import reserve_ports
+from headwater_lab.running.ports import reserve_ports
 
 ROOT = Path(__file__).resolve().parents[2]
 HEADWATER = ROOT / "build/bin/headwater"
@@ -75,17 +75,18 @@ class LocalRun:
         self._sites.append(make(*arguments, **{"name": name, **self.options(region), **options}))
         return self._sites[-1]
 
-    def python(self, *words, region="north", **popen):
+    def python(self, *words, region="north", python=sys.executable, **popen):
         """Starts a script that finds its hub in the environment."""
         options = self.options(region)
+        paths = filter(None, [str(ROOT / "python"), os.getenv("PYTHONPATH")])
         environment = os.environ | {
             "HEADWATER_HUB": options["hub"],
             "HEADWATER_CREDENTIALS": str(options["credentials"]),
-            "PYTHONPATH": str(ROOT / "python"),
+            "PYTHONPATH": os.pathsep.join(paths),
             "OMP_NUM_THREADS": "1",
         }
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        return subprocess.Popen([sys.executable, *words], env=environment, **pipes | popen)
+        return subprocess.Popen([python, *words], env=environment, **pipes | popen)
 
     def export(self, region="north", *, options=(), to=None):
         file = to or self.folder / "model.safetensors"
@@ -102,7 +103,7 @@ def output_of(process, timeout_s=2 * PATIENCE_S):
         output, errors = process.communicate(timeout=timeout_s)
     finally:
         process.terminate()
-    assert process.returncode == 0, errors
+    assert process.returncode == 0, errors or output
     return output
 
 

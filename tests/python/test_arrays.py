@@ -13,7 +13,7 @@ import headwater
 import numpy as np
 import pytest
 from headwater import ArraySite
-from headwater_lab.ports import reserve_ports
+from headwater_lab.running.ports import reserve_ports
 from local_run import PATIENCE_S, LocalRun, headwater_command, output_of, step_until
 
 ONE_STEP = """
@@ -284,3 +284,89 @@ def test_sizes_and_offsets_past_32_bits_reach_the_library_whole(tmp_path):
     complaint = f"has {3 * 2**33} values, so it has no 8 values from {3 * 2**33 - 4} on"
     with pytest.raises(headwater.HeadwaterError, match=complaint):
         native.join("127.0.0.1:1", str(tmp_path / "unused.pem"), "site", 0, 2, None, False)
+
+
+class Walker:
+    """Each step raises every weight by 0.001, give or take five times that."""
+
+    def __init__(self, run):
+        self.random = np.random.default_rng(0)
+        self.weights, self.sum = filled(1), filled(1)
+        self.site = run.join(ArraySite, {"w": self.weights})
+        self.sum[:] = self.weights
+
+    def walk(self, steps, rate=0.001):
+        for _ in range(steps):
+            step = self.random.normal(rate, 5 * rate, 300).astype(np.float32)
+            self.weights += step
+            self.sum += step
+            self.site.step()
+            time.sleep(0.003)
+
+
+def exported_weights(run):
+    return np.frombuffer(run.export().read_bytes()[-1200:], np.float32)
+
+
+@pytest.mark.parametrize("loaded", ["checkpoint", "foreign", "restart"])
+def test_a_load_never_moves_the_run(run, loaded, caplog):
+    loop = Walker(run)
+    loop.walk(20)
+    saved = loop.weights.copy() if loaded != "foreign" else -loop.weights
+    loop.walk(200)
+    if loaded == "restart":
+        loop.site.leave(PATIENCE_S)
+        loop = Walker(run)
+        step_until(lambda: loop.site.version.number > 0)
+    loop.weights[:] = saved
+    loop.walk(50)
+    loop.site.leave(PATIENCE_S)
+    assert "'w' was replaced" in caplog.text
+    # The load takes the steps along that hadn't been sent.
+    assert 1.17 < exported_weights(run).mean() < 1.28
+
+
+def test_a_rate_that_jumps_is_no_load(run):
+    loop = Walker(run)
+    for rate in (1e-5, 0.001, 0.1, 0.001):
+        loop.walk(20, rate)
+    loop.site.leave(PATIENCE_S)
+    assert np.allclose(exported_weights(run), loop.sum, atol=0.05)
+
+
+def test_a_load_into_a_new_run_is_an_error(run):
+    loop = Walker(run)
+    loop.weights *= -1
+    with pytest.raises(headwater.HeadwaterError, match="'w' was loaded after"):
+        loop.walk(4)
+    with pytest.raises(headwater.HeadwaterError, match="'w' was loaded after"):
+        loop.site.leave(PATIENCE_S)
+    assert near(exported_weights(run), 1)
+
+
+def test_leaving_says_that_a_load_has_cost_the_last_steps(run):
+    loop = Walker(run)
+    loop.walk(1)  # A first step is never sent at once.
+    loop.weights *= -1
+    with pytest.raises(headwater.HeadwaterError, match="leave before loading"):
+        loop.site.leave(PATIENCE_S)
+    assert near(exported_weights(run), 1)
+
+
+def test_a_few_values_that_move_far_are_no_load(run):
+    loop = Walker(run)
+    for step in range(20):
+        for weights in (loop.weights, loop.sum):
+            weights[step] += (-1) ** step
+        loop.walk(10)
+    loop.site.leave(PATIENCE_S)
+    assert np.allclose(exported_weights(run), loop.sum, atol=0.05)
+
+
+def test_a_site_with_another_order_of_tensors_is_not_logged_as_refused(run):
+    run.join(ArraySite, {"a": filled(1), "b": filled(2)})
+    other = {"b": filled(0), "a": filled(0)}
+    run.join(ArraySite, other)
+    assert near(other["a"], 1) and near(other["b"], 2)
+    logs = "".join(each.read_text() for each in run.folder.rglob("*.log"))
+    assert '"site-1"' in logs and '"site-1" refused' not in logs

@@ -9,12 +9,13 @@
 #include <numeric>
 
 #include "base/digest.h"
+#include "base/ids.h"
 #include "base/try.h"
 #include "headwater/reader.h"
+#include "hub/admin/reader_service.h"
 #include "monitor/summary.h"
 #include "net/credentials.h"
 #include "proto/site.pb.h"
-#include "reader/service/reader_service.h"
 
 namespace headwater {
 

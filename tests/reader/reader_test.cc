@@ -4,8 +4,8 @@
 #include <future>
 #include <random>
 
+#include "client/reader/blocking_channel.h"
 #include "proto/reader.pb.h"
-#include "reader/blocking_channel.h"
 #include "reader/fake_hub.h"
 
 namespace headwater {

@@ -168,8 +168,9 @@ class Churn : RegionDriver {
     *stripe.reports.emplace_back().mutable_passed() = done.report;
   }
 
-  [[nodiscard]] std::vector<Range> Holds(const Rank& rank, StripeId stripe) const {
-    return Clip({{rank.index * kMarks, kMarks}}, stripes_[stripe].range);
+  [[nodiscard]] std::vector<HeldRun> Holds(const Rank& rank, StripeId stripe) const {
+    return HeldRunsOf(Share{{rank.index * kMarks, kMarks}}.Within(stripes_[stripe].range),
+                      layout_->parameter_values());
   }
 
   [[nodiscard]] std::set<StripeId> Touched(const Rank& rank) const {
@@ -183,7 +184,7 @@ class Churn : RegionDriver {
   void Disturb(Rank& rank) {
     if (Chance(500)) rank.paused_until = now_ + static_cast<int>(random_() % 200) * 10ms;
     if (rank.connection != 0 && Chance(300)) {
-      const StripeId stripe = Chance(2) ? 0 : *Touched(rank).rbegin();
+      const StripeId stripe = Chance(2) ? StripeId() : *Touched(rank).rbegin();
       if (stripe == 0) {
         region_.OnClosed(rank.connection, "cut");
       } else {
@@ -289,8 +290,9 @@ class Churn : RegionDriver {
     if (!expected) return false;
     std::vector<float> values(layout_->values());
     values.at(rank.marks.back()) = 1;
-    Upload upload(Holds(rank, index), layout_->parameter_values(), kLossless);
-    for (const Range& run : Holds(rank, index)) {
+    Upload upload(std::make_shared<std::vector<HeldRun>>(Holds(rank, index)),
+                  layout_->parameter_values(), kLossless);
+    for (const auto& [run, gaps] : Holds(rank, index)) {
       proto::Chunk chunk;
       chunk.add_runs()->set_first(run.first);
       chunk.mutable_runs(0)->set_count(run.count);

@@ -28,6 +28,42 @@ TEST(ModelFeed, MembersAreRepeatedOnlyAfterAChange) {
   EXPECT_THAT(names, ElementsAre(2, 0, 1));
 }
 
+TEST(ModelFeed, AfterARestartOnlyRanksWithoutTheGivenModelFetchIt) {
+  const auto earlier = [](std::uint64_t round) {
+    return RegionalLabel{.hub_nonce = kNonce + 1, .round = round};
+  };
+  // Sessions 1 and 2 gave it. Returns those that are told that they hold it.
+  const auto holders = [&](std::uint64_t second_givers_round) {
+    ModelFeed feed;
+    feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
+    feed.GivenBy({{1, earlier(7)}, {2, earlier(second_givers_round)}});
+    feed.Subscribe(1, {.session = 1, .held = earlier(7)});
+    feed.Subscribe(2, {.session = 2, .held = earlier(second_givers_round)});
+    feed.Subscribe(3, {.session = 3, .held = earlier(7)});
+    feed.Subscribe(4, {.session = 4, .held = earlier(6)});
+    feed.Subscribe(5, {.session = 5, .held = RegionalLabel{.hub_nonce = 1, .round = 7}});
+    std::vector<ConnectionId> told;
+    for (const auto& [to, header] : feed.Advance().transfers) {
+      EXPECT_EQ(header.kind(), proto::Model::OWN);
+      told.push_back(to);
+    }
+    return told;
+  };
+  EXPECT_THAT(holders(7), ElementsAre(1, 2, 3));
+  EXPECT_THAT(holders(6), ElementsAre(1, 2));
+}
+
+TEST(ModelFeed, JoinsAreLimitedBySitesAndNotByRanks) {
+  ModelFeed feed;
+  feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
+  for (ConnectionId rank = 0; rank < 100; ++rank) {
+    feed.Subscribe(rank, {.name = std::to_string(rank % 20)});
+  }
+  ASSERT_TRUE(feed.Advance().copy);
+  feed.Copied(1);
+  EXPECT_EQ(feed.Advance().transfers.size(), 5 * ModelFeed::kWholeTransfers);
+}
+
 // One rank joins a model of 16 portions, and a round passes for each that it gets.
 class SlowJoin : public testing::Test {
  protected:
@@ -72,6 +108,15 @@ TEST_F(SlowJoin, OutlastsTheKeptDifferences) {
   EXPECT_EQ(Fetch(1, 100), kMostPortions);
   EXPECT_TRUE(held.all());
   EXPECT_GT(round, 2 * ModelFeed::kDifferences);
+}
+
+TEST_F(SlowJoin, KeepsTheFeedBusyBetweenPortions) {
+  feed.Subscribe(1, {});
+  EXPECT_FALSE(feed.busy());
+  ASSERT_EQ(Fetch(1, 3), 3);
+  EXPECT_TRUE(feed.busy());
+  Fetch(1, 16);
+  EXPECT_FALSE(feed.busy());
 }
 
 TEST_F(SlowJoin, GoesOnAfterACut) {

@@ -55,7 +55,9 @@ TEST_F(OpenDeltaTest, OldWorkIsDiscountedOutsideTheWhiteningAndAgesNobodyElses) 
   EXPECT_EQ(outcomes[1].share, 0.25F);
   EXPECT_EQ(outcomes[1].cutback.discount(), 0.5F);
   EXPECT_EQ(plain_, (std::vector{false, true}));
-  EXPECT_EQ(delta_.Close(50).base, 50);
+  const ClosedDelta closed = delta_.Close(50);
+  EXPECT_EQ(closed.base, 50);
+  EXPECT_THAT(closed.rebased, testing::ElementsAre(testing::Pair(42, 9)));
 }
 
 TEST_F(OpenDeltaTest, ADiscountOutlivesBothNormalizationsOfALoneSite) {

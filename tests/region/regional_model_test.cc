@@ -166,7 +166,9 @@ TEST(StripeModel, WorksAtOffsetsPast32Bits) {
                                      {.name = "mean", .shape = {40'064}, .buffer = true}});
   const Range range = layout.StripeValues(layout.shards() - 1, layout.shards());
   ASSERT_EQ(range.first, 70'000'000'000);
-  Upload upload({range}, layout.parameter_values(), kLossless);
+  Upload upload(
+      std::make_shared<std::vector<HeldRun>>(HeldRunsOf({range}, layout.parameter_values())),
+      layout.parameter_values(), kLossless);
   std::vector<float> values(range.count);
   std::iota(values.begin(), values.end(), 0.0F);
   for (const Range& run : RunsOf(layout, {range})) {
@@ -189,7 +191,7 @@ TEST(StripeModel, WorksAtOffsetsPast32Bits) {
   const StripeModel::Done done = stripe.Run(work);
   std::vector<float> difference(range.count);
   for (const EncodedChunk& chunk : *done.model) {
-    for (const auto& [run, bytes] : chunk.runs) {
+    for (const auto& [run, bytes, gaps] : chunk.runs) {
       AddDecoded(bytes.Of(chunk.body), 1, Range{run.first - range.first, run.count}.Of(difference));
     }
   }

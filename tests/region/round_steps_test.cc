@@ -31,6 +31,25 @@ class RoundStepsTest : public testing::Test {
     return update;
   }
 
+  // What a rank sends that holds these `columns` of the vector, taken as rows of `width` values.
+  StagedPart Columns(const Floats& values, Range columns, std::uint64_t width, Codec codec) const {
+    Share held;
+    for (; columns.first < values.size(); columns.first += width) held.Append(columns);
+    held = held.Within({0, values.size()});
+    Floats own(values.size());
+    held.ForEach([&](Range range) { std::ranges::copy(range.Of(values), range.Of(own).begin()); });
+    StagedPart part;
+    for (const auto& [range, gaps] : HeldRunsOf(held, values.size())) {
+      Floats packed;
+      for (std::size_t at = 0; at < range.count; ++at) {
+        if (!gaps[at / kBlockValues]) packed.push_back(own[range.first + at]);
+      }
+      Bytes body = Encode(codec, packed);
+      part.chunks.push_back({{{range, {0, body.size()}, gaps}}, std::move(body)});
+    }
+    return part;
+  }
+
   Floats Step(const std::vector<WeightedUpdate>& updates, float gathered_weight = 0) {
     Floats step(layout_.values());
     steps_.Make(updates, gathered_weight, kGain, [&](const Range& range, const auto& make) {
@@ -53,19 +72,19 @@ class RoundStepsTest : public testing::Test {
 
 TEST_F(RoundStepsTest, AppliesTheRuleToEachPanelWithItsTensorsDecay) {
   const Floats first = Noise();
-  Floats second = Noise();
+  const Floats second = Noise();
   std::vector updates{Coded(first, 0.25F), Coded(second, 0.75F)};
-  updates[1].scale = 2;
 
   Floats expected(layout_.values());
   Floats squares(layout_.values());
-  Scale(2, second);
-  AddToSums(first, 0.25F, expected, squares);
-  AddToSums(second, 0.75F, expected, squares);
+  Floats magnitudes(layout_.values());
+  AddToSums(first, 0.25F, {expected, squares, magnitudes});
+  AddToSums(second, 0.75F, {expected, squares, magnitudes});
   for (const Panel& panel : PanelsOf(layout_, {0, layout_.values()})) {
     const Range& range = panel.values;
     MakeStep({}, panel, range.Of(regional_), kGain,
-             {range.Of(expected), range.Of(squares), 1, 1.75F * updates[0].decay[panel.tensor]});
+             {range.Of(expected), range.Of(squares), range.Of(magnitudes), 1,
+              updates[0].decay[panel.tensor]});
   }
   EXPECT_LT(Distance(Step(updates), expected), 1e-3);
 }
@@ -85,7 +104,7 @@ TEST_F(RoundStepsTest, CodesOfAnyWidthAndAnyRanksGiveTheStepOfWhatTheyDecodeTo) 
         Floats own(layout_.values());
         std::ranges::copy(held.Of(values), held.Of(own).begin());
         StagedPart& part = update.parts.emplace_back();
-        for (const Range& run : RunsOf(layout_, {held})) {
+        for (const Range& run : RunsOf(layout_, held)) {
           Bytes body(MaxEncodedBytes(codec, run.count));
           Encode(codec, run.Of(own), body, {kQuiet, run.first});
           part.chunks.push_back({{{run, {0, body.size()}}}, std::move(body)});
@@ -96,9 +115,32 @@ TEST_F(RoundStepsTest, CodesOfAnyWidthAndAnyRanksGiveTheStepOfWhatTheyDecodeTo) 
       lossless.push_back(Coded(decoded, 0.25F));
       coded.push_back(std::move(update));
     }
-    coded[1].scale = lossless[1].scale = 3;
     coded[2].plain = lossless[2].plain = true;
     EXPECT_LT(Distance(Step(coded), Step(lossless)), 2e-3) << codec.bits;
+  }
+}
+
+// Each rank has some columns of every row, so it has gaps in a run, and shares blocks.
+TEST_F(RoundStepsTest, RanksThatHoldColumnsGiveTheStepOfTheWhole) {
+  for (const Codec codec : {kLossless, LanCodec({8}, false)}) {
+    std::vector<WeightedUpdate> split;
+    std::vector<WeightedUpdate> whole;
+    for (const std::uint64_t columns : {1'000U, 256U, 300U, 17U}) {
+      const Floats values = Noise();
+      whole.push_back(Coded(values, 0.25F));
+      split.push_back(whole.back());
+      split.back().parts.clear();
+      for (std::uint64_t rank = 0; rank < 4; ++rank) {
+        split.back().parts.push_back(
+            Columns(values, {rank * columns, columns}, 4 * columns, codec));
+      }
+      Floats decoded(layout_.values());
+      Decode(split.back(), {0, layout_.values()}, decoded);
+      ASSERT_LE(Distance(decoded, values), codec.bits == 32 ? 0 : 0.01) << columns;
+      whole.back() = Coded(decoded, 0.25F);
+    }
+    split[2].plain = whole[2].plain = true;
+    EXPECT_LT(Distance(Step(split), Step(whole)), 2e-3) << codec.bits;
   }
 }
 

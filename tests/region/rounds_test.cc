@@ -25,8 +25,9 @@ class Clockwork {
     std::vector<std::uint64_t> rounds_covered;  // From each of its updates to the one before.
   };
 
-  Clockwork(const std::vector<Duration>& steps, Duration transfer, std::size_t credit = 1000)
-      : transfer_(transfer) {
+  Clockwork(const std::vector<Duration>& steps, Duration each_transfer, std::size_t credit = 1000,
+            bool quick = false)
+      : rounds(4, quick), transfer(each_transfer) {
     rounds.SetCredit(credit);
     std::mt19937_64 random(1);
     for (const Duration step : steps) {
@@ -44,12 +45,13 @@ class Clockwork {
     }
   }
 
-  Rounds rounds{4};
+  Rounds rounds;
   Instant now = Instant() + 1000h;
   std::vector<Site> sites;
   std::vector<Instant> closes;
   std::size_t most_in_memory = 0;
   Duration longest_wait{};  // Of site 0, from a seal to its round's close.
+  Duration transfer;
 
  private:
   void Act(SiteId id) {
@@ -72,7 +74,7 @@ class Clockwork {
       Site& site = sites[id];
       site.offers_at = site.start + ((now - site.start) / site.step + 1) * site.step;
     }
-    for (const SiteId id : effects.credits) sites[id].delivers_at = now + transfer_;
+    for (const SiteId id : effects.credits) sites[id].delivers_at = now + transfer;
     most_in_memory = std::max(most_in_memory, in_memory_ += effects.credits.size());
     for (const auto& delivery : effects.gather) Take(delivery);
     if (!effects.gather.empty()) rounds.Gathered();
@@ -98,7 +100,6 @@ class Clockwork {
     return next;
   }
 
-  Duration transfer_;
   std::size_t in_memory_ = 0;
 };
 
@@ -112,6 +113,27 @@ TEST(Rounds, LastAboutFourTypicalStepsHoweverLongThoseAre) {
     EXPECT_TRUE(region.rounds.slow(3));
     EXPECT_FALSE(region.rounds.slow(0));
   }
+}
+
+TEST(Rounds, HaveOneStepOnlyWhileThereIsTimeForThat) {
+  Clockwork region({400ms, 400ms}, 80ms, 1000, /*quick=*/true);
+  const auto steps_a_round = [&](Duration transfer) {
+    region.transfer = transfer;
+    region.RunFor(40s);
+    region.closes.clear();
+    region.RunFor(40s);
+    return 100 / static_cast<double>(region.closes.size());
+  };
+  EXPECT_NEAR(steps_a_round(80ms), 4, 0.2);
+  EXPECT_NEAR(steps_a_round(20ms), 1, 0.1);
+  EXPECT_LT(steps_a_round(80ms), 2);
+  EXPECT_NEAR(steps_a_round(120ms), 4, 0.2);
+}
+
+TEST(Rounds, KeepTheirLengthWhileASiteIsTooSlowToBeAwaited) {
+  Clockwork region({400ms, 400ms, 1s}, 20ms, 1000, /*quick=*/true);
+  region.RunFor(160s);
+  EXPECT_NEAR(static_cast<double>(region.closes.size()), 100, 1);
 }
 
 TEST(Rounds, AMuchSlowerSiteStretchesNoRoundAndDeliversEachOfItsSteps) {

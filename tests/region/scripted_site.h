@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/convert.h"
+#include "base/ids.h"
 #include "base/runs.h"
 #include "numeric/codec.h"
 #include "proto/site.pb.h"
@@ -93,7 +94,7 @@ class ScriptedSite {
   }
 
  private:
-  static void SetRange(proto::ValueRange& to, const Range& from) {
+  static void SetRange(auto& to, const Range& from) {
     to.set_first(from.first);
     to.set_count(from.count);
   }

@@ -190,16 +190,15 @@ TEST(Stripes, MessagesThatAreNotDueEndTheLink) {
   hub.Begin(0);
   proto::RegionReport passed;
   passed.mutable_passed();
-  for (const std::string& report :
-       {std::string("\xff"), std::string(), passed.SerializeAsString()}) {
-    EXPECT_FALSE(hub->OnStripeMessage(1, report).ok());
+  for (const proto::RegionReport& report : {proto::RegionReport(), passed}) {
+    EXPECT_FALSE(hub->OnReport(1, report).ok());
   }
   std::array<proto::RegionOrder, 4> orders;
   orders[1].mutable_begin();
   orders[2].mutable_stream()->mutable_model()->set_round(99);
   orders[3].mutable_pass()->set_kind(proto::RegionPass::RESUME);
   for (const proto::RegionOrder& order : orders) {
-    EXPECT_FALSE(hub.worker(1).OnHeadMessage(order.SerializeAsString()).ok());
+    EXPECT_FALSE(hub.worker(1).OnOrder(order).ok());
   }
 }
 

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -13,10 +14,12 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "base/ids.h"
 #include "headwater/site.h"
 #include "net/credentials.h"
 #include "numeric/codec.h"
 #include "region/site_service.h"
+#include "region/stripe_service.h"
 
 namespace headwater::regional {
 
@@ -63,8 +66,9 @@ class TestHub {
     if (!link_) return;
     link_->stop();
     link_->join();
+    stripes_.front().Stop();
     head_.reset();
-    workers_.clear();
+    stripes_.clear();
   }
 
   void Restart() {
@@ -72,25 +76,25 @@ class TestHub {
     link_.emplace(1);
     const TlsContext tls = authority_.Issue(Role::kHub, "oslo");
     const auto on_reader = [this](const std::shared_ptr<Channel>&) { ++readers; };
+    const auto wake = [this] { ++wakes; };
     std::promise<void> started;
     asio::post(*link_, [all = started.get_future()] { all.wait(); });
-    for (StripeId stripe = 1; stripe < stripes(); ++stripe) {
-      const auto send = [this, stripe](const std::string& message) {
-        asio::post(*link_,
-                   [=, this] { EXPECT_TRUE(head_->OnStripeMessage(stripe, message).ok()); });
+    for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
+      const auto send = [this, stripe](const proto::RegionReport& report) {
+        const auto take = [=, this] { EXPECT_TRUE(head_->OnReport(stripe, report).ok()); };
+        stripe == 0 ? take() : asio::post(*link_, take);
       };
-      workers_.push_back(*StripeService::Start(config_, 0, tls,
-                                               {stripe, addresses_[stripe], send, {}, on_reader}));
-      addresses_[stripe] = "127.0.0.1:" + std::to_string(workers_.back()->port());
+      StripeService& service =
+          stripes_.emplace_back(config_, 0, StripeService::Options{stripe, send, wake, on_reader});
+      ASSERT_TRUE(service.Listen(tls, addresses_[stripe]).ok());
+      addresses_[stripe] = "127.0.0.1:" + std::to_string(service.port());
+      if (stripe != 0) service.Serve();
     }
-    const auto send = [this](StripeId stripe, const std::string& message) {
-      asio::post(*link_, [=, this] { EXPECT_TRUE(worker(stripe).OnHeadMessage(message).ok()); });
+    const auto send = [this](StripeId stripe, const proto::RegionOrder& order) {
+      asio::post(*link_, [=, this] { EXPECT_TRUE(worker(stripe).OnOrder(order).ok()); });
     };
-    SiteService::Options options{addresses_[0], addresses_,          {},
-                                 send,          [this] { ++wakes; }, on_reader};
-    options.stripe_addresses[0].clear();
-    head_ = *SiteService::Start(config_, 0, tls, std::move(options));
-    addresses_[0] = "127.0.0.1:" + std::to_string(head_->port());
+    head_ = SiteService::Start(config_, 0, stripes_.front(), {addresses_, {}, send, wake});
+    head_->Serve();
     started.set_value();
   }
 
@@ -102,7 +106,7 @@ class TestHub {
   }
 
   SiteService* operator->() { return head_.get(); }
-  StripeService& worker(StripeId stripe) { return *workers_.at(stripe - 1); }
+  StripeService& worker(StripeId stripe) { return stripes_.at(stripe); }
   [[nodiscard]] std::uint32_t stripes() const { return config_.stripes; }
   [[nodiscard]] const std::string& address(StripeId stripe = 0) const { return addresses_[stripe]; }
   [[nodiscard]] TlsContext tls(const std::string& name = "") const {
@@ -205,7 +209,7 @@ class TestHub {
   std::atomic<int> wakes = 0;
 
  private:
-  RegionalStripe& Stripe(StripeId stripe) { return stripe == 0 ? head_->stripe() : worker(stripe); }
+  RegionalStripe& Stripe(StripeId stripe) { return worker(stripe).vectors(); }
 
   std::filesystem::path folder_ =
       std::filesystem::path(testing::TempDir()) / ("region-" + std::to_string(RandomNonce()));
@@ -214,7 +218,7 @@ class TestHub {
   std::vector<std::string> addresses_;
   std::optional<asio::thread_pool> link_;  // Carries all orders and reports.
   std::unique_ptr<SiteService> head_;
-  std::vector<std::unique_ptr<StripeService>> workers_;
+  std::deque<StripeService> stripes_;
 };
 
 // For tests that must hold with any number of stripes.

@@ -178,7 +178,7 @@ class AgreementCluster : public Cluster {
       if (process == nullptr) continue;
       const Agreement& agreement = process->agreement();
       if (!agreement.waiting_for().empty() || agreement.ledger().size() < marked_size_ + 3 ||
-          agreement.voting() != world_.quorum().RankOf(region).has_value()) {
+          agreement.voting() != world_.quorum().VoterIdOf(region).has_value()) {
         return false;
       }
     }

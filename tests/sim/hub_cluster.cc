@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
-#include "global/parts.h"
+#include "ledger/parts.h"
 #include "sim/cluster.h"
 #include "sim/ledger_checker.h"
 #include "sim/marking_region.h"
@@ -21,7 +21,7 @@ ClusterConfig DrawConfig(World& world) {
   ClusterConfig config;
   for (RegionId region = 0; region < world.regions(); ++region) {
     config.regions.push_back({.name = "hub " + std::to_string(region),
-                              .replica = world.quorum().RankOf(region).has_value()});
+                              .replica = world.quorum().VoterIdOf(region).has_value()});
   }
   config.stripes = world.stripes();
   config.max_staleness = random.OneOf<std::uint64_t>({2, 3, 4, 4});

@@ -14,7 +14,7 @@ LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
 void LedgerChecker::OnBoot(HostId host) {
   const RegionId region = world_.RegionOf(host);
   const bool proven = world_.machine(host).disk.journal.trust == DiskTrust::kCurrent;
-  if (!proven && !world_.quorum().RankOf(region)) shown_[region] = chosen_.size();
+  if (!proven && !world_.quorum().VoterIdOf(region)) shown_[region] = chosen_.size();
   seen_[host] = {.shown = shown_[region]};
 }
 

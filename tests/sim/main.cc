@@ -1,4 +1,4 @@
-// headwater-sim: runs seeded clusters through faults. docs/simulator.md describes it.
+// headwater-sim: runs seeded clusters through faults. tests/sim/README.md describes it.
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -12,6 +12,7 @@
 
 #include "sim/cluster.h"
 #include "sim/nemesis.h"
+#include "sim/placement_run.h"
 
 namespace headwater::sim {
 namespace {
@@ -60,6 +61,7 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
               {options.kind == "stripes" || (options.kind == "sites" && seed % 3 == 0),
                options.spares, options.rot, options.uneven},
               options.trace);
+  if (make == nullptr) return RunPlacement(world);
   const std::unique_ptr<Cluster> cluster = make(world);
   for (const RegionId replica : world.quorum().replicas()) world.Trace(replica, "== is a replica");
 
@@ -139,14 +141,16 @@ int Main(int argc, char** argv) {
   const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster},
                                                      {"hubs", MakeHubCluster},
                                                      {"stripes", MakeHubCluster},
-                                                     {"sites", MakeSiteCluster}};
+                                                     {"sites", MakeSiteCluster},
+                                                     {"placement", nullptr}};
   Options options;
   CLI::App app("Runs seeded clusters of hubs through faults, and checks the promises.");
   app.add_option_function<std::string>(
          "--seeds", [&](const std::string& text) { ParseSeeds(text, options); }, "N or FIRST..LAST")
       ->required();
   app.add_option("--kind", options.kind,
-                 "Agreement alone, whole hubs, hubs of several stripes, or hubs with sites")
+                 "Agreement alone, whole hubs, hubs of several stripes, hubs with sites, or the "
+                 "placement of one hub's stripes")
       ->check(CLI::IsMember(kinds))
       ->capture_default_str();
   CLI::Option* spares = app.add_flag("--spares", options.spares,

@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/ids.h"
 #include "region/stripe/shared_vectors.h"
 #include "sim/ports.h"
 #include "sim/sim_region.h"

@@ -16,10 +16,17 @@ constexpr double kTolerance = 1e-4;
 constexpr double kMostWeight = 1.6;
 
 // The rule of docs/guarantees.md, written apart from the product's.
-void CheckAge(const proto::Judgement& judgement, std::uint64_t age, std::uint64_t max_staleness) {
-  if (age <= max_staleness) return;
-  const double discount = static_cast<double>(max_staleness + 1) / static_cast<double>(age + 1);
+void CheckAge(const proto::Judgement& judgement, const ClosedDelta& work, std::uint64_t version,
+              std::uint64_t max_staleness) {
+  const auto most = static_cast<double>(max_staleness + 1);
+  double discount = std::min(1.0, most / static_cast<double>(version - work.base));
   World::Require(discount >= 0.125, "a delta that is too old was applied");
+  for (const auto& [base, age] : work.rebased) {
+    discount =
+        std::min(discount, static_cast<double>(age + 1) / static_cast<double>(version - base));
+  }
+  if (discount == 1)
+    return World::Require(!judgement.cutback().has_discount(), "a fresh delta was discounted");
   World::Require(std::abs(judgement.cutback().discount() - discount) < kTolerance &&
                      judgement.share() <= kMostWeight * discount + kTolerance,
                  "a stale delta was applied without its discount");
@@ -77,6 +84,35 @@ void ModelChecker::OnAdopted(RegionId region, const Version& version,
   }
 }
 
+// Each shard may be of any version from this one on.
+void ModelChecker::OnSketched(RegionId region, const Version& version,
+                              std::span<const float> sketch) {
+  OnComputed(version);
+  adopted_[region] = std::max(adopted_[region], version.number);
+  if (config_.wan_bits != kLosslessBits) return;
+  const auto most = static_cast<double>(config_.max_staleness + 1);
+  double excess = 0;
+  for (std::uint32_t shard = 0; shard < chosen_.layout()->shards(); ++shard) {
+    const Range range = chosen_.layout()->shard(shard);
+    double least = INFINITY;
+    for (std::uint64_t number = version.number; number < weights_.size(); ++number) {
+      const proto::OuterRule rule = chosen_.at(chosen_.IndexOf(number)).rule();
+      const double pace =
+          rule.rate() + rule.look_ahead() * std::sqrt(1 - std::pow(rule.momentum(), 2));
+      double own = 0;
+      for (std::uint64_t at = range.first; at < range.end(); ++at) {
+        const double weight = weights_[number][at];
+        const double momentum = chosen_.layout()->holds_buffers(shard) ? 0 : momenta_[number][at];
+        own += std::pow(sketch[at] - weight - rule.look_ahead() * momentum, 2) -
+               std::pow(1.01 * most * pace * momentum, 2) - std::pow(kTolerance * weight, 2);
+      }
+      least = std::min(least, own);
+    }
+    excess += least;
+  }
+  World::Require(excess <= 0, "a sketch is further from its version than S + 1 versions move");
+}
+
 void ModelChecker::FollowLedger() {
   while (followed_ < chosen_.size()) {
     const proto::Manifest manifest = chosen_.at(++followed_);
@@ -107,7 +143,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
     if (!judgement.applied()) continue;
     const Delta& delta = judged.mapped();
     World::Require(delta.work.base >= restored_at_, "work from before a restore was applied");
-    CheckAge(judgement, manifest.version() - 1 - delta.work.base, config_.max_staleness);
+    CheckAge(judgement, delta.work, manifest.version(), config_.max_staleness);
     World::Require(judgement.share() > 0 && judgement.tokens() == delta.work.tokens,
                    "an applied delta counts for nothing, or for the wrong tokens");
     contributed_[judged.key().region] = manifest.version();

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "base/config.h"
-#include "global/ledger.h"
+#include "config/config.h"
+#include "ledger/ledger.h"
 #include "region/regional_tier.h"
 
 namespace headwater::sim {
@@ -22,6 +22,7 @@ class ModelChecker {
   void OnJudged(const DeltaId& id, Verdict verdict) const;
   void OnComputed(const Version& version);
   void OnAdopted(RegionId region, const Version& version, std::span<const float> weights);
+  void OnSketched(RegionId region, const Version& version, std::span<const float> sketch);
   // Takes in what has been chosen since the last call.
   void FollowLedger();
 

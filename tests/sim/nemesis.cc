@@ -384,7 +384,7 @@ bool Nemesis::MayLoseDisk(HostId host) {
   const auto others = std::ranges::count_if(quorum.replicas(), [&](RegionId replica) {
     return replica != region && world_.Impaired(replica);
   });
-  return !quorum.RankOf(region) || others < quorum.rollbacks();
+  return !quorum.VoterIdOf(region) || others < quorum.rollbacks();
 }
 
 void Nemesis::Boot(HostId host) {

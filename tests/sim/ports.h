@@ -10,9 +10,9 @@
 #include <string>
 #include <utility>
 
+#include "global/stripe/jobs.h"
 #include "mesh/wan.h"
 #include "sim/world.h"
-#include "stripe/jobs.h"
 
 namespace headwater::sim {
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "base/ids.h"
 #include "region/head/region.h"
 #include "region/stripe/shared_vectors.h"
 #include "sim/sim_region.h"

@@ -34,6 +34,9 @@ void SimRegion::NoteAdopted(const Version& version) {
                  "a region skipped versions in the middle of a round");
   World::Require(version.number >= shown_, "a region was given an older version");
   shown_ = version.number;
+  if (const Floats sketch = context_.sketch(); !sketch.empty()) {
+    return checker().OnSketched(region(), version, sketch);
+  }
   checker().OnAdopted(region(), version, context_.weights());
 }
 

@@ -18,6 +18,7 @@ class SimRegion : public RegionalTier {
     ModelChecker& checker;
     HostId host = 0;
     std::function<Floats()> weights;  // The global weights of all stripes.
+    std::function<Floats()> sketch;   // Empty unless the region trains from one.
   };
   using Maker = std::function<std::unique_ptr<SimRegion>(Context)>;
 

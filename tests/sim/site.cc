@@ -91,7 +91,7 @@ void SimSite::Start(Rank& rank) {
   for (std::size_t tensor = 0; tensor < layout_->tensors().size(); ++tensor) {
     const Range whole = layout_->tensor(tensor);
     const std::uint64_t first = whole.count * index / ranks_.size();
-    proto::ValueRange& held = *hello.add_holds();
+    proto::StridedRange& held = *hello.add_holds();
     held.set_first(whole.first + first);
     held.set_count(whole.count * (index + 1) / ranks_.size() - first);
   }
@@ -122,7 +122,8 @@ void SimSite::Talk(Rank& rank) {
   if (!rank.wire) return;
   Wire& wire = *rank.wire;
   do {
-    if (rank.download && wire.model_parts[rank.download->label().round()] == wire.stripes) {
+    if (rank.download && (rank.download->kind() == proto::Model::OWN ||
+                          wire.model_parts[rank.download->label().round()] == wire.stripes)) {
       const bool first = !session.has_model();
       session.OnModel(*std::exchange(rank.download, std::nullopt));
       if (!newest_seen_ || newest_seen_->number < session.version().number) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/layout.h"
-#include "client/session.h"
+#include "client/site/session.h"
 #include "sim/site_checker.h"
 #include "sim/wire.h"
 #include "sim/world.h"

@@ -48,9 +48,11 @@ void SiteChecker::CheckApplied(const Update& update) const {
   const std::uint64_t parent = chosen_.at(*chosen_.IndexOf(update.delta.value())).version() - 1;
   World::Require(update.part.trained_from >= chosen_.ProgressAt(parent).restore.version,
                  "an update from before a restore was applied");
-  World::Require(update.part.trained_from + config_.max_staleness >= parent ||
-                     update.receipt->cutback.discount * fate.cutback.discount < 1,
-                 "work that is older than S was applied, and its site was told of no discount");
+  const auto versions = static_cast<double>(parent + 1 - update.part.trained_from);
+  const auto most = static_cast<double>(config_.max_staleness + 1);
+  World::Require(versions <= 8 * most, "work was applied that is too old for any discount");
+  World::Require(update.receipt->cutback.discount * fate.cutback.discount <= most / versions + 1e-6,
+                 "work that is older than S counts for more than its age allows");
 }
 
 void SiteChecker::Audit() {

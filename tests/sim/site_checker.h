@@ -8,9 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include "base/config.h"
-#include "global/ledger.h"
+#include "config/config.h"
 #include "headwater/site.h"
+#include "ledger/ledger.h"
 #include "sim/wire.h"
 #include "work/books.h"
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "base/ids.h"
 #include "sim/sim_region.h"
 #include "sim/site.h"
 #include "sim/site_checker.h"

@@ -123,7 +123,7 @@ void Nemesis::Notice(HostId host) {
 bool Nemesis::Settled(RegionId region) {
   const Machine& holder = world_.holder(region);
   if (!holder.process || !holder.process->agreement().voting()) return false;
-  if (holder.disk.Record().incarnation() < world_.region(region).newest) return false;
+  if (holder.disk.Record().epoch() < world_.region(region).newest) return false;
   return std::ranges::all_of(world_.HostsOf(region), [&](HostId host) {
     const Machine& other = world_.machine(host);
     return &other == &holder || !other.process || other.stripe_gone.front() ||
@@ -139,7 +139,7 @@ void Nemesis::EndTakeovers(RegionId id) {
     const Machine& machine = world_.machine(host);
     return std::pair(machine.disk.Record().tenure(), machine.head == 0);
   });
-  if (!world_.sound_disks() || !world_.quorum().RankOf(id)) {
+  if (!world_.sound_disks() || !world_.quorum().VoterIdOf(id)) {
     for (const HostId host : hosts) Retire(host, random_.Seconds(0, kLongestToStopS));
     return;
   }

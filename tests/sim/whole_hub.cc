@@ -5,54 +5,55 @@ namespace headwater::sim {
 WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, HostId host,
                    const SimRegion::Maker& make_region)
     : journal_(world, host),
-      region_(make_region({world, checker, host, [this] { return Weights(); }})),
+      region_(make_region(
+          {world, checker, host, [this] { return Weights(); }, [this] { return SketchInUse(); }})),
       log_(MakeLog(world, host)) {
   const RegionId self = world.RegionOf(host);
+  const auto now = [&world] { return world.now(); };
   for (StripeId stripe = 0; stripe < config.stripes; ++stripe) {
     Member& member = members_.emplace_back(Place{world, host, stripe});
-    if (stripe == 0) continue;
-    member.stripe = std::make_unique<Stripe>(config, StripeOptions{self, stripe}, PortsOf(member),
-                                             std::bind_front(&WholeHub::SendReport, this, stripe));
+    member.stripe = std::make_unique<Stripe>(
+        config, StripeOptions{self, stripe},
+        StripePorts{member.wan, member.store, region_->stripe(stripe), member.jobs, log_, now},
+        std::bind_front(&WholeHub::SendReport, this, stripe));
   }
   head_ = std::make_unique<Head>(
       config,
       HeadOptions{self, world.random().Next() | 1U, world.machine(host).disk.Contents(),
-                  GivenStart(), world.MachineOf(host)},
-      HeadPorts{PortsOf(members_.front()), journal_, *region_,
+                  world.MachineOf(host)},
+      HeadPorts{members_.front().wan, log_, now, journal_, *region_,
                 std::bind_front(&WholeHub::SendOrders, this)});
-}
-
-StripePorts WholeHub::PortsOf(Member& member) {
-  return {member.wan,  member.store, region_->stripe(member.place.stripe),
-          member.jobs, log_,         [&world = member.place.world] { return world.now(); }};
 }
 
 void WholeHub::OnTick() {
   for (const Member& member : members_) {
     if (member.place.paused()) continue;
-    if (member.stripe) {
-      member.stripe->OnTick();
-    } else {
+    if (member.place.stripe == 0) {
       World& world = member.place.world;
       if (world.now() >= world.machine(member.place.host).hung_until) region_->Train();
       head_->OnTick();
     }
+    member.stripe->OnTick();
+    Settle(member.place.stripe);
   }
 }
 
 void WholeHub::OnMessage(StripeId stripe, RegionId from, const std::string& message) {
-  stripe == 0 ? head_->OnMessage(from, message) : members_[stripe].stripe->OnMessage(from, message);
+  proto::HubMessage parsed;
+  World::Require(parsed.ParseFromString(message), "a hub sent a malformed message");
+  if (stripe == 0) head_->OnMessage(from, parsed);
+  members_[stripe].stripe->OnMessage(from, parsed);
   Settle(stripe);
 }
 
 void WholeHub::OnParcel(StripeId stripe, RegionId from, const Parcel& parcel) {
-  stripe == 0 ? head_->OnParcel(from, parcel.header, parcel.body)
-              : members_[stripe].stripe->OnParcel(from, parcel.header, parcel.body);
+  members_[stripe].stripe->OnParcel(from, parcel.header, parcel.body);
   Settle(stripe);
 }
 
 void WholeHub::Settle(StripeId stripe) {
-  stripe == 0 ? head_->Settle() : members_[stripe].stripe->Settle();
+  Stripe& own = *members_[stripe].stripe;
+  for (own.Settle(); stripe == 0 && head_->Settle();) own.Settle();
 }
 
 bool WholeHub::Leave() {
@@ -76,6 +77,7 @@ void WholeHub::Wish(Random& random) {
 
 void WholeHub::SendOrders(StripeId to, const proto::StripeOrders& orders) {
   Member& member = members_[to];
+  if (to == 0) return member.stripe->OnOrders(orders);
   member.orders.push_back(orders);
   member.place.After(member.place.WorkTime(), [&member](WanProcess&) {
     member.stripe->OnOrders(member.orders.front());
@@ -85,12 +87,13 @@ void WholeHub::SendOrders(StripeId to, const proto::StripeOrders& orders) {
 }
 
 void WholeHub::SendReport(StripeId from, const proto::StripeReport& report) {
+  if (from == 0) return head_->OnStripeReport(from, report);
   Member& member = members_[from];
   member.reports.push_back(report);
   members_.front().place.After(member.place.WorkTime(), [this, &member](WanProcess&) {
     head_->OnStripeReport(member.place.stripe, member.reports.front());
     member.reports.pop_front();
-    head_->Settle();
+    Settle(0);
   });
 }
 
@@ -98,11 +101,20 @@ bool WholeHub::informed() const {
   return std::ranges::all_of(members_, [](const Member& member) { return member.reports.empty(); });
 }
 
+Floats WholeHub::SketchInUse() const {
+  Floats values;
+  if (!head_->sketched()) return values;
+  for (const Member& member : members_) {
+    const Floats& part = *member.stripe->sketch().newest().value().values;
+    values.insert(values.end(), part.begin(), part.end());
+  }
+  return values;
+}
+
 Floats WholeHub::Weights() const {
   Floats weights;
   for (const Member& member : members_) {
-    const Stripe& stripe = member.stripe ? *member.stripe : head_->stripe();
-    const Floats& part = stripe.applier().model().weights();
+    const Floats& part = member.stripe->applier().model().weights();
     weights.insert(weights.end(), part.begin(), part.end());
   }
   return weights;

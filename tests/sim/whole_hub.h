@@ -6,7 +6,9 @@
 #include <memory>
 #include <optional>
 
-#include "head/head.h"
+#include "base/ids.h"
+#include "global/head/head.h"
+#include "global/stripe/stripe.h"
 #include "sim/ports.h"
 #include "sim/sim_region.h"
 
@@ -42,15 +44,15 @@ class WholeHub : public WanProcess {
     SimWan wan;
     SimStore store;
     SimJobs jobs;
-    std::unique_ptr<Stripe> stripe;  // Null at the head.
+    std::unique_ptr<Stripe> stripe;
     std::deque<proto::StripeOrders> orders;
     std::deque<proto::StripeReport> reports;
   };
 
-  StripePorts PortsOf(Member& member);
   void SendOrders(StripeId to, const proto::StripeOrders& orders);
   void SendReport(StripeId from, const proto::StripeReport& report);
   [[nodiscard]] Floats Weights() const;
+  [[nodiscard]] Floats SketchInUse() const;
 
   SimJournal journal_;
   std::unique_ptr<SimRegion> region_;

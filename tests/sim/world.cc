@@ -202,7 +202,7 @@ void SimJournal::SaveAcceptor(const std::string& record, bool recovered) {
   proto::AcceptorRecord saved;
   saved.ParseFromString(record);
   std::uint64_t& newest = world_.region(world_.RegionOf(host_)).newest;
-  newest = std::max(newest, saved.incarnation());
+  newest = std::max(newest, saved.epoch());
 }
 
 }  // namespace headwater::sim

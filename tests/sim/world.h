@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "global/agreement.h"
-#include "global/paxos/quorum.h"
+#include "agreement/agreement.h"
+#include "agreement/quorum.h"
 #include "sim/disk.h"
 #include "sim/random.h"
 
@@ -65,7 +65,7 @@ struct Machine {
 struct Region {
   HostId holder = 0;         // The host that is started again when it is down.
   bool changing = false;     // A takeover has begun, and the holder isn't yet the only voter.
-  std::uint64_t newest = 0;  // The highest incarnation that any of its heads has saved.
+  std::uint64_t newest = 0;  // The highest epoch that any of its heads has saved.
   double bytes_per_s = 0;    // Its link's, each way.
   // When each stripe's share of the link has taken in all that is on its way.
   std::array<Instant, kMostStripes> received_at;

@@ -3,9 +3,10 @@
 
 #include <random>
 
+#include "global/stripe/predictor.h"
+#include "global/stripe/slice_mixer.h"
+#include "numeric/kernels.h"
 #include "numeric/samples.h"
-#include "stripe/predictor.h"
-#include "stripe/slice_mixer.h"
 
 namespace headwater {
 namespace {
@@ -134,6 +135,28 @@ TEST(SliceMixer, ChosenSlicesAddUpToTheirPiecesWhateverIsAbandoned) {
   // A lossless step carries all that is left in the residual.
   AddDecoded(*mixer.Mix({2, 1}, 0, kShardValues, kLossless, {Constant(0)}, shares).slice, -1, owed);
   EXPECT_THAT(owed, Each(testing::FloatNear(0, 1e-4)));
+}
+
+TEST(SliceMixer, WhatAStarvedStepHeldBackFollowsItsShard) {
+  constexpr std::uint64_t kValues = 3 * kTileValues;
+  std::vector<float> owed = Gaussian(kValues, 1);
+  std::vector<float> values = owed;
+  const double whole = SumOfSquares(owed);
+  SliceMixer former;
+  const Blob piece = MakeBlob(Encode(kLossless, values));
+  AddDecoded(*former.Mix(kStep, 0, kValues, {0.3}, {piece}, std::vector{1.0F}).slice, -1, owed);
+  EXPECT_GT(SumOfSquares(owed), whole / 2);
+  EXPECT_EQ(former.Release(0), nullptr) << "the step may yet be taken back";
+  former.Settle(kStep, /*chosen=*/true);
+  const Blob released = former.Release(0);
+  ASSERT_NE(released, nullptr);
+  EXPECT_EQ(former.Release(0), nullptr);
+
+  SliceMixer heir;
+  heir.Inherit(0, kValues, *released);
+  heir.Inherit(0, kValues, ByteView(*released).first(released->size() - 1));
+  AddDecoded(*heir.Mix({2, 1}, 0, kValues, kLossless, {}, {}).slice, -1, owed);
+  EXPECT_LT(SumOfSquares(owed), whole / 50);
 }
 
 TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {

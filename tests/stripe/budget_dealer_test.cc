@@ -1,4 +1,4 @@
-#include "head/budget_dealer.h"
+#include "global/head/budget_dealer.h"
 
 #include <gtest/gtest.h>
 
@@ -38,6 +38,8 @@ class Dealing : public testing::Test {
     return stripes_[stripe].recent_shares.back();
   }
 
+  [[nodiscard]] double link() const { return dealer_.bytes_per_s(now_); }
+
   std::vector<Stripe> stripes_{kStripes};
 
  private:
@@ -53,6 +55,7 @@ class Dealing : public testing::Test {
     }
     Report report;
     report.set_backlog(stripe.backlog);
+    report.set_bytes_per_s(static_cast<float>(Share(index)));
     report.set_share_serial(stripe.heard.serial());
     if (!stripe.paused) dealer_.Take(index, report, now_);
     stripe.recent_shares.push_back(stripe.heard.serial() > 0 ? stripe.heard.share() : Share(index));
@@ -71,6 +74,19 @@ TEST_F(Dealing, ASpareFetchesWithMostOfTheLinkAndThenGivesItBack) {
   stripes_[3].backlog = Report::NO_BACKLOG;
   Run(2s);
   for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) EXPECT_EQ(Share(stripe), 0.125);
+}
+
+TEST_F(Dealing, ALoanForFetchingDoesNotMakeTheLinkLookThin) {
+  stripes_[3].backlog = Report::FETCHING;
+  Run(3s);
+  EXPECT_NEAR(link(), 1, 1e-6);
+  stripes_[3].backlog = Report::NO_BACKLOG;
+  Run(3s);
+  EXPECT_NEAR(link(), 1, 1e-6);
+  // A hub that serves still takes part in versions, at the pace of the stripes that lend.
+  stripes_[3].backlog = Report::SERVING;
+  Run(3s, 2);
+  EXPECT_NEAR(link(), 0.5, 1e-6);
 }
 
 TEST_F(Dealing, PeersLendJustEnoughToFillOneLinkTogether) {

@@ -6,9 +6,9 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "global/stripe/applier.h"
+#include "global/stripe/fetcher.h"
 #include "store/store.h"
-#include "stripe/applier.h"
-#include "stripe/fetcher.h"
 
 namespace headwater {
 namespace {

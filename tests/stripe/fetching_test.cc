@@ -5,7 +5,7 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
-#include "stripe/fetcher.h"
+#include "global/stripe/fetcher.h"
 
 namespace headwater {
 namespace {

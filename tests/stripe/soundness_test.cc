@@ -1,4 +1,4 @@
-#include "stripe/soundness.h"
+#include "global/stripe/soundness.h"
 
 #include <gtest/gtest.h>
 

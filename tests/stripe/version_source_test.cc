@@ -6,9 +6,9 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "global/stripe/applier.h"
 #include "numeric/samples.h"
 #include "store/store.h"
-#include "stripe/applier.h"
 
 namespace headwater {
 namespace {

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from headwater_lab.checks import budget, deltas, durability, marks, members, order, progress, work
 from headwater_lab.checks.weights import snapshot_version
-from headwater_lab.record import Record, only
+from headwater_lab.records.record import Record, only
 
 if TYPE_CHECKING:
     from headwater_lab.checks.matrices import Replay

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from headwater_lab import links
-from headwater_lab.record import Record
+from headwater_lab.records import links
+from headwater_lab.records.record import Record
 
 MOST_QUEUE_DELAY_MS = 1000
 

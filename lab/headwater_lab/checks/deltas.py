@@ -4,9 +4,9 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
-from headwater_lab import spans
 from headwater_lab.checks import patience
-from headwater_lab.record import Record, delta_parts, only
+from headwater_lab.records import spans
+from headwater_lab.records.record import Record, delta_parts, only
 
 
 def judged_once_in_order(record: Record) -> Iterator[str]:

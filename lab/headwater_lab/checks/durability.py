@@ -3,9 +3,9 @@
 import itertools
 from collections.abc import Iterator
 
-from headwater_lab.lines import Line
-from headwater_lab.record import Record, only
-from headwater_lab.scenario import Region
+from headwater_lab.records.lines import Line
+from headwater_lab.records.record import Record, only
+from headwater_lab.scenarios.scenario import Region
 
 
 def one_chain(record: Record) -> Iterator[str]:

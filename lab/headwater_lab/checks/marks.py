@@ -11,8 +11,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from headwater_lab.checks.weights import Weights, codecs_near, is_lossless, snapshot_version
-from headwater_lab.record import Record, Update, only
-from headwater_lab.scenario import BLOCK_VALUES
+from headwater_lab.records.record import Record, Update, only
+from headwater_lab.scenarios.scenario import BLOCK_VALUES
 
 # How far a cell may be off, as a share of its own value. journal/outside-checker.md has the errors
 # that sound runs show.
@@ -45,12 +45,16 @@ class Expectation:
         }
         for update in record.updates:
             low, high = self.weights.bounds(update)
+            # What the codec holds back of an old delta is discounted, and may be again in the next.
+            judgement = None if lossless else record.judgements.get(update.delta or "")
+            discount = judgement.line.get("discount", 1) if judgement else 1
+            least = low * (1 - lossy * (1 - discount))
             # An update or a delta that is refused may leave its rounding error behind too.
             peak = peak_shares.get(update.delta or "", 1) * self.weights.most(update)
             for step in update.steps:
                 cell, block = step["mark"], step["mark"] // BLOCK_VALUES
                 carried = max(CARRIED_OVER[bits] for bits in codecs[step["version"]])
-                self._low[cell] += low
+                self._low[cell] += least
                 self._high[cell] += high
                 self._error[cell] += EXACT * high if lossless else lossy * low + carried * peak
                 spill = max(SPILL.get(bits, 0) for bits in codecs[step["version"]])

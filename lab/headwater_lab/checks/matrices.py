@@ -2,7 +2,7 @@
 
 A synthetic step adds a random pattern to the marked matrix, and records the pattern's seed. The
 receipts say which updates shared a round, and their weights. So each round is computed again here,
-from docs/update-rule.md, and each delta is the sum of its rounds.
+from docs/internals/design.md, and each delta is the sum of its rounds.
 
 Patterns are nearly orthogonal. So if the snapshot holds a delta once too often or too seldom, what
 it has beyond the replay points along that delta. The codecs' errors point nowhere in particular.
@@ -17,18 +17,17 @@ import numpy as np
 import numpy.typing as npt
 
 from headwater_lab.checks.weights import Weights, codecs_near, is_lossless
-from headwater_lab.record import Record, Update
+from headwater_lab.records.record import Record, Update
 
 Matrix: TypeAlias = npt.NDArray[np.floating[Any]]
 
-# The rule's constants, as in src/numeric/panel_rule.h and whitening.cc.
-PLAIN, WHITE, AGREED = 0.6, 2.3, 1.9
-NEWTON_SCHULZ = ((8.0551, -23.2774, 17.0226), (3.6242, -2.6867, 0.5243), (2.6612, -1.9611, 0.4441))
+# The rule's constants, as in src/numeric/panel_rule.h and whitening.h.
+PLAIN, WHITE, AGREED, MOVERS, PEAK = 0.6, 3.4, 3.0, 0.5, 0.3
 
 COLUMNS = 256
 # Chance alone passes this many standard deviations once in 500 million deltas.
 DEVIATIONS = 6
-# Rounding, also of the hubs' bf16, changes a delta's size by less than this share.
+# Rounding, also of the hubs' products, changes a delta's size by less than this share.
 EXACT, LOSSY = 0.02, 0.1
 MOST_ENLARGED = 1.4  # The entropy codec lifts a level by at most 0.4 steps.
 # An update that lost its receipt is in one of this many rounds after it left, or in none.
@@ -52,12 +51,12 @@ def whitened_step(updates: list[tuple[float, Matrix]]) -> Matrix:
     """What the hub makes of a round's updates of one panel, each with its weight."""
     mean: Matrix = np.sum([weight * update for weight, update in updates], axis=0)
     squares = np.sum([weight * np.sum(update**2, axis=1) for weight, update in updates], axis=0)
-    site_sizes = np.sqrt(sum(weight for weight, _ in updates) * squares)
+    squares *= sum(weight for weight, _ in updates)
+    magnitudes = np.sum([weight * np.abs(update) for weight, update in updates], axis=0)
+    movers = np.sum(magnitudes**2, axis=1) / squares
+    site_sizes = np.sqrt(squares * np.maximum(1, MOVERS / movers))
     gram = mean @ mean.T
-    white = mean / np.sum((gram @ gram) ** 2) ** (1 / 8)  # No singular value is above one.
-    for linear, cubic, quintic in NEWTON_SCHULZ:
-        gram = white @ white.T
-        white = linear * white + (cubic * gram + quintic * gram @ gram) @ white
+    white = np.linalg.solve(gram + PEAK**2 * np.mean(np.diag(gram)) * np.eye(len(gram)), mean)
     mean_sizes = np.linalg.norm(mean, axis=1)
     white *= ((WHITE * site_sizes - AGREED * mean_sizes) / np.linalg.norm(white, axis=1))[:, None]
     mean *= (PLAIN * (mean_sizes / site_sizes) ** 2)[:, None]

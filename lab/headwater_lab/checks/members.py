@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
-from headwater_lab import spans
-from headwater_lab.record import Record, only
-from headwater_lab.scenario import Region, Site
+from headwater_lab.records import spans
+from headwater_lab.records.record import Record, only
+from headwater_lab.scenarios.scenario import Region, Site
 
 # A list is seen only once its model has reached a site.
 DELIVERY_S = 1.0
@@ -54,8 +54,8 @@ def _starved(record: Record, site: Site, t: float) -> bool:
 
 
 def _restored(record: Record, region: Region) -> list[float]:
-    """When the region's hub took each restore. Its sites then join anew."""
-    seen = only(record.observers[region], "version")
+    """When the region's hub took each restore, or a sketch of it. Its sites then join anew."""
+    seen = [*only(record.observers[region], "version"), *record.rounds[region]]
     return [
         min((line["t"] for line in seen if line["version"] >= entry["version"]), default=record.end)
         for entry in record.ledger
@@ -67,7 +67,9 @@ def slow_sites_kept(record: Record) -> Iterator[str]:
     """A site that stays up beside its hub is in every round, once it has had time to join."""
     settle_s = record.scenario.silence_s + DELIVERY_S
     for region in record.scenario.regions:
-        rounds, hub_ran = record.rounds[region], record.history.running(region.hub)
+        hub_ran = record.history.running(region.hub)
+        # A hub's first model is what it starts from. No site can have been in a round before it.
+        rounds = [line for line in record.rounds[region] if line["round"] > 1]
         for t in _restored(record, region):
             rounds = [line for line in rounds if not t - DELIVERY_S < line["t"] < t + settle_s]
         for site in record.scenario.sites_of(region):

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from headwater_lab.lines import Line
-from headwater_lab.record import Record, only
+from headwater_lab.records.lines import Line
+from headwater_lab.records.record import Record, only
 
 
 def one_digest_per_version(record: Record) -> Iterator[str]:

@@ -3,9 +3,9 @@ scenario's own speeds, with room to spare. `[expect] max_version_gap_s` sets a t
 
 import statistics
 
-from headwater_lab.record import Record
-from headwater_lab.scenario import Region
-from headwater_lab.spans import Span
+from headwater_lab.records.record import Record
+from headwater_lab.records.spans import Span
+from headwater_lab.scenarios.scenario import Region
 
 ROUND_STEPS = 2
 BEAT_STRETCH = 3

@@ -3,12 +3,12 @@
 import itertools
 from collections.abc import Iterator
 
-from headwater_lab import spans
 from headwater_lab.checks import patience
 from headwater_lab.checks.members import joined
-from headwater_lab.history import Phase
-from headwater_lab.record import Record, delta_parts, only
-from headwater_lab.scenario import Region
+from headwater_lab.records import spans
+from headwater_lab.records.history import Phase
+from headwater_lab.records.record import Record, delta_parts, only
+from headwater_lab.scenarios.scenario import Region
 
 SPIKE = 1.05
 # Of a link, for steps. Headers take much of the rest, and a hub that lags needs room to gain.
@@ -57,7 +57,11 @@ def regions_rejoin(record: Record) -> Iterator[str]:
             for g in spans.gaps(working, sorted(applied))
         ]
         seen = [line["t"] for line in only(record.observers[region], "version")]
-        waits += [(f"{region.hub} showed no new version", g) for g in spans.gaps(connected, seen)]
+        waits += [
+            (f"{region.hub} showed no new version", part)
+            for gap in spans.gaps(connected, seen)
+            for part in spans.gaps([gap], _sketched(record, region, gap))
+        ]
         for site in record.scenario.sites_of(region):
             models = [line["t"] for line in only(record.sites[site], "join", "model")]
             training = spans.common(connected, record.history.training(site))
@@ -92,6 +96,17 @@ def _link_bytes(record: Record, region: Region, span: spans.Span) -> float:
         / 8
         for phase in record.history.during(*span)
     )
+
+
+def _sketched(record: Record, region: Region, span: spans.Span) -> list[float]:
+    """When the sites behind a link that is too thin first got each version made in this time."""
+    if not _too_thin(record, region, span):
+        return []
+    first: dict[int, float] = {}
+    for line in record.rounds[region]:
+        if span[0] <= record.acknowledged.get(line["version"], 0):
+            first.setdefault(line["version"], line["t"])
+    return sorted(first.values())
 
 
 def _told(record: Record, region: Region, span: spans.Span) -> bool:

@@ -5,7 +5,7 @@ import itertools
 import math
 from collections import defaultdict
 
-from headwater_lab.record import Record, Update, delta_parts, only
+from headwater_lab.records.record import Record, Update, delta_parts, only
 
 LOSSLESS_BITS = 32
 FEWEST_CHOSEN_BITS = 1.2

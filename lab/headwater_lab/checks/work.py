@@ -4,8 +4,8 @@ import bisect
 from collections.abc import Iterator
 
 from headwater_lab.checks.deltas import verdict_by_rule
-from headwater_lab.lines import Line
-from headwater_lab.record import Record, Update, lives, only, updates_of
+from headwater_lab.records.lines import Line
+from headwater_lab.records.record import Record, Update, lives, only, updates_of
 
 # The most that a round's or a version's weights add up to.
 MOST_WEIGHT = 1.6
@@ -15,7 +15,7 @@ def old_work_is_discounted(record: Record) -> Iterator[str]:
     """The base on a delta's header is the hub's word. Its sites know what they trained on.
 
     A step was trained from no newer version than its site had been shown when the step began. If
-    that is too old, the shares must hold a discount: a new label on the same work is not a rebase.
+    that is too old, the shares must hold its discount: a new label on it is not a rebase.
     """
     most = record.scenario.max_staleness
     models = {site: only(lines, "model") for site, lines in record.sites.items()}
@@ -34,8 +34,7 @@ def old_work_is_discounted(record: Record) -> Iterator[str]:
         is_real = all(
             line["share"] <= MOST_WEIGHT * line.get("discount", 1) + 1e-6 for line in lines
         )
-        # A region discounts an update for the age that it expects, which is at least half of this.
-        if age > most and not (is_real and discount < min(1, 2 * (most + 1) / (age + 1))):
+        if age > most and not (is_real and discount <= (most + 1) / (age + 1) + 1e-6):
             yield (
                 f"{update.site.name}'s work from {record.at(began)} was trained from version "
                 f"{version} or older, and applied on version {judgement.parent} with a discount of "

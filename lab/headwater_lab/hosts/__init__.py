@@ -1,1 +1,1 @@
-"""Runs a scenario on separate machines. docs/lab-hosts.md is the manual."""
+"""Runs a scenario on separate machines. lab/docs/hosts.md is the manual."""

@@ -8,15 +8,15 @@ from functools import partial
 from pathlib import Path
 
 from headwater_lab.errors import UsageError
-from headwater_lab.folder import RunFolder
 from headwater_lab.hosts.folders import Prepared
 from headwater_lab.hosts.host import HostOptions, issue_credentials, run_host
 from headwater_lab.hosts.merge import merge
 from headwater_lab.hosts.operator import describe, left_to_operator
 from headwater_lab.hosts.placement import Share, place, read_hosts
-from headwater_lab.network import FIRST_PORT
-from headwater_lab.process import Programs
-from headwater_lab.scenario_file import load_scenario
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.running.network import FIRST_PORT
+from headwater_lab.running.process import Programs
+from headwater_lab.scenarios.scenario_file import load_scenario
 
 _say = partial(print, flush=True)
 
@@ -51,6 +51,7 @@ def add_commands(parser: argparse.ArgumentParser, report: Callable[[RunFolder], 
     add("--out", type=Path, metavar="DIR", required=True, help="for its logs and its record")
     add("--data", type=Path, metavar="DIR", help="for its disk and snapshots, if not --out")
     add("--join-s", type=_seconds, default=15, help="how long before --start the sites start")
+    add("--linger-s", type=_seconds, help="how long all goes on after the end, for readers")
     add("--base-port", type=int, default=FIRST_PORT, help="the hubs' ports count up from it")
 
     add = join.add_argument
@@ -90,7 +91,8 @@ def _place(arguments: argparse.Namespace) -> int:
 
 def _described(share: Share) -> str:
     observer = [share.observed.observer] if share.observed else []
-    return " ".join(share.names + observer) or "nothing"
+    rank = [f"rank {share.rank}"] if share.rank else []
+    return " ".join(share.names + rank + observer) or "nothing"
 
 
 def _run(arguments: argparse.Namespace) -> int:
@@ -102,6 +104,7 @@ def _run(arguments: argparse.Namespace) -> int:
         index=arguments.index,
         start=arguments.start,
         join_s=arguments.join_s,
+        linger_s=arguments.linger_s,
         base_port=arguments.base_port,
         out=arguments.out,
         data=arguments.data or arguments.out,

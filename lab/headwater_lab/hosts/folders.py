@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from headwater_lab.errors import UsageError
-from headwater_lab.folder import RunFolder
-from headwater_lab.scenario import Scenario
-from headwater_lab.scenario_file import parse_scenario
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.scenarios.scenario import Scenario
+from headwater_lab.scenarios.scenario_file import parse_scenario
 
 
 @dataclass(frozen=True)

@@ -10,24 +10,24 @@ from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from headwater_lab import aftermath
-from headwater_lab.cluster import Cluster
-from headwater_lab.commands import Commands
 from headwater_lab.errors import UsageError
-from headwater_lab.faults import DOWN, RUNNING
 from headwater_lab.hosts.folders import HostFolder, Prepared
 from headwater_lab.hosts.meters import metering
 from headwater_lab.hosts.packs import Pack
 from headwater_lab.hosts.placement import Share, place, places_on
-from headwater_lab.lines import append_line, read_lines
-from headwater_lab.network import FIRST_PORT
-from headwater_lab.process import Programs, raised_priority
-from headwater_lab.record import delta_parts, only
-from headwater_lab.runner import LOOKUP_S, STALL_S, TICK_S
-from headwater_lab.scenario import Event, Region, Scenario
-from headwater_lab.scenario_file import NETWORK_EVENTS
-from headwater_lab.schedule import Say, Schedule
-from headwater_lab.watch import Watch
+from headwater_lab.records.lines import append_line, read_lines
+from headwater_lab.records.record import delta_parts, only
+from headwater_lab.running import aftermath
+from headwater_lab.running.cluster import Cluster
+from headwater_lab.running.commands import Commands
+from headwater_lab.running.network import FIRST_PORT
+from headwater_lab.running.process import Programs, raised_priority
+from headwater_lab.running.runner import LOOKUP_S, STALL_S, TICK_S
+from headwater_lab.running.schedule import Say, Schedule
+from headwater_lab.running.watch import Watch
+from headwater_lab.scenarios.faults import DOWN, RUNNING
+from headwater_lab.scenarios.scenario import Event, Region, Scenario
+from headwater_lab.scenarios.scenario_file import NETWORK_EVENTS
 
 LONGEST_WAIT_S = 86_400
 # After the end, hubs stay up for the look-ups and for a last snapshot at this rate.
@@ -40,6 +40,7 @@ class HostOptions:
     index: int
     start: float  # Unix time.
     join_s: float
+    linger_s: float | None
     base_port: int
     out: Path
     data: Path
@@ -57,7 +58,7 @@ def issue_credentials(prepared: Prepared, programs: Programs) -> None:
 def run_host(prepared: Prepared, options: HostOptions) -> Path:
     scenario, hosts = prepared.scenario, options.hosts
     share = place(scenario, len(hosts))[options.index]
-    places = places_on(scenario, hosts, options.base_port)
+    places = places_on(scenario, hosts, options.base_port, options.index)
     plan = hashlib.sha256(repr((hosts, options.start)).encode()).hexdigest()
     run = f"{prepared.identity}-{plan[:16]}"
     folder = HostFolder.open(options.out, options.data, options.index, run)
@@ -111,7 +112,8 @@ class _Life:
 
     def play(self) -> None:
         machine, cluster, duration_s = self._share.machine, self._cluster, self._scenario.duration_s
-        stop_s = duration_s + LOOKUP_S + self._scenario.model.values / SNAPSHOT_VALUES_PER_S
+        usual_s = LOOKUP_S + self._scenario.model.values / SNAPSHOT_VALUES_PER_S
+        stop_s = duration_s + (self._options.linger_s or usual_s)
         if self._now_s() > duration_s:
             return
         with ExitStack() as stack:

@@ -10,17 +10,17 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from headwater_lab.errors import UsageError
-from headwater_lab.faults import DOWN
-from headwater_lab.folder import RunFolder
 from headwater_lab.hosts.folders import Prepared
 from headwater_lab.hosts.meters import WIRE_EVERY_S
 from headwater_lab.hosts.operator import Done, network_lines, read_done
 from headwater_lab.hosts.packs import Pack, find_packs
 from headwater_lab.hosts.placement import Share, place
-from headwater_lab.lines import Line
-from headwater_lab.record import only
-from headwater_lab.scenario import Scenario
-from headwater_lab.table import shown
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.lines import Line
+from headwater_lab.records.record import only
+from headwater_lab.scenarios.faults import DOWN
+from headwater_lab.scenarios.scenario import Scenario
+from headwater_lab.scenarios.table import shown
 
 # What a host does to its processes is dated this much earlier, so that no other host's clock can
 # put the effect before the cause.
@@ -137,7 +137,7 @@ def _copy_clients(
 ) -> None:
     for pack in packs:
         share = shares[pack.index]
-        files = [folder.site_record(site) for site in share.sites]
+        files = [folder.site_record(site) for site in share.sites if not share.rank]
         files += [folder.observer_record(share.observed)] if share.observed else []
         for file in files:
             lines = pack.files.get(file.name, [])

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from headwater_lab.hosts.folders import HostFolder
 from headwater_lab.hosts.wire import WireMeter
-from headwater_lab.lines import append_line
+from headwater_lab.records.lines import append_line
 
 WIRE_EVERY_S = 0.1
 LOAD_EVERY_S = 1.0
@@ -25,7 +25,7 @@ def metering(
     """`hub_ports` is empty on a host without a hub."""
     stop = threading.Event()
     with ThreadPoolExecutor() as pool:
-        jobs = [pool.submit(_follow_load, folder, stop)]
+        jobs = [pool.submit(_follow_load, folder, hub_pid, stop)]
         if hub_ports:
             jobs.append(pool.submit(_follow_wire, folder, WireMeter(hub_ports), hub_pid, stop))
         try:
@@ -46,15 +46,25 @@ def _follow_wire(
             append_line(folder.wan, "wire", t=meter.read_at, **meter.take())
 
 
-def _follow_load(folder: HostFolder, stop: threading.Event) -> None:
+def _follow_load(folder: HostFolder, pid: Callable[[], int | None], stop: threading.Event) -> None:
     while not stop.wait(LOAD_EVERY_S):
-        append_line(folder.load, "load", **_cpu_ticks(), **_memory_mb())
+        append_line(
+            folder.load, "load", **_cpu_ticks(), **_memory_mb(), hub_ticks=_own_ticks(pid())
+        )
         _make_durable(folder.record)
 
 
 def _cpu_ticks() -> dict[str, int]:
     ticks = [int(word) for word in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
-    return {"ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4]}
+    return {"cores": os.cpu_count() or 1, "ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4]}
+
+
+def _own_ticks(pid: int | None) -> int:
+    try:
+        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return 0
+    return int(stat[11]) + int(stat[12])
 
 
 def _memory_mb() -> dict[str, float]:

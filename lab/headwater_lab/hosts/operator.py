@@ -6,11 +6,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from headwater_lab.errors import UsageError
-from headwater_lab.faults import conditions_under, resolve
-from headwater_lab.lines import Line
-from headwater_lab.scenario import Event, Scenario
-from headwater_lab.scenario_file import MAX_SECONDS, NETWORK_EVENTS, parse_scenario, read_toml
-from headwater_lab.table import Table
+from headwater_lab.records.lines import Line
+from headwater_lab.scenarios.faults import conditions_under, resolve
+from headwater_lab.scenarios.scenario import Event, Scenario
+from headwater_lab.scenarios.scenario_file import (
+    MAX_SECONDS,
+    NETWORK_EVENTS,
+    parse_scenario,
+    read_toml,
+)
+from headwater_lab.scenarios.table import Table
 
 # How far the operator's time for a power cut may be from the host's last sign of life.
 POWER_CUT_SLACK_S = 60

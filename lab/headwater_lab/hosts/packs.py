@@ -4,7 +4,6 @@ import base64
 import itertools
 import json
 import lzma
-import os
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
@@ -12,8 +11,8 @@ from pathlib import Path
 
 from headwater_lab.errors import UsageError
 from headwater_lab.hosts.folders import HostFolder
-from headwater_lab.lines import Line, read_lines
-from headwater_lab.record import only
+from headwater_lab.records.lines import Line, read_lines
+from headwater_lab.records.record import only
 
 SUFFIX = ".pack"
 PEAK_OVER_S = 5
@@ -87,8 +86,12 @@ def _load(samples: list[Line]) -> dict[str, float]:
 
     if not (each := shares(1)):
         return {}
+    cores = samples[0]["cores"]
+    pairs = [(a, b) for a, b in itertools.pairwise(samples) if b["ticks"] > a["ticks"]]
+    hub_ticks = sum(max(0, b["hub_ticks"] - a["hub_ticks"]) for a, b in pairs)
     return {
-        "cores": os.cpu_count() or 1,
+        "cores": cores,
+        "hub_cores": cores * hub_ticks / sum(b["ticks"] - a["ticks"] for a, b in pairs),
         "cpu_share": sum(each) / len(each),
         "peak_cpu_share": max(shares(PEAK_OVER_S) or each),
         "memory_mb": samples[0]["memory_mb"],

@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from headwater_lab.errors import UsageError
-from headwater_lab.network import PORTS_PER_MACHINE, Place, Places
-from headwater_lab.scenario import Machine, Region, Scenario, Site
-from headwater_lab.table import shown
+from headwater_lab.running.network import PORTS_PER_MACHINE, Place, Places
+from headwater_lab.scenarios.scenario import Machine, Region, Scenario, Site
+from headwater_lab.scenarios.table import shown
 
 MOST_HOSTS = 4096
 MOST_LIST_BYTES = 1 << 20
@@ -50,6 +50,7 @@ class Share:
 
     machine: Machine | None
     sites: list[Site]
+    rank: int = 0  # Of its sites. The ranks of one are on consecutive hosts.
 
     @property
     def observed(self) -> Region | None:
@@ -62,9 +63,11 @@ class Share:
         return [process.name for process in (self.machine, *self.sites) if process]
 
 
-def places_on(scenario: Scenario, hosts: Sequence[str], base_port: int) -> Places:
-    """Each machine has ports of its own, so that a list may name one host twice."""
-    highest = LAST_PORT + 1 - PORTS_PER_MACHINE * len(scenario.machines)
+def places_on(scenario: Scenario, hosts: Sequence[str], base_port: int, own: int = 0) -> Places:
+    """As host `own` needs them. Each machine has ports of its own, so that a list may name one
+    host twice, and so has each site of several ranks."""
+    ranks, hub_ports = scenario.model.ranks, PORTS_PER_MACHINE * len(scenario.machines)
+    highest = LAST_PORT + 1 - hub_ports - (len(scenario.sites) if ranks > 1 else 0)
     if not 1 <= base_port <= highest:
         raise UsageError(f"--base-port is {base_port}; give 1 to {highest}")
     places = {}
@@ -72,7 +75,14 @@ def places_on(scenario: Scenario, hosts: Sequence[str], base_port: int) -> Place
         first = base_port + PORTS_PER_MACHINE * index
         ports = range(first, first + PORTS_PER_MACHINE)
         places[machine] = Place(*(f"{hosts[index]}:{port}" for port in ports))
-    return Places(places)
+    slot, rank = divmod(own - len(scenario.machines), ranks)
+    if ranks == 1 or slot < 0:
+        return Places(places)
+    meeting: dict[str, str | int] = {
+        "first_rank_host": hosts[own - rank],
+        "first_rank_port": base_port + hub_ports + slot,
+    }
+    return Places(places, rank={"rank": rank, "ranks": ranks, **meeting})
 
 
 def place(scenario: Scenario, hosts: int) -> list[Share]:
@@ -83,6 +93,13 @@ def place(scenario: Scenario, hosts: int) -> list[Share]:
             f"but the list has {hosts}; add hosts, or name one twice"
         )
     shares = [Share(machine, []) for machine in machines]
+    if (ranks := scenario.model.ranks) > 1:
+        if hosts != (needed := len(machines) + ranks * len(scenario.sites)):
+            raise UsageError(
+                f"--hosts: each stripe, spare and rank needs a host, so give {needed} and not "
+                f"{hosts}; you may name one twice"
+            )
+        return shares + [Share(None, [s], rank) for s in scenario.sites for rank in range(ranks)]
     shares += [Share(None, []) for _ in range(hosts - len(machines))]
     groups = {r: sites for r in scenario.regions if (sites := scenario.sites_of(r))}
     free = range(len(machines), hosts)

@@ -1,44 +1,63 @@
 """Checks that the tensors which stay at a site are the same as at the others."""
 
+import math
+
+import numpy as np
 import torch
 from torch.distributed.tensor import DTensor
 
+from headwater._native import Fingerprinter
 from headwater.errors import RefusedError
-from headwater.pytorch.samples import Sampler, differ, plain
+from headwater.pytorch.places import Piece, declared, piece_of
+from headwater.pytorch.ranks import Ranks
+from headwater.pytorch.readings import Readings
+from headwater.pytorch.samples import Sampler, Values, as_values, differ, plain, spread_over
 from headwater.pytorch.tensors import Inventory, ModelTensor, Role
 
 # Machines compute the same table, such as RoPE's, with different last bits.
 TOLERANCE = 1e-5
-LARGEST = 65504.0  # A mask's "minus infinity" depends on its type.
-PIECE_VALUES = 2**22
+PIECE_VALUES = 2**24
 
-# The precision of the tensor's type, its norm, and three projections. Runs store these.
-Fingerprint = list[float]
+Fingerprint = list[float]  # As in src/numeric/fingerprint.h.
 
 
 def fingerprint(tensor: torch.Tensor) -> Fingerprint:
-    """Unlike a digest, it stays close when the values are rounded to another type."""
-    values = plain(tensor.full_tensor() if isinstance(tensor, DTensor) else tensor)
-    is_float = values.is_floating_point()
+    values = plain(tensor)
     rows = values.flatten(1) if values.ndim > 1 else values.reshape(-1, 1)
-    across = _waves(0, rows.shape[1], rows.device)
-    sums = torch.zeros(4, dtype=torch.float64, device=rows.device)
-    height = max(1, PIECE_VALUES // max(1, rows.shape[1]))
-    for first in range(0, len(rows), height):
-        piece = rows[first : first + height].double()
-        if is_float:
-            piece = piece.nan_to_num().clamp(-LARGEST, LARGEST)
-        sums[0] += piece.square().sum()
-        sums[1:] += (piece @ across * _waves(first, len(piece), rows.device).flip(1)).sum(0)
-    squares, *projections = sums.tolist()
-    return [torch.finfo(values.dtype).eps if is_float else 0.0, squares**0.5, *projections]
+    taker = Fingerprinter(
+        rows.shape[1], torch.finfo(rows.dtype).eps if rows.is_floating_point() else 0
+    )
+    for piece in torch.split(rows, max(1, PIECE_VALUES // max(1, rows.shape[1]))):
+        taker.add(piece.cpu().float().contiguous())
+    return taker.fingerprint()
 
 
-def _waves(first: int, count: int, device: torch.device) -> torch.Tensor:
-    """Three fixed sequences that look random, with a mean square of 1."""
-    index = torch.arange(first + 1, first + count + 1, device=device)[:, None]
-    phases = index * index % 1_000_003 * torch.tensor([48_271, 69_621, 16_807], device=device)
-    return phases.double().cos() * 2**0.5
+def _declared_piece(tensor: ModelTensor) -> Piece | None:
+    if tensor.place is None:
+        return None
+    return piece_of(tensor.name, torch.empty(tensor.value.shape, device="meta"), tensor.place)
+
+
+def _among_zeros(tensor: ModelTensor, piece: torch.Tensor) -> torch.Tensor:
+    """The fingerprints of all the pieces then add up to that of the whole."""
+    if tensor.place is None:
+        return piece
+    shape, indexes = declared(tensor.name, piece, tensor.place)
+    whole = piece.new_zeros(shape)
+    whole[tuple(map(torch.from_numpy, np.ix_(*indexes)))] = piece.detach()
+    return whole
+
+
+def _together(left: Fingerprint, right: Fingerprint) -> Fingerprint:
+    projections = map(sum, zip(left[2:], right[2:], strict=True))
+    return [left[0], math.hypot(left[1], right[1]), *projections]
+
+
+def _checksum(tensor: torch.Tensor) -> tuple[object, ...]:
+    """It is taken where the tensor is, and spares one that hasn't changed its way to the host."""
+    raw = plain(tensor).contiguous().view(-1).view(torch.uint8)
+    words = raw if (raw.numel() | int(raw.storage_offset())) % 8 else raw.view(torch.int64)
+    return tensor.dtype, tensor.shape, int(words.sum()), as_values(spread_over(tensor)).tobytes()
 
 
 def _agree(ours: Fingerprint, theirs: Fingerprint) -> bool:
@@ -52,17 +71,15 @@ class Constants:
     """Unsaved buffers are compared at joining. Frozen weights are compared from the first step on,
     since a framework may load them in between."""
 
-    def __init__(self, inventory: Inventory) -> None:
-        self._inventory = inventory
+    def __init__(self, inventory: Inventory, ranks: Ranks) -> None:
+        self._inventory, self._ranks = inventory, ranks
         self._frozen = inventory.having(Role.FROZEN)
         self._sampler = Sampler()
         self._sample = self._sampler.take([tensor.value for tensor in self._frozen])
-        self.own = {
-            tensor.name: fingerprint(tensor.value)
-            for tensor in inventory.having(Role.FROZEN, Role.UNSAVED)
-        }
+        self._taken: dict[object, Fingerprint] = {}
+        self.own = self._of_site(inventory.having(Role.FROZEN, Role.UNSAVED))
         self._runs: dict[str, Fingerprint] = {}
-        self._agreed_once = False
+        self._agreed_once = self._is_changed = False
 
     def meet(self, runs: dict[str, Fingerprint]) -> None:
         """`runs` are those of the run's first site. A run from an earlier release has none."""
@@ -74,31 +91,51 @@ class Constants:
                     f"build the same model everywhere, or pass local=[{name!r}]"
                 )
         for tensor in self._inventory.having(Role.UNSAVED) if runs else ():
-            if not _agree(self.own[tensor.name], runs[tensor.name]):
+            if not _agree(self.own[tensor.run_name], runs[tensor.run_name]):
                 raise RefusedError(
                     f"the unsaved buffer {tensor.name!r} differs from the run's; build the model "
                     f"with the same settings everywhere, or pass local=[{tensor.name!r}]"
                 )
 
-    def changed(self) -> bool:
-        """Whether a sample shows a change since the last `check`."""
-        now = self._sampler.take([tensor.value for tensor in self._frozen])
-        return now.shape != self._sample.shape or bool(differ(now, self._sample).any())
+    def changed(self, readings: Readings) -> bool:
+        """Whether a sample has shown a change since the last `check`."""
+        if self._frozen:
+            now = self._sampler.gather([tensor.value for tensor in self._frozen])
+            readings.read(now, self._compare)
+        return self._is_changed
 
     def check(self) -> None:
         """Reads all the frozen weights. Every rank must call it."""
-        self._check(self._frozen)
+        self._check(self._of_site(self._frozen))
         self._sample = self._sampler.take([tensor.value for tensor in self._frozen])
-        self._agreed_once = True
+        self._agreed_once, self._is_changed = True, False
 
     def check_alone(self) -> None:
         """For the end. A change after the last step, as from merging an adapter, does no harm."""
-        if self._agreed_once and not self.changed():
-            self._check([each for each in self._frozen if not isinstance(each.value, DTensor)])
+        if self._agreed_once and not self.changed(Readings()):
+            whole = [x for x in self._frozen if not x.place and not isinstance(x.value, DTensor)]
+            self._check({tensor.name: self._fingerprint(tensor) for tensor in whole})
 
-    def _check(self, tensors: list[ModelTensor]) -> None:
-        # All come first, so that no rank raises while another still gathers a tensor.
-        found = {tensor.name: fingerprint(tensor.value) for tensor in tensors}
+    def _of_site(self, tensors: list[ModelTensor]) -> dict[str, Fingerprint]:
+        """With those of other stages, and of the other pieces of a tensor that has a place."""
+        own = {(each.run_name, _declared_piece(each)): self._fingerprint(each) for each in tensors}
+        found = {key: one for theirs in self._ranks.gather(own) for key, one in theirs.items()}
+        sums: dict[str, Fingerprint] = {}
+        for (name, _), piece in (found | own).items():
+            sums[name] = _together(sums[name], piece) if name in sums else piece
+        return sums
+
+    def _fingerprint(self, tensor: ModelTensor) -> Fingerprint:
+        value = tensor.value
+        whole = value.full_tensor() if isinstance(value, DTensor) else value
+        if (key := (tensor.name, _checksum(whole))) not in self._taken:
+            self._taken[key] = fingerprint(_among_zeros(tensor, whole))
+        return self._taken[key]
+
+    def _compare(self, now: Values) -> None:
+        self._is_changed = now.shape != self._sample.shape or bool(differ(now, self._sample).any())
+
+    def _check(self, found: dict[str, Fingerprint]) -> None:
         for name, now in found.items():
             runs = self._runs.setdefault(name, now)
             if _agree(now, runs):

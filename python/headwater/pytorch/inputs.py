@@ -6,7 +6,7 @@ from torch import nn
 from headwater.batches import digest_of, digest_of_step
 from headwater.pytorch.edits import Edits, Hook
 from headwater.pytorch.optimizers import tensors_in
-from headwater.pytorch.samples import as_values, spread_over
+from headwater.pytorch.samples import Values, spread_over
 
 MOST_TENSORS = 4
 
@@ -26,22 +26,25 @@ class Inputs:
             self._hook.remove()
 
     def after_step(self, edits: Edits) -> None:
-        """The device has just been waited for, so the samples cost no second wait."""
         samples, self._samples = self._samples, []
         if samples:
-            self._digest = digest_of(as_values(each).tobytes() for each in samples)
+            edits.readings.read(torch.cat(samples), self._use)
         elif self._digest is None:
-            self._digest = digest_of_step(edits.before_step, edits.latest)
+            self._digest = digest_of_step(*edits.last_step)
 
     def take_digest(self) -> int | None:
         digest, self._digest = self._digest, None
         return digest
 
+    def _use(self, sample: Values) -> None:
+        self._digest = digest_of([sample.tobytes()])
+
     def _look(self, _: nn.Module, *inputs: object) -> None:
         if torch.compiler.is_compiling() or self._samples or not torch.is_grad_enabled():
             return
         tensors = [each for each in tensors_in(inputs) if _is_readable(each)]
-        self._samples = [spread_over(each).clone() for each in tensors[:MOST_TENSORS]]
+        views = [spread_over(each) for each in tensors[:MOST_TENSORS]]
+        self._samples = [view.to(views[0].device, torch.float64, copy=True) for view in views]
 
 
 def _is_readable(tensor: torch.Tensor) -> bool:

@@ -1,5 +1,6 @@
 """Gives a data loader that someone else has built an order of this site's own."""
 
+import itertools
 import random
 from collections.abc import Iterator
 from functools import partial
@@ -7,10 +8,20 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.utils.data import IterableDataset
+from torch.utils.data import IterableDataset, SequentialSampler
 
 # No job has so many epochs, and a sampler's own seed can be added without passing 32 bits.
 OFFSETS = range(2**24, 2**30)
+
+
+class _Rotated(SequentialSampler):
+    """Keeps the order of the data, but begins somewhere in it and goes round."""
+
+    offset = 0.0  # As a share of the data.
+
+    def __iter__(self) -> Iterator[int]:
+        first = int(self.offset * len(self))
+        return itertools.chain(range(first, len(self)), range(first))
 
 
 def reshuffle(loader: object, seed: int) -> None:
@@ -23,6 +34,8 @@ def reshuffle(loader: object, seed: int) -> None:
         if hasattr(type(source), "set_epoch"):
             source.set_epoch = partial(_set_epoch, source, offset)
             source.set_epoch(0)
+        if type(source) in (SequentialSampler, _Rotated):
+            source.__class__, source.offset = _Rotated, random.Random(offset).random()
         if isinstance(generator := getattr(source, "generator", None), torch.Generator):
             generator.manual_seed(generator.initial_seed() ^ offset)
     process_seed = (torch.initial_seed() + offset) % 2**32

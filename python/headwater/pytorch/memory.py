@@ -1,7 +1,8 @@
 """The library's copy of the weights, and how it is kept in line with the model.
 
 The copy is taken right after each step, and the library reads nothing else. So whatever the loop
-does to the model between steps, the work so far is safe, and can be put back.
+does to the model between steps, the work so far is safe, and can be put back. On a CPU, a loan
+stands in for the copy for as long as only optimizers write to a parameter.
 """
 
 import logging
@@ -11,8 +12,12 @@ import torch
 from headwater import _native
 from headwater.errors import HeadwaterError
 from headwater.events import say
-from headwater.pytorch.ranks import Holding
+from headwater.pytorch.device import DeviceWeights
+from headwater.pytorch.holdings import Holding
+from headwater.pytorch.loans import Loan
 from headwater.pytorch.tensors import Role
+
+COUNTER_STEPS = 64
 
 
 def _is_on_device(tensor: torch.Tensor) -> bool:
@@ -22,83 +27,72 @@ def _is_on_device(tensor: torch.Tensor) -> bool:
 class Slot:
     """This rank's part of one tensor. `kept` is its copy, and `host` what the library works on."""
 
-    def __init__(self, holding: Holding, beside_passes: bool) -> None:
-        """With `beside_passes`, the library writes to `host` while `kept` is in use."""
+    def __init__(self, holding: Holding, is_on_device: bool) -> None:
         self.holding = holding
         self.is_buffer = holding.tensor.role is not Role.PARAMETER
-        self.kept = self.host = self._live().to(holding.tensor.sent_type[0], copy=True)
-        if beside_passes:
-            self.host = torch.empty_like(self.kept, device="cpu", pin_memory=self.kept.is_cuda)
-            self.host.copy_(self.kept)
-
-    def add_to(self, native: _native.Site) -> None:
-        tensor, first = self.holding.tensor, self.holding.first + self.holding.mine.start
-        values = self.host.view(torch.uint8) if len(self.host) else torch.empty(0, device="cpu")
-        spec = tensor.name, tuple(tensor.value.shape), self.is_buffer, tensor.aliases
-        native.add(*spec, values, first, tensor.sent_type[1], tensor.kind)
+        self.loan = None if self.is_buffer or is_on_device else Loan.of(holding.tensor.found.data)
+        if self.loan:
+            self.kept = self.host = self.loan.values[holding.mine]
+        else:
+            self.kept = self.host = self.holding.read().to(holding.tensor.sent_type[0], copy=True)
+        if is_on_device:
+            self.host = self.kept.to("cpu", copy=True)
 
     def pull(self) -> None:
-        self.kept.copy_(self._live())
+        if self._is_apart():
+            self.kept.copy_(self.holding.read())
 
     def push(self) -> None:
-        self._write(self.kept)
+        if self._is_apart():
+            self.holding.write(self.kept)
 
-    def shift_to(self, merged: torch.Tensor) -> None:
-        """Applies a merge that was made from `kept`, on top of what the loop has done since."""
-        live = self._live()
-        exact = torch.promote_types(merged.dtype, torch.float32)
-        moved = live.to(exact) + (merged.to(exact) - self.kept.to(exact))
-        moved = torch.where(merged == self.kept, live, moved.to(live.dtype))
-        self._write(torch.where(live == self.kept, merged.to(live.dtype), moved))
-        self.kept.copy_(merged)
-
-    def _live(self) -> torch.Tensor:
-        """The model's values. A copy of them if the tensor isn't contiguous."""
-        return self.holding.local.reshape(-1)[self.holding.mine]
-
-    def _write(self, values: torch.Tensor) -> None:
-        local = self.holding.local
-        flat = local.reshape(-1)
-        flat[self.holding.mine].copy_(values)
-        if not local.is_contiguous():
-            local.copy_(flat.view(local.shape))
+    def _is_apart(self) -> bool:
+        if self.loan:
+            if self.loan.is_of(self.holding.tensor.found):
+                return False
+            self.loan.part()
+        return True
 
 
 class DiscreteSlot(Slot):
     """A table, a flag, a counter or a position, which can only be told apart by how they change.
 
     Once the loop has changed one, it is the loop's own, and no merge writes to it. The run gets it
-    while it moves by ones, since any average of such values is one that the loop has made too.
+    while it moves by ones, or counts up, since any average of such values is a valid one.
     """
 
-    def __init__(self, holding: Holding, beside_passes: bool) -> None:
-        super().__init__(holding, beside_passes)
-        self._last = self._live().clone()
-        self._is_own = False
-        self._is_sent = True
+    def __init__(self, holding: Holding, is_on_device: bool) -> None:
+        super().__init__(holding, is_on_device)
+        self._last = self.holding.read().clone()
+        self._is_own = self._jumps = self._falls = False
+        self._pulls = 0
 
     def pull(self) -> None:
-        live = self._live()
-        if self._is_sent and not torch.equal(live, self._last):
+        live = self.holding.read()
+        self._pulls += 1
+        if not (self._jumps and self._falls) and not torch.equal(live, self._last):
+            moved = live.double() - self._last.double()
             self._is_own = True
-            moved = (live.double() - self._last.double()).abs().max()
-            self._is_sent = bool(moved <= 1) and not live.is_floating_point()
+            self._jumps |= live.is_floating_point() or bool(moved.abs().max() > 1)
+            self._falls |= live.is_floating_point() or bool(moved.min() < 0)
             self._last.copy_(live)
-            if not self._is_sent:
+            if self._jumps and self._falls:
                 name = self.holding.tensor.name
                 say(
                     logging.WARNING,
-                    f"{name!r} moves in jumps, so an average may not be a valid value. It stays "
-                    "on this site, and the run keeps an earlier value. If it is a count, pass "
+                    f"{name!r} jumps up and down, so an average may not be a valid value. It stays "
+                    "on this site, and the run keeps an earlier value. To average it anyway, pass "
                     f"buffers=[{name!r}]",
                 )
-        if self._is_sent:
+        if not self._jumps or self._is_counter(live):
             super().pull()
 
-    def shift_to(self, merged: torch.Tensor) -> None:
-        self.pull()
-        self.kept.copy_(merged)
-        self.push()
+    def _is_counter(self, live: torch.Tensor) -> bool:
+        """A position would have gone round by now, or would lie within a buffer beside it."""
+        if self._falls or self._pulls < COUNTER_STEPS:
+            return False
+        lengths = (length for each in self.holding.tensor.owner.buffers() for length in each.shape)
+        return int(live.max()) >= max(lengths, default=0)
 
     def push(self) -> None:
         if not self._is_own:
@@ -112,11 +106,40 @@ class Memory:
         if len(devices) > 1:
             raise HeadwaterError("the model is on several devices; use one process for each")
         self.device = devices.pop() if devices else None
+        self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
+        self._holdings = holdings
         self.slots = [
             (DiscreteSlot if each.tensor.role is Role.DISCRETE else Slot)(each, bool(self.device))
             for each in holdings
+            if not self.on_device or each.tensor.role is not Role.PARAMETER
         ]
+        self._loans = [(slot.loan, slot.holding.tensor) for slot in self.slots if slot.loan]
+        self._lends_all = not self.device and all(x.loan or x.is_buffer for x in self.slots)
         self._shapes = [(each.tensor, each.tensor.value.shape) for each in holdings]
+
+    def add_to(self, native: _native.Site) -> None:
+        hosts = {slot.holding.tensor: slot.host for slot in self.slots}
+        for holding in self._holdings:
+            spec, host = holding.spec, hosts.get(holding.tensor)
+            values: object = holding.mine.stop - holding.mine.start
+            if host is not None:
+                values = host.view(torch.uint8) if len(host) else torch.empty(0, device="cpu")
+            whole = spec.name, spec.shape, spec.role is not Role.PARAMETER, spec.aliases
+            part = values, holding.mine.start, holding.tensor.sent_type[1], spec.kind
+            native.add(*whole, *part, holding.piece.ranges)
+        if self.on_device:
+            native.set_device(self.on_device)
+
+    def hand_over(self) -> None:
+        """Comes before the library reads its copy. Only the host can code buffers."""
+        for slot in self.slots if self.device else ():
+            slot.host.copy_(slot.kept)
+
+    def take(self) -> None:
+        """Overwrites the model with what the library has written."""
+        for slot in self.slots if self.device else ():
+            slot.kept.copy_(slot.host)
+        self.push()
 
     def check_shapes(self) -> None:
         for tensor, shape in self._shapes:
@@ -127,10 +150,27 @@ class Memory:
                     f"run. If it keeps changing, pass local=[{tensor.name!r}]"
                 )
 
-    def pull(self) -> None:
+    def is_as_kept(self) -> bool:
+        """True only if nothing can have written to any parameter since `hold`."""
+        return self._lends_all and all(loan.guards(tensor.found) for loan, tensor in self._loans)
+
+    def release(self) -> None:
+        """Comes before an optimizer step that will count, and `hold` after it."""
+        for loan, tensor in self._loans:
+            loan.release(tensor.found)
+
+    def hold(self) -> None:
+        for loan, _ in self._loans:
+            loan.hold()
+
+    def pull(self, is_suspect: torch.Tensor | None = None) -> None:
         for slot in self.slots:
             slot.pull()
+        if self.on_device:
+            self.on_device.pull(is_suspect)
 
     def push(self) -> None:
         for slot in self.slots:
             slot.push()
+        if self.on_device:
+            self.on_device.push()

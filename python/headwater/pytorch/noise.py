@@ -1,16 +1,19 @@
 """How much of what an optimizer divides its gradients by is noise. Hubs weigh sites with it."""
 
 import math
+from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
+import numpy as np
 import torch
 from torch.optim import ASGD, SGD, Optimizer
 
-from headwater.pytorch.samples import plain
+from headwater.pytorch.readings import Readings
+from headwater.pytorch.samples import Values, plain
 
 SAMPLED_TENSORS = 4
 SAMPLED_VALUES = 1024
-# Each measurement takes two steps, and waits for the device.
+# Each measurement takes two steps.
 MEASURE_EVERY_STEPS = 32
 NEWEST_WEIGHT = 0.25
 
@@ -18,31 +21,35 @@ NEWEST_WEIGHT = 0.25
 class NoiseGauge:
     """Compares the signs of two gradients in a row. They agree as far as they aren't noise."""
 
-    def __init__(self) -> None:
+    def __init__(self, readings: Readings, report: Callable[[float], None]) -> None:
+        self._readings, self._report = readings, report
         self._noise: float | None = None
         self._steps: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
         self._signs: dict[int, torch.Tensor] = {}  # By the id of the parameter.
 
-    def look(self, optimizer: Optimizer) -> float | None:
-        """Call it after each step. Returns the share, when it has a new one."""
+    def look(self, optimizer: Optimizer) -> None:
+        """Call it after each step. It reports the share, when it has a new one."""
         steps = self._steps[optimizer] = self._steps.get(optimizer, 0) + 1
         phase = steps % MEASURE_EVERY_STEPS
         if phase not in (1, 2) or isinstance(optimizer, SGD | ASGD):  # SGD divides by nothing.
-            return None
+            return
         signs = _sample_signs(optimizer)
         if phase == 1:
             self._signs.update(signs)
-            return None
+            return
         pairs = [(self._signs.pop(key), new) for key, new in signs.items() if key in self._signs]
         products = [old * new for old, new in pairs if old.shape == new.shape]
-        counted = sum(int(each.count_nonzero()) for each in products)
-        if counted == 0:
-            return None
-        agreement = sum(float(each.sum()) for each in products) / counted
+        if products:
+            self._readings.read(torch.cat([x.to(products[0].device) for x in products]), self._use)
+
+    def _use(self, products: Values) -> None:
+        if not products.any():
+            return
+        agreement = products.sum() / np.count_nonzero(products)
         noise = 1 - max(0.0, math.sin(math.pi / 2 * agreement))  # The sine is their correlation.
         earlier = noise if self._noise is None else self._noise
         self._noise = earlier + NEWEST_WEIGHT * (noise - earlier)
-        return self._noise
+        self._report(self._noise)
 
 
 def _sample_signs(optimizer: Optimizer) -> dict[int, torch.Tensor]:

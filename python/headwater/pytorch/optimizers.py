@@ -3,7 +3,7 @@
 import functools
 import inspect
 import traceback
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 from weakref import WeakKeyDictionary
@@ -18,9 +18,11 @@ from torch.optim.optimizer import (
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.samples import plain
-from headwater.pytorch.tensors import Inventory, Role
+from headwater.pytorch.tensors import Inventory, ModelTensor, Role
 
 HOOKED_STEP = Optimizer.profile_hook_step(Optimizer.step).__code__
+# Before a load, torch's checkpoints and torchtitan's make an optimizer's state by an empty step.
+STATE_MAKERS = ("_init_optim_state", "init_optim_state")
 # These add their weight decay to the gradient, and then normalize it.
 COUPLED = (optim.Adadelta, optim.Adagrad, optim.Adamax, optim.RMSprop)
 MOMENT_TYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
@@ -29,12 +31,14 @@ DECOUPLING_KEYS = ("decoupled_weight_decay", "weight_decouple", "decouple")
 
 class Follower(Protocol):
     def before_step(self, optimizer: Optimizer) -> None: ...
+    def before_writing(self) -> None: ...
     def after_step(self, optimizer: Optimizer) -> None: ...
 
 
 @dataclass
 class _Seen:
     parameters: list[int] = field(default_factory=list)  # Their ids, to notice a new group.
+    tensors: list[ModelTensor | None] = field(default_factory=list)
     steps_model: bool = False
     steps: int = 0
     last_turn: int = 0
@@ -48,7 +52,7 @@ class Optimizers:
         self._seen: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
         self._order: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
         self._turn = 0
-        for optimizer in map(_innermost, given):
+        for optimizer in [each for outer in given for each in _innermost(outer)]:
             if self._look_at(optimizer).steps_model:
                 self._order[optimizer] = self._seen[optimizer]
         if not self._order and given:
@@ -68,8 +72,12 @@ class Optimizers:
         """A step inside another, as when a class calls its parent's, is a part of that one."""
         if not self._look_at(optimizer).steps_model:
             return False
-        frames = (frame for frame, _ in traceback.walk_stack(inspect.currentframe()))
-        stepping = [frame.f_locals["self"] for frame in frames if frame.f_code is HOOKED_STEP]
+        stepping = []
+        for frame, _ in traceback.walk_stack(inspect.currentframe()):
+            if frame.f_code.co_name in STATE_MAKERS:
+                return False
+            if frame.f_code is HOOKED_STEP:
+                stepping.append(frame.f_locals["self"])
         return sum(self._look_at(each).steps_model for each in stepping) <= 1
 
     def take_turn(self, optimizer: Optimizer) -> tuple[bool, bool]:
@@ -93,20 +101,19 @@ class Optimizers:
 
     def stepped(self, optimizer: Optimizer) -> dict[int, float]:
         """The indexes of the parameters that had a gradient, each with its weight decay."""
-        decays = {}
+        decays, tensors = {}, iter(self._seen[optimizer].tensors)
         for group in optimizer.param_groups:
             decay = _decay_of(optimizer, group)
-            for parameter in group["params"]:
+            for parameter, tensor in zip(group["params"], tensors, strict=False):
                 if parameter.grad is None:
                     continue
-                tensor = self._inventory.find(parameter)
                 if tensor in self._index:
                     decays[self._index[tensor]] = decay
                 elif tensor is None and not self._inventory.is_local("", parameter):
                     raise HeadwaterError(
                         f"the optimizer also trains a tensor of shape {list(parameter.shape)} that "
                         "isn't in the model. Put it in the module that you give to headwater.join, "
-                        "or pass the tensor in local=. Master copies of weights aren't supported"
+                        "or pass the tensor in local=. If it is a master copy, pass it in masters="
                     )
         return decays
 
@@ -126,32 +133,56 @@ class Optimizers:
 
     def _look_at(self, optimizer: Optimizer) -> _Seen:
         seen = self._seen.setdefault(optimizer, _Seen())
-        parameters = [each for group in optimizer.param_groups for each in group["params"]]
+        groups = [] if _parts_of(optimizer) else optimizer.param_groups  # Its parts know the rates.
+        parameters = [each for group in groups for each in group["params"]]
         if (ids := list(map(id, parameters))) != seen.parameters:
             if not all(map(self._inventory.find, parameters)):
                 self._inventory.refresh()
-            found = map(self._inventory.find, parameters)
-            seen.parameters = ids
-            seen.steps_model = any(each and each.role is not Role.LOCAL for each in found)
+            seen.parameters, seen.tensors = ids, list(map(self._inventory.find, parameters))
+            seen.steps_model = any(each and each.role is not Role.LOCAL for each in seen.tensors)
         return seen
 
 
 _listeners: dict[Optimizers, Follower] = {}
+_uncompiled: Callable[..., Any] = torch.compiler.disable
 
 
 @functools.cache
 def _hook_all_optimizers() -> None:
     """Once for the process, since torch's hooks may not change while another thread runs them."""
+    register_optimizer_step_pre_hook(_uncompiled(_before_step))
+    register_optimizer_step_post_hook(_uncompiled(_after_step))
 
-    def tell(after: bool, optimizer: Optimizer, *_: object) -> None:
-        for optimizers, follower in _listeners.copy().items():
-            if optimizers.concerns(optimizer):
-                (follower.after_step if after else follower.before_step)(optimizer)
 
-    hooks = (lambda *given: tell(False, *given), lambda *given: tell(True, *given))
-    before, after = map(torch.compiler.disable, hooks)
-    register_optimizer_step_pre_hook(before)
-    register_optimizer_step_post_hook(after)
+def _followers_of(optimizer: Optimizer) -> list[Follower]:
+    return [follower for each, follower in _listeners.copy().items() if each.concerns(optimizer)]
+
+
+def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any] | None:
+    """A closure makes the step's passes, so the library's work may go on until it returns."""
+    followers = _followers_of(optimizer)
+    for follower in followers:
+        follower.before_step(optimizer)
+    closure = named.get("closure", given[1] if len(given) > 1 else None)
+
+    def announce(result: object = None) -> object:
+        while followers:
+            followers.pop().before_writing()
+        return result
+
+    if not followers or not callable(closure):
+        announce()
+        return None
+    then = _uncompiled(announce)
+    wrapped = functools.wraps(closure, updated=())(lambda *a, **k: then(closure(*a, **k)))
+    if "closure" in named:
+        return given, named | {"closure": wrapped}
+    return (given[0], wrapped, *given[2:]), named
+
+
+def _after_step(optimizer: Optimizer, *_: object) -> None:
+    for follower in _followers_of(optimizer):
+        follower.after_step(optimizer)
 
 
 def tensors_in(thing: object, depth: int = 4) -> Iterator[torch.Tensor]:
@@ -162,13 +193,20 @@ def tensors_in(thing: object, depth: int = 4) -> Iterator[torch.Tensor]:
             yield from tensors_in(each, depth - 1)
 
 
-def _innermost(optimizer: object) -> Optimizer:
-    """Accelerate and Lightning wrap the optimizer that runs the hooks."""
-    while hasattr(optimizer, "optimizer"):
-        optimizer = optimizer.optimizer
+def _innermost(optimizer: object) -> list[Optimizer]:
+    """Accelerate and Lightning wrap the optimizer that runs the hooks, and torchtitan several."""
+    if hasattr(optimizer, "optimizer"):
+        return _innermost(optimizer.optimizer)
+    if parts := _parts_of(optimizer):
+        return [each for part in parts for each in _innermost(part)]
     if not isinstance(optimizer, Optimizer):
         raise HeadwaterError(f"optimizer is a {type(optimizer).__name__}; give a torch optimizer")
-    return optimizer
+    return [optimizer]
+
+
+def _parts_of(optimizer: object) -> list[object]:
+    parts = getattr(optimizer, "__dict__", {}).get("optimizers")
+    return list(parts) if isinstance(parts, list | tuple) else []
 
 
 def _decay_of(optimizer: Optimizer, group: dict[str, Any]) -> float:

@@ -1,22 +1,21 @@
-"""A site of several processes: which rank holds what, and how they stay in step."""
+"""How the processes of a site stay in step."""
 
-import math
-from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
 import torch
 import torch.distributed as dist
-from torch.distributed.tensor import DTensor, Replicate, Shard
 
-from headwater.errors import HeadwaterError
 from headwater.pytorch.edits import Change, Echo
-from headwater.pytorch.samples import plain
-from headwater.pytorch.tensors import ModelTensor, Role
 from headwater.records import Plan
 
-VOTE_NUMBERS = 7
+VOTE_NUMBERS = 8
+# Ranks merge once all have a new model. One that got the last model late would wait for ever.
+HAS_MODEL, LACKS_MODEL, IS_OVERDUE = range(3)
+MOST_UNMERGED_STEPS = 16
 
 Thing = TypeVar("Thing")
+Group = dist.ProcessGroup
+Members = tuple[int, ...]  # Ranks of the site.
 
 
 class Vote(NamedTuple):
@@ -26,27 +25,7 @@ class Vote(NamedTuple):
     change: Change
     echo: Echo
     frozen_changed: bool
-
-
-@dataclass
-class Holding:
-    """This rank's values of one tensor. The ranks of `replicas` all have the same ones."""
-
-    tensor: ModelTensor
-    first: int = 0  # Where they begin in the whole tensor, flattened.
-    replicas: dist.ProcessGroup | None = None
-    # For each replica, the slice of these values that it exchanges with the hub.
-    dealt: list[slice] = field(default_factory=list)
-
-    @property
-    def local(self) -> torch.Tensor:
-        """Autograd doesn't notice writes to it, so a graph that is still needed stays usable."""
-        whole = self.tensor.value
-        return (plain(whole) if isinstance(whole, DTensor) else whole).data
-
-    @property
-    def mine(self) -> slice:
-        return self.dealt[self.replicas.rank() if self.replicas else 0]
+    trust_breached: bool
 
 
 class Ranks:
@@ -57,15 +36,12 @@ class Ranks:
             group = dist.group.WORLD
         self.rank, self.count = (group.rank(), group.size()) if group else (0, 1)
         self._group = group if self.count > 1 else None
+        self._members = dist.get_process_group_ranks(self._group) if self._group else []
         # Plans are agreed on the CPU, so that no rank has to wait for its device.
-        self._control = self._group and dist.new_group(
-            dist.get_process_group_ranks(self._group),
-            backend="gloo",
-            # Such a group is found only by ranks that have made equally many groups before.
-            use_local_synchronization=self.count < dist.get_world_size(),
-        )
+        self._control = self._group and self._new_group(tuple(range(self.count)), "gloo")
         self.apart = False  # Some rank has run out of batches.
         self._stepping_out: dist.Work | None = None
+        self._unmerged_steps = 0
 
     def first_ranks(self, thing: Thing, rank: int = 0) -> Thing:
         things = [thing]
@@ -73,19 +49,26 @@ class Ranks:
             dist.broadcast_object_list(things, group_src=rank, group=self._control)
         return things[0]
 
+    def gather(self, thing: Thing) -> list[Thing]:
+        things = [thing] * self.count
+        if self._control:
+            dist.all_gather_object(things, thing, self._control)
+        return things
+
     def most(self, number: int) -> int:
         return (self._maxima(number) or [number])[0]
 
     def agree(self, vote: Vote) -> Vote | None:
         """None while the ranks are apart."""
-        agreed = self._maxima(
-            not vote.plan.merge, not vote.plan.seal, vote.plan.refused_update, *vote[1:]
-        )
+        model = HAS_MODEL if self._unmerged_steps < MOST_UNMERGED_STEPS else IS_OVERDUE
+        model = model if vote.plan.merge else LACKS_MODEL
+        agreed = self._maxima(model, not vote.plan.seal, vote.plan.refused_update, *vote[1:])
         if agreed is None:
             return None
-        no_merge, no_seal, refused, change, echo, frozen_changed = agreed
-        plan = Plan(not no_merge, not no_seal, refused)
-        return Vote(plan, Change(change), Echo(echo), bool(frozen_changed))
+        model, no_seal, refused, change, echo, frozen_changed, breached = agreed
+        plan = Plan(model != LACKS_MODEL, not no_seal, refused)
+        self._unmerged_steps = self._unmerged_steps + 1 if vote.plan.merge > plan.merge else 0
+        return Vote(plan, Change(change), Echo(echo), bool(frozen_changed), bool(breached))
 
     def step_out(self) -> None:
         """Answers the others' next vote in advance, with word that no more will come."""
@@ -99,32 +82,34 @@ class Ranks:
             self._stepping_out.wait()
         self.apart, self._stepping_out = False, None
 
-    def deal(self, tensors: list[ModelTensor]) -> list[Holding]:
-        """Gives every value to exactly one rank, in even shares."""
-        holdings = [self._holding(tensor) for tensor in tensors]
-        for replicas in dict.fromkeys(holding.replicas for holding in holdings):
-            alike = [holding for holding in holdings if holding.replicas is replicas]
-            _deal_among(replicas.size() if replicas else 1, alike)
-        return holdings
+    def groups(self, wanted: list[Members], known: list[Group]) -> dict[Members, Group]:
+        """A group for each of `wanted` that has this rank and another.
 
-    def spread(self, holdings: list[Holding]) -> None:
-        """Copies what each rank took from the hub to its replicas, which makes them identical."""
-        sends = []
-        for holding in holdings:
-            if holding.replicas is None:
-                continue
-            local = holding.local
-            flat = local.contiguous().view(-1)
-            for rank, part in enumerate(holding.dealt):
-                if part.start < part.stop:
-                    raw, group = flat[part].view(torch.uint8), holding.replicas
-                    sends.append(dist.broadcast(raw, group_src=rank, group=group, async_op=True))
-            if not local.is_contiguous():
-                while sends:
-                    sends.pop().wait()
-                local.copy_(flat.view(local.shape))
-        for send in sends:
-            send.wait()
+        One that its ranks all know already is used again, since a new one takes device memory.
+        """
+        if not self._group:
+            return {}
+        rank_of = {member: rank for rank, member in enumerate(self._members)}
+        own = {
+            tuple(rank_of.get(member, -1) for member in dist.get_process_group_ranks(group)): group
+            for group in [*known, self._group]
+        }
+        theirs = self.gather(list(own))
+        groups = {
+            ranks: own.get(ranks)
+            if all(ranks in theirs[rank] for rank in ranks)
+            else self._new_group(ranks, dist.get_backend(self._group))
+            for ranks in dict.fromkeys(wanted)
+            if len(ranks) > 1
+        }
+        return {ranks: group for ranks, group in groups.items() if self.rank in ranks and group}
+
+    def _new_group(self, ranks: Members, backend: str) -> Group:
+        members = [self._members[rank] for rank in ranks]
+        # Such a group is found only by ranks that have made equally many groups before.
+        is_local = self.count < dist.get_world_size()
+        group: Group = dist.new_group(members, backend=backend, use_local_synchronization=is_local)
+        return group
 
     def _maxima(self, *numbers: int) -> list[int] | None:
         if not self._control:
@@ -139,32 +124,3 @@ class Ranks:
         """Every vote has the same length, so stepping out answers any of them."""
         votes = torch.tensor(numbers + [0] * (VOTE_NUMBERS - len(numbers)), device="cpu")
         return votes, dist.all_reduce(votes, dist.ReduceOp.MAX, self._control, async_op=True)
-
-    def _holding(self, tensor: ModelTensor) -> Holding:
-        whole = tensor.value
-        if not isinstance(whole, DTensor):
-            return Holding(tensor, replicas=self._group)
-        mesh, placements = whole.device_mesh, tuple(whole.placements)
-        if placements not in ((Shard(0),), (Replicate(), Shard(0))) or mesh.size() != self.count:
-            raise HeadwaterError(
-                f"{tensor.name!r} is placed as {placements} on {mesh.size()} of {self.count} "
-                "ranks; only fully_shard's own placements over all of a site's ranks are supported"
-            )
-        last = mesh.ndim - 1
-        rows = min(
-            whole.shape[0], math.ceil(whole.shape[0] / mesh.size(last)) * mesh.get_local_rank(last)
-        )
-        replicas = mesh.get_group(0) if mesh.ndim == 2 else None
-        return Holding(tensor, rows * math.prod(whole.shape[1:]), replicas)
-
-
-def _deal_among(replicas: int, holdings: list[Holding]) -> None:
-    sizes = [each.local.numel() * (each.tensor.role is Role.PARAMETER) for each in holdings]
-    share = math.ceil(sum(sizes) / replicas)
-    before = 0
-    for holding, size in zip(holdings, sizes, strict=True):
-        cuts = [min(max(rank * share - before, 0), size) for rank in range(replicas + 1)]
-        if holding.tensor.role is not Role.PARAMETER:  # The first rank's count, as they do in DDP.
-            cuts = [0] + [holding.local.numel()] * replicas
-        holding.dealt = [slice(cuts[rank], cuts[rank + 1]) for rank in range(replicas)]
-        before += size

@@ -1,16 +1,21 @@
 """Finds setups in which a merge wouldn't stay merged or work wouldn't arrive."""
 
 import itertools
-from collections import defaultdict
+import math
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 import torch
 from torch.distributed.tensor import DTensor
+from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.edits import Edits
+from headwater.pytorch.holdings import Holding
 from headwater.pytorch.optimizers import tensors_in
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import Values, as_values, plain, spread_over
@@ -20,14 +25,18 @@ NEAR = 0.1  # Of the spread of a tensor's values.
 FEWEST_VALUES = 16  # Fewer could be near by chance.
 MOST_UNSEEN_STEPS = 8  # SAM and its like move the weights a few times within one step.
 LONGEST_PROBE = 256  # Backward passes on other weights, as for a measure of sharpness.
+SEARCH_STEPS = 4
+LEAST_RISE = 0.005  # Of the rate in a step. A slower search would take thousands.
+LEAST_SWEEP = 300  # Times the rate that it began with.
+RUINOUS_STEP = 0.03  # Of the weights.
 
 
 class UnseenSteps:
     """Counts the backward passes since the last optimizer step that met other weights."""
 
     def __init__(self, edits: Edits) -> None:
-        watched = [each for each in edits.parameters if each.found.requires_grad][-1]
-        self._edits, self._name, self._weights = edits, watched.name, watched.found
+        watched = [each for each in edits.parameters if each.parameter.requires_grad][-1]
+        self._edits, self._name, self._weights = edits, watched.name, watched.parameter
         self._last: torch.Tensor | None = None
         self._count: torch.Tensor | int = 0  # It stays on the device, so few passes have to wait.
         self._passes = 0
@@ -57,6 +66,60 @@ class UnseenSteps:
         self._passes += 1
         if self._passes % LONGEST_PROBE == 0:  # No step may ever come to raise it.
             self.check(LONGEST_PROBE // 2)
+
+
+@dataclass
+class _Rates:
+    recent: deque[float] = field(default_factory=lambda: deque(maxlen=SEARCH_STEPS))
+    highest: float = 0
+    swept_from: float = math.inf
+
+
+class RateSearches:
+    """A search for the learning rate ends in ruined weights, and no load takes its steps back."""
+
+    def __init__(self, edits: Edits) -> None:
+        self._edits = edits
+        self._rates: dict[int, _Rates] = defaultdict(_Rates)  # By an optimizer's first parameter.
+
+    def check(self, optimizer: Optimizer) -> None:
+        """A search multiplies the rate at each step, or tries a higher one from the same start.
+
+        A warm-up may multiply it too, but stops before the steps are ruinous.
+        """
+        group = optimizer.param_groups[0]
+        if not isinstance(rate := group.get("lr"), float | int) or rate <= 0 or not group["params"]:
+            return
+        rates = self._rates[id(group["params"][0])]
+        was_steady = rates.recent.count(rates.highest) == SEARCH_STEPS
+        is_retry = bool(self._edits.change) and was_steady and rate >= 2 * rates.highest
+        rates.recent.append(rate)
+        rates.highest = max(rates.highest, rate)
+        rises = [math.log(late / early) for early, late in itertools.pairwise(rates.recent)]
+        if not rises or not LEAST_RISE < max(rises) < 1.001 * min(rises):
+            rates.swept_from = rate
+        is_sweep = rate > max(LEAST_SWEEP * rates.swept_from, _base_rate(group))
+        if is_retry or (is_sweep and len(rises) == SEARCH_STEPS - 1 and self._is_ruinous()):
+            raise HeadwaterError(
+                f"the learning rate rose to {rate:.3g} as in a search for it, and every step on a "
+                "joined model goes to the run. Search before headwater.join, or on a "
+                "copy.deepcopy of the model. If this is a warm-up, give the optimizer its peak "
+                "rate and scale that with a scheduler"
+            )
+
+    def _is_ruinous(self) -> bool:
+        """Biases and the gains of norms would blur the weights' size."""
+        edits = self._edits
+        every = range(len(edits.parameters))
+        judged = [at for at in every if edits.parameters[at].found.ndim > 1] or every
+        size = math.hypot(*(math.hypot(*edits.sampler.of(at, edits.latest)) for at in judged))
+        return math.hypot(*map(edits.judge.usual, judged)) > RUINOUS_STEP * size
+
+
+def _base_rate(group: dict[str, Any]) -> float:
+    """A warm-up approaches it from below. A base of 1 is only a factor."""
+    base = float(group.get("initial_lr", 1))
+    return base if base < 1 else 0
 
 
 class Masks:
@@ -89,10 +152,11 @@ def _is_mask(tensor: torch.Tensor) -> bool:
 def check_no_own_weights(optimizers: list[object], edits: Edits) -> None:
     """An optimizer that keeps master, slow or first weights pulls the model back to them."""
     weights = [plain(parameter.found) for parameter in edits.parameters]
+    copies = [plain(each.copy) for each in edits.parameters if each.copy is not None]
     by_size = defaultdict(list)
     for index, weight in enumerate(weights):
         by_size[weight.numel()].append(index)
-    for optimizer, held in _held_by(optimizers, weights):
+    for optimizer, held in _held_by(optimizers, weights, copies):
         for dtype in {weights[index].dtype for index in by_size[held.numel()]}:
             copy = as_values(spread_over(held).to(dtype))
             for index in by_size[held.numel()]:
@@ -103,15 +167,15 @@ def check_no_own_weights(optimizers: list[object], edits: Edits) -> None:
                     raise HeadwaterError(
                         f"{type(optimizer).__name__} keeps its own copy of "
                         f"{edits.parameters[index].name!r}, which would undo every merge; "
-                        "use an optimizer that changes the parameters themselves"
+                        "if it is a master, pass it in masters="
                     )
 
 
 def _held_by(
-    optimizers: list[object], weights: list[torch.Tensor]
+    optimizers: list[object], weights: list[torch.Tensor], copies: list[torch.Tensor]
 ) -> Iterator[tuple[object, torch.Tensor]]:
     """The floats that optimizers other than torch's own hold, apart from the model's memory."""
-    models = {weight.untyped_storage().data_ptr() for weight in weights}
+    models = {weight.untyped_storage().data_ptr() for weight in weights + copies}
     sizes = [weight.numel() for weight in weights]
     for optimizer in optimizers:
         if type(optimizer).__module__.startswith("torch."):
@@ -131,25 +195,29 @@ def _is_copy(copy: Values, before: Values, after: Values) -> bool:
     return bool(is_near) or np.array_equal(copy, after)
 
 
-def check_replicas(ranks: Ranks, edits: Edits) -> None:
-    """A plain tensor must be the same on every rank, since each sends only a part of it."""
+def check_replicas(ranks: Ranks, holdings: list[Holding], edits: Edits) -> None:
+    """Ranks that have the same piece of a plain tensor must agree, since each sends only a part."""
     if ranks.count == 1:
         return
-    ours = {
-        parameter.name: (index, edits.sampler.of(index, edits.latest))
-        for index, parameter in enumerate(edits.parameters)
-        if not isinstance(parameter.found, DTensor)
-    }
-    theirs = ranks.first_ranks(ours)
-    apart = sorted(ours.keys() ^ theirs.keys()) or [
-        name
-        for name, (index, values) in ours.items()
-        if values.shape != theirs[name][1].shape
-        or np.linalg.norm(values - theirs[name][1]) > edits.usual[index] / 2
+    index_of = {parameter: index for index, parameter in enumerate(edits.parameters)}
+    ours, led = {}, {}
+    for holding in holdings:
+        index = index_of.get(holding.tensor)
+        if holding.replicas and index is not None and not isinstance(holding.tensor.found, DTensor):
+            key = holding.spec.name, holding.piece
+            ours[key] = index, edits.sampler.of(index, edits.latest)
+            if holding.replicas.rank() == 0:
+                led[key] = ranks.rank, ours[key][1]
+    firsts = {key: first for theirs in ranks.gather(led) for key, first in theirs.items()}
+    apart = [
+        (key[0], firsts[key][0])
+        for key, (index, values) in ours.items()
+        if np.linalg.norm(values - firsts[key][1]) > edits.judge.usual(index) / 2
     ]
-    if (rank := ranks.most(ranks.rank if apart else 0)) > 0:
+    if (rank := ranks.most(ranks.rank + 1 if apart else 0) - 1) >= 0:
+        name, first = ranks.first_ranks(apart, rank)[0]
         raise HeadwaterError(
-            f"{ranks.first_ranks(apart, rank)[0]!r} differs between ranks 0 and {rank}. Ranks must "
-            "hold the same plain tensors, as under DDP, or shard them with fully_shard. For ranks "
-            "that train apart, give each its own group="
+            f"{name!r} differs between ranks {first} and {rank}. Plain tensors of one name must be "
+            "the same, as under DDP. If they are shards, or of different stages, declare them in "
+            "places=. For ranks that train apart, give each its own group="
         )

@@ -1,6 +1,5 @@
 """A few values of each tensor: enough to tell what happened to it, and cheap at every step."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -8,7 +7,10 @@ import numpy.typing as npt
 import torch
 from torch.distributed.tensor import DTensor
 
-VALUES_PER_TENSOR = 64
+from headwater._native import sample_stride
+from headwater.pytorch.loans import address_of
+
+PLAIN_TYPES = (torch.Tensor, torch.nn.Parameter)
 
 Values = npt.NDArray[np.float64]
 Flags = npt.NDArray[np.bool_]
@@ -39,15 +41,7 @@ def spread_over(tensor: torch.Tensor) -> torch.Tensor:
     tensor = in_memory_order(plain(tensor))
     while not tensor.is_contiguous():
         tensor = tensor[0]
-    return tensor.view(-1)[:: _stride(tensor.numel())]
-
-
-def _stride(count: int) -> int:
-    """It has nothing in common with the usual widths, or with the period of a regular mask."""
-    stride = max(1, int(count / (VALUES_PER_TENSOR + math.pi / 4)))
-    while math.gcd(stride, 2 * 3 * 5) > 1:
-        stride -= 1
-    return stride
+    return tensor.view(-1)[:: sample_stride(tensor.numel())]
 
 
 def as_values(view: torch.Tensor) -> Values:
@@ -65,24 +59,24 @@ class Sampler:
     def __init__(self) -> None:
         self._addresses: list[int] | None = None
         self._groups: list[list[torch.Tensor]] = []
-        self._order = self._tensor_of = np.zeros(0, np.intp)
+        self._order = torch.zeros(0, dtype=torch.int64, device="cpu")
+        self._tensor_of = np.zeros(0, np.intp)
 
     def take(self, tensors: Sequence[torch.Tensor]) -> Values:
-        addresses = [_address(tensor) for tensor in tensors]
+        return as_values(self.gather(tensors))
+
+    def gather(self, tensors: Sequence[torch.Tensor]) -> torch.Tensor:
+        """The sample as float64, where the first tensor is. Nothing waits for a device."""
+        addresses = addresses_of(tensors)
         if addresses != self._addresses:
             self._addresses = addresses
             self._aim([spread_over(tensor) for tensor in tensors])
-        groups = [as_values(torch.cat(views)) for views in self._groups]
-        return np.concatenate([np.zeros(0), *groups])[self._order]
-
-    def sums(self, values: npt.ArrayLike) -> Values:
-        """For each tensor, the sum over its places."""
-        weights = np.asarray(values, np.float64)
-        return np.bincount(self._tensor_of, weights, len(self._addresses or ())).astype(np.float64)
-
-    def distances(self, left: Values, right: Values) -> Values:
-        with np.errstate(all="ignore"):
-            return np.sqrt(self.sums(np.where(differ(left, right), left - right, 0) ** 2))
+        groups = [torch.cat(views).double() for views in self._groups]
+        if len(groups) == 1:
+            return groups[0]
+        device = self._order.device
+        none = torch.zeros(0, dtype=torch.float64, device=device)
+        return torch.cat([none, *(group.to(device) for group in groups)])[self._order]
 
     def of(self, index: int, values: Values) -> Values:
         first, end = np.searchsorted(self._tensor_of, [index, index + 1])
@@ -95,10 +89,16 @@ class Sampler:
         self._groups = [[views[index] for index in group] for group in groups.values()]
         indexes = np.array([index for group in groups.values() for index in group], np.intp)
         tensor_of = indexes.repeat([len(views[index]) for index in indexes])
-        self._order = tensor_of.argsort(kind="stable")
-        self._tensor_of = tensor_of[self._order]
+        order = tensor_of.argsort(kind="stable")
+        self._order = torch.from_numpy(order).to(views[0].device if views else "cpu")
+        self._tensor_of = tensor_of[order]
+
+
+def addresses_of(tensors: Sequence[torch.Tensor]) -> list[int]:
+    return [_address(tensor) for tensor in tensors]
 
 
 def _address(tensor: torch.Tensor) -> int:
-    is_plain = type(tensor) in (torch.Tensor, torch.nn.Parameter) and tensor.layout == torch.strided
-    return (tensor if is_plain else plain(tensor)).data_ptr()
+    if type(tensor) not in PLAIN_TYPES or tensor.layout is not torch.strided:
+        tensor = plain(tensor)
+    return address_of(tensor) + int(tensor.storage_offset())

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from functools import partial
+from typing import SupportsFloat
 
 import torch
 import torch.distributed as dist
@@ -17,19 +17,25 @@ from torch.optim import Optimizer
 from headwater import _native
 from headwater.errors import HeadwaterError
 from headwater.pytorch.constants import Constants
-from headwater.pytorch.device import DeviceExchange, HostExchange
 from headwater.pytorch.edits import Edits
+from headwater.pytorch.holdings import deal, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.memory import Memory
 from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.ranks import Ranks, Vote
-from headwater.pytorch.safeguards import Masks, UnseenSteps, check_no_own_weights, check_replicas
+from headwater.pytorch.safeguards import (
+    Masks,
+    RateSearches,
+    UnseenSteps,
+    check_no_own_weights,
+    check_replicas,
+)
 from headwater.pytorch.schedules import Schedulers
-from headwater.pytorch.tensors import Inventory, Patterns, Role
+from headwater.pytorch.tensors import Inventory, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
-from headwater.records import Plan
-from headwater.settings import FilePath, Settings, find_settings
+from headwater.records import OwnWork, Place, Plan
+from headwater.settings import FilePath, Settings, find_settings, newest_seen
 from headwater.site import Site, checked_unit, token_count
 
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
@@ -52,42 +58,45 @@ class TorchSite(Site):
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
-        self._noise = NoiseGauge()
         self._is_mid_step = False  # An optimizer has stepped, and another is due.
+        self._is_released = False  # An optimizer is writing to the library's memory.
+        self._sealed_tokens = 0  # Of the last step, if it sealed.
+        self._held_tokens = 0  # The same, if the device held that seal up and no step has followed.
         self._stopped_by: HeadwaterError | None = None
         with ExitStack() as cleanup:
             self._edits = Edits(inventory.model, inventory.having(Role.PARAMETER))
             cleanup.callback(self._edits.close)
-            check_replicas(ranks, self._edits)
-            self._holdings = ranks.deal(inventory.shared)
+            self._holdings = deal(ranks, inventory.shared)
+            check_replicas(ranks, self._holdings, self._edits)
             self._memory = Memory(self._holdings)
-            self._constants = Constants(inventory)
+            self._constants = Constants(inventory, ranks)
             native = _native.Site()
-            for slot in self._memory.slots:
-                slot.add_to(native)
+            self._memory.add_to(native)
             native.add_constants(self._constants.own)
             native.set_launch(ranks.most(time.time_ns() // 1000))
-            kind = HostExchange if self._memory.device is None else DeviceExchange
-            self._exchange = kind(self._memory, native)
-            cleanup.callback(self._exchange.stop)
+            self._noise = NoiseGauge(self._edits.readings, native.report_noise)
             self._cleanup = ExitStack()
             super().__init__(native, settings, overlap=True, rank=ranks.rank, ranks=ranks.count)
             cleanup.push(lambda failure, *_: self.close() if failure else None)
             self._constants.meet(native.constants())
-            self._exchange.take()
+            self._memory.take()
+            self._memory.release()
             self._spread()
+            self._memory.hold()
             self.first_step = ranks.most(self.progress.steps)
             self._run_is_new = ranks.most(self.version.number) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
             self._masks = Masks(inventory)
+            self._searches = RateSearches(self._edits)
             self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
             self._inputs = Inputs(inventory.model)
             cleanup.callback(self._inputs.close)
             optimizers.listen(self)
             cleanup.callback(optimizers.close)
-            _sites[inventory.model] = self
-            cleanup.callback(_sites.pop, inventory.model)
+            key = _key_of(inventory.model)
+            _sites[key] = self
+            cleanup.callback(_sites.pop, key)
             self._cleanup = cleanup.pop_all()
 
     def catch_up(
@@ -111,9 +120,45 @@ class TorchSite(Site):
             known.move_to(step if end is None else min(step, end))
             return step
 
+    def load_state_dict(self, state: Mapping[str, object]) -> None:
+        """Like `join`'s `state=`, for torch.distributed.checkpoint. Call it on every rank.
+
+        Before the first step the site joins again, so the model has the run's weights afterwards.
+        """
+        seen = newest_seen(state)
+        if self._steps > 0:  # Its ranks may be a version apart.
+            if seen[0] > self._ranks.most(self.version.number):
+                raise HeadwaterError("this state is ahead of the site; load it before any step")
+            return
+        settings = dataclasses.replace(self._settings, newest_seen=seen)
+        kept = self.tokens_per_step, self.unit
+        self.close()
+        self._inventory.refresh()
+        TorchSite.__init__(self, self._inventory, self._optimizers, self._ranks, settings)
+        self.tokens_per_step, self.unit = kept
+
+    def resume(self, within_s: float = 600) -> OwnWork:
+        """As for any site. Call it on every rank, after loading a checkpoint.
+
+        It also puts the run's weights back, so that the first batch is trained on those.
+        """
+        work = super().resume(within_s)
+        self._inventory.refresh()
+        if self._run_is_new and work.steps == 0:  # Then it raises if the weights were loaded.
+            self._edits.look()
+            if change := self._ranks.most(self._edits.change):
+                self._edits.end_step(change, self._edits.echo, run_is_new=True)
+        self._memory.release()
+        self._put_back()
+        self._memory.hold()
+        return work
+
     def close(self) -> None:
         self._cleanup.close()
         super().close()
+        if self._memory.on_device:
+            self._memory.on_device.close()
+        self._memory.release()
 
     def before_step(self, optimizer: Optimizer) -> None:
         if self._memory.device and torch.cuda.is_available() and is_current_stream_capturing():
@@ -123,20 +168,33 @@ class TorchSite(Site):
         with self._timed(), self._stopping_on_error():
             self._inventory.follow()
             self._memory.check_shapes()
-            self._unseen.check()
-            self._edits.look()
+            if not self._edits.readings.is_late:  # Such steps end the trust, and come again.
+                self._unseen.check()
+            self._mend_broken_step()
+            self._edits.look(may_have_changed=not self._memory.is_as_kept())
+            self._searches.check(optimizer)
+
+    def before_writing(self) -> None:
+        if not self._memory.device and not self._edits.may_drop_step:
+            with self._timed():
+                self._native.before_update()
+                self._memory.release()
+                self._is_released = True
 
     def after_step(self, optimizer: Optimizer) -> None:
-        tokens = self._count(self.tokens_per_step)
-        with self._timed(), self._stopping_on_error():
+        with self._timed(), ExitStack() as scope:
+            scope.callback(self._memory.hold)
+            self._is_released = False
+            tokens = self._count(self.tokens_per_step)
+            scope.enter_context(self._stopping_on_error())
             self._unseen.forget()  # A closure's passes are a part of the step.
             decays = self._optimizers.stepped(optimizer)
             self._edits.after_step(list(decays))
             self._inputs.after_step(self._edits)
-            if (noise := self._noise.look(optimizer)) is not None:
-                self._native.report_noise(noise)
+            self._noise.look(optimizer)
             steps_again, is_last = self._optimizers.take_turn(optimizer)
             if _is_audited(self._optimizers.steps_of(optimizer)):
+                self._edits.readings.catch_up()
                 check_no_own_weights([optimizer, *self._optimizers.given], self._edits)
             self._decay.update({index: share for index, share in decays.items() if share})
             if steps_again and self._is_mid_step:
@@ -150,47 +208,73 @@ class TorchSite(Site):
         if self._ranks.apart:
             self._unreported.append(tokens)
             return
-        if self._exchange.finish():
-            self._spread()
-        plan, edits = Plan(*self._native.plan()), self._edits
-        agreed = self._ranks.agree(Vote(plan, edits.change, edits.echo, self._constants.changed()))
+        edits = self._edits
+        if _is_audited(self._steps + 1):
+            edits.readings.catch_up()
+        edits.readings.use_earlier()
+        self._finish_seal()
+        plan = Plan(*self._native.plan())
+        if self._steps == 0:  # Sent alone, it would make a clamp that follows it look huge.
+            plan = plan._replace(seal=False)
+        frozen_changed = self._constants.changed(edits.readings)
+        vote = Vote(plan, edits.change, edits.echo, frozen_changed, edits.was_trust_breached)
+        agreed = self._ranks.agree(vote)
         if agreed is None:
             self._unreported.append(tokens)
             return
         if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
             self._put_back()  # The step goes too, since its gradient was that of other weights.
+            edits.begin_step(may_trust=False)
             return
         self._audit(agreed.frozen_changed)
         self._masks.check()
-        self._memory.pull()
+        if agreed.trust_breached:
+            self._release(was_load=False)
+            self._spread()
+        self._memory.pull(edits.is_suspect)
         self._report_steps()
         if (batch := self._inputs.take_digest()) is not None:
             self._native.report_batch(batch)
         self._count_step(tokens)
         self._carry_out(tokens, agreed.plan)
+        # Buffers pass through the host, which has to wait for them anyway.
+        edits.begin_step(may_trust=bool(self._memory.on_device and not self._memory.slots))
 
     def _audit(self, frozen_changed: bool) -> None:
         """The checks that cost too much for every step. The first comes before any work is sent."""
         if _is_audited(self._steps + 1):
             self._inventory.refresh()
-            check_replicas(self._ranks, self._edits)
+            check_replicas(self._ranks, self._holdings, self._edits)
         if frozen_changed or (self._steps + 1).bit_count() == 1:
             self._constants.check()
 
     def _carry_out(self, tokens: int, plan: Plan) -> None:
-        step = partial(self._native.step, tokens, plan)
-        if not plan.touches:
-            step()
-        elif plan.refused_update:  # The next gradients must already come from clean weights.
+        if plan.refused_update:  # The next gradients must already come from clean weights.
             self._optimizers.mend()
-            self._exchange.run(step, writes=True)
+        if plan.touches:
+            self._memory.hand_over()
+        self._native.step(tokens, plan)
+        self._sealed_tokens = max(1, tokens) * plan.seal
+        self._held_tokens *= not tokens
+        if plan.writes:
+            self._memory.take()
             self._spread()
-        elif self._exchange.begin(step, plan.writes):
-            self._spread()
+
+    def _finish_seal(self) -> None:
+        """Comes before the library's copy is written to."""
+        if self._memory.on_device:
+            self._memory.on_device.wait()
+        self._native.before_update()
+
+    def _report_loss(self, loss: SupportsFloat) -> None:
+        if isinstance(loss, torch.Tensor):
+            self._edits.readings.read(loss, lambda read: self._native.report_loss(read.item()))
+        else:
+            super()._report_loss(loss)
 
     def _report_steps(self) -> None:
         if self._decay:
-            shared = self._inventory.shared
+            shared = [holding.tensor for holding in self._holdings]
             by_tensor = {self._edits.parameters[at]: share for at, share in self._decay.items()}
             self._native.report_decay([min(by_tensor.get(tensor, 0), 1) for tensor in shared])
             self._decay.clear()
@@ -199,15 +283,38 @@ class TorchSite(Site):
             self._native.step(tokens, ONLY_COUNT)
         self._unreported.clear()
 
+    def _mend_broken_step(self) -> None:
+        """An exception in a step left the library's memory open to whatever came after it."""
+        if self._is_released:
+            if self._edits.have_jumped():
+                raise HeadwaterError(
+                    "optimizer.step() was interrupted and the weights were replaced after that, so "
+                    "the last steps can't be sent; call site.leave() before loading weights"
+                )
+            self._is_released = False
+            self._memory.hold()
+            self._edits.after_writing()
+
     def _put_back(self) -> None:
         self._unreported.clear()
         self._decay.clear()
+        self._release(was_load=True)
         self._memory.push()
         self._spread()
 
+    def _release(self, was_load: bool, is_leaving: bool = False) -> None:
+        """After a change that came to light a step late, the device has a merge to make up."""
+        if self._memory.on_device and self._edits.was_trust_breached:
+            self._edits.was_trust_breached, self._held_tokens = False, self._sealed_tokens
+            if not was_load and not is_leaving:
+                self._memory.on_device.refresh()
+            self._memory.on_device.release(was_load)
+            if not is_leaving:
+                self._memory.push()
+
     def _spread(self) -> None:
         """Follows every change that the library makes to the model."""
-        self._ranks.spread(self._holdings)
+        spread(self._holdings)
         self._edits.after_writing()
 
     def _on_level(self) -> None:
@@ -218,23 +325,32 @@ class TorchSite(Site):
             if steps == 0:
                 return
             self._unreported = [(tokens + index) // steps for index in range(steps)]
-            if self._exchange.finish():
-                self._ranks.spread(self._holdings)
+            self._finish_seal()
+            self._edits.readings.catch_up()
+            if self._ranks.most(self._edits.was_trust_breached):
+                self._release(was_load=False)
+                spread(self._holdings)
             self._edits.after_writing()
             self._memory.pull()
             self._report_steps()
 
     def _before_leaving(self) -> None:
         """The model itself is read only if a step is unfinished, so a last load does no harm."""
+        self._finish_seal()
+        self._edits.readings.catch_up()
+        self._release(was_load=bool(self._edits.change or self._stopped_by), is_leaving=True)
+        self._mend_broken_step()
         if self._stopped_by is None and (self._is_mid_step or self._steps == 0):
             self._edits.look()
             if self._is_mid_step and self._steps > 0 and not self._edits.change:
-                self._exchange.finish()
+                self._finish_seal()
                 self._memory.pull()
                 self._unreported.append(self._count(self.tokens_per_step))
                 self._report_steps()
-        self._exchange.stop()
-        self._exchange.hand_over()
+        if self._held_tokens:  # The library sends only work that has a step.
+            self._native.step(self._held_tokens, ONLY_COUNT)
+            self._held_tokens = 0
+        self._memory.hand_over()
 
     def _after_leaving(self) -> None:
         if self._stopped_by is None:
@@ -254,12 +370,16 @@ class TorchSite(Site):
             raise
 
 
+def _key_of(model: nn.Module) -> nn.Module:
+    return model[0] if isinstance(model, Parts) else model
+
+
 def _is_audited(step: int) -> bool:
     return step.bit_count() == 1 or step % 256 == 0
 
 
 def join(
-    model: nn.Module,
+    model: nn.Module | Sequence[nn.Module],
     optimizer: Optimizer | Sequence[Optimizer] | None = None,
     hub: str | None = None,
     *,
@@ -271,6 +391,8 @@ def join(
     group: dist.ProcessGroup | None = None,
     buffers: Patterns = (),
     local: Patterns = (),
+    places: Mapping[str, Place] | None = None,
+    masters: Mapping[str, torch.Tensor] | None = None,
 ) -> TorchSite:
     """Waits for the hub, then overwrites the model's weights with the run's current ones.
 
@@ -279,6 +401,7 @@ def join(
     once the model is on its device and wrapped, and under torchrun on every rank.
 
     Args:
+        model: Or a list of this rank's pipeline stages, named as in the whole model.
         optimizer: Or several, in the order in which the loop steps them. Any other
             optimizer that steps the model's parameters is followed too.
         hub: "host:port", or several with commas between them. The default is $HEADWATER_HUB.
@@ -295,23 +418,28 @@ def join(
         buffers: Tensors to average like running statistics, such as a frozen parameter that the
             loop updates. Each is the name of a tensor or a module, with wildcards or not.
         local: Tensors that are this site's own, and are neither shared nor compared.
+        places: By name, where plain tensors that this rank has only a piece of lie in the whole.
+        masters: By a parameter's name, the optimizer's copy of it. The run shares that copy, and
+            rounds it into the parameter after each merge.
 
     Raises:
         RefusedError: The run has another model, or the credential is not for this hub.
         HeadwaterError: An argument or one of the model's tensors can't be used.
     """
+    if isinstance(model, list | tuple) and model and all(isinstance(x, nn.Module) for x in model):
+        model = Parts(model)
     if not isinstance(model, nn.Module):
         raise HeadwaterError(f"model is a {type(model).__name__}; give a torch.nn.Module")
     given = [optimizer] if not isinstance(optimizer, list | tuple) else list(optimizer)
     if not given:
         raise HeadwaterError("an empty list of optimizers holds none of this model's parameters")
-    if earlier := _sites.get(model):  # A framework may begin again without having ended.
+    if earlier := _sites.get(_key_of(model)):  # A framework may begin again without having ended.
         with suppress(HeadwaterError):
             earlier.leave()
     for module in model.modules():
         if isinstance(module, FSDPModule):  # A forward pass may have left gathered copies in it.
             module.reshard()
-    inventory = Inventory(model, buffers, local)
+    inventory = Inventory(model, buffers, local, places or {}, masters or {})
     optimizers = Optimizers(inventory, [each for each in given if each is not None])
     token_count(tokens_per_step)
     checked_unit(unit)

@@ -6,7 +6,8 @@ same layout before and after it loads a checkpoint.
 
 import enum
 import itertools
-from collections.abc import Collection, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 
@@ -17,6 +18,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.samples import in_memory_order, plain
+from headwater.records import Place
 
 PARAMETER_TYPES = {torch.float32: "F32", torch.bfloat16: "BF16", torch.float16: "F16"}
 # Buffers of these types are tables and counters more often than they are statistics.
@@ -40,6 +42,10 @@ PLAIN_MODULES = (nn.LayerNorm, nn.RMSNorm)
 Patterns = Collection[str | torch.Tensor]
 
 
+class Parts(nn.ModuleList):
+    """The stages of a pipeline that one rank runs. Each has the whole model's names."""
+
+
 class Role(enum.Enum):
     PARAMETER = enum.auto()  # Trained, and shared under the update rule.
     STATISTIC = enum.auto()  # Shared, and averaged.
@@ -47,6 +53,9 @@ class Role(enum.Enum):
     FROZEN = enum.auto()  # Stays here, must equal the run's, and may not change.
     UNSAVED = enum.auto()  # Stays here, and must equal the run's at joining.
     LOCAL = enum.auto()  # Stays here, and is nobody else's business.
+
+
+SHARED = (Role.PARAMETER, Role.STATISTIC, Role.DISCRETE)
 
 
 @dataclass(eq=False)
@@ -57,6 +66,17 @@ class ModelTensor:
     found: torch.Tensor
     role: Role = Role.LOCAL
     aliases: list[str] = field(default_factory=list)
+    place: Place | None = None
+    copy: torch.Tensor | None = None  # The model's parameter, if `found` is its master.
+
+    @property
+    def run_name(self) -> str:
+        return (self.place and self.place.name) or self.name
+
+    @property
+    def parameter(self) -> torch.Tensor:
+        """What the passes use."""
+        return self.value if self.copy is None else self.copy
 
     @property
     def value(self) -> torch.Tensor:
@@ -78,19 +98,27 @@ class ModelTensor:
     @property
     def kind(self) -> str:
         """TensorKind of include/headwater/types.h."""
-        if self.value.ndim < 2 or isinstance(self.owner, PLAIN_MODULES):
+        if self.parameter.ndim < 2 or isinstance(self.owner, PLAIN_MODULES):
             return "plain"
         if isinstance(self.owner, MATRIX_MODULES):
             return "matrix"
-        return "stack" if self.value.ndim == 3 and "expert" in self.name else "by shape"
+        return "stack" if self.parameter.ndim == 3 and "expert" in self.run_name else "by shape"
 
 
 class Inventory:
-    """All of a model's tensors. One that is tied comes once. `buffers` and `local` are `join`'s."""
+    """All of a model's tensors. One that is tied comes once. The arguments are `join`'s."""
 
-    def __init__(self, model: nn.Module, buffers: Patterns, local: Patterns) -> None:
+    def __init__(
+        self,
+        model: nn.Module,
+        buffers: Patterns,
+        local: Patterns,
+        places: Mapping[str, Place],
+        masters: Mapping[str, torch.Tensor],
+    ) -> None:
         self.model = model
         self._buffers, self._local = buffers, local
+        _size_observers(model)
         found = list(_walk(model, ""))
         for option, patterns in {"buffers": buffers, "local": local}.items():
             _check_patterns(option, patterns, found)
@@ -98,21 +126,36 @@ class Inventory:
         self._by_object = WeakIdKeyDictionary()
         by_memory: dict[object, ModelTensor] = {}
         for each in found:
-            each.role = self._role_of(each)
-            first = self._by_name[each.name] = by_memory.setdefault(_memory_of(each.found), each)
-            self._by_object[each.found] = first
-            if first is not each:
+            each.role, each.place = self._role_of(each), places.get(each.name)
+            # Every part of a pipeline may have its own copy of a table.
+            first = self._by_name.get(each.name) or by_memory.setdefault(
+                _memory_of(each.found), each
+            )
+            if each.role in SHARED and _memory_of(first.found) != _memory_of(each.found):
+                raise HeadwaterError(
+                    f"two of the model's parts have a tensor named {each.name!r}; name their "
+                    "modules as in the whole model, or pass it in local="
+                )
+            self._by_name[each.name] = self._by_object[each.found] = first
+            if each.name not in (first.name, *first.aliases):
                 first.aliases.append(each.name)
                 first.role = min(first.role, each.role, key=lambda role: role.value)
         self.tensors = list(by_memory.values())
         self._parameters = self.having(Role.PARAMETER)
         if not self._parameters:
             raise HeadwaterError("the model has no parameter with requires_grad=True")
+        for name in sorted(places.keys() - self._by_name.keys()):
+            raise HeadwaterError(f"places= has {name!r}, which is none of the model's tensors")
+        for name, count in Counter(tensor.run_name for tensor in self.tensors).items():
+            if count > 1:
+                raise HeadwaterError(f"places= gives two of this rank's tensors the name {name!r}")
+        for name, master in masters.items():
+            self._take_master(name, master)
         _check_apart(self.shared)
 
     @property
     def shared(self) -> list[ModelTensor]:
-        return self.having(Role.PARAMETER, Role.STATISTIC, Role.DISCRETE)
+        return self.having(*SHARED)
 
     def having(self, *roles: Role) -> list[ModelTensor]:
         return [tensor for tensor in self.tensors if tensor.role in roles]
@@ -136,6 +179,7 @@ class Inventory:
         """Follows tensors that were replaced by others of the same name, as a load may do."""
         missing = set(self._by_name)
         for each in _walk(self.model, ""):
+            is_first = each.name in missing
             missing.discard(each.name)
             known = self._by_name.get(each.name)
             if known is None:
@@ -147,14 +191,28 @@ class Inventory:
                 continue
             self._by_object[each.found] = known
             # Between its passes, FSDP may show a gathered copy in a parameter's place.
-            if known.name == each.name and not isinstance(known.found, DTensor):
-                known.owner, known.found = each.owner, each.found
+            if is_first and known.name == each.name and not isinstance(known.parameter, DTensor):
+                known.owner = each.owner
+                setattr(known, "found" if known.copy is None else "copy", each.found)
         for name in sorted(missing):
             if self._by_name[name].role not in (Role.UNSAVED, Role.LOCAL):
                 raise HeadwaterError(
                     f"{name!r} was removed after joining; give the model its last form before "
                     "headwater.join"
                 )
+
+    def _take_master(self, name: str, master: torch.Tensor) -> None:
+        tensor = self._by_name.get(name)
+        if tensor is None or tensor.role is not Role.PARAMETER:
+            raise HeadwaterError(f"masters= has {name!r}, which is none of the trained parameters")
+        values = plain(tensor.parameter).numel()
+        if master.dtype not in PARAMETER_TYPES or plain(master).numel() != values:
+            raise HeadwaterError(
+                f"the master of {name!r} must have this rank's {values} values of it, as float32"
+            )
+        if _memory_of(master) != _memory_of(tensor.found):
+            tensor.copy, tensor.found = tensor.parameter, master
+        self._by_object[master] = tensor
 
     def _role_of(self, tensor: ModelTensor) -> Role:
         name, value = tensor.name, tensor.found
@@ -193,11 +251,19 @@ def _walk(module: nn.Module, prefix: str) -> Iterator[ModelTensor]:
     for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
         if tensor is not None:
             yield ModelTensor(prefix + attribute, module, attribute, tensor)
-    is_replicator = isinstance(module, nn.parallel.DistributedDataParallel | nn.DataParallel)
+    is_wrapper = isinstance(module, nn.parallel.DistributedDataParallel | nn.DataParallel | Parts)
     for name, child in module._modules.items():
         if child is not None:
-            is_wrapped = is_replicator or name in ("_orig_mod", "_checkpoint_wrapped_module")
+            is_wrapped = is_wrapper or name in ("_orig_mod", "_checkpoint_wrapped_module")
             yield from _walk(child, prefix if is_wrapped else f"{prefix}{name}.")
+
+
+def _size_observers(model: nn.Module) -> None:
+    """Those of quantization-aware training get a value for each channel in their first pass."""
+    for module in model.modules():
+        observe = dict(module.named_children()).get("weight_fake_quant")
+        if observe and (weight := module._parameters.get("weight")) is not None:
+            observe(weight.detach())
 
 
 def _has_values(tensor: torch.Tensor) -> bool:

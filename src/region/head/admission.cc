@@ -10,18 +10,6 @@ namespace {
 
 constexpr std::size_t kRecentDigests = 4096;
 
-// Sorts ranges, and joins those that touch. Overlapping ones stay apart.
-std::vector<std::pair<std::uint64_t, std::uint64_t>> Joined(std::vector<Range> ranges) {
-  std::ranges::sort(ranges, {}, &Range::first);
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> joined;
-  for (const Range& range : ranges) {
-    if (range.count == 0) continue;
-    if (joined.empty() || joined.back().second != range.first) joined.emplace_back(range.first, 0);
-    joined.back().second = range.end();
-  }
-  return joined;
-}
-
 }  // namespace
 
 void Admission::Published(std::shared_ptr<const Layout> layout, const Version& version) {
@@ -112,19 +100,19 @@ std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, I
 
 Status CheckRanks(const SiteEntry& site) {
   const Layout& layout = *site.first().layout;
-  std::vector<Range> held;
+  std::uint64_t held = 0;
   for (const auto& [index, rank] : site.ranks) {
     if (Status status = layout.Matches(rank.hello.layout->tensors()); !status.ok()) {
       return Error{ErrorCode::kRefused,
                    fmt::format("rank {} differs from rank 0: {}", index, status.error().message)};
     }
-    held.insert(held.end(), rank.hello.holds.begin(), rank.hello.holds.end());
+    held += rank.hello.holds.checksum();
   }
-  std::vector<Range> tensors;
+  std::uint64_t tensors = 0;
   for (std::size_t index = 0; index < layout.tensors().size(); ++index) {
-    tensors.push_back(layout.tensor(index));
+    tensors += Share{layout.tensor(index)}.checksum();
   }
-  if (Joined(std::move(held)) == Joined(std::move(tensors))) return {};
+  if (held == tensors) return {};
   return Error{ErrorCode::kRefused,
                "the site's ranks must together hold every value of every tensor exactly once"};
 }

@@ -68,7 +68,7 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
 void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason) {
   const Exchange& exchange = exchanges_.at(site.id);
   const UpdateOutcome outcome = model_.Refuse(exchange.update(), reason);
-  for (const UpdateSource& source : outcome.sources) mail_.book().Taken(source);
+  mail_.book().Taken(exchange.update());
   mail_.Settle(outcome, feed_.round() + 1);
   for (const auto& [index, update] : exchange.due()) {
     SendCredit(site.ranks.at(index).connection, update, nullptr);
@@ -92,7 +92,7 @@ void Collector::OnUploaded(const Roster::Place& place, const Squares& squares, I
   exchange.Stage(place.rank->hello.rank, squares);
   if (!exchange.due().empty()) return;
   const SiteUpdate& update = delivered_[site] = exchange.update();
-  for (const UpdateSource& source : update.sources) mail_.book().Taken(source);
+  mail_.book().Taken(update);
   rounds_.Delivered(site, now);
   EndExchange(site);
 }

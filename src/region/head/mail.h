@@ -1,6 +1,7 @@
 // Tells sites what became of their updates, and keeps what `status` says of that.
 #pragma once
 
+#include "base/ids.h"
 #include "region/head/receipt_book.h"
 #include "region/head/region_driver.h"
 #include "region/head/roster.h"

@@ -42,8 +42,9 @@ Instant Membership::Advance(Instant now) {
   return now + std::min(roster_.tick(), kResumeWindow / 4);
 }
 
-void Membership::Seeded(bool first_weights) {
-  if (first_weights) {
+void Membership::Seeded(proto::RegionPass::Kind pass) {
+  if (pass == proto::RegionPass::RESUME) feed_.GivenBy(givers_);
+  if (pass == proto::RegionPass::FIRST_WEIGHTS) {
     has_first_weights_ = true;
     admission_.WantFirstWeights(false);
   }
@@ -63,7 +64,7 @@ void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant n
                 fmt::format("another process is connected as site \"{}\"; give each site its own "
                             "name, and each of its processes its own rank and the same rank count",
                             applicant.name),
-                true);
+                Ground::kNameInUse);
     driver_.Disconnect(connection);
     return;
   }
@@ -73,7 +74,12 @@ void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant n
            old.first().launch == applicant.launch ? "it dialed again" : "it was launched again");
   }
   if (const Status status = CheckModel(applicant); !status.ok()) {
-    OnBadHello(connection, applicant.name, status.error().message);
+    if (IsReordered(applicant)) {
+      SendRefusal(connection, status.error().message, Ground::kOtherModel);
+      driver_.Disconnect(connection);
+    } else {
+      OnBadHello(connection, applicant.name, status.error().message, Differs(applicant));
+    }
     return;
   }
   Welcome(connection, applicant);
@@ -97,6 +103,14 @@ Status Membership::CheckModel(Applicant& applicant) const {
   return applicant.layout->FitsStripes(stripes_.size());
 }
 
+bool Membership::Differs(const Applicant& applicant) const {
+  return admission_.layout() && !admission_.layout()->Matches(applicant.layout->tensors()).ok();
+}
+
+bool Membership::IsReordered(const Applicant& applicant) const {
+  return Differs(applicant) && admission_.layout()->MatchesInAnyOrder(*applicant.layout);
+}
+
 void Membership::OnAttached(ConnectionId connection) {
   roster_.places().at(connection).rank->attached = true;
   review_due_ = true;
@@ -114,8 +128,8 @@ void Membership::OnDataClosed(StripeId stripe, const proto::RegionReport::Closed
 }
 
 void Membership::OnBadHello(ConnectionId connection, const std::string& name,
-                            const std::string& reason) {
-  SendRefusal(connection, reason, false);
+                            const std::string& reason, bool other_model) {
+  SendRefusal(connection, reason, other_model ? Ground::kOtherModel : Ground::kAny);
   driver_.Disconnect(connection);
   if (roster_.Named(name)) {
     spdlog::info("refused a process that came as site \"{}\": {}", name, reason);
@@ -215,7 +229,9 @@ void Membership::AskDonor(Instant now) {
                    : "the run's first weights");
   donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false)});
   donation_->exchange.Begin(stripes_.NewUpdateId());
+  givers_.clear();
   for (const auto& [index, rank] : site.ranks) {
+    if (request->label) givers_.push_back({rank.hello.session, rank.hello.held.value()});
     donation_->exchange.Offer(rank.hello, {});
     stripes_.Expect(rank.connection, donation_->exchange.id(), true);
     proto::ToSite message;
@@ -239,16 +255,26 @@ void Membership::OnGiftPart(const Roster::Place& place, const Squares& squares) 
 }
 
 void Membership::Refuse(SiteId site, const std::string& reason) {
-  for (const auto& [index, rank] : roster_.sites().at(site).ranks) {
-    SendRefusal(rank.connection, reason, false);
+  const auto& ranks = roster_.sites().at(site).ranks;
+  const bool other_model =
+      std::ranges::any_of(ranks, [this](const auto& rank) { return Differs(rank.second.hello); });
+  for (const auto& [index, rank] : ranks) {
+    SendRefusal(rank.connection, reason, other_model ? Ground::kOtherModel : Ground::kAny);
   }
-  Remove(site, "refused", reason);
+  if (IsReordered(roster_.sites().at(site).first())) {
+    Remove(site, "removed", "it will dial again, with its tensors in the run's order");
+  } else {
+    Remove(site, "refused", reason);
+  }
 }
 
-void Membership::SendRefusal(ConnectionId connection, const std::string& reason, bool name_in_use) {
+void Membership::SendRefusal(ConnectionId connection, const std::string& reason, Ground ground) {
   proto::ToSite message;
   message.mutable_refusal()->set_reason(reason);
-  message.mutable_refusal()->set_name_in_use(name_in_use);
+  message.mutable_refusal()->set_name_in_use(ground == Ground::kNameInUse);
+  if (ground == Ground::kOtherModel) {
+    *message.mutable_refusal()->mutable_model() = ToProto(admission_.layout()->tensors());
+  }
   message.mutable_refusal()->set_silence_s(ToSeconds(silence_));
   driver_.Send(connection, std::move(message));
 }

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "region/head/admission.h"
 #include "region/head/exchange.h"
 #include "region/head/mail.h"
@@ -36,7 +36,8 @@ class Membership {
 
   // From connections and stripes.
   void OnHello(ConnectionId connection, Applicant applicant, Instant now);
-  void OnBadHello(ConnectionId connection, const std::string& name, const std::string& reason);
+  void OnBadHello(ConnectionId connection, const std::string& name, const std::string& reason,
+                  bool other_model = false);
   void OnHeard(ConnectionId connection, Instant now);
   void OnClosed(ConnectionId connection, const std::string& reason);
   void OnAttached(ConnectionId connection);
@@ -44,7 +45,7 @@ class Membership {
   void OnGiftPart(const Roster::Place& place, const Squares& squares);
 
   void WantFirstWeights() { admission_.WantFirstWeights(!has_first_weights_); }
-  void Seeded(bool first_weights);
+  void Seeded(proto::RegionPass::Kind pass);
   void SetDrained(bool drained);
   void Remove(SiteId site, const std::string& state, const std::string& reason);
   // Returns when to call it again at the latest.
@@ -56,11 +57,16 @@ class Membership {
     return admission_;
   }
   [[nodiscard]] const Admission& admission() const { return admission_; }
+  // Whether a restarted hub's first model is on its way from a site.
+  [[nodiscard]] bool resuming() const {
+    return !admission_.layout() && (donation_ || seeding_) && !givers_.empty();
+  }
   [[nodiscard]] bool asked(SiteId site) const {
     return donation_ && donation_->request.site == site;
   }
 
  private:
+  enum class Ground { kAny, kNameInUse, kOtherModel };
   struct Donation {
     Admission::Request request;
     Exchange exchange;
@@ -72,7 +78,11 @@ class Membership {
   void Admit(SiteEntry& site);
   void AskDonor(Instant now);
   void Refuse(SiteId site, const std::string& reason);
-  void SendRefusal(ConnectionId connection, const std::string& reason, bool name_in_use);
+  // Whether the run has a model, and this rank has another.
+  [[nodiscard]] bool Differs(const Applicant& applicant) const;
+  // Such a rank dials again by itself, so it isn't reported as refused.
+  [[nodiscard]] bool IsReordered(const Applicant& applicant) const;
+  void SendRefusal(ConnectionId connection, const std::string& reason, Ground ground);
   void SendDrained(ConnectionId connection);
 
   Duration silence_;
@@ -91,7 +101,8 @@ class Membership {
   bool review_due_ = false;
   bool drained_ = false;
   std::optional<Donation> donation_;
-  bool seeding_ = false;  // A gift waits for its pass.
+  bool seeding_ = false;                  // A gift waits for its pass.
+  std::vector<ModelFeed::Giver> givers_;  // Of the last gift, unless it is first weights.
   bool has_first_weights_ = false;
 };
 

@@ -60,11 +60,14 @@ void ModelFeed::DropCopy() {
 
 void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
   Follower& follower = followers_[connection];
+  follower.site = hello.name;
   if (hello.newest_seen) follower.least_version = hello.newest_seen->number;
   if (!hello.held) {
     follower.own_weights = hello.weights;
   } else if (hello.held->hub_nonce == newest().label.hub_nonce && hello.held->round <= round()) {
     follower.round = hello.held->round;
+  } else {
+    follower.earlier = {hello.session, *hello.held};
   }
   const std::optional<RegionalLabel>& cut = hello.portions_of;
   if (cut && cut->hub_nonce == newest().label.hub_nonce && cut->round <= round() &&
@@ -92,20 +95,21 @@ void ModelFeed::Sent(ConnectionId connection) {
 
 ModelFeed::Effects ModelFeed::Advance() {
   Effects effects;
-  auto wholes = static_cast<std::size_t>(std::ranges::count_if(
-      followers_, [](const auto& entry) { return entry.second.fetches_whole(); }));
+  std::set<std::string_view> joining;
+  for (const auto& [connection, follower] : followers_) {
+    if (follower.fetches_whole()) joining.insert(follower.site);
+  }
   Portions awaited;
   for (auto& [connection, follower] : followers_) {
     if (follower.sending || follower.round == round()) continue;
-    const bool had_place = follower.fetches_whole();
     // Portions that fell too far behind are of no use.
     if (follower.portions_round != round() && DifferenceAfter(follower.portions_round) == nullptr) {
       follower.portions.reset();
     }
-    const bool has_place = had_place || wholes < kWholeTransfers;
+    const bool has_place = joining.contains(follower.site) || joining.size() < kWholeTransfers;
     if (const std::optional<Choice> choice = Next(follower, has_place)) {
       effects.transfers.push_back({connection, Begin(follower, *choice)});
-      if (!had_place && follower.fetches_whole()) ++wholes;
+      if (follower.fetches_whole()) joining.insert(follower.site);
     } else if (has_place) {
       awaited |= ~follower.portions;
     }
@@ -127,6 +131,9 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
   follower.sending = model.label.round;
   proto::Model header = HeaderOf(choice.kind, model.label);
   header.set_held_portions(static_cast<std::uint32_t>(follower.portions.to_ulong()));
+  if (choice.kind == proto::Model::OWN && follower.earlier) {
+    header.set_base_round(follower.earlier->held.round);
+  }
   if (choice.kind == proto::Model::WHOLE) {
     follower.sending_portion = portion_;
     header.set_portion(portion_);
@@ -141,9 +148,29 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
   return header;
 }
 
+bool ModelFeed::busy() const {
+  return std::ranges::any_of(followers_, [](const auto& entry) {
+    return entry.second.sending || entry.second.fetches_whole();
+  });
+}
+
 bool ModelFeed::has_model(ConnectionId connection) const {
   const auto follower = followers_.find(connection);
   return follower != followers_.end() && follower->second.round.has_value();
+}
+
+// The ranks of the giving site may have been a round apart. Then no other site has that mixture.
+bool ModelFeed::Holds(const Follower& follower, const Published& model) {
+  if (!follower.earlier) return model.digest && model.digest == follower.own_weights;
+  const Giver& own = *follower.earlier;
+  const auto alike = [&](const Giver& giver) {
+    return giver.held.hub_nonce == own.held.hub_nonce && giver.held.round == own.held.round;
+  };
+  const auto itself = [&](const Giver& giver) {
+    return giver.session == own.session && alike(giver);
+  };
+  return std::ranges::any_of(model.givers, itself) ||
+         (!model.givers.empty() && std::ranges::all_of(model.givers, alike));
 }
 
 const ModelFeed::Published* ModelFeed::Find(std::uint64_t round) const {
@@ -183,7 +210,7 @@ std::optional<ModelFeed::Choice> ModelFeed::Next(const Follower& follower,
     const Published* next = DifferenceAfter(*follower.round);
     if (allowed(next)) return Choice{proto::Model::DIFFERENCE, next};
   } else if (const Published& oldest = recent_.front();
-             allowed(&oldest) && oldest.digest && oldest.digest == follower.own_weights) {
+             allowed(&oldest) && Holds(follower, oldest)) {
     return Choice{proto::Model::OWN, &oldest};
   }
   if (whole_allowed && allowed(copied)) return Choice{proto::Model::WHOLE, copied};

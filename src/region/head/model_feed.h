@@ -21,12 +21,17 @@ class ModelFeed {
  public:
   static constexpr std::size_t kDifferences = 6;
   static constexpr std::size_t kCopies = 2;
-  // The rest wait, so that the first can train soon and those already training keep their share.
+  // Of sites, since one trains only when all its ranks have the model. The rest wait, so that the
+  // first can train soon and those already training keep their share.
   static constexpr std::size_t kWholeTransfers = 16;
 
   struct Transfer {
     ConnectionId connection = 0;
     proto::Model header;  // All but settled_update.
+  };
+  struct Giver {
+    std::uint64_t session = 0;
+    RegionalLabel held;
   };
   struct Effects {
     std::vector<Transfer> transfers;  // Answer each with Sent.
@@ -38,6 +43,8 @@ class ModelFeed {
   explicit ModelFeed(std::uint32_t stripes = 1) : stripes_(stripes) {}
 
   void Publish(const Publication& publication, std::vector<std::string> members);
+  // The model just published is the gift of these ranks, so those that hold it fetch nothing.
+  void GivenBy(std::vector<Giver> ranks) { recent_.back().givers = std::move(ranks); }
   void Copied(std::uint64_t round);
 
   // Requires a model that is no older than the rank has seen.
@@ -47,6 +54,8 @@ class ModelFeed {
 
   Effects Advance();
 
+  // Whether a rank is being sent a model, or has only portions of one.
+  [[nodiscard]] bool busy() const;
   // Whether the rank has a model of this hub to train from.
   [[nodiscard]] bool has_model(ConnectionId connection) const;
   [[nodiscard]] std::uint64_t round() const { return recent_.empty() ? 0 : newest().label.round; }
@@ -61,10 +70,12 @@ class ModelFeed {
     Members members;  // The same list for as long as nobody comes or goes.
     bool difference = false;
     std::optional<Digest> digest;
+    std::vector<Giver> givers;
   };
   struct Follower {
     [[nodiscard]] bool fetches_whole() const { return sending_portion || portions.any(); }
 
+    std::string site;
     std::optional<std::uint64_t> round;  // That it holds.
     Portions portions;                   // That it has of a newer model.
     std::uint64_t portions_round = 0;
@@ -72,13 +83,15 @@ class ModelFeed {
     std::optional<std::uint32_t> sending_portion;
     std::uint64_t least_version = 0;
     std::optional<Digest> own_weights;
-    Members members;  // That it was last told.
+    std::optional<Giver> earlier;  // Its model from an earlier hub.
+    Members members;               // That it was last told.
   };
   struct Choice {
     proto::Model::Kind kind;
     const Published* model;
   };
 
+  static bool Holds(const Follower& follower, const Published& model);
   [[nodiscard]] const Published& newest() const { return recent_.back(); }
   [[nodiscard]] const Published* Find(std::uint64_t round) const;
   [[nodiscard]] bool CanCopy() const;

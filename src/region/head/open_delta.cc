@@ -92,24 +92,41 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
   return weighted;
 }
 
+std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, Instant now) const {
+  const auto is_sound = [this](const SiteUpdate& update) {
+    return update.squares.finite && update.layout == layout_;
+  };
+  std::vector<Contribution> sound;
+  for (const SiteUpdate& update : updates) {
+    if (is_sound(update)) sound.push_back(ContributionOf(update));
+  }
+  const std::vector<bool> found = weigher_.FindSuspects(sound, seated_, now);
+  auto next = found.begin();
+  std::vector<bool> suspects;
+  for (const SiteUpdate& update : updates) suspects.push_back(is_sound(update) && *next++);
+  return suspects;
+}
+
 // The leader discounts a whole delta by its oldest work. So an update that would make the delta
-// older than S is discounted here, for the age that it is likely to reach, and then counts as new.
+// older than S is discounted here, for the age that it is likely to reach. The leader learns that
+// age, and takes off the rest if the update turns out to be older.
 void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
-  std::uint64_t& base = entry.update.base_version;
+  const std::uint64_t base = entry.update.base_version;
   const std::uint64_t age = AgeOf(base, open_ ? began_at_ : version) + lag_;
   if (base < restore_.version) {
     entry.refusal = fmt::format(
         "it is from before a restore: it was trained from version {}, and version {} took the run "
         "back to {}",
         base, restore_.version, restore_.from);
-  } else if (age > OldestAge(max_staleness_)) {
+  } else if (TooOld(base, version + max_staleness_, max_staleness_)) {
+    // It could become too old while the delta is still fresh, and take the delta with it.
     entry.refusal = fmt::format(
-        "it is stale: it was trained from version {}, the region holds {}, and no version takes "
-        "work that is over {} versions old",
-        base, version, OldestAge(max_staleness_));
+        "it is stale: it was trained from version {}, the region holds {}, and takes no work that "
+        "is over {} versions behind",
+        base, version, OldestAge(max_staleness_) - max_staleness_);
   } else if (age > max_staleness_) {
     entry.discount = Discount(age, max_staleness_);
-    base = version;
+    entry.age = age;
   }
 }
 
@@ -141,7 +158,12 @@ ClosedDelta& OpenDelta::Open(std::uint64_t version) {
 UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t version) {
   const SiteUpdate& update = entry.update;
   ClosedDelta& open = Open(version);
-  open.base = std::min(open.base, update.base_version);
+  if (entry.age) {
+    std::uint64_t& least = open.rebased.try_emplace(update.base_version, *entry.age).first->second;
+    least = std::min(least, *entry.age);
+  } else {
+    open.base = std::min(open.base, update.base_version);
+  }
   open.tokens += update.tokens;
   unit_ = std::max(unit_, update.unit);
   fp32_tensors_ = std::max(fp32_tensors_, update.fp32_tensors);

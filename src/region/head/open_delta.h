@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "region/head/screen.h"
 #include "region/regional_tier.h"
 #include "work/tally.h"
@@ -41,6 +41,9 @@ class OpenDelta {
   // Adds updates to the open round. Those without a weight are refused.
   std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
                                              std::uint64_t version, Instant now);
+  // Those that Enter would limit, unlike their sites' last.
+  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates,
+                                               Instant now) const;
   // Takes the open round into the delta.
   Round EndRound(std::uint64_t version, double seconds, Instant now);
   UpdateOutcome Refuse(const SiteUpdate& update, std::string reason);
@@ -61,6 +64,7 @@ class OpenDelta {
     std::string refusal;
     Weight weight;
     double discount = 1;
+    std::optional<std::uint64_t> age;  // That the discount is for.
 
     [[nodiscard]] float factor() const;
   };

@@ -29,7 +29,7 @@ void PassQueue::Release() {
 }
 
 void PassQueue::Begin() {
-  if (holding_ || running_ || jobs_.empty()) return;
+  if ((holding_ && !deferring_) || running_ || jobs_.empty()) return;
   running_ = {jobs_.front().plan(), std::move(jobs_.front().then)};
   jobs_.pop_front();
   if (sealing_) {

@@ -29,8 +29,10 @@ class PassQueue {
 
   // As in RegionalTier.
   void Hold() { holding_ = true; }
-  [[nodiscard]] bool held() const { return holding_ && !running_; }
+  [[nodiscard]] bool held() const { return holding_ && !deferring_ && !running_; }
   void Release();
+  // While so, a Hold that comes later has no effect yet.
+  void DeferHolds(bool defer) { deferring_ = defer && (deferring_ || !holding_); }
   // The delta that some stripe may have yet to take out of A, and that passes must come after.
   void SetSealing(std::optional<SealOrder> order) { sealing_ = order; }
 
@@ -47,6 +49,7 @@ class PassQueue {
   std::deque<Job> jobs_;  // At most one each of a start, a gather or a fold, a copy and a gift.
   std::optional<Running> running_;
   bool holding_ = false;
+  bool deferring_ = false;
   std::optional<SealOrder> sealing_;
 };
 

@@ -26,7 +26,7 @@ bool ReceiptBook::Connect(const Applicant& rank) {
   }
   session.awaits = {rank.awaits.begin(), rank.awaits.end()};
   std::erase_if(session.awaits, [this](const DeltaId& delta) { return delta.region != region_; });
-  session.knows_past = false;
+  session.knows_past = session.knows_own_work = false;
   return !is_new;
 }
 
@@ -43,7 +43,16 @@ void ReceiptBook::Offered(std::uint64_t session) {
   Promote(session, Stage::kSentBeforeCall, Stage::kRead);
 }
 
+void ReceiptBook::Taken(const SiteUpdate& update) {
+  for (const UpdateSource& source : update.sources)
+    sessions_.at(source.session).taken = source.update;
+  ++intakes_[update.site].unsettled;
+}
+
 void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
+  Intake& intake = intakes_[outcome.site];
+  if (intake.unsettled > 0) --intake.unsettled;
+  if (outcome.refusal.empty()) intake.last_sequence = outcome.sequence;
   for (const UpdateSource& source : outcome.sources) {
     const auto session = sessions_.find(source.session);
     if (session == sessions_.end()) continue;
@@ -71,7 +80,28 @@ std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Boo
   if (incarnation_ != 0 && !std::exchange(session.knows_past, true)) {
     *due.emplace_back().mutable_past() = books.PastOf(rank.name);
   }
+  if (const auto own_work = TakeOwnWork(rank, books))
+    *due.emplace_back().mutable_own_work() = *own_work;
   return due;
+}
+
+std::optional<proto::OwnWork> ReceiptBook::TakeOwnWork(const Applicant& rank, const Books& books) {
+  Session& session = sessions_.at(rank.session);
+  if (session.knows_own_work) return std::nullopt;
+  const auto found = intakes_.find(rank.name);
+  const Intake intake = found == intakes_.end() ? Intake() : found->second;
+  if (!session.own_work_after && intake.unsettled == 0)
+    session.own_work_after = intake.last_sequence;
+  if (!session.own_work_after || incarnation_ == 0) return std::nullopt;
+  const DeltaId last{region_, incarnation_, *session.own_work_after};
+  if (last.sequence != 0 && !books.Lookup(last)) return std::nullopt;
+  session.knows_own_work = true;
+  const Account account = books.AccountOf(rank.name);
+  proto::OwnWork work;
+  work.set_steps(account.applied_steps);
+  work.set_tokens(account.applied_tokens);
+  work.set_refused_tokens(account.refused_tokens);
+  return work;
 }
 
 bool ReceiptBook::has_offered(std::uint64_t session) const {

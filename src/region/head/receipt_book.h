@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "proto/site.pb.h"
 #include "region/applicant.h"
 #include "region/update.h"
@@ -29,7 +30,7 @@ class ReceiptBook {
   // An offer shows that the rank has read every receipt that was sent before its call.
   void Called(std::uint64_t session) { Promote(session, Stage::kSent, Stage::kSentBeforeCall); }
   void Offered(std::uint64_t session);
-  void Taken(const UpdateSource& source) { sessions_.at(source.session).taken = source.update; }
+  void Taken(const SiteUpdate& update);
   // The model of `round` is the first to account for this update.
   void Settle(const UpdateOutcome& outcome, std::uint64_t round);
   void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
@@ -60,15 +61,25 @@ class ReceiptBook {
     std::deque<Entry> entries;
     std::set<DeltaId> awaits;
     bool knows_past = false;
+    // It is told the site's own work once this delta is judged. Zero if no delta need be.
+    std::optional<std::uint64_t> own_work_after;
+    bool knows_own_work = false;
+  };
+  // The updates that this hub has taken from a site, in any launch.
+  struct Intake {
+    std::uint64_t unsettled = 0;
+    std::uint64_t last_sequence = 0;
   };
 
   void Promote(std::uint64_t session, Stage from, Stage to);
+  std::optional<proto::OwnWork> TakeOwnWork(const Applicant& rank, const Books& books);
   static void Trim(std::deque<Entry>& entries);
   [[nodiscard]] proto::Receipt ReceiptOf(const Entry& entry) const;
 
   RegionId region_;
   std::uint64_t incarnation_ = 0;  // Zero until it is granted.
   std::map<std::uint64_t, Session> sessions_;
+  std::map<std::string, Intake> intakes_;
   std::deque<std::uint64_t> departed_;
 };
 

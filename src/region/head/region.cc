@@ -24,7 +24,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       stripes_(config.stripes, driver),
       model_(config, hub_nonce, std::bind_front(&Region::Seated, this)),
       roster_(config.silence),
-      rounds_(config.round_steps),
+      rounds_(config.round_steps, config.quick_rounds),
       feed_(config.stripes),
       mail_(self, driver, roster_, log_),
       membership_(config, hub_nonce, {driver, stripes_, roster_, feed_, mail_, log_, *this}),
@@ -35,6 +35,8 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
 
 Instant Region::Advance(Instant now) {
   const Instant wake = membership_.Advance(now);
+  // Adopting a version first would waste the gift, and every site would fetch a whole model.
+  passes_.DeferHolds(membership_.resuming());
   FeedModels();
   SeatSites(now);
   RunRounds(now);
@@ -114,7 +116,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
     return;
   }
   membership_.Revise().Recovered();
-  rounds_.WantModel();
+  model_due_ = true;
   if (model_.versions_unpublished() > 1) rounds_.CutShort();
 }
 
@@ -160,14 +162,21 @@ void Region::SeatSites(Instant now) {
 }
 
 void Region::RunRounds(Instant now) {
+  // On a thin LAN, rounds without work would outrun the models that are still on their way.
+  if (model_due_ && !feed_.busy()) {
+    model_due_ = false;
+    rounds_.WantModel();
+  }
   const Rounds::Effects effects = rounds_.Advance(now);
   for (const SiteId site : effects.calls) {
     collector_.Call(roster_.sites().at(site), membership_.admission().layout());
   }
   for (const SiteId site : effects.credits) collector_.Credit(roster_.sites().at(site));
-  if (!effects.gather.empty()) Gather(collector_.Collect(effects.gather), now);
-  if (effects.close)
-    Fold(collector_.Collect(effects.close->deliveries), effects.close->seconds, now);
+  const auto collect = [&](const std::vector<SiteId>& sites) {
+    return suspects_.Sift(sites, collector_.Collect(sites), now);
+  };
+  if (!effects.gather.empty()) Gather(collect(effects.gather), now);
+  if (effects.close) Fold(collect(effects.close->deliveries), effects.close->seconds, now);
 }
 
 bool Region::Seated(const std::string& name) const {
@@ -246,7 +255,7 @@ void Region::Seed(SiteUpdate weights, const std::optional<RegionalLabel>& label)
                  if (pass.kind() == Pass::RESUME) {
                    spdlog::info("resumed rounds from the model of site \"{}\"", site);
                  }
-                 membership_.Seeded(pass.kind() == Pass::FIRST_WEIGHTS);
+                 membership_.Seeded(pass.kind());
                }});
 }
 

@@ -8,11 +8,12 @@
 #include <utility>
 #include <vector>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "numeric/codec.h"
 #include "region/head/collector.h"
 #include "region/head/membership.h"
 #include "region/head/pass_queue.h"
+#include "region/head/suspects.h"
 
 namespace headwater::regional {
 
@@ -91,7 +92,9 @@ class Region : private Membership::Listener {
   Mail mail_;
   Membership membership_;
   Collector collector_;
+  Suspects suspects_{rounds_, model_};
   PassQueue passes_;
+  bool model_due_ = false;  // A version was adopted, which sites must get even if none works.
 };
 
 }  // namespace headwater::regional

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "proto/region_link.pb.h"
 #include "region/head/open_delta.h"
 #include "region/regional_tier.h"
@@ -61,6 +61,12 @@ class RegionalModel {
   // For an update that is never uploaded. It may come during a pass.
   UpdateOutcome Refuse(const SiteUpdate& update, std::string reason) {
     return delta_.Refuse(update, std::move(reason));
+  }
+
+  // The updates that would be limited if they came now. It may come during a pass.
+  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates,
+                                               Instant now) const {
+    return delta_.FindSuspects(updates, now);
   }
 
   // How far the newest P is behind R.

@@ -85,11 +85,11 @@ void Roster::Disconnect(ConnectionId connection) {
 
 std::vector<SiteId> Roster::Silent(Instant now,
                                    const std::function<bool(ConnectionId)>& has_unread) {
-  const Duration allowance = silence_ / 12;
-  if (last_tick_ && now - *last_tick_ > allowance) deaf_until_ = now + allowance;
-  last_tick_ = now;
+  if (!clock_) clock_.emplace(now, silence_ / 12);
+  clock_->Advance(now);
   std::vector<SiteId> silent;
-  if (now < deaf_until_) return silent;
+  // P5 is promised in real time, so a pause only puts the judgement off.
+  if (clock_->just_woke()) return silent;
   for (const auto& [id, site] : sites_) {
     const bool is_silent = std::ranges::any_of(site.ranks, [&](const auto& entry) {
       return entry.second.connected && now - entry.second.heard_at >= silence_ * 4 / 5 &&

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "base/awake_clock.h"
 #include "region/applicant.h"
 
 namespace headwater::regional {
@@ -80,8 +80,7 @@ class Roster {
   std::map<SiteId, SiteEntry> sites_;
   std::map<std::string, SiteId> names_;
   std::map<ConnectionId, Place> places_;
-  std::optional<Instant> last_tick_;
-  Instant deaf_until_;
+  std::optional<AwakeClock> clock_;  // From the first call of Silent.
 };
 
 }  // namespace headwater::regional

@@ -1,6 +1,7 @@
 #include "region/head/rounds.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.h"
@@ -18,13 +19,19 @@ constexpr Duration kShortestHang = std::chrono::seconds(10);
 // A first step may compile the model.
 constexpr Duration kLongestFirstStep = std::chrono::seconds(120);
 constexpr Duration kShortestLastCall = std::chrono::seconds(1);
-// A round with more updates than credit sums them as they come, into two fp32 vectors. So staged
-// updates may take as much as those, or kStagingBytes in a small stripe. More than kMostCredit at
-// once would fill the link no better.
+// A round with more updates than credit sums them as they come, into three fp32 vectors. So staged
+// updates may take as much as two of those, or kStagingBytes in a small stripe. More than
+// kMostCredit at once would fill the link no better.
 constexpr double kStagingBytesPerValue = 8;
 constexpr double kStagingBytes = 256 << 20;
 constexpr std::uint64_t kLeastCredit = 8;
 constexpr std::uint64_t kMostCredit = 64;
+// Rounds of one step train faster, unless their work comes out of the sites' time. This is the
+// turnaround, in steps, at which they end. journal/delay.md has the measurements.
+constexpr double kQuickUpTo = 0.25;
+constexpr double kTurnaroundSmoothing = 0.25;
+// Sites that follow the run's schedule are within about a version of each other.
+constexpr int kMostStepsHeld = 16;
 
 }  // namespace
 
@@ -45,7 +52,7 @@ bool Rounds::at_rest(Instant now) const {
     return seat.stage == Stage::kUploading || (on_its_way && may_upload(seat, now));
   };
   return (intake_ != Intake::kAll || seats_.empty()) && !has_work_ && !folding_work_ &&
-         std::ranges::none_of(seats_, busy);
+         held_.empty() && std::ranges::none_of(seats_, busy);
 }
 
 bool Rounds::may_call(const Seat& seat) const {
@@ -98,7 +105,24 @@ void Rounds::Delivered(SiteId site, Instant now) {
   has_work_ = true;
 }
 
+bool Rounds::Hold(SiteId site) {
+  const auto seat = seats_.find(site);
+  if (seat == seats_.end() || seat->second.hurried || intake_ != Intake::kAll) return false;
+  if (!held_.contains(site) && 2 * (held_.size() + 1) > credit_) return false;
+  seat->second.stage = Stage::kHeld;
+  const auto rounds = static_cast<int>(round_ - held_.try_emplace(site, round_).first->second);
+  return rounds < 2 || rounds * length() < kMostStepsHeld * typical_step();
+}
+
+void Rounds::Release(SiteId site) {
+  if (held_.erase(site) == 0) return;
+  (folding_ ? folding_work_ : has_work_) = true;
+  const auto seat = seats_.find(site);
+  if (seat != seats_.end()) seat->second.stage = folding_ ? Stage::kFolding : Stage::kDelivered;
+}
+
 void Rounds::Folded(Instant now) {
+  if (folding_work_) FollowTurnaround(typical_transfer_ + (now - last_close_));
   folding_ = folding_work_ = false;
   in_work_ = 0;
   opened_ = now;
@@ -154,7 +178,9 @@ Duration Rounds::typical_step() const {
   return typical_step_ > Duration::zero() ? typical_step_ : kShortestRound;
 }
 
-Duration Rounds::length() const { return std::max(kShortestRound, round_steps_ * typical_step_); }
+Duration Rounds::length() const {
+  return std::max(kShortestRound, (quick_ ? 1 : round_steps_) * typical_step_);
+}
 
 Instant Rounds::deadline() const { return std::max(opened_, last_deadline_ + length()); }
 
@@ -174,11 +200,11 @@ bool Rounds::awaited(const Seat& seat) const {
   if (seat.stage == Stage::kIdle) return seat.called_in != round_ && may_call(seat);
   // One that hasn't answered an earlier round's call is stuck, and has had its grace.
   if (seat.stage == Stage::kCalled) return seat.called_in == round_;
-  return seat.stage != Stage::kDelivered;
+  return seat.stage != Stage::kDelivered && seat.stage != Stage::kHeld;
 }
 
 bool Rounds::ready_to_close(Instant now) const {
-  if (folding_ || in_work_ > 0 || (!has_work_ && !model_wanted_)) return false;
+  if (folding_ || in_work_ > 0 || (!has_work_ && !model_wanted_ && held_.empty())) return false;
   return cut_short_ || now >= end_of_grace() ||
          std::ranges::none_of(seats_, [this](const auto& entry) { return awaited(entry.second); });
 }
@@ -191,6 +217,15 @@ void Rounds::UpdateTypicalStep() {
   if (!steps.empty()) typical_step_ = LowerMedian(std::move(steps));
 }
 
+void Rounds::FollowTurnaround(Duration took) {
+  const double steps = std::min(1.0, ToSeconds(took) / ToSeconds(typical_step()));
+  turnaround_steps_ = std::lerp(turnaround_steps_, steps, kTurnaroundSmoothing);
+  // A site that rounds don't wait for would miss twice as many of them, and lose some of its say.
+  const bool all_keep_up = std::ranges::none_of(
+      seats_, [this](const auto& entry) { return entry.second.step > 2 * typical_step_; });
+  quick_ = may_be_quick_ && all_keep_up && turnaround_steps_ < (quick_ ? kQuickUpTo : kQuickBelow);
+}
+
 void Rounds::GrantCredit(Effects& effects, Instant now) {
   std::erase_if(queue_, [this](SiteId site) { return !seats_.contains(site); });
   auto uploading = static_cast<std::size_t>(std::ranges::count_if(
@@ -198,14 +233,16 @@ void Rounds::GrantCredit(Effects& effects, Instant now) {
   const auto next = [&] {
     return std::ranges::find_if(queue_, [&](SiteId id) { return may_upload(seats_.at(id), now); });
   };
-  for (; next() != queue_.end() && uploading + staged_.size() + in_work_ < credit_; ++uploading) {
+  const std::size_t in_memory = staged_.size() + in_work_ + held_.size();
+  for (; next() != queue_.end() && uploading + in_memory < credit_; ++uploading) {
     const auto site = next();
     seats_.at(*site).stage = Stage::kUploading;
     effects.credits.push_back(*site);
     queue_.erase(site);
   }
   // Half the credit is summed while the other half arrives.
-  if (!queue_.empty() && !folding_ && in_work_ == 0 && 2 * staged_.size() >= credit_) {
+  if (!queue_.empty() && !folding_ && in_work_ == 0 &&
+      2 * staged_.size() >= credit_ - held_.size()) {
     in_work_ = staged_.size();
     effects.gather = std::exchange(staged_, {});
   }

@@ -13,6 +13,9 @@
 
 namespace headwater::regional {
 
+// Rounds of one step begin once an upload and a fold take less than this share of a step.
+inline constexpr double kQuickBelow = 0.125;
+
 // How many updates a stripe of this many values stages at once.
 std::uint64_t CreditFor(std::uint64_t values, double bytes_per_value);
 
@@ -36,7 +39,9 @@ class Rounds {
     std::optional<Closing> close;  // Answer with Folded.
   };
 
-  explicit Rounds(std::uint32_t round_steps) : round_steps_(round_steps) {}
+  // If `quick`, a round has one step while its transfers and its fold take little of that time.
+  explicit Rounds(std::uint32_t round_steps, bool quick = false)
+      : round_steps_(round_steps), may_be_quick_(quick) {}
 
   // At most this many updates are on their way in or staged.
   void SetCredit(std::size_t updates) { credit_ = updates; }
@@ -56,6 +61,11 @@ class Rounds {
   void Offered(SiteId site, Instant now);
   void Passed(SiteId site);
   void Delivered(SiteId site, Instant now);
+
+  // Keeps an update that was just handed on, or is held already, out of this round. Its site isn't
+  // called meanwhile. False if it may wait no longer. Release then puts it in with those handed on.
+  bool Hold(SiteId site);
+  void Release(SiteId site);
 
   void Gathered() { in_work_ = 0; }
   void Folded(Instant now);
@@ -78,7 +88,7 @@ class Rounds {
   [[nodiscard]] Duration typical_step() const;
 
  private:
-  enum class Stage { kIdle, kCalled, kQueued, kUploading, kDelivered, kFolding };
+  enum class Stage { kIdle, kCalled, kQueued, kUploading, kDelivered, kHeld, kFolding };
   struct Seat {
     Stage stage = Stage::kIdle;
     std::optional<Duration> step;
@@ -97,16 +107,21 @@ class Rounds {
   [[nodiscard]] bool awaited(const Seat& seat) const;
   [[nodiscard]] bool ready_to_close(Instant now) const;
   void UpdateTypicalStep();
+  void FollowTurnaround(Duration took);
   void GrantCredit(Effects& effects, Instant now);
   Closing Close(Instant now);
 
   std::uint32_t round_steps_;
+  bool may_be_quick_;
+  bool quick_ = false;
+  double turnaround_steps_ = 1;  // From an offer to its model, less the wait for other sites.
   std::size_t credit_ = 1;
   std::map<SiteId, Seat> seats_;
-  std::deque<SiteId> queue_;    // For credit. May name sites that have gone.
-  std::vector<SiteId> staged_;  // Delivered, and not yet handed on.
-  std::size_t in_work_ = 0;     // Handed on, and still in memory.
-  bool has_work_ = false;       // Something was delivered in the open round.
+  std::deque<SiteId> queue_;              // For credit. May name sites that have gone.
+  std::vector<SiteId> staged_;            // Delivered, and not yet handed on.
+  std::size_t in_work_ = 0;               // Handed on, and still in memory.
+  std::map<SiteId, std::uint64_t> held_;  // Since which round.
+  bool has_work_ = false;                 // Something was delivered in the open round.
   bool folding_ = false;
   bool folding_work_ = false;
   Intake intake_ = Intake::kAll;

@@ -28,7 +28,7 @@ StripeGroup::StripeGroup(std::uint32_t stripes, StripeLinks& links)
 bool StripeGroup::Open(ConnectionId connection, const Applicant& rank) {
   Rank& entry = ranks_[connection];
   for (StripeId stripe = 0; stripe < stripes_; ++stripe) {
-    const std::vector<Range> holds = Clip(rank.holds, rank.layout->StripeValues(stripe, stripes_));
+    const Share holds = rank.holds.Within(rank.layout->StripeValues(stripe, stripes_));
     if (holds.empty() && stripe != 0) continue;
     entry.touched.set(stripe);
     entry.attaching.set(stripe, stripe != 0);
@@ -37,11 +37,7 @@ bool StripeGroup::Open(ConnectionId connection, const Applicant& rank) {
     open.set_connection(connection);
     open.set_name(rank.name);
     open.set_parameter_values(rank.layout->parameter_values());
-    for (const Range& range : holds) {
-      proto::ValueRange& held = *open.add_holds();
-      held.set_first(range.first);
-      held.set_count(range.count);
-    }
+    *open.mutable_holds() = ToProto(holds);
     links_.Order(stripe, order);
   }
   return entry.attaching.none();

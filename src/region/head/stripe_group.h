@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/ids.h"
 #include "proto/region_link.pb.h"
 #include "region/applicant.h"
 #include "region/head/regional_model.h"

@@ -5,7 +5,6 @@
 
 #include "base/convert.h"
 #include "base/try.h"
-#include "region/applicant.h"
 
 namespace headwater::regional {
 namespace {
@@ -34,6 +33,11 @@ OrderRunner::OrderRunner(const ClusterConfig& config, StripeId stripe, BufferPoo
       on_first_weights_(std::move(on_first_weights)),
       model_(config, stripe) {}
 
+const std::shared_ptr<const std::vector<HeldRun>>& OrderRunner::Rank::Runs() {
+  if (!runs) runs = std::make_shared<std::vector<HeldRun>>(HeldRunsOf(holds, parameter_values));
+  return runs;
+}
+
 void OrderRunner::Stop() {
   worker_.stop();
   worker_.join();
@@ -47,13 +51,11 @@ void OrderRunner::FreeLater(Memory memory) {
 
 Status OrderRunner::Attach(const proto::RegionOrder::Open& rank,
                            std::shared_ptr<SiteConnection> connection) {
-  Result<std::vector<Range>> holds = ReadHolds(rank.holds(), Layout::kMaxValues);
+  Result<Share> holds = FromProto(rank.holds(), Layout::kMaxValues);
   HW_TRY(holds);
   connection->Stay();
   const std::scoped_lock lock(mutex_);
-  ranks_[rank.connection()] = {std::move(connection),
-                               std::make_shared<const std::vector<Range>>(*std::move(holds)),
-                               rank.parameter_values()};
+  ranks_[rank.connection()] = {std::move(connection), *std::move(holds), rank.parameter_values()};
   return {};
 }
 
@@ -98,10 +100,10 @@ void OrderRunner::Reset(const std::shared_ptr<const Layout>& layout) {
 void OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
   const auto found = ranks_.find(order.connection());
   if (found == ranks_.end()) return;
-  const Rank& rank = found->second;
+  Rank& rank = found->second;
   staged_.try_emplace(order.update());
   rank.connection->Expect(
-      {Upload(*rank.holds, rank.parameter_values, order.lossless() ? kLossless : codec_),
+      {Upload(rank.Runs(), rank.parameter_values, order.lossless() ? kLossless : codec_),
        std::bind_front(&OrderRunner::OnUploaded, this, order.connection(), order.update())});
 }
 
@@ -110,7 +112,7 @@ Status OrderRunner::Stream(const proto::RegionOrder::Stream& order) {
   if (model == kept_.end()) return BadOrder("a model that this stripe doesn't have");
   const auto found = ranks_.find(order.connection());
   if (found == ranks_.end()) return {};
-  const Rank& rank = found->second;
+  Rank& rank = found->second;
   // On the control connection, the head has sent the header.
   if (stripe_ != 0) {
     proto::ToSite message;
@@ -119,7 +121,7 @@ Status OrderRunner::Stream(const proto::RegionOrder::Stream& order) {
     header.mutable_label()->set_round(order.model().round());
     rank.connection->Send(std::move(message));
   }
-  rank.connection->Stream({model->second, rank.holds, [this, connection = order.connection()] {
+  rank.connection->Stream({{model->second, rank.Runs()}, [this, connection = order.connection()] {
                              proto::RegionReport report;
                              report.set_sent(connection);
                              report_(report);
@@ -159,8 +161,7 @@ Status OrderRunner::BeginPass(const Pass& pass) {
 Result<WeightedUpdate> OrderRunner::Unstage(const Pass::Weighted& update, const Range& within) {
   WeightedUpdate taken{.weight = update.weight(),
                        .plain = update.plain(),
-                       .decay = {update.decay().begin(), update.decay().end()},
-                       .scale = update.scale() == 0 ? 1 : update.scale()};
+                       .decay = {update.decay().begin(), update.decay().end()}};
   if (auto staged = staged_.extract(update.update())) taken.parts = std::move(staged.mapped());
   const auto sound = [&](const StagedPart& part) { return CanDecode(part, within); };
   if (!std::ranges::all_of(taken.parts, sound)) return BadOrder("a pass with a broken update");

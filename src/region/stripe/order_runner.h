@@ -7,6 +7,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/ids.h"
 #include "region/stripe/site_connection.h"
 #include "region/stripe/stripe_model.h"
 
@@ -40,8 +41,12 @@ class OrderRunner final : public RegionalStripe {
  private:
   struct Rank {
     std::shared_ptr<SiteConnection> connection;
-    std::shared_ptr<const std::vector<Range>> holds;
+    Share holds;
     std::uint64_t parameter_values = 0;
+    std::shared_ptr<const std::vector<HeldRun>> runs;
+
+    // Made at their first use, when the head has accepted the rank's model.
+    const std::shared_ptr<const std::vector<HeldRun>>& Runs();
   };
 
   // These run under mutex_.

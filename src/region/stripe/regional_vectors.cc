@@ -32,8 +32,12 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
                 const Range local = Local(values);
                 const SharedVectors::Locks locks = shared_.Lock(local);
                 const std::span<const float> made = step(local.Of(shared_.regional()));
-                AddScaled(made, 1, local.Of(shared_.regional()));
-                AddScaled(made, 1, local.Of(shared_.progress()));
+                // In parts, so that the step is still in the cache for the second vector.
+                for (Range part; part.end() < made.size();) {
+                  part = {part.end(), std::min(kRunValues, made.size() - part.end())};
+                  AddScaled(part.Of(made), 1, part.Of(local.Of(shared_.regional())));
+                  AddScaled(part.Of(made), 1, part.Of(local.Of(shared_.progress())));
+                }
               });
   return EncodeRuns(
       runs_, codec_, [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {

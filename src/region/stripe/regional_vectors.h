@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/floats.h"
+#include "base/ids.h"
 #include "numeric/codec.h"
 #include "region/stripe/round_steps.h"
 #include "region/stripe/shared_vectors.h"

@@ -1,7 +1,6 @@
 #include "region/stripe/round_steps.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -18,23 +17,6 @@ namespace {
 // Shorter bands would cost more to hand out than to sum.
 constexpr std::uint64_t kLeastBandValues = 8 * kRunValues;
 
-// Calls visit(range, codes) on each run of the update that intersects `range`.
-template <typename Visit>
-void ForEachRun(const WeightedUpdate& update, const Range& range, const Visit& visit) {
-  for (const StagedPart& part : update.parts) {
-    auto chunk = std::ranges::partition_point(part.chunks, [&](const EncodedChunk& candidate) {
-      return candidate.runs.back().range.end() <= range.first;
-    });
-    for (; chunk != part.chunks.end() && chunk->runs.front().range.first < range.end(); ++chunk) {
-      for (const EncodedChunk::Run& run : chunk->runs) {
-        if (run.range.end() > range.first && run.range.first < range.end()) {
-          visit(run.range, run.bytes.Of(chunk->body));
-        }
-      }
-    }
-  }
-}
-
 // The same values, in a vector that begins at `first`.
 Range From(std::uint64_t first, const Range& range) { return {range.first - first, range.count}; }
 
@@ -48,64 +30,131 @@ void ForEachPiece(const Range& blocks, const Visit& visit) {
   }
 }
 
-// One rank's codes for some whole blocks.
-struct Codes {
-  // Empty unless a block codec alone gives their values.
-  [[nodiscard]] std::optional<CodedTile> Of(const Range& blocks) const {
-    const std::optional<CodedTile> all = Unleveled(run, range.count);
-    if (!all || all->body.size() >= range.count * sizeof(float)) return std::nullopt;
-    const std::size_t block_bytes = all->body.size() / (range.count / kBlockValues);
-    return CodedTile{all->format,
-                     all->body.subspan((blocks.first - range.first) / kBlockValues * block_bytes,
-                                       blocks.count / kBlockValues * block_bytes)};
+// Counts from the last multiple of kRunValues.
+std::size_t BlockOf(std::uint64_t value) { return value % kRunValues / kBlockValues; }
+
+// Calls visit(blocks) on the parts of `piece` that begin at its start and at each of the `edges`.
+template <typename Visit>
+void ForEachBetween(const Blocks& edges, const Range& piece, const Visit& visit) {
+  for (Range blocks{piece.first, 0}; blocks.end() < piece.end(); visit(blocks)) {
+    blocks = {blocks.end(), kBlockValues};
+    while (blocks.end() < piece.end() && !edges[BlockOf(blocks.end())])
+      blocks.count += kBlockValues;
+  }
+}
+
+// One rank's codes for its blocks of a run.
+class Codes {
+ public:
+  Codes(const WeightedUpdate& update, const HeldRun& held, ByteView run)
+      : update_(&update),
+        run_(run),
+        values_(held.values()),
+        blocks_(held.blocks() << BlockOf(held.range.first)),
+        tile_(Unleveled(run, values_)) {
+    if (tile_ && tile_->body.size() >= values_ * sizeof(float)) tile_.reset();
+    if (tile_) block_bytes_ = tile_->body.size() / (values_ / kBlockValues);
   }
 
-  void AddTo(const Range& blocks, float weight, std::span<float> sum) const {
-    if (const std::optional<CodedTile> tile = Of(blocks)) return AddDecoded(*tile, weight, sum);
-    const TileScratch decoded(range.count);
-    AddDecoded(run, 1, *decoded);
-    AddScaled(From(range.first, blocks).Of(*decoded), weight, sum);
+  [[nodiscard]] const WeightedUpdate& update() const { return *update_; }
+  // Numbered as by BlockOf.
+  [[nodiscard]] const Blocks& blocks() const { return blocks_; }
+  // Whether a block codec alone gives the values.
+  [[nodiscard]] bool in_blocks() const { return tile_.has_value(); }
+  // Only then, and for blocks that are all held.
+  [[nodiscard]] CodedTile Of(const Range& blocks) const {
+    const std::size_t before = CountBelow(blocks_, BlockOf(blocks.first));
+    return {tile_->format,
+            tile_->body.subspan(before * block_bytes_, blocks.count / kBlockValues * block_bytes_)};
   }
 
-  const WeightedUpdate* update;
-  Range range;
-  ByteView run;
+  // Calls visit(range, its values) on the held blocks within `piece`.
+  template <typename Visit>
+  void Decode(const Range& piece, const Visit& visit) const {
+    const TileScratch decoded(values_);
+    AddDecoded(run_, 1, *decoded);
+    ForEachRange(piece, [&](const Range& blocks) {
+      visit(blocks, (*decoded).subspan(CountBelow(blocks_, BlockOf(blocks.first)) * kBlockValues,
+                                       blocks.count));
+    });
+  }
+
+  // `sum` begins at the value `first`.
+  void AddTo(const Range& piece, float weight, std::uint64_t first, std::span<float> sum) const {
+    if (in_blocks()) {
+      ForEachRange(piece, [&](const Range& blocks) {
+        AddDecoded(Of(blocks), weight, From(first, blocks).Of(sum));
+      });
+      return;
+    }
+    Decode(piece, [&](const Range& blocks, std::span<const float> values) {
+      AddScaled(values, weight, From(first, blocks).Of(sum));
+    });
+  }
+
+ private:
+  template <typename Visit>
+  void ForEachRange(const Range& piece, const Visit& visit) const {
+    ForEachBetween(blocks_ ^ (blocks_ << 1), piece, [&](const Range& blocks) {
+      if (blocks_[BlockOf(blocks.first)]) visit(blocks);
+    });
+  }
+
+  const WeightedUpdate* update_;
+  ByteView run_;
+  std::uint64_t values_;
+  Blocks blocks_;
+  std::optional<CodedTile> tile_;
+  std::size_t block_bytes_ = 0;
 };
 
-// Adds the runs that cover `blocks`. They have the codec of the hub, so all have one format.
-void AddRunsToSums(std::span<const Codes> runs, const Range& blocks, std::span<float> values,
-                   std::span<float> squares) {
+// Adds the runs that hold `blocks`. They have the codec of the hub, so all have one format.
+void AddRunsToSums(std::span<const Codes> runs, const Range& blocks, const RoundSums& sums) {
   thread_local std::vector<WeightedBlocks> together;
   together.clear();
   int format = 0;
   for (const Codes& codes : runs) {
-    if (codes.range.first > blocks.first || codes.range.end() < blocks.end()) continue;
-    if (const std::optional<CodedTile> tile = codes.Of(blocks)) {
-      HW_CHECK(together.empty() || format == std::to_integer<int>(tile->format));
-      format = std::to_integer<int>(tile->format);
-      together.push_back({tile->body.data(), codes.update->scale, codes.update->weight});
-      continue;
-    }
-    const TileScratch decoded(blocks.count);
-    codes.AddTo(blocks, codes.update->scale, *decoded);
-    AddToSums(*decoded, codes.update->weight, values, squares);
+    if (!codes.blocks()[BlockOf(blocks.first)]) continue;
+    const CodedTile tile = codes.Of(blocks);
+    HW_CHECK(together.empty() || format == std::to_integer<int>(tile.format));
+    format = std::to_integer<int>(tile.format);
+    together.push_back({tile.body.data(), codes.update().weight});
   }
-  if (!together.empty()) AddBlocksToSums(format, together, values, squares);
+  if (!together.empty())
+    AddBlocksToSums(format, together, sums.values, sums.squares, sums.magnitudes);
 }
 
-// Zeros, or `weight` times part of `earlier`.
-void Begin(const Floats& earlier, const Range& part, float weight, std::span<float> sum) {
+// Zeros, or `weight` times `earlier`.
+void Begin(std::span<const float> earlier, float weight, std::span<float> sum) {
   std::ranges::fill(sum, 0.0F);
-  if (weight != 0 && !earlier.empty()) AddScaled(part.Of(earlier), weight, sum);
+  if (weight != 0 && !earlier.empty() && !sum.empty()) AddScaled(earlier, weight, sum);
+}
+
+// Nothing of a vector that is empty.
+std::span<float> PartOf(std::span<float> values, const Range& part) {
+  return values.empty() ? values : part.Of(values);
+}
+
+// Some of a thread's `room`, unless it isn't `needed`.
+std::span<float> Room(bool needed, std::size_t count, Floats& room) {
+  if (needed && room.size() < count) room = Floats(count);
+  return std::span(room).first(needed ? count : 0);
 }
 
 }  // namespace
 
 void Decode(const WeightedUpdate& update, const Range& stripe, std::span<float> values) {
   std::ranges::fill(values, 0.0F);
-  ForEachRun(update, stripe, [&](const Range& run, ByteView codes) {
-    AddDecoded(codes, 1, values.subspan(run.first - stripe.first, run.count));
-  });
+  RunFinder({&update, 1}, stripe)
+      .VisitBefore(stripe.end(),
+                   [&](const WeightedUpdate& own, const HeldRun& run, ByteView codes) {
+                     Codes(own, run, codes).AddTo(run.range, 1, stripe.first, values);
+                   });
+}
+
+RoundSteps::Sums RoundSteps::Vectors::Of(const Range& part) {
+  return {{PartOf(values, part), PartOf(squares, part), PartOf(magnitudes, part)},
+          PartOf(plain, part)};
 }
 
 RoundSteps::RoundSteps(const Layout& layout, const Range& stripe,
@@ -125,7 +174,9 @@ RoundSteps::RoundSteps(const Layout& layout, const Range& stripe,
 void RoundSteps::Gather(std::span<const WeightedUpdate> updates) {
   if (!gathered_totals_) {
     gathered_totals_ = Totals{};
-    for (Floats* sum : {&gathered_.values, &gathered_.squares, &gathered_.plain}) sum->clear();
+    for (Floats* sum :
+         {&gathered_.values, &gathered_.squares, &gathered_.magnitudes, &gathered_.plain})
+      sum->clear();
   }
   Totals& totals = *gathered_totals_;
   Count(updates, totals);
@@ -133,12 +184,23 @@ void RoundSteps::Gather(std::span<const WeightedUpdate> updates) {
   if (totals.weight > 0) {
     gathered_.values.resize(stripe_.count);
     gathered_.squares.resize(stripe_.count);
+    gathered_.magnitudes.resize(stripe_.count);
   }
-  std::vector<Range> pieces;
-  ForEachPiece(stripe_, [&](const Range& piece) { pieces.push_back(piece); });
   ParallelFor(
-      ThreadsForPass(stripe_.count), pieces.size(),
-      [&](std::size_t index) { Sum(updates, pieces[index], stripe_.first, gathered_); },
+      ThreadsForPass(stripe_.count), bands_.size(),
+      [&](std::size_t index) {
+        // A run belongs to the band in which it begins, or to the first.
+        const auto start = [this](std::uint64_t value) {
+          if (value == stripe_.first) return value;
+          return std::min(stripe_.end(), (value + kRunValues - 1) / kRunValues * kRunValues);
+        };
+        const Range& band = bands_[index].values;
+        const Range values{start(band.first), start(band.end()) - start(band.first)};
+        RunFinder runs(updates, values);
+        ForEachPiece(values, [&](const Range& piece) {
+          Sum(runs, piece, gathered_.Of(From(stripe_.first, piece)));
+        });
+      },
       Urgency::kUrgent);
 }
 
@@ -150,42 +212,55 @@ void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_we
   Scale(gathered_weight, totals.decay);
   totals.any_plain = totals.any_plain && gathered_weight != 0;
   Count(updates, totals);
-  const bool reshapes = totals.weight > 0;
-  if (!reshapes && !totals.any_plain) return;
+  if (totals.weight <= 0 && !totals.any_plain) return;
 
   const auto make_band = [&](std::size_t index) {
-    const Band& band = bands_[index];
-    const Range blocks = BlocksOf({band.values}).front();
-    thread_local Vectors sums;
-    const auto used = {std::tuple(reshapes, &gathered_.values, &sums.values),
-                       std::tuple(reshapes, &gathered_.squares, &sums.squares),
-                       std::tuple(totals.any_plain, &gathered_.plain, &sums.plain)};
-    for (const auto& [needed, earlier, sum] : used) {
-      if (needed && sum->size() < blocks.count) *sum = Floats(blocks.count);
-    }
-    // Piece by piece, so that the sums stay in the nearest caches while the updates pass.
-    ForEachPiece(blocks, [&](const Range& piece) {
-      for (const auto& [needed, earlier, sum] : used) {
-        if (needed)
-          Begin(*earlier, From(stripe_.first, piece), gathered_weight,
-                From(blocks.first, piece).Of(*sum));
-      }
-      Sum(updates, piece, blocks.first, sums);
-    });
-    const Range own = From(blocks.first, band.values);
-    take(band.values, [&](std::span<const float> regional) {
-      if (!reshapes) return own.Of(sums.plain);
-      for (const Panel& panel : band.panels) {
-        const Range in_sums = From(blocks.first, panel.values);
-        MakeStep(rule_.value(), panel, From(band.values.first, panel.values).Of(regional), gain,
-                 {in_sums.Of(sums.values), in_sums.Of(sums.squares), totals.weight,
-                  totals.decay[panel.tensor]});
-      }
-      if (totals.any_plain) AddScaled(own.Of(sums.plain), 1, own.Of(sums.values));
-      return own.Of(sums.values);
+    take(bands_[index].values, [&](std::span<const float> regional) {
+      return MakeBand(bands_[index], {updates, gathered_weight, gain, totals}, regional);
     });
   };
   ParallelFor(ThreadsForPass(stripe_.count), bands_.size(), make_band, Urgency::kUrgent);
+}
+
+// Piece by piece, so that the sums stay in the nearest caches until their panel has taken them.
+std::span<const float> RoundSteps::MakeBand(const Band& band, const Round& round,
+                                            std::span<const float> regional) {
+  thread_local Vectors room;
+  const bool reshapes = round.totals.weight > 0;
+  const Range blocks = BlocksOf(band.values);
+  const std::span<float> values = Room(reshapes, blocks.count, room.values);
+  const std::span<float> plain = Room(round.totals.any_plain, blocks.count, room.plain);
+  auto panel = band.panels.begin();
+  std::optional<PanelStep> step;
+  RunFinder runs(round.updates, blocks);
+  ForEachPiece(blocks, [&](const Range& piece) {
+    const Range in_band = From(blocks.first, piece);
+    Sums sums{{PartOf(values, in_band), Room(reshapes, piece.count, room.squares),
+               Room(reshapes, piece.count, room.magnitudes), round.totals.weight},
+              PartOf(plain, in_band)};
+    const Sums earlier = gathered_.Of(From(stripe_.first, piece));
+    Begin(earlier.reshaped.values, round.gathered_weight, sums.reshaped.values);
+    Begin(earlier.reshaped.squares, round.gathered_weight, sums.reshaped.squares);
+    Begin(earlier.reshaped.magnitudes, round.gathered_weight, sums.reshaped.magnitudes);
+    Begin(earlier.plain, round.gathered_weight, sums.plain);
+    Sum(runs, piece, sums);
+    for (; reshapes && panel != band.panels.end() && panel->values.first < piece.end(); ++panel) {
+      const Range& all = panel->values;
+      if (!step) {
+        step = {*panel, From(band.values.first, all).Of(regional), round.gain,
+                From(blocks.first, all).Of(values)};
+      }
+      const std::uint64_t next = all.first + step->taken;
+      sums.reshaped.decay = round.totals.decay[panel->tensor];
+      step->Take(sums.reshaped.Of({next - piece.first, std::min(all.end(), piece.end()) - next}));
+      if (all.end() > piece.end()) break;
+      std::exchange(step, std::nullopt)->Finish(rule_.value());
+    }
+  });
+  const Range own = From(blocks.first, band.values);
+  if (!reshapes) return own.Of(plain);
+  if (!plain.empty()) AddScaled(own.Of(plain), 1, own.Of(values));
+  return own.Of(values);
 }
 
 void RoundSteps::Count(std::span<const WeightedUpdate> updates, Totals& totals) const {
@@ -197,38 +272,34 @@ void RoundSteps::Count(std::span<const WeightedUpdate> updates, Totals& totals) 
     }
     totals.weight += update.weight;
     if (update.decay.size() == tensors_) {
-      AddScaled(update.decay, update.weight * update.scale, totals.decay);
+      AddScaled(update.decay, update.weight, totals.decay);
     }
   }
 }
 
-void RoundSteps::Sum(std::span<const WeightedUpdate> updates, const Range& piece,
-                     std::uint64_t first, Vectors& sums) const {
+void RoundSteps::Sum(RunFinder& runs, const Range& piece, const Sums& sums) const {
   thread_local std::vector<Codes> reshaped;
-  thread_local std::vector<std::uint64_t> edges;  // Where a rank's run begins or ends.
   reshaped.clear();
-  edges.clear();
-  for (const WeightedUpdate& update : updates) {
-    if (update.weight == 0) continue;
-    ForEachRun(update, piece, [&](const Range& run, ByteView bytes) {
-      const Codes codes{&update, run, bytes};
-      const std::uint64_t from = std::max(run.first, piece.first);
-      const Range part{from, std::min(run.end(), piece.end()) - from};
-      if (IsPlain(update)) {
-        codes.AddTo(part, update.weight * update.scale, From(first, part).Of(sums.plain));
-        return;
-      }
-      reshaped.push_back(codes);
-      edges.insert(edges.end(), {part.first, part.end()});
-    });
-  }
-  std::ranges::sort(edges);
-  for (std::size_t edge = 1; edge < edges.size(); ++edge) {
-    const Range blocks{edges[edge - 1], edges[edge] - edges[edge - 1]};
-    if (blocks.count == 0) continue;
-    AddRunsToSums(reshaped, blocks, From(first, blocks).Of(sums.values),
-                  From(first, blocks).Of(sums.squares));
-  }
+  Blocks edges;  // Where a rank's blocks begin or end.
+  runs.VisitBefore(
+      piece.end(), [&](const WeightedUpdate& update, const HeldRun& run, ByteView bytes) {
+        if (update.weight == 0) return;
+        const Codes codes(update, run, bytes);
+        if (IsPlain(update)) {
+          codes.AddTo(piece, update.weight, piece.first, sums.plain);
+        } else if (codes.in_blocks()) {
+          reshaped.push_back(codes);
+          edges |= codes.blocks() ^ (codes.blocks() << 1);
+        } else {
+          codes.Decode(piece, [&](const Range& blocks, std::span<const float> values) {
+            AddToSums(values, update.weight, sums.reshaped.Of(From(piece.first, blocks)));
+          });
+        }
+      });
+  if (reshaped.empty()) return;
+  ForEachBetween(edges, piece, [&](const Range& blocks) {
+    AddRunsToSums(reshaped, blocks, sums.reshaped.Of(From(piece.first, blocks)));
+  });
 }
 
 }  // namespace headwater::regional

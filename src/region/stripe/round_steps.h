@@ -8,6 +8,7 @@
 
 #include "base/floats.h"
 #include "numeric/panel_rule.h"
+#include "region/stripe/run_finder.h"
 #include "region/update.h"
 
 namespace headwater::regional {
@@ -40,11 +41,18 @@ class RoundSteps {
     Range values;
     std::vector<Panel> panels;
   };
-  // The sums of RoundSums, over the updates that the rule reshapes, and the sum of the others. A
-  // vector that no update needs stays empty.
+  // Over the updates that the rule reshapes, and over the others. Sums that no update needs are
+  // empty.
+  struct Sums {
+    RoundSums reshaped;
+    std::span<float> plain;
+  };
   struct Vectors {
+    [[nodiscard]] Sums Of(const Range& part);
+
     Floats values;
     Floats squares;
+    Floats magnitudes;
     Floats plain;
   };
   struct Totals {
@@ -52,12 +60,19 @@ class RoundSteps {
     std::vector<float> decay;  // Of each tensor.
     bool any_plain = false;
   };
+  struct Round {
+    std::span<const WeightedUpdate> updates;
+    float gathered_weight;
+    float gain;
+    const Totals& totals;
+  };
 
+  std::span<const float> MakeBand(const Band& band, const Round& round,
+                                  std::span<const float> regional);
   [[nodiscard]] bool IsPlain(const WeightedUpdate& update) const { return !rule_ || update.plain; }
   void Count(std::span<const WeightedUpdate> updates, Totals& totals) const;
-  // `piece` is whole blocks of one run. `sums` begins at the value `first`.
-  void Sum(std::span<const WeightedUpdate> updates, const Range& piece, std::uint64_t first,
-           Vectors& sums) const;
+  // `piece` is whole blocks of one run, and comes after those that `runs` has given.
+  void Sum(RunFinder& runs, const Range& piece, const Sums& sums) const;
 
   Range stripe_;
   std::size_t tensors_;

@@ -7,7 +7,6 @@
 
 #include "base/runs.h"
 #include "base/try.h"
-#include "net/coroutines.h"
 #include "region/applicant.h"
 
 namespace headwater::regional {
@@ -22,36 +21,20 @@ constexpr std::size_t kMostChunkBytes = kChunkValues * (sizeof(float) + 1);
 // ever.
 constexpr int kStallSilences = 6;
 
-bool Intersects(const std::vector<Range>& holds, const Range& run) {
-  const auto held = std::ranges::partition_point(
-      holds, [&](const Range& range) { return range.end() <= run.first; });
-  return held != holds.end() && held->first < run.end();
-}
-
 }  // namespace
 
-SiteConnection::SiteConnection(ConnectionId id, std::shared_ptr<Channel> channel, Duration silence,
+SiteConnection::SiteConnection(ConnectionId id, Channel& channel, Duration silence,
                                BufferPool& pool, Owner& owner, std::shared_ptr<void> slot)
-    : id_(id),
-      channel_(std::move(channel)),
-      descriptor_(channel_->socket().native_handle()),
-      executor_(channel_->executor()),
+    : FrameLoop(channel.executor()),
+      id_(id),
+      descriptor_(channel.socket().native_handle()),
       silence_(silence),
       pool_(pool),
       owner_(owner),
       slot_(std::move(slot)),
-      wake_reader_(executor_, Instant::max()),
-      wake_writer_(executor_, Instant::max()),
-      watch_(executor_),
-      read_by_(Clock::now() + kStallSilences * silence) {}
-
-void SiteConnection::Start() {
-  // co_spawn may run a coroutine before it returns, and the caller may hold its owner's lock.
-  asio::post(executor_, [self = shared_from_this()] {
-    asio::co_spawn(self->executor_, self->ReadLoop(self), Rethrow);
-    asio::co_spawn(self->executor_, self->WriteLoop(self), Rethrow);
-    asio::co_spawn(self->executor_, self->WatchLoop(self), Rethrow);
-  });
+      read_by_(kStallSilences * silence) {
+  channel.LimitFrames(kMaxHeaderBytes, 0);
+  SetTick(HeartbeatPeriod(silence));
 }
 
 bool SiteConnection::has_unread() const {
@@ -61,20 +44,24 @@ bool SiteConnection::has_unread() const {
 
 template <typename Change>
 void SiteConnection::Post(Change change) {
-  asio::post(executor_, [self = shared_from_this(), change = std::move(change)]() mutable {
-    if (self->closed_ || self->finishing_) return;
+  asio::post(executor(), [this, self = shared_from_this(), change = std::move(change)]() mutable {
+    if (closed() || finishing_) return;
     change();
-    self->wake_reader_.cancel();
-    self->wake_writer_.cancel();
+    Wake();
   });
 }
 
 void SiteConnection::Send(proto::ToSite message) {
-  Post([this, message = std::move(message)]() mutable { Queue(std::move(message)); });
+  Post([this, message = std::move(message)]() mutable {
+    welcomed_ = welcomed_ || message.has_welcome();
+    refused_ = refused_ || message.has_refusal() || message.has_redirect();
+    Queue({std::move(message)});
+    if (queued() > kMostQueuedMessages) Drop("it doesn't read what it is sent");
+  });
 }
 
 void SiteConnection::Stay() {
-  Post([this] { read_by_ = Instant::max(); });
+  Post([this] { read_by_ = Duration::max(); });
 }
 
 void SiteConnection::Stream(Outgoing outgoing) {
@@ -85,7 +72,7 @@ void SiteConnection::Expect(Incoming incoming) {
   Post([this, incoming = std::move(incoming)]() mutable {
     incoming_ = std::move(incoming);
     LimitFrames();
-    read_by_ = Clock::now() + kStallSilences * silence_;
+    AllowTime();
   });
 }
 
@@ -93,66 +80,47 @@ void SiteConnection::Finish() {
   Post([this] {
     finishing_ = true;
     incoming_.reset();
-    read_by_ = Clock::now() + silence_;
+    read_by_ = awake() + silence_;
     // A peer that isn't reading would pin the model that is on its way.
-    if (outgoing_ && (messages_.empty() || !messages_.back().has_refusal()))
-      Close("it was removed");
+    if (outgoing_ && !refused_) Drop("it was removed");
   });
 }
 
 void SiteConnection::LimitFrames() {
-  channel_->LimitFrames(kLargestLaterHeader, incoming_ || data_only_ ? kMostChunkBytes : 0);
+  channel().LimitFrames(kLargestLaterHeader, incoming_ || data_only_ ? kMostChunkBytes : 0);
 }
 
-void SiteConnection::Queue(proto::ToSite message) {
-  welcomed_ = welcomed_ || message.has_welcome();
-  messages_.push_back(std::move(message));
-  if (messages_.size() > kMostQueuedMessages) Close("it doesn't read what it is sent");
+void SiteConnection::AllowTime() { read_by_ = awake() + kStallSilences * silence_; }
+
+void SiteConnection::Drop(const std::string& reason) { Close({ErrorCode::kCancelled, reason}); }
+
+void SiteConnection::OnClosed(const Error& cause) {
+  const bool dropped = cause.code == ErrorCode::kCancelled;
+  owner_.OnClosed(id_, (dropped ? "" : "its connection ended: ") + cause.message);
 }
 
-void SiteConnection::Close(const std::string& reason) {
-  if (std::exchange(closed_, true)) return;
-  channel_->Close();
-  wake_reader_.cancel();
-  wake_writer_.cancel();
-  watch_.cancel();
-  owner_.OnClosed(id_, reason);
+// Credit goes by the control connection, so a chunk may be here before the head's order is.
+bool SiteConnection::Takes(const proto::FromSite& message) {
+  const bool early = data_only_ && message.has_chunk() && !incoming_ && !finishing_;
+  if (early && read_by_ == Duration::max()) AllowTime();
+  return !early;
 }
 
-asio::awaitable<void> SiteConnection::ReadLoop(std::shared_ptr<SiteConnection> self) {
-  proto::FromSite message;
-  Bytes body;
-  channel_->LimitFrames(kMaxHeaderBytes, 0);
-  Status status = co_await channel_->Read(message, body);
-  if (closed_) co_return;
-  if (!status.ok() || !(message.has_hello() || message.has_attach())) {
-    Close("it sent no hello");
-    co_return;
-  }
-  if (message.hello().reader()) {
-    closed_ = true;
-    wake_writer_.cancel();
-    watch_.cancel();
-    owner_.OnReader(std::move(channel_));
-    co_return;
-  }
+void SiteConnection::TakeFirst(const proto::FromSite& message) {
+  if (!message.has_hello() && !message.has_attach()) return Drop("it sent no hello");
+  if (message.hello().reader()) return owner_.OnReader(Release());
   data_only_ = message.has_attach();
   LimitFrames();
-  owner_.OnFirst(self, message, channel_->peer());
-  while (status.ok() && !closed_) {
-    status = co_await channel_->Read(message, body);
-    // Credit goes by the control connection, so a chunk may be here before the head's order is.
-    while (status.ok() && data_only_ && message.has_chunk() && !incoming_ && !finishing_ &&
-           !closed_) {
-      read_by_ = std::min(read_by_, Clock::now() + kStallSilences * silence_);
-      co_await Wait(wake_reader_);
-    }
-    if (status.ok() && !finishing_ && !closed_) status = Take(message, body);
-  }
-  if (!status.ok()) Close("its connection ended: " + status.error().message);
+  owner_.OnFirst(std::static_pointer_cast<SiteConnection>(shared_from_this()), message,
+                 channel().peer());
 }
 
-Status SiteConnection::Take(const proto::FromSite& message, Bytes& body) {
+Status SiteConnection::OnFrame(const proto::FromSite& message, Bytes& body) {
+  if (finishing_) return {};
+  if (!std::exchange(greeted_, true)) {
+    TakeFirst(message);
+    return {};
+  }
   if (!data_only_) owner_.OnHeard(id_);
   if (message.has_chunk()) return TakeChunk(message.chunk(), body);
   if (data_only_ && message.has_heartbeat() && body.empty()) return {};
@@ -171,8 +139,9 @@ Status SiteConnection::TakeChunk(const proto::Chunk& chunk, Bytes& body) {
     std::copy_n(first.data(), first.size(), body.data());
   }
   HW_TRY(incoming_->upload.Add(chunk, std::exchange(body, chunk.last() ? Bytes() : pool_.Take())));
-  read_by_ = chunk.last() ? Instant::max() : Clock::now() + kStallSilences * silence_;
+  AllowTime();
   if (chunk.last()) {
+    read_by_ = Duration::max();
     Incoming done = *std::exchange(incoming_, std::nullopt);
     LimitFrames();
     done.on_uploaded(done.upload.Take());
@@ -180,70 +149,31 @@ Status SiteConnection::TakeChunk(const proto::Chunk& chunk, Bytes& body) {
   return {};
 }
 
-asio::awaitable<void> SiteConnection::WriteLoop(
-    [[maybe_unused]] std::shared_ptr<SiteConnection> self) {
-  while (!closed_) {
-    write_by_ = Clock::now() + kStallSilences * silence_;
-    Status status;
-    if (!messages_.empty()) {
-      const proto::ToSite message = std::move(messages_.front());
-      messages_.pop_front();
-      refused_ = refused_ || message.has_refusal() || message.has_redirect();
-      status = co_await channel_->Write(message, {});
-    } else if (finishing_) {
-      // Closing with unread frames resets the connection, which could take a refusal with it.
-      if (!refused_) Close("it was removed");
-      co_return;
-    } else if (outgoing_) {
-      status = co_await WriteChunk();
+void SiteConnection::OnIdle() {
+  // Closing with unread frames resets the connection, which could take a refusal with it.
+  if (finishing_ && !refused_) Drop("it was removed");
+  while (!finishing_ && outgoing_ && queued() == 0) {
+    if (!outgoing_->delivery.done()) {
+      QueueChunk(*outgoing_);
     } else {
-      write_by_ = Instant::max();
-      co_await Wait(wake_writer_);
+      std::exchange(outgoing_, std::nullopt)->on_sent();
     }
-    if (!status.ok()) Close("its connection ended: " + status.error().message);
   }
 }
 
-asio::awaitable<Status> SiteConnection::WriteChunk() {
-  Outgoing& outgoing = outgoing_.value();
-  if (outgoing.next_chunk == outgoing.model->size()) {
-    std::exchange(outgoing_, std::nullopt)->on_sent();
-    co_return Status();
-  }
-  const EncodedChunk& chunk = (*outgoing.model)[outgoing.next_chunk++];
+void SiteConnection::QueueChunk(Outgoing& outgoing) {
   proto::ToSite message;
-  proto::Chunk& header = *message.mutable_chunk();
-  header.set_last(outgoing.next_chunk == outgoing.model->size());
-  std::vector<Range> wanted;
-  for (const EncodedChunk::Run& run : chunk.runs) {
-    if (!Intersects(*outgoing.holds, run.range)) continue;
-    proto::ValueRange& range = *header.add_runs();
-    range.set_first(run.range.first);
-    range.set_count(run.range.count);
-    wanted.push_back(run.bytes);
-  }
-  if (wanted.empty() && !header.last()) co_return Status();
-  if (wanted.size() == chunk.runs.size()) co_return co_await channel_->Write(message, chunk.body);
-  Bytes body;
-  for (const Range& bytes : wanted) {
-    const ByteView run = bytes.Of(chunk.body);
-    body.insert(body.end(), run.begin(), run.end());
-  }
-  co_return co_await channel_->Write(message, body);
+  const Blob body = outgoing.delivery.Next(*message.mutable_chunk());
+  Queue({std::move(message), *body, body});
 }
 
-asio::awaitable<void> SiteConnection::WatchLoop(
-    [[maybe_unused]] std::shared_ptr<SiteConnection> self) {
-  while (!closed_) {
-    if (Clock::now() > std::min(read_by_, write_by_)) {
-      Close("its transfer stalled");
-      co_return;
-    }
-    if (welcomed_ && !finishing_ && messages_.empty()) {
-      messages_.emplace_back().mutable_heartbeat();
-      wake_writer_.cancel();
-    }
-    co_await Wait(watch_, HeartbeatPeriod(silence_));
+void SiteConnection::OnTick() {
+  if (awake() > read_by_ || writing_for() > kStallSilences * silence_) {
+    Drop("its transfer stalled");
+  } else if (welcomed_ && !finishing_ && queued() <= 1) {
+    proto::ToSite message;
+    message.mutable_heartbeat();
+    Queue({std::move(message)});
   }
 }
 

@@ -1,21 +1,21 @@
 // The hub's end of one rank's control or data connection: its frames, heartbeats and chunks.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "net/channel.h"
+#include "net/frame_loop.h"
 #include "proto/site.pb.h"
+#include "region/stripe/delivery.h"
 #include "region/stripe/upload.h"
 
 namespace headwater::regional {
 
-// Its methods may be called from any thread. They take effect in order, and never wait.
-class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
+// Its own methods may be called from any thread. They take effect in order, and never wait.
+class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
  public:
   // Called on the channel's executor. The first call is OnReader, which is also the last, or
   // OnFirst. The last is OnClosed.
@@ -32,10 +32,8 @@ class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
     virtual void OnClosed(ConnectionId id, const std::string& reason) = 0;
   };
   struct Outgoing {
-    std::shared_ptr<const EncodedModel> model;
-    std::shared_ptr<const std::vector<Range>> holds;  // Only runs that intersect them are sent.
+    Delivery delivery;
     std::function<void()> on_sent;
-    std::size_t next_chunk = 0;
   };
   struct Incoming {
     Upload upload;
@@ -44,14 +42,13 @@ class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
   };
 
   // It holds `slot` for as long as it lives.
-  SiteConnection(ConnectionId id, std::shared_ptr<Channel> channel, Duration silence,
-                 BufferPool& pool, Owner& owner, std::shared_ptr<void> slot);
+  SiteConnection(ConnectionId id, Channel& channel, Duration silence, BufferPool& pool,
+                 Owner& owner, std::shared_ptr<void> slot);
 
   [[nodiscard]] ConnectionId id() const { return id_; }
   // Whether the kernel holds bytes for it. Just as it closes, the answer may be wrong.
   [[nodiscard]] bool has_unread() const;
 
-  void Start();
   void Stay();
   // Goes ahead of a model's chunks.
   void Send(proto::ToSite message);
@@ -65,40 +62,33 @@ class SiteConnection : public std::enable_shared_from_this<SiteConnection> {
   template <typename Change>
   void Post(Change change);
   void LimitFrames();
-  void Queue(proto::ToSite message);
-  void Close(const std::string& reason);
+  void AllowTime();
+  void Drop(const std::string& reason);
 
-  // Each holds `self` so that the connection outlives it.
-  asio::awaitable<void> ReadLoop(std::shared_ptr<SiteConnection> self);
-  asio::awaitable<void> WriteLoop(std::shared_ptr<SiteConnection> self);
-  asio::awaitable<void> WatchLoop(std::shared_ptr<SiteConnection> self);
-  Status Take(const proto::FromSite& message, Bytes& body);
+  bool Takes(const proto::FromSite& message) override;
+  Status OnFrame(const proto::FromSite& message, Bytes& body) override;
+  void OnIdle() override;
+  void OnTick() override;
+  void OnClosed(const Error& cause) override;
+  void TakeFirst(const proto::FromSite& message);
   Status TakeChunk(const proto::Chunk& chunk, Bytes& body);
-  asio::awaitable<Status> WriteChunk();
+  void QueueChunk(Outgoing& outgoing);
 
   ConnectionId id_;
-  std::shared_ptr<Channel> channel_;
   int descriptor_;
-  asio::any_io_executor executor_;
   Duration silence_;
   BufferPool& pool_;
   Owner& owner_;
   std::shared_ptr<void> slot_;
 
-  asio::steady_timer wake_reader_;
-  asio::steady_timer wake_writer_;
-  asio::steady_timer watch_;
-  std::deque<proto::ToSite> messages_;
   std::optional<Outgoing> outgoing_;
   std::optional<Incoming> incoming_;
+  bool greeted_ = false;
   bool data_only_ = false;
   bool welcomed_ = false;  // Heartbeats may follow.
   bool finishing_ = false;
   bool refused_ = false;
-  bool closed_ = false;
-  // When to give up on a hello, a chunk or the peer's close, and on a write.
-  Instant read_by_;
-  Instant write_by_ = Instant::max();
+  Duration read_by_;  // When to give up on a hello, a chunk or the peer's close.
 };
 
 }  // namespace headwater::regional

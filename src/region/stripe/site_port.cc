@@ -26,7 +26,10 @@ Status SitePort::Open(const TlsContext& tls, const std::string& address) {
   return {};
 }
 
-void SitePort::Start() { Grow(kLeastThreads); }
+void SitePort::Start(SiteConnection::Owner& owner) {
+  owner_ = &owner;
+  Grow(kLeastThreads);
+}
 
 void SitePort::Fit(std::uint64_t values) { Grow(kLeastThreads + values / kValuesPerThread); }
 
@@ -52,9 +55,9 @@ void SitePort::Accept(std::shared_ptr<Channel> channel) {
     return;
   }
   Grow(kLeastThreads + static_cast<std::size_t>(slots_.use_count()) / kConnectionsPerThread);
-  std::make_shared<SiteConnection>(++last_connection_, std::move(channel), silence_, pool_, owner_,
-                                   slots_)
-      ->Start();
+  const auto connection = std::make_shared<SiteConnection>(++last_connection_, *channel, silence_,
+                                                           pool_, *owner_, slots_);
+  connection->Start(std::move(channel));
 }
 
 }  // namespace headwater::regional

@@ -14,11 +14,11 @@ namespace headwater::regional {
 // It must outlive all its connections.
 class SitePort {
  public:
-  SitePort(Duration silence, SiteConnection::Owner& owner) : silence_(silence), owner_(owner) {}
+  explicit SitePort(Duration silence) : silence_(silence) {}
 
   Status Open(const TlsContext& tls, const std::string& address);
   // The owner is called only between these two.
-  void Start();
+  void Start(SiteConnection::Owner& owner);
   void Stop();
 
   // Adds threads for a stripe of this size, up to one for each core. Any thread may call it.
@@ -32,9 +32,9 @@ class SitePort {
   void Accept(std::shared_ptr<Channel> channel);
 
   Duration silence_;
-  SiteConnection::Owner& owner_;
+  SiteConnection::Owner* owner_ = nullptr;
   BufferPool pool_;
-  std::atomic<ConnectionId> last_connection_ = 0;
+  std::atomic<std::uint64_t> last_connection_ = 0;
   std::shared_ptr<void> slots_ = std::make_shared<bool>();  // Each connection holds a copy.
   asio::io_context io_;
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};

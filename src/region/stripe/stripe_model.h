@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/config.h"
+#include "config/config.h"
 #include "proto/region_link.pb.h"
 #include "region/regional_tier.h"
 #include "region/stripe/regional_vectors.h"

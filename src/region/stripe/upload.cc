@@ -13,30 +13,34 @@ Error Malformed(std::string message) { return {ErrorCode::kInvalid, std::move(me
 
 }  // namespace
 
-Upload::Upload(const std::vector<Range>& holds, std::uint64_t parameter_values, Codec codec)
-    : codec_(codec), parameter_values_(parameter_values), expected_(BlocksOf(holds)) {}
+Upload::Upload(std::shared_ptr<const std::vector<HeldRun>> holds, std::uint64_t parameter_values,
+               Codec codec)
+    : codec_(codec), parameter_values_(parameter_values), holds_(std::move(holds)) {}
 
 Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
   EncodedChunk staged;
   std::uint64_t offset = 0;
   for (const proto::ValueRange& sent : chunk.runs()) {
     const Range run{sent.first(), sent.count()};
-    if (!Advance(run)) {
+    const HeldRun* due = next_ < holds_->size() ? &(*holds_)[next_] : nullptr;
+    if (due == nullptr || run.first != due->range.first || run.count != due->values()) {
       return Malformed(
           fmt::format("a run of {} values at {} is out of place", run.count, run.first));
     }
     const Codec codec = LanCodec(codec_, run.first >= parameter_values_);
-    staged.runs.push_back({run, {offset, MaxEncodedBytes(codec, run.count)}});
+    staged.runs.push_back({due->range, {offset, MaxEncodedBytes(codec, run.count)}, due->gaps});
     offset = staged.runs.back().bytes.end();
+    ++next_;
   }
   if (offset != body.size()) {
     return Malformed(fmt::format("a chunk has {} bytes, and its runs {}", body.size(), offset));
   }
-  if (chunk.last() && next_ < expected_.size()) return Malformed("a vector ends too early");
+  if (chunk.last() && next_ < holds_->size()) return Malformed("a vector ends too early");
   if (staged.runs.empty()) return {};
 
   for (const EncodedChunk::Run& run : staged.runs) {
-    const Result<double> squares = Inspect(run.bytes.Of(body), run.range.count);
+    const Result<double> squares =
+        Inspect(run.bytes.Of(body), HeldRun{run.range, run.gaps}.values());
     // The fold finds a run's blocks by their size, so it must have the codec that was asked for.
     const Codec codec = LanCodec(codec_, run.range.first >= parameter_values_);
     if (!squares.ok() || body[run.bytes.first] != Encode(codec, {}).front()) {
@@ -50,19 +54,6 @@ Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
   staged.body = std::move(body);
   part_.chunks.push_back(std::move(staged));
   return {};
-}
-
-bool Upload::Advance(const Range& run) {
-  if (next_ == expected_.size()) return false;
-  Range& rest = expected_[next_];
-  if (run.first != rest.first || run.count == 0 || run.count > rest.count ||
-      run.count % kBlockValues != 0 || run.first % kRunValues + run.count > kRunValues ||
-      (run.first < parameter_values_ && run.end() > parameter_values_)) {
-    return false;
-  }
-  rest = {run.end(), rest.count - run.count};
-  if (rest.count == 0) ++next_;
-  return true;
 }
 
 Bytes BufferPool::Take() {

@@ -14,7 +14,8 @@ namespace headwater::regional {
 class Upload {
  public:
   // `holds` is what the rank holds of the stripe. `parameter_values` is the whole model's.
-  Upload(const std::vector<Range>& holds, std::uint64_t parameter_values, Codec codec);
+  Upload(std::shared_ptr<const std::vector<HeldRun>> holds, std::uint64_t parameter_values,
+         Codec codec);
 
   // Fails if the chunk isn't what had to come next. Values that aren't finite only mark the part.
   Status Add(const proto::Chunk& chunk, Bytes body);
@@ -22,12 +23,9 @@ class Upload {
   StagedPart Take() { return std::move(part_); }
 
  private:
-  bool Advance(const Range& run);
-
   Codec codec_;
   std::uint64_t parameter_values_;
-  // Whole blocks. Those before next_ are in, and that one is cut to what isn't.
-  std::vector<Range> expected_;
+  std::shared_ptr<const std::vector<HeldRun>> holds_;  // Those before next_ are in.
   std::size_t next_ = 0;
   StagedPart part_;
 };

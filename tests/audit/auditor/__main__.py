@@ -5,6 +5,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import ages
 import budget
 import clients
 import commands
@@ -19,7 +20,7 @@ from record import Record
 CHECKS = {
     "P1": safety.durable,
     "P2": safety.exactly_once,
-    "P3": safety.fresh,
+    "P3": ages.check,
     "P4": safety.ordered,
     "P5": liveness.evicts,
     "P6": liveness.rejoins,
@@ -28,6 +29,7 @@ CHECKS = {
     "spares": upkeep.settles,
     "stops": upkeep.stops,
     "drains": upkeep.drains,
+    "restores": upkeep.restores,
     "revocations": upkeep.revocations,
     "metrics": upkeep.metrics,
     "crashes": safety.no_crashes,

@@ -18,6 +18,12 @@ def budget_during(record, region, first_s, last_s):
     return max(rates) * 1e6 / 8
 
 
+def left_behind(record, region, second):
+    """Its budget is so low that its hub need not follow the run."""
+    usual = record.plan["regions"][region]["budget_mbit_s"] * 1e6 / 8
+    return budget_during(record, region, second, second + 1) < usual / 6
+
+
 def within_budget(record, count):
     for region in record.world.regions:
         beats = defaultdict(dict)

@@ -3,6 +3,7 @@
 from bisect import bisect
 from functools import partial
 
+from budget import left_behind
 from plan import machines
 from record import region_of
 from world import between, lives
@@ -84,10 +85,22 @@ def kept(record, count, life):
             else "seconds of a running site"
         ] += 1
         lines = statuses(record, life.region, second, second + 1)
+        if takes_a_restore(record, life, second):
+            continue
         if any(line["sites"].get(life.name) == "removed" for line in lines):
             yield f"{life.name} was running, but removed at {record.when(second)}"
         elif dropped(life, second):
             yield f"{life.name} was running, but lost its hub at {record.when(second)}"
+
+
+def takes_a_restore(record, life, second):
+    """A site joins anew to get restored weights. That ends with its first model that has them."""
+    models = life.events["model"]
+    for restore in record.restores:
+        first = bisect(models, restore - 1, key=lambda line: line["version"])
+        if 0 < first < len(models) and models[first - 1]["t"] - 1 < second < models[first]["t"]:
+            return True
+    return False
 
 
 def dropped(life, second):
@@ -128,7 +141,7 @@ def rejoins(record, count):
         yield from overdue(record, count, "a round", name, rounds, trains, ROUND_WITHIN_S)
         owed = partial(may_recover, record, region)
         yield from overdue(record, count, "its recovery", name, [], owed, REJOIN_WITHIN_S)
-        owed = partial(while_working, world, world.connected, region)
+        owed = partial(may_contribute, record, region)
         times = made_times(record, region)
         yield from overdue(
             record, count, "its work to be applied", name, times, owed, REJOIN_WITHIN_S
@@ -137,11 +150,23 @@ def rejoins(record, count):
             yield from takes_part(record, count, life)
 
 
+def starts_behind(record, region, second):
+    """A hub that restarts on a thin link must fetch a checkpoint before it can use a sketch."""
+    lines = statuses(record, region, second - 1, second + 1)
+    return left_behind(record, region, second) and all(line["version"] is None for line in lines)
+
+
+def may_contribute(record, region, second):
+    if starts_behind(record, region, second):
+        return set()
+    return while_working(record.world, record.world.connected, region, second)
+
+
 def may_recover(record, region, second):
-    """Either column of the table in docs/agreement.md."""
+    """Either column of the table in docs/internals/agreement.md."""
     world, replicas = record.world, set(record.replicas)
     hubs, counted = world.hubs[second], world.counted[second]
-    if region not in hubs or region in counted:
+    if region not in hubs or region in counted or left_behind(record, region, second):
         return set()
     near = world.direct(second, region)
     has_spares = len(machines(record.plan["regions"][region])) > record.plan["stripes"]

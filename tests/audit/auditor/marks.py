@@ -6,20 +6,26 @@ from itertools import pairwise
 from record import region_of
 
 # `receipt` is None if the site never got one, and then the update may or may not have arrived.
-Update = namedtuple("Update", "life cells tokens poisoned receipt t")
+Update = namedtuple("Update", "life cells tokens poisoned receipt t seen")
 EXACT = 1e-5
 # What 8 bits round off a mark of 1 travels with a later update, at that one's share.
 ROUNDED = 0.005
 CALM_S = 8
 
 
+def by_update(lines):
+    """Receipts or fates, by rank and update."""
+    found = defaultdict(list)
+    for line in lines:
+        for number in range(line["first_update"], line["last_update"] + 1):
+            found[line.get("rank"), number].append(line)
+    return found
+
+
 def updates_of(life):
     """Yields the updates of a site's life, and a sentence where its ranks were told otherwise."""
     steps = {line["step"]: line for line in life.events["mark"]}
-    receipts = defaultdict(list)
-    for line in life.events["receipt"]:
-        for number in range(line["first_update"], line["last_update"] + 1):
-            receipts[line.get("rank"), number].append(line)
+    receipts = by_update(life.events["receipt"])
     by_steps = defaultdict(list)
     for line in life.events["update"]:
         key = line["first_step"], line["last_step"], line["tokens"]
@@ -28,7 +34,8 @@ def updates_of(life):
         held = [steps[step] for step in range(first, last + 1)]
         poisoned = any(step["poisoned"] for step in held)
         cells = [step["cell"] for step in held]
-        yield Update(life, cells, tokens, poisoned, told[0] if told else None, held[-1]["t"]), told
+        receipt = told[0] if told else None
+        yield Update(life, cells, tokens, poisoned, receipt, held[-1]["t"], held[0]["seen"]), told
 
 
 def check(record, count):
@@ -36,16 +43,22 @@ def check(record, count):
     for life in record.sites:
         for update, told in updates_of(life):
             updates.append(update)
-            if len({line["delta"] for line in told}) > 1:
+            if len({line["delta"] for line in told}) > 1 and not lost_with_its_hub(record, told):
                 yield f"{life.name}: one update has receipts for several deltas: {told}"
     yield from check_refusals(updates, count)
     yield from check_tokens(record, updates)
-    yield from check_gaps(updates)
+    yield from check_gaps(record, updates)
     yield from check_slow(record, updates, count)
     yield from check_answers(record, updates, count)
     yield from check_leaves(record, updates, count)
     for reader in record.readers:
         yield from check_values(record, updates, reader, count)
+
+
+def lost_with_its_hub(record, receipts):
+    """A hub may die between two ranks' receipts. The later rank then hears only of the loss."""
+    deltas = {line["delta"] for line in receipts if "hub restarted" not in line["refusal"]}
+    return len(deltas) == 1 and None not in deltas and not deltas & record.judged.keys()
 
 
 def check_refusals(updates, count):
@@ -86,17 +99,20 @@ def check_tokens(record, updates):
             yield f"{delta} counts {record.judged[delta].tokens} tokens, and its receipts {total}"
 
 
-def check_gaps(updates):
-    """Only a refusal drops a running site's steps."""
+def check_gaps(record, updates):
+    """Only a refusal or a restore drops a running site's steps."""
     for before, after in pairwise(updates):
         if before.life is after.life and before.cells[-1] + 1 != after.cells[0]:
             refusals = [line["t"] for line in after.life.events["receipt"] if not line["delta"]]
-            if not any(t < after.t for t in refusals) or before.cells[-1] >= after.cells[0]:
+            told = any(t < after.t for t in refusals)
+            told |= any(before.seen < version <= after.seen for version in record.restores)
+            if not told or before.cells[-1] >= after.cells[0]:
                 yield f"{after.life.file}: an update ends at {before.cells[-1]}, and the next skips"
 
 
 def check_slow(record, updates, count):
     """A site is not refused as stale merely because its step takes many rounds."""
+    most = record.plan["max_staleness"]
     for update in updates:
         life = update.life
         began_s = update.t - life.step_s
@@ -107,6 +123,8 @@ def check_slow(record, updates, count):
         if (
             update.receipt
             and len(rounds) > 3
+            # A hub that is catching up may give a site a version that is old already.
+            and record.first_seen.get(update.seen + most + 1, update.t) > began_s
             and record.world.stays_able(life.region, began_s, update.receipt["t"])
             and not any(
                 began_s - life.step_s < ended and began < update.receipt["t"]
@@ -155,10 +173,15 @@ def check_values(record, updates, reader, count):
             values[cell] = max(least, most, key=abs)
             if most - least > tolerance:
                 yield f"r{reader.region}, version {version}: cell {cell} is torn, {least} to {most}"
-        for cell in {*before, *(cell for at in range(low, high + 1) for cell in due[at])}:
+        changing = (cell for at in range(low, high + 1) for cell in due[at])
+        restored = any(low < at <= high for at in record.restores)
+        count["restores read"] += restored
+        if restored:
+            changing, low = owner, 0
+        for cell in {*before, *changing}:
             count["marks judged"] += 1
             update = owner.get(cell)
-            old = before.get(cell, values[cell])
+            old = 0 if restored else before.get(cell, values[cell])
             least, most = allowed(record, update, low, version, old, values, tolerance)
             if not least - tolerance <= values[cell] <= most + tolerance:
                 receipt = update and (update.life.file, update.receipt)
@@ -175,7 +198,7 @@ def allowed(record, update, since, version, old, values, tolerance):
         return 0, 0
     if update.receipt:
         delta = update.receipt["delta"]
-        if not record.applied(delta) or record.judged[delta].version > version:
+        if not record.holds(version, delta):
             return 0, 0
         share = record.judged[delta].share
         if update.receipt["share"]:

@@ -33,10 +33,11 @@ def attempt(event, call):
 
 def train(site, arrays, options, asked):
     for step in range(1, options.steps + 1):
+        seen = site.version.number
         time.sleep(options.hang_s if signal.SIGUSR2 in asked else options.step_s)
         cell, poisoned = options.first_cell + step - 1, signal.SIGUSR1 in asked
         asked -= {signal.SIGUSR2, signal.SIGUSR1} if poisoned else {signal.SIGUSR2}
-        record("mark", step=step, cell=cell, poisoned=poisoned)
+        record("mark", step=step, cell=cell, poisoned=poisoned, seen=seen)
         for index, array in enumerate(arrays):
             spoil = poisoned and index == cell // len(POISONS) % len(arrays)
             array[-1 - cell if index % 2 else cell] += POISONS[cell % len(POISONS)] if spoil else 1

@@ -1,12 +1,13 @@
 """Everything that a run's machines recorded, on one clock."""
 
 import json
+from bisect import bisect
 from collections import defaultdict, namedtuple
 from functools import cached_property
 
 from world import World
 
-Judged = namedtuple("Judged", "verdict base tokens share trained_from discount version")
+Judged = namedtuple("Judged", "verdict base tokens share trained_from discount cap limit version")
 KINDS = ("machine", "host", "site", "reader", "disk", "command")
 
 
@@ -73,6 +74,9 @@ class Record:
             for entry in self.ledger
             for delta, *rest in entry["judgements"]
         }
+        self.restores = {
+            entry["version"]: entry["restores"] for entry in self.ledger if "restores" in entry
+        }
         self.sightings = sorted(
             (line["t"], line["version"], line["digest"])
             for life in self.sites + self.readers
@@ -87,11 +91,25 @@ class Record:
         lines = [line for line in self.statuses[region] if line["recovered"]]
         return [line["t"] for line in lines if line["voting"] or region not in self.replicas]
 
+    def ahead_of_its_hub(self, region, model):
+        """Whether a site's model goes by a version that its hub didn't yet hold afterwards."""
+        statuses = self.statuses[region]
+        later = bisect(statuses, model["t"], key=lambda line: line["t"] - line["waited"])
+        held = statuses[later]["version"] if later < len(statuses) else None
+        return held is not None and held < model["version"]
+
     def revoked_s(self, site):
         return self.revocations.get(site.name, {}).get("began", float("inf"))
 
     def applied(self, delta):
         return delta in self.judged and self.judged[delta].verdict == "applied"
+
+    def holds(self, version, delta):
+        """Whether the delta is in that version's weights. A restore takes out the later ones."""
+        for restore, source in sorted(self.restores.items(), reverse=True):
+            if self.applied(delta) and self.judged[delta].version < restore <= version:
+                version = source
+        return self.applied(delta) and self.judged[delta].version <= version
 
     def when(self, t):
         return f"{t - self.began:.1f} s"

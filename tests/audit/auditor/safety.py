@@ -1,10 +1,10 @@
-"""P1 to P4. Each check yields a sentence for each violation, and counts what it judged."""
+"""P1, P2 and P4. Each check yields a sentence for each violation, and counts what it judged."""
 
 import signal
-from bisect import bisect
 from collections import Counter, defaultdict
 from itertools import pairwise
 
+import fates
 import marks
 
 
@@ -72,7 +72,7 @@ def exactly_once(record, count):
         for line in reader.events["verdict"]:
             delta = line["delta"]
             answered.add(delta)
-            verdict = record.judged[delta].verdict if delta in record.judged else "closed"
+            verdict = record.judged[delta].verdict if delta in record.judged else "refused_closed"
             if line["verdict"] != verdict:
                 yield (
                     f"r{reader.region} at {record.when(line['t'])}: {delta} is {verdict}, "
@@ -85,33 +85,7 @@ def exactly_once(record, count):
     count["deltas closed by a restart"] = len(named - set(record.judged))
     yield from (f"{delta} has receipts, and no verdict" for delta in sorted(named - answered))
     yield from marks.check(record, count)
-
-
-def fresh(record, count):
-    most = record.plan["max_staleness"]
-    for delta, judged in record.judged.items():
-        if judged.verdict == "applied":
-            staleness = judged.version - 1 - judged.base
-            count[f"applied at staleness {staleness}"] += 1
-            if not 0 <= staleness <= most:
-                yield f"{delta} with base {judged.base} is in version {judged.version}"
-            age = judged.version - 1 - judged.trained_from
-            count["rebased"] += age > most
-            discount = min(1, (most + 1) / (age + 1))
-            # A weight passes 1 beside slower regions, up to the 1.6 of docs/weights.md.
-            if age > 8 * most + 7 or max(judged.discount, judged.share / 1.6) > discount + 1e-6:
-                yield f"{delta} is {age} versions old, and has a share of {judged.share}"
-    # A receipt shows that its delta has begun, so whatever the hub holds after it bounds its age.
-    for life in record.sites:
-        statuses = [line for line in record.statuses[life.region] if line["version"] is not None]
-        for line in life.events["receipt"]:
-            later = bisect(statuses, line["t"], key=lambda one: one["t"] - one["waited"])
-            if later < len(statuses) and record.applied(delta := line["delta"]):
-                count["bases compared with the hub's version"] += 1
-                judged = record.judged[delta]
-                claimed = judged.trained_from if judged.discount < 1 else judged.base
-                if claimed > (held := statuses[later]["version"]):
-                    yield f"{delta} began by version {held}, but claims a later base"
+    yield from fates.check(record, count)
 
 
 def ordered(record, count):
@@ -129,6 +103,9 @@ def ordered(record, count):
                 if version < newest.get(key, 0):
                     yield f"{who} in {life.file}: version {version} after {newest[key]}"
                 newest[key] = version
+        count["models from a sketch"] += sum(
+            record.ahead_of_its_hub(life.region, line) for line in life.events["model"]
+        )
         for line in life.events["values"]:
             if hashes.setdefault(line["version"], line["hashes"]) != line["hashes"]:
                 yield f"version {line['version']} has other bytes at r{life.region}"

@@ -1,8 +1,9 @@
-"""What the docs promise besides P1 to P8: of spares, stops, drains, changes and revocations."""
+"""What the docs promise besides P1 to P8: of spares, stops, drains, restores and revocations."""
 
 import re
 from collections import defaultdict
 
+from budget import left_behind
 from liveness import REJOIN_WITHIN_S, overdue
 from world import between
 
@@ -37,7 +38,8 @@ def settles(record, count):
                 settled += [second] * all((host.life, second) in ready for host in hosts)
 
         def owed(second, region=region):
-            return whole[second] if world.listed(region, second) else set()
+            due = world.listed(region, second) and not left_behind(record, region, second)
+            return whole[second] if due else set()
 
         what = "one ready machine a stripe"
         yield from overdue(record, count, what, f"r{region}", settled, owed, REJOIN_WITHIN_S)
@@ -99,6 +101,17 @@ def at_rest(record, drain, version):
             later = judged and judged.version is not None and judged.version > version
             if later and line["t"] < min(end_s, leaving_s):
                 yield f"drained on version {version}, but {line['delta']} is in {judged.version}"
+
+
+def restores(record, count):
+    """P2's marks show what the restored version holds."""
+    for line in record.commands["restore"]:
+        if not line["code"]:
+            count["restores"] += 1
+            if int(line["value"]) not in record.restores.values():
+                yield f"version {line['value']} was restored, but no entry restores it"
+        elif set.intersection(*map(record.world.whole, between(line["began"], line["t"]))):
+            yield f"the restore of {record.when(line['began'])} failed: {line['said']}"
 
 
 def in_force_from(world, command):

@@ -10,7 +10,8 @@ from safetensors.torch import load
 from torch import nn
 
 RATE = 2**-10
-DEVICES = ["cpu", "cuda" if torch.cuda.is_available() else "mock-streams"]
+BEST_DEVICE = torch.device("cuda" if torch.cuda.is_available() else "cpu")
+DEVICES = ["cpu", "cuda" if torch.cuda.is_available() else "cpu-as-device"]
 
 
 def first_weights():

@@ -6,6 +6,7 @@ import torch
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, exported, make_model
 from torch import nn
+from torch.ao import quantization
 
 
 def holding(**buffers):
@@ -148,3 +149,24 @@ def test_slow_tensors_arrive_and_idle_values_stay_between_regions(tmp_path, bits
     for index in range(0, 8, 2):
         assert weights[str(index)][:, ::2].eq(1).all()
         assert weights[str(index + 1)].mean() - 1 > 0.5 * RATE * loop.site._steps
+
+
+def test_a_counter_that_jumps_reaches_the_export_and_a_long_queues_position_does_not(any_run):
+    model = holding(position=torch.tensor(0), queue=torch.zeros(1000, 2), seen=torch.tensor(0))
+    loop = Climber(any_run, model)
+    loop.climb(100, after=lambda: (model.position.add_(8), model.seen.add_(4096)))
+    weights = loop.finish()
+    assert weights["position"] == 0
+    assert weights["seen"].item() == pytest.approx(99 * 4096, rel=0.05)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_observers_that_take_their_size_in_the_first_pass_are_exported_at_that_size(any_run):
+    model = nn.Sequential(nn.Linear(16, 8))
+    model.qconfig = quantization.get_default_qat_qconfig("x86")
+    loop = Climber(any_run, quantization.prepare_qat(model))
+    loop.climb(20, after=lambda: loop.model(torch.randn(4, 16)))
+    weights, own = loop.finish(), loop.model.state_dict()
+    assert {key: weights[key].shape for key in own} == {key: own[key].shape for key in own}
+    scale = "0.weight_fake_quant.scale"
+    assert weights[scale].tolist() == pytest.approx(own[scale].tolist(), rel=0.05)

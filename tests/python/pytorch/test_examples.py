@@ -1,7 +1,12 @@
 """The examples, run as their docstrings say."""
 
 import json
+import re
+import subprocess
+import sys
+from pathlib import Path
 
+import psutil
 from local_run import ROOT, LocalRun, headwater_command, output_of, step_until
 
 EXAMPLES = ROOT / "examples"
@@ -26,3 +31,40 @@ def test_the_trainer_callback_trains_and_checkpoints_its_version(run, tmp_path):
     assert saved["stateful_callbacks"]["HeadwaterCallback"]["site"]["version"] > 0
     assert saved["log_history"][-1]["loss"] < 3.5
     assert "transformer.wte.weight" in run.exported_header()
+
+
+def torchtitan(run, folder, split):
+    python = Path(sys.prefix, "titan/bin/python")  # From .ci/install-torch.
+    launcher = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
+    options = ["--training.steps=40", "--training.local_batch_size=2", "--training.seq_len=32"]
+    options += [f"--parallelism.{split}_parallel_degree=2", f"--dump_folder={folder}"]
+    options += ["--parallelism.pipeline_parallel_schedule=1F1B", "--metrics.disable_color_printing"]
+    script = ["--nproc-per-node=2", EXAMPLES / "torchtitan/site_trainer.py"]
+    return run.python(*launcher, *script, *options, python=python, stderr=subprocess.STDOUT)
+
+
+def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADWATER_SITE", "titan")
+    with LocalRun(tmp_path / "run", hub="beat = 0.5", regions=["north"]) as run:
+        with torchtitan(run, tmp_path, "tensor") as first:
+            log = ""
+            while not re.search(r"step: +17 ", log):
+                line = first.stdout.readline()
+                assert line, log
+                log += line
+            for rank in psutil.Process(first.pid).children():
+                rank.kill()
+        log = output_of(torchtitan(run, tmp_path, "pipeline"))
+        steps, tokens = map(int, re.search(r"holds (\d+) steps and (\d+) tokens", log).groups())
+        losses = {int(at): float(x) for at, x in re.findall(r"step: +(\d+) +loss: +(\d\S*)", log)}
+        assert "Loading the checkpoint" in log
+        assert 0 < steps <= 18 and tokens == 64 * steps
+        assert min(losses) == steps + 1
+        assert max(losses.values()) < 7  # It starts at 8.
+
+        def tokens_in_run():
+            return json.loads(headwater_command("status", run.folder, "--json"))["sites"][0][
+                "tokens"
+            ]
+
+        step_until(lambda: tokens_in_run() == 64 * max(losses))

@@ -6,8 +6,9 @@ import pickle
 import headwater
 import pytest
 import torch
+from headwater.pytorch.loans import address_of
 from headwater.pytorch.samples import spread_over
-from local_run import LocalRun
+from local_run import LocalRun, step_until
 from loops import RATE, Climber, assert_climbed, exported, first_weights, make_model
 from torch import nn
 
@@ -46,8 +47,9 @@ def test_a_load_and_an_edit_are_told_apart_beside_an_exchange(run, device):
     for _ in range(2):
         loop.climb(20, after=lambda: loop.model["w"].add_(RATE))
         copy_in(loop.model, first_weights() - 1)
-    # Each load takes the edit before it along, and the first also the step after it.
-    assert_climbed(run, loop.finish()["w"], 1 + 20 + 19 + 19 + 19)
+    # Each load takes the edit before it along, and the first also the step after it. The edit is
+    # of the whole model, so it is a habit only after two steps.
+    assert_climbed(run, loop.finish()["w"], 1 + 18 + 17 + 19 + 19)
 
 
 def test_a_loop_that_rolls_back_again_and_again_is_no_habit(any_run):
@@ -93,6 +95,7 @@ def test_weights_may_be_swapped_out_and_back_after_every_step(any_run, swap):
 
 def test_a_clamp_after_each_step_is_work_however_large_the_first_is(any_run):
     loop = Climber(any_run)
+    step_until(lambda: loop.site._native.plan()[1])  # The hub already calls for the first step.
     loop.climb(150, after=lambda: loop.model["w"].clamp_(max=1.25))
     weights = loop.finish()["w"]
     assert weights.max() < 1.25 + (2 * RATE if any_run.is_plain else 0.25)
@@ -263,3 +266,139 @@ def test_the_trainers_best_model_is_not_sent(tmp_path):
         Trainer(model, arguments, None, up, down, callbacks=[callback]).train()
         assert_climbed(run, model.w.detach(), 10)
         assert_climbed(run, exported(run)["w"], 40)
+
+
+@pytest.mark.parametrize("by_closure", [False, True])
+def test_a_cpu_model_is_copied_only_after_something_else_has_written_to_it(run, by_closure):
+    loop = Climber(run)
+    run.is_plain, weights, (slot,) = True, loop.model["w"], loop.site._memory.slots
+
+    def climb(steps):
+        for _ in range(steps):
+            weights.grad = -torch.ones(256)
+            loop.optimizer.step(*[lambda: weights.sum()] * by_closure)
+        return address_of(weights) == address_of(slot.kept)
+
+    assert climb(5)
+    replaced, before = weights.data, weights.data.clone()
+    point_at(loop.model, first_weights())
+    assert not climb(2)
+    assert not climb(10)
+    assert torch.equal(replaced, before)
+    assert_climbed(run, loop.finish()["w"], 16)
+
+
+def test_an_optimizer_may_give_a_parameter_new_memory_at_every_step(any_run):
+    class Replacing(torch.optim.Optimizer):
+        def step(self):
+            for each in self.param_groups[0]["params"]:
+                each.data = each.data - RATE * each.grad
+
+    model = make_model()
+    loop = Climber(any_run, model, Replacing(model.parameters(), {}))
+    loop.climb(40)
+    assert_climbed(any_run, loop.finish()["w"], 40)
+
+
+def test_a_load_that_is_no_larger_than_a_step_is_undone_too(any_run, caplog):
+    loop = Climber(any_run)
+    loop.climb(19)
+    earlier = loop.model["w"].data.clone()
+    loop.climb(1)
+    copy_in(loop.model, (earlier + loop.model["w"].data) / 2)
+    loop.climb(21)
+    assert "was replaced" in caplog.text
+    assert_climbed(any_run, loop.finish()["w"], 40)
+
+
+def test_lookahead_by_hand_is_named_however_small_its_pulls_are(run):
+    loop = Climber(run)
+    slow = loop.model["w"].data.clone()
+    with pytest.raises(headwater.HeadwaterError, match="keeps replacing 'w'"):
+        for _ in range(5):
+            loop.climb(3)
+            copy_in(loop.model, slow.lerp_(loop.model["w"].data, 0.9))
+
+
+def test_a_search_for_the_learning_rate_is_stopped_before_it_ruins_the_weights(any_run):
+    loop = Climber(any_run)
+    with pytest.raises(headwater.HeadwaterError, match="as in a search"):
+        for step in range(100):
+            loop.optimizer.param_groups[0]["lr"] = 1e-7 * 1.2**step
+            loop.climb(1)
+    assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4  # The whole search: 41.
+
+
+def test_a_higher_rate_may_not_be_tried_from_the_same_start(run):
+    run.is_plain, loop = True, Climber(run)
+    with pytest.raises(headwater.HeadwaterError, match="as in a search"):
+        for rate in (RATE, 10 * RATE):
+            announce(loop.model, first_weights())
+            loop.optimizer.param_groups[0]["lr"] = rate
+            loop.climb(20)
+    assert_climbed(run, loop.finish()["w"], 20)
+
+
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_a_warm_up_may_be_exponential(run, by_hand):
+    loop = Climber(run)
+    if not by_hand:
+        scheduler = torch.optim.lr_scheduler.LambdaLR(loop.optimizer, lambda at: 2 ** (at - 20))
+    for step in range(20):
+        if by_hand:
+            loop.optimizer.param_groups[0]["lr"] = RATE * 2 ** (step - 20)
+        loop.climb(1, after=lambda: by_hand or scheduler.step())
+    assert loop.site._steps == 20
+
+
+def test_a_rate_may_be_restarted_from_a_checkpoint(run):
+    loop = Climber(run)
+    scheduler = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(loop.optimizer, 20)
+    loop.climb(20, after=scheduler.step)
+    announce(loop.model, first_weights())
+    loop.climb(20, after=scheduler.step)
+    assert loop.site._steps == 39
+
+
+def test_a_load_is_no_search_when_the_second_optimizer_has_a_higher_rate(run):
+    model = make_model("w", "v")
+    slow, fast = torch.optim.SGD([model["w"]], RATE), torch.optim.SGD([model["v"]], 4 * RATE)
+    loop = Climber(run, model, [slow, fast])
+    for step in range(20):
+        if step == 10:
+            model.load_state_dict(make_model("w", "v").state_dict())
+        loop.climb(1, slow)
+        loop.climb(1, fast)
+    assert loop.site._steps == 19
+
+
+def test_a_slight_edit_of_all_weights_now_and_then_is_work(run):
+    run.is_plain, loop = True, Climber(run)
+    for _ in range(16):
+        loop.climb(3)
+        loop.model["w"].data.add_(RATE / 16)
+    loop.climb(1)
+    assert_climbed(run, loop.finish()["w"], 50)
+
+
+def test_a_pointer_to_a_parameter_stays_good(run):
+    loop = Climber(run)
+    address = loop.model["w"].data_ptr()
+    for _ in range(5):
+        loop.climb(1)
+        assert address_of(loop.model["w"]) == address
+
+
+@pytest.mark.parametrize("loads", [False, True])
+def test_a_load_after_an_interrupted_step_is_never_sent(run, loads):
+    run.is_plain, loop = True, Climber(run)
+    loop.climb(20)
+    with loop.optimizer.register_step_pre_hook(lambda *_: 1 / 0), pytest.raises(ZeroDivisionError):
+        loop.climb(1)
+    if not loads:
+        loop.climb(5)
+        return assert_climbed(run, loop.finish()["w"], 25)
+    copy_in(loop.model, first_weights() - 1)
+    with pytest.raises(headwater.HeadwaterError, match="was interrupted"):
+        loop.finish()
+    assert (exported(run)["w"] >= first_weights()).all()

@@ -106,7 +106,7 @@ def test_gradient_accumulation_counts_optimizer_steps(tmp_path, device):
 
 
 @pytest.mark.parametrize(
-    "device", [each for each in DEVICES if each != "mock-streams"], indirect=True
+    "device", [each for each in DEVICES if each != "cpu-as-device"], indirect=True
 )
 def test_a_compiled_model_joins_a_run_with_a_plain_one(run, device):
     def make():
@@ -128,7 +128,7 @@ def test_tied_weights_stay_tied_and_frozen_ones_stay_home(run, device):
     first, second = make(), make()
     frozen = second[0].bias.clone()
     leader, follower = Loop(run, first), Loop(run, second, region="south")
-    assert [slot.host.numel() for slot in follower.site._memory.slots] == [64, 8]
+    assert [each.mine.stop for each in follower.site._holdings] == [64, 8]
     before = second[0].weight.clone()
     step_until(lambda: not torch.equal(second[1].weight, before), leader.step, follower.idle)
     assert second[1].weight is second[0].weight

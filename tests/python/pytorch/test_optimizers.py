@@ -227,7 +227,7 @@ def test_decoupled_weight_decay_is_found_for_each_parameter_that_steps(kind, opt
     groups = [{"params": [model[0]], "weight_decay": 0}, {"params": [model[1], model[2]]}]
     optimizer = kind(groups, lr=0.1, weight_decay=0.2, **options)
     (model[0] + model[1]).sum().backward()
-    found = Optimizers(Inventory(model, (), ()), [optimizer]).stepped(optimizer)
+    found = Optimizers(Inventory(model, (), (), {}, {}), [optimizer]).stepped(optimizer)
     assert found == {0: 0, 1: pytest.approx(share)}
 
 
@@ -249,5 +249,5 @@ def test_a_module_says_which_matrices_its_weights_are():
             "experts": nn.ParameterList([torch.ones(2, 4, 4), torch.ones(2)]),
         }
     )
-    kinds = [tensor.kind for tensor in Inventory(model, (), ()).shared]
+    kinds = [tensor.kind for tensor in Inventory(model, (), (), {}, {}).shared]
     assert kinds == ["matrix", "plain", "matrix", "stack", "plain"]

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import headwater
 import torch
+from headwater.pytorch.ranks import LACKS_MODEL, Ranks, Vote
+from headwater.records import Plan
 from local_run import PATIENCE_S, output_of, step_until
 from loops import assert_climbed, exported, first_weights
 from rank import make_model
@@ -71,3 +73,10 @@ def test_a_site_that_loses_a_rank_contributes_nothing(run):
     assert "SIGKILL" in doomed.communicate(timeout=PATIENCE_S)[1]
     step_until(lambda: site.version.number >= 3, optimizer.step)
     assert torch.equal(model[0].weight, before)
+
+
+def test_a_rank_that_got_the_last_model_late_merges_it_in_the_end():
+    ranks = Ranks(None)
+    ranks._maxima = lambda model, *rest: [max(model, LACKS_MODEL), *rest]  # The other has merged.
+    vote = Vote(Plan(merge=True, seal=False, refused_update=0), 0, 0, False, False)
+    assert [ranks.agree(vote).plan.merge for _ in range(18)] == [False] * 16 + [True, False]

@@ -60,7 +60,7 @@ def test_alone_it_makes_its_own_steps_and_reports_its_tokens_and_loss(any_run):
     assert {each["loss"] for each in deltas} == {3}
 
 
-@pytest.mark.parametrize("strategy", ["random", "group_by_length"])
+@pytest.mark.parametrize("strategy", ["random", "group_by_length", "sequential"])
 def test_members_of_one_name_and_seed_train_different_rows(run, strategy):
     jobs = [
         Job(run, 5000, options=run.options(region), max_steps=end, train_sampling_strategy=strategy)

@@ -1,0 +1,114 @@
+"""Times the main job in several forms, taking turns, and prints a table with every run.
+
+A form is `plain`, `lan`, `faults`, or a commit of this repository, which is built first.
+Each run needs 32 idle cores.
+"""
+
+import argparse
+import json
+import shutil
+import statistics
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from headwater_lab.reports.summary import Report
+from measuring import ROOT
+
+# 400 Gbps, scaled like the other links, with enough stripes for a round to fit.
+LAN = (
+    "--set=lan.rtt_ms=5",
+    "--set=lan.mbit_s=308",
+    "--set=hub.stripes=8",
+    "--set=hub.model_bits=2",
+)
+FORMS = {
+    "plain": ("--stop-at-loss",),
+    "lan": ("--stop-at-loss", *LAN),
+    "faults": ("--stop-at-loss", f"--scenario={ROOT}/scenarios/halvard-faults.toml"),
+}
+# Earlier commits can't stop at the target. These lengths take them past it.
+DURATION_S = {"2b779bf": 500, "b76baea": 285}
+
+
+@dataclass(frozen=True)
+class Form:
+    name: str
+    out: Path
+
+    def folder(self, seed: int) -> Path:
+        return self.out / f"{self.name}-{seed}"
+
+    @property
+    def checkout(self) -> Path:
+        return ROOT if self.name in FORMS else self.out / self.name
+
+    def build(self) -> None:
+        if not self.checkout.exists():
+            tree = subprocess.check_output(["git", "archive", self.name], cwd=ROOT)
+            self.checkout.mkdir(parents=True)
+            subprocess.run(["tar", "-x"], input=tree, cwd=self.checkout, check=True)
+            # The first commit set the target, so it has none itself.
+            shutil.copy(ROOT / "scenarios/target.toml", self.checkout / "scenarios")
+        subprocess.run(["make", "build"], cwd=self.checkout, stdout=sys.stderr, check=True)
+
+    def run(self, seed: int) -> None:
+        options = [*FORMS.get(self.name, ()), f"--set=seed={seed}", f"--out={self.folder(seed)}"]
+        if self.name in DURATION_S:
+            options.append(f"--set=duration_s={DURATION_S[self.name]}")
+        command = [f"{self.checkout}/bench/time-to-loss", *options]
+        subprocess.run(command, cwd=self.checkout, stdout=sys.stderr, check=False)
+
+    def report(self, seed: int) -> Report:
+        file = self.folder(seed) / "report.json"
+        if not file.exists():
+            sys.exit(f"{self.name} left no report for seed {seed}, in {file.parent}")
+        report: Report = json.loads(file.read_text())
+        return report
+
+
+def seconds(report: Report) -> str:
+    if report["violations"]:
+        return f"broke {report['violations'][0]['promise']}"
+    return "none" if report["time_to_target_s"] is None else f"{report['time_to_target_s']:.0f}"
+
+
+def row(name: str, reports: list[Report]) -> list[str]:
+    """Beside each run's time, the worst busy, goodput and use of the budget."""
+    peak = max(link["peak_budget_share"] for report in reports for link in report["wan"].values())
+    return [
+        name,
+        " ".join(map(seconds, reports)),
+        *(f"{min(report[key] for report in reports):.3f}" for key in ("busy", "goodput")),
+        f"{statistics.median(report['period_s']['p50'] for report in reports):.1f}",
+        f"{max(report['period_s']['p99'] for report in reports):.1f}",
+        f"{peak:.3f}",
+    ]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("forms", nargs="+", metavar="FORM")
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3], metavar="N")
+    parser.add_argument("--out", type=Path, default=ROOT / "out/main-job", metavar="DIR")
+    parser.add_argument("--reuse", action="store_true", help="read DIR, and run nothing")
+    arguments = parser.parse_args()
+    forms = [Form(name, arguments.out.absolute()) for name in arguments.forms]
+    if not arguments.reuse:
+        for form in forms:
+            form.build()
+        for seed in arguments.seeds:
+            for form in forms:
+                form.run(seed)
+    reports = {form.name: [form.report(seed) for seed in arguments.seeds] for form in forms}
+    rows = [["", "seconds to target", "busy", "goodput", "period", "p99", "of budget"]]
+    rows += [row(name, each) for name, each in reports.items()]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    for cells in rows:
+        print("  ".join(map(str.ljust, cells, widths)).rstrip())
+    return int(any(report["violations"] for each in reports.values() for report in each))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,116 @@
+# Thirteen billion values
+
+## The problem
+
+Halvard's size had never been run. The machines at hand were virtual, with 8 GB of disk that a power cut acts on. So a hub
+is 64 stripes of 203M values: three checkpoints and their steps take 6.8 GB. With 256 shards, each stripe deals four among
+three regions, and its busiest link carries 12% more than an even deal.
+
+| What didn't fit | Options | Kept |
+|---|---|---|
+| A site, at 170 GB | One process a site, with the model in a file; ranks | Ranks, which agree on each step over a socket |
+| The observer's snapshot and the export, at 52 GB | Fetch only some shards, and trust the others' digests; fetch all, and keep some | The second. It needs nothing of the hub and checks every byte, but each part takes the whole transfer |
+
+**These machines are slow in three ways.** Each machine's traffic goes through a tunnel, which carried 2.3 Gbit/s from one
+peer in a small cluster and 1.2 to 1.6 in all in the large one, for half a core or more for each Gbit/s. The first use of
+memory takes 5 s a GB, and freed memory goes back to the host. And some lose up to a whole core to their neighbours.
+
+## The run
+
+`scenarios/thirteen-billion.toml` with `headwater-lab hosts`, once. The programs were `1192b02` with the resuming, joining
+and first-touch changes below. Hubs had 195 machines of 3 Zen 5 cores (one spare had 8), and three sites of 128 ranks had 48 of 6
+cores. Round trips were 80 to 200 ms, with 0.1% loss and packets of up to 60,000 bytes. Only the hubs held the 10 Gbps budget. The
+rule and the bits were the defaults.
+
+| | Measured | Goal |
+|---|---|---|
+| Versions in 640 s | 77 | 50 |
+| Period p50 / p99 | 7.6 / 24 s, or 3.7 times the 2.08 s that its bytes need | 1.3 times. **Missed** |
+| Round p50 | 8.0 s, where the steps take 3.2 | |
+| The leader's head loses power for 12 s | Its region's work counts again after 89 s | 45 s. **Missed** |
+| A stripe's machine is destroyed | After 196 s | 45 s. **Missed** |
+| A hub's own CPU | 0.92 cores a stripe at the median, or 59 a region: 34 ns a value and round | |
+| Its machines | 65% busy at the median and 88% at most, over half of that outside the hub | |
+| A stripe's memory and disk | 6.9 GB at the median and 7.5 at most, or 34 and 37 bytes a value; 5.7 GB | |
+| Peak share of a budget | 94% | 100% |
+| Export of version 70, in bf16 | Three parts of 8.7 GB, one from each region, in 296 to 372 s. Each had the ledger's digest | |
+| Promises | **P2 and P6 were broken**, as below. The others held. The matrices' replay couldn't judge 60 deltas | |
+
+**The network inside the regions set the pace.** A version needs a new round. A site's machine sends 520 MB and takes 430 MB
+in each, which is 2.6 and 2.2 s at 1.6 Gbit/s. The fold then waits for the slowest of 64 stripes. From a seal to its receipt took
+6 to 8 s, and the wide-area links were about a quarter full.
+
+**P2.** In version 52, the marks of both deltas were missing from about 40 of the 64 stripes. A hub was catching up, so the
+leader had cut the bits to under 0.5. An owner's sums of such coarse pieces are sparse and all of one size, and their frames
+overflow. Blocks then wait by chance, also the one with nearly all of the frame's squares. What waits at an owner is dropped
+when the shard gets another owner.
+- The waiting was reproduced in the codec alone, in up to 10 frames of 40. A block with 16 times the mean squares now never waits, and none did.
+- That the shards moved just then is inferred: no record has the owners. Two marks in one frame differed in four stripes, so no whole slice was lost.
+- After a step of under one bit a value, the residual now follows its shard to the next owner, at 4 bits (`Combiner::HandOver`). In `tests/stripe/handover_test.cc`,
+  under 2% of its squares are then lost, where all were. It is sent once, and dropped after a restore, after S versions, or if the shard has moved again.
+- Putting it into the old owner's next delta was not tried. It would have to be divided by a share that isn't known yet, sites would train from that enlarged copy, and a region with no sites seals nothing.
+- From one bit up it is still dropped. Few blocks wait there, and we didn't want to spend 4 bits a value on a link that may have lost its shards for being slow. That trade was not measured.
+- The simulator, set to 0.3 to 0.8 bits for this, passed 200 seeds of hubs. With stripes, 4 of 260 seeds missed the limit on progress, and 3 without the handover. The first 60, which had all but one of those, passed on links 8 times as fast.
+- **Not shown:** that this mends the 13B run, which was not repeated. One small run at 0.3 bits with two partitions passed both before and after. A crash of the owner still loses its residual.
+
+**P6.** A restarted hub had no round for 50 and 34 s, where the checker allows 20. It waits for 52 GB from a site.
+
+The hosts' own programs were paused for 5 minutes after the end, since the export took longer than `--linger-s`. Hubs ran on.
+
+## Bottlenecks, as they moved
+
+The rehearsals had 4 stripes of the same size, one site of two ranks a region, and a sixteenth of the budget. One run each.
+
+| What limited it | What was done | Gain |
+|---|---|---|
+| After a restart, a site gave its model, and then fetched the same bytes | Ranks that hold the given model fetch nothing | From the gift's end to rounds: 39 s, now none |
+| A hub that recovered before the gift had arrived threw it away | It adopts no version until then | With the others here, work counts again 47 and 48 s after a power cut and a lost machine, in place of 83 and 93 |
+| One thread first touched each large vector, and copied a site's model | All cores do | The gift: 33 s, now 23 to 27. The sites' machines also changed |
+| Only 16 ranks fetched a model at once | The limit counts sites | Not measured by itself. 128 ranks still took 66 to 102 s to join |
+| At 13B, the mesh's thread copied a checkpoint's shard of 406 MB in one go, and its peers gave up on it | Chunks are joined as they come | Not run at this size. The cause is read from the code and the logs |
+
+**The spare's 196 s.** It fetched at up to 113 MB/s until its sessions ended, 17 s in. It then took steps in place of the checkpoint, and
+had all of that only after 133 s. All stripes then applied 35 steps together, and its first delta came 28 s after it served.
+
+**At 4 bits** the bytes need 7.4 s, and four versions came 18.8 s apart, so that run was stopped. Each stripe's link was full for 9 to
+11 s and then idle for 8. With four shards a stripe, versions didn't overlap, and each phase waited for the slowest of 192 machines.
+
+**The marks hid the matrix.** At 1.2 bits, a mark set the step of the frame that also held the marked matrix, which then
+arrived versions late. The replay took that for a wrong weight in two rehearsals. A frame of noise now lies between them.
+
+**Ranks could stop for good.** The first test of ranks on one machine hung. A rank that doubted its first step for a load skipped a
+seal that the others made, and they never planned another. Doubt is now part of the plan, and a seal that is still skipped is made up for.
+
+## Intake
+
+`scenarios/intake.toml`: 12 sites of 96M values, and stripes on machines of 2 cores. One stripe ran on each of the four in turn. No run
+broke a promise.
+
+| M values a second | 4 stripes | 1 stripe | Over their mean | Over the slowest |
+|---|---|---|---|---|
+| The programs of the 13B run, 45 s | 864, 922 | 282, 384, 333, 254 | 2.9 | 3.5 |
+| `35a1e35` and a few later commits, 30 s | 691 | 109, 269, 179, 147 | 3.9 | 6.4 |
+
+The second row's lone stripes were probably still warming up, so it doesn't count, and **the goal of 3.4 is missed**. The slowest machine sets a
+round's pace: it was 92% busy, and the fastest 60 to 64%. Of a lone stripe's two full cores, the hub had 0.7, and most of the rest went to the tunnel.
+
+## What to try next
+
+- Keep the other stripes' vectors when one machine is lost. The gift and the replay would then be of one stripe.
+- Fetch checkpoints in pieces smaller than a shard, and ask again as soon as a session ends.
+- Run it again with `c2f03b9`. Here a hub that lent its budget to a spare was probably taken for a thin link, and the run dropped to 0.25 bits.
+- Machines tell each other their claims ten times a second. With 65 of them, an idle one-core machine spent 40% on its tunnel.
+- The mesh still has one thread. It was not the limit here, as each stripe's share was 156 Mbit/s.
+
+## `plan`
+
+It took a round to be the longest of its steps, its upload and its download. But a site is called only after the last fold, and seals
+at a step's end, so a round holds a step, an upload and a fold, in whole steps. With that and refitted costs, `bench/run check-plan` gives:
+
+| Calculated against measured | `--lan-mbit-s` | Period | Round | Memory | Cores |
+|---|---|---|---|---|---|
+| The three rehearsals | 600 | +6, +2, -10% | +3, -3, -4% | -16, -23, -9% | +28, +11, +36% |
+| 13B | 400 | -15% | -20% | -16% | +30% |
+
+The link is a quarter of what a site's tunnel carried in each cluster, since it serves four stripes. With 600, the 13B period is 37% short.
+The model was fitted with these runs in sight. **Cores miss the 20%:** the costs are those of a Zen 3, and the measured means include outages.

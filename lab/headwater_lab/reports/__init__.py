@@ -1,0 +1,1 @@
+"""Figures, summaries and pages, made from a run's record."""

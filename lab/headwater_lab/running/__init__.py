@@ -1,0 +1,1 @@
+"""Starts a scenario's processes and network, and hurts them on schedule."""

@@ -1,0 +1,1 @@
+headwater_library(agreement LINK hw_ledger)

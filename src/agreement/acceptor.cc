@@ -1,0 +1,185 @@
+#include "agreement/acceptor.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/check.h"
+#include "base/convert.h"
+
+namespace headwater::paxos {
+
+Acceptor::Acceptor(const AgreementConfig& config, const JournalContents& contents, Journal& journal,
+                   AgreementHost& host)
+    : self_(config.self),
+      regions_(config.regions),
+      quorum_(config.replicas),
+      voter_id_(quorum_.VoterIdOf(config.self)),
+      journal_(journal),
+      host_(host),
+      random_(config.seed) {
+  Load(contents);
+}
+
+void Acceptor::Load(const JournalContents& contents) {
+  const auto visit = [this](const proto::Manifest& manifest) { host_.OnLoaded(manifest); };
+  HW_CHECK(ledger_.Load(contents.manifests, contents.read_back, visit).ok());
+  salvaged_ = contents.salvaged;
+  if (contents.trust == DiskTrust::kNone || !record_.ParseFromString(contents.acceptor)) {
+    record_.Clear();
+    record_.set_blank(true);
+  }
+  // Entries that were only learned bind no promise, but they may have been shown.
+  const std::uint64_t former_size = std::max(contents.fsynced_entries, record_.ledger_size());
+  if (former_size > ledger_.size()) {
+    record_.set_doubtful_index(std::max(record_.doubtful_index(), former_size));
+  }
+  if (contents.trust != DiskTrust::kCurrent) record_.set_recovered(false);
+  record_.mutable_crash_vector()->Resize(static_cast<int>(quorum_.size()), 0);
+}
+
+VoterId Acceptor::voter_id() const {
+  HW_CHECK(voter_id_.has_value());
+  return *voter_id_;
+}
+
+void Acceptor::Stamp(Message& message) const {
+  message.set_ledger_size(ledger_.size());
+  message.set_origin(ledger_.origin().low);
+  message.set_head(ledger_.head().low);
+  message.set_promised(record_.promised());
+  message.set_epoch(record_.epoch());
+  *message.mutable_crash_vector() = record_.crash_vector();
+  *message.mutable_tenures() = record_.tenures();
+}
+
+void Acceptor::Send(RegionId to, Message& message) {
+  Stamp(message);
+  host_.Send(to, message);
+}
+
+void Acceptor::SendToReplicas(Message& message) {
+  for (const RegionId replica : quorum_.replicas()) {
+    if (replica != self_) Send(replica, message);
+  }
+}
+
+void Acceptor::Observe(const Message& message) {
+  for (int voter_id = 0; voter_id < record_.crash_vector_size(); ++voter_id) {
+    if (message.crash_vector(voter_id) > record_.crash_vector(voter_id)) {
+      Edit().set_crash_vector(voter_id, message.crash_vector(voter_id));
+    }
+  }
+  for (int voter_id = 0; voter_id < message.tenures_size(); ++voter_id)
+    RaiseTenure(voter_id, message.tenures(voter_id));
+}
+
+std::uint64_t Acceptor::newest_tenure(VoterId voter_id) const {
+  const auto index = static_cast<int>(voter_id);
+  return index < record_.tenures_size() ? record_.tenures(index) : 0;
+}
+
+void Acceptor::RaiseTenure(VoterId voter_id, std::uint64_t tenure) {
+  if (tenure <= newest_tenure(voter_id)) return;
+  Edit().mutable_tenures()->Resize(static_cast<int>(quorum_.size()), 0);
+  Edit().set_tenures(static_cast<int>(voter_id), tenure);
+}
+
+std::uint64_t Acceptor::newest_epoch(VoterId voter_id) const {
+  return record_.crash_vector(static_cast<int>(voter_id));
+}
+
+bool Acceptor::Superseded(VoterId voter_id, std::uint64_t epoch) const {
+  return epoch < newest_epoch(voter_id);
+}
+
+const proto::Proposal* Acceptor::open_vote() const {
+  const bool open = record_.accepted().manifest().index() == ledger_.size() + 1;
+  return open ? &record_.accepted() : nullptr;
+}
+
+Report Acceptor::OwnReport() const {
+  const proto::Proposal* vote = open_vote();
+  return {voter_id(), record_.epoch(), ledger_.size(), vote != nullptr ? *vote : proto::Proposal()};
+}
+
+std::vector<Report> Acceptor::Usable(std::vector<Report> reports) const {
+  std::erase_if(reports, [&](const Report& report) {
+    return Superseded(report.voter_id, report.epoch) || report.ledger_size > ledger_.size();
+  });
+  for (Report& report : reports) {
+    if (report.accepted.manifest().index() <= ledger_.size()) report.accepted.Clear();
+  }
+  std::erase_if(reports, [&](const Report& report) {
+    return report.accepted.ballot() != 0 && !ledger_.Admits(report.accepted.manifest()).ok();
+  });
+  std::ranges::sort(reports, {}, [](const Report& report) {
+    return std::pair(report.accepted.ballot(), report.voter_id);
+  });
+  return reports;
+}
+
+proto::AcceptorRecord& Acceptor::Edit() {
+  unsaved_ = true;
+  return record_;
+}
+
+void Acceptor::Promise(Ballot ballot) {
+  if (ballot > record_.promised()) Edit().set_promised(ballot);
+}
+
+void Acceptor::Accept(const proto::Proposal& proposal) {
+  HW_CHECK(voter() && proposal.manifest().index() == ledger_.size() + 1);
+  Promise(proposal.ballot());
+  const proto::Proposal* vote = open_vote();
+  if (vote == nullptr || vote->ballot() != proposal.ballot()) *Edit().mutable_accepted() = proposal;
+}
+
+void Acceptor::Save() {
+  if (unsaved_) Write(record_.recovered());
+}
+
+void Acceptor::SaveTenure(std::uint64_t tenure) {
+  RaiseTenure(voter_id(), tenure);
+  record_.set_tenure(tenure);
+  record_.set_blank(false);
+  Write(/*whole=*/true);
+}
+
+void Acceptor::Write(bool whole) {
+  HW_CHECK(!mending());
+  if (open_vote() == nullptr) record_.clear_accepted();
+  record_.set_ledger_size(ledger_.size());
+  *record_.mutable_ledger_head() = ToProto(ledger_.head());
+  journal_.SaveAcceptor(record_.SerializeAsString(), whole);
+  unsaved_ = false;
+}
+
+void Acceptor::Learn(const Manifests& manifests) {
+  LedgerTip tip = ledger_.tip();
+  std::vector<const proto::Manifest*> fresh;
+  std::vector<std::string> stored;
+  const auto follows = [&](const proto::Manifest& manifest) {
+    Result<LedgerTip> next = tip.After(manifest);
+    if (!next.ok()) return false;
+    tip = *std::move(next);
+    fresh.push_back(&manifest);
+    stored.push_back(manifest.SerializeAsString());
+    return true;
+  };
+  for (const proto::Manifest& manifest : manifests) {
+    if (manifest.index() > tip.size && !follows(manifest)) break;
+  }
+  if (fresh.empty()) return;
+  std::deque<proto::Manifest> own;
+  while (salvaged_.contains(tip.size + 1) &&
+         own.emplace_back().ParseFromString(salvaged_.at(tip.size + 1)) && follows(own.back())) {
+  }
+  salvaged_.erase(salvaged_.begin(), salvaged_.upper_bound(tip.size));
+  journal_.AppendManifests(stored);
+  for (const proto::Manifest* manifest : fresh) {
+    ledger_.Append(*manifest);
+    host_.OnChosen(*manifest);
+  }
+}
+
+}  // namespace headwater::paxos

@@ -1,0 +1,258 @@
+#include "agreement/agreement.h"
+
+#include <algorithm>
+
+#include "agreement/acceptor.h"
+#include "agreement/campaign.h"
+#include "agreement/follower.h"
+#include "agreement/kinship.h"
+#include "agreement/ledger_scrub.h"
+#include "agreement/ledger_sync.h"
+#include "agreement/proposer.h"
+#include "agreement/recovery.h"
+#include "base/check.h"
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+using paxos::Message;
+
+// No counter gets near this, and none that stays below it can overflow.
+constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62U;
+
+// The ballot that the sender claims as its own, if the message makes such a claim.
+std::optional<Ballot> ClaimedBallot(const Message& message) {
+  if (message.has_heartbeat()) return message.heartbeat().ballot();
+  if (message.has_proposal()) return message.proposal().ballot();
+  if (message.has_prepare()) return message.prepare().ballot();
+  if (message.has_handover()) return message.handover().ballot();
+  return std::nullopt;
+}
+
+bool WellFormed(const paxos::Acceptor& acceptor, RegionId from, const Message& message) {
+  const paxos::Quorum& quorum = acceptor.quorum();
+  if (from >= acceptor.regions() || from == acceptor.self()) return false;
+  if (message.crash_vector_size() != static_cast<int>(quorum.size())) return false;
+  if (message.tenures_size() > message.crash_vector_size()) return false;
+  if (std::max({message.ledger_size(), message.promised(), message.epoch(),
+                std::ranges::max(message.crash_vector())}) > kMaxCounter) {
+    return false;
+  }
+  const std::optional<Ballot> ballot = ClaimedBallot(message);
+  return !ballot || (*ballot != 0 && *ballot == message.promised() &&
+                     quorum.VoterIdOf(from) == quorum.OwnerOf(*ballot));
+}
+
+}  // namespace
+
+// Hands each message to the role that it is for, then lets every role act on what has changed.
+class Agreement::Roles {
+ public:
+  Roles(const AgreementConfig& config, const JournalContents& contents, Journal& journal,
+        AgreementHost& host, Instant now)
+      : acceptor(config, contents, journal, host),
+        recovery(acceptor, contents.trust, config.machine),
+        follower(acceptor, now),
+        campaign(acceptor, follower),
+        sync(acceptor),
+        kinship(acceptor),
+        scrub(acceptor, journal, contents.damage, now),
+        replaceable(config.machine.has_value()) {
+    CheckRecovered();
+  }
+
+  void Deliver(RegionId from, const Message& message, Instant now) {
+    const std::optional<paxos::VoterId> voter_id = acceptor.quorum().VoterIdOf(from);
+    if (!kinship.Admit(from, message)) return;
+    scrub.OnEntries(message.entries().manifests());
+    if (acceptor.mending()) return sync.OnMessage(from, message);
+    acceptor.Observe(message);
+    recovery.NoticeOwnPast(recovered);
+    sync.OnMessage(from, message);
+    campaign.OnMessage(voter_id, message);
+    if (message.has_ack() && proposer) proposer->OnAck(from, message, now);
+    if (voter_id) DeliverFromReplica(from, *voter_id, message, now);
+  }
+
+  void Advance(Instant now) {
+    scrub.Advance(now);
+    if (acceptor.mending()) return sync.Advance(/*leaderless=*/true, now);
+    recovery.Advance(now);
+    follower.Advance(now);
+    if (proposer && (follower.ballot() > proposer->ballot() || !proposer->Advance(now))) {
+      proposer.reset();
+    }
+    if (!proposer && acceptor.voter()) {
+      if (const std::optional<Ballot> won = campaign.Advance(now)) {
+        if (!proposer.emplace(acceptor, *won, now).Advance(now)) proposer.reset();
+      }
+    }
+    campaign.ForgetHandover();
+    if (const std::uint64_t round = follower.confirmations().open();
+        proposer && proposer->ConfirmsOwn(round)) {
+      follower.confirmations().OnConfirmed(round, acceptor.ledger().size());
+    }
+    if (elected()) ballot = std::max(ballot, proposer->ballot());
+    ballot = std::max(ballot, follower.ballot());
+    sync.Advance(!elected() && !follower.leader(), now);
+    CheckRecovered();
+  }
+
+  [[nodiscard]] bool elected() const { return proposer && proposer->elected(); }
+  [[nodiscard]] bool leading() const { return proposer && proposer->leading(); }
+
+  paxos::Acceptor acceptor;
+  paxos::Recovery recovery;
+  paxos::Follower follower;
+  paxos::Campaign campaign;
+  paxos::LedgerSync sync;
+  paxos::Kinship kinship;
+  paxos::LedgerScrub scrub;
+  std::optional<paxos::Proposer> proposer;
+  Ballot ballot = 0;
+  bool recovered = false;
+  const bool replaceable;
+
+ private:
+  void DeliverFromReplica(RegionId from, paxos::VoterId voter_id, const Message& message,
+                          Instant now) {
+    switch (message.body_case()) {
+      case Message::kHeartbeat:
+        return follower.OnHeartbeat(from, message, now);
+      case Message::kProposal:
+        return follower.OnProposal(from, message.proposal(), now);
+      case Message::kPrepare:
+        return follower.OnPrepare(from, message.prepare().ballot(), now);
+      case Message::kCanvass:
+        if (!proposer) follower.OnCanvass(voter_id, message.canvass(), now);
+        return;
+      case Message::kHandover:
+        return campaign.OnHandover(message.handover().ballot());
+      case Message::kPromise:
+        if (proposer) proposer->OnPromise(voter_id, message, now);
+        return;
+      case Message::kReject:
+        if (proposer && message.promised() > proposer->ballot()) proposer.reset();
+        return;
+      case Message::kRecover:
+        return recovery.OnRecover(from, message.recover());
+      case Message::kTestimony:
+        return recovery.OnTestimony(voter_id, message);
+      default:
+        return;
+    }
+  }
+
+  // A manifest that recovery found only accepted may have been chosen and shown. So a replica can
+  // vote before it knows that its ledger is whole, and its vote may be what settles that. Nor
+  // does a disk know what a spare has shown in its place.
+  void CheckRecovered() {
+    if (recovered) return;
+    const proto::AcceptorRecord& record = acceptor.record();
+    const bool whole =
+        !replaceable && record.recovered() && acceptor.ledger().size() >= record.doubtful_index();
+    recovered = whole || leading() || follower.confirmed();
+    if (!recovered || whole) return;
+    acceptor.Edit().clear_doubtful_index();
+    if (!acceptor.replica()) acceptor.Edit().set_recovered(true);
+    acceptor.Save();
+  }
+};
+
+Agreement::Agreement(const AgreementConfig& config, const JournalContents& contents,
+                     Journal& journal, AgreementHost& host, Instant now)
+    : roles_(std::make_unique<Roles>(config, contents, journal, host, now)) {}
+
+Agreement::~Agreement() = default;
+
+void Agreement::OnMessage(RegionId from, const proto::AgreementMessage& message, Instant now) {
+  if (!WellFormed(roles_->acceptor, from, message)) return;
+  roles_->Deliver(from, message, now);
+  roles_->Advance(now);
+}
+
+void Agreement::OnTick(Instant now) { roles_->Advance(now); }
+
+void Agreement::Grow(std::uint32_t regions) { roles_->acceptor.Grow(regions); }
+
+void Agreement::Propose(proto::Manifest manifest, Instant now) {
+  HW_CHECK(roles_->proposer.has_value());
+  manifest.set_index(ledger().size() + 1);
+  *manifest.mutable_parent() = ToProto(ledger().head());
+  roles_->proposer->Propose(std::move(manifest), now);
+  roles_->Advance(now);
+}
+
+void Agreement::HandOver(RegionId successor) {
+  HW_CHECK(leading() && successor != roles_->acceptor.self());
+  Message message;
+  message.mutable_handover()->set_ballot(ballot());
+  roles_->acceptor.Send(successor, message);
+}
+
+std::uint64_t Agreement::Confirm() {
+  HW_CHECK(recovered());
+  return roles_->follower.confirmations().Ask();
+}
+
+bool Agreement::Confirmed(std::uint64_t ticket) const {
+  return roles_->follower.confirmations().Covers(ticket, ledger().size());
+}
+
+Status Agreement::Vouch(Instant now) {
+  if (const char* cause = roles_->recovery.AgainstVouching()) {
+    return Error{ErrorCode::kRefused,
+                 std::string("the hub takes no word for its disk, as ") + cause};
+  }
+  roles_->recovery.Vouch();
+  roles_->Advance(now);
+  return {};
+}
+
+bool Agreement::may_be_vouched_for() const { return roles_->recovery.AgainstVouching() == nullptr; }
+
+const Ledger& Agreement::ledger() const { return roles_->acceptor.ledger(); }
+
+bool Agreement::recovered() const { return roles_->recovered; }
+
+bool Agreement::displaced() const { return roles_->recovery.displaced(); }
+
+bool Agreement::voting() const { return recovered() && roles_->acceptor.voter(); }
+
+std::optional<RegionId> Agreement::leader() const {
+  return roles_->elected() ? roles_->acceptor.self() : roles_->follower.leader();
+}
+
+Ballot Agreement::ballot() const { return roles_->ballot; }
+
+bool Agreement::leading() const { return roles_->leading(); }
+
+bool Agreement::can_propose() const { return roles_->proposer && roles_->proposer->can_propose(); }
+
+const proto::Manifest* Agreement::pinned() const {
+  const proto::Proposal* vote = roles_->acceptor.open_vote();
+  return vote != nullptr && vote->manifest().has_payload() ? &vote->manifest() : nullptr;
+}
+
+const std::set<RegionId>& Agreement::strangers() const { return roles_->kinship.strangers(); }
+
+bool Agreement::outvoted() const { return roles_->kinship.outvoted(); }
+
+proto::Damage Agreement::damage() const { return roles_->scrub.damage(); }
+
+std::string Agreement::waiting_for() const {
+  if (roles_->acceptor.mending()) {
+    return "its disk has lost " + damage().unrepaired() +
+           ", and it waits for a hub that has a good copy";
+  }
+  if (std::string reason = roles_->recovery.waiting_for(); !reason.empty()) return reason;
+  if (!leader()) {
+    const paxos::Quorum& quorum = roles_->acceptor.quorum();
+    return "there is no leader: an election needs " + std::to_string(quorum.majority()) +
+           " recovered replicas of " + std::to_string(quorum.size());
+  }
+  return recovered() ? "" : "the ledger is catching up with the leader's";
+}
+
+}  // namespace headwater

@@ -1,0 +1,109 @@
+// Multi-Paxos over manifests, one open at a time, with recovery from old and empty disks.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "config/config.h"
+#include "ledger/ledger.h"
+#include "proto/agreement.pb.h"
+#include "store/storage.h"
+
+namespace headwater {
+
+// What agreement asks of the rest of the hub. No method calls back into Agreement.
+class AgreementHost {
+ public:
+  virtual ~AgreementHost() = default;
+
+  virtual void Send(RegionId to, const proto::AgreementMessage& message) = 0;
+  // Whether this hub holds, fsynced, all that rebuilds the ledger's newest version and, if `next`
+  // is given, its payload too. `next` follows the ledger's head. If the answer is no, the hub sets
+  // about fetching what it lacks, and calls OnTick when it has more.
+  virtual bool Holds(const proto::Manifest* next) = 0;
+  // `manifest` was chosen, and is now the last one in the ledger and the journal.
+  virtual void OnChosen(const proto::Manifest& manifest) = 0;
+  // Each manifest that the disk holds at the start, from within Agreement's constructor.
+  virtual void OnLoaded(const proto::Manifest& /*manifest*/) {}
+};
+
+struct AgreementConfig {
+  RegionId self = 0;
+  std::uint32_t regions = 1;
+  std::vector<RegionId> replicas;  // The others only follow the ledger.
+  std::uint64_t seed = 0;          // Different for each process.
+  // Set if the region has spares: another machine may have been this hub, or may be so right now.
+  std::optional<MachineId> machine;
+};
+
+// A deterministic state machine: it has no clock, thread or socket of its own.
+class Agreement {
+ public:
+  // Loads `contents` into the ledger, without calling OnChosen.
+  Agreement(const AgreementConfig& config, const JournalContents& contents, Journal& journal,
+            AgreementHost& host, Instant now);
+  ~Agreement();
+
+  void OnMessage(RegionId from, const proto::AgreementMessage& message, Instant now);
+  // Call about every 50 ms.
+  void OnTick(Instant now);
+
+  // Regions that don't vote were appended.
+  void Grow(std::uint32_t regions);
+
+  // Requires can_propose(). Fills in the index and the parent. The manifest is then either chosen,
+  // or this hub stops leading under this ballot.
+  void Propose(proto::Manifest manifest, Instant now);
+  // Requires leading(). Asks another replica to lead. This hub goes on until that one has a higher
+  // ballot, so if it still leads after a while, ask again.
+  void HandOver(RegionId successor);
+
+  // An operator says that this replica's disk is the one that it last ran on, so it votes without
+  // recovering. If that is untrue, acknowledged versions may be lost.
+  Status Vouch(Instant now);
+  // Whether Vouch would succeed.
+  [[nodiscard]] bool may_be_vouched_for() const;
+
+  // Requires recovered(). Returns a ticket for Confirmed, which tells when the ledger holds every
+  // manifest that was chosen anywhere before this call. That takes a majority, and about 3 pulses.
+  std::uint64_t Confirm();
+  [[nodiscard]] bool Confirmed(std::uint64_t ticket) const;
+
+  [[nodiscard]] const Ledger& ledger() const;
+  // Whether the ledger holds every manifest that this hub can have shown to anyone before it
+  // started.
+  [[nodiscard]] bool recovered() const;
+  // Whether another machine of the region has since become this replica. It then never votes again.
+  [[nodiscard]] bool displaced() const;
+  // Whether this hub is a recovered replica.
+  [[nodiscard]] bool voting() const;
+  // The leader that this hub has heard lately, which may be itself, and its ballot. Ballots rise.
+  [[nodiscard]] std::optional<RegionId> leader() const;
+  [[nodiscard]] Ballot ballot() const;
+  // Whether this hub leads, and has settled whatever it inherited.
+  [[nodiscard]] bool leading() const;
+  // Whether it is leading with no manifest open.
+  [[nodiscard]] bool can_propose() const;
+  // The manifest that this hub has accepted and not seen decided, if it has a payload. That must be
+  // kept.
+  [[nodiscard]] const proto::Manifest* pinned() const;
+  // The hubs whose ledgers are of another history. Nothing that they say counts.
+  [[nodiscard]] const std::set<RegionId>& strangers() const;
+  // Whether they are a majority of the replicas.
+  [[nodiscard]] bool outvoted() const;
+  [[nodiscard]] proto::Damage damage() const;
+  // A sentence for status: what keeps this hub from taking part, or from agreeing. Empty if
+  // nothing.
+  [[nodiscard]] std::string waiting_for() const;
+
+ private:
+  class Roles;
+  std::unique_ptr<Roles> roles_;
+};
+
+}  // namespace headwater

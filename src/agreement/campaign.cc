@@ -1,0 +1,70 @@
+#include "agreement/campaign.h"
+
+#include <algorithm>
+
+#include "agreement/timing.h"
+
+namespace headwater::paxos {
+
+Campaign::Campaign(Acceptor& acceptor, const Follower& follower)
+    : acceptor_(acceptor), follower_(follower) {}
+
+void Campaign::OnMessage(std::optional<VoterId> from, const Message& message) {
+  highest_promise_ = std::max<Ballot>(highest_promise_, message.promised());
+  if (from && id_ != 0 && message.support().campaign() == id_) supporters_.insert(*from);
+}
+
+void Campaign::OnHandover(Ballot ballot) {
+  invited_ = ballot == follower_.ballot() && ballot >= acceptor_.record().promised() &&
+             follower_.leader().has_value();
+}
+
+bool Campaign::Due(Instant now) {
+  const Quorum& quorum = acceptor_.quorum();
+  const Ballot last = std::max<Ballot>(follower_.ballot(), acceptor_.record().promised());
+  const auto turn =
+      static_cast<Duration::rep>(quorum.BallotAbove(last, acceptor_.voter_id()) - last - 1);
+  // A leader that has restarted comes last, and begins to wait after the others. So a replica that
+  // keeps crashing doesn't take the lead back each time.
+  if (!began_to_vote_at_) began_to_vote_at_ = last == 0 ? follower_.quiet_since() : now;
+  const Instant quiet_since = std::max(follower_.quiet_since(), *began_to_vote_at_);
+  if (quorum.size() > 1 && now < quiet_since + kLeaderSilence + turn * kTurn) {
+    Stop();
+    return false;
+  }
+  if (!due_since_) due_since_ = now;
+  // One that lacks the newest version lets every other replica have its turn first.
+  return id_ != 0 || now >= *due_since_ + (quorum.size() - 1) * kTurn || acceptor_.Holds(nullptr);
+}
+
+void Campaign::Stop() {
+  due_since_.reset();
+  id_ = 0;
+}
+
+Ballot Campaign::Win() {
+  Stop();
+  return acceptor_.quorum().BallotAbove(
+      std::max<Ballot>({highest_promise_, follower_.ballot(), acceptor_.record().promised()}),
+      acceptor_.voter_id());
+}
+
+std::optional<Ballot> Campaign::Advance(Instant now) {
+  if (invited_) return Win();
+  if (!Due(now)) return std::nullopt;
+  if (id_ == 0 || now >= began_at_ + kMajoritySilence) {
+    id_ = acceptor_.Random();
+    began_at_ = canvass_at_ = now;
+    supporters_ = {acceptor_.voter_id()};
+  }
+  if (supporters_.size() >= acceptor_.quorum().majority()) return Win();
+  if (now >= canvass_at_) {
+    canvass_at_ = now + kHeartbeat;
+    Message message;
+    message.mutable_canvass()->set_campaign(id_);
+    acceptor_.SendToReplicas(message);
+  }
+  return std::nullopt;
+}
+
+}  // namespace headwater::paxos

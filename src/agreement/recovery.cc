@@ -1,0 +1,272 @@
+#include "agreement/recovery.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agreement/timing.h"
+#include "base/check.h"
+
+namespace headwater::paxos {
+namespace {
+
+// A formatted replica takes it without announcing it, so no recovery may pick it.
+constexpr std::uint64_t kFirstEpoch = 1;
+constexpr std::uint64_t kMachines = kMaxStripes + kMaxSpares;
+
+// Two machines of a region may recover at once. With one epoch, both would vote.
+std::uint64_t EpochAfter(std::uint64_t newest, std::optional<MachineId> machine) {
+  if (!machine) return std::max(newest, kFirstEpoch) + 1;
+  return (newest / kMachines + 1) * kMachines + *machine;
+}
+
+std::string MoreReplicas(std::size_t count) {
+  return std::to_string(count) + (count == 1 ? " more replica" : " more replicas");
+}
+
+}  // namespace
+
+Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId> machine)
+    : acceptor_(acceptor),
+      machine_(machine),
+      process_(acceptor.Random()),
+      intact_(acceptor.voter()) {
+  if (!acceptor.replica() || intact_) return;
+  Begin(trust == DiskTrust::kFormatted ? Stage::kIntroducing : Stage::kLearning);
+}
+
+void Recovery::Begin(Stage stage) {
+  stage_ = stage;
+  round_ = acceptor_.Random();
+  poll_at_ = {};
+  witnesses_.clear();
+}
+
+void Recovery::TakeEpoch(std::uint64_t epoch) {
+  proto::AcceptorRecord& record = acceptor_.Edit();
+  record.set_epoch(epoch);
+  record.set_crash_vector(static_cast<int>(acceptor_.voter_id()), epoch);
+}
+
+void Recovery::Announce() {
+  announced_ = true;
+  TakeEpoch(EpochAfter(acceptor_.newest_epoch(acceptor_.voter_id()), machine_));
+  acceptor_.Edit().set_recovered(false);
+  acceptor_.Save();
+  Begin(Stage::kAnnouncing);
+}
+
+void Recovery::NoticeOwnPast(bool has_served) {
+  if (!acceptor_.replica() || displaced_) return;
+  const bool replaced = NoticeLostTenure();
+  if (!acceptor_.Superseded(acceptor_.voter_id(), acceptor_.record().epoch())) return;
+  outlived_ = true;
+  const std::uint64_t newest = acceptor_.newest_epoch(acceptor_.voter_id());
+  const bool rival =
+      replaced || (machine_ && newest > kFirstEpoch && newest % kMachines != *machine_);
+  if (stage_ == Stage::kIntroducing) {
+    // Formatted by mistake, in a run that it has been part of, unless a spare was only quicker.
+    if (!rival) acceptor_.Edit().set_blank(true);
+    Begin(Stage::kLearning);
+  }
+  if (stage_ == Stage::kLearning) return TakeEpoch(newest);
+  // A spare may have voted in this one's place, which makes its disk an old copy.
+  intact_ = false;
+  if (rival && (has_served || announced_)) return Yield();
+  // An earlier life announced a higher one to a few replicas, who would never count this one.
+  Announce();
+}
+
+// Takeovers come unasked, and in many regions at once, so r can't be trusted to cover their disks.
+bool Recovery::NoticeLostTenure() {
+  const std::uint64_t newest = acceptor_.newest_tenure(acceptor_.voter_id());
+  if (newest <= acceptor_.record().tenure()) return false;
+  if (!machine_) {
+    acceptor_.Edit().set_tenure(newest);  // The region no longer has spares.
+    return false;
+  }
+  if (!acceptor_.record().blank()) acceptor_.Edit().set_blank(true);
+  return true;
+}
+
+// That machine came after this process, and outbidding it would go on for ever.
+void Recovery::Yield() {
+  displaced_ = true;
+  acceptor_.Edit().set_recovered(false);
+  acceptor_.Save();
+  Begin(Stage::kDone);
+}
+
+void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
+  if (!acceptor_.replica()) return;
+  acceptor_.Save();
+  InspectOwnDisk();
+  const Witness& own = witnesses_.at(acceptor_.voter_id());
+  Message reply;
+  Message::Testimony& testimony = *reply.mutable_testimony();
+  testimony.set_round(request.round());
+  testimony.set_process(process_);
+  testimony.set_disk(own.disk);
+  testimony.set_tenure(own.tenure);
+  *testimony.mutable_accepted() = own.report.accepted;
+  acceptor_.Send(from, reply);
+}
+
+void Recovery::OnTestimony(VoterId from, const Message& message) {
+  const Message::Testimony& testimony = message.testimony();
+  if (stage_ == Stage::kDone || testimony.round() != round_) return;
+  const bool known = std::exchange(processes_[from], testimony.process()) == testimony.process();
+  // The limit on bad disks holds at one instant, and replies come at many. So a doubtful disk
+  // counts only if its process was already running when the round began.
+  if (!known && testimony.disk() != Message::Testimony::INTACT && stage_ != Stage::kIntroducing) {
+    Begin(stage_);
+    return;
+  }
+  if (stage_ == Stage::kAnnouncing) acceptor_.Promise(message.promised());
+  witnesses_[from] = {{from, message.epoch(), message.ledger_size(), testimony.accepted()},
+                      testimony.disk(),
+                      testimony.tenure()};
+}
+
+void Recovery::Advance(Instant now) {
+  if (stage_ == Stage::kDone) return;
+  InspectOwnDisk();
+  if (stage_ == Stage::kIntroducing && reports().size() >= acceptor_.quorum().majority()) {
+    TakeEpoch(kFirstEpoch);
+    Finish();
+  }
+  if (stage_ == Stage::kLearning && Shortfall(reports()) == 0) {
+    Announce();
+    InspectOwnDisk();
+  }
+  if (stage_ == Stage::kAnnouncing) TryToAdopt();
+  if (stage_ == Stage::kClaiming && Shortfall(reports()) == 0) Finish();
+  if (stage_ == Stage::kDone || now < poll_at_) return;
+  // Those that have answered are asked again, since what they hold may stop being worth waiting
+  // for.
+  poll_at_ = now + kRecoveryPoll;
+  Message request;
+  request.mutable_recover()->set_round(round_);
+  acceptor_.SendToReplicas(request);
+}
+
+void Recovery::TryToAdopt() {
+  const std::vector<Report> usable = acceptor_.Usable(reports());
+  for (std::size_t count = 1; count <= usable.size(); ++count) {
+    if (Shortfall(std::span(usable).first(count)) > 0) continue;
+    const proto::Proposal& inherited = usable[count - 1].accepted;
+    // Others will count on this replica for the bytes behind whatever it says it has.
+    if (!acceptor_.Holds(inherited.ballot() == 0 ? nullptr : &inherited.manifest())) return;
+    *acceptor_.Edit().mutable_accepted() = inherited;
+    acceptor_.Edit().set_doubtful_index(inherited.manifest().index());
+    return machine_ ? ClaimTenure() : Finish();
+  }
+}
+
+// Only now does this disk hold all that the replica has promised. Until now, the disk that it
+// replaces may have been the only one that did.
+void Recovery::ClaimTenure() {
+  acceptor_.SaveTenure(acceptor_.record().epoch());
+  Begin(Stage::kClaiming);
+  InspectOwnDisk();
+}
+
+void Recovery::Finish() {
+  acceptor_.Edit().set_blank(false);
+  acceptor_.Edit().set_recovered(true);
+  acceptor_.Save();
+  intact_ = true;
+  Begin(Stage::kDone);
+}
+
+const char* Recovery::AgainstVouching() const {
+  if (acceptor_.mending()) return "its ledger is damaged";
+  if (stage_ == Stage::kDone) return "it isn't recovering";
+  if (stage_ == Stage::kIntroducing) return "its disk is newly formatted";
+  if (acceptor_.record().blank() || (witnesses_.contains(acceptor_.voter_id()) &&
+                                     DiskOf(acceptor_.voter_id()) == Message::Testimony::BLANK)) {
+    return "its disk is empty, damaged or replaced";
+  }
+  if (outlived_) return "another replica has heard from it since this disk was last written";
+  // A spare may be claiming the replica, and only a quorum can settle that.
+  if (machine_ && announced_) return "it has begun to recover from the other replicas";
+  return nullptr;
+}
+
+void Recovery::Vouch() {
+  HW_CHECK(AgainstVouching() == nullptr);
+  Finish();
+}
+
+// A vote whose payload is gone shows that the disk is damaged. If it counted, recovery could wait
+// for ever for the payload of a manifest that was never chosen.
+void Recovery::InspectOwnDisk() {
+  const proto::Proposal* vote = acceptor_.open_vote();
+  Witness& own = witnesses_[acceptor_.voter_id()] = {
+      acceptor_.OwnReport(), intact_ ? Message::Testimony::INTACT : Message::Testimony::RESTARTED,
+      acceptor_.record().tenure()};
+  if (acceptor_.record().blank() || (vote != nullptr && !acceptor_.Holds(&vote->manifest()))) {
+    own.disk = Message::Testimony::BLANK;
+    own.report.accepted.Clear();
+  }
+}
+
+Recovery::Disk Recovery::DiskOf(VoterId voter_id) const {
+  const Witness& witness = witnesses_.at(voter_id);
+  // A claim must outlive the disk that makes it.
+  const bool own_claim = stage_ == Stage::kClaiming && voter_id == acceptor_.voter_id();
+  if (own_claim || witness.tenure < acceptor_.newest_tenure(voter_id))
+    return Message::Testimony::BLANK;
+  return witness.disk;
+}
+
+std::vector<Report> Recovery::reports() const {
+  std::vector<Report> out;
+  out.reserve(witnesses_.size());
+  for (const auto& [voter_id, witness] : witnesses_) {
+    if (!acceptor_.Superseded(voter_id, witness.report.epoch)) out.push_back(witness.report);
+  }
+  return out;
+}
+
+std::uint32_t Recovery::Shortfall(std::span<const Report> reports) const {
+  DiskCount count;
+  for (const Report& report : reports) {
+    const Disk disk = DiskOf(report.voter_id);
+    count.intact += disk == Message::Testimony::INTACT ? 1 : 0;
+    count.restarted += disk == Message::Testimony::RESTARTED ? 1 : 0;
+    count.blank += disk == Message::Testimony::BLANK ? 1 : 0;
+  }
+  const Quorum& quorum = acceptor_.quorum();
+  const std::uint32_t usual = stage_ == Stage::kClaiming ? 0 : quorum.Shortfall(count);
+  // In every round, or two new heads would vouch for each other, and neither old one would know.
+  return machine_ ? std::max(usual, quorum.TenureShortfall(count)) : usual;
+}
+
+std::string Recovery::waiting_for() const {
+  if (stage_ == Stage::kDone) return {};
+  const Quorum& quorum = acceptor_.quorum();
+  const std::vector<Report> heard = reports();
+  if (stage_ == Stage::kIntroducing) {
+    const std::size_t missing =
+        quorum.majority() - std::min<std::size_t>(heard.size(), quorum.majority());
+    return "the first start needs to hear from " + MoreReplicas(missing);
+  }
+  const std::size_t missing = std::min<std::size_t>(Shortfall(heard), quorum.size() - heard.size());
+  if (missing > 0) {
+    return "recovery needs to hear from at least " + MoreReplicas(missing) +
+           ", since a restarted disk may be an old copy";
+  }
+  if (Shortfall(heard) > 0 && machine_ && acceptor_.record().blank()) {
+    return "recovery can't finish: too many replicas have empty or replaced disks. If another "
+           "machine last served stripe 0 here, start it and stop this one. If the run has never "
+           "started, stop the stripes and format them";
+  }
+  if (Shortfall(heard) > 0) {
+    return "recovery can't finish: too many replicas have empty or damaged disks. Restore their "
+           "data folders, or export the model and begin a new run. If the run has never started, "
+           "stop the hubs and format them";
+  }
+  return "recovery is fetching the ledger and the newest version";
+}
+
+}  // namespace headwater::paxos

@@ -1,0 +1,81 @@
+// Makes a replica fit to vote again, when its disk may be old or empty.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "agreement/acceptor.h"
+
+namespace headwater::paxos {
+
+class Recovery {
+ public:
+  Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId> machine);
+
+  // Takes in every message's news of this replica's other lives. `has_served`: this process
+  // has been known to be the hub.
+  void NoticeOwnPast(bool has_served);
+  void OnRecover(RegionId from, const Message::Recover& request);
+  void OnTestimony(VoterId from, const Message& message);
+  void Advance(Instant now);
+
+  // Why an operator's word that the disk is current can't end this recovery. Null if it can.
+  [[nodiscard]] const char* AgainstVouching() const;
+  // Requires that nothing is against it.
+  void Vouch();
+
+  [[nodiscard]] bool displaced() const { return displaced_; }
+  // Empty once this replica votes.
+  [[nodiscard]] std::string waiting_for() const;
+
+ private:
+  using Disk = Message::Testimony::Disk;
+
+  enum class Stage {
+    kIntroducing,  // Newly formatted: asks a majority whether this replica has run before.
+    kLearning,     // Asks for its highest epoch.
+    kAnnouncing,   // Has the next one recorded, and gathers promises and votes.
+    kClaiming,     // With spares: has it recorded that the replica is on this disk now.
+    kDone,
+  };
+  struct Witness {
+    Report report;
+    Disk disk = Message::Testimony::BLANK;
+    std::uint64_t tenure = 0;
+  };
+
+  void Begin(Stage stage);
+  void TakeEpoch(std::uint64_t epoch);
+  void Announce();
+  void Yield();
+  // Returns whether another machine has moved the replica onto its own disk.
+  bool NoticeLostTenure();
+  void InspectOwnDisk();
+  void TryToAdopt();
+  void ClaimTenure();
+  void Finish();
+
+  [[nodiscard]] Disk DiskOf(VoterId voter_id) const;
+  // Leaves out the superseded.
+  [[nodiscard]] std::vector<Report> reports() const;
+  [[nodiscard]] std::uint32_t Shortfall(std::span<const Report> reports) const;
+
+  Acceptor& acceptor_;
+  std::optional<MachineId> machine_;
+  std::uint64_t process_;
+  Stage stage_ = Stage::kDone;
+  bool intact_;  // Whether this process has voted, or proved its disk, and no other has since.
+  bool announced_ = false;
+  bool outlived_ = false;  // Another replica knows of a later life of this one.
+  bool displaced_ = false;
+  std::uint64_t round_ = 0;
+  Instant poll_at_;
+  std::map<VoterId, Witness> witnesses_;        // In this round, and this replica itself.
+  std::map<VoterId, std::uint64_t> processes_;  // The last that was heard of each replica.
+};
+
+}  // namespace headwater::paxos

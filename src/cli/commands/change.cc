@@ -1,0 +1,189 @@
+// `headwater budget`, `add-region` and `remove-region`. They edit the cluster file, and the hubs
+// that run on it follow.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/try.h"
+#include "cli/cluster_folder.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/credentials.h"
+#include "cli/region_text.h"
+#include "config/config_edit.h"
+
+namespace headwater {
+namespace {
+
+struct Arguments {
+  std::string dir;
+  std::string region;
+  double budget_mbit_s = 0;
+  std::optional<int> first_port;
+  std::uint32_t spares = 0;
+};
+
+// A cluster file, held against other edits.
+class Edit {
+ public:
+  static Result<Edit> Begin(const Path& dir) {
+    HW_TRY(ClusterFolder::Load(dir));
+    auto lock = FileSystem::Real().Lock(dir, /*shared=*/false);
+    HW_TRY(lock);
+    auto text = ReadClusterText(dir / kClusterFile);
+    HW_TRY(text);
+    auto config = ParseClusterConfig(*text, (dir / kClusterFile).string());
+    HW_TRY(config);
+    return Edit({dir, *std::move(config)}, *std::move(text), *std::move(lock));
+  }
+
+  [[nodiscard]] const ClusterFolder& cluster() const { return cluster_; }
+
+  void Set(RegionId region, std::string_view key, std::string_view value) {
+    text_ = WithRegionKey(text_, region, key, value);
+  }
+  Status Append(const std::string& tables) {
+    auto text = WithRegionAdded(text_, tables);
+    HW_TRY(text);
+    text_ = *std::move(text);
+    return Check();
+  }
+
+  Status Check() {
+    auto config = ParseClusterConfig(text_, "the cluster file that this would give");
+    HW_TRY(config);
+    cluster_.config = *std::move(config);
+    return {};
+  }
+
+  // `readers` are the machines that must get the file.
+  Status Save(const std::string& readers) {
+    HW_TRY(Check());
+    const Path file = std::filesystem::canonical(cluster_.dir / kClusterFile);
+    HW_TRY(PublishFile(file, Readers::kAsBefore, AsBytes(text_)));
+    fmt::print(
+        "wrote {}\nCopy it to {}, unless they read this folder. Hubs that run take it "
+        "within a second.\n",
+        file.string(), readers);
+    return {};
+  }
+
+ private:
+  Edit(ClusterFolder cluster, std::string text, std::unique_ptr<File> lock)
+      : cluster_(std::move(cluster)), text_(std::move(text)), lock_(std::move(lock)) {}
+
+  ClusterFolder cluster_;
+  std::string text_;
+  std::unique_ptr<File> lock_;
+};
+
+// For RegionText.
+std::map<std::string, int> FreePorts(const ClusterConfig& config) {
+  std::map<std::string, int> ports;
+  for (const RegionConfig& region : config.regions) {
+    for (const MachineConfig& machine : region.machines) {
+      for (const auto& address :
+           {machine.hub_address, machine.site_address, machine.peer_address}) {
+        if (address.empty()) continue;
+        const std::size_t colon = address.rfind(':');
+        for (const std::string& host : {address.substr(0, colon), std::string()}) {
+          ports[host] = std::max(ports[host], std::stoi(address.substr(colon + 1)) + 1);
+        }
+      }
+    }
+  }
+  return ports;
+}
+
+Status RunBudget(const Arguments& arguments) {
+  auto edit = Edit::Begin(arguments.dir);
+  HW_TRY(edit);
+  const auto regions = edit->cluster().Select(arguments.region);
+  HW_TRY(regions);
+  const auto has_it = [&](RegionId region) {
+    return edit->cluster().config.regions[region].budget_mbit_s == arguments.budget_mbit_s;
+  };
+  if (std::ranges::all_of(*regions, has_it)) {
+    return Error{ErrorCode::kRefused,
+                 "nothing changed, as the cluster file has that budget already; `headwater status` "
+                 "says whether the hubs have this file"};
+  }
+  for (const RegionId region : *regions) {
+    edit->Set(region, "budget_mbit_s", fmt::to_string(arguments.budget_mbit_s));
+  }
+  return edit->Save(arguments.region.empty() ? "all hubs' machines"
+                                             : "the machines of " + arguments.region);
+}
+
+Status RunAddRegion(const Arguments& arguments) {
+  auto edit = Edit::Begin(arguments.dir);
+  HW_TRY(edit);
+  const ClusterConfig& config = edit->cluster().config;
+  const RegionShape shape{config.stripes, arguments.spares, arguments.budget_mbit_s,
+                          arguments.first_port.value_or(kDefaultBasePort), /*added=*/true};
+  auto ports = arguments.first_port ? std::map<std::string, int>() : FreePorts(config);
+  const auto tables = RegionText(shape, arguments.region, ports);
+  HW_TRY(tables);
+  HW_TRY(edit->Append(*tables));
+  HW_TRY(MakeMissingCredentials(edit->cluster()));
+  HW_TRY(edit->Save("all hubs' machines"));
+  const auto added = static_cast<RegionId>(config.regions.size() - 1);
+  fmt::print(
+      "Give the new machines that file and {}, and start `headwater serve {} --region {}`{}. "
+      "They need no format.\n",
+      edit->cluster().credential(Role::kHub, added).string(), arguments.dir,
+      config.regions[added].name,
+      config.regions[added].machines.size() > 1 ? " with each --stripe and --spare" : "");
+  return {};
+}
+
+Status RunRemoveRegion(const Arguments& arguments) {
+  auto edit = Edit::Begin(arguments.dir);
+  HW_TRY(edit);
+  const auto region = edit->cluster().FindMember(arguments.region);
+  HW_TRY(region);
+  if (edit->cluster().config.regions[*region].replica) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("region {:?} votes, and the voters are fixed for a run. Stop its sites "
+                    "and keep its hub, or export the model and start a new run",
+                    arguments.region)};
+  }
+  edit->Set(*region, "removed", "true");
+  HW_TRY(edit->Save("all hubs' machines, those of " + arguments.region + " first"));
+  fmt::print(
+      "The hub of {} gets its last work into a version, tells its sites, and then ends by itself. "
+      "Each hub that has the file refuses the region's credentials.\n",
+      arguments.region);
+  return {};
+}
+
+}  // namespace
+
+void AddChanges(CommandLine& line) {
+  auto [budget, limit] =
+      line.Add("budget", RunBudget, "Change a link's budget, also while the run goes on",
+               "my-run --region north --mbit-s 5000");
+  budget.AddFolder(limit.dir);
+  budget.Add("--region", &limit.region, "The default is every region");
+  budget.Add("--mbit-s", &limit.budget_mbit_s, "What its hub may use, each way").Required();
+
+  auto [add, added] =
+      line.Add("add-region", RunAddRegion, "Add a region that doesn't vote, with its credentials",
+               "my-run --region south=10.3.0.1 --budget-mbit-s 1000");
+  add.AddFolder(added.dir);
+  add.Add("--region", &added.region, "With one host, or one for each machine")
+      .ShowAs("NAME[=HOST,...]")
+      .Required();
+  add.Add("--budget-mbit-s", &added.budget_mbit_s, "Its hub's WAN budget").Required();
+  add.Add("--base-port", &added.first_port, "By default, ports that the file doesn't use")
+      .Between(1, 65534);
+  add.Add("--spares", &added.spares, "Machines that stand by").Between(0, kMaxSpares);
+
+  auto [remove, removed] =
+      line.Add("remove-region", RunRemoveRegion, "Make a region that doesn't vote leave the run",
+               "my-run --region south");
+  remove.AddFolder(removed.dir);
+  remove.Add("--region", &removed.region, "The region").Required();
+}
+
+}  // namespace headwater

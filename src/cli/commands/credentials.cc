@@ -1,0 +1,345 @@
+// `headwater issue`, `revoke` and `credentials`.
+#include "cli/commands/credentials.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/try.h"
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "net/revocation_swap.h"
+#include "store/records.h"
+
+namespace headwater {
+namespace {
+
+struct Arguments {
+  std::string dir;
+  // These six name the holder of a credential.
+  std::string region;
+  std::string site;
+  std::string reader;
+  bool hub = false;
+  bool shared = false;
+  bool for_operator = false;
+
+  double days = 0;
+  bool older = false;
+  bool elsewhere = false;
+  double timeout_s = 10;
+  bool json = false;
+};
+
+using Days = std::chrono::duration<double, std::chrono::days::period>;
+
+Path RevokedFile(const ClusterFolder& cluster) {
+  return cluster.authority().replace_filename(kRevokedFile);
+}
+
+// The run's authority, and what it has revoked.
+struct Authority {
+  static Result<Authority> Open(const ClusterFolder& cluster) {
+    const auto pem = ReadFile(FileSystem::Real(), cluster.authority());
+    if (!pem.ok()) {
+      return Error{pem.error().code,
+                   fmt::format("{}; credentials can be made and revoked only where the run's "
+                               "authority is kept",
+                               pem.error().message)};
+    }
+    // It never leaves this process, and works even if the operator's own has been revoked.
+    const auto credential = IssueCredential(TextOf(*pem), {cluster.config.run, Role::kOperator});
+    HW_TRY(credential);
+    const auto tls = TlsContext::FromPem(*credential);
+    HW_TRY(tls);
+    HW_TRY(KeepRevocationsIn(*tls, RevokedFile(cluster)));
+    return Authority{TextOf(*pem), *tls};
+  }
+
+  std::string pem;
+  TlsContext tls;
+};
+
+// Of the holder's credential in the folder.
+Result<WallTime> IssuedAt(const ClusterFolder& cluster, const Identity& holder) {
+  const auto held = TlsContext::Load(cluster.credential(holder));
+  HW_TRY(held);
+  return held->identity().issued_at;
+}
+
+// Later than all that is known of this holder, even if the clock has been set back.
+WallTime NextMoment(const ClusterFolder& cluster, const Authority& authority,
+                    const Identity& holder) {
+  const auto issued_at = IssuedAt(cluster, holder);
+  return std::max({WallNow(), authority.tls.VoidBefore(holder),
+                   issued_at.ok() ? *issued_at : WallTime()}) +
+         WallTime::duration(1);
+}
+
+Status Issue(const ClusterFolder& cluster, const Authority& authority, Identity holder) {
+  holder.issued_at = NextMoment(cluster, authority, holder);
+  return WriteNew(cluster.credential(holder), IssueCredential(authority.pem, holder));
+}
+
+int HoldersNamed(const Arguments& arguments) {
+  return static_cast<int>(
+      std::ranges::count(std::array{!arguments.site.empty(), !arguments.reader.empty(),
+                                    arguments.hub, arguments.shared, arguments.for_operator},
+                         true));
+}
+
+Result<Identity> HolderOf(const ClusterFolder& cluster, const Arguments& arguments) {
+  const bool regional = !arguments.for_operator && arguments.reader.empty();
+  if (HoldersNamed(arguments) != 1 || regional == arguments.region.empty()) {
+    return Error{ErrorCode::kInvalid,
+                 "name one holder: --region R with --site NAME, --hub or --shared; --reader NAME; "
+                 "or --operator"};
+  }
+  if (arguments.for_operator) return Identity{cluster.config.run, Role::kOperator};
+  if (const std::string name = arguments.site + arguments.reader; !name.empty() && !IsName(name)) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("--{} must be a name of {}", regional ? "site" : "reader", kNameRule)};
+  }
+  if (!regional) return Identity{cluster.config.run, Role::kReader, "", arguments.reader};
+  HW_TRY(cluster.Find(arguments.region));
+  return Identity{cluster.config.run, arguments.hub ? Role::kHub : Role::kSite, arguments.region,
+                  arguments.site};
+}
+
+Status Revoke(const ClusterFolder& cluster, const Arguments& arguments) {
+  const auto holder = HolderOf(cluster, arguments);
+  HW_TRY(holder);
+  const auto authority = Authority::Open(cluster);
+  HW_TRY(authority);
+  if (!holder->name.empty() && !arguments.elsewhere && !Exists(cluster.credential(*holder))) {
+    return Error{ErrorCode::kNotFound,
+                 fmt::format("nothing was revoked, as this folder has no credential for {}. Check "
+                             "the spelling with `headwater credentials`. A site that uses its "
+                             "region's shared credential needs --shared. If the file was deleted, "
+                             "or issued in another folder, pass --elsewhere",
+                             holder->Holder())};
+  }
+  const auto before =
+      arguments.older ? IssuedAt(cluster, *holder) : NextMoment(cluster, *authority, *holder);
+  HW_TRY(before);
+  const auto line = SignRevocation(authority->pem, *holder, *before);
+  HW_TRY(line);
+  HW_TRY(authority->tls.AddRevocations(*line));
+  fmt::print("revoked {} of {}\n", arguments.older ? "the older credentials" : "every credential",
+             holder->Holder());
+  if (arguments.site.empty() || arguments.older) return {};
+  const auto shared = TlsContext::Load(cluster.credential({.region = holder->region}));
+  if (shared.ok() && authority->tls.Judge(shared->identity()).ok()) {
+    fmt::print("note: the region's shared credential still admits any name; see --shared\n");
+  }
+  return {};
+}
+
+struct Delivery {
+  std::string region;
+  std::vector<Status> machines;
+};
+
+std::vector<Delivery> Deliver(const ClusterConfig& config, const TlsContext& tls,
+                              Duration timeout) {
+  asio::io_context io;
+  std::vector<Delivery> deliveries;
+  deliveries.reserve(config.regions.size());
+  for (const RegionConfig& region : config.regions) {
+    if (region.removed) continue;
+    std::vector<Status>& outcomes = deliveries.emplace_back(Delivery{region.name}).machines;
+    outcomes.reserve(region.machines.size());
+    for (const MachineConfig& machine : region.machines) {
+      asio::co_spawn(
+          io, SwapRevocations(tls, machine.site_address, timeout),
+          [outcome = &outcomes.emplace_back()](const std::exception_ptr& thrown, Status status) {
+            if (thrown) std::rethrow_exception(thrown);
+            *outcome = std::move(status);
+          });
+    }
+  }
+  io.run();
+  return deliveries;
+}
+
+// A hub has been told once a machine for each stripe has. Its spares ask the others by themselves.
+Status TellHubs(const ClusterFolder& cluster, Duration timeout) {
+  const auto authority = Authority::Open(cluster);
+  HW_TRY(authority);
+  std::vector<std::string> missed;
+  for (const auto& [region, machines] : Deliver(cluster.config, authority->tls, timeout)) {
+    if (std::ranges::count_if(machines, &Status::ok) >= cluster.config.stripes) {
+      fmt::print("{}: in force\n", region);
+      continue;
+    }
+    missed.push_back(region);
+    fmt::print("{}: {}\n", region,
+               std::ranges::find_if_not(machines, &Status::ok)->error().message);
+  }
+  if (missed.empty()) return {};
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the revocations are saved, but not confirmed by {}. A hub gets them "
+                           "from any other that it can reach. To check, run `headwater revoke {}`",
+                           fmt::join(missed, ", "), cluster.dir.string())};
+}
+
+std::string StateOf(const Identity& holder, const TlsContext& judge, const Path& file) {
+  if (holder.issued_at < judge.VoidBefore(holder)) return "revoked";
+  if (!judge.JudgeMember(holder).ok()) return "region removed";
+  if (holder.expires_at < WallNow()) return "expired";
+  if (IsExposed(file)) return "readable by others";
+  return holder.expires_at < WallNow() + kExpiryWarning ? "expires soon" : "valid";
+}
+
+}  // namespace
+
+bool IsExposed(const Path& file) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const perms granted = std::filesystem::status(file, error).permissions();
+  return !error && (granted & (perms::group_read | perms::others_read)) != perms::none;
+}
+
+Status KeepRevocationsIn(const TlsContext& tls, const Path& file) {
+  const auto kept = Exists(file) ? ReadFile(FileSystem::Real(), file) : Bytes();
+  tls.KeepAllRevocations(
+      [file, found = kept.ok() ? TextOf(*kept) : ""](const std::string& text) -> Status {
+        // With nothing to add, a write could only undo what another command has just added.
+        if (text == found && Exists(file)) return {};
+        const auto old = ReadFile(FileSystem::Real(), file);
+        if (old.ok() && TextOf(*old) == text) return {};
+        HW_TRY(MakeFolders(FileSystem::Real(), file.parent_path()));
+        return PublishFile(file, Readers::kAsBefore, AsBytes(text));
+      });
+  HW_TRY(kept);
+  const Status added = tls.AddRevocations(TextOf(*kept));
+  if (added.ok()) return {};
+  return Error{added.error().code, fmt::format("{}: {}", file.string(), added.error().message)};
+}
+
+void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
+                          std::string_view except) {
+  for (const RegionConfig& region : config.regions) {
+    if (region.removed && region.name != except) tls.RemoveRegion(region.name);
+  }
+}
+
+Status MakeMissingCredentials(const ClusterFolder& cluster) {
+  std::vector<Identity> missing;
+  for (const RegionConfig& region : cluster.config.regions) {
+    for (const Role role : {Role::kHub, Role::kSite}) {
+      const Identity holder{cluster.config.run, role, region.name};
+      if (!region.removed && !Exists(cluster.credential(holder))) missing.push_back(holder);
+    }
+  }
+  // A second authority's credentials would not work with those of the first.
+  if (cluster.CredentialFiles().empty() && !Exists(cluster.authority())) {
+    HW_TRY(WriteNew(cluster.authority(), MakeAuthority(cluster.config.run)));
+  }
+  const Identity the_operator{cluster.config.run, Role::kOperator};
+  if (Exists(cluster.authority()) && !Exists(cluster.credential(the_operator))) {
+    missing.push_back(the_operator);
+  }
+  if (missing.empty()) return {};
+  const auto authority = Authority::Open(cluster);
+  HW_TRY(authority);
+  for (const Identity& holder : missing) HW_TRY(Issue(cluster, *authority, holder));
+  return {};
+}
+
+namespace {
+
+Status RunIssue(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  auto holder = HolderOf(*cluster, arguments);
+  HW_TRY(holder);
+  if (!arguments.region.empty()) HW_TRY(cluster->FindMember(arguments.region));
+  if (arguments.days > 0) {
+    holder->expires_at = WallNow() + std::chrono::ceil<WallTime::duration>(Days(arguments.days));
+  }
+  const auto authority = Authority::Open(*cluster);
+  HW_TRY(authority);
+  return Issue(*cluster, *authority, *holder);
+}
+
+Status RunRevoke(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  if (HoldersNamed(arguments) > 0 || arguments.older || !arguments.region.empty()) {
+    // Two commands at once would each overwrite the other's line.
+    const auto lock = FileSystem::Real().Lock(cluster->authority().parent_path(), false);
+    if (!lock.ok() && lock.error().code == ErrorCode::kRefused) {
+      return Error{ErrorCode::kRefused, "another `headwater revoke` is running; try again"};
+    }
+    HW_TRY(lock);
+    HW_TRY(Revoke(*cluster, arguments));
+  }
+  return TellHubs(*cluster, FromSeconds(arguments.timeout_s));
+}
+
+Status RunCredentials(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  const std::vector<Path> files = cluster->CredentialFiles();
+  if (files.empty()) {
+    return Error{ErrorCode::kNotFound, fmt::format("{} holds no credential",
+                                                   cluster->authority().parent_path().string())};
+  }
+  const auto judge = TlsContext::Load(files.front());
+  HW_TRY(judge);
+  judge->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
+  HW_TRY(judge->Refresh());
+  RefuseRemovedRegions(cluster->config, *judge);
+  for (const Path& file : files) {
+    const auto holder = ReadIdentity(file);
+    HW_TRY(holder);
+    const std::string state = StateOf(*holder, *judge, file);
+    if (!arguments.json) {
+      fmt::print("{:<18}  until {}  {}\n", state, DateOf(holder->expires_at), holder->Holder());
+      continue;
+    }
+    fmt::print("{}\n", OneLine({{"file", file.string()},
+                                {"role", NameOf(holder->role)},
+                                {"region", holder->region},
+                                {"name", holder->name},
+                                {"state", state},
+                                {"days_left", Days(holder->expires_at - WallNow()).count()}}));
+  }
+  return {};
+}
+
+void AddHolderOptions(const Command& command, Arguments& arguments) {
+  command.AddFolder(arguments.dir);
+  command.Add("--region", &arguments.region, "The site's or the hub's region");
+  command.Add("--site", &arguments.site, "The site of this name");
+  command.Add("--hub", &arguments.hub, "The region's hub");
+  command.Add("--shared", &arguments.shared, "The one that any site of the region may use");
+  command.Add("--reader", &arguments.reader, "The evaluator of this name, who may only read");
+  command.Add("--operator", &arguments.for_operator, "The operator's");
+}
+
+}  // namespace
+
+void AddCredentials(CommandLine& line) {
+  auto [issue, issued] = line.Add("issue", RunIssue, "Make or renew a credential",
+                                  "my-run --region north --site oslo-1");
+  AddHolderOptions(issue, issued);
+  issue.Add("--days", &issued.days, "How long it lasts. The default is 365")
+      .Between(1e-5, 36'500, "up to 36500");
+
+  auto [revoke, revoked] =
+      line.Add("revoke", RunRevoke, "Void a holder's credentials, and tell every hub what is void",
+               "my-run --region north --site oslo-1");
+  AddHolderOptions(revoke, revoked);
+  revoke.Add("--older", &revoked.older, "Spare the one in DIR, as after a renewal");
+  revoke.Add("--elsewhere", &revoked.elsewhere, "Also if DIR has no credential of that name");
+  revoke.AddTimeout(revoked.timeout_s);
+
+  auto [list, listed] = line.Add("credentials", RunCredentials,
+                                 "List the credentials in DIR, and when they expire", "my-run");
+  list.AddFolder(listed.dir);
+  list.Add("--json", &listed.json, "One object a line, for each credential");
+}
+
+}  // namespace headwater

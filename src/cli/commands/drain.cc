@@ -1,0 +1,253 @@
+// `headwater drain` and `headwater resume`.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <thread>
+
+#include "base/try.h"
+#include "cli/commands/commands.h"
+#include "cli/hub_finder.h"
+#include "cli/output.h"
+#include "client/reader/public_forms.h"
+
+namespace headwater {
+namespace {
+
+struct Arguments : ReaderArguments {
+  double wait_s = 300;
+};
+
+using Answer = Result<proto::Answer>;
+
+constexpr Duration kPoll = std::chrono::milliseconds(100);
+
+// How far back to look for a silent region's last work.
+constexpr std::uint64_t kEntriesSearched = 1024;
+
+struct Target {
+  RegionId id = 0;
+  std::string region;
+  std::unique_ptr<HubChannel> channel;
+  Answer answer = proto::Answer();
+
+  [[nodiscard]] bool answered() const { return answer.ok(); }
+  [[nodiscard]] bool at_rest() const { return answered() && answer->rest().reached(); }
+  [[nodiscard]] std::optional<std::uint64_t> version() const {
+    return answer->rest().has_version() ? std::optional(answer->rest().version()) : std::nullopt;
+  }
+};
+using Targets = std::vector<Target>;
+
+Result<Targets> TargetsOf(const Arguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  const auto selected = cluster->Select(arguments.region);
+  HW_TRY(selected);
+  Targets targets;
+  for (const RegionId region : *selected) {
+    const auto tls = TlsContext::Load(cluster->BestCredential(region));
+    HW_TRY(tls);
+    auto addresses = AddressBook::Parse(cluster->SiteAddresses(region));
+    HW_TRY(addresses);
+    targets.push_back({region, cluster->config.regions[region].name,
+                       std::make_unique<HubChannel>(*tls, *std::move(addresses),
+                                                    FromSeconds(arguments.timeout_s))});
+  }
+  return targets;
+}
+
+// Tells those that answered last time, or those that didn't. The latter may each take a timeout.
+void Tell(Targets& targets, bool those_that_answered, bool drained) {
+  proto::Question question;
+  question.set_drain(drained);
+  std::vector<std::jthread> asking;
+  asking.reserve(targets.size());
+  for (Target& target : targets) {
+    if (target.answered() != those_that_answered) continue;
+    asking.emplace_back(
+        [&] { target.answer = target.channel->Ask(question, proto::Answer::kRest); });
+  }
+}
+
+template <typename Test>
+std::string NamesWhere(const Targets& targets, const Test& test) {
+  std::vector<std::string> names;
+  for (const Target& target : targets) {
+    if (std::invoke(test, target)) names.push_back(target.region);
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+Error NotYet(std::string cause) { return {ErrorCode::kUnavailable, std::move(cause)}; }
+
+// A hub that this machine can't reach may still be making versions with the others.
+Status CheckSilentAreOut(const Targets& targets, HubChannel& witness) {
+  if (std::ranges::all_of(targets, &Target::answered)) return {};
+  proto::Question question;
+  question.mutable_look()->set_cluster(true);
+  const Answer answer = witness.Ask(question, proto::Answer::kPicture);
+  HW_TRY(answer);
+  const auto& regions = answer->picture().regions();
+  const std::string working = NamesWhere(targets, [&](const Target& target) {
+    if (target.answered() || std::cmp_greater_equal(target.id.value(), regions.size()))
+      return false;
+    const proto::HubSummary& hub = regions[static_cast<int>(target.id)].hub();
+    return hub.has_leader() && !hub.drained();
+  });
+  if (working.empty()) return {};
+  return NotYet(
+      fmt::format("{} didn't answer, yet takes part in the run. Open its site_address to "
+                  "this machine, or run `headwater drain --region` there",
+                  working));
+}
+
+// kUnavailable means that waiting may help. Hubs come to rest one by one, and a later one's last
+// delta is news to the earlier ones.
+Status CheckRest(const Targets& targets, const Arguments& arguments) {
+  const auto first = std::ranges::find_if(targets, &Target::answered);
+  const std::string refusing = NamesWhere(targets, [](const Target& target) {
+    return !target.answered() && target.answer.error().code == ErrorCode::kRefused;
+  });
+  if (!refusing.empty()) return Error{ErrorCode::kRefused, refusing + " refused"};
+  if (first == targets.end()) return Error{ErrorCode::kNotFound, "no hub answered"};
+  const std::string restless = NamesWhere(
+      targets, [](const Target& target) { return target.answered() && !target.at_rest(); });
+  if (!restless.empty()) return NotYet(restless + " didn't come to rest");
+  const std::string differing = NamesWhere(targets, [&](const Target& target) {
+    return target.answered() && target.version() != first->version();
+  });
+  if (!differing.empty()) {
+    return NotYet(
+        fmt::format("{} and {} didn't come to rest on the same version", first->region, differing));
+  }
+  if (!arguments.region.empty()) return {};
+  HW_TRY(CheckSilentAreOut(targets, *first->channel));
+  const std::string unclosed = NamesWhere(targets, [](const Target& target) {
+    return target.answered() && target.answer->rest().unclosed();
+  });
+  if (!unclosed.empty()) return NotYet("no closing version has followed the work of " + unclosed);
+  // Hubs that agree with each other may all be cut off from the majority.
+  const auto newest = AskAcknowledged(*first->channel, FromSeconds(arguments.timeout_s));
+  if (newest.ok() && *newest == first->version()) return {};
+  return NotYet("the run didn't come to rest: " +
+                (newest.ok() ? "it still makes versions" : newest.error().message));
+}
+
+// The newest entries of the ledger, or none if they can't be had.
+std::vector<LedgerEntry> LastEntries(HubChannel& hub) {
+  proto::Question question;
+  question.mutable_find();
+  const Answer found = hub.Ask(question, proto::Answer::kFindings);
+  if (!found.ok()) return {};
+  const std::uint64_t size = found->findings().ledger_size();
+  std::vector<LedgerEntry> entries;
+  for (std::uint64_t next = size - std::min(size, kEntriesSearched) + 1; next <= size;) {
+    question.mutable_entries()->set_first_index(next);
+    question.mutable_entries()->set_most(kEntriesSearched);
+    const Answer batch = hub.Ask(question, proto::Answer::kEntries);
+    if (!batch.ok() || batch->entries().manifests().empty()) return {};
+    for (const std::string& manifest : batch->entries().manifests()) {
+      auto entry = EntryOf(manifest);
+      if (!entry.ok()) return {};
+      entries.push_back(*std::move(entry));
+      ++next;
+    }
+  }
+  return entries;
+}
+
+std::string LastWorkOf(RegionId region, const std::vector<LedgerEntry>& entries) {
+  std::string last = "after its last delta in `headwater ledger`";
+  for (const LedgerEntry& entry : entries) {
+    for (const Judgement& judgement : entry.judgements) {
+      if (judgement.delta.region != region || judgement.verdict != Verdict::kApplied) continue;
+      last = fmt::format("after delta {}, which is in version {}", judgement.delta.Text(),
+                         entry.version.value_or(0));
+    }
+  }
+  return last;
+}
+
+void PrintLackingWork(const Targets& targets) {
+  if (std::ranges::all_of(targets, &Target::answered)) return;
+  const std::vector<LedgerEntry> entries =
+      LastEntries(*std::ranges::find_if(targets, &Target::answered)->channel);
+  for (const Target& target : targets) {
+    if (target.answered()) continue;
+    fmt::print(
+        "The model lacks any work that {} did {}. It isn't drained, so drain again if its hub "
+        "returns.\n",
+        target.region, LastWorkOf(target.id, entries));
+  }
+}
+
+std::string StateOf(const Target& target) {
+  if (!target.answered()) return Printable(target.answer.error().message);
+  if (!target.at_rest()) return "not yet; `headwater status` says what it waits for";
+  const std::optional<std::uint64_t> version = target.version();
+  return version ? fmt::format("at rest on version {}", *version) : "at rest, with no version yet";
+}
+
+Status RunDrain(const Arguments& arguments) {
+  auto targets = TargetsOf(arguments);
+  HW_TRY(targets);
+  const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
+  Status rest;
+  for (;; std::this_thread::sleep_for(kPoll)) {
+    // A hub that restarts forgets that it was drained, so each look tells it again.
+    Tell(*targets, /*those_that_answered=*/true, /*drained=*/true);
+    const auto busy = [](const Target& target) { return target.answered() && !target.at_rest(); };
+    if (std::ranges::none_of(*targets, busy))
+      Tell(*targets, /*those_that_answered=*/false, /*drained=*/true);
+    rest = CheckRest(*targets, arguments);
+    if (rest.ok() || rest.error().code != ErrorCode::kUnavailable || Clock::now() >= deadline)
+      break;
+  }
+  for (const Target& target : *targets) fmt::print("{}: {}\n", target.region, StateOf(target));
+  if (rest.ok()) {
+    PrintLackingWork(*targets);
+    return {};
+  }
+  if (std::ranges::none_of(*targets, &Target::answered)) return rest;
+  return Error{
+      rest.error().code,
+      rest.error().message + ". The hubs that answered stay drained until `headwater resume`"};
+}
+
+Status RunResume(const Arguments& arguments) {
+  auto targets = TargetsOf(arguments);
+  HW_TRY(targets);
+  Tell(*targets, /*those_that_answered=*/true, /*drained=*/false);
+  const auto resumed = [](const Target& target) {
+    return target.answered() && target.answer->rest().was_drained();
+  };
+  for (const Target& target : *targets) {
+    const char* outcome = resumed(target) ? "resumed" : "it wasn't drained";
+    fmt::print("{}: {}\n", target.region, target.answered() ? outcome : StateOf(target));
+  }
+  if (const std::string missed = NamesWhere(*targets, std::not_fn(&Target::answered));
+      !missed.empty()) {
+    return NotYet(missed + " didn't resume. A hub that is down does so when it starts");
+  }
+  if (std::ranges::any_of(*targets, resumed)) return {};
+  return Error{ErrorCode::kRefused,
+               "nothing was drained; `headwater status` says whether the run advances"};
+}
+
+}  // namespace
+
+void AddDrain(CommandLine& line) {
+  auto [drain, arguments] =
+      line.Add("drain", RunDrain, "Take no more updates, and wait until all are judged", "my-run");
+  arguments.AddTo(drain);
+  drain.Add("--wait-s", &arguments.wait_s, "How long to wait for the run to come to rest")
+      .Between(0, 86'400)
+      .ShowDefault();
+
+  auto [resume, resumed] =
+      line.Add("resume", RunResume, "Take updates again after a drain", "my-run");
+  resumed.AddTo(resume);
+}
+
+}  // namespace headwater

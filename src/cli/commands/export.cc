@@ -1,0 +1,205 @@
+// `headwater export`.
+#include <fmt/format.h>
+
+#include <functional>
+#include <map>
+#include <thread>
+
+#include "base/try.h"
+#include "cli/commands/commands.h"
+#include "cli/hub_finder.h"
+#include "cli/models/first_model.h"
+#include "cli/models/safetensors.h"
+
+namespace headwater {
+namespace {
+
+struct Arguments : ReaderArguments {
+  std::string out;
+  bool allow_old = false;
+  std::string dtype;
+  bool repeat_tied = false;
+  double shard_gb = 5;
+  bool sharded = false;
+  std::optional<std::uint64_t> version;
+  std::uint32_t part = 1;
+  std::uint32_t parts = 1;
+};
+
+constexpr Duration kRetry = std::chrono::milliseconds(100);
+constexpr const char* kOrOld =
+    "Check `headwater status`, or pass --allow-old for whichever version a hub has";
+
+// Repeats `attempt` while it gives kUnavailable, for about `timeout`.
+template <typename Attempt>
+auto Persist(Duration timeout, const Attempt& attempt) {
+  for (const Instant deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kRetry)) {
+    auto result = attempt();
+    if (result.ok() || result.error().code != ErrorCode::kUnavailable || Clock::now() >= deadline) {
+      return result;
+    }
+  }
+}
+
+// A version at least as new as any that was acknowledged before this call.
+Result<std::uint64_t> NewestAcknowledged(const ClusterFolder& cluster, const Arguments& arguments) {
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  const auto newest = Persist(timeout, [&]() -> Result<std::optional<std::uint64_t>> {
+    const auto found = FindServingHub(cluster, arguments.region, timeout);
+    // That search has had its own time.
+    if (!found.ok()) return Error{ErrorCode::kNotFound, found.error().message};
+    const auto address = AddressBook::Parse(found->address);
+    HW_TRY(address);
+    HubChannel hub(found->tls, *address, timeout);
+    auto answer = AskAcknowledged(hub, timeout);
+    if (answer.ok() || answer.error().code != ErrorCode::kUnavailable) return answer;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("can't tell which version is the newest: {}. {}",
+                             answer.error().message, kOrOld)};
+  });
+  HW_TRY(newest);
+  if (*newest) return **newest;
+  return Error{ErrorCode::kNotFound,
+               "the run has no version 0 yet; the first site to join gives it"};
+}
+
+struct Source {
+  RegionId region = 0;
+  std::uint64_t at_least = 0;
+};
+
+Result<Source> FindSource(const ClusterFolder& cluster, const Arguments& arguments) {
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  // An older version is the same at every hub that has it.
+  if (arguments.allow_old || arguments.version) {
+    const auto hub =
+        Persist(timeout, [&] { return FindServingHub(cluster, arguments.region, timeout); });
+    HW_TRY(hub);
+    return Source{hub->region};
+  }
+  const auto regions = cluster.Select(arguments.region);
+  HW_TRY(regions);
+  const auto newest = NewestAcknowledged(cluster, arguments);
+  HW_TRY(newest);
+  HubFinder finder(cluster, *regions, timeout);
+  return Persist(timeout, [&]() -> Result<Source> {
+    if (const auto hub = finder.FindHolding(*newest)) return Source{hub->region, *newest};
+    return finder.Failure(
+        cluster,
+        fmt::format("version {} is acknowledged, but no hub that was asked holds it yet. {}",
+                    *newest, kOrOld));
+  });
+}
+
+Result<std::optional<DType>> TypeNamed(const std::string& name) {
+  const std::map<std::string, std::optional<DType>> types{{"", std::nullopt},
+                                                          {"fp32", DType::kFloat32},
+                                                          {"bf16", DType::kBFloat16},
+                                                          {"fp16", DType::kFloat16}};
+  if (const auto found = types.find(name); found != types.end()) return found->second;
+  return Error{ErrorCode::kInvalid, "--dtype must be fp32, bf16 or fp16"};
+}
+
+// Without them, `from_pretrained` would make a model's frozen tensors up.
+Status AddFrozen(const ClusterFolder& cluster, Model& model) {
+  const Path file = cluster.dir / kFirstWeightsFile;
+  const auto frozen = [](const TensorSpec& tensor) { return !tensor.fingerprint.empty(); };
+  if (cluster.config.first_weights.empty() || !Exists(file) ||
+      std::ranges::none_of(model.tensors, frozen)) {
+    return {};
+  }
+  const Result<FirstModel> first = FirstModel::Open(file);
+  HW_TRY(first);
+  HW_TRY(first->Is(cluster.config.first_weights));
+  return first->AddFrozen(model);
+}
+
+Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptions& options,
+             const Arguments& arguments) {
+  const Path out = arguments.out;
+  if (std::error_code error; !arguments.sharded && arguments.parts == 1 && out.has_filename() &&
+                             !std::filesystem::is_directory(out, error)) {
+    return WriteSafetensors(model, options, out);
+  }
+  const Path folder = out.has_filename() ? out : out.parent_path();
+  HW_TRY(arguments.parts > 1
+             ? WriteModelPart(model, options, folder, arguments.part - 1, arguments.parts)
+             : WriteModelFolder(model, options, folder,
+                                static_cast<std::uint64_t>(arguments.shard_gb * 1e9)));
+  return CopyCompanionFiles(cluster.dir / kModelFilesFolder, folder);
+}
+
+std::vector<bool> InPart(const Arguments& arguments, const std::vector<TensorSpec>& tensors) {
+  std::vector<bool> wanted;
+  for (const std::uint32_t file : DealTensors(tensors, arguments.parts)) {
+    wanted.push_back(file + 1 == arguments.part);
+  }
+  return wanted;
+}
+
+Status RunExport(const Arguments& arguments) {
+  if (arguments.part > arguments.parts || (arguments.parts > 1 && !arguments.version)) {
+    return Error{ErrorCode::kInvalid,
+                 "--part must be at most --parts, which needs --version so that all are of one"};
+  }
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  const auto dtype = TypeNamed(arguments.dtype);
+  HW_TRY(dtype);
+  const auto source = FindSource(*cluster, arguments);
+  HW_TRY(source);
+  const auto reader = cluster->Connect(source->region, arguments.timeout_s);
+  HW_TRY(reader);
+  auto model = Persist(FromSeconds(arguments.timeout_s), [&] {
+    return (*reader)->ReadTensors(arguments.version, std::bind_front(InPart, arguments));
+  });
+  if (arguments.version && !model.ok() && model.error().code == ErrorCode::kNotFound) {
+    return Error{ErrorCode::kNotFound,
+                 model.error().message + "; `headwater history` lists the versions that it has"};
+  }
+  HW_TRY(model);
+  // Another of the hub's machines may have answered this time.
+  if (model->version.number < source->at_least) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the hub gave version {}, and {} is acknowledged; try again",
+                             model->version.number, source->at_least)};
+  }
+  HW_TRY(AddFrozen(*cluster, *model));
+  HW_TRY(Write(*cluster, *model, {cluster->config.run, *dtype, arguments.repeat_tied}, arguments));
+  fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
+             arguments.out);
+  return {};
+}
+
+}  // namespace
+
+void AddExport(CommandLine& line) {
+  auto [command, arguments] = line.Add(
+      "export", RunExport, "Save the newest version as safetensors", "my-run model.safetensors");
+  arguments.AddTo(command);
+  command
+      .Add("OUT", &arguments.out,
+           "A file, or a folder for `from_pretrained` if it exists or ends in /")
+      .Required();
+  command
+      .Add("--dtype", &arguments.dtype,
+           "The parameters' type. The default is the sites', or fp32 if any has that")
+      .ShowAs("fp32|bf16|fp16");
+  command.Add("--shard-gb", &arguments.shard_gb, "Write a folder, with files of at most this size")
+      .Between(0, 1e6)
+      .ShowDefault()
+      .Notes(arguments.sharded);
+  command.Add("--repeat-tied", &arguments.repeat_tied,
+              "Write a tied tensor under each name, for a strict load_state_dict");
+  command.Add("--version", &arguments.version, "A kept or recent version, in place of the newest")
+      .ShowAs("N");
+  command
+      .Add("--parts", &arguments.parts,
+           "For a model too large for this machine: a folder of this many files")
+      .Between(1, 99'999);
+  command.Add("--part", &arguments.part, "The one of them to write now, from 1").Between(1, 99'999);
+  command.Add("--allow-old", &arguments.allow_old,
+              "Take what a hub has, also if it is behind or cut off");
+}
+
+}  // namespace headwater

@@ -1,0 +1,219 @@
+// `headwater history`, `pin`, `unpin` and `restore`.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/convert.h"
+#include "base/try.h"
+#include "cli/commands/commands.h"
+#include "cli/hub_finder.h"
+#include "cli/output.h"
+
+namespace headwater {
+namespace {
+
+using Entry = proto::History::Entry;
+
+constexpr Duration kPoll = std::chrono::milliseconds(50);
+
+struct Arguments : ReaderArguments {
+  std::uint64_t version = 0;
+  double wait_s = 600;
+  bool json = false;
+};
+
+const Entry* Find(const proto::History& history, std::uint64_t version) {
+  const auto found = std::ranges::find(history.entries(), version,
+                                       [](const Entry& entry) { return entry.version().number(); });
+  return found == history.entries().end() ? nullptr : &*found;
+}
+
+// One hub's history.
+class Desk {
+ public:
+  static Result<std::unique_ptr<Desk>> Open(const Arguments& arguments) {
+    const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+    HW_TRY(cluster);
+    const Duration timeout = FromSeconds(arguments.timeout_s);
+    const auto found = FindServingHub(*cluster, arguments.region, timeout);
+    HW_TRY(found);
+    auto addresses = AddressBook::Parse(cluster->SiteAddresses(found->region));
+    HW_TRY(addresses);
+    return std::make_unique<Desk>(found->tls, *std::move(addresses), arguments);
+  }
+
+  Desk(const TlsContext& tls, AddressBook addresses, const Arguments& arguments)
+      : timeout_(FromSeconds(arguments.timeout_s)),
+        deadline_(Clock::now() + FromSeconds(arguments.wait_s)),
+        hub_(tls, std::move(addresses), timeout_) {}
+
+  Result<proto::History> List(const std::optional<proto::Wish>& wish = std::nullopt) {
+    proto::Question question;
+    question.mutable_history();
+    if (wish) *question.mutable_wish() = *wish;
+    const auto answer = hub_.Ask(question, proto::Answer::kHistory);
+    HW_TRY(answer);
+    return answer->history();
+  }
+
+  // With every change that was acknowledged before this call. So it fails at once with no majority.
+  Result<proto::History> ListCurrent() {
+    HW_TRY(AskAcknowledged(hub_, timeout_));
+    return Until(std::nullopt, [](const proto::History& /*history*/) { return true; });
+  }
+
+  // Repeats the wish until the list passes the test.
+  template <typename Test>
+  Result<proto::History> Until(const std::optional<proto::Wish>& wish, const Test& done) {
+    for (;; std::this_thread::sleep_for(kPoll)) {
+      Result<proto::History> history = List(wish);
+      if (history.ok() ? done(*history) : history.error().code != ErrorCode::kUnavailable)
+        return history;
+      if (Clock::now() < deadline_) continue;
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("it isn't done in time{}, though it may still take effect; see "
+                               "`headwater history` and `headwater status`",
+                               history.ok() ? "" : " (" + history.error().message + ")")};
+    }
+  }
+
+ private:
+  Duration timeout_;
+  Instant deadline_;
+  HubChannel hub_;
+};
+
+proto::Wish WishFor(proto::Wish::Kind kind, std::uint64_t version) {
+  proto::Wish wish;
+  wish.set_kind(kind);
+  wish.set_version(version);
+  return wish;
+}
+
+Json AsJson(const proto::History& history) {
+  const Restore restore = FromProto(history.progress()).restore;
+  Json json = {
+      {"kept", Json::array()},
+      {"recent", {history.first_recent(), history.applied()}},
+      {"restore",
+       restore.version == 0 ? Json() : Json{{"version", restore.version}, {"from", restore.from}}}};
+  for (const Entry& entry : history.entries()) {
+    const Version version = FromProto(entry.version());
+    json["kept"].push_back(
+        {{"version", version.number},
+         {"digest", entry.version().has_digest() ? Json(version.digest.Hex()) : Json()},
+         {"time_s", entry.time_s()},
+         {"steps", entry.progress().steps()},
+         {"tokens", entry.progress().tokens()},
+         {"bytes", entry.bytes()},
+         {"pinned", entry.pinned()},
+         {"stored", entry.stored()},
+         {"here", entry.here()}});
+  }
+  return json;
+}
+
+void PrintText(const proto::History& history) {
+  constexpr const char* kRow = "{:>9}  {:<20}  {:>10}  {:>15}  {}\n";
+  if (!history.entries().empty())
+    fmt::print(fmt::runtime(kRow), "version", "made", "steps", "tokens", "state");
+  for (const Entry& entry : history.entries()) {
+    std::string state = !entry.stored() ? "being stored" : entry.pinned() ? "pinned" : "kept";
+    if (entry.stored() && !entry.here()) state += ", and this hub is fetching it";
+    fmt::print(fmt::runtime(kRow), entry.version().number(),
+               entry.time_s() == 0 ? "" : DateOf(WallTime(std::chrono::seconds(entry.time_s()))),
+               std::llround(entry.progress().steps()), entry.progress().tokens(), state);
+  }
+  fmt::print("Versions {} to {} are recent: each can be exported or pinned for now.\n",
+             history.first_recent(), history.applied());
+  if (const Restore restore = FromProto(history.progress()).restore; restore.version != 0) {
+    fmt::print("Version {} restored version {}.\n", restore.version, restore.from);
+  }
+}
+
+Status RunHistory(const Arguments& arguments) {
+  const auto desk = Desk::Open(arguments);
+  HW_TRY(desk);
+  const auto history = (*desk)->List();
+  HW_TRY(history);
+  if (arguments.json) {
+    fmt::print("{}\n", OneLine(AsJson(*history)));
+  } else {
+    PrintText(*history);
+  }
+  return {};
+}
+
+Status SetPin(const Arguments& arguments, bool pin) {
+  const auto desk = Desk::Open(arguments);
+  HW_TRY(desk);
+  const auto done = [&](const proto::History& history) {
+    const Entry* entry = Find(history, arguments.version);
+    return pin ? entry != nullptr && entry->pinned() && entry->stored()
+               : entry == nullptr || !entry->pinned();
+  };
+  const auto before = (*desk)->ListCurrent();
+  HW_TRY(before);
+  if (done(*before)) {
+    return Error{ErrorCode::kInvalid, fmt::format("version {} is {}", arguments.version,
+                                                  pin ? "pinned already" : "not pinned")};
+  }
+  HW_TRY((*desk)->Until(WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version),
+                        done));
+  fmt::print("Version {} is {}.\n", arguments.version,
+             pin ? "pinned, and stored on a majority" : "no longer pinned");
+  return {};
+}
+
+Status RunPin(const Arguments& arguments) { return SetPin(arguments, true); }
+Status RunUnpin(const Arguments& arguments) { return SetPin(arguments, false); }
+
+Status RunRestore(const Arguments& arguments) {
+  const auto desk = Desk::Open(arguments);
+  HW_TRY(desk);
+  const auto before = (*desk)->ListCurrent();
+  HW_TRY(before);
+  proto::Wish wish = WishFor(proto::Wish::RESTORE, arguments.version);
+  wish.set_restored_at(before->progress().restored_at());
+  const auto after = (*desk)->Until(wish, [&](const proto::History& history) {
+    const std::uint64_t made = history.progress().restored_at();
+    return made > wish.restored_at() && history.applied() >= made;
+  });
+  HW_TRY(after);
+  const Restore restore = FromProto(after->progress()).restore;
+  if (restore.from != arguments.version) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("another restore came first: version {} restored version {}",
+                             restore.version, restore.from)};
+  }
+  // The version before it may itself have been a restore.
+  const std::uint64_t undo = restore.version - 1 == wish.restored_at()
+                                 ? before->progress().restored_from()
+                                 : restore.version - 1;
+  fmt::print(
+      "Version {} has the weights and momentum of version {}. To undo that, restore version {}.\n",
+      restore.version, restore.from, undo);
+  return {};
+}
+
+void AddChange(CommandLine& line, const char* name, Status (*run)(const Arguments&),
+               const char* meaning) {
+  auto [command, arguments] = line.Add(name, run, meaning, "my-run 32");
+  arguments.AddTo(command);
+  command.Add("VERSION", &arguments.version, "Its number").Required();
+  command.Add("--wait-s", &arguments.wait_s, "How long to wait for the hubs' disks").ShowDefault();
+}
+
+}  // namespace
+
+void AddHistory(CommandLine& line) {
+  auto [history, arguments] =
+      line.Add("history", RunHistory, "List the versions that are kept", "my-run");
+  arguments.AddTo(history);
+  history.Add("--json", &arguments.json, "Print one line of JSON");
+  AddChange(line, "pin", RunPin, "Keep a version until it is unpinned");
+  AddChange(line, "unpin", RunUnpin, "Let a pinned version go");
+  AddChange(line, "restore", RunRestore, "Make a new version with the weights of a kept one");
+}
+
+}  // namespace headwater

@@ -1,0 +1,161 @@
+// `headwater init`.
+#include <fmt/format.h>
+
+#include "base/digest.h"
+#include "base/try.h"
+#include "cli/cluster_folder.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/credentials.h"
+#include "cli/models/first_model.h"
+#include "cli/models/safetensors.h"
+#include "cli/region_text.h"
+#include "config/config_edit.h"
+#include "store/records.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::string_view kSettings =
+    R"(# A Headwater cluster. Every hub must run with the same file.
+# The keys that are commented out are optional. docs/reference.md has the details.
+run = {run:?}
+
+[promises]
+# max_staleness = {staleness}  # S: older work is discounted, and far older work is refused.
+# silence_s = {silence}  # T: a site that is silent for this long leaves its region's round.
+
+[hub]
+# wan_bits = 4  # Bits a value between regions. Without it, as many as the links have time for.
+# lan_bits = {lan_bits}  # Bits a value of a site's update: 4, 5, 8, or 32 for lossless.
+# model_bits = {model_bits}  # The same for the models that sites get back, which may have 2.
+# beat = "adaptive"  # How often versions are made: "adaptive", "fastest" or seconds.
+# round_steps = {round_steps}  # Steps in a regional round. Without it, 2, or 1 if there is time.
+# checkpoint_every = {checkpoint_every}  # In versions.
+# history = {history}  # Older versions to keep for `headwater restore`. Each takes 8 bytes a value.
+stripes = {stripes}  # K: machines that share a hub's work. See `headwater restripe`.
+# takeover_s = {takeover}  # A spare takes a stripe whose machine is silent for this long.
+
+# Other hubs dial hub_address. The region's sites and readers dial site_address.
+# budget_mbit_s is what the hub may use of its wide-area link, each way.
+# The first 8 regions vote, unless `replica = false` or `replica = true` says otherwise.
+# Once the run has started, keep the regions' order and the set of replicas as they are. Hubs that
+# run follow `headwater budget`, `add-region` and `remove-region`, and the same edits by hand.
+)";
+
+Result<std::string> ClusterText(const InitArguments& arguments) {
+  if (arguments.regions.empty()) return std::string();
+  const ClusterConfig defaults;
+  // Distinct by default, so that a disk or a credential of another run is told by its name.
+  const std::string run =
+      arguments.run.empty() ? fmt::format("run-{:08x}", RandomNonce() >> 32) : arguments.run;
+  std::string text = fmt::format(
+      kSettings, fmt::arg("run", run), fmt::arg("staleness", defaults.max_staleness),
+      fmt::arg("silence", ToSeconds(defaults.silence)), fmt::arg("lan_bits", defaults.lan_bits),
+      fmt::arg("model_bits", defaults.model_bits), fmt::arg("round_steps", defaults.round_steps),
+      fmt::arg("checkpoint_every", defaults.checkpoint_every),
+      fmt::arg("history", defaults.history), fmt::arg("stripes", arguments.stripes),
+      fmt::arg("takeover", ToSeconds(defaults.takeover)));
+  const RegionShape shape{arguments.stripes, arguments.spares, arguments.budget_mbit_s,
+                          arguments.base_port};
+  std::map<std::string, int> ports;
+  for (const std::string& region : arguments.regions) {
+    const auto table = RegionText(shape, region, ports);
+    HW_TRY(table);
+    text += *table;
+  }
+  return text;
+}
+
+// Nothing is written unless all of it is right.
+Result<ClusterFolder> Plan(const InitArguments& arguments, const std::string& text) {
+  const Path file = Path(arguments.dir) / kClusterFile;
+  if (!arguments.describes_cluster && Exists(file)) return ClusterFolder::Load(arguments.dir);
+  if (!Exists(file) && text.empty()) {
+    return Error{ErrorCode::kInvalid,
+                 "name the regions, as in `headwater init DIR --region "
+                 "north=10.0.0.1 --region east=10.1.0.1 --region west=10.2.0.1`"};
+  }
+  if (Exists(file)) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format(
+            "{} exists already; to change the cluster, edit that file and "
+            "leave out --region, --run, --budget-mbit-s, --base-port, --stripes and --spares",
+            file.string())};
+  }
+  auto config = ParseClusterConfig(text, "the cluster file that these options give");
+  HW_TRY(config);
+  return ClusterFolder{arguments.dir, *std::move(config)};
+}
+
+// `text` is the cluster file's, or empty if that is on the disk. It comes back with the digest.
+Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& from,
+                                     const std::string& text) {
+  if (cluster.AnyFormatted()) {
+    return Error{ErrorCode::kRefused,
+                 "--from comes too late, as this run has been formatted; "
+                 "start a new run in another folder"};
+  }
+  const Result<FirstModel> model = FirstModel::Open(from);
+  HW_TRY(model);
+  HW_TRY(model->Check(cluster.config.stripes));
+  const Result<std::string> before =
+      text.empty() ? ReadClusterText(cluster.dir / kClusterFile) : text;
+  HW_TRY(before);
+  HW_TRY(MakeFolders(FileSystem::Real(), cluster.dir));
+  const Result<Digest> digest = model->SaveAs(cluster.dir / kFirstWeightsFile);
+  HW_TRY(digest);
+  // An earlier --from may have left another model's.
+  std::error_code ignored;
+  std::filesystem::remove_all(cluster.dir / kModelFilesFolder, ignored);
+  HW_TRY(CopyCompanionFiles(from, cluster.dir / kModelFilesFolder));
+  return WithTopKey(*before, "first_weights", fmt::format("{:?}", digest->Hex()));
+}
+
+}  // namespace
+
+Status RunInit(const InitArguments& arguments) {
+  Result<std::string> text = ClusterText(arguments);
+  HW_TRY(text);
+  const auto cluster = Plan(arguments, *text);
+  HW_TRY(cluster);
+  if (!arguments.weights.empty()) text = KeepFirstWeights(*cluster, arguments.weights, *text);
+  HW_TRY(text);
+  if (!text->empty()) HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
+  return MakeMissingCredentials(*cluster);
+}
+
+void InitArguments::AddTo(const Command& command) {
+  command.AddFolder(dir);
+  const auto add = [&](const char* name, Command::Target target, const char* meaning) -> Option {
+    return command.Add(name, target, meaning).Notes(describes_cluster);
+  };
+  add("--region", &regions,
+      "A region, once for each, with one host or one for each machine. The default is 127.0.0.1")
+      .ShowAs("NAME[=HOST,...]");
+  add("--run", &run, "The run's name. The default is random");
+  add("--budget-mbit-s", &budget_mbit_s, "Each hub's WAN budget").ShowDefault();
+  add("--base-port", &base_port,
+      "Each machine takes three ports from here, or two if it is alone in its region")
+      .Between(1, 65534)
+      .ShowDefault();
+  add("--stripes", &stripes, "Machines that share each hub's work")
+      .Between(1, kMaxStripes)
+      .ShowDefault();
+  add("--spares", &spares, "Machines in each region that stand by")
+      .Between(0, kMaxSpares)
+      .ShowDefault();
+  command
+      .Add("--from", &weights,
+           "Start from a safetensors file, an index of shards, or a folder of `save_pretrained`")
+      .ShowAs("PATH");
+}
+
+void AddInit(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("init", RunInit, "Write a cluster file and any missing credentials",
+               "my-run --region north=10.0.0.1 --region east=10.1.0.1 --region west=10.2.0.1");
+  arguments.AddTo(command);
+}
+
+}  // namespace headwater

@@ -1,0 +1,332 @@
+// `headwater format` and `headwater serve`.
+#include <fmt/format.h>
+#include <malloc.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <mutex>
+
+#include "base/digest.h"
+#include "base/try.h"
+#include "cli/cluster_folder.h"
+#include "cli/commands/commands.h"
+#include "cli/models/first_model.h"
+#include "cli/serving/credential_keeper.h"
+#include "cli/serving/farewell.h"
+#include "cli/serving/signals.h"
+#include "cli/sizing.h"
+#include "hub/background_log.h"
+#include "hub/hub.h"
+#include "hub/machine_memory.h"
+#include "store/store.h"
+
+namespace headwater {
+namespace {
+
+// A hub whose disk hangs never finishes stopping. A kill at any moment is safe.
+constexpr unsigned kStopLimitS = 10;
+
+// Whoever can write the counter can make an old disk look current, so the folder is private.
+Result<Path> DefaultRuntimeFolder(const std::string& run, const Path& data) {
+  const Path parent = fmt::format("/dev/shm/headwater-{}", ::geteuid());
+  ::mkdir(parent.c_str(), S_IRWXU);
+  struct stat facts {};
+  if (::lstat(parent.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode) ||
+      facts.st_uid != ::geteuid()) {
+    return Error{ErrorCode::kIo,
+                 fmt::format("can't make {} this user's folder; name one in memory with --runtime",
+                             parent.string())};
+  }
+  const Path disk = std::filesystem::weakly_canonical(std::filesystem::absolute(data) / "");
+  return parent / fmt::format("{}-{:016x}", run, DigestOf(AsBytes((disk / "").string())).low);
+}
+
+Result<TlsContext> LoadHubCredential(const ClusterFolder& cluster, RegionId self) {
+  const Path path = cluster.credential(Role::kHub, self);
+  if (std::error_code denied; !std::filesystem::exists(path, denied) && !denied) {
+    return Error{ErrorCode::kNotFound,
+                 fmt::format("{} is missing; check --region, or copy that file from where "
+                             "`headwater init` ran",
+                             path.string())};
+  }
+  auto tls = TlsContext::Load(path);
+  HW_TRY(tls);
+  const Identity& holder = tls->identity();
+  if (holder.run == cluster.config.run && holder.role == Role::kHub &&
+      holder.region == cluster.config.regions[self].name) {
+    return tls;
+  }
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} is for {} in run {:?}, not for the hub of {:?} in "
+                           "{:?}; copy that hub's file from where `headwater init` ran",
+                           path.string(), holder.Holder(), holder.run,
+                           cluster.config.regions[self].name, cluster.config.run)};
+}
+
+Result<MachineId> FindMachine(const ClusterFolder& cluster, RegionId region,
+                              const MachineArguments& arguments) {
+  const std::uint32_t stripes = cluster.config.stripes;
+  const std::size_t spares = cluster.config.regions[region].machines.size() - stripes;
+  if (arguments.spare && *arguments.spare >= spares) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("there is no spare {}: they count from 0, and region {:?} has {}. Add "
+                             "a [[region.machine]] table to the cluster file for each",
+                             *arguments.spare, arguments.region, spares)};
+  }
+  if (arguments.stripe >= stripes) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("--stripe must be from 0 to {}, as the cluster file has stripes = {}",
+                             stripes - 1, stripes)};
+  }
+  return MachineId(arguments.spare ? stripes + *arguments.spare : arguments.stripe.value_or(0));
+}
+
+// Null if the run has none.
+using SharedFirstModel = std::shared_ptr<const FirstModel>;
+
+Result<SharedFirstModel> FindFirstModel(const ClusterFolder& cluster) {
+  const Path file = cluster.dir / kFirstWeightsFile;
+  if (!Exists(file)) return SharedFirstModel();
+  Result<FirstModel> model = FirstModel::Open(file);
+  HW_TRY(model);
+  return std::make_shared<const FirstModel>(*std::move(model));
+}
+
+Result<GivenStart> StartFrom(const SharedFirstModel& model, const ClusterConfig& config,
+                             StripeId stripe) {
+  if (!config.first_weights.empty()) HW_TRY(model->Is(config.first_weights));
+  if (!model->is_export()) {
+    return GivenStart{.fill = [model, stripe, stripes = config.stripes](const FirstWeights& site) {
+      return model->Fill(site, stripe, stripes);
+    }};
+  }
+  Result<FirstWeights> weights = model->Read(stripe, config.stripes);
+  HW_TRY(weights);
+  return GivenStart{.weights = *std::move(weights)};
+}
+
+GivenWeights WeightsOf(const SharedFirstModel& model, const ClusterConfig& config) {
+  if (!model) return {};
+  return {model->name(), std::bind_front(StartFrom, model, config)};
+}
+
+Status FitsInMemory(const ClusterConfig& config, std::uint64_t values) {
+  const auto sizing = SizeJob(config, {.values = static_cast<double>(values), .sites = 1});
+  const auto limit = static_cast<double>(MemoryLimitBytes());
+  if (!sizing.ok() || sizing->memory_bytes <= limit) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("a model of {} values needs {:.3g} GB of memory on each machine of a "
+                           "hub, and this one may use {:.3g} GB; `headwater plan` says how many "
+                           "stripes it takes",
+                           values, sizing->memory_bytes / 1e9, limit / 1e9)};
+}
+
+Status MayBegin(const SharedFirstModel& model, const ClusterConfig& config, const Layout& layout) {
+  if (model && !model->is_export()) HW_TRY(model->Fits(layout));
+  return FitsInMemory(config, layout.values());
+}
+
+// Any thread may run out of memory, and none can go on without it. An end at any moment is safe.
+[[noreturn]] void OnUncaught() {
+  try {
+    if (const std::exception_ptr thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const std::bad_alloc&) {
+    spdlog::error("out of memory; `headwater plan` says how much a hub needs for its model");
+    BackgroundLog::Flush();
+    std::_Exit(1);
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+  BackgroundLog::Flush();
+  std::abort();
+}
+
+Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  const auto self = cluster->Find(arguments.region);
+  HW_TRY(self);
+  const auto machine = FindMachine(*cluster, *self, arguments);
+  HW_TRY(machine);
+  const auto tls = LoadHubCredential(*cluster, *self);
+  HW_TRY(tls);
+  const Path data = cluster->data(*self, *machine, arguments.data);
+  const auto runtime = arguments.runtime.empty() ? DefaultRuntimeFolder(cluster->config.run, data)
+                                                 : Path(arguments.runtime);
+  HW_TRY(runtime);
+  const auto first_model = FindFirstModel(*cluster);
+  HW_TRY(first_model);
+  return HubOptions{
+      .config = cluster->config,
+      .live = std::make_shared<LiveConfig>(cluster->config, *self, cluster->dir / kClusterFile),
+      .self = *self,
+      .machine = *machine,
+      .tls = *tls,
+      .data_dir = data,
+      .runtime_dir = *runtime,
+      .restarts = std::max<std::uint64_t>(cluster->Formats(*self, *machine), 1) - 1,
+      .first_weights = WeightsOf(*first_model, cluster->config),
+      .fits = std::bind_front(MayBegin, *first_model, cluster->config)};
+}
+
+// Each site's rank and each reader takes a descriptor, and the usual soft limit is 1,024.
+void AllowManyConnections() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// A limit on memory counts each thread's whole stack, and a hub has a thread for each core and each
+// reader. The deepest use is a cluster file at its limit of dotted keys, which takes over 2 MiB.
+void ShrinkStacks() {
+  pthread_attr_t attributes{};
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstacksize(&attributes, std::size_t{4} << 20);
+  ::pthread_setattr_default_np(&attributes);
+  ::pthread_attr_destroy(&attributes);
+}
+
+// Once a large buffer has been freed, malloc would otherwise keep all such buffers in the heap of
+// whichever thread used them. That came to 4 bytes a value (journal/hub-memory.md).
+void GiveBackLargeBuffers() {
+  ::mallopt(M_MMAP_THRESHOLD, 1 << 20);   // NOLINT(concurrency-mt-unsafe)
+  ::mallopt(M_TRIM_THRESHOLD, 16 << 20);  // NOLINT(concurrency-mt-unsafe)
+}
+
+void Leave(Hub& hub, const Signals& signals, double limit_s) {
+  const Instant deadline = Clock::now() + FromSeconds(limit_s);
+  while (!hub.Leave()) {
+    if (signals.Wait(std::chrono::milliseconds(20)) != SIGINT && Clock::now() < deadline) continue;
+    spdlog::warn("stopping without waiting; work that is not yet in a version may be lost");
+    return;
+  }
+}
+
+}  // namespace
+
+Status RunFormat(const MachineArguments& arguments) {
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  const auto self = cluster->Find(arguments.region);
+  HW_TRY(self);
+  const auto machine = FindMachine(*cluster, *self, arguments);
+  HW_TRY(machine);
+  const Path mark = cluster->format_mark(*self, *machine);
+  if (Exists(mark) && !arguments.again) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("{}region {:?} was formatted before. After a lost disk, just run "
+                    "`headwater serve`: the hub recovers from the others. Pass --again "
+                    "only if every hub's disk is gone and the run starts over",
+                    cluster->config.stripes == 1 ? "" : fmt::format("stripe {} of ", *machine),
+                    arguments.region)};
+  }
+  const Path data = cluster->data(*self, *machine, arguments.data);
+  HW_TRY(MakeFolders(FileSystem::Real(), mark.parent_path()));
+  const DiskOrigin origin{.restarts = cluster->Formats(*self, *machine)};
+  HW_TRY(Store::Format(data, DiskOwner::Of(cluster->config, *self, *machine, origin)));
+  HW_TRY(cluster->NoteFormat(*self, *machine, data));
+  fmt::print("formatted {}\n", data.string());
+  return {};
+}
+
+namespace {
+
+Status Serve(const MachineArguments& arguments, const Signals& stop) {
+  auto options = OptionsFor(arguments);
+  HW_TRY(options);
+  spdlog::set_pattern(
+      fmt::format("%Y-%m-%d %T.%e {}{} %^%l%$: %v", arguments.region,
+                  options->machines().size() == 1 ? "" : fmt::format("/{}", options->machine)));
+
+  const auto farewell = [&stop, tls = options->tls, address = options->site_listen()] {
+    BidFarewell(tls, address, stop);
+  };
+  if (options->config.regions[options->self].removed) {
+    farewell();
+    return ClusterFolder{arguments.dir, options->config}.FindMember(arguments.region).error();
+  }
+
+  const CredentialKeeper keeper(options->tls, options->live, options->data_dir);
+  std::once_flag once;
+  Status outcome;
+  options->on_fatal = [&](const Error& error) {
+    std::call_once(once, [&] { outcome = error; });
+    ::kill(::getpid(), SIGTERM);
+  };
+  const auto removed = [live = options->live, self = options->self] {
+    return live->get()->regions[self].removed;
+  };
+  {
+    const auto hub = Hub::Start(*std::move(options));
+    HW_TRY(hub);
+    while (stop.Wait(std::chrono::milliseconds(200)) == 0 && !removed()) {
+    }
+    spdlog::info("stopping");
+    Leave(**hub, stop, arguments.stop_s);
+    ::alarm(kStopLimitS);
+  }
+  if (removed()) {
+    ::alarm(0);
+    farewell();
+  }
+  return outcome;
+}
+
+Status RunServe(const MachineArguments& arguments) {
+  const Signals stop{SIGTERM, SIGINT};
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  // It asks a daemon to read its files again, which a hub does by itself.
+  std::signal(SIGHUP, SIG_IGN);
+  ShrinkStacks();
+  GiveBackLargeBuffers();
+  BackgroundLog::Start();
+  std::set_terminate(OnUncaught);
+  AllowManyConnections();
+  Status outcome = Serve(arguments, stop);
+  // An ordinary exit would wait for stderr too.
+  if (!BackgroundLog::Flush()) std::_Exit(outcome.ok() ? 0 : 1);
+  return outcome;
+}
+
+// Returns --stripe.
+Option AddMachineOptions(const Command& command, MachineArguments& arguments) {
+  command.AddFolder(arguments.dir);
+  command.Add("--region", &arguments.region, "The hub's region").Required();
+  command.Add("--data", &arguments.data, "The machine's disk. The default is in DIR/data");
+  return command.Add("--stripe", &arguments.stripe,
+                     "The machine that begins with this stripe. The default is 0");
+}
+
+}  // namespace
+
+void AddFormat(CommandLine& line) {
+  auto [command, arguments] = line.Add(
+      "format", RunFormat, "Prepare a hub's disk, once, for a new run", "my-run --region north");
+  AddMachineOptions(command, arguments);
+  command.Add("--again", &arguments.again,
+              "Start over after every hub's disk was deleted. Not for one lost disk");
+}
+
+void AddServe(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("serve", RunServe, "Run one machine of a region's hub until it is stopped",
+               "my-run --region north");
+  const Option stripe = AddMachineOptions(command, arguments);
+  command.Add("--spare", &arguments.spare, "Stand by, as the region's spare number I, or 0")
+      .ShowAs("[I]")
+      .AloneMeans("0")
+      .Excludes(stripe);
+  command.Add("--runtime", &arguments.runtime,
+              "A folder that a reboot empties. The default is under /dev/shm");
+  command.Add("--stop-s", &arguments.stop_s, "How long a stop may wait for the last delta")
+      .Between(0, 86'400)
+      .ShowDefault();
+}
+
+}  // namespace headwater

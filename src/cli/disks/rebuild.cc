@@ -1,0 +1,168 @@
+#include "cli/disks/rebuild.h"
+
+#include <fmt/format.h>
+
+#include "base/convert.h"
+#include "base/digest.h"
+#include "base/try.h"
+#include "cli/disks/stripe_replay.h"
+#include "client/reader/public_forms.h"
+#include "ledger/parts.h"
+#include "proto/agreement.pb.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::uint64_t kRecentVersions = 1024;
+
+class Rebuilder {
+ public:
+  explicit Rebuilder(const std::vector<const StoppedDisk*>& disks)
+      : stripes_(disks.front()->owner.stripes) {
+    const StoppedDisk* head = nullptr;
+    for (const StoppedDisk* disk : disks) {
+      for (const std::string& damage : disk->damage) Note(disk->owner.stripe, damage);
+      if (disk->owner.stripe == 0 &&
+          (head == nullptr || disk->contents.manifests.size() > head->contents.manifests.size())) {
+        head = disk;
+      }
+    }
+    if (head != nullptr) {
+      ReadLedger(head->contents.manifests);
+      ReadVote(head->contents.acceptor);
+      ListParts();
+    }
+    for (const StoppedDisk* disk : disks) {
+      const StripeReplay replay(*disk, ledger_);
+      StripeReplay& best = replays_.try_emplace(disk->owner.stripe, replay).first->second;
+      if (replay.versions().end() > best.versions().end()) best = replay;
+    }
+    for (StripeId stripe = 0; stripe < stripes_; ++stripe) {
+      if (!replays_.contains(stripe)) result_.missing.push_back(stripe);
+    }
+  }
+
+  Rebuilt Run(bool with_model) && {
+    const std::optional<std::uint64_t> to_export = with_model ? NewestChosen() : std::nullopt;
+    if (to_export) weights_.reserve(ledger_.layout()->values());
+    for (const auto& [stripe, replay] : replays_) {
+      for (const std::string& problem : replay.problems()) Note(stripe, problem);
+      const Status status = replay.Run([&](const GlobalModel& model) { Take(model, to_export); });
+      if (!status.ok()) Note(stripe, status.error().message);
+    }
+    for (const auto& [number, digests] : shard_digests_) {
+      if (digests.size() != ledger_.layout()->shards()) continue;
+      const Version version{number, DigestOfParts(digests)};
+      if (ledger_.Attested(number).value_or(version.digest) != version.digest) {
+        result_.problems.push_back(fmt::format(
+            "the payloads give other weights for version {} than the ledger records; they may be "
+            "another stripe's",
+            number));
+        result_.versions.clear();
+        result_.model.reset();
+        break;
+      }
+      result_.versions.push_back(version);
+      if (number != to_export) continue;
+      result_.model = ModelOf(version, *ledger_.layout(), weights_);
+      result_.model->tensors = ledger_.TensorsToExport();
+    }
+    return std::move(result_);
+  }
+
+ private:
+  void Note(StripeId stripe, const std::string& problem) {
+    result_.problems.push_back(stripes_ == 1 ? problem
+                                             : fmt::format("stripe {}: {}", stripe, problem));
+  }
+
+  void ReadLedger(const std::vector<std::string>& manifests) {
+    const auto read_back = [&manifests](std::uint64_t first_index, std::uint64_t count) {
+      const auto wanted = std::span(manifests).subspan(first_index - 1, count);
+      return std::vector(wanted.begin(), wanted.end());
+    };
+    if (const Status loaded = ledger_.Load(manifests, read_back); !loaded.ok()) {
+      result_.problems.push_back(fmt::format("the ledger's chain breaks at entry {}: {}",
+                                             ledger_.size() + 1, loaded.error().message));
+    }
+    result_.ledger_size = ledger_.size();
+    result_.chosen_version = ledger_.version();
+  }
+
+  // A vote on an entry that has been decided since no longer follows the ledger.
+  void ReadVote(const std::string& acceptor) {
+    proto::AcceptorRecord record;
+    if (!record.ParseFromString(acceptor)) {
+      result_.problems.emplace_back("the acceptor's record is malformed");
+    } else if (ledger_.Admits(record.accepted().manifest()).ok()) {
+      ledger_.Append(record.accepted().manifest());
+    }
+  }
+
+  void ListParts() {
+    const std::uint64_t end = ledger_.tip().versions;
+    for (std::uint64_t version = end - std::min(end, kRecentVersions); version < end; ++version) {
+      const proto::PayloadRef payload = ledger_.at(ledger_.IndexOf(version)).payload();
+      for (StripeId stripe = 0; stripe < stripes_; ++stripe) {
+        result_.parts[version].push_back(FromProto(PartOf(payload, stripe).digest()));
+      }
+    }
+  }
+
+  // The newest chosen version that no stripe falls short of.
+  [[nodiscard]] std::optional<std::uint64_t> NewestChosen() const {
+    if (!result_.chosen_version || !result_.missing.empty()) return std::nullopt;
+    std::uint64_t end = *result_.chosen_version + 1;
+    for (const auto& [stripe, replay] : replays_) end = std::min(end, replay.versions().end());
+    return end == 0 ? std::nullopt : std::optional(end - 1);
+  }
+
+  // Stripes come in order, so their shards and values line up.
+  void Take(const GlobalModel& model, std::optional<std::uint64_t> to_export) {
+    const std::uint64_t number = model.version().value().number;
+    std::ranges::copy(model.shard_digests(), std::back_inserter(shard_digests_[number]));
+    if (number != to_export) return;
+    weights_.insert(weights_.end(), model.weights().begin(), model.weights().end());
+  }
+
+  const std::uint32_t stripes_;
+  Ledger ledger_;  // With the undecided manifest at its end, if there is one.
+  std::map<StripeId, StripeReplay> replays_;
+  std::map<std::uint64_t, std::vector<Digest>> shard_digests_;  // By version.
+  Floats weights_;
+  Rebuilt result_;
+};
+
+}  // namespace
+
+Rebuilt Rebuild(const std::vector<const StoppedDisk*>& disks, bool with_model) {
+  return Rebuilder(disks).Run(with_model);
+}
+
+Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders) {
+  std::vector<FoundStore> stores;
+  for (const std::string& folder : folders) {
+    auto found = InspectMachine(folder);
+    if (!found.ok() && found.error().code == ErrorCode::kNotFound) {
+      if (folders.size() == 1) return found.error();
+      fmt::print(stderr, "{} holds no stripe\n", folder);
+      continue;
+    }
+    HW_TRY(found);
+    std::ranges::move(*found, std::back_inserter(stores));
+  }
+  if (stores.empty()) return Error{ErrorCode::kNotFound, "no disk that was named holds a stripe"};
+  const DiskOwner& first = stores.front().disk.owner;
+  for (const FoundStore& store : stores) {
+    const DiskOwner& owner = store.disk.owner;
+    if (owner.run == first.run && owner.region == first.region && owner.stripes == first.stripes) {
+      continue;
+    }
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} and {} are disks of different hubs; name one hub at a time",
+                             stores.front().folder.string(), store.folder.string())};
+  }
+  return stores;
+}
+
+}  // namespace headwater

@@ -1,0 +1,116 @@
+#include "cli/disks/stripe_replay.h"
+
+#include <fmt/format.h>
+
+#include "base/convert.h"
+#include "base/try.h"
+#include "ledger/parts.h"
+
+namespace headwater {
+namespace {
+
+bool SameBytes(const Shards& left, const Shards& right) {
+  return std::ranges::equal(left, right, [](const Blob& a, const Blob& b) { return *a == *b; });
+}
+
+Error Corrupt(fmt::format_string<std::uint64_t&> what, std::uint64_t version) {
+  return {ErrorCode::kCorrupt, fmt::format(what, version)};
+}
+
+}  // namespace
+
+StripeReplay::StripeReplay(const StoppedDisk& disk, const Ledger& ledger)
+    : disk_(&disk), ledger_(&ledger) {
+  for (const StoredPayload& stored : disk.payloads->List()) {
+    if (stored.sealed) Index(stored.id, *stored.sealed);
+  }
+  if (bases_.empty()) return;
+  // From the oldest base that steps join to the newest, so that later ones are checked on the way.
+  std::uint64_t first = bases_.rbegin()->first;
+  while (steps_.contains(first)) --first;
+  versions_ = {bases_.lower_bound(first)->first, 1};
+  while (steps_.contains(versions_.end())) ++versions_.count;
+}
+
+// Skips the steps of abandoned cuts, and whatever lies beyond the ledger.
+void StripeReplay::Index(const PayloadId& id, const SealedPayload& sealed) {
+  if (ledger_->version() < id.version) return;
+  if (id.kind == PayloadKind::kCheckpoint) {
+    bases_.emplace(id.version, id);
+    // Each restore since has it as its checkpoint too.
+    for (Restore restore = ledger_->ProgressAt(ledger_->version().value()).restore;
+         restore.version != 0; restore = ledger_->ProgressAt(restore.version - 1).restore) {
+      if (restore.from == id.version) bases_.emplace(restore.version, id);
+    }
+    return;
+  }
+  const proto::PayloadRef named = PartOf(MakerOf(id.version).payload(), disk_->owner.stripe);
+  if (FromProto(named.name()) != id.name) return;
+  if (FromProto(named.digest()) != sealed.digest) {
+    problems_.push_back(
+        fmt::format("the step of version {} is not the one in its manifest", id.version));
+    return;
+  }
+  (id.version == 0 ? bases_ : steps_).emplace(id.version, id);
+}
+
+proto::Manifest StripeReplay::MakerOf(std::uint64_t version) const {
+  return ledger_->at(ledger_->IndexOf(version));
+}
+
+Result<Shards> StripeReplay::Read(const PayloadId& id) const {
+  Shards shards;
+  for (std::uint32_t shard = 0; shard < id.shards; ++shard) {
+    auto bytes = disk_->payloads->Get(id.name, shard);
+    HW_TRY(bytes);
+    shards.push_back(MakeBlob(*std::move(bytes)));
+  }
+  return shards;
+}
+
+Status StripeReplay::Run(const std::function<void(const GlobalModel&)>& show) const {
+  if (versions_.count == 0) return {};
+  GlobalModel model;
+  HW_TRY(Load(model));
+  show(model);
+  for (std::uint64_t version = versions_.first + 1; version < versions_.end(); ++version) {
+    HW_TRY(Apply(version, model));
+    HW_TRY(CompareWithCheckpoint(version, model));
+    show(model);
+  }
+  return {};
+}
+
+Status StripeReplay::Load(GlobalModel& model) const {
+  const DiskOwner& owner = disk_->owner;
+  const Layout& whole = *ledger_->layout();
+  HW_TRY(whole.FitsStripes(owner.stripes));
+  const auto shards = Read(bases_.at(versions_.first));
+  HW_TRY(shards);
+  const auto layout = std::make_shared<const Layout>(whole.Stripe(owner.stripe, owner.stripes));
+  if (model.Load(layout, versions_.first, *shards).ok()) return {};
+  return Corrupt("the checkpoint of version {} doesn't fit the model", versions_.first);
+}
+
+Status StripeReplay::Apply(std::uint64_t version, GlobalModel& model) const {
+  const auto step = Read(steps_.at(version));
+  HW_TRY(step);
+  const Layout& layout = *model.layout();
+  bool fits = step->size() == layout.shards();
+  for (std::uint32_t shard = 0; fits && shard < layout.shards(); ++shard) {
+    fits = Inspect(*(*step)[shard], layout.shard(shard).count).ok();
+  }
+  if (!fits) return Corrupt("the step of version {} doesn't fit the model", version);
+  model.Apply(*step, MakerOf(version).rule());
+  return {};
+}
+
+Status StripeReplay::CompareWithCheckpoint(std::uint64_t version, const GlobalModel& model) const {
+  if (!bases_.contains(version)) return {};
+  const auto stored = Read(bases_.at(version));
+  HW_TRY(stored);
+  if (SameBytes(*stored, model.Checkpoint())) return {};
+  return Corrupt("the checkpoint of version {} differs from what the steps give", version);
+}
+
+}  // namespace headwater

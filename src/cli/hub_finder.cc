@@ -1,0 +1,286 @@
+#include "cli/hub_finder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/try.h"
+#include "cli/output.h"
+#include "monitor/diagnosis.h"
+#include "monitor/summary.h"
+#include "proto/site.pb.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A head is usually at home, so its region's other machines are dialed a little later.
+constexpr Duration kHomeHeadStart = 100ms;
+// How long a hub may hold things up once another has answered.
+constexpr Duration kGrace = 300ms;
+// A hub that takes longer over the cluster's picture is no longer the only one that is asked.
+constexpr Duration kSurveyTime = 1s;
+
+const proto::HubSummary& OwnSummary(const proto::Picture& picture) {
+  return picture.regions(static_cast<int>(picture.self())).hub();
+}
+
+bool OmitsSites(const proto::HubSummary& hub) {
+  return std::cmp_less(hub.sites_size(),
+                       std::accumulate(hub.site_counts().begin(), hub.site_counts().end(), 0ULL));
+}
+
+}  // namespace
+
+HubFinder::HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions,
+                     Duration timeout)
+    : timeout_(timeout) {
+  std::map<Path, Result<TlsContext>> loaded;
+  for (const RegionId region : regions) {
+    const Path credential = cluster.BestCredential(region);
+    if (!loaded.contains(credential)) loaded.emplace(credential, TlsContext::Load(credential));
+    const std::vector<MachineConfig>& machines = cluster.config.regions[region].machines;
+    for (const MachineConfig& machine : machines) {
+      lines_.push_back(
+          {region, &machine == machines.data(), machine.site_address, loaded.at(credential)});
+    }
+  }
+}
+
+std::optional<proto::Picture> HubFinder::Look(proto::Look::Sites sites) {
+  Forget();
+  sites_ = sites;
+  source_ = Survey();
+  if (source_ == nullptr) return std::nullopt;
+  proto::Picture picture = source_->picture.value();
+  FillGaps(picture);
+  return picture;
+}
+
+HubFinder::Line* HubFinder::Survey() {
+  const auto surveyed = [this] {
+    return First([](const Line& line) { return line.picture && line.picture->surveyed(); });
+  };
+  const auto untried = [this] {
+    return First([](const Line& line) { return line.picture && !line.asked_for_cluster; });
+  };
+  const auto any = [this] {
+    return First([](const Line& line) { return line.picture.has_value(); });
+  };
+  const auto either = [&] { return surveyed() != nullptr || untried() != nullptr; };
+  for (Line* next = source_ != nullptr && !source_->busy ? source_ : nullptr;;) {
+    if (next != nullptr) {
+      Ask(*next, /*cluster=*/true);
+      RunUntil([&] { return !next->busy || surveyed() != nullptr; }, kSurveyTime);
+    }
+    const bool settle =
+        First([](const Line& line) { return line.picture && !line.busy; }) != nullptr;
+    Probe([](RegionId) { return true; }, either, settle ? kGrace : timeout_);
+    next = untried();
+    if (surveyed() != nullptr) return surveyed();
+    if (next == nullptr) return any() != nullptr ? Answered(any()->region) : nullptr;
+  }
+}
+
+void HubFinder::FillGaps(proto::Picture& picture) {
+  const auto lacks = [&](RegionId id) {
+    if (std::cmp_greater_equal(id.value(), picture.regions_size())) return false;
+    const proto::Picture::Region& region = picture.regions(static_cast<int>(id));
+    return !region.has_hub() || (sites_ == proto::Look::ALL_SITES && OmitsSites(region.hub()));
+  };
+  const auto awaited = [&](const Line& line) {
+    return lacks(line.region) && Answered(line.region) == nullptr && (line.busy || !line.asked);
+  };
+  Probe(
+      lacks, [&] { return First(awaited) == nullptr; }, kGrace);
+  for (RegionId id = 0; std::cmp_less(id.value(), picture.regions_size()); ++id) {
+    if (!lacks(id)) continue;
+    proto::Picture::Region& region = *picture.mutable_regions(static_cast<int>(id));
+    if (const Line* line = Answered(id)) {
+      *region.mutable_hub() = OwnSummary(line->picture.value());
+      region.clear_heard_s_ago();
+      region.clear_error();
+    } else if (!region.has_hub() && !region.removed() && region.error().empty()) {
+      region.set_error(Trouble(id).empty() ? "it wasn't asked" : Trouble(id));
+    }
+  }
+}
+
+std::optional<HubFinder::Hub> HubFinder::FindServing() {
+  Forget();
+  const auto having = [this](auto test) { return [this, test] { return FirstHub(test); }; };
+  const auto serving = having([](const proto::HubSummary& hub) { return hub.recovered(); });
+  const auto led =
+      having([](const proto::HubSummary& hub) { return hub.recovered() && hub.has_leader(); });
+  const auto any = having([](const proto::HubSummary&) { return true; });
+  const auto all = [](RegionId) { return true; };
+  Probe(all, any, timeout_);
+  if (any() != nullptr) Probe(all, led, kGrace);
+  if (const Line* line = led() != nullptr ? led() : serving())
+    return Hub{line->region, line->address, *line->tls};
+  return std::nullopt;
+}
+
+std::optional<HubFinder::Hub> HubFinder::FindHolding(std::uint64_t version) {
+  Forget();
+  const auto holding = [this, version] {
+    return FirstHub([version](const proto::HubSummary& hub) {
+      return hub.has_applied() && hub.applied().number() >= version;
+    });
+  };
+  Probe([](RegionId) { return true; }, holding, kSurveyTime);
+  if (const Line* line = holding()) return Hub{line->region, line->address, *line->tls};
+  return std::nullopt;
+}
+
+Error HubFinder::Failure(const ClusterFolder& cluster, std::string what) const {
+  for (RegionId id = 0; id < cluster.config.regions.size(); ++id) {
+    if (const std::string trouble = Trouble(id); !trouble.empty()) {
+      what += fmt::format("\n  {}: {}", cluster.config.regions[id].name, Printable(trouble));
+    }
+  }
+  return {ErrorCode::kUnavailable, std::move(what)};
+}
+
+std::string HubFinder::Trouble(RegionId region) const {
+  std::string trouble;
+  for (const Line& line : lines_) {
+    if (line.region != region) continue;
+    if (line.picture) return OwnSummary(*line.picture).waiting_for();
+    if (trouble.empty()) trouble = line.busy ? line.address + " hasn't answered" : line.error;
+  }
+  return trouble;
+}
+
+void HubFinder::Forget() {
+  io_.restart();
+  io_.poll();
+  for (Line& line : lines_) {
+    line.asked = line.asked_for_cluster = false;
+    line.picture.reset();
+    line.error.clear();
+  }
+}
+
+void HubFinder::Probe(const std::function<bool(RegionId)>& wanted,
+                      const std::function<bool()>& done, Duration most) {
+  for (const bool home : {true, false}) {
+    if (done()) return;
+    for (Line& line : lines_) {
+      if (line.home == home && wanted(line.region) && !line.asked && !line.busy &&
+          Answered(line.region) == nullptr) {
+        Ask(line, /*cluster=*/false);
+      }
+    }
+    RunUntil(done, home ? kHomeHeadStart : most - kHomeHeadStart);
+  }
+}
+
+void HubFinder::RunUntil(const std::function<bool()>& done, Duration most) {
+  const Instant deadline = Clock::now() + most;
+  while (!done() && First(&Line::busy) != nullptr && Clock::now() < deadline) {
+    io_.restart();
+    io_.run_one_until(deadline);
+  }
+}
+
+void HubFinder::Ask(Line& line, bool cluster) {
+  proto::Question question;
+  question.mutable_look()->set_cluster(cluster);
+  question.mutable_look()->set_sites(sites_);
+  line.asked = line.busy = true;
+  line.asked_for_cluster = cluster;
+  asio::co_spawn(io_, Run(line, question), asio::detached);
+}
+
+asio::awaitable<void> HubFinder::Run(Line& line, proto::Question question) {
+  asio::steady_timer patience(io_, timeout_ + kSurveyTime);
+  patience.async_wait([&line](const asio::error_code& cancelled) {
+    if (!cancelled && line.channel) line.channel->Close();
+  });
+  Result<proto::Picture> picture = co_await Exchange(line, question);
+  // A hub closes connections that lie idle, and sheds handshakes when a herd of sites comes.
+  if (!picture.ok() && Clock::now() + kSurveyTime < patience.expiry()) {
+    line.channel.reset();
+    picture = co_await Exchange(line, question);
+  }
+  line.busy = false;
+  if (picture.ok()) {
+    line.picture = *std::move(picture);
+  } else {
+    line.channel.reset();
+    line.picture.reset();
+    line.error = picture.error().message;
+  }
+}
+
+asio::awaitable<Result<proto::Picture>> HubFinder::Exchange(Line& line,
+                                                            const proto::Question& question) {
+  if (!line.tls.ok()) co_return line.tls.error();
+  Status status;
+  if (!line.channel) {
+    const auto dialled = co_await Channel::Dial(*line.tls, line.address, timeout_);
+    if (!dialled.ok()) co_return dialled.error();
+    line.channel = *dialled;
+    proto::FromSite hello;
+    hello.mutable_hello()->set_reader(true);
+    status = co_await line.channel->Write(hello, {});
+  }
+  proto::Answer answer;
+  Bytes body;
+  if (status.ok()) status = co_await line.channel->Write(question, {});
+  if (status.ok()) status = co_await line.channel->Read(answer, body);
+  const auto failure = [&line](const std::string& what) {
+    return Error{ErrorCode::kUnavailable, fmt::format("{} {}", line.address, what)};
+  };
+  if (!status.ok()) co_return failure("didn't answer: " + status.error().message);
+  if (answer.has_redirect()) co_return failure("isn't the hub's head");
+  if (answer.has_failure()) co_return failure("says: " + answer.failure().message());
+  if (!IsValid(answer.picture()) || answer.picture().self() != line.region) {
+    co_return failure("isn't this region's hub; check the cluster file");
+  }
+  co_return std::move(*answer.mutable_picture());
+}
+
+HubFinder::Line* HubFinder::First(const Test& test) {
+  const auto found = std::ranges::find_if(lines_, test);
+  return found == lines_.end() ? nullptr : &*found;
+}
+
+HubFinder::Line* HubFinder::FirstHub(const std::function<bool(const proto::HubSummary&)>& test) {
+  return First([&](const Line& line) { return line.picture && test(OwnSummary(*line.picture)); });
+}
+
+HubFinder::Line* HubFinder::Answered(RegionId region) {
+  const auto answered = [region](const Line& line) {
+    return line.region == region && line.picture;
+  };
+  Line* head =
+      First([&](const Line& line) { return answered(line) && IsHead(OwnSummary(*line.picture)); });
+  return head != nullptr ? head : First(answered);
+}
+
+Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
+                                      Duration timeout) {
+  const auto regions = cluster.Select(region);
+  HW_TRY(regions);
+  HubFinder finder(cluster, *regions, timeout);
+  if (std::optional<HubFinder::Hub> hub = finder.FindServing()) return *std::move(hub);
+  return finder.Failure(cluster, "no hub can answer; check `headwater status`");
+}
+
+Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout) {
+  // Long enough for an election, and short enough to try another hub after one that was cut off.
+  constexpr Duration kPatience = 4s;
+  proto::Question question;
+  // The hub must give up before this side does.
+  question.set_acknowledged_within_ms(std::min(kPatience, timeout * 9 / 10) / 1ms);
+  const auto answer = hub.Ask(question, proto::Answer::kAcknowledged);
+  HW_TRY(answer);
+  if (!answer->acknowledged().has_version()) return std::optional<std::uint64_t>();
+  return std::optional(answer->acknowledged().version());
+}
+
+}  // namespace headwater

@@ -1,0 +1,87 @@
+// Finds the hubs that answer, without waiting for those that don't.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "cli/cluster_folder.h"
+#include "client/reader/hub_channel.h"
+#include "net/channel.h"
+#include "proto/reader.pb.h"
+
+namespace headwater {
+
+// It dials all the hubs at once, and keeps its connections between calls.
+class HubFinder {
+ public:
+  struct Hub {
+    RegionId region = 0;
+    std::string address;
+    TlsContext tls;
+  };
+
+  // `timeout` is how long to wait while no hub has answered.
+  HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions, Duration timeout);
+
+  // The picture of the first hub to answer, with its gaps filled by hubs that can be dialed.
+  // Nothing if none answers.
+  std::optional<proto::Picture> Look(proto::Look::Sites sites);
+  // A hub that has recovered, and if possible one that hears a leader.
+  std::optional<Hub> FindServing();
+  // A hub whose model has reached that version. It waits for about a second.
+  std::optional<Hub> FindHolding(std::uint64_t version);
+  // Why no hub was found.
+  [[nodiscard]] Error Failure(const ClusterFolder& cluster, std::string what) const;
+
+  // Why dialing this region has given nothing so far. Empty if it wasn't tried.
+  [[nodiscard]] std::string Trouble(RegionId region) const;
+
+ private:
+  // To one machine.
+  struct Line {
+    RegionId region = 0;
+    bool home = false;  // Where the head begins.
+    std::string address;
+    Result<TlsContext> tls;
+    std::shared_ptr<Channel> channel;
+    bool busy = false;
+    // These are of the present call.
+    bool asked = false;
+    bool asked_for_cluster = false;
+    std::optional<proto::Picture> picture;
+    std::string error;
+  };
+  using Test = std::function<bool(const Line&)>;
+
+  void Forget();
+  void Ask(Line& line, bool cluster);
+  asio::awaitable<void> Run(Line& line, proto::Question question);
+  asio::awaitable<Result<proto::Picture>> Exchange(Line& line, const proto::Question& question);
+  // Both also end when no line is busy.
+  void RunUntil(const std::function<bool()>& done, Duration most);
+  void Probe(const std::function<bool(RegionId)>& wanted, const std::function<bool()>& done,
+             Duration most);
+  Line* First(const Test& test);
+  Line* FirstHub(const std::function<bool(const proto::HubSummary&)>& test);
+  Line* Answered(RegionId region);
+  Line* Survey();
+  void FillGaps(proto::Picture& picture);
+
+  asio::io_context io_;
+  Duration timeout_;
+  proto::Look::Sites sites_ = proto::Look::TROUBLED_SITES;
+  std::list<Line> lines_;
+  Line* source_ = nullptr;  // Of the last picture.
+};
+
+// In that region, or if `region` is empty, in any.
+Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
+                                      Duration timeout);
+
+// As HubView::Acknowledged. `timeout` is the channel's.
+Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout);
+
+}  // namespace headwater

@@ -1,0 +1,314 @@
+#include "cli/models/first_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/digest.h"
+#include "base/dtypes.h"
+#include "base/limits.h"
+#include "base/try.h"
+#include "cli/models/safetensors.h"
+#include "cli/output.h"
+#include "numeric/fingerprint.h"
+
+namespace headwater {
+namespace {
+
+using Entry = SavedModel::Entry;
+
+Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
+
+Error CannotStart(const Path& path, const Error& cause) {
+  return {cause.code, fmt::format("can't start a run from {}: {}", path.string(), cause.message)};
+}
+
+Status CheckFinite(const std::string& name, std::span<const float> values) {
+  if (std::ranges::all_of(values, [](float value) { return std::isfinite(value); })) return {};
+  return Invalid(fmt::format("tensor {:?} has values that aren't finite", name));
+}
+
+double SquaresOf(std::span<const float> values) {
+  double squares = 0;
+  for (const double value : values) squares += value * value;
+  return squares;
+}
+
+Status CheckSize(double squares, std::uint64_t values) {
+  if (squares <= kLargestWeight * kLargestWeight * static_cast<double>(values)) return {};
+  return Invalid(
+      fmt::format("its weights are huge: their root mean square is over {:g}", kLargestWeight));
+}
+
+Status CheckDigest(const SavedModel::Part& part, const char* key, const Digest& found) {
+  const auto stated = part.metadata.find(key);
+  if (stated == part.metadata.end() || stated->second == found.Hex()) return {};
+  return Invalid(fmt::format(
+      "the values of {} don't match its {}, so it was damaged or edited after the export. Export "
+      "or copy it again. If you changed it on purpose, delete {} and {} from its metadata",
+      part.path.filename().string(), key, kChecksum, kVersionDigest));
+}
+
+Result<Layout> LayoutOfExport(const SavedModel& checkpoint, const std::string& list) try {
+  std::vector<TensorSpec> tensors;
+  for (const nlohmann::json& listed : nlohmann::json::parse(list)) {
+    TensorSpec& tensor = tensors.emplace_back();
+    listed.at("name").get_to(tensor.name);
+    listed.at("buffer").get_to(tensor.buffer);
+    listed.at("aliases").get_to(tensor.aliases);
+    tensor.kind = listed.value("kind", TensorKind::kByShape);
+    tensor.fingerprint = listed.value("fingerprint", std::vector<double>());
+    if (!tensor.fingerprint.empty()) continue;
+    const Entry* entry = checkpoint.Find(tensor.name);
+    if (entry == nullptr) {
+      return Invalid(fmt::format("it lacks tensor {:?}. If it is one of several, name their folder",
+                                 tensor.name));
+    }
+    tensor.shape = entry->shape;
+    // Layout refuses the index of a type that isn't found.
+    tensor.dtype = entry->dtype.value_or(static_cast<DType>(kTypes.size()));
+    if (tensor.dtype == DType::kInt64 && listed.value("exact", false)) {
+      tensor.dtype = DType::kExactInt64;
+    }
+  }
+  auto layout = Layout::Of(std::move(tensors));
+  std::uint64_t bytes = 0;
+  for (const SavedModel::Part& part : checkpoint.parts()) bytes += part.data.count;
+  // Checked before the vector is allocated. No type is narrower than a byte.
+  if (layout.ok() && layout->values() > bytes + 2 * kBlockValues) return Invalid("it is cut short");
+  return layout;
+} catch (const nlohmann::json::exception& error) {
+  return Invalid(fmt::format("its header is malformed: {}", Printable(error.what())));
+}
+
+// Publishers save a base model with or without the module that a task's model wraps it in, such as
+// GPT-2's "transformer". So the names may differ by one first component, the same for all tensors.
+struct Naming {
+  std::string dropped;
+  std::string added;
+
+  [[nodiscard]] const Entry* Find(const SavedModel& checkpoint, const TensorSpec& tensor) const {
+    const auto find = [&](const std::string& name) {
+      return checkpoint.Find(added + name.substr(name.starts_with(dropped) ? dropped.size() : 0));
+    };
+    const Entry* found = find(tensor.name);
+    for (const std::string& alias : tensor.aliases) found = found != nullptr ? found : find(alias);
+    return found;
+  }
+};
+
+std::string FirstComponent(const std::string& name) { return name.substr(0, name.find('.') + 1); }
+
+// Requires entry.holds_weights().
+Result<std::vector<double>> FingerprintOf(const SavedModel& checkpoint, const Entry& entry) {
+  const std::uint64_t count = entry.values();
+  std::vector<float> row(entry.shape.empty() || count == 0 ? count : count / entry.shape[0]);
+  Fingerprinter taker(row.size(), PrecisionOf(entry.dtype.value_or(DType::kFloat32)));
+  for (std::uint64_t first = 0; first < count; first += row.size()) {
+    HW_TRY(checkpoint.Read(entry, {}, first, row));
+    taker.Add(row);
+  }
+  return taker.fingerprint();
+}
+
+bool IsParameter(const TensorSpec& tensor) { return !tensor.buffer && tensor.fingerprint.empty(); }
+
+// The one that finds the most parameters. Names as they are win a tie.
+Naming NamingOf(const SavedModel& checkpoint, const std::vector<TensorSpec>& tensors) {
+  const std::string& first = tensors.front().name;
+  std::vector<Naming> wrapped;
+  for (const auto& [name, entry] : checkpoint.entries()) {
+    if (name == FirstComponent(name) + first) wrapped.push_back({"", FirstComponent(name)});
+  }
+  std::vector<Naming> namings{{}, {FirstComponent(first), ""}};
+  // A file with several such modules doesn't say which one is meant.
+  if (wrapped.size() == 1) namings.push_back(wrapped[0]);
+  return std::ranges::max(namings, {}, [&](const Naming& naming) {
+    return std::ranges::count_if(tensors, [&](const TensorSpec& tensor) {
+      return IsParameter(tensor) && naming.Find(checkpoint, tensor) != nullptr;
+    });
+  });
+}
+
+Status CheckSource(const TensorSpec& tensor, const Entry* entry) {
+  constexpr const char* kFile = "the model that the run starts from (`headwater init --from`)";
+  if (entry == nullptr) {
+    if (tensor.buffer) return {};
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} has no tensor {:?}. Build the same model here. To add tensors, "
+                             "save the model with them, and start a new run from that",
+                             kFile, tensor.name)};
+  }
+  const std::string_view type = FactsOf(tensor.dtype).name;
+  const bool converts = entry->holds_weights() && IsWeightType(tensor.dtype);
+  if (entry->shape == tensor.shape && (converts || entry->type == type)) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} has tensor {:?} as {} [{}], and this site has it as {} [{}]", kFile,
+                           tensor.name, Printable(entry->type), fmt::join(entry->shape, ", "), type,
+                           fmt::join(tensor.shape, ", "))};
+}
+
+}  // namespace
+
+Result<FirstModel> FirstModel::Open(const Path& path) {
+  Result<SavedModel> checkpoint = SavedModel::Open(path);
+  if (!checkpoint.ok()) return CannotStart(path, checkpoint.error());
+  const Metadata& metadata = checkpoint->parts()[0].metadata;
+  if (!metadata.contains(kTensorList)) return FirstModel(path, *std::move(checkpoint), nullptr);
+  Result<Layout> layout = LayoutOfExport(*checkpoint, metadata.at(kTensorList));
+  if (!layout.ok()) return CannotStart(path, layout.error());
+  return FirstModel(path, *std::move(checkpoint), std::make_shared<Layout>(*std::move(layout)));
+}
+
+Status FirstModel::Check(std::uint32_t stripes) const {
+  const Status status = is_export() ? CheckExport(stripes) : CheckValues();
+  return status.ok() ? status : CannotStart(path_, status.error());
+}
+
+// Exports of the first releases have no checksum. Those in fp32 hold the version's very values.
+Status FirstModel::CheckExport(std::uint32_t stripes) const {
+  std::vector<Digest> shards;
+  double squares = 0;
+  for (StripeId stripe = 0; stripe < stripes; ++stripe) {
+    const Result<FirstWeights> part = Read(stripe, stripes);
+    HW_TRY(part);
+    const Layout layout = layout_->Stripe(stripe, stripes);
+    for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+      const auto values = layout.shard(shard).Of(*part->weights);
+      shards.push_back(DigestOf(std::as_bytes(values)));
+      if (!layout.holds_buffers(shard)) squares += SquaresOf(values);
+    }
+  }
+  const bool exact = std::ranges::all_of(
+      layout_->tensors(), [](const TensorSpec& tensor) { return tensor.dtype == DType::kFloat32; });
+  for (const SavedModel::Part& part : saved_.parts()) {
+    if (part.metadata.contains(kChecksum)) {
+      const Result<Digest> found = DigestOfRange(*part.file, part.data);
+      HW_TRY(found);
+      HW_TRY(CheckDigest(part, kChecksum, *found));
+    } else if (exact) {
+      HW_TRY(CheckDigest(part, kVersionDigest, DigestOfParts(shards)));
+    }
+  }
+  return CheckSize(squares, layout_->parameter_values());
+}
+
+// Any tensor of floats may turn out to be a parameter. Scalars are left out of the size, since
+// models save a mask's "minus infinity" as one.
+Status FirstModel::CheckValues() const {
+  double squares = 0;
+  std::uint64_t count = 0;
+  std::vector<float> piece;
+  for (const auto& [name, entry] : saved_.entries()) {
+    if (!entry.holds_weights()) continue;
+    for (std::uint64_t first = 0; first < entry.values(); first += piece.size()) {
+      piece.resize(std::min(kPieceValues, entry.values() - first));
+      HW_TRY(saved_.Read(entry, {}, first, piece));
+      HW_TRY(CheckFinite(name, piece));
+      if (!entry.shape.empty()) squares += SquaresOf(piece);
+    }
+    count += entry.values();
+  }
+  if (count == 0) return Invalid("it has no tensor of fp32, bf16 or fp16");
+  return CheckSize(squares, count);
+}
+
+Result<Digest> FirstModel::SaveAs(const Path& path) const {
+  Metadata metadata = saved_.parts()[0].metadata;
+  if (saved_.parts().size() > 1) {
+    metadata.erase(kChecksum);
+    metadata.erase(kVersionDigest);
+  }
+  HW_TRY(saved_.SaveAs(path, metadata));
+  const Result<SavedModel> saved = SavedModel::Open(path);
+  HW_TRY(saved);
+  return DigestOfRange(*saved->parts()[0].file, {0, saved->parts()[0].data.end()});
+}
+
+Status FirstModel::Is(const std::string& digest) const {
+  const SavedModel::Part& part = saved_.parts()[0];
+  const Result<Digest> found = DigestOfRange(*part.file, {0, part.data.end()});
+  HW_TRY(found);
+  if (found->Hex() == digest) return {};
+  return Error{ErrorCode::kCorrupt,
+               fmt::format("{} is not the file that the cluster file's first_weights names; copy "
+                           "it again from where `headwater init` ran",
+                           path_.string())};
+}
+
+Result<FirstModel::Sources> FirstModel::SourcesOf(const std::vector<TensorSpec>& tensors) const {
+  const Naming naming = NamingOf(saved_, tensors);
+  Sources sources;
+  for (const TensorSpec& tensor : tensors) {
+    const Entry* entry = naming.Find(saved_, tensor);
+    if (tensor.fingerprint.empty()) {
+      HW_TRY(CheckSource(tensor, entry));
+    } else if (entry != nullptr && !(entry->holds_weights() && IsOfFloats(tensor.fingerprint))) {
+      entry = nullptr;  // Masks and packed weights are stored in other forms than sites hold.
+    }
+    sources.push_back(entry);
+  }
+  return sources;
+}
+
+Status FirstModel::Fits(const Layout& layout) const {
+  HW_TRY(SourcesOf(layout.tensors()));
+  return {};
+}
+
+Result<FirstWeights> FirstModel::ReadInto(Floats weights, std::shared_ptr<const Layout> layout,
+                                          Range stripe) const {
+  const Result<Sources> sources = SourcesOf(layout->tensors());
+  HW_TRY(sources);
+  for (std::size_t index = 0; index < sources->size(); ++index) {
+    const TensorSpec& tensor = layout->tensors()[index];
+    const Range whole = layout->tensor(index);
+    const std::uint64_t first = std::max(whole.first, stripe.first);
+    const std::uint64_t end = std::min(whole.end(), stripe.end());
+    if (first >= end || (*sources)[index] == nullptr) continue;
+    const std::span<float> values = Range{first - stripe.first, end - first}.Of(weights);
+    HW_TRY(saved_.Read(*(*sources)[index], tensor, first - whole.first, values));
+    HW_TRY(CheckFinite(tensor.name, values));
+  }
+  return FirstWeights{std::move(layout), std::make_shared<const Floats>(std::move(weights))};
+}
+
+Result<FirstWeights> FirstModel::Read(StripeId stripe, std::uint32_t stripes) const {
+  HW_TRY(layout_->FitsStripes(stripes));
+  const Range own = layout_->StripeValues(stripe, stripes);
+  return ReadInto(Floats(own.count, 0.0F), layout_, own);
+}
+
+Result<FirstWeights> FirstModel::Fill(const FirstWeights& site, StripeId stripe,
+                                      std::uint32_t stripes) const {
+  std::vector<TensorSpec> tensors = site.layout->tensors();
+  const Result<Sources> sources = SourcesOf(tensors);
+  HW_TRY(sources);
+  // A run takes its list of tensors from stripe 0.
+  for (std::size_t index = 0; stripe == 0 && index < tensors.size(); ++index) {
+    if (tensors[index].fingerprint.empty() || (*sources)[index] == nullptr) continue;
+    auto fingerprint = FingerprintOf(saved_, *(*sources)[index]);
+    HW_TRY(fingerprint);
+    tensors[index].fingerprint = *std::move(fingerprint);
+  }
+  Result<Layout> layout = Layout::Of(std::move(tensors));
+  HW_TRY(layout);
+  return ReadInto(*site.weights, std::make_shared<const Layout>(*std::move(layout)),
+                  site.layout->StripeValues(stripe, stripes));
+}
+
+Status FirstModel::AddFrozen(Model& model) const {
+  const Result<Sources> sources = SourcesOf(model.tensors);
+  HW_TRY(sources);
+  for (std::size_t index = 0; index < sources->size(); ++index) {
+    TensorSpec& tensor = model.tensors[index];
+    const Entry* entry = (*sources)[index];
+    if (tensor.fingerprint.empty() || entry == nullptr) continue;
+    tensor.shape = entry->shape;
+    tensor.dtype = entry->dtype.value_or(tensor.dtype);
+    model.values[index].resize(entry->values());
+    HW_TRY(saved_.Read(*entry, tensor, 0, model.values[index]));
+  }
+  return {};
+}
+
+}  // namespace headwater

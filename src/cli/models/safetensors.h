@@ -1,0 +1,44 @@
+// Writes models as safetensors.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "headwater/reader.h"
+#include "store/file_system.h"
+
+namespace headwater {
+
+// Keys of an export's metadata.
+inline constexpr const char* kTensorList = "headwater.tensors";
+inline constexpr const char* kVersionDigest = "headwater.digest";
+inline constexpr const char* kChecksum = "headwater.checksum";
+
+struct ExportOptions {
+  std::string run;
+  std::optional<DType> dtype;  // Of the parameters. Without it, each has its own.
+  // Writes a tied tensor under each of its names, which a strict load_state_dict needs and
+  // safetensors' load_model refuses.
+  bool repeat_tied = false;
+};
+
+// A frozen tensor is written only if `model` has its values. The file appears whole or not at all.
+Status WriteSafetensors(const Model& model, const ExportOptions& options, const Path& path);
+
+// The weights of a folder for `from_pretrained`: one file, or shards of at most `shard_bytes` with
+// their index. No tensor is split. They replace an earlier export's in one step.
+Status WriteModelFolder(const Model& model, const ExportOptions& options, const Path& folder,
+                        std::uint64_t shard_bytes);
+
+// For each tensor, which of `files` about equal files holds it, from 0.
+std::vector<std::uint32_t> DealTensors(const std::vector<TensorSpec>& tensors, std::uint32_t files);
+
+// The index of such a folder, and one of its files. `model` needs only that file's values.
+Status WriteModelPart(const Model& model, const ExportOptions& options, const Path& folder,
+                      std::uint32_t file, std::uint32_t files);
+
+// Copies the files that `save_pretrained` writes beside the weights, such as the configuration and
+// the tokenizer, unless `to` has them. Does nothing if there is no folder `from`.
+Status CopyCompanionFiles(const Path& from, const Path& to);
+
+}  // namespace headwater

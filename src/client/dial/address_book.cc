@@ -1,0 +1,90 @@
+#include "client/dial/address_book.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/try.h"
+#include "net/channel.h"
+
+namespace headwater {
+namespace {
+
+std::string Trimmed(std::string_view text) {
+  text.remove_prefix(std::min(text.size(), text.find_first_not_of(' ')));
+  return std::string(text.substr(0, text.find_last_not_of(' ') + 1));
+}
+
+}  // namespace
+
+Result<AddressBook> AddressBook::Parse(std::string_view list) {
+  if (std::cmp_greater_equal(std::ranges::count(list, ','), kMaxAddresses)) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("a hub may have at most {} addresses", kMaxAddresses)};
+  }
+  AddressBook book;
+  for (std::size_t first = 0; first <= list.size();) {
+    const std::size_t end = std::min(list.find(',', first), list.size());
+    const std::string address = Trimmed(list.substr(first, end - first));
+    HW_TRY(CheckAddress(address));
+    book.Learn(address);
+    first = end + 1;
+  }
+  for (Entry& entry : book.entries_) entry.given = true;
+  return book;
+}
+
+void AddressBook::Learn(const std::string& address) {
+  if (entries_.size() < kMaxAddresses && CheckAddress(address).ok() &&
+      std::ranges::find(entries_, address, &Entry::address) == entries_.end()) {
+    entries_.push_back({address});
+  }
+}
+
+void AddressBook::Favour(const std::string& address) {
+  Learn(address);
+  const auto found = std::ranges::find(entries_, address, &Entry::address);
+  if (found != entries_.end()) std::rotate(entries_.begin(), found, found + 1);
+}
+
+Instant AddressBook::DueAt(const Entry& entry) const {
+  if (entry.began) return Instant::max();
+  if (!entry.ended) return Instant::min();
+  const std::size_t turns = &entry == entries_.data() ? 1 : entries_.size() - 1;
+  return *entry.ended + kRedialAfter * static_cast<Duration::rep>(turns);
+}
+
+Instant AddressBook::due() const {
+  Instant first = Instant::max();
+  Instant held_until = Instant::min();
+  for (const Entry& entry : entries_) {
+    first = std::min(first, DueAt(entry));
+    if (entry.began) held_until = std::max(held_until, *entry.began + kHeadStart);
+  }
+  return std::max(first, held_until);
+}
+
+std::optional<std::string> AddressBook::Begin(Instant now) {
+  if (now < due()) return std::nullopt;
+  Entry& entry =
+      *std::ranges::min_element(entries_, {}, [this](const Entry& each) { return DueAt(each); });
+  entry.began = now;
+  return entry.address;
+}
+
+void AddressBook::End(const std::string& address, Instant now) {
+  Entry& entry = *std::ranges::find(entries_, address, &Entry::address);
+  entry.began.reset();
+  entry.ended = now;
+}
+
+void AddressBook::Restart() {
+  for (Entry& entry : entries_) entry.began = entry.ended = std::nullopt;
+}
+
+bool AddressBook::given(const std::string& address) const {
+  const auto found = std::ranges::find(entries_, address, &Entry::address);
+  return found != entries_.end() && found->given;
+}
+
+}  // namespace headwater

@@ -1,0 +1,39 @@
+#include "client/dial/hub_dialer.h"
+
+#include "net/coroutines.h"
+
+namespace headwater {
+
+asio::awaitable<HubDialer::Outcome> HubDialer::Next() {
+  while (outcomes_.empty()) {
+    if (std::optional<std::string> address = book_.Begin(Clock::now())) {
+      asio::co_spawn(wake_.get_executor(), Dial(*std::move(address), searches_), asio::detached);
+    }
+    if (!outcomes_.empty()) break;
+    wake_.expires_at(book_.due());
+    co_await Wait(wake_);
+  }
+  Outcome outcome = std::move(outcomes_.front());
+  outcomes_.pop_front();
+  book_.End(outcome.address, Clock::now());
+  co_return outcome;
+}
+
+void HubDialer::Found(const std::string& address) {
+  ++searches_;
+  outcomes_.clear();
+  book_.Restart();
+  book_.Favour(address);
+}
+
+asio::awaitable<void> HubDialer::Dial(std::string address, std::uint64_t search) {
+  Result<std::shared_ptr<Channel>> channel = co_await Channel::Dial(tls_, address, timeout_);
+  if (search != searches_) co_return;
+  if (!channel.ok() && !book_.given(address)) {
+    channel = Error{ErrorCode::kUnavailable, channel.error().message};
+  }
+  outcomes_.push_back({std::move(address), std::move(channel)});
+  wake_.cancel();
+}
+
+}  // namespace headwater

@@ -1,0 +1,46 @@
+// Looks for a hub's head at all the addresses that it may have.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "client/dial/address_book.h"
+#include "net/channel.h"
+
+namespace headwater {
+
+// Dials overlap, so an address that never answers costs the others little. The caller gets their
+// outcomes one at a time, so it never greets one hub twice under two names.
+//
+// Use it only on the thread of `io`, which must not run after the dialer is gone.
+class HubDialer {
+ public:
+  struct Outcome {
+    std::string address;
+    // Only an address that the user gave can refuse for good. Another run may have taken over one
+    // that was learnt.
+    Result<std::shared_ptr<Channel>> channel;
+  };
+
+  HubDialer(asio::io_context& io, TlsContext tls, AddressBook book, Duration timeout)
+      : tls_(std::move(tls)), book_(std::move(book)), timeout_(timeout), wake_(io) {}
+
+  asio::awaitable<Outcome> Next();
+  // Ends the search. The next one starts with this address.
+  void Found(const std::string& address);
+
+  AddressBook& book() { return book_; }
+
+ private:
+  asio::awaitable<void> Dial(std::string address, std::uint64_t search);
+
+  TlsContext tls_;
+  AddressBook book_;
+  Duration timeout_;
+  asio::steady_timer wake_;
+  std::deque<Outcome> outcomes_;  // At most one for each address.
+  std::uint64_t searches_ = 0;
+};
+
+}  // namespace headwater

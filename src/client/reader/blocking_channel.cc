@@ -1,0 +1,60 @@
+#include "client/reader/blocking_channel.h"
+
+#include <fmt/format.h>
+
+namespace headwater {
+namespace {
+
+asio::awaitable<Status> Keep(HubDialer& dialer, std::string& address,
+                             std::shared_ptr<Channel>& channel) {
+  const HubDialer::Outcome dialed = co_await dialer.Next();
+  address = dialed.address;
+  if (!dialed.channel.ok()) co_return dialed.channel.error();
+  channel = *dialed.channel;
+  co_return Status();
+}
+
+}  // namespace
+
+Status BlockingChannel::Dial(HubDialer& dialer, std::string& address) {
+  Close();
+  return Finish(Keep(dialer, address, channel_));
+}
+
+Status BlockingChannel::Read(google::protobuf::MessageLite& header, Bytes& body) {
+  return Finish(channel_->Read(header, body));
+}
+
+Status BlockingChannel::Write(const google::protobuf::MessageLite& header) {
+  return Finish(channel_->Write(header, {}));
+}
+
+void BlockingChannel::Close() {
+  if (channel_) channel_->Close();
+  channel_.reset();
+}
+
+Status BlockingChannel::Finish(asio::awaitable<Status> operation) {
+  Status status;
+  bool finished = false;
+  asio::co_spawn(io_, std::move(operation), [&](const std::exception_ptr& thrown, Status result) {
+    if (thrown) std::rethrow_exception(thrown);
+    status = std::move(result);
+    finished = true;
+  });
+  io_.restart();
+  // Dials that lost their race may still be under way, so `io_` needn't run out of work.
+  const Instant deadline = Clock::now() + timeout_;
+  while (!finished && io_.run_one_until(deadline) > 0) {
+  }
+  timed_out_ = !finished && channel_;
+  if (timed_out_) channel_->Close();
+  while (!finished) io_.run_one();
+  if (timed_out_) {
+    status = Error{ErrorCode::kUnavailable, fmt::format("no answer in {} s", ToSeconds(timeout_))};
+  }
+  if (!status.ok()) Close();
+  return status;
+}
+
+}  // namespace headwater

@@ -1,0 +1,38 @@
+// A Channel for a caller that simply waits.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/dial/hub_dialer.h"
+
+namespace headwater {
+
+// Runs its connection on the calling thread. Every failure closes it.
+class BlockingChannel {
+ public:
+  // `timeout` bounds each Read and Write.
+  explicit BlockingChannel(Duration timeout) : timeout_(timeout) {}
+
+  // Takes the next outcome of a dialer that runs on io(), and says whose it is.
+  Status Dial(HubDialer& dialer, std::string& address);
+  // Both require is_open().
+  Status Read(google::protobuf::MessageLite& header, Bytes& body);
+  Status Write(const google::protobuf::MessageLite& header);
+  void Close();
+
+  asio::io_context& io() { return io_; }
+  [[nodiscard]] bool is_open() const { return channel_ != nullptr; }
+  // Whether the last call failed for want of an answer.
+  [[nodiscard]] bool timed_out() const { return timed_out_; }
+
+ private:
+  Status Finish(asio::awaitable<Status> operation);
+
+  Duration timeout_;
+  asio::io_context io_;
+  std::shared_ptr<Channel> channel_;
+  bool timed_out_ = false;
+};
+
+}  // namespace headwater

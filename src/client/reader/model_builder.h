@@ -1,0 +1,51 @@
+// Puts a model together from its flat vector, without ever holding that vector.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/layout.h"
+#include "headwater/reader.h"
+
+namespace headwater {
+
+class ModelBuilder {
+ public:
+  // Takes one stripe's values in order. Each stripe may have a thread of its own.
+  class Part {
+   public:
+    Part(ModelBuilder& builder, StripeId stripe, std::uint32_t stripes);
+
+    [[nodiscard]] std::uint64_t values_left() const { return left_.count; }
+    // Requires whole values, and no more than are left.
+    void Add(ByteView values);
+
+   private:
+    ModelBuilder& builder_;
+    Range left_;
+    std::uint32_t shard_;
+    Digester digester_;
+  };
+
+  // `layout` must outlive it. A tensor's memory is taken when its first value comes, if it is
+  // wanted.
+  ModelBuilder(const Layout& layout, const std::vector<bool>& wanted);
+
+  // Both require that every part is complete.
+  [[nodiscard]] Digest digest() const { return DigestOfParts(shard_digests_); }
+  Model Finish(const Version& version) && {
+    return {version, layout_.tensors(), std::move(values_)};
+  }
+
+ private:
+  void Store(Range range, ByteView values);
+
+  const Layout& layout_;
+  std::vector<std::size_t> order_;  // Wanted tensors with values, as they lie in the vector.
+  std::vector<std::vector<float>> values_;
+  std::vector<std::once_flag> sized_;
+  std::vector<Digest> shard_digests_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,49 @@
+#include "client/reader/striped_read.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "base/try.h"
+
+namespace headwater {
+
+StripedRead::StripedRead(const TlsContext& tls, const std::vector<AddressBook>& stripes,
+                         Duration timeout) {
+  for (const AddressBook& address : stripes) channels_.emplace_back(tls, address, timeout);
+}
+
+Status StripedRead::Pull(std::uint64_t version, ModelBuilder& builder) {
+  std::vector<std::future<Status>> outcomes;
+  for (StripeId stripe = 0; stripe < channels_.size(); ++stripe) {
+    outcomes.push_back(std::async(std::launch::async, &StripedRead::PullPart, this, stripe, version,
+                                  std::ref(builder)));
+  }
+  for (StripeId stripe = 0; stripe < channels_.size(); ++stripe) {
+    Status status = outcomes[stripe].get();
+    if (status.ok()) continue;
+    if (channels_.size() == 1) return status;
+    return Error{status.error().code, fmt::format("stripe {}: {}", stripe, status.error().message)};
+  }
+  return {};
+}
+
+// A transfer that is cut goes on from where it was, for as long as each try gets further.
+Status StripedRead::PullPart(StripeId stripe, std::uint64_t version, ModelBuilder& builder) {
+  ModelBuilder::Part part(builder, stripe, static_cast<std::uint32_t>(channels_.size()));
+  const std::uint64_t values = part.values_left();
+  for (;;) {
+    const std::uint64_t left = part.values_left();
+    proto::Question question;
+    question.mutable_pull()->set_stripe(stripe);
+    question.mutable_pull()->set_version(version);
+    question.mutable_pull()->set_skip(values - left);
+    Status status = channels_[stripe].Pull(question, part);
+    if (status.ok() || status.error().code != ErrorCode::kUnavailable ||
+        part.values_left() == left) {
+      return status;
+    }
+  }
+}
+
+}  // namespace headwater

@@ -1,0 +1,24 @@
+// Takes one version of a model straight from a hub's stripes, all at once.
+#pragma once
+
+#include <deque>
+
+#include "base/ids.h"
+#include "client/reader/hub_channel.h"
+
+namespace headwater {
+
+class StripedRead {
+ public:
+  StripedRead(const TlsContext& tls, const std::vector<AddressBook>& stripes, Duration timeout);
+
+  // Fails with kNotFound if a stripe no longer holds the version. It may then be called again.
+  Status Pull(std::uint64_t version, ModelBuilder& builder);
+
+ private:
+  Status PullPart(StripeId stripe, std::uint64_t version, ModelBuilder& builder);
+
+  std::deque<HubChannel> channels_;
+};
+
+}  // namespace headwater

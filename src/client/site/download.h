@@ -1,0 +1,74 @@
+// A model on its way in, in one part for each stripe that the rank uses.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/runs.h"
+#include "client/site/coded_vector.h"
+#include "proto/site.pb.h"
+
+namespace headwater {
+
+// Part 0 is the head's. A call that fails means that the hub broke the protocol.
+class Download {
+ public:
+  // `header` is the head's, and begins part 0. `parts` holds each stripe's values.
+  Download(proto::Model header, std::shared_ptr<CodedVector> codes, std::span<const Range> parts);
+
+  // Takes another stripe's header.
+  Status Begin(std::size_t part, const proto::Model& header);
+  Status Put(std::size_t part, const proto::Chunk& chunk, ByteView body);
+
+  [[nodiscard]] bool has(std::size_t part) const { return parts_[part].state == State::kDone; }
+  [[nodiscard]] bool complete() const;
+  [[nodiscard]] std::uint64_t done_bytes() const { return done_bytes_; }
+  [[nodiscard]] const proto::Model& header() const { return header_; }
+  [[nodiscard]] const std::shared_ptr<CodedVector>& codes() const { return codes_; }
+
+ private:
+  enum class State { kAwaited, kBegun, kDone };
+  struct Part {
+    Range runs_left;
+    State state = State::kAwaited;
+  };
+
+  proto::Model header_;
+  std::shared_ptr<CodedVector> codes_;
+  std::vector<Part> parts_;
+  std::uint64_t done_bytes_ = 0;
+};
+
+// A whole model that comes in portions, which may be of later and later rounds. It outlives a
+// connection, so that a download that is cut goes on from where it was.
+class PartialModel {
+ public:
+  // `stripes` holds the values of each stripe that the rank uses.
+  PartialModel(std::shared_ptr<CodedVector> codes, std::vector<Range> stripes,
+               std::uint32_t portions);
+
+  // Whether the hub has a right idea of what is here, by the header of a portion or a difference.
+  [[nodiscard]] bool Fits(const proto::Model& header) const;
+  [[nodiscard]] std::vector<Range> ValuesOf(std::uint32_t portion) const;
+  // The download with this header is complete.
+  void Note(const Download& download);
+  void Describe(proto::Hello& hello) const;
+
+  // Adds a difference to the portions that are here. It is slow, and so is for a copy of this on
+  // another thread, while other portions arrive.
+  void Add(const CodedVector& difference) const;
+
+  [[nodiscard]] bool complete() const { return held_.count() == portions_; }
+  [[nodiscard]] std::uint64_t done_bytes() const { return done_bytes_; }
+  [[nodiscard]] const std::shared_ptr<CodedVector>& codes() const { return codes_; }
+
+ private:
+  std::shared_ptr<CodedVector> codes_;  // Lossless.
+  std::vector<Range> stripes_;
+  std::uint32_t portions_;
+  Portions held_;
+  proto::ModelLabel label_;  // Of those that are held.
+  std::uint64_t done_bytes_ = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,150 @@
+#include "client/site/fates.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/convert.h"
+#include "headwater/reader.h"
+#include "work/cutback.h"
+
+namespace headwater {
+namespace {
+
+constexpr const char* kLostWithHub = "its hub restarted before any version held it";
+
+std::string RefusalOf(const DeltaId& delta, Verdict verdict) {
+  if (verdict == Verdict::kApplied) return {};
+  if (verdict == Verdict::kRefusedClosed) return kLostWithHub;
+  return fmt::format("its delta, {}, was {}", delta.Text(), VerdictName(verdict));
+}
+
+}  // namespace
+
+void Fates::OnSealed(proto::Offer& offer) {
+  offer.set_lost_tokens(std::exchange(lost_tokens_, 0));
+  newest_ = offer.update();
+  newest_fate_.reset();
+  unanswered_[newest_] = {offer.tokens() + offer.lost_tokens()};
+}
+
+void Fates::OnCredit(const proto::Credit& credit) {
+  const auto sent = unanswered_.find(credit.update());
+  if (sent != unanswered_.end() && !credit.skip()) sent->second.credit = credit;
+}
+
+void Fates::OnReceipt(const proto::Receipt& receipt) {
+  const auto begin = unanswered_.lower_bound(receipt.first_update());
+  const auto end = unanswered_.upper_bound(receipt.last_update());
+  if (begin == end) return;
+  Carried updates{begin->first, std::prev(end)->first, FromProto(receipt.delta())};
+  for (auto sent = begin; sent != end; ++sent) {
+    updates.unbooked_tokens += sent->second.unbooked_tokens;
+  }
+  unanswered_.erase(begin, end);
+  news_.emplace_back(
+      Receipt{.first_update = updates.first_update,
+              .last_update = updates.last_update,
+              .delta = receipt.has_delta() ? std::optional(updates.delta) : std::nullopt,
+              .refusal = receipt.refusal(),
+              .share = receipt.share(),
+              .cutback = FromProto(receipt.cutback()),
+              .round = receipt.round()});
+  if (!receipt.has_delta()) {
+    Tell({.first_update = updates.first_update,
+          .last_update = updates.last_update,
+          .verdict = Verdict::kRefusedUpdate,
+          .refusal = receipt.refusal()});
+  } else if (!carried_.empty() && carried_.back().delta == updates.delta &&
+             carried_.back().last_update + 1 == updates.first_update) {
+    carried_.back().last_update = updates.last_update;
+    carried_.back().unbooked_tokens += updates.unbooked_tokens;
+  } else {
+    carried_.push_back(updates);
+  }
+}
+
+void Fates::OnJudged(const proto::Judged& judged) {
+  const auto in_it = [delta = FromProto(judged.delta())](const Carried& updates) {
+    return updates.delta == delta;
+  };
+  for (const Carried& updates : carried_) {
+    if (in_it(updates)) Finish(updates, judged);
+  }
+  std::erase_if(carried_, in_it);
+}
+
+void Fates::OnPast(const proto::Past& past) {
+  for (const auto& [update, sent] : std::exchange(orphans_, {})) {
+    const proto::Credit& credit = sent.credit.value();
+    const auto found = std::ranges::find_if(past.updates(), [&](const auto& updates) {
+      return updates.session() == credit.site_session() &&
+             updates.first_update() <= credit.site_update() &&
+             credit.site_update() <= updates.last_update();
+    });
+    if (found == past.updates().end()) {
+      Lose(update, sent, kLostWithHub);
+    } else {
+      Finish({update, update, FromProto(found->judged().delta())}, found->judged());
+    }
+  }
+}
+
+void Fates::Abandon() {
+  for (auto& [update, sent] : std::exchange(unanswered_, {})) {
+    if (sent.credit) {
+      orphans_[update] = std::move(sent);
+    } else {
+      Lose(update, sent, kLostWithHub);
+    }
+  }
+}
+
+void Fates::DropNewest(const std::string& reason) {
+  if (const auto sent = unanswered_.extract(newest_)) Lose(newest_, sent.mapped(), reason);
+}
+
+void Fates::Describe(proto::Hello& hello) const {
+  hello.set_last_receipt(unanswered_.empty() ? newest_ : unanswered_.begin()->first - 1);
+  for (const Carried& updates : carried_) *hello.add_awaits() = ToProto(updates.delta);
+}
+
+std::optional<Status> Fates::Outcome(bool durable) const {
+  if (newest_fate_ && newest_fate_->verdict != Verdict::kApplied) {
+    const bool lost = newest_fate_->verdict == Verdict::kRefusedClosed;
+    return Error{lost ? ErrorCode::kUnavailable : ErrorCode::kRefused,
+                 "the last update is in no version: " + newest_fate_->refusal};
+  }
+  if (newest_ == 0 || newest_fate_) return Status();
+  if (durable || unanswered(newest_)) return std::nullopt;
+  if (!orphans_.contains(newest_)) return Status();
+  return Error{ErrorCode::kUnavailable, "the hub restarted before it confirmed the last update"};
+}
+
+void Fates::Lose(std::uint64_t update, const Sent& sent, const std::string& reason) {
+  lost_tokens_ += sent.unbooked_tokens;
+  news_.emplace_back(Receipt{.first_update = update, .last_update = update, .refusal = reason});
+  Tell({.first_update = update,
+        .last_update = update,
+        .verdict = Verdict::kRefusedClosed,
+        .refusal = reason});
+}
+
+void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
+  const auto verdict = static_cast<Verdict>(judged.verdict());
+  // The ledger has the tally of any other delta.
+  if (verdict == Verdict::kRefusedClosed) lost_tokens_ += updates.unbooked_tokens;
+  Tell({.first_update = updates.first_update,
+        .last_update = updates.last_update,
+        .verdict = verdict,
+        .delta = updates.delta,
+        .refusal = RefusalOf(updates.delta, verdict),
+        .cutback = FromProto(judged.cutback())});
+}
+
+void Fates::Tell(Fate fate) {
+  if (fate.last_update == newest_) newest_fate_ = fate;
+  news_.emplace_back(std::move(fate));
+}
+
+}  // namespace headwater

@@ -1,0 +1,103 @@
+#include "client/site/hub_link.h"
+
+#include <pthread.h>
+
+#include <csignal>
+
+#include "net/coroutines.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kDialTimeout = std::chrono::seconds(3);
+
+bool IsForGood(const Error& error) {
+  return error.code == ErrorCode::kRefused || error.code == ErrorCode::kInvalid;
+}
+
+}  // namespace
+
+HubLink::HubLink(TlsContext tls, AddressBook addresses, Handler& handler)
+    : tls_(std::move(tls)),
+      handler_(handler),
+      dialer_(io_, tls_, std::move(addresses), kDialTimeout) {}
+
+void HubLink::Start() {
+  asio::co_spawn(io_, DialForEver(), Rethrow);
+  thread_ = std::thread([this] {
+    // Signals belong to the program's own threads.
+    sigset_t all;
+    ::sigfillset(&all);
+    ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    io_.run();
+  });
+}
+
+void HubLink::Stop() {
+  io_.stop();
+  if (thread_.joinable()) thread_.join();
+  if (connection_) connection_->End({ErrorCode::kCancelled, "the site has stopped"});
+}
+
+void HubLink::Send(proto::FromSite frame) {
+  if (connection_) connection_->Send(std::move(frame));
+}
+
+void HubLink::SendChunks(std::shared_ptr<const CodedVector> vector) {
+  if (connection_) connection_->SendChunks(std::move(vector));
+}
+
+void HubLink::WakeReaders() {
+  if (connection_) connection_->WakeReaders();
+}
+
+asio::awaitable<void> HubLink::DialForEver() {
+  asio::steady_timer pause(io_);
+  for (;;) {
+    HubDialer::Outcome dialed = co_await dialer_.Next();
+    address_ = dialed.address;
+    Error error;
+    if (dialed.channel.ok()) {
+      connection_ = std::make_shared<HubConnection>(tls_, *std::move(dialed.channel), handler_);
+      ++connections_;
+      error = co_await connection_->Serve();
+      connection_.reset();
+    } else {
+      error = dialed.channel.error();
+    }
+    handler_.OnDisconnect(error, IsForGood(error));
+    if (IsForGood(error)) co_return;
+    if (std::exchange(welcomed_, false)) co_await Wait(pause, AddressBook::kRedialAfter);
+  }
+}
+
+void HubLink::Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses) {
+  // A hub of one machine can't move, and may know itself only as 0.0.0.0.
+  if (addresses.size() == 1) return;
+  for (const std::string& address : addresses) dialer_.book().Learn(address);
+}
+
+void HubLink::OnWelcome(const proto::Welcome& welcome) {
+  welcomed_ = true;
+  name_in_use_since_.reset();
+  dialer_.Found(address_);
+  Learn(welcome.site_addresses());
+}
+
+Error HubLink::OnRedirect(const proto::Redirect& redirect) {
+  Learn(redirect.site_addresses());
+  dialer_.book().Favour(redirect.head_address());
+  return {ErrorCode::kCancelled, "it isn't the hub's head"};
+}
+
+Error HubLink::OnRefusal(const proto::Refusal& refusal) {
+  if (refusal.name_in_use()) {
+    if (!name_in_use_since_) name_in_use_since_ = Clock::now();
+    if (ToSeconds(Clock::now() - *name_in_use_since_) < 2 * refusal.silence_s()) {
+      return {ErrorCode::kUnavailable, refusal.reason()};
+    }
+  }
+  return {ErrorCode::kRefused, "the hub refused this site: " + refusal.reason()};
+}
+
+}  // namespace headwater

@@ -1,0 +1,139 @@
+// A rank's decisions in the protocol of proto/site.proto. It sees no socket, clock or vector.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "client/site/fates.h"
+#include "headwater/result.h"
+#include "headwater/site.h"
+#include "headwater/unit.h"
+#include "proto/site.pb.h"
+
+namespace headwater {
+
+// Steps that no update holds yet.
+struct Work {
+  std::uint64_t first_step = 1;
+  std::uint64_t steps = 0;
+  std::uint64_t tokens = 0;
+  std::uint64_t base_version = 0;
+  float noise = 0;
+  Unit unit = Unit::kTokens;
+  double loss_sum = 0;
+  std::uint64_t losses = 0;
+  std::vector<float> decay;  // These two are as in proto::Offer.
+  std::vector<std::uint32_t> batches;
+};
+
+// A call that fails means that the hub broke the protocol, and the connection must end.
+class Session {
+ public:
+  // More unsettled updates than this would only fill memory while models are late.
+  static constexpr std::uint64_t kMaxUnsettled = 3;
+
+  // `hello` holds the fields that never change.
+  Session(proto::Hello hello, std::optional<Version> newest_seen);
+
+  [[nodiscard]] proto::Hello Hello() const;
+  Status OnWelcome(const proto::Welcome& welcome);
+  void OnConstants(const proto::ModelSpec& constants);
+  void OnDisconnect();
+  void OnCrew(std::uint64_t crew);
+
+  // Judges a model by its header, before any of it is taken.
+  [[nodiscard]] Status CheckModel(const proto::Model& model) const;
+  // All of the model is in. Returns the last update that it settles.
+  std::uint64_t OnModel(const proto::Model& model);
+  // What to answer an Ask with.
+  [[nodiscard]] Result<proto::Gift> Gift(const proto::Ask& ask) const;
+
+  void OnCall(const proto::Call& call);
+  // Numbers an update. `epoch` is what epoch() was when the seal was planned.
+  std::uint64_t BeginSeal(const Work& work, std::uint64_t epoch);
+  void OnSealed(std::uint64_t update);
+  // The loop has ended, and has no work left to seal.
+  void OnLastWorkSealed() { out_of_work_ = true; }
+  // The answer to the open Call, once there is one.
+  std::optional<proto::Offer> TakeOffer();
+  // Whether to send the newest update's chunks.
+  Result<bool> OnCredit(const proto::Credit& credit);
+
+  Status OnReceipt(const proto::Receipt& receipt);
+  void OnJudged(const proto::Judged& judged) { fates_.OnJudged(judged); }
+  void OnPast(const proto::Past& past) { fates_.OnPast(past); }
+  void OnOwnWork(const proto::OwnWork& work);
+  void OnRefusal(const proto::Refusal& refusal) { runs_model_ = refusal.model(); }
+  // Each receipt and each fate comes once.
+  std::vector<Fates::News> TakeNews() { return fates_.TakeNews(); }
+
+  // StepPlan::refused_update. After another rank's restart, the work that this rank has not handed
+  // in lacks that rank's part, so it goes like refused work.
+  [[nodiscard]] std::uint64_t reset_due() const;
+  // All ranks have taken the regional model again, for the largest of their reset_due.
+  // P is now a model with this last restore. Returns whether that is new to a site that had one.
+  // The loop's weights must then be reset, and progress() shows the restore from that moment.
+  bool OnApplied(const Restore& restore);
+  void OnReset(std::uint64_t refused_update);
+
+  // Whether the hub is waiting for a new update.
+  [[nodiscard]] bool called() const { return called_ && !untaken_; }
+  [[nodiscard]] bool wants_seal() const { return called() && updates_ - settled_ < kMaxUnsettled; }
+  // How the newest update ended, once that is known: its receipt, or if `durable` its verdict.
+  [[nodiscard]] std::optional<Status> Outcome(bool durable) const {
+    return fates_.Outcome(durable);
+  }
+
+  [[nodiscard]] bool connected() const { return connected_; }
+  [[nodiscard]] bool dismissed() const { return last_call_ && !called_; }
+  [[nodiscard]] bool has_model() const { return held_.has_value(); }
+  // Grows each time that a hub doesn't know this session, or another rank restarts.
+  [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
+  [[nodiscard]] std::uint32_t bits() const { return bits_; }
+  [[nodiscard]] std::uint32_t model_bits() const { return model_bits_; }
+  [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
+  [[nodiscard]] Progress progress() const;
+  [[nodiscard]] Fingerprints constants() const;
+  // The first that a hub has told.
+  [[nodiscard]] std::optional<OwnWork> own_work() const { return own_work_; }
+  // Empty unless the hub has refused this site's model.
+  [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
+
+ private:
+  void DropNewest(const std::string& reason);
+
+  proto::Hello hello_;
+  std::optional<Version> newest_;
+  std::optional<proto::ModelLabel> held_;
+  std::optional<OwnWork> own_work_;
+  proto::ModelSpec runs_model_;
+
+  bool connected_ = false;
+  std::uint64_t hub_nonce_ = 0;
+  std::uint64_t epoch_ = 0;
+  std::optional<std::uint64_t> crew_;
+  bool must_reset_ = false;  // The crew has changed, or the run was restored.
+  std::optional<Restore> applied_restore_;
+  Restore shown_restore_;
+  std::uint32_t bits_ = 0;
+  std::uint32_t model_bits_ = 0;
+  bool called_ = false;
+  bool last_call_ = false;
+  bool out_of_work_ = false;
+
+  std::uint64_t updates_ = 0;
+  // The newest update, until the hub is known to have it. No other is sealed meanwhile.
+  std::optional<proto::Offer> untaken_;
+  std::optional<proto::Offer> newest_offer_;
+  bool sealing_ = false;
+  bool awaits_credit_ = false;
+  std::uint64_t settled_ = 0;
+  std::uint64_t abandoned_ = 0;  // No model will say that it settles the updates up to this one.
+
+  std::uint64_t last_refused_ = 0;
+  std::uint64_t recovered_from_ = 0;  // The last refused update that led to a reset.
+  Fates fates_;
+};
+
+}  // namespace headwater

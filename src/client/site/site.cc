@@ -1,0 +1,448 @@
+// The training thread's side of a site.
+#include "headwater/site.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "base/convert.h"
+#include "base/digest.h"
+#include "base/try.h"
+#include "client/site/device_arithmetic.h"
+#include "client/site/exchange.h"
+#include "client/site/host_arithmetic.h"
+#include "client/site/jumps.h"
+#include "work/health.h"
+
+namespace headwater {
+namespace {
+
+using View = Exchange::View;
+
+// How long Leave waits for a receipt when it is given no time of its own.
+constexpr Duration kReceiptWithin = std::chrono::minutes(1);
+constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
+// A rank that has taken the run's order may be refused once more, with one that hasn't yet.
+constexpr int kMostTries = 4;
+// How much of the step time that the hub is told comes from the newest step.
+constexpr double kStepTimeWeight = 0.25;
+
+proto::Hello MakeHello(const SiteOptions& options, const Layout& layout, const Share& holds) {
+  proto::Hello hello;
+  hello.set_name(options.name);
+  hello.set_rank(options.rank);
+  hello.set_ranks(options.ranks);
+  hello.set_session(RandomNonce() | 1U);
+  hello.set_launch(options.launch);
+  *hello.mutable_model() = ToProto(layout.tensors());
+  *hello.mutable_holds() = ToProto(holds);
+  return hello;
+}
+
+Status CheckUnit(Unit own, Unit run) {
+  if (run == Unit::kUnknown || run == own) return {};
+  const std::string cure =
+      run == Unit::kSteps
+          ? "Give no count of tokens (in C++, SetUnit(Unit::kSteps) and Step(1))"
+          : fmt::format("Give the {0} of each step, as join(tokens_per_step=N, unit=\"{0}\") does",
+                        NameOf(run));
+  return Error{ErrorCode::kRefused,
+               fmt::format("this site counts its work in {}, but the run's unit is {}, so it can't "
+                           "be weighed against the other sites. {}",
+                           NameOf(own), NameOf(run), cure)};
+}
+
+class TrainingSite final : public Site {
+ public:
+  TrainingSite(SiteOptions options, TlsContext tls, AddressBook addresses, const Layout& layout,
+               Packing packing, std::unique_ptr<Arithmetic> arithmetic)
+      : events_(std::move(options.events)),
+        overlap_(options.overlap),
+        has_peers_(options.ranks > 1),
+        tensors_(options.tensors.size()) {
+    for (std::size_t index = 0; index < tensors_; ++index) {
+      in_layout_.push_back(packing.index_in_layout(index));
+    }
+    proto::Hello hello = MakeHello(options, layout, packing.held());
+    weights_.emplace(layout, std::move(packing), std::move(arithmetic));
+    if (const auto digest = options.ranks == 1 ? weights_->DigestOfModel() : std::nullopt) {
+      *hello.mutable_weights() = ToProto(*digest);
+    }
+    exchange_.emplace(std::move(tls), std::move(addresses),
+                      Session(std::move(hello), options.newest_seen), *weights_, events_);
+  }
+
+  // `watched` are the tensors in which to find loads.
+  Status TakeFirstModel(const std::vector<Tensor>& watched) {
+    Instant explain_at = Clock::now() + kExplainWaitAfter;
+    HW_TRY(WaitUntil(Instant::max(), [&] {
+      const auto [joined, connected] = exchange_->With(
+          [](const View& view) { return std::pair(view.applied_any, view.session.connected()); });
+      if (connected && Clock::now() > explain_at && events_.on_log) {
+        explain_at = Clock::now() + 6 * kExplainWaitAfter;
+        events_.on_log(
+            false,
+            "waiting for the first model. The hub sends it once a majority of hubs runs, "
+            "all of this site's ranks are there, and it has the newest version that this "
+            "site has seen; `headwater status` tells more");
+      }
+      return joined;
+    }));
+    Reset();
+    jumps_ = Jumps(watched, version().number == 0);
+    joined_at_ = stepped_at_ = Clock::now();
+    return {};
+  }
+
+  // Empty unless the hub has refused this site's.
+  [[nodiscard]] std::vector<TensorSpec> runs_model() const {
+    return exchange_->With([](const View& view) { return FromProto(view.session.runs_model()); });
+  }
+
+  Result<OwnWork> WaitForOwnWork(std::chrono::milliseconds within) override {
+    std::optional<OwnWork> work;
+    const Instant deadline =
+        Clock::now() + std::min<std::chrono::milliseconds>(within, std::chrono::years(1));
+    HW_TRY(WaitUntil(Instant::max(), [&] {
+      work = exchange_->With([](const View& view) { return view.session.own_work(); });
+      return work || left_ || Clock::now() >= deadline;
+    }));
+    if (work) return *work;
+    return Error{ErrorCode::kUnavailable,
+                 "this site's earlier work has no verdict yet, as when its region is cut off; "
+                 "check `headwater status`, or wait longer"};
+  }
+
+  // The bits a value of updates, and of differences.
+  [[nodiscard]] std::pair<int, int> Widths() const {
+    return exchange_->With([](const View& view) {
+      return std::pair<int, int>(view.session.bits(), view.session.model_bits());
+    });
+  }
+
+  StepPlan Plan() override {
+    return exchange_->With([this](const View& view) {
+      planned_epoch_ = view.session.epoch();
+      return StepPlan{
+          .merge = weights_->can_merge(),
+          .seal = view.session.wants_seal() && !(has_peers_ && (first_step_ || jumps_.in_doubt())),
+          .refused_update = view.session.reset_due()};
+    });
+  }
+
+  Status Step(std::uint64_t tokens, const StepPlan& plan) override {
+    if (left_) return Error{ErrorCode::kInvalid, "this site has left; join again to train on"};
+    if (std::optional<Error> refusal = Refusal()) return *refusal;
+    if (tokens > 0) HW_TRY(CheckUnit(unit_, progress().unit));
+    const Stopwatch stopwatch(inside_);
+    TimeStep(stopwatch.started);
+    FinishSeal();
+    ++work_.steps;
+    const Result<std::string> load = jumps_.AfterStep();
+    HW_TRY(load);
+    if (!load->empty()) Warn(*load);
+    work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
+    if (plan.refused_update != 0 || !load->empty()) {
+      if (plan.refused_update != 0) exchange_->OnReset(plan.refused_update);
+      Reset();
+      return {};
+    }
+    if (plan.merge) {
+      merged_version_ = AppliedVersion();
+      weights_->Merge();
+      jumps_.AfterMerge();
+    }
+    if (!(plan.seal || owes_seal_) || work_.tokens == 0) return {};
+    // A doubt that began with this step wasn't in the plan, so the other ranks seal and then wait.
+    // The hub refuses this one's later seal for its steps, and all start again.
+    owes_seal_ = has_peers_ && jumps_.in_doubt();
+    if (!jumps_.in_doubt()) Seal(overlap_);
+    return {};
+  }
+
+  Status ReportDecay(std::span<const float> shares) override {
+    const auto valid = [](float share) { return share >= 0 && share <= 1; };
+    if (shares.size() != tensors_ || !std::ranges::all_of(shares, valid)) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("the weight decay must be a share from 0 to 1 for each of the {} "
+                               "tensors: the learning rate times the optimizer's weight decay",
+                               tensors_)};
+    }
+    work_.decay.resize(tensors_);
+    for (std::size_t index = 0; index < tensors_; ++index)
+      work_.decay[in_layout_[index]] += shares[index];
+    return {};
+  }
+
+  Status ReportNoise(float share) override {
+    if (!(share >= 0 && share <= 1)) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("the noise is {}; give a share from 0 to 1", share)};
+    }
+    noise_ = share;
+    return {};
+  }
+
+  void SetUnit(Unit unit) override { unit_ = unit; }
+
+  void ReportLoss(double loss) override {
+    if (!(std::abs(loss) <= kLargestLoss)) return;
+    work_.loss_sum += loss;
+    ++work_.losses;
+  }
+
+  void ReportBatch(std::uint64_t hash) override {
+    // The caller's number may be no hash at all, but a batch's index.
+    batches_.insert(static_cast<std::uint32_t>(DigestOf(AsBytes(std::to_string(hash))).low));
+    if (batches_.size() > kKeptBatches) batches_.erase(std::prev(batches_.end()));
+  }
+
+  void BeforeUpdate() override {
+    const Stopwatch stopwatch(inside_);
+    FinishSeal();
+  }
+
+  Status Leave(std::chrono::milliseconds durable_within) override {
+    if (left_) return {};
+    FinishSeal();
+    // A signal's handler may call this from `interrupted`. The first call then goes on waiting.
+    if (std::exchange(leaving_, true)) return HandIn(durable_within);
+    const Status unloaded = work_.tokens > 0 || jumps_.in_doubt() ? jumps_.CheckAtEnd() : Status();
+    if (!unloaded.ok()) StartNewWork();
+    const Status status = HandIn(durable_within);
+    exchange_->Stop();
+    left_ = true;
+    return unloaded.ok() ? status : unloaded;
+  }
+
+  [[nodiscard]] Fingerprints constants() const override {
+    return exchange_->With([](const View& view) { return view.session.constants(); });
+  }
+
+  [[nodiscard]] Version version() const override {
+    return exchange_->With([](const View& view) { return view.session.version(); });
+  }
+
+  [[nodiscard]] Progress progress() const override {
+    return exchange_->With([](const View& view) { return view.session.progress(); });
+  }
+
+  [[nodiscard]] double busy_share() const override {
+    const double inside_s = ToSeconds(Duration(inside_.load()));
+    return inside_s == 0 ? 1 : 1 - inside_s / ToSeconds(Clock::now() - joined_at_);
+  }
+
+ private:
+  // Adds its lifetime to a total.
+  struct Stopwatch {
+    explicit Stopwatch(std::atomic<Duration::rep>& sum) : total(sum) {}
+    ~Stopwatch() { total += (Clock::now() - started).count(); }
+    std::atomic<Duration::rep>& total;
+    Instant started = Clock::now();
+  };
+
+  [[nodiscard]] std::optional<Error> Refusal() const {
+    return exchange_->With([](const View& view) { return view.refusal; });
+  }
+
+  [[nodiscard]] std::uint64_t AppliedVersion() const {
+    return exchange_->With([](const View& view) { return view.applied_version; });
+  }
+
+  void Warn(const std::string& line) const {
+    if (events_.on_log) events_.on_log(true, line);
+  }
+
+  void TimeStep(Instant now) {
+    const double took_s = ToSeconds(now - std::exchange(stepped_at_, now));
+    // The first step includes start-up, such as compiling.
+    if (std::exchange(first_step_, false)) return;
+    // The caps keep one long pause, such as an evaluation, from passing for the pace.
+    const double mean_s = std::lerp(step_s_, std::min(took_s, 4 * step_s_), kStepTimeWeight);
+    step_s_ = step_s_ == 0 ? took_s : std::min(mean_s, 4 * took_s);
+    exchange_->set_step_s(step_s_);
+  }
+
+  void StartNewWork() {
+    work_ = {.first_step = work_.first_step + work_.steps, .base_version = merged_version_};
+  }
+
+  void Reset() {
+    merged_version_ = AppliedVersion();
+    weights_->Reset();
+    jumps_.AfterReset();
+    StartNewWork();
+  }
+
+  void Seal(bool overlap) {
+    weights_->BeginSeal({static_cast<double>(Widths().first)});
+    work_.noise = noise_;
+    work_.unit = unit_;
+    work_.batches.assign(batches_.begin(), batches_.end());
+    seal_ = exchange_->Seal(work_, planned_epoch_, /*hurry=*/!overlap);
+    StartNewWork();
+    if (!overlap) FinishSeal();
+  }
+
+  void FinishSeal() {
+    if (seal_.valid()) seal_.get();
+  }
+
+  Status HandIn(std::chrono::milliseconds durable_within) {
+    const bool durable = durable_within.count() > 0;
+    const Duration limit =
+        std::min<std::chrono::milliseconds>(durable_within, std::chrono::years(1));
+    const Instant deadline = Clock::now() + (durable ? limit : kReceiptWithin);
+    exchange_->AnnounceLeaving();
+    HW_TRY(WaitUntil(deadline, [this] {
+      if (Plan().refused_update != 0) StartNewWork();  // It was built on refused weights.
+      if (work_.tokens > 0 &&
+          exchange_->With([](const View& view) { return view.session.called(); })) {
+        Seal(/*overlap=*/false);
+      }
+      return work_.tokens == 0;
+    }));
+    exchange_->OnLastWorkSealed();
+    std::optional<Status> outcome;
+    const Status status = WaitUntil(deadline, [&] {
+      return exchange_->With([&](const View& view) {
+        outcome = view.session.Outcome(durable);
+        return outcome && (view.session.dismissed() || !view.session.connected());
+      });
+    });
+    return outcome.value_or(status);
+  }
+
+  Status WaitUntil(Instant deadline, const std::function<bool()>& done) {
+    while (!done()) {
+      if (std::optional<Error> refusal = Refusal()) return *refusal;
+      if (events_.interrupted && events_.interrupted()) {
+        return Error{ErrorCode::kCancelled, "interrupted while waiting for the hub"};
+      }
+      if (Clock::now() >= deadline) {
+        return Error{ErrorCode::kUnavailable,
+                     "the last work wasn't confirmed in time, though it may still count; check "
+                     "`headwater status`, or wait longer"};
+      }
+      exchange_->WaitForNews();
+    }
+    return {};
+  }
+
+  const SiteEvents events_;
+  const bool overlap_;
+  const bool has_peers_;  // Other ranks.
+  const std::size_t tensors_;
+  std::vector<std::size_t> in_layout_;  // The index of each.
+  std::optional<Weights> weights_;
+  std::optional<Exchange> exchange_;
+  Jumps jumps_;
+  bool owes_seal_ = false;
+  bool leaving_ = false;
+  bool left_ = false;
+
+  Work work_;
+  std::future<void> seal_;
+  std::uint64_t merged_version_ = 0;
+  std::uint64_t planned_epoch_ = 0;
+  float noise_ = 0;
+  Unit unit_ = Unit::kTokens;
+  std::set<std::uint32_t> batches_;
+
+  Instant joined_at_;
+  Instant stepped_at_;
+  double step_s_ = 0;
+  bool first_step_ = true;
+  std::atomic<Duration::rep> inside_ = 0;
+};
+
+// `specs` are those of options.tensors, in any order.
+Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<TensorSpec> specs,
+                                           Device* device) {
+  for (const auto& [name, fingerprint] : options.constants) {
+    if (!fingerprint.empty()) specs.push_back({.name = name, .fingerprint = fingerprint});
+  }
+  const Result<Layout> layout = Layout::Of(std::move(specs));
+  if (!layout.ok()) return layout.error();
+  Result<Packing> packing = Packing::Of(*layout, options.tensors);
+  if (!packing.ok()) return packing.error();
+  Result<LocalTensors> tensors = LocalTensors::Of(
+      *packing, options.tensors,
+      device == nullptr ? LocalTensors::Parameters::kHere : LocalTensors::Parameters::kElsewhere);
+  if (!tensors.ok()) return tensors.error();
+  Result<TlsContext> tls = TlsContext::Load(options.hub.credentials);
+  if (!tls.ok()) return tls.error();
+  Result<AddressBook> addresses = AddressBook::Parse(options.hub.address);
+  if (!addresses.ok()) return addresses.error();
+
+  if (options.name.empty()) options.name = tls->identity().name;
+  if (options.name.empty() && options.ranks > 1) {
+    return Error{ErrorCode::kInvalid, "a site of several ranks needs a name, the same for all"};
+  }
+  if (options.name.empty()) options.name = fmt::format("{}-{}", asio::ip::host_name(), ::getpid());
+
+  std::unique_ptr<Arithmetic> arithmetic =
+      device == nullptr ? std::make_unique<HostArithmetic>(std::move(*tensors))
+                        : MakeDeviceArithmetic(*layout, *packing, std::move(*tensors), *device);
+  if (device != nullptr && device->given_up()) {
+    return Error{ErrorCode::kInvalid, "the device's weights can't be read"};
+  }
+  return std::make_unique<TrainingSite>(std::move(options), std::move(*tls), std::move(*addresses),
+                                        *layout, std::move(*packing), std::move(arithmetic));
+}
+
+// Those that the run lacks come last.
+void PutInOrderOf(const std::vector<TensorSpec>& run, std::vector<TensorSpec>& specs) {
+  std::map<std::string_view, std::size_t> places;
+  for (const TensorSpec& spec : run) places.emplace(spec.name, places.size());
+  std::ranges::stable_sort(specs, {}, [&](const TensorSpec& spec) {
+    const auto place = places.find(spec.name);
+    return place == places.end() ? places.size() : place->second;
+  });
+}
+
+Result<std::unique_ptr<TrainingSite>> JoinRun(const SiteOptions& options, Device* device) {
+  if (options.rank >= options.ranks) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("rank is {}, but must be less than ranks, which is {}", options.rank,
+                             options.ranks)};
+  }
+  std::vector<TensorSpec> specs;
+  specs.reserve(options.tensors.size());
+  for (const Tensor& tensor : options.tensors) specs.push_back(tensor.spec);
+  const std::vector<Tensor> watched = options.find_loads ? options.tensors : std::vector<Tensor>();
+  for (int tries = 1;; ++tries) {
+    Result<std::unique_ptr<TrainingSite>> site = Dial(options, specs, device);
+    HW_TRY(site);
+    const Status joined = (*site)->TakeFirstModel(watched);
+    if (joined.ok()) return site;
+    const std::vector<TensorSpec> run = (*site)->runs_model();
+    if (run.empty() || tries == kMostTries) return joined.error();
+    PutInOrderOf(run, specs);
+    const Result<Layout> layout = Layout::Of(run);
+    HW_TRY(layout);
+    HW_TRY(layout->Matches(specs));
+  }
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): released programs link to this.
+Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
+  Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, nullptr);
+  HW_TRY(site);
+  return std::unique_ptr<Site>(*std::move(site));
+}
+
+Result<std::unique_ptr<Site>> JoinOnDevice(const SiteOptions& options, Device& device) {
+  Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, &device);
+  HW_TRY(site);
+  const auto [update_bits, model_bits] = (*site)->Widths();
+  device.Prepare(update_bits, model_bits);
+  return std::unique_ptr<Site>(*std::move(site));
+}
+
+}  // namespace headwater

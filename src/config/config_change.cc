@@ -1,0 +1,101 @@
+#include "config/config_change.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+namespace headwater {
+namespace {
+
+using Words = std::vector<std::string>;
+
+std::string ForbiddenChange(const ClusterConfig& running, const ClusterConfig& wanted) {
+  if (wanted.run != running.run) return "run can't change";
+  if (wanted.stripes != running.stripes) return "stripes can't change";
+  for (RegionId id = 0; id < running.regions.size(); ++id) {
+    const RegionConfig& before = running.regions[id];
+    if (id >= wanted.regions.size() || wanted.regions[id].name != before.name) {
+      return fmt::format(
+          "[[region]] number {} must stay '{}': new regions go last, and one that "
+          "leaves keeps its place with removed = true",
+          id + 1, before.name);
+    }
+    if (wanted.regions[id].replica != before.replica) {
+      return fmt::format("replica of '{}' can't change", before.name);
+    }
+    if (before.removed && !wanted.regions[id].removed) {
+      return fmt::format("'{}' must stay removed: it can come back under a new name", before.name);
+    }
+  }
+  for (std::size_t id = running.regions.size(); id < wanted.regions.size(); ++id) {
+    if (!wanted.regions[id].replica) continue;
+    return fmt::format("the new region '{}' needs replica = false", wanted.regions[id].name);
+  }
+  return {};
+}
+
+Words KeysReadOnlyAtStart(const ClusterConfig& running, const ClusterConfig& wanted,
+                          RegionId self) {
+  Words keys;
+  const auto compare = [&](const char* key, auto... fields) {
+    if (((running.*fields != wanted.*fields) || ...)) keys.emplace_back(key);
+  };
+  compare("max_staleness", &ClusterConfig::max_staleness);
+  compare("silence_s", &ClusterConfig::silence);
+  compare("wan_bits", &ClusterConfig::wan_bits);
+  compare("lan_bits", &ClusterConfig::lan_bits);
+  compare("model_bits", &ClusterConfig::model_bits);
+  compare("beat", &ClusterConfig::beat, &ClusterConfig::beat_period);
+  compare("round_steps", &ClusterConfig::round_steps, &ClusterConfig::quick_rounds);
+  compare("outer_rate", &ClusterConfig::outer_rate);
+  compare("outer_momentum", &ClusterConfig::outer_momentum);
+  compare("own_share", &ClusterConfig::own_share);
+  compare("checkpoint_every", &ClusterConfig::checkpoint_every);
+  compare("history", &ClusterConfig::history);
+  compare("first_weights", &ClusterConfig::first_weights);
+  compare("takeover_s", &ClusterConfig::takeover);
+  if (running.regions[self].machines != wanted.regions[self].machines) {
+    keys.emplace_back("its own region's machines");
+  }
+  return keys;
+}
+
+void Describe(const RegionConfig& before, const RegionConfig& after, Words& words) {
+  if (after.removed != before.removed) words.push_back(fmt::format("'{}' is removed", after.name));
+  if (after.budget_mbit_s != before.budget_mbit_s) {
+    words.push_back(fmt::format("'{}' has a budget of {} Mbit/s", after.name, after.budget_mbit_s));
+  }
+  if (after.machines != before.machines) {
+    words.push_back(fmt::format("'{}' has other machines", after.name));
+  }
+}
+
+}  // namespace
+
+ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wanted,
+                          RegionId self) {
+  ConfigChange change{.config = running};
+  if (const std::string forbidden = ForbiddenChange(running, wanted); !forbidden.empty()) {
+    change.refused = forbidden + "; none of the file is taken until that is put right";
+    return change;
+  }
+  change.config.regions = wanted.regions;
+  change.config.regions[self].machines = running.regions[self].machines;
+  Words taken;
+  for (RegionId id = 0; id < wanted.regions.size(); ++id) {
+    const RegionConfig& region = change.config.regions[id];
+    if (id < running.regions.size()) {
+      Describe(running.regions[id], region, taken);
+    } else {
+      taken.push_back(fmt::format("'{}' is added", region.name));
+    }
+  }
+  change.taken = fmt::to_string(fmt::join(taken, ", "));
+  if (const Words keys = KeysReadOnlyAtStart(running, wanted, self); !keys.empty()) {
+    change.refused = fmt::format("a change of {} takes effect only when this process is restarted",
+                                 fmt::join(keys, ", "));
+  }
+  return change;
+}
+
+}  // namespace headwater

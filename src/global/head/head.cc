@@ -1,0 +1,391 @@
+#include "global/head/head.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/convert.h"
+#include "base/try.h"
+#include "ledger/valid_agenda.h"
+#include "work/lateness.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSeekEvery = 50ms;
+// A small model on fast links makes ten versions a second. The ledger has them all.
+constexpr Duration kLogVersionEvery = 60s;
+constexpr Duration kAttestWhenIdle = 1s;
+constexpr Duration kAttestAtLast = 10s;
+// A hub further behind than this needs its link for catching up.
+constexpr std::uint64_t kMostVersionsBehind = 2;
+
+}  // namespace
+
+Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPorts& ports)
+    : config_(config),
+      nonce_(options.nonce),
+      replaceable_replica_(options.machine && config.regions[options.self].replica),
+      self_(options.self),
+      agreement_({options.self, static_cast<std::uint32_t>(config.regions.size()),
+                  config.replicas(), options.nonce, options.machine},
+                 options.journal, ports.journal, *this, ports.now()),
+      context_{config_, options.self, agreement_.ledger(), ports.log, ports.now},
+      wan_(ports.wan),
+      region_(ports.region),
+      unix_time_s_(ports.unix_time_s),
+      orders_(context_, ports.to_stripe),
+      reports_(config.stripes),
+      needed_(context_, orders_, reports_),
+      lockstep_(config.stripes),
+      contributor_(context_, nonce_, region_, orders_, reports_, std::move(books_)),
+      applied_at_(context_.now()),
+      pacer_(config.regions[options.self].replica) {}
+
+void Head::SetRegions(const std::vector<RegionConfig>& regions) {
+  config_.regions = regions;
+  agreement_.Grow(context_.regions());
+}
+
+void Head::OnMessage(RegionId from, const proto::HubMessage& message) {
+  if (from >= context_.regions()) return;
+  switch (message.body_case()) {
+    case proto::HubMessage::kAgreement:
+      awake_ = true;
+      if (reports_.complete()) agreement_.OnMessage(from, message.agreement(), context_.now());
+      return;
+    case proto::HubMessage::kReport:
+      awake_ = true;
+      if (coordinator_) coordinator_->OnReport(from, message.report(), context_.now());
+      return;
+    case proto::HubMessage::kAgenda:
+      return OnAgenda(message.agenda());
+    default:
+      return;
+  }
+}
+
+void Head::OnStripeReport(StripeId from, const proto::StripeReport& report) {
+  awake_ = true;
+  reports_.Take(from, report);
+  dealer_.Take(from, report, context_.now());
+  if (lockstep_.Take(from, report)) OnApplied();
+}
+
+bool Head::Settle() {
+  if (!std::exchange(awake_, false)) return false;
+  Advance();
+  return true;
+}
+
+void Head::Drain(bool drained) {
+  const Intake intake = drained ? Intake::kLeavingSites : Intake::kAll;
+  if (departure_.begun() || intake == contributor_.intake()) return;
+  context_.log.info(drained ? "draining" : "resuming");
+  contributor_.SetIntake(intake);
+  awake_ = true;
+}
+
+Status Head::Vouch() {
+  if (!reports_.complete()) return Error{ErrorCode::kUnavailable, "the hub is still starting"};
+  HW_TRY(agreement_.Vouch(context_.now()));
+  context_.log.warn("an operator vouches that this disk is current");
+  awake_ = true;
+  return {};
+}
+
+void Head::Leave() {
+  if (departure_.begun()) return;
+  departure_.Begin(context_.now(), agenda_.ballot() != 0);
+  contributor_.SetIntake(Intake::kNone);
+  awake_ = true;
+}
+
+// Until every stripe has answered, agreement would take a vote's payload for lost.
+void Head::Advance() {
+  if (reports_.complete()) {
+    agreement_.OnTick(context_.now());
+    LogDamage();
+    SeekFirstWeights();
+    MoveModel();
+    Lead();
+    current_ = IsCurrent();
+    Report();
+    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go());
+  }
+  SendOrders();
+}
+
+void Head::SeekFirstWeights() {
+  if (!reports_.want_first_weights() || context_.now() < seek_at_) return;
+  seek_at_ = context_.now() + kSeekEvery;
+  region_.WantFirstWeights();
+}
+
+void Head::MoveModel() {
+  lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
+  ServeIfCaughtUp();
+  if (claims_.Advance()) contributor_.OnStranger();
+  const bool has_leader = agreement_.leader() && agenda_.ballot() == agreement_.ballot();
+  const bool on_offer = serving() && lockstep_.level();
+  if (contributor_.Advance(has_leader, on_offer ? applied() : std::nullopt)) return;
+  if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
+    context_.log.error("version {} is {} here but {} on a majority; rebuilding it", wrong->number,
+                       wrong->digest.Hex(), AgreedDigest(wrong->number).value_or(Digest()).Hex());
+  }
+  lockstep_.Advance();
+}
+
+// The leader knows sooner than the ledger does.
+std::optional<Digest> Head::AgreedDigest(VersionNumber version) const {
+  if (version < context_.ledger.tip().attested) return context_.ledger.Attested(version);
+  std::optional<Version> agreed = coordinator_ ? coordinator_->agreed() : std::nullopt;
+  if (!agreed && agenda_.has_agreed()) agreed = FromProto(agenda_.agreed());
+  return agreed && agreed->number == version ? std::optional(agreed->digest) : std::nullopt;
+}
+
+// Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
+// that has loaded a checkpoint may be waiting for them.
+void Head::Attest(std::optional<proto::Manifest>& proposal) {
+  const std::vector<Version> versions = lockstep_.Matched(context_.ledger.tip().attested);
+  if (versions.empty()) {
+    attest_since_ = context_.now();
+    return;
+  }
+  const Duration patience = agenda_.cuts().empty() ? kAttestWhenIdle : kAttestAtLast;
+  if (!proposal && context_.now() - attest_since_ < patience) return;
+  if (!proposal) proposal.emplace();
+  for (const Version& version : versions) *proposal->add_attested() = ToProto(version);
+  attest_since_ = context_.now();
+}
+
+void Head::SendOrders() {
+  if (const proto::Manifest* pinned = agreement_.pinned()) needed_.Hold(*pinned);
+  proto::Course course;
+  course.set_recovered(agreement_.recovered());
+  needed_.Describe(course);
+  lockstep_.Describe(course);
+  const auto hubs = std::ranges::count(config_.regions, false, &RegionConfig::removed);
+  dealer_.Advance(static_cast<std::uint32_t>(hubs) - 1, context_.now());
+  orders_.Flush(std::move(course), dealer_);
+}
+
+void Head::Send(RegionId to, const proto::HubMessage& message) const {
+  wan_.Send(to, message.SerializeAsString());
+}
+
+void Head::Send(RegionId to, const proto::AgreementMessage& message) {
+  proto::HubMessage wrapped;
+  *wrapped.mutable_agreement() = message;
+  Send(to, wrapped);
+}
+
+bool Head::Holds(const proto::Manifest* next) {
+  if (next != nullptr && next->has_payload() && !needed_.Hold(*next)) return false;
+  const std::optional<VersionNumber> newest = context_.ledger.version();
+  return !newest || reports_.Rebuild(*newest);
+}
+
+void Head::OnChosen(const proto::Manifest& manifest) {
+  contributor_.OnChosen(manifest);
+  awake_ = true;
+}
+
+void Head::OnAgenda(const proto::Agenda& agenda) {
+  const auto age = [](const proto::Agenda& of) { return std::pair(of.ballot(), of.revision()); };
+  if (agenda.to_nonce() != nonce_ || age(agenda) <= age(agenda_) ||
+      !ValidAgenda(agenda, context_.ledger)) {
+    return;
+  }
+  agenda_ = agenda;
+  orders_.SetAgenda(agenda);
+  contributor_.OnAgenda(agenda);
+  awake_ = true;
+}
+
+void Head::OnApplied() {
+  const Version& version = applied().value();
+  applied_at_ = context_.now();
+  if (version.number == context_.ledger.version() && applied_at_ >= log_version_at_) {
+    log_version_at_ = applied_at_ + kLogVersionEvery;
+    const proto::Manifest manifest = context_.ledger.at(context_.ledger.IndexOf(version.number));
+    context_.log.info("version {} {}: {:.1f} steps, drift {:.2g} of a peak of {:.2g}",
+                      version.number, version.digest.Hex(), manifest.steps(),
+                      manifest.drift().recent(), manifest.drift().peak());
+  }
+}
+
+void Head::ServeIfCaughtUp() {
+  if (!agreement_.recovered() || !lockstep_.sound()) return;
+  if (!must_reach_) must_reach_ = context_.ledger.version();
+  const bool was_serving = std::exchange(serving_, applied()->number >= must_reach_);
+  if (!serving_) return;
+  if (!was_serving) context_.log.info("serving from version {}", applied()->number);
+  // A model that is being rebuilt is not shown until it is back where it was.
+  must_reach_ = applied()->number;
+}
+
+void Head::Lead() {
+  if (!agreement_.leading()) {
+    coordinator_.reset();
+    return;
+  }
+  if (!coordinator_ || coordinator_->ballot() != agreement_.ballot()) {
+    coordinator_.emplace(context_.config, context_.ledger, agreement_.ballot(),
+                         SlicePlan(agenda_.owners().begin(), agenda_.owners().end()),
+                         context_.now());
+    pacer_.Hurry();
+  }
+  if (departure_.begun()) coordinator_->WindDown(context_.self);
+  Coordinator::Effects effects = coordinator_->Advance(agreement_.can_propose(), context_.now());
+  for (const std::string& event : effects.events) context_.log.warn("{}", event);
+  for (auto& [to, agenda] : effects.agendas) {
+    if (to == context_.self) {
+      OnAgenda(agenda);
+      continue;
+    }
+    proto::HubMessage message;
+    *message.mutable_agenda() = std::move(agenda);
+    Send(to, message);
+  }
+  if (effects.successor) {
+    context_.log.info("handing over to {}", context_.config.regions[*effects.successor].name);
+    agreement_.HandOver(*effects.successor);
+  }
+  if (!effects.successor && agreement_.can_propose()) Attest(effects.proposal);
+  if (!effects.proposal) return;
+  effects.proposal->set_time_s(unix_time_s_());
+  agreement_.Propose(*std::move(effects.proposal), context_.now());
+}
+
+// At full pace a link has no room to make up even a step or two, so a hub that has been behind is
+// not current until it has them all.
+bool Head::IsCurrent() const {
+  if (!serving() || reports_.disk_failing() || agenda_.ballot() == 0) return false;
+  const VersionNumber newest =
+      std::max<VersionNumber>(agenda_.chosen_version(), context_.ledger.version().value());
+  return applied().value().number + (current_ ? kMostVersionsBehind : 0) >= newest;
+}
+
+proto::Report Head::MakeReport() {
+  proto::Report report;
+  report.set_nonce(nonce_);
+  report.set_ballot(agenda_.ballot());
+  report.set_revision(agenda_.revision());
+  report.set_voting(agreement_.voting());
+  report.set_bytes_per_s(static_cast<float>(link_bytes_per_s()));
+  report.set_current(current_);
+  report.set_leaving(departure_.begun());
+  if (applied()) *report.mutable_applied() = ToProto(*applied());
+  if (!context_.ledger.version()) {
+    if (const auto offer = reports_.offer()) *report.mutable_offer() = *offer;
+    if (agenda_.has_first() && report.has_offer()) report.mutable_offer()->clear_model();
+    if (agenda_.has_first() && needed_.Hold(agenda_.first())) {
+      *report.mutable_stored_first() = agenda_.first().payload().name();
+    }
+  }
+  reports_.Describe(report);
+  contributor_.Describe(report);
+  history_.Describe(report);
+  // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
+  if (replaceable_replica_ && !agreement_.voting()) report.clear_wants_incarnation();
+  return report;
+}
+
+void Head::Report() {
+  const std::optional<RegionId> leader = agreement_.leader();
+  if (std::exchange(leader_, leader) != leader && leader) {
+    context_.log.info("{} leads", context_.config.regions[*leader].name);
+    pacer_.Hurry();
+  }
+  if (!leader) return;
+  proto::HubMessage message;
+  *message.mutable_report() = MakeReport();
+  if (!pacer_.Admit(*message.mutable_report(), context_.now())) return;
+  if (*leader != context_.self) {
+    Send(*leader, message);
+  } else if (coordinator_) {
+    coordinator_->OnReport(context_.self, message.report(), context_.now());
+    awake_ = true;
+  }
+}
+
+Result<Version> Head::VersionAt(std::uint64_t number) const {
+  if (number > applied().value().number) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("this hub has no version {} yet; its newest is {}", number,
+                             applied().value().number)};
+  }
+  const std::optional<Digest> digest = context_.ledger.Attested(number);
+  return Version{number, digest.value_or(lockstep_.DigestOf(number).value_or(Digest()))};
+}
+
+proto::Damage Head::damage() const {
+  proto::Damage damage = agreement_.damage();
+  reports_.AddDamage(damage);
+  return damage;
+}
+
+std::string Head::Estrangement() const {
+  if (agreement_.strangers().empty()) return "";
+  std::vector<std::string_view> names;
+  for (const RegionId region : agreement_.strangers())
+    names.push_back(config_.regions[region].name);
+  return fmt::format(
+      "its ledger is of another history than that of {}: one side is from before the run was "
+      "started over, or before disks were put back from a backup",
+      fmt::join(names, ", "));
+}
+
+void Head::LogDamage() {
+  const proto::Damage damage = agreement_.damage();
+  if (std::exchange(logged_damage_, damage.found()) == damage.found()) return;
+  reports_.NoteLaterDamageElsewhere();
+  context_.log.error("on this disk, {}; it will be repaired from a good copy", damage.newest());
+}
+
+std::string Head::waiting_for() const {
+  if (!agreement_.leader() && !agreement_.strangers().empty()) return Estrangement();
+  if (std::string reason = agreement_.waiting_for(); !reason.empty()) {
+    if (agreement_.leader() || !agreement_.may_be_vouched_for()) return reason;
+    return fmt::format(
+        "{}. If you are sure that its disk is no backup or snapshot, run `headwater vouch DIR "
+        "--region {}`",
+        reason, config_.regions[context_.self].name);
+  }
+  if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
+  const std::optional<VersionNumber> newest = context_.ledger.version();
+  if (!newest && !config_.first_weights.empty()) {
+    return "the run has no version 0 yet; it must be the file of `headwater init --from`, so all "
+           "machines of a hub must have started with first-weights.safetensors. Unless that is an "
+           "export, a site must join too";
+  }
+  if (!newest) return "the run has no version 0 yet; the first site to join gives it";
+  if (!applied() || applied()->number + kMostVersionsBehind < *newest) {
+    if (left_behind() && applied()) {
+      const bool follows =
+          sketched() && !TooOld(sketched()->number, *newest, config_.max_staleness);
+      return fmt::format(
+          "its link is too thin to follow the run, so {}: it holds "
+          "version {} of {}. Give it more bandwidth, or set a longer `beat`",
+          follows ? fmt::format("its sites train from a sketch of version {}", sketched()->number)
+                  : "its sites' work is being lost",
+          applied()->number, *newest);
+    }
+    return fmt::format("it is catching up to version {}", *newest);
+  }
+  if (!lockstep_.sound()) {
+    return fmt::format("it has yet to check its version {} against a majority's",
+                       applied()->number);
+  }
+  if (departure_.begun()) return "it is stopping";
+  if (contributor_.intake() != Intake::kAll) {
+    return fmt::format("it is {}; `headwater resume` undoes that",
+                       at_rest() ? "drained" : "draining");
+  }
+  return "";
+}
+
+}  // namespace headwater

@@ -1,0 +1,161 @@
+// The global tier of a hub's head, on one thread. It has no socket, disk, clock or
+// thread of its own, so the simulator runs the same code as a hub.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "agreement/agreement.h"
+#include "global/head/contributor.h"
+#include "global/head/departure.h"
+#include "global/head/history_desk.h"
+#include "global/head/lockstep.h"
+#include "global/head/needed_payloads.h"
+#include "global/head/report_pacer.h"
+#include "global/head/site_claims.h"
+#include "global/leader/coordinator.h"
+#include "mesh/wan.h"
+
+namespace headwater {
+
+// All must outlive the Head.
+struct HeadPorts {
+  Wan& wan;  // Stripe 0's.
+  spdlog::logger& log;
+  std::function<Instant()> now;
+  Journal& journal;
+  RegionalTier& region;
+  // It must not call back before it returns.
+  std::function<void(StripeId to, const proto::StripeOrders&)> to_stripe;
+  // For the ledger. Nothing is decided by it.
+  std::function<std::uint64_t()> unix_time_s = [] { return 0; };
+};
+
+struct HeadOptions {
+  RegionId self = 0;
+  std::uint64_t nonce = 0;  // Random, and not zero.
+  JournalContents journal;
+  std::optional<MachineId> machine;  // As in AgreementConfig.
+};
+
+class Head : private AgreementHost {
+ public:
+  // Every stripe must be a new Stripe, and be linked already.
+  Head(const ClusterConfig& config, const HeadOptions& options, const HeadPorts& ports);
+
+  // The list of regions only grows, and its replicas stay.
+  void SetRegions(const std::vector<RegionConfig>& regions);
+
+  // It ignores those that are for a stripe.
+  void OnMessage(RegionId from, const proto::HubMessage& message);
+  void OnStripeReport(StripeId from, const proto::StripeReport& report);
+  // Call about every 20 to 50 ms, and when the region's OpenBase or held() changes.
+  void OnTick() { awake_ = true; }
+  // Acts on what has happened. After any other change, call it until it returns false.
+  bool Settle();
+
+  // Stops calling sites for updates, or begins again. at_rest() tells when all have their verdicts.
+  void Drain(bool drained);
+  [[nodiscard]] Intake intake() const { return contributor_.intake(); }
+  [[nodiscard]] bool at_rest() const { return contributor_.at_rest(); }
+  [[nodiscard]] bool unclosed() const { return contributor_.unclosed(); }
+  [[nodiscard]] bool closing_is_due() const { return agenda_.closing() != proto::Agenda::NOT_DUE; }
+  // As Agreement::Vouch.
+  Status Vouch();
+  // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
+  void Leave();
+  // Whether it has done so, or waiting longer won't help.
+  [[nodiscard]] bool left() const { return departure_.done(context_.now()); }
+
+  // Both require serving(). `VersionAt` leaves the digest zero if it is no longer known.
+  [[nodiscard]] HistoryDesk& history() { return history_; }
+  [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
+
+  // As Agreement::Confirm.
+  std::uint64_t ConfirmLedger() { return agreement_.Confirm(); }
+
+  [[nodiscard]] const Agreement& agreement() const { return agreement_; }
+  // The last version that all stripes held at once.
+  [[nodiscard]] const std::optional<Version>& applied() const { return lockstep_.applied(); }
+  // Whether the applied version is known to be right, and is at least as new as any that this hub
+  // showed before it started.
+  [[nodiscard]] bool serving() const { return serving_ && lockstep_.sound(); }
+  // Zero until the ledger has granted it.
+  [[nodiscard]] std::uint64_t incarnation() const { return contributor_.incarnation(); }
+  [[nodiscard]] bool superseded() const {
+    return contributor_.superseded() || agreement_.displaced();
+  }
+  [[nodiscard]] Instant applied_at() const { return applied_at_; }
+  [[nodiscard]] double link_bytes_per_s() const { return dealer_.bytes_per_s(context_.now()); }
+  [[nodiscard]] proto::Damage damage() const;
+  [[nodiscard]] const Divergence& divergence() const { return contributor_.divergence(); }
+  // Names the hubs of another history, in a sentence. Empty if none is heard.
+  [[nodiscard]] std::string Estrangement() const;
+  // Whether the leader has found this hub's link too thin to follow the run.
+  [[nodiscard]] bool left_behind() const { return agenda_.left_behind(); }
+  [[nodiscard]] std::optional<Version> sketched() const { return contributor_.sketched(); }
+  // Why the model isn't advancing here, in a sentence. Empty if nothing is known to be wrong.
+  [[nodiscard]] std::string waiting_for() const;
+
+ private:
+  void Send(RegionId to, const proto::AgreementMessage& message) override;
+  bool Holds(const proto::Manifest* next) override;
+  void OnChosen(const proto::Manifest& manifest) override;
+  void OnLoaded(const proto::Manifest& manifest) override { books_.Follow(manifest, self_); }
+
+  void Send(RegionId to, const proto::HubMessage& message) const;
+  void OnAgenda(const proto::Agenda& agenda);
+  void OnApplied();
+  void ServeIfCaughtUp();
+  void Advance();
+  void SeekFirstWeights();
+  void MoveModel();
+  [[nodiscard]] std::optional<Digest> AgreedDigest(VersionNumber version) const;
+  void Attest(std::optional<proto::Manifest>& proposal);
+  void LogDamage();
+  void SendOrders();
+  void Lead();
+  [[nodiscard]] bool IsCurrent() const;
+  proto::Report MakeReport();
+  void Report();
+
+  ClusterConfig config_;
+  std::uint64_t nonce_;
+  bool replaceable_replica_;
+  RegionId self_;
+  Books books_;  // Only while the ledger is loaded.
+  Agreement agreement_;
+  HeadContext context_;
+  Wan& wan_;
+  RegionalTier& region_;
+  std::function<std::uint64_t()> unix_time_s_;
+  StripeOrders orders_;
+  StripeReports reports_;
+  BudgetDealer dealer_{config_.stripes};
+  NeededPayloads needed_;
+  HistoryDesk history_{context_, reports_};
+  Lockstep lockstep_;
+  Contributor contributor_;
+  SiteClaims claims_{agreement_, lockstep_, region_};
+  std::optional<Coordinator> coordinator_;
+
+  Departure departure_;
+
+  bool awake_ = true;
+  proto::Agenda agenda_;
+  Instant seek_at_;
+
+  std::optional<VersionNumber> must_reach_;  // The ledger's version when the hub recovered.
+  bool serving_ = false;
+  bool current_ = false;
+  Instant applied_at_;
+  Instant log_version_at_;
+  Instant attest_since_;
+  std::uint64_t logged_damage_ = 0;
+
+  std::optional<RegionId> leader_;
+  ReportPacer pacer_;
+};
+
+}  // namespace headwater

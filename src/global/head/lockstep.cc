@@ -1,0 +1,113 @@
+#include "global/head/lockstep.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/convert.h"
+#include "base/digest.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::size_t kDigestsKept = 16;
+
+}  // namespace
+
+bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
+  if (report.rebuilds() != rebuilds_) return false;
+  Position& position = stripes_.at(stripe);
+  position.next_move = report.has_next_move() ? std::optional(report.next_move()) : std::nullopt;
+  if (report.shard_digests().empty()) return false;
+  position.version = report.applied();
+  position.loaded = report.loaded();
+  position.shard_digests.clear();
+  for (const auto& digest : report.shard_digests()) {
+    position.shard_digests.push_back(FromProto(digest));
+  }
+
+  std::vector<Digest> digests;
+  for (const Position& each : stripes_) {
+    if (each.version != target_) return false;
+    digests.insert(digests.end(), each.shard_digests.begin(), each.shard_digests.end());
+  }
+  HW_CHECK(!applied_ || applied_->number <= target_);
+  applied_ = {report.applied(), DigestOfParts(digests)};
+  const VersionNumber loaded = std::ranges::max_element(stripes_, {}, &Position::loaded)->loaded;
+  // A later match says nothing about the versions before a load.
+  if (std::exchange(loaded_, loaded) != loaded) recent_digests_.clear();
+  recent_digests_[applied_->number] = applied_->digest;
+  if (recent_digests_.size() > kDigestsKept) recent_digests_.erase(recent_digests_.begin());
+  return true;
+}
+
+// From a common version, none leaves until all can. On the way to the next, the target moves only
+// for a stripe whose checkpoint lies beyond it, so that the quick never run from the slow.
+void Lockstep::Advance() {
+  const bool together = level();
+  if (together && !std::ranges::all_of(
+                      stripes_, [](const Position& each) { return each.next_move.has_value(); }))
+    return;
+  const std::optional<VersionNumber> target = target_;
+  for (const Position& each : stripes_) {
+    if (together || !target || each.version < target) target_ = std::max(target_, each.next_move);
+  }
+}
+
+void Lockstep::Compare(const Truth& truth) {
+  auto next = matched_ ? recent_digests_.upper_bound(*matched_) : recent_digests_.begin();
+  for (; next != recent_digests_.end() && !wrong_; ++next) {
+    const auto& [version, own] = *next;
+    const std::optional<Digest> right = truth(version);
+    if (!right) continue;
+    if (*right == own) {
+      matched_ = version;
+    } else {
+      wrong_ = {version, own};
+    }
+  }
+  if (matched_ >= last_wrong_) last_wrong_.reset();
+}
+
+// A digest is of the weights alone. Wrong momentum shows in the version after the checkpoint.
+bool Lockstep::sound() const {
+  return applied_ && !wrong_ &&
+         (loaded_ == 0 || matched_ > loaded_ || matched_ == applied_->number);
+}
+
+std::optional<Digest> Lockstep::DigestOf(VersionNumber version) const {
+  const auto found = recent_digests_.find(version);
+  return found == recent_digests_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<Version> Lockstep::Matched(std::uint64_t first) const {
+  std::vector<Version> versions;
+  for (const auto& [version, digest] : recent_digests_) {
+    if (version >= first && version <= matched_) versions.push_back({version, digest});
+  }
+  return versions;
+}
+
+std::optional<Version> Lockstep::RebuildIfWrong() {
+  if (!wrong_) return std::nullopt;
+  // The checkpoint is to blame if it never gave a match, or if replaying from it didn't help.
+  const bool proven = matched_ > loaded_ && !last_wrong_;
+  rebuild_from_ =
+      proven ? matched_.value() : VersionNumber(std::max<VersionNumber>(loaded_, 1) - 1);
+  last_wrong_ = wrong_->number;
+  ++rebuilds_;
+  std::ranges::fill(stripes_, Position{});
+  target_.reset();
+  applied_.reset();
+  matched_.reset();
+  recent_digests_.clear();
+  return std::exchange(wrong_, std::nullopt);
+}
+
+void Lockstep::Describe(proto::Course& course) const {
+  if (target_) course.set_target(*target_);
+  if (sound()) course.set_sound_through(applied_.value().number);
+  course.set_rebuilds(rebuilds_);
+  course.set_trusted_through(rebuild_from_);
+}
+
+}  // namespace headwater

@@ -1,0 +1,63 @@
+// Moves a hub's stripes from version to version together, so that they make one model. A pure state
+// machine.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/layout.h"
+#include "proto/stripe.pb.h"
+
+namespace headwater {
+
+class Lockstep {
+ public:
+  explicit Lockstep(std::uint32_t stripes) : stripes_(stripes) {}
+
+  // Returns whether `applied` has moved.
+  bool Take(StripeId stripe, const proto::StripeReport& report);
+  // Lets the stripes go on, if they can.
+  void Advance();
+  // Gives the digest that a majority computed for a version, if that is known.
+  using Truth = std::function<std::optional<Digest>(VersionNumber version)>;
+  void Compare(const Truth& truth);
+  // If a version was wrong here, it is returned, and the stripes rebuild the model.
+  std::optional<Version> RebuildIfWrong();
+  void Describe(proto::Course& course) const;
+
+  // The last version that all stripes held at once.
+  [[nodiscard]] const std::optional<Version>& applied() const { return applied_; }
+  // Whether they still hold it. They stay on it until the next Advance or RebuildIfWrong.
+  [[nodiscard]] bool level() const { return applied_ && applied_->number == target_; }
+  // Whether `applied` is known to be right. The ledger has the digest of every step but of no
+  // checkpoint, so a model that was loaded from one is in doubt until it matches a majority's.
+  [[nodiscard]] bool sound() const;
+  // What the stripes computed for a recent version.
+  [[nodiscard]] std::optional<Digest> DigestOf(VersionNumber version) const;
+  // The recent versions from `first` on that a match has shown to be right.
+  [[nodiscard]] std::vector<Version> Matched(std::uint64_t first) const;
+
+ private:
+  struct Position {
+    std::optional<VersionNumber> version;
+    std::vector<Digest> shard_digests;
+    std::optional<VersionNumber> next_move;
+    VersionNumber loaded = 0;
+  };
+
+  std::vector<Position> stripes_;
+  std::optional<VersionNumber> target_;
+  std::optional<Version> applied_;
+
+  std::map<std::uint64_t, Digest> recent_digests_;
+  VersionNumber loaded_ = 0;  // The newest checkpoint that any stripe of `applied` was built from.
+  std::optional<VersionNumber> matched_;
+  std::optional<Version> wrong_;
+  std::optional<VersionNumber> last_wrong_;  // Until a version as new has matched.
+  std::uint64_t rebuilds_ = 0;
+  VersionNumber rebuild_from_ = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,30 @@
+// Tells the region whether the versions that its sites have seen are of this run's history.
+#pragma once
+
+#include <map>
+
+#include "agreement/agreement.h"
+#include "global/head/lockstep.h"
+#include "region/regional_tier.h"
+
+namespace headwater {
+
+class SiteClaims {
+ public:
+  SiteClaims(Agreement& agreement, const Lockstep& lockstep, RegionalTier& region)
+      : agreement_(agreement), lockstep_(lockstep), region_(region) {}
+
+  // Returns whether it has found one of another history.
+  bool Advance();
+
+ private:
+  // Empty while it can't tell yet.
+  std::optional<bool> Judge(const Version& version);
+
+  Agreement& agreement_;
+  const Lockstep& lockstep_;
+  RegionalTier& region_;
+  std::map<std::pair<std::uint64_t, Digest>, std::uint64_t> tickets_;  // Of Agreement::Confirm.
+};
+
+}  // namespace headwater

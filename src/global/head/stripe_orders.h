@@ -1,0 +1,51 @@
+// Tells each stripe what has changed at the head, cut down to that stripe's part.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "global/head/budget_dealer.h"
+#include "global/head/head_context.h"
+#include "proto/stripe.pb.h"
+
+namespace headwater {
+
+class StripeOrders {
+ public:
+  using Send = std::function<void(StripeId to, const proto::StripeOrders&)>;
+
+  StripeOrders(const HeadContext& context, Send send);
+
+  // Both go with the next Flush. The agenda must be valid for the ledger's layout.
+  void SetAgenda(const proto::Agenda& agenda) { agenda_ = agenda; }
+  void SetTask(proto::Task task) { task_ = std::move(task); }
+  // `course` is the whole hub's: its parts are whole payloads, and it has no serial.
+  void Flush(proto::Course course, const BudgetDealer& shares);
+
+  // What a course that differs from the last one will have.
+  [[nodiscard]] std::uint64_t next_serial() const { return serial_ + 1; }
+
+ private:
+  using Batch = std::vector<proto::StripeOrders>;
+
+  void AddSteps(Batch& batch);
+  void AddVerdicts(Batch& batch);
+  void AddHistory(Batch& batch);
+  void SendAll(Batch& batch) const;
+
+  const HeadContext& context_;
+  Send send_;
+  std::optional<proto::Agenda> agenda_;
+  std::optional<proto::Task> task_;
+  std::uint64_t versions_sent_ = 0;
+  std::uint64_t manifests_sent_ = 0;
+  std::vector<std::uint64_t> shares_sent_;  // Their serials.
+  std::shared_ptr<const KeptVersions> kept_sent_;
+  std::string course_;
+  std::uint64_t serial_ = 0;
+};
+
+}  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_library(leader LINK hw_agreement)

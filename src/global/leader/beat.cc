@@ -1,0 +1,79 @@
+#include "global/leader/beat.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace headwater {
+namespace {
+
+constexpr double kRecentSteps = 22;
+constexpr double kLengthSmoothing = 0.2;
+// A peak must last for about this many steps. Drift is briefly high after a warm-up.
+constexpr double kLastingSteps = 100;
+// Drift varies somewhat even at a constant learning rate, while frequent versions still pay. The
+// beat stretches only once it is below this share of its peak.
+constexpr double kStretchBelow = 0.8;
+// Steep, because over half of a linear decay has passed before drift gets there.
+constexpr double kStretchPower = 3;
+constexpr double kMostStretch = 3;
+
+// journal/ringing.md has the measurements.
+constexpr double kUndoingBelow = -0.01;
+constexpr double kAlignmentSmoothing = 0.3;
+constexpr double kRecoverySmoothing = 0.03;
+
+double Stretch(const proto::Drift& drift) {
+  if (drift.recent() <= 0) return 1;
+  const double fall = kStretchBelow * drift.peak() / drift.recent();
+  return std::clamp(std::pow(fall, kStretchPower), 1.0, kMostStretch);
+}
+
+}  // namespace
+
+double UsualSteps(const proto::Drift& before, double steps) {
+  if (before.version_steps() <= 0) return steps;
+  return std::lerp(before.version_steps(), steps, kLengthSmoothing);
+}
+
+proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps, double alignment) {
+  if (steps <= 0) return before;
+  const double sample = drift / std::sqrt(std::max(steps, 1.0));
+  proto::Drift after;
+  const auto follow = [steps](double mean, double value, double memory_steps) {
+    return static_cast<float>(std::lerp(value, mean, std::exp(-steps / memory_steps)));
+  };
+  after.set_recent(follow(before.recent(), sample, kRecentSteps));
+  after.set_lasting(follow(before.lasting(), after.recent(), kLastingSteps));
+  after.set_version_steps(static_cast<float>(UsualSteps(before, steps)));
+  after.set_peak(std::max(before.peak(), after.lasting()));
+  // Less noise ends the undoing that called for it, so it would come and go if this rose as fast.
+  const bool recovers = UndoesNoise(before) && alignment > before.alignment();
+  after.set_alignment(static_cast<float>(std::lerp(
+      before.alignment(), alignment, recovers ? kRecoverySmoothing : kAlignmentSmoothing)));
+  return after;
+}
+
+bool UndoesNoise(const proto::Drift& drift) { return drift.alignment() < kUndoingBelow; }
+
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s) {
+  if (config.wan_bits) return *config.wan_bits;
+  const double free_s =
+      std::max(round_s, config.beat == BeatKind::kFixed ? ToSeconds(config.beat_period) : 0);
+  // The block codecs take a little more than their names say, and far less CPU.
+  for (const double bits : {8.0, 4.0}) {
+    if ((bits + 0.25) * seconds_per_bit <= free_s) return bits;
+  }
+  for (const double bits : {3.5, 2.5, 1.75}) {
+    if (bits * seconds_per_bit <= free_s) return bits;
+  }
+  return kFewestBits;
+}
+
+double BeatS(const ClusterConfig& config, double fastest_s, const proto::Drift& drift) {
+  if (config.beat == BeatKind::kFixed) return ToSeconds(config.beat_period);
+  // Longer periods are what makes the codec's noise matter.
+  const double stretch = UndoesNoise(drift) ? 1 : Stretch(drift);
+  return config.beat == BeatKind::kAdaptive && stretch > 1 ? stretch * fastest_s : 0;
+}
+
+}  // namespace headwater

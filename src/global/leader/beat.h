@@ -1,0 +1,31 @@
+// How long the leader lets pass between versions, and how many bits it spends on each.
+#pragma once
+
+#include "config/config.h"
+#include "proto/manifest.pb.h"
+
+namespace headwater {
+
+// The steps that a version usually holds, now that one more has `steps`.
+double UsualSteps(const proto::Drift& before, double steps);
+// Takes in a version whose deltas moved a typical weight by `drift` in `steps` steps.
+proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps,
+                         double alignment = 0);
+
+// With fewer, what the codec holds back delays the work more than the shorter period gains.
+inline constexpr double kFewestBits = 1.2;
+
+// Sites that converge within a period undo the codec's noise, and coding that makes new noise. At
+// few bits this feeds on itself, unless the codec has the least error. Deltas of pure noise give
+// the same sign, so the answer must never lengthen the period.
+bool UndoesNoise(const proto::Drift& drift);
+
+// The bits a value for the next version, given what each one costs the links and the time that
+// there is anyway: a round, or the period of a fixed beat.
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s);
+
+// The least time from one seal to the next, where a version takes `fastest_s` with no pause. With
+// zero, the links alone set the pace.
+double BeatS(const ClusterConfig& config, double fastest_s, const proto::Drift& drift);
+
+}  // namespace headwater

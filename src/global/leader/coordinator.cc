@@ -1,0 +1,361 @@
+#include "global/leader/coordinator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/convert.h"
+#include "global/leader/closing.h"
+#include "global/leader/manifests.h"
+#include "global/leader/update_rule.h"
+#include "work/cutback.h"
+
+namespace headwater {
+namespace {
+
+// One is being stored and chosen while the next one fills the links.
+constexpr std::size_t kMostOpenCuts = 2;
+constexpr Duration kResendAgenda = std::chrono::seconds(1);
+
+}  // namespace
+
+Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ballot ballot,
+                         SlicePlan former_plan, Instant now)
+    : config_(config),
+      ledger_(ledger),
+      ballot_(ballot),
+      roster_(config, now),
+      leavers_(roster_, ballot),
+      policy_(config, std::move(former_plan), now),
+      sent_(kMaxRegions) {
+  if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
+}
+
+void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant now) {
+  // A late report of a dead process must not hide the one that has the region now.
+  const std::uint64_t former = from < roster_.size() ? roster_.report(from).nonce() : 0;
+  if (former != 0 && former == ledger_.standing(from).nonce && roster_.speaks(from, now) &&
+      report.nonce() == replaced_[from]) {
+    return;
+  }
+  if (!roster_.Take(from, report, now)) return;
+  replaced_[from] = former;
+  // A shard is combined at most once for a cut, so a new process never inherits one.
+  AbandonCutsThatNeed(from, "restarted");
+  sent_[from] = {};
+}
+
+Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
+  roster_.SetTime(now);
+  if (can_propose && std::exchange(restoring_, false)) ++revision_;
+  if (!ledger_.version()) {
+    if (can_propose && first_.Review(roster_, now)) ++revision_;
+  } else if (roster_.settled()) {
+    RetireChosenCuts(now);
+    WatchCuts(now);
+    MindClosing(now);
+    policy_.Review(Facts(), now);
+    if (!leavers_.handing_over() && !restoring_) CutIfDue(now);
+    ListLateDeltas();
+  }
+  MindLeavers(now);
+  if (can_propose) effects_.proposal = NextManifest();
+  if (can_propose && !effects_.proposal && cuts_.empty() && leavers_.handing_over()) {
+    effects_.successor = leavers_.NextSuccessor(now);
+  }
+  if (terms_ != policy_.terms()) {
+    terms_ = policy_.terms();
+    ++revision_;
+  }
+  SendAgendas(now);
+  return std::exchange(effects_, {});
+}
+
+VersionNumber Coordinator::next_version() const {
+  return cuts_.empty() ? ledger_.version().value_or(0) + 1 : cuts_.back().cut().version() + 1;
+}
+
+std::uint64_t Coordinator::DeltasInCuts(RegionId region) const {
+  return static_cast<std::uint64_t>(std::ranges::count_if(
+      cuts_, [region](const OpenCut& cut) { return cut.HasDeltaOf(region); }));
+}
+
+// The region's first delta that is neither judged nor in a cut, if the next cut may hold it.
+const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
+  if (!roster_.live(region)) return nullptr;
+  const RegionStanding standing = ledger_.standing(region);
+  if (roster_.report(region).nonce() != standing.nonce) return nullptr;
+  const DeltaId next{region, standing.incarnation, standing.judged + DeltasInCuts(region) + 1};
+  for (const proto::DeltaHeader& delta : roster_.report(region).deltas()) {
+    if (FromProto(delta.id()) != next) continue;
+    return CauseToRefuse(delta, ledger_, next_version() - 1, config_.max_staleness) ? nullptr
+                                                                                    : &delta;
+  }
+  return nullptr;
+}
+
+bool Coordinator::AllOwnersHold(const proto::DeltaId& delta) const {
+  return std::ranges::all_of(roster_.live_regions(), [&](RegionId region) {
+    return std::ranges::count(policy_.terms().owners, region) == 0 ||
+           std::ranges::any_of(roster_.report(region).holds_late(), [&](const auto& held) {
+             return FromProto(held) == FromProto(delta);
+           });
+  });
+}
+
+RunFacts Coordinator::Facts() const {
+  RunFacts run{.shards = ledger_.layout()->shards(),
+               .values = ledger_.layout()->values(),
+               .buffer_values = ledger_.layout()->values() - ledger_.layout()->parameter_values(),
+               .next_version = next_version(),
+               .cut_is_open = !cuts_.empty(),
+               .drift = drift_};
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    HubFacts& hub = run.hubs.emplace_back(roster_.facts(region));
+    if (closing_ == proto::Agenda::NOW && hub.live && hub.current &&
+        roster_.report(region).unclosed() && DeltasInCuts(region) == 0) {
+      hub.working = hub.has_work = true;
+    }
+    if (const proto::DeltaHeader* delta = NextDelta(region)) {
+      hub.delta = {.aimed_version = delta->aimed_version(), .held = AllOwnersHold(delta->id())};
+    }
+  }
+  return run;
+}
+
+void Coordinator::RetireChosenCuts(Instant now) {
+  while (!cuts_.empty() && cuts_.front().cut().version() <= ledger_.version()) {
+    cuts_.pop_front();
+    if (!cuts_.empty()) cuts_.front().TakeTurn(now);
+    ++revision_;
+  }
+}
+
+void Coordinator::AbandonCutsThatNeed(RegionId region, const std::string& why) {
+  const auto needs = [&](const OpenCut& cut) { return cut.Needs(region, roster_); };
+  AbandonFrom(std::ranges::find_if(cuts_, needs), region, why);
+}
+
+// A later cut was planned on top of an earlier one, so it goes too.
+void Coordinator::AbandonFrom(const std::deque<OpenCut>::iterator& first, RegionId region,
+                              const std::string& why) {
+  if (first == cuts_.end()) return;
+  HW_CHECK(!first->cut().proposed());
+  effects_.events.push_back(fmt::format("version {} is cut again, because {} {}",
+                                        first->cut().version(), config_.regions[region].name, why));
+  cuts_.erase(first, cuts_.end());
+  policy_.OnAbandoned();
+  ++revision_;
+}
+
+void Coordinator::WatchCuts(Instant now) {
+  // A cut may be made while a grant is still open, and that ends the incarnation of its delta.
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    const auto ended = [&](const OpenCut& cut) {
+      return !cut.cut().proposed() &&
+             std::ranges::any_of(cut.cut().deltas(), [&](const proto::DeltaId& id) {
+               return id.region() == region &&
+                      id.incarnation() != ledger_.standing(region).incarnation;
+             });
+    };
+    AbandonFrom(std::ranges::find_if(cuts_, ended), region, "has another head");
+  }
+  if (cuts_.empty()) return;
+  if (!cuts_.front().cut().proposed() && cuts_.front().Stored(roster_)) return;
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    if (!roster_.live(region)) AbandonCutsThatNeed(region, "is silent");
+    if (policy_.Shuns(region)) AbandonCutsThatNeed(region, "has too thin a link");
+  }
+  if (cuts_.empty() || cuts_.front().cut().proposed()) return;
+  const proto::Cut& cut = cuts_.front().cut();
+  const double slower = cut.rule().closing() ? cut.bits() / policy_.terms().step_bits : 1;
+  if (const auto laggard = cuts_.front().FindLaggard(roster_, slower * policy_.version_s(), now)) {
+    policy_.OnHeldUp(*laggard, now);
+    AbandonCutsThatNeed(*laggard, "holds it up");
+  }
+}
+
+void Coordinator::MindClosing(Instant now) {
+  const proto::Agenda::Closing stage = ClosingStage(roster_);
+  if (std::exchange(closing_, stage) != stage) ++revision_;
+  if (closing_ != proto::Agenda::NOT_DUE && cuts_.empty()) policy_.SealNow(now);
+}
+
+void Coordinator::MindLeavers(Instant now) {
+  // A region's last delta doesn't wait for a slow beat. All seal early, so the version is whole.
+  if (cuts_.empty() && leavers_.HasLastDelta()) policy_.SealNow(now);
+  if (leavers_.Review(policy_.terms().owners, cuts_, ledger_.version().value_or(0),
+                      closing_ != proto::Agenda::NOT_DUE))
+    ++revision_;
+}
+
+void Coordinator::ListLateDeltas() {
+  std::vector<DeltaId> late;
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    const proto::DeltaHeader* delta = NextDelta(region);
+    if (delta != nullptr && policy_.terms().hubs[region].role != HubRole::kPrompt) {
+      late.push_back(FromProto(delta->id()));
+    }
+  }
+  if (late != late_) ++revision_;
+  late_ = std::move(late);
+}
+
+void Coordinator::CutIfDue(Instant now) {
+  if (cuts_.size() == kMostOpenCuts) return;
+  const std::vector<RegionId> regions = policy_.Due(Facts(), now);
+  if (!regions.empty()) Cut(regions, now);
+}
+
+void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
+  const Terms& terms = policy_.terms();
+  std::vector<proto::DeltaHeader> deltas;
+  proto::Cut cut;
+  cut.set_serial(++last_serial_);
+  cut.set_version(next_version());
+  for (const RegionId region : regions) {
+    const proto::DeltaHeader* delta = NextDelta(region);
+    HW_CHECK(delta != nullptr);
+    deltas.push_back(*delta);
+  }
+  Weigh(deltas, cut, now);
+  HW_CHECK(cuts_.size() < kMostOpenCuts && cut.shares_size() == cut.deltas_size());
+  cut.set_bits(std::max(terms.step_bits, cut.rule().closing() ? kClosingBits : 0));
+  cut.set_least_error(terms.least_error);
+  cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
+  OpenCut& made = cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
+  for (const RegionId region : regions) {
+    if (terms.hubs[region].role != HubRole::kPrompt) made.MarkHeld(region);
+  }
+  ++revision_;
+  policy_.OnCut(Facts(), now);
+}
+
+// Puts the deltas into the cut, with their shares and the outer constants.
+void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now) {
+  const auto end_of_work = std::stable_partition(
+      deltas.begin(), deltas.end(), std::not_fn(&proto::DeltaHeader::has_closing_share));
+  const std::span work(deltas.begin(), end_of_work);
+  const std::span closing(end_of_work, deltas.end());
+  const VersionNumber version = ledger_.version().value();
+  const Progress progress = ledger_.ProgressAt(version);
+  const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_};
+  if (work.empty()) {
+    const proto::OuterRule last =
+        cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
+    *cut.mutable_rule() = ClosingRule(config_, last, run);
+  } else {
+    const auto working = [this](RegionId region) {
+      return roster_.live(region) && roster_.report(region).working();
+    };
+    const std::vector<float> shares = sharer_.Deal(work, cut.version() - 1, working, now);
+    cut.mutable_shares()->Add(shares.begin(), shares.end());
+    *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(work, shares), run);
+  }
+  for (proto::DeltaHeader& delta : closing) {
+    const double discount = DiscountOf(delta, cut.version() - 1, config_.max_staleness);
+    *delta.mutable_cutback() = MakeCutback(discount, 1, 1);
+    cut.add_shares(static_cast<float>(discount * delta.closing_share()));
+  }
+  for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
+}
+
+// No manifest is open, so no cut is proposed. Their deltas are refused afterwards.
+std::optional<proto::Manifest> Coordinator::BeginRestore() {
+  std::optional<proto::Manifest> manifest = historian_.Restore();
+  if (!manifest) return std::nullopt;
+  effects_.events.push_back(fmt::format("version {} restores version {}", manifest->version(),
+                                        manifest->restore().from()));
+  cuts_.clear();
+  policy_.OnAbandoned();
+  drift_ = manifest->drift();
+  restoring_ = true;
+  ++revision_;
+  return manifest;
+}
+
+std::optional<proto::Manifest> Coordinator::NextManifest() {
+  if (std::optional<proto::Manifest> restore = BeginRestore()) return restore;
+  proto::Manifest manifest;
+  if (!ledger_.version()) {
+    manifest = first_.Ready(roster_).value_or(proto::Manifest());
+  } else if (!cuts_.empty() && !cuts_.front().cut().proposed()) {
+    if (auto step = cuts_.front().Stored(roster_)) {
+      manifest = StepManifest(cuts_.front(), std::move(*step), drift_);
+      drift_ = manifest.drift();
+      HW_CHECK(manifest.version() == ledger_.tip().versions);
+      cuts_.front().MarkProposed();
+    }
+  }
+  for (const RegionId region : roster_.live_regions()) {
+    // Verdicts go in order of sequence, so these wait for the region's deltas that are in cuts.
+    if (DeltasInCuts(region) > 0) continue;
+    AddRefusals(region, roster_.report(region), ledger_, config_.max_staleness, manifest);
+    AddGrant(region, roster_.report(region), ledger_, manifest);
+  }
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    if (roster_.gone(region) && DeltasInCuts(region) == 0) AddClosure(region, ledger_, manifest);
+  }
+  // While a cut is open, history waits for its manifest, so as not to hold that up.
+  if (manifest.ByteSizeLong() > 0 || cuts_.empty()) historian_.Amend(manifest);
+  if (manifest.ByteSizeLong() == 0) return std::nullopt;
+  return manifest;
+}
+
+proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
+  proto::Agenda agenda;
+  agenda.set_ballot(ballot_);
+  agenda.set_revision(revision_);
+  agenda.set_last_serial(last_serial_);
+  agenda.set_may_go(leavers_.may_go(to));
+  agenda.set_to_nonce(roster_.report(to).nonce());
+  if (!ledger_.version()) {
+    if (first_.pick()) {
+      *agenda.mutable_first() = *first_.pick();
+      agenda.mutable_first()->clear_model();
+    }
+    return agenda;
+  }
+  agenda.set_chosen_version(*ledger_.version());
+  agenda.set_restored_at(ledger_.tip().restored_at);
+  for (const OpenCut& cut : cuts_) *agenda.add_cuts() = cut.cut();
+  if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());
+  if (terms_.owners.empty() || to >= terms_.hubs.size()) return agenda;
+
+  agenda.set_next_version(next_version());
+  // No cut waits for the pieces of a hub that isn't prompt, so they must leave before the beat.
+  const bool off_beat = terms_.hubs[to].role != HubRole::kPrompt;
+  const Instant seal_at =
+      terms_.seal_at - (off_beat ? FromSeconds(policy_.version_s()) : Duration());
+  const Duration wait = std::max(seal_at, now) - now;
+  agenda.set_seal_in_ms(
+      static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
+  agenda.mutable_owners()->Add(terms_.owners.begin(), terms_.owners.end());
+  for (const DeltaId& delta : late_) *agenda.add_late() = ToProto(delta);
+  for (RegionId region = 0; region < terms_.hubs.size(); ++region) {
+    if (terms_.hubs[region].role == HubRole::kFarBehind) agenda.add_far_behind(region);
+  }
+  agenda.set_bits(terms_.hubs[to].delta_bits);
+  agenda.set_least_error(terms_.least_error);
+  agenda.set_closing(closing_);
+  if (const std::optional<float> pace = sharer_.PaceOf(to)) agenda.set_pace(*pace);
+  agenda.set_off_beat(off_beat);
+  agenda.set_left_behind(terms_.hubs[to].left_behind);
+  if (terms_.hubs[to].sketches) agenda.set_sketch_bits(terms_.hubs[to].sketch_bits);
+  return agenda;
+}
+
+void Coordinator::SendAgendas(Instant now) {
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::Report& report = roster_.report(region);
+    const bool has_it = report.ballot() == ballot_ && report.revision() == revision_;
+    const bool just_sent =
+        sent_[region].revision == revision_ && now - sent_[region].at < kResendAgenda;
+    if (has_it || just_sent) continue;
+    sent_[region] = {revision_, now};
+    effects_.agendas.emplace_back(region, MakeAgenda(region, now));
+  }
+}
+
+}  // namespace headwater

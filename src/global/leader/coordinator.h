@@ -1,0 +1,104 @@
+// The leader's work: it makes the cuts that its CutPolicy asks for, sees them to a majority's
+// disks, and writes manifests.
+//
+// A cut is made from the deltas' headers, while their pieces are still on the way. Owners can then
+// combine and broadcast each shard as it comes, and every link works both ways all the time.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "config/config.h"
+#include "global/leader/cut_policy.h"
+#include "global/leader/first_version.h"
+#include "global/leader/history.h"
+#include "global/leader/hub_roster.h"
+#include "global/leader/leavers.h"
+#include "global/leader/open_cut.h"
+#include "global/leader/shares.h"
+#include "ledger/ledger.h"
+
+namespace headwater {
+
+// A pure state machine that lives for one ballot. It sees ids and digests, never vectors.
+class Coordinator {
+ public:
+  struct Effects {
+    std::vector<std::pair<RegionId, proto::Agenda>> agendas;
+    std::optional<proto::Manifest> proposal;
+    std::optional<RegionId> successor;  // Hand over to it. Never comes with a proposal.
+    std::vector<std::string> events;    // For the log.
+  };
+
+  // Owners hold pieces by `former_plan`, the last leader's, so shards stay with them if they can.
+  Coordinator(const ClusterConfig& config, const Ledger& ledger, Ballot ballot,
+              SlicePlan former_plan, Instant now);
+
+  void OnReport(RegionId from, const proto::Report& report, Instant now);
+  // This leader is leaving. If another could lead, it finishes its open cuts and makes no more.
+  void WindDown(RegionId self) { leavers_.WindDown(self); }
+  // `can_propose` says that no manifest is open. A proposal must then be made.
+  Effects Advance(bool can_propose, Instant now);
+
+  [[nodiscard]] Ballot ballot() const { return ballot_; }
+  [[nodiscard]] const std::optional<Version>& agreed() const { return roster_.agreed(); }
+
+ private:
+  struct Sent {
+    std::uint64_t revision = 0;
+    Instant at;
+  };
+
+  [[nodiscard]] VersionNumber next_version() const;
+  [[nodiscard]] std::uint64_t DeltasInCuts(RegionId region) const;
+  [[nodiscard]] const proto::DeltaHeader* NextDelta(RegionId region) const;
+  [[nodiscard]] bool AllOwnersHold(const proto::DeltaId& delta) const;
+  [[nodiscard]] RunFacts Facts() const;
+
+  void RetireChosenCuts(Instant now);
+  void AbandonCutsThatNeed(RegionId region, const std::string& why);
+  void AbandonFrom(const std::deque<OpenCut>::iterator& first, RegionId region,
+                   const std::string& why);
+  void WatchCuts(Instant now);
+  void ListLateDeltas();
+  void MindClosing(Instant now);
+  void MindLeavers(Instant now);
+  void CutIfDue(Instant now);
+  void Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now);
+  void Cut(const std::vector<RegionId>& regions, Instant now);
+
+  std::optional<proto::Manifest> BeginRestore();
+  std::optional<proto::Manifest> NextManifest();
+
+  [[nodiscard]] proto::Agenda MakeAgenda(RegionId to, Instant now) const;
+  void SendAgendas(Instant now);
+
+  const ClusterConfig& config_;
+  const Ledger& ledger_;
+  Ballot ballot_;
+  HubRoster roster_;
+  Leavers leavers_;
+  FirstVersion first_;
+  Historian historian_{config_, ledger_, roster_};
+  bool restoring_ = false;  // A restore is proposed, so no cut can know its version.
+  CutPolicy policy_;
+  Sharer sharer_{config_.max_staleness};
+
+  std::deque<OpenCut> cuts_;  // For the next versions, in order.
+  std::uint64_t last_serial_ = 0;
+  std::vector<DeltaId> late_;
+  proto::Drift drift_;
+  proto::Agenda::Closing closing_ = proto::Agenda::NOT_DUE;
+
+  Terms terms_;  // As agendas of this revision have them.
+  std::uint64_t revision_ = 1;
+  std::vector<Sent> sent_;
+  std::map<RegionId, std::uint64_t> replaced_;  // The nonce of each one's former process.
+  Effects effects_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,47 @@
+// The leader's part in history: which versions are kept, and when one is restored.
+//
+// Every hub writes the same checkpoints anyway, so keeping a version only means not deleting one.
+// journal/history.md has the reasons.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "global/leader/hub_roster.h"
+#include "ledger/ledger.h"
+
+namespace headwater {
+
+inline constexpr std::size_t kMaxPins = 32;
+
+// Whether a majority has stored it, in parts for this many stripes. After `headwater restripe` the
+// ledger's digests are of the old parts, until the hubs have reported the new ones.
+bool IsStored(const proto::Kept& kept, std::uint32_t stripes);
+std::size_t CountPins(const KeptVersions& kept);
+// Whether the wish needs nothing more of the ledger. Any later restore settles a wish for one.
+bool Granted(const proto::Wish& wish, const LedgerTip& tip);
+// Of these ascending versions, the one whose loss leaves the smallest gap for its age.
+std::uint64_t LeastMissed(std::span<const std::uint64_t> versions, std::uint64_t spacing);
+
+// A pure function of the ledger and the hubs' reports.
+class Historian {
+ public:
+  Historian(const ClusterConfig& config, const Ledger& ledger, const HubRoster& roster)
+      : config_(config), ledger_(ledger), roster_(roster) {}
+
+  // The manifest of a restore that a hub wishes for, if there is one.
+  [[nodiscard]] std::optional<proto::Manifest> Restore() const;
+  // Adds to the next manifest the versions that are to be kept, pinned or released.
+  void Amend(proto::Manifest& manifest) const;
+
+ private:
+  void GrantPins(KeptVersions& kept) const;
+  void RecordStored(KeptVersions& kept) const;
+  void Thin(KeptVersions& kept) const;
+
+  const ClusterConfig& config_;
+  const Ledger& ledger_;
+  const HubRoster& roster_;
+};
+
+}  // namespace headwater

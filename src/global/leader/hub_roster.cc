@@ -1,0 +1,147 @@
+#include "global/leader/hub_roster.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSilence = 1800ms;
+constexpr Duration kTimeToReport = 800ms;
+constexpr Duration kOwnStall = 500ms;
+constexpr Duration kGoneAfter = 5s;
+constexpr double kUnknownStepS = 0.25;
+constexpr std::size_t kDigestsKept = 8;
+
+bool Sensible(float value) { return std::isfinite(value) && value >= 0; }
+
+bool WellFormed(RegionId region, const proto::Report& report) {
+  return Sensible(report.bytes_per_s()) && Sensible(report.uptime_s()) &&
+         (!report.has_regions() || report.regions() > region) &&
+         std::ranges::all_of(report.deltas(), [region](const proto::DeltaHeader& delta) {
+           return delta.id().region() == region && Sensible(delta.seconds()) &&
+                  Sensible(delta.steps()) && Sensible(delta.drift()) &&
+                  std::isfinite(delta.alignment()) && Sensible(delta.closing_share());
+         });
+}
+
+}  // namespace
+
+HubRoster::HubRoster(const ClusterConfig& config, Instant now)
+    : config_(config),
+      replicas_(config.replicas()),
+      members_(config.regions.size()),
+      started_at_(now),
+      now_(now),
+      clock_(now, kOwnStall) {}
+
+bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) {
+  SetTime(now);
+  Member& member = members_[region];
+  const bool same_process = report.nonce() == member.report.nonce();
+  if (!WellFormed(region, report) || (same_process && report.serial() <= member.report.serial())) {
+    return false;
+  }
+  member.report = report;
+  member.heard_at = clock_.now();
+  member.really_heard_at = now;
+  for (const proto::DeltaHeader& delta : report.deltas()) {
+    if (delta.withdrawn() || FromProto(delta.id()) <= member.newest_delta) continue;
+    member.newest_delta = FromProto(delta.id());
+    if (ValidWanBits(delta.bits())) {
+      member.bytes_per_bit = static_cast<double>(delta.bytes()) / delta.bits();
+    }
+    if (delta.has_closing_share()) continue;
+    const double seconds = std::max(1e-6F, delta.seconds());
+    member.step_s = {seconds / std::max(1.0F, delta.steps()),
+                     member.step_s[0] > 0 ? member.step_s[0] : kUnknownStepS};
+    member.tokens_per_s = {static_cast<double>(delta.tokens()) / seconds, member.tokens_per_s[0]};
+  }
+  if (report.has_applied() && report.voting()) CompareDigests(region, FromProto(report.applied()));
+  return !same_process;
+}
+
+void HubRoster::SetTime(Instant now) {
+  members_.resize(config_.regions.size());
+  // Time for which the leader didn't run, or was itself cut off, says nothing about the others.
+  const auto voices = std::ranges::count_if(replicas_, [this](RegionId region) {
+    return now_ - members_[region].really_heard_at < kTimeToReport;
+  });
+  if (static_cast<std::size_t>(voices) <= replicas_.size() / 2) clock_.Skip(now);
+  clock_.Advance(now);
+  now_ = now;
+  known_to_all_ = size();
+  for (RegionId region = 0; region < size(); ++region) {
+    if (!heard(region) || removed(region) || !report(region).has_regions()) continue;
+    known_to_all_ = std::min(known_to_all_, report(region).regions());
+  }
+}
+
+bool HubRoster::settled() const {
+  // A leader is usually new because one hub is gone.
+  const auto hubs = std::ranges::count(config_.regions, false, &RegionConfig::removed);
+  const auto expected = static_cast<std::size_t>(hubs - (hubs > 2 ? 1 : 0));
+  return now_ - started_at_ >= kTimeToReport || live_regions().size() >= expected;
+}
+
+bool HubRoster::live(RegionId region) const {
+  // A run's only replica goes on by itself when it loses the others.
+  const bool cut_off = report(region).stripe_cut_off() && replicas_ != std::vector{region};
+  return region < known_to_all_ && heard(region) && !cut_off;
+}
+
+bool HubRoster::speaks(RegionId region, Instant now) const {
+  return now - members_[region].really_heard_at < kSilence;
+}
+
+bool HubRoster::gone(RegionId region) const {
+  return removed(region) &&
+         clock_.now() - members_[region].heard_at.value_or(Duration()) > kGoneAfter;
+}
+
+bool HubRoster::heard(RegionId region) const {
+  const Member& member = members_[region];
+  return member.heard_at && clock_.now() - *member.heard_at < kSilence;
+}
+
+std::vector<RegionId> HubRoster::live_regions() const {
+  std::vector<RegionId> regions;
+  for (RegionId region = 0; region < size(); ++region) {
+    if (live(region)) regions.push_back(region);
+  }
+  return regions;
+}
+
+HubFacts HubRoster::facts(RegionId region) const {
+  const Member& member = members_[region];
+  const proto::Report& said = member.report;
+  return {.live = live(region),
+          .process = said.nonce(),
+          .uptime_s = said.uptime_s(),
+          .votes = said.voting(),
+          .leaving = said.leaving() || removed(region),
+          .current = said.current(),
+          .applied_version = said.applied().number(),
+          .bytes_per_s = std::max(1.0F, said.bytes_per_s()),
+          .bytes_per_bit = member.bytes_per_bit,
+          .step_s = std::ranges::min(member.step_s),
+          .tokens_per_s = std::ranges::max(member.tokens_per_s),
+          .working = said.working(),
+          .has_work = said.has_open_base()};
+}
+
+void HubRoster::CompareDigests(RegionId region, const Version& applied) {
+  if (agreed_ && applied.number <= agreed_->number) return;
+  auto& by_region = digests_[applied.number];
+  by_region[region] = applied.digest;
+  const auto alike = std::ranges::count_if(
+      by_region, [&](const auto& entry) { return entry.second == applied.digest; });
+  if (static_cast<std::size_t>(alike) > replicas_.size() / 2) agreed_ = applied;
+  if (digests_.size() > kDigestsKept) digests_.erase(digests_.begin());
+}
+
+}  // namespace headwater

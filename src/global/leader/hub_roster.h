@@ -1,0 +1,82 @@
+// What the leader knows of each hub, from its reports.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/awake_clock.h"
+#include "config/config.h"
+#include "global/leader/hub_facts.h"
+#include "proto/global.pb.h"
+
+namespace headwater {
+
+class HubRoster {
+ public:
+  // `config` must outlive it, and may gain regions.
+  HubRoster(const ClusterConfig& config, Instant now);
+
+  // Ignores a report that is malformed or overtaken. Returns whether it shows a new process.
+  bool Take(RegionId region, const proto::Report& report, Instant now);
+  // Call before any of the questions below.
+  void SetTime(Instant now);
+
+  [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(members_.size()); }
+  // Whether every hub that runs has had the time to report to this leader.
+  [[nodiscard]] bool settled() const;
+  // Heard lately. A new region counts only once every other hub knows it.
+  [[nodiscard]] bool live(RegionId region) const;
+  // Heard lately by the real clock. Unlike `live`, it also ends while the leader hears no majority.
+  [[nodiscard]] bool speaks(RegionId region, Instant now) const;
+  // Removed, and silent for so long that no more work will come from it.
+  [[nodiscard]] bool gone(RegionId region) const;
+  [[nodiscard]] const proto::Report& report(RegionId region) const {
+    return members_[region].report;
+  }
+  [[nodiscard]] std::vector<RegionId> live_regions() const;
+  // Whether `test` holds for the reports of enough live voters to choose a manifest.
+  template <typename Test>
+  [[nodiscard]] bool MajorityHas(const Test& test) const {
+    std::size_t count = 0;
+    for (const RegionId region : replicas_) {
+      if (live(region) && report(region).voting() && test(report(region))) ++count;
+    }
+    return count > replicas_.size() / 2;
+  }
+
+  // What the hub says of itself. The leader adds what depends on the ledger.
+  [[nodiscard]] HubFacts facts(RegionId region) const;
+  // The newest version whose digest a majority of replicas computed alike.
+  [[nodiscard]] const std::optional<Version>& agreed() const { return agreed_; }
+
+ private:
+  struct Member {
+    proto::Report report;
+    std::optional<Duration> heard_at;  // By clock_.
+    Instant really_heard_at;
+    DeltaId newest_delta;
+    double bytes_per_bit = 0;
+    // By its last two deltas, so that one pause doesn't pass for the pace.
+    std::array<double, 2> step_s{};
+    std::array<double, 2> tokens_per_s{};
+  };
+
+  [[nodiscard]] bool heard(RegionId region) const;
+  [[nodiscard]] bool removed(RegionId region) const { return config_.regions[region].removed; }
+  void CompareDigests(RegionId region, const Version& applied);
+
+  const ClusterConfig& config_;
+  std::vector<RegionId> replicas_;
+  std::vector<Member> members_;
+  std::uint32_t known_to_all_ = 0;  // How many regions.
+  Instant started_at_;
+  Instant now_;
+  AwakeClock clock_;
+  std::map<std::uint64_t, std::map<RegionId, Digest>> digests_;  // By version.
+  std::optional<Version> agreed_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,75 @@
+#include "global/leader/leavers.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace headwater {
+namespace {
+
+// Longer than a round trip, so that two successors seldom compete.
+constexpr Duration kOfferAgain = std::chrono::seconds(1);
+
+}  // namespace
+
+bool Leavers::handing_over() const {
+  return leaving_ && roster_.report(*leaving_).leaving() && !Successors().empty();
+}
+
+std::optional<RegionId> Leavers::NextSuccessor(Instant now) {
+  if (now < offer_at_) return std::nullopt;
+  offer_at_ = now + kOfferAgain;
+  const std::vector<RegionId> successors = Successors();
+  return successors[offers_++ % successors.size()];
+}
+
+bool Leavers::HasLastDelta() const {
+  return std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
+    return roster_.report(region).resting() && roster_.report(region).has_open_base();
+  });
+}
+
+bool Leavers::Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, VersionNumber newest,
+                     bool closing_is_due) {
+  std::vector<RegionId> free;
+  if (roster_.settled() && !closing_is_due) free = FreeToGo(plan, cuts, newest);
+  if (handing_over()) std::erase(free, *leaving_);
+  return std::exchange(free_to_go_, free) != free;
+}
+
+bool Leavers::may_go(RegionId region) const { return std::ranges::count(free_to_go_, region) > 0; }
+
+std::vector<RegionId> Leavers::Successors() const {
+  std::vector<RegionId> regions = roster_.live_regions();
+  std::erase_if(regions, [&](RegionId region) {
+    const proto::Report& report = roster_.report(region);
+    return !report.voting() || !report.current() || report.leaving() || report.ballot() != ballot_;
+  });
+  return regions;
+}
+
+std::vector<RegionId> Leavers::FreeToGo(const SlicePlan& plan, const std::deque<OpenCut>& cuts,
+                                        VersionNumber newest) const {
+  std::vector<RegionId> leavers = roster_.live_regions();
+  std::erase_if(leavers, [&](RegionId region) { return !roster_.report(region).leaving(); });
+  if (leavers.empty()) return leavers;
+  const bool run_stops = leavers.size() == roster_.live_regions().size();
+  const auto finished = [&](RegionId region) {
+    const proto::Report& report = roster_.report(region);
+    // Each disk of a stopped run should hold its last version, unless that hub is far behind.
+    const bool lacks_last = run_stops && report.current() && report.applied().number() < newest;
+    return !report.working() && report.deltas().empty() && !lacks_last;
+  };
+  // Hubs that stop together need each other's votes and shards until the last has finished.
+  const bool all_finished = std::ranges::all_of(leavers, finished);
+  const bool majority_stays =
+      roster_.MajorityHas([](const proto::Report& report) { return !report.leaving(); });
+  std::erase_if(leavers, [&](RegionId region) {
+    if (std::ranges::count(plan, region) > 0 || !majority_stays) return !all_finished;
+    return !finished(region) || std::ranges::any_of(cuts, [&](const OpenCut& cut) {
+      return cut.Needs(region, roster_);
+    });
+  });
+  return leavers;
+}
+
+}  // namespace headwater

@@ -1,0 +1,47 @@
+// The leader's decisions about hubs that are asked to stop, itself among them.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "global/leader/hub_roster.h"
+#include "global/leader/open_cut.h"
+#include "global/leader/slice_plan.h"
+
+namespace headwater {
+
+class Leavers {
+ public:
+  Leavers(const HubRoster& roster, Ballot ballot) : roster_(roster), ballot_(ballot) {}
+
+  void WindDown(RegionId self) { leaving_ = self; }
+  // Whether the leader is leaving, and another could lead.
+  [[nodiscard]] bool handing_over() const;
+  // Whom to offer the lead now, if anyone. Requires handing_over().
+  std::optional<RegionId> NextSuccessor(Instant now);
+
+  // Whether a hub that takes no more updates has work to seal.
+  [[nodiscard]] bool HasLastDelta() const;
+  // Returns whether `may_go` has changed for any hub. None goes before a closing version.
+  bool Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, VersionNumber newest,
+              bool closing_is_due);
+  [[nodiscard]] bool may_go(RegionId region) const;
+
+ private:
+  // The replicas that could take over with no delay.
+  [[nodiscard]] std::vector<RegionId> Successors() const;
+  // The leaving hubs whose work is judged, and whose shards and votes nobody waits for.
+  [[nodiscard]] std::vector<RegionId> FreeToGo(const SlicePlan& plan,
+                                               const std::deque<OpenCut>& cuts,
+                                               VersionNumber newest) const;
+
+  const HubRoster& roster_;
+  Ballot ballot_;
+  std::optional<RegionId> leaving_;
+  std::vector<RegionId> free_to_go_;
+  std::size_t offers_ = 0;
+  Instant offer_at_;
+};
+
+}  // namespace headwater

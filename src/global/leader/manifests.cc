@@ -1,0 +1,103 @@
+#include "global/leader/manifests.h"
+
+#include <algorithm>
+
+#include "base/convert.h"
+#include "base/median.h"
+#include "global/leader/beat.h"
+#include "global/leader/update_rule.h"
+#include "work/cutback.h"
+#include "work/lateness.h"
+
+namespace headwater {
+namespace {
+
+proto::Judgement& AddJudgement(const proto::DeltaHeader& delta, proto::Manifest& manifest) {
+  proto::Judgement& judgement = *manifest.add_judgements();
+  *judgement.mutable_delta() = delta.id();
+  judgement.set_base(delta.base());
+  judgement.set_tokens(delta.tokens());
+  *judgement.mutable_tally() = delta.tally();
+  return judgement;
+}
+
+}  // namespace
+
+proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
+                             const proto::Drift& drift) {
+  proto::Manifest manifest;
+  *manifest.mutable_payload() = std::move(step);
+  manifest.set_version(cut.cut().version());
+  std::vector<double> steps;
+  std::vector<double> drifts;
+  std::vector<double> alignments;
+  for (const proto::DeltaHeader& delta : cut.deltas()) {
+    const float share = cut.cut().shares(manifest.judgements_size());
+    proto::Judgement& judgement = AddJudgement(delta, manifest);
+    judgement.set_applied(true);
+    judgement.set_share(share);
+    if (IsCutBack(delta.cutback())) *judgement.mutable_cutback() = delta.cutback();
+    if (delta.cutback().has_discount()) {
+      judgement.set_trained_from(delta.base());
+      judgement.set_base(manifest.version() - 1);
+    }
+
+    steps.push_back(delta.steps());
+    drifts.push_back(delta.drift());
+    alignments.push_back(delta.alignment());
+  }
+  manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
+  *manifest.mutable_rule() = cut.cut().rule();
+  *manifest.mutable_drift() =
+      FollowDrift(drift, LowerMedian(drifts), LowerMedian(steps), LowerMedian(alignments));
+  return manifest;
+}
+
+std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& delta,
+                                                     const Ledger& ledger, VersionNumber parent,
+                                                     std::uint64_t max_staleness) {
+  if (delta.base() < ledger.tip().restored_at) return proto::Judgement::RESTORED;
+  if (delta.withdrawn()) return delta.cause();
+  std::uint64_t oldest = delta.base();
+  for (const auto& rebased : delta.rebased()) oldest = std::min(oldest, rebased.trained_from());
+  // A leader's ledger has every version that any hub has shown, so a later one is another
+  // history's.
+  if (delta.base() >= ledger.tip().versions || TooOld(oldest, parent, max_staleness)) {
+    return proto::Judgement::STALE;
+  }
+  return std::nullopt;
+}
+
+void AddRefusals(RegionId region, const proto::Report& report, const Ledger& ledger,
+                 std::uint64_t max_staleness, proto::Manifest& manifest) {
+  const RegionStanding standing = ledger.standing(region);
+  DeltaId next{region, standing.incarnation, standing.judged + 1};
+  for (const proto::DeltaHeader& delta : report.deltas()) {
+    const auto cause = CauseToRefuse(delta, ledger, ledger.version().value_or(0), max_staleness);
+    if (FromProto(delta.id()) != next || !cause) continue;
+    AddJudgement(delta, manifest).set_cause(*cause);
+    ++next.sequence;
+  }
+}
+
+void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger,
+              proto::Manifest& manifest) {
+  const RegionStanding standing = ledger.standing(region);
+  // Naming the incarnation makes a dead process's delayed request fail.
+  if (report.nonce() != standing.nonce && report.wants_incarnation() == standing.incarnation + 1) {
+    proto::Grant& grant = *manifest.add_grants();
+    grant.set_region(region);
+    grant.set_incarnation(report.wants_incarnation());
+    grant.set_nonce(report.nonce());
+  }
+}
+
+void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest) {
+  const RegionStanding standing = ledger.standing(region);
+  if (standing.nonce == 0) return;
+  proto::Grant& grant = *manifest.add_grants();
+  grant.set_region(region);
+  grant.set_incarnation(standing.incarnation + 1);
+}
+
+}  // namespace headwater

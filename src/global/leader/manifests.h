@@ -1,0 +1,31 @@
+// What the leader writes into a manifest.
+#pragma once
+
+#include <cstdint>
+
+#include "global/leader/open_cut.h"
+#include "ledger/ledger.h"
+
+namespace headwater {
+
+// Makes the cut's version. `drift` is that of the version before.
+proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step, const proto::Drift& drift);
+
+// Why no version after `parent` may hold the delta, if there is a reason.
+std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& delta,
+                                                     const Ledger& ledger, VersionNumber parent,
+                                                     std::uint64_t max_staleness);
+
+// Refuses the region's next deltas, for as long as there is a cause.
+void AddRefusals(RegionId region, const proto::Report& report, const Ledger& ledger,
+                 std::uint64_t max_staleness, proto::Manifest& manifest);
+
+// Grants the reporting process its incarnation, if it asks for the next one.
+void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger,
+              proto::Manifest& manifest);
+
+// Grants the next incarnation to no process, unless that was done. Every delta of the region then
+// has a verdict.
+void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest);
+
+}  // namespace headwater

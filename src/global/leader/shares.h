@@ -1,0 +1,48 @@
+// What each delta of a cut is multiplied by. A pure state machine, which a new leader starts
+// afresh.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "headwater/types.h"
+#include "proto/global.pb.h"
+#include "work/weigher.h"
+
+namespace headwater {
+
+// The most of a delta that may follow version `parent`, if none of its updates is to count for more
+// than the Discount of its age.
+double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent,
+                  std::uint64_t max_staleness);
+
+class Sharer {
+ public:
+  explicit Sharer(std::uint64_t max_staleness) : max_staleness_(max_staleness) {}
+
+  // Returns the deltas' shares in the step that follows version `parent`, and sets their cutbacks.
+  // The shares leave room for each region that is `working` and has no delta in this cut.
+  std::vector<float> Deal(std::span<proto::DeltaHeader> deltas, VersionNumber parent,
+                          const std::function<bool(RegionId)>& working, Instant now);
+
+  // The region's steps a second over those of the run, if that is far from 1. As in Agenda.pace.
+  [[nodiscard]] std::optional<float> PaceOf(RegionId region) const;
+
+ private:
+  std::uint64_t max_staleness_;
+  Weigher weigher_;
+  std::map<RegionId, double> paces_;
+};
+
+// The rule as a region of this pace follows it. A region's sites drift towards their own data until
+// the prediction pulls them back, and pull less hard the further they have drifted. So each region
+// follows over the same number of its own steps, or the fast ones would lose some of their say.
+proto::OuterRule RuleAtPace(proto::OuterRule rule, float pace);
+
+}  // namespace headwater

@@ -1,0 +1,138 @@
+#include "global/leader/update_rule.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "global/leader/beat.h"
+
+namespace headwater {
+namespace {
+
+constexpr double kLeastMomentum = 0.7;
+// With more regions than this, the delay limits the gain, and not the noise.
+constexpr double kMostRegions = 8;
+constexpr double kMostPullSteps = 8.2;
+// The gain rises over these first versions, after which the deltas show what sites bear.
+constexpr double kWarmUpVersions = 4;
+// The cosine between deltas and M in a language model at its best rate.
+constexpr double kUsualAlignment = 0.1;
+constexpr double kMostBoldness = 1.5;
+// More than the usual gain is given only while a version itself makes up this share of the lead.
+constexpr double kMostAtOnce = 0.75;
+// Below this Vigor, the sites' learning rate is running out.
+constexpr double kSpentVigor = 0.7;
+// Up to these lengths, a run is better closed on its prediction than on G.
+constexpr double kShortRunSteps = 200;
+constexpr double kShortDecayingRunSteps = 800;
+
+// How many regions of equal size would average out as much noise.
+double EffectiveRegions(std::span<const float> shares) {
+  double sum = 0;
+  double squares = 0;
+  for (const float share : shares) {
+    sum += share;
+    squares += share * share;
+  }
+  return squares > 0 ? sum * sum / squares : 1;
+}
+
+// The size of the sites' steps as a share of those that the momentum holds, up to one.
+double Vigor(const proto::Drift& drift) {
+  return drift.lasting() > drift.recent() ? drift.recent() / drift.lasting() : 1;
+}
+
+// Sites that go on along M bear more gain, and those that take it back bear none. 1 is usual.
+// journal/rule-safety.md has the measurements.
+double Boldness(const proto::Drift& drift) {
+  return std::clamp((1 + drift.alignment() / kUsualAlignment) / 2, 0.0, kMostBoldness);
+}
+
+double MomentumFor(double steps, double memory_steps) {
+  return std::max(kLeastMomentum, std::exp(-std::max(1.0, steps) / memory_steps));
+}
+
+// The largest that the linear model allows. Between versions that are further apart, an oscillation
+// has time to fade, so from about 6 steps the pull can rise faster than the steps.
+double PullFor(double steps, const OuterTuning& tuning) {
+  const double steady = std::max(1.0, steps) / tuning.pull_steps;
+  const double spaced = tuning.most_pull * std::pow(steps / kMostPullSteps, 2);
+  return std::min(tuning.most_pull, std::max(steady, spaced));
+}
+
+proto::OuterRule RuleOf(double rate, double momentum, double look_ahead) {
+  proto::OuterRule rule;
+  rule.set_rate(static_cast<float>(rate));
+  rule.set_momentum(static_cast<float>(momentum));
+  rule.set_look_ahead(static_cast<float>(look_ahead));
+  return rule;
+}
+
+// These runs aren't whitened, and bear less gain. Regions look ahead only by what the next step is
+// known to hold.
+proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double steps,
+                           double warmth) {
+  const double momentum =
+      config.outer_momentum.value_or(MomentumFor(steps, OuterTuning().memory_steps));
+  const double gain = std::lerp(1.0, std::cbrt(regions), warmth);
+  const double rate = config.outer_rate.value_or(gain * (1 - momentum));
+  return RuleOf(rate, momentum, rate * momentum * momentum);
+}
+
+}  // namespace
+
+float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares) {
+  float steps = 0;
+  for (std::size_t index = 0; index < deltas.size(); ++index)
+    steps += shares[index] * deltas[index].steps();
+  return steps;
+}
+
+proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
+                              double steps, const RunSoFar& run, const OuterTuning& tuning) {
+  const double all_regions = std::min(kMostRegions, EffectiveRegions(shares));
+  const double age = run.steps / tuning.young_steps;
+  if (!config.whitens()) return UsersRule(config, all_regions, steps, std::min(1.0, age));
+
+  const double regions = std::pow(all_regions, Boldness(run.drift));
+  const double lead = std::min(tuning.most_lead, std::sqrt(regions));
+  // What M is worth depends on the momentum, so a version of odd length would jolt the prediction.
+  const double usual_steps = std::max(1.0, UsualSteps(run.drift, steps));
+  const double full_momentum =
+      MomentumFor(usual_steps, std::clamp(age, 1.0, tuning.most_age) * tuning.memory_steps);
+  // The share of a step's final effect that its own version holds.
+  const double first_share = 1 - full_momentum * full_momentum;
+  const double warmth = std::min(1.0, run.steps / usual_steps / kWarmUpVersions);
+  const double most_gain =
+      std::max(std::pow(all_regions, tuning.gain_power), kMostAtOnce * lead / first_share);
+  const double warm_gain = std::min(std::pow(regions, tuning.gain_power), most_gain);
+  const double full_gain = std::max(lead, std::lerp(1.0, warm_gain, warmth));
+  const double at_once = full_gain * first_share;
+  const double look_ahead = std::max(0.0, lead - at_once);
+
+  // Gain beyond the lead keeps the prediction moving, and only the sites' next steps correct it. So
+  // that part fades as their steps shrink. A shorter memory does it and leaves the prediction
+  // still.
+  const double gain = std::lerp(at_once + look_ahead, full_gain, Vigor(run.drift));
+  const double momentum = std::sqrt(std::max(0.0, 1 - at_once / gain));
+  proto::OuterRule rule = RuleOf(gain * (1 - momentum), momentum, look_ahead);
+  rule.set_hold(static_cast<float>(1 - PullFor(steps, tuning)));
+  return rule;
+}
+
+proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
+                             const RunSoFar& run) {
+  // G is a running mean of the models that sites trained from. Once they move more by noise than
+  // by progress, that mean is better than the newest of them. The momentum then stays, for a
+  // resume.
+  const bool mean_is_better =
+      run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps);
+  proto::OuterRule rule = last;
+  if (!mean_is_better && config.whitens()) {
+    rule = RuleOf(1, 0, 0);
+    rule.set_carry(last.look_ahead());
+  }
+  rule.set_closing(true);
+  return rule;
+}
+
+}  // namespace headwater

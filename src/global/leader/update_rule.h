@@ -1,0 +1,54 @@
+// The leader's part of the update rule: the outer constants.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "config/config.h"
+#include "proto/global.pb.h"
+
+namespace headwater {
+
+// The optimizer steps of a typical site that a version made of these deltas holds.
+float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);
+
+// What the default constants are made from. Only the study sets other values.
+struct OuterTuning {
+  // Momentum fades with the steps that pass, however they are divided into versions.
+  double memory_steps = 45;
+  // A step moves the model by `gain` times itself in the end, and the prediction by `lead` times at
+  // once. The mean of more regions is less noisy, and bears more of both.
+  double gain_power = 0.47;  // Of the number of regions.
+  double most_lead = 1.35;
+  // After these first steps, what is left to learn is ever slower and noisier, so the memory grows
+  // with the run, up to `most_age` times.
+  double young_steps = 200;
+  double most_age = 6;
+  // A late correction pushes a site whose optimizer has momentum like a swing, and can feed its
+  // oscillation faster than that fades. So regions follow the prediction over `pull_steps`, and
+  // never by more than `most_pull` of the gap in one version. journal/ringing.md has the analysis.
+  double pull_steps = 24;
+  double most_pull = 0.5;
+};
+
+// The run before a version.
+struct RunSoFar {
+  double steps = 0;  // Of a typical site.
+  proto::Drift drift;
+};
+
+// For a version that mixes deltas by `shares` and holds `steps` optimizer steps of a typical site.
+proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
+                              double steps, const RunSoFar& run, const OuterTuning& tuning = {});
+
+// For the version that takes in what the codecs held back, once no site trains. `last` is the rule
+// of the version before it. journal/closing-version.md has the measurements.
+proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
+                             const RunSoFar& run);
+
+// The bits a value of a closing version and its deltas. These leave about a hundredth of the
+// squared error, and take three times as long to send as the fewest.
+inline constexpr double kClosingBits = 3.5;
+
+}  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_library(stripe LINK hw_leader hw_numeric)

@@ -1,0 +1,126 @@
+#include "global/stripe/applier.h"
+
+#include <algorithm>
+
+#include "base/convert.h"
+#include "base/try.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kReadAgain = std::chrono::seconds(1);
+
+bool IsStep(const PayloadId& payload) {
+  return payload.kind == PayloadKind::kStep && payload.version > 0;
+}
+
+}  // namespace
+
+Applier::Applier(const StripeContext& context, Archive& archive, const Chain& chain)
+    : context_(context), archive_(archive), chain_(chain) {}
+
+void Applier::Advance(const proto::Course& course) {
+  if (busy_) return;
+  if (std::exchange(rebuilds_, course.rebuilds()) != course.rebuilds()) {
+    Distrust(course.trusted_through());
+  }
+  if (context_.now() < read_at_) return;
+  if (held_) checkpointer_.Advance(*held_);
+  if (checkpointer_.needs_model() || !course.has_target()) return;
+  if (const std::optional<PayloadId> payload = NextMove(course.target())) Move(*payload);
+}
+
+void Applier::Describe(proto::StripeReport& report) {
+  report.set_rebuilds(rebuilds_);
+  if (held_) report.set_applied(held_->version);
+  report.set_loaded(loaded_);
+  if (const std::optional<std::uint64_t> newest = context_.book.version()) {
+    if (const auto payload = NextMove(*newest)) report.set_next_move(payload->version);
+  }
+  if (!held_ || std::exchange(reported_, true)) return;
+  for (const Digest& digest : held_->shard_digests) *report.add_shard_digests() = ToProto(digest);
+}
+
+void Applier::ListInUse(std::vector<Digest>& names) {
+  versions_.ListInUse(names);
+  checkpointer_.ListInUse(names);
+}
+
+std::optional<PayloadId> Applier::NextMove(std::uint64_t limit) const {
+  if (next_step() > limit) return std::nullopt;
+  std::vector<std::uint64_t> checkpoints = chain_.Checkpoints();
+  std::erase_if(checkpoints, [&](std::uint64_t at) { return at < next_step() || at > limit; });
+  if (!checkpoints.empty()) return context_.book.Checkpoint(checkpoints.back());
+  if (chain_.HoldsStep(next_step())) return context_.book.Step(next_step()).id;
+  return std::nullopt;
+}
+
+void Applier::Move(const PayloadId& payload) {
+  busy_ = true;
+  context_.jobs.Run(
+      Queue::kModel,
+      [this, payload, layout = context_.book.layout(),
+       rule = context_.book.Rule(payload.version)]() -> Result<std::vector<Digest>> {
+        HW_TRY(Take(payload, layout, rule));
+        return model_.shard_digests();
+      },
+      [this, payload](Result<std::vector<Digest>> digests) {
+        busy_ = false;
+        context_.wake();
+        if (digests.ok()) {
+          held_ = {payload.version, *std::move(digests)};
+          // The ledger has the digest of a restore's payload, as it has a step's.
+          if (!IsStep(payload))
+            loaded_ = context_.book.at(payload.version).restores == 0 ? payload.version : 0;
+          reported_ = false;
+          return;
+        }
+        if (!IsStep(payload)) held_.reset();
+        if (digests.error().code == ErrorCode::kUnavailable) {
+          // This may be the only copy, so it is never dropped for a failure that passes.
+          context_.log.error("{}; trying again", digests.error().message);
+          read_at_ = context_.now() + kReadAgain;
+        } else {
+          context_.log.error("can't read a payload of version {}: {}", payload.version,
+                             digests.error().message);
+          // A payload that passes its checksums and doesn't fit the model is another's.
+          digests.error().code == ErrorCode::kInvalid ? archive_.SetAside(payload.name)
+                                                      : archive_.Recheck(payload.name);
+        }
+      });
+}
+
+Status Applier::Take(const PayloadId& payload, std::shared_ptr<const Layout> layout,
+                     const proto::OuterRule& rule) {
+  if (!IsStep(payload)) {
+    bool readable = true;
+    Status loaded =
+        model_.Load(std::move(layout), payload.version, [&](std::uint32_t shard) -> Result<Blob> {
+          Result<Bytes> bytes = archive_.store().Get(payload.name, shard);
+          readable = bytes.ok();
+          HW_TRY(bytes);
+          return MakeBlob(*std::move(bytes));
+        });
+    if (loaded.ok() || !readable) return loaded;
+    return Error{ErrorCode::kInvalid, loaded.error().message};
+  }
+  // All of a step is read first, so that a bad shard leaves the model as it was.
+  const Result<Shards> step = ReadPayload(archive_.store(), payload);
+  HW_TRY(step);
+  model_.Apply(*step, rule);
+  return {};
+}
+
+void Applier::Distrust(std::uint64_t trusted_through) {
+  checkpointer_.Forget();
+  std::vector<Digest> suspect;
+  for (const auto& [name, entry] : archive_.entries()) {
+    if (entry.id.kind == PayloadKind::kCheckpoint && entry.id.version > trusted_through) {
+      suspect.push_back(name);
+    }
+  }
+  for (const Digest& name : suspect) archive_.SetAside(name);
+  held_.reset();
+}
+
+}  // namespace headwater

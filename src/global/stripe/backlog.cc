@@ -1,0 +1,42 @@
+#include "global/stripe/backlog.h"
+
+#include <algorithm>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+// Any hub may lack a step this recent.
+constexpr std::uint64_t kRecentVersions = 3;
+// Shares take a second to change, so they don't follow each short pause.
+constexpr Duration kLinger = std::chrono::seconds(2);
+
+}  // namespace
+
+void Backlog::OnWanted(const std::vector<WantedPayload>& wanted) {
+  if (std::ranges::any_of(wanted, [this](const WantedPayload& each) { return IsDeep(each.id); })) {
+    fetching_until_ = context_.now() + kLinger / 4;
+  }
+}
+
+void Backlog::OnAsked(const proto::WantShards& want) {
+  const Archive::Entry* entry = archive_.Find(FromProto(want.name()));
+  if (want.live() || entry == nullptr || !entry->sealed || !IsDeep(entry->id)) return;
+  // The next request comes only when a shard has arrived, and a large one takes seconds.
+  const double shard_s = static_cast<double>(entry->sealed->bytes) / entry->id.shards /
+                         context_.wan.link().bytes_per_s;
+  serving_until_ = context_.now() + kLinger + FromSeconds(shard_s);
+}
+
+void Backlog::Describe(proto::StripeReport& report) const {
+  if (context_.now() < serving_until_) report.set_backlog(proto::StripeReport::SERVING);
+  if (context_.now() < fetching_until_) report.set_backlog(proto::StripeReport::FETCHING);
+}
+
+bool Backlog::IsDeep(const PayloadId& payload) const {
+  return payload.kind == PayloadKind::kCheckpoint ||
+         payload.version + kRecentVersions < context_.book.version();
+}
+
+}  // namespace headwater

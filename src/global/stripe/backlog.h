@@ -1,0 +1,28 @@
+// Tells whether a stripe has so much to fetch or to serve that it could use more of the link.
+#pragma once
+
+#include <vector>
+
+#include "global/stripe/archive.h"
+
+namespace headwater {
+
+class Backlog {
+ public:
+  Backlog(const StripeContext& context, const Archive& archive)
+      : context_(context), archive_(archive) {}
+
+  void OnWanted(const std::vector<WantedPayload>& wanted);
+  void OnAsked(const proto::WantShards& want);
+  void Describe(proto::StripeReport& report) const;
+
+ private:
+  [[nodiscard]] bool IsDeep(const PayloadId& payload) const;
+
+  const StripeContext& context_;
+  const Archive& archive_;
+  Instant fetching_until_;
+  Instant serving_until_;
+};
+
+}  // namespace headwater

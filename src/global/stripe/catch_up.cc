@@ -1,0 +1,141 @@
+#include "global/stripe/catch_up.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kQuietOwners = 1s;
+constexpr Duration kRenewLease = 3s;
+constexpr Duration kStockLasts = 10s;
+constexpr Duration kReconsider = 500ms;
+constexpr std::size_t kMostWanted = 16;
+constexpr int kMostCheckpointsOffered = 64;
+
+}  // namespace
+
+CatchUp::CatchUp(const StripeContext& context, const Archive& archive, const Chain& chain)
+    : context_(context), archive_(archive), chain_(chain) {}
+
+void CatchUp::OnInventory(RegionId from, const proto::Inventory& inventory) {
+  if (inventory.checkpoints_size() > kMostCheckpointsOffered) return;
+  stocks_[from] = {inventory, context_.now()};
+}
+
+bool CatchUp::StillArriving(std::uint64_t version) const {
+  return std::ranges::any_of(archive_.entries(), [&](const auto& named) {
+    const Archive::Entry& entry = named.second;
+    return entry.missing > 0 && entry.id.version <= version && entry.pushed_at &&
+           context_.now() - *entry.pushed_at < kQuietOwners;
+  });
+}
+
+std::vector<WantedPayload> CatchUp::Wanted(std::uint64_t next_step) {
+  const std::uint64_t newest = context_.book.version().value_or(0);
+  if (const std::vector<std::uint64_t> own = chain_.Checkpoints(); !own.empty()) {
+    next_step = std::max(next_step, own.back() + 1);
+  }
+  // Nothing before a restore is needed after it.
+  if (const auto& restores = context_.book.restores(); !restores.empty())
+    next_step = std::max(next_step, restores.back());
+  while (next_step <= newest && chain_.HoldsStep(next_step)) ++next_step;
+  if (checkpoint_ && checkpoint_->id.version < next_step) checkpoint_.reset();
+  if (next_step > newest || StillArriving(next_step)) {
+    behind_since_.reset();
+    return {};
+  }
+
+  const Instant now = context_.now();
+  if (!behind_since_) behind_since_ = now;
+  if (now >= reconsider_at_) {
+    reconsider_at_ = now + kReconsider;
+    Reconsider(next_step);
+  }
+  const bool far_behind = newest > next_step + 1 || now - *behind_since_ > kRenewLease;
+  if (far_behind && now >= lease_at_) {
+    lease_at_ = now + kRenewLease;
+    proto::HubMessage lease;
+    lease.mutable_lease()->set_from_version(checkpoint_ ? checkpoint_->id.version : next_step);
+    for (RegionId peer = 0; peer < context_.regions(); ++peer) {
+      if (peer != context_.self) context_.Send(peer, lease);
+    }
+  }
+
+  std::vector<WantedPayload> wanted;
+  if (checkpoint_) {
+    wanted.push_back(*checkpoint_);
+    next_step = checkpoint_->id.version + 1;
+  }
+  for (; next_step <= newest && wanted.size() < kMostWanted; ++next_step) {
+    if (chain_.HoldsStep(next_step)) continue;
+    if (StillArriving(next_step)) break;
+    wanted.push_back(context_.book.Step(next_step));
+  }
+  return wanted;
+}
+
+void CatchUp::Reconsider(std::uint64_t first_missing) {
+  std::erase_if(stocks_, [this](const auto& entry) {
+    return context_.now() - entry.second.at > kStockLasts;
+  });
+  if (stocks_.empty()) return;
+  const auto on_offer = [this](std::uint64_t step) {
+    return step > context_.book.version() || chain_.HoldsStep(step) ||
+           std::ranges::any_of(stocks_, [step](const auto& entry) {
+             const proto::Inventory& inventory = entry.second.inventory;
+             return inventory.first_step() <= step && step < inventory.end_step();
+           });
+  };
+
+  // A newer checkpoint may always look a little cheaper, and chasing them would never end. The
+  // first shard may be slow to come, since it queues behind those that were asked for before.
+  const bool committed = checkpoint_ && (archive_.Find(checkpoint_->id.name) != nullptr ||
+                                         context_.now() - kRenewLease > behind_since_);
+  double least = on_offer(first_missing) ? MissingStepBytes(first_missing)
+                                         : std::numeric_limits<double>::infinity();
+  std::optional<WantedPayload> best;
+  for (const auto& [peer, stock] : stocks_) {
+    for (const proto::CheckpointRef& offer : stock.inventory.checkpoints()) {
+      if (offer.version() < first_missing || offer.version() > context_.book.version()) continue;
+      const WantedPayload checkpoint{context_.book.Checkpoint(offer.version()), offer.payload()};
+      if (FromProto(offer.payload().name()) != checkpoint.id.name) continue;
+      if (committed && checkpoint_->id.name == checkpoint.id.name) {
+        checkpoint_ = checkpoint;
+        return;
+      }
+      const double bytes = MissingBytes(checkpoint) + MissingStepBytes(offer.version() + 1);
+      if (bytes < least) {
+        least = bytes;
+        best = checkpoint;
+      }
+    }
+  }
+  if (best && (!checkpoint_ || best->id.name != checkpoint_->id.name)) {
+    context_.log.info("catching up from the checkpoint of version {}: {:.1f} MB to fetch",
+                      best->id.version, least / 1e6);
+    lease_at_ = {};
+  }
+  checkpoint_ = best;
+}
+
+double CatchUp::MissingBytes(const WantedPayload& wanted) const {
+  const Archive::Entry* entry = archive_.Find(wanted.id.name);
+  const double share =
+      entry == nullptr ? 1 : entry->missing / static_cast<double>(entry->id.shards);
+  return share * static_cast<double>(wanted.payload.bytes());
+}
+
+double CatchUp::MissingStepBytes(std::uint64_t first) const {
+  double bytes = 0;
+  for (std::uint64_t step = first; step <= context_.book.version(); ++step) {
+    bytes += MissingBytes(context_.book.Step(step));
+  }
+  return bytes;
+}
+
+}  // namespace headwater

@@ -1,0 +1,176 @@
+#include "global/stripe/chain.h"
+
+#include <algorithm>
+#include <set>
+
+namespace headwater {
+namespace {
+
+constexpr Duration kLeaseLasts = std::chrono::seconds(15);
+// A peer whose link is too thin ever to catch up must not fill this disk.
+constexpr std::uint64_t kMostIntervalsLeased = 64;
+constexpr int kMostCheckpointsOffered = 4;
+
+}  // namespace
+
+Chain::Chain(const StripeContext& context, Archive& archive)
+    : context_(context), archive_(archive) {}
+
+bool Chain::HoldsStep(std::uint64_t version) const {
+  const StepBook::Entry& step = context_.book.at(version);
+  return archive_.Holds(step.name, step.sealed.digest);
+}
+
+std::vector<std::uint64_t> Chain::Checkpoints() const {
+  std::vector<std::uint64_t> versions;
+  for (const auto& [name, entry] : archive_.entries()) {
+    if (entry.id.kind == PayloadKind::kCheckpoint && entry.sealed &&
+        entry.id.version <= context_.book.version() &&
+        name == context_.book.at(entry.id.version).checkpoint) {
+      versions.push_back(entry.id.version);
+    }
+  }
+  for (const std::uint64_t version : context_.book.restores()) {
+    if (HoldsStep(version)) versions.push_back(version);
+  }
+  std::ranges::sort(versions);
+  return versions;
+}
+
+bool Chain::Rebuilds(std::uint64_t version) const {
+  std::uint64_t first_step = 0;
+  for (const std::uint64_t checkpoint : Checkpoints()) {
+    if (checkpoint <= version) first_step = checkpoint + 1;
+  }
+  for (std::uint64_t step = first_step; step <= version; ++step) {
+    if (!HoldsStep(step)) return false;
+  }
+  return true;
+}
+
+// A checkpoint's name comes from its manifest, so the shards that peers have under it are the right
+// ones. Its digest is not in the ledger, but that of the model which it gives is.
+std::vector<WantedPayload> Chain::Repairs() const {
+  const StepBook& book = context_.book;
+  std::vector<WantedPayload> repairs;
+  for (const auto& [name, entry] : archive_.entries()) {
+    if (!entry.damaged || entry.missing == 0 || entry.id.version > book.version()) continue;
+    WantedPayload repair = book.Step(entry.id.version);
+    if (entry.id.kind == PayloadKind::kCheckpoint) {
+      repair = {.id = book.Checkpoint(entry.id.version)};
+      repair.payload.set_bytes(2 * sizeof(float) * book.layout()->values());
+    }
+    repair.repair = true;
+    if (repair.id.name == name) repairs.push_back(std::move(repair));
+  }
+  return repairs;
+}
+
+const Digest& Chain::NameOf(const proto::Kept& kept) const {
+  return context_.book.at(kept.version()).checkpoint;
+}
+
+// One with the wrong digest is wanted too, which has it set aside.
+std::vector<WantedPayload> Chain::LostHistory() const {
+  std::vector<WantedPayload> lost;
+  for (const proto::Kept& kept : context_.book.kept()) {
+    if (!kept.has_payload() || archive_.Holds(kept.payload())) continue;
+    if (!archive_.Sealed(NameOf(kept)) && Rebuilds(kept.version())) continue;
+    lost.push_back({context_.book.Checkpoint(kept.version()), kept.payload(), /*repair=*/true});
+  }
+  std::ranges::reverse(lost);
+  return lost;
+}
+
+std::optional<std::uint64_t> Chain::NextToKeep() const {
+  for (const proto::Kept& kept : context_.book.kept()) {
+    const Archive::Entry* entry = archive_.Find(NameOf(kept));
+    if ((entry == nullptr || entry->missing > 0) && Rebuilds(kept.version())) return kept.version();
+  }
+  return std::nullopt;
+}
+
+void Chain::DescribeHistory(proto::StripeReport& report) const {
+  for (const proto::Kept& kept : context_.book.kept()) {
+    const std::optional<proto::PayloadRef> part = archive_.Sealed(NameOf(kept));
+    if (!part) {
+      report.add_lacks_kept(kept.version());
+    } else if (!kept.has_payload()) {
+      proto::Kept& stored = *report.add_stored_kept() = kept;
+      *stored.mutable_payload() = *part;
+    }
+  }
+  if (!report.has_rebuilds_version()) return;
+  // A checkpoint, and all the steps from it on.
+  const std::vector<std::uint64_t> checkpoints = Checkpoints();
+  std::uint64_t first = report.rebuilds_version();
+  for (std::uint64_t version = first + 1; version-- > 0;) {
+    const bool has_step = HoldsStep(version);
+    if (std::ranges::binary_search(checkpoints, version) || (version == 0 && has_step))
+      first = version;
+    if (!has_step) break;
+  }
+  report.set_rebuilds_from(first);
+}
+
+proto::Inventory Chain::Lease(RegionId peer, std::uint64_t from_version) {
+  leases_[peer] = {from_version, context_.now() + kLeaseLasts};
+  proto::Inventory inventory;
+  const std::optional<std::uint64_t> newest = context_.book.version();
+  if (!newest) return inventory;
+  std::uint64_t end = 0;
+  for (const std::uint64_t version : Checkpoints()) {
+    const auto payload = archive_.Sealed(context_.book.Checkpoint(version).name);
+    end = version + 1;
+    if (!payload || context_.book.at(version).restores != 0) continue;
+    if (inventory.checkpoints_size() == kMostCheckpointsOffered)
+      inventory.mutable_checkpoints()->DeleteSubrange(0, 1);
+    proto::CheckpointRef& checkpoint = *inventory.add_checkpoints();
+    checkpoint.set_version(version);
+    *checkpoint.mutable_payload() = *payload;
+  }
+  while (end <= *newest && HoldsStep(end)) ++end;
+  std::uint64_t first = end;
+  while (first > 0 && HoldsStep(first - 1)) --first;
+  inventory.set_first_step(first);
+  inventory.set_end_step(end);
+  return inventory;
+}
+
+void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed) {
+  const std::uint64_t newest = context_.book.version().value_or(0);
+  std::vector<std::uint64_t> own = Checkpoints();
+  std::erase_if(own, [applied](std::uint64_t version) { return version > applied; });
+  // The older of two checkpoints stands in if the newer one turns out to be damaged.
+  std::uint64_t floor = own.size() < 2 ? 0 : own[own.size() - 2];
+  if (const std::optional<std::uint64_t> unmade = NextToKeep()) {
+    const auto base = std::ranges::upper_bound(own, *unmade);
+    floor = std::min(floor, base == own.begin() ? 0 : *std::prev(base));
+  }
+  std::uint64_t first_step = floor;
+  std::set<std::uint64_t> leased;
+  for (const auto& [peer, lease] : leases_) {
+    const std::uint64_t reach = kMostIntervalsLeased * context_.config.checkpoint_every;
+    if (context_.now() >= lease.until || lease.from_version + reach < newest) continue;
+    leased.insert(lease.from_version);
+    first_step = std::min(first_step, lease.from_version);
+  }
+  for (const proto::Kept& kept : context_.book.kept()) needed.push_back(NameOf(kept));
+  for (const std::uint64_t version : context_.book.restores()) {
+    if (version >= first_step) needed.push_back(context_.book.at(version).name);
+  }
+
+  std::vector<Digest> drop;
+  for (const auto& [name, entry] : archive_.entries()) {
+    const std::uint64_t version = entry.id.version;
+    if (version > newest || std::ranges::count(needed, name) > 0) continue;
+    const bool needless = entry.id.kind == PayloadKind::kStep
+                              ? version < first_step || name != context_.book.at(version).name
+                              : (version < floor && !leased.contains(version)) ||
+                                    (entry.missing > 0 && !entry.damaged && version <= applied);
+    if (needless) drop.push_back(name);
+  }
+  for (const Digest& name : drop) archive_.Drop(name);
+}
+
+}  // namespace headwater

@@ -1,0 +1,52 @@
+// Which payloads rebuild which version, by the ledger, and which of them this stripe holds.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "global/stripe/archive.h"
+
+namespace headwater {
+
+class Chain {
+ public:
+  Chain(const StripeContext& context, Archive& archive);
+
+  // For a version in the ledger.
+  [[nodiscard]] bool HoldsStep(std::uint64_t version) const;
+  // The versions of the sealed checkpoints that the ledger knows, oldest first.
+  [[nodiscard]] std::vector<std::uint64_t> Checkpoints() const;
+  // Whether the disk alone rebuilds `version`.
+  [[nodiscard]] bool Rebuilds(std::uint64_t version) const;
+
+  // The damaged payloads that lack shards.
+  [[nodiscard]] std::vector<WantedPayload> Repairs() const;
+
+  // The kept versions that this stripe lacks, and can't make from its own disk. Newest first.
+  [[nodiscard]] std::vector<WantedPayload> LostHistory() const;
+  // A kept version that it lacks, and can make.
+  [[nodiscard]] std::optional<std::uint64_t> NextToKeep() const;
+  void DescribeHistory(proto::StripeReport& report) const;
+
+  // Keeps what the peer is about to fetch, for a while, and says what there is.
+  proto::Inventory Lease(RegionId peer, std::uint64_t from_version);
+  // Drops what is behind this hub's own checkpoints, but for kept versions, and the steps that
+  // lost.
+  void Truncate(std::uint64_t applied, std::vector<Digest> needed);
+
+ private:
+  struct Hold {
+    std::uint64_t from_version = 0;
+    Instant until;
+  };
+
+  [[nodiscard]] const Digest& NameOf(const proto::Kept& kept) const;
+
+  const StripeContext& context_;
+  Archive& archive_;
+  std::map<RegionId, Hold> leases_;
+};
+
+}  // namespace headwater

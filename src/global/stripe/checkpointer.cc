@@ -1,0 +1,125 @@
+#include "global/stripe/checkpointer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/digest.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
+
+}  // namespace
+
+// With many bits a value, a few steps are more to fetch than a checkpoint. A power of two keeps the
+// schedule steady while the steps' size varies.
+std::uint64_t StepsWorthACheckpoint(std::uint64_t values, std::uint64_t step_bytes) {
+  const std::uint64_t checkpoint_bytes = ShardBytes(values, Vectors::kBoth);
+  return std::bit_ceil(2 * checkpoint_bytes / std::max<std::uint64_t>(step_bytes, 1));
+}
+
+Checkpointer::Checkpointer(const StripeContext& context, Archive& archive, const Chain& chain,
+                           VersionSource& source)
+    : context_(context), archive_(archive), chain_(chain), source_(source) {}
+
+void Checkpointer::Advance(const Held& model) {
+  if (model.version == 0) return;
+  const bool restored = context_.book.at(model.version).restores != 0;
+  if (!restored && OnSchedule(model.version) && (!due_ || due_->version != model.version))
+    due_ = model;
+  if (writing_ || archive_.failing() || context_.now() < begin_at_) return;
+  const bool has_own = restored || HasWhole(model.version, model.version);
+  if (!has_own && (distrusts_disk_ || !chain_.Rebuilds(model.version))) {
+    if (!AwaitsSeal()) Begin(model, /*from_memory=*/true);
+  } else if (due_ && !HasWhole(due_->version, model.version) && chain_.Rebuilds(due_->version)) {
+    Begin(*due_, /*from_memory=*/false);
+  } else if (const std::optional<std::uint64_t> kept = chain_.NextToKeep();
+             kept && *kept <= model.version) {
+    Begin({.version = *kept}, /*from_memory=*/false);
+  }
+}
+
+void Checkpointer::Forget() {
+  due_.reset();
+  if (writing_) GiveUp();
+}
+
+void Checkpointer::ListInUse(std::vector<Digest>& names) const {
+  if (writing_) names.push_back(writing_->id.name);
+}
+
+bool Checkpointer::OnSchedule(std::uint64_t version) const {
+  const std::uint64_t worth = StepsWorthACheckpoint(context_.book.layout()->values(),
+                                                    context_.book.at(version).sealed.bytes);
+  return version % context_.config.checkpoint_every == 0 || version % worth == 0;
+}
+
+bool Checkpointer::HasWhole(std::uint64_t first, std::uint64_t last) const {
+  return std::ranges::any_of(archive_.entries(), [&](const auto& named) {
+    const Archive::Entry& entry = named.second;
+    return entry.id.kind == PayloadKind::kCheckpoint && entry.missing == 0 &&
+           entry.id.version >= first && entry.id.version <= last;
+  });
+}
+
+bool Checkpointer::AwaitsSeal() const {
+  return std::ranges::any_of(archive_.entries(), [](const auto& named) {
+    const Archive::Entry& entry = named.second;
+    return entry.id.kind == PayloadKind::kCheckpoint && entry.missing == 0 && !entry.sealed;
+  });
+}
+
+void Checkpointer::Begin(const Held& due, bool from_memory) {
+  const PayloadId id = context_.book.Checkpoint(due.version);
+  archive_.Abandon(id.name);
+  distrusts_disk_ = false;
+  writing_ = std::make_shared<const Writing>(
+      Writing{id, due.shard_digests, *source_.Open(due.version), from_memory});
+  WriteFrom(0);
+}
+
+void Checkpointer::WriteFrom(std::uint32_t first) {
+  source_.Read(writing_->recipe, first, Vectors::kBoth,
+               [this, writing = writing_, first](const Result<Shards>& shards) {
+                 if (writing != writing_) return;
+                 shards.ok() ? Check(first, *shards) : GiveUp();
+               });
+}
+
+// The check waits behind the earlier shards' writes, so that only two reads are ever in memory.
+void Checkpointer::Check(std::uint32_t first, const Shards& shards) {
+  context_.jobs.Run(
+      Queue::kCheckpoints,
+      [writing = writing_, first, shards] {
+        std::uint32_t shard = first;
+        return writing->shard_digests.empty() || std::ranges::all_of(shards, [&](const Blob& both) {
+                 return DigestOf(ByteView(*both).first(both->size() / 2)) ==
+                        writing->shard_digests[shard++];
+               });
+      },
+      [this, writing = writing_, first, shards](bool same) {
+        if (writing != writing_) return;
+        const PayloadId& id = writing->id;
+        if (!same) {
+          context_.log.error("the disk gives other weights for version {} than the hub computed",
+                             id.version);
+          distrusts_disk_ = true;
+        }
+        // The archive drops a payload that the disk refuses a part of.
+        if (!same || (first > 0 && archive_.Find(id.name) == nullptr)) return GiveUp();
+        std::uint32_t next = first;
+        for (const Blob& bytes : shards) archive_.Add(id, next++, bytes, Archive::Source::kVouched);
+        if (next < id.shards) return WriteFrom(next);
+        writing_.reset();
+        context_.wake();
+      });
+}
+
+void Checkpointer::GiveUp() {
+  archive_.Abandon(std::exchange(writing_, nullptr)->id.name);
+  begin_at_ = context_.now() + kRestAfterFailure;
+  context_.wake();
+}
+
+}  // namespace headwater

@@ -1,0 +1,54 @@
+#include "global/stripe/delta_maker.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "global/stripe/soundness.h"
+#include "numeric/kernels.h"
+
+namespace headwater {
+
+DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model,
+                       RegionalStripe& region)
+    : config_(config), model_(model), region_(region), predictor_(config, model) {}
+
+std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
+  SealedDelta delta = region_.Seal({seal.delta().sequence(), CodecOf(seal)});
+  if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
+  if (seal.has_discount_of_rest()) {
+    region_.Edit(TilesOf(*model_.layout()),
+                 [&](const Tile& /*tile*/, std::span<float> progress,
+                     std::span<float> /*regional*/) { Scale(seal.discount_of_rest(), progress); });
+  }
+  predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.pieces);
+  delta.alignment = predictor_.Alignment();
+  return delta;
+}
+
+void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
+                       const std::shared_ptr<const Layout>& whole_layout, const Digest& step,
+                       const proto::OuterRule& rule, const std::optional<Sketched>& sketch) {
+  rule_ = rule;
+  if (adopt.anew()) region_.Reset(whole_layout);
+  if (adopt.anew() || adopt.discard()) predictor_.Forget();
+  if (rule.rate() > 0) region_.SetGain(rule.rate() / (1 - rule.momentum()));
+  predictor_.Follow(step, rule, adopt.settled_sequence(), sketch);
+  if (adopt.discard()) {
+    // The delta will be refused, so no part of it may reach a later one.
+    region_.Edit(TilesOf(*model_.layout()),
+                 [](const Tile& /*tile*/, std::span<float> progress,
+                    std::span<float> /*regional*/) { std::ranges::fill(progress, 0.0F); });
+  }
+  Revise();
+}
+
+void DeltaMaker::Preview(const std::vector<ComingStep>& coming, std::uint64_t chosen_version,
+                         const std::vector<ArrivedSlice>& slices) {
+  predictor_.Expect(coming, chosen_version);
+  for (const ArrivedSlice& slice : slices) predictor_.AddSlice(slice);
+  Revise();
+}
+
+void DeltaMaker::Revise() { predictor_.Revise(std::bind_front(&RegionalStripe::Edit, &region_)); }
+
+}  // namespace headwater

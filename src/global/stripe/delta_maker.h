@@ -1,0 +1,40 @@
+// The vector work between the two tiers: sealing the region's progress, and moving it onto a
+// version.
+#pragma once
+
+#include <cstdint>
+
+#include "config/config.h"
+#include "global/stripe/predictor.h"
+#include "proto/stripe.pb.h"
+#include "region/regional_tier.h"
+
+namespace headwater {
+
+// Only for jobs on Queue::kModel.
+class DeltaMaker {
+ public:
+  DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalStripe& region);
+
+  // q = Q(A);  A -= q.
+  // Gives nothing if the delta could take a weight past the limit. The region must then start anew.
+  std::optional<SealedDelta> Seal(const proto::Task::Seal& seal);
+  // `step` and `rule` made the model's version, or the `sketch`'s.
+  void Adopt(const proto::Task::Adopt& adopt, const std::shared_ptr<const Layout>& whole_layout,
+             const Digest& step, const proto::OuterRule& rule,
+             const std::optional<Sketched>& sketch);
+  // Brings R up to date with the steps that are on their way. Requires an Adopt.
+  void Preview(const std::vector<ComingStep>& coming, std::uint64_t chosen_version,
+               const std::vector<ArrivedSlice>& slices);
+
+ private:
+  void Revise();
+
+  const ClusterConfig& config_;
+  const GlobalModel& model_;
+  RegionalStripe& region_;
+  Predictor predictor_;
+  proto::OuterRule rule_;  // Of the last version that was adopted.
+};
+
+}  // namespace headwater

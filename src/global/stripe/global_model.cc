@@ -1,0 +1,113 @@
+#include "global/stripe/global_model.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/digest.h"
+#include "base/parallel.h"
+#include "base/try.h"
+#include "numeric/kernels.h"
+
+namespace headwater {
+namespace {
+
+Error WrongSize() { return {ErrorCode::kCorrupt, "its size doesn't match the model"}; }
+
+}  // namespace
+
+Status CheckShardSize(ByteView bytes, std::uint64_t values, Vectors vectors) {
+  if (bytes.size() == ShardBytes(values, vectors)) return {};
+  return WrongSize();
+}
+
+Shards FirstPayload(const Layout& layout, std::span<const float> weights) {
+  Shards payload;
+  for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    payload.push_back(MakeBlob(CopyBytes(std::as_bytes(layout.shard(shard).Of(weights)))));
+  }
+  return payload;
+}
+
+std::vector<TiledRun> Tiled(const Layout& layout, const Shards& shards) {
+  HW_CHECK(shards.size() == layout.shards());
+  std::vector<TiledRun> runs;
+  for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    runs.emplace_back(shards[shard], layout.shard(shard).count);
+  }
+  return runs;
+}
+
+void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
+                std::span<float> momentum, std::span<float> weights) {
+  if (buffers) {
+    slice.AddDecoded(tile, 1, weights);
+    return;
+  }
+  const TileScratch step(weights.size());
+  slice.AddDecoded(tile, 1, *step);
+  if (rule.carry() != 0) AddScaled(momentum, rule.carry(), weights);
+  OuterStep(*step, rule.rate(), rule.momentum(), momentum, weights);
+}
+
+void GlobalModel::Become(std::uint64_t version) {
+  shard_digests_.resize(layout_->shards());
+  ParallelFor(ThreadsForPass(layout_->values()), layout_->shards(), [&](std::uint32_t shard) {
+    shard_digests_[shard] = DigestOf(std::as_bytes(layout_->shard(shard).Of(weights_)));
+  });
+  version_ = {version, DigestOfParts(shard_digests_)};
+}
+
+Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,
+                         const ShardSource& read) {
+  version_.reset();
+  layout_ = std::move(layout);
+  weights_.resize(layout_->values());
+  momentum_.assign(layout_->values(), 0);
+  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+    const Result<Blob> bytes = read(shard);
+    HW_TRY(bytes);
+    const Range range = layout_->shard(shard);
+    HW_TRY(CheckShardSize(**bytes, range.count, VectorsIn(version)));
+    const std::size_t half = ShardBytes(range.count, Vectors::kWeights);
+    std::memcpy(&weights_[range.first], (*bytes)->data(), half);
+    std::memcpy(&momentum_[range.first], (*bytes)->data() + half, (*bytes)->size() - half);
+  }
+  Become(version);
+  return {};
+}
+
+Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,
+                         const Shards& payload) {
+  if (payload.size() != layout->shards()) return WrongSize();
+  return Load(std::move(layout), version, [&](std::uint32_t shard) { return payload[shard]; });
+}
+
+void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
+  HW_CHECK(version_.has_value());
+  const std::vector<TiledRun> slices = Tiled(*layout_, step);
+  ForEachTile(TilesOf(*layout_), [&](const Tile& tile) {
+    ApplySlice(slices[tile.shard], tile.index, rule, layout_->holds_buffers(tile.shard),
+               tile.values.Of(momentum_), tile.values.Of(weights_));
+  });
+  Become(version_->number + 1);
+}
+
+Blob GlobalModel::CopyShard(std::uint32_t shard, Vectors vectors) const {
+  const Range range = layout_->shard(shard);
+  const std::size_t half = ShardBytes(range.count, Vectors::kWeights);
+  Bytes bytes(ShardBytes(range.count, vectors));
+  std::memcpy(bytes.data(), &weights_[range.first], half);
+  std::memcpy(bytes.data() + half, &momentum_[range.first], bytes.size() - half);
+  return MakeBlob(std::move(bytes));
+}
+
+Shards GlobalModel::Checkpoint() const {
+  Shards payload;
+  for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+    payload.push_back(CopyShard(shard, Vectors::kBoth));
+  }
+  return payload;
+}
+
+}  // namespace headwater

@@ -1,0 +1,130 @@
+#include "global/stripe/sketch.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+
+#include "global/leader/beat.h"
+#include "numeric/codec.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAskAgain = 3s;
+// Versions have stopped, or the sources don't answer. Either may be for want of this hub's steps.
+constexpr Duration kLongestQuiet = 10s;
+
+}  // namespace
+
+void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32_t shard,
+                     Blob bytes) {
+  if (shard >= shards_.size()) return;
+  Shard& own = shards_[shard];
+  const std::uint64_t held = own.held ? own.held->name() : 0;
+  if (own.stage != Stage::kAsked || own.source != from || frame.name() == held ||
+      (frame.after() != held && frame.after() != 0)) {
+    return;
+  }
+  own.stage = Stage::kDecoding;
+  heard_at_ = context_.now();
+  context_.jobs.Run(
+      Queue::kModel,
+      [values = values_, layout = context_.book.layout(), shard, anew = frame.after() == 0,
+       bytes = std::move(bytes)] {
+        values->resize(layout->values());
+        const std::span<float> part = layout->shard(shard).Of(*values);
+        if (anew) std::ranges::fill(part, 0.0F);
+        return AddIfValid(*bytes, 1, part);
+      },
+      [this, values = values_, shard, frame](bool valid) {
+        if (values != values_) return;
+        shards_[shard].stage = Stage::kIdle;
+        shards_[shard].held = valid ? std::optional(frame) : std::nullopt;
+        context_.wake();
+      });
+}
+
+void Sketch::Advance(const proto::Agenda& agenda) {
+  const bool wanted = agenda.sketch_bits() > 0 && !agenda.owners().empty();
+  if (!std::exchange(wanted_, wanted)) heard_at_ = context_.now();
+  if (!wanted) return;
+  left_behind_ = agenda.left_behind();
+  if (!values_) {
+    values_ = std::make_shared<Floats>();
+    shards_.assign(context_.book.layout()->shards(), {});
+  }
+  if (std::ranges::all_of(shards_, [](const Shard& each) { return each.stage == Stage::kIdle; })) {
+    BeginPass(agenda.sketch_bits());
+    Ask(agenda);
+  } else if (context_.now() > std::max(heard_at_, asked_at_) + kAskAgain) {
+    Ask(agenda);
+  }
+}
+
+double Sketch::Excess(const Shard& shard) const {
+  if (!shard.held) return std::numeric_limits<double>::infinity();
+  const auto versions = static_cast<double>(context_.config.max_staleness + 1);
+  return std::pow(shard.held->error(), 2) - std::pow(versions * shard.held->pace(), 2);
+}
+
+bool Sketch::IsClose() const {
+  double excess = 0;
+  for (const Shard& shard : shards_) excess += Excess(shard);
+  return excess <= 0;
+}
+
+// It also ends the pass before.
+void Sketch::BeginPass(double bits) {
+  refining_ = !IsClose();
+  for (Shard& shard : shards_) {
+    if (!refining_ || !(Excess(shard) <= 0)) shard.stage = Stage::kAsked;
+  }
+  pass_.set_bits(refining_ ? std::max(bits, kFewestBits) : bits);
+  pass_.set_least_version(0);
+  if (refining_) return;
+  std::uint64_t version = UINT64_MAX;
+  for (const Shard& shard : shards_) version = std::min(version, shard.held.value().version());
+  pass_.set_least_version(version + 1);
+  context_.jobs.Run(
+      Queue::kModel, [values = values_] { return std::make_shared<const Floats>(*values); },
+      [this, version](std::shared_ptr<const Floats> copy) {
+        if (!newest_ || newest_->version <= version) newest_ = {version, std::move(copy)};
+        context_.wake();
+      });
+}
+
+// A new source starts from zeros, so a shard stays with its own for as long as that owns any.
+void Sketch::Ask(const proto::Agenda& agenda) {
+  asked_at_ = context_.now();
+  std::map<RegionId, proto::HubMessage> requests;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    if (shard.stage != Stage::kAsked) continue;
+    if (!shard.source || std::ranges::count(agenda.owners(), *shard.source) == 0) {
+      shard.source = agenda.owners(static_cast<int>(index));
+    }
+    proto::WantSketch& want = *requests[*shard.source].mutable_want_sketch();
+    want.MergeFrom(pass_);
+    want.add_shards(index);
+    want.add_held(shard.held ? shard.held->name() : 0);
+  }
+  for (const auto& [source, request] : requests) {
+    if (source != context_.self && source < context_.regions()) context_.Send(source, request);
+  }
+}
+
+void Sketch::OnExact(std::uint64_t version) {
+  if (wanted_ || (newest_ && newest_->version > version)) return;
+  shards_.clear();
+  values_.reset();
+  newest_.reset();
+}
+
+bool Sketch::needs_the_link() const {
+  return wanted_ && (left_behind_ || refining_) && context_.now() - heard_at_ < kLongestQuiet;
+}
+
+}  // namespace headwater

@@ -1,0 +1,65 @@
+// A coarse copy of the newest version, for a region whose hub is far behind to train from.
+//
+// It follows G + look-ahead * M. Each shard has one source, which keeps the same copy and sends a
+// few bits of what it is off by. So no error lasts, and a frame makes up for any number of
+// versions. A sketch is only ever part of R: no hub stores it, serves it or votes with it.
+// journal/sketches.md has the measurements.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/floats.h"
+#include "global/stripe/stripe_context.h"
+
+namespace headwater {
+
+// It is off by no more than S + 1 times what a version moves the model.
+struct Sketched {
+  std::uint64_t version = 0;  // No shard is of an older one.
+  std::shared_ptr<const Floats> values;
+};
+
+class Sketch {
+ public:
+  explicit Sketch(const StripeContext& context) : context_(context) {}
+
+  void OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32_t shard, Blob bytes);
+  // Asks for frames while the agenda has `sketch_bits`.
+  void Advance(const proto::Agenda& agenda);
+  // The region has moved onto this version itself.
+  void OnExact(std::uint64_t version);
+
+  [[nodiscard]] const std::optional<Sketched>& newest() const { return newest_; }
+  // Whether steps should wait, and leave the link to the sketch.
+  [[nodiscard]] bool needs_the_link() const;
+
+ private:
+  enum class Stage { kIdle, kAsked, kDecoding };
+  struct Shard {
+    Stage stage = Stage::kIdle;
+    std::optional<RegionId> source;
+    std::optional<proto::SketchFrame> held;
+  };
+
+  // The square of its error, less that of the error that is allowed.
+  [[nodiscard]] double Excess(const Shard& shard) const;
+  [[nodiscard]] bool IsClose() const;
+  void BeginPass(double bits);
+  void Ask(const proto::Agenda& agenda);
+
+  const StripeContext& context_;
+  std::vector<Shard> shards_;
+  std::shared_ptr<Floats> values_;  // Only for jobs on Queue::kModel.
+  std::optional<Sketched> newest_;
+
+  bool wanted_ = false;
+  bool left_behind_ = false;
+  bool refining_ = false;  // This pass is only over the shards that are far off.
+  proto::WantSketch pass_;
+  Instant heard_at_;
+  Instant asked_at_;
+};
+
+}  // namespace headwater

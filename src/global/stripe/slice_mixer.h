@@ -1,0 +1,52 @@
+// An owner's arithmetic: m = sum(share q);  u = Q(m + E);  E += m - u.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/floats.h"
+#include "base/ids.h"
+#include "global/stripe/global_model.h"
+
+namespace headwater {
+
+// E advances at once, so that the next version can be combined before this one is chosen. The
+// pieces and the slice are kept until then, and decoded again to take the change back if the step
+// loses.
+class SliceMixer {
+ public:
+  struct Mixed {
+    Blob slice;                 // Null if a piece was bad.
+    std::size_t bad_piece = 0;  // Which.
+  };
+
+  Mixed Mix(const Digest& step, std::uint32_t shard, std::uint64_t values, Codec codec,
+            const Shards& pieces, std::span<const float> shares, Seams seams = {});
+  // Forgets the step's change to E, after undoing it unless the step was `chosen`.
+  void Settle(const Digest& step, bool chosen);
+  // Gives up a shard's E, encoded for its next owner. Null, and E stays, if it is zero or an
+  // unsettled step has changed it.
+  Blob Release(std::uint32_t shard, Seams seams = {});
+  // Adds what the former owner released to E, unless it doesn't decode.
+  void Inherit(std::uint32_t shard, std::uint64_t values, ByteView released);
+  // Drops E for shards that have another owner now.
+  void KeepOnly(std::span<const RegionId> owners, RegionId self);
+
+ private:
+  // What one shard's E was changed by.
+  struct Change {
+    std::vector<TiledRun> pieces;
+    std::vector<float> shares;
+    Blob slice;
+  };
+
+  // E -= m, on one tile.
+  static void TakeOutPieces(const Change& change, std::size_t tile, std::span<float> residual);
+
+  std::map<std::uint32_t, Floats> residuals_;  // By shard.
+  std::map<Digest, std::map<std::uint32_t, Change>> changes_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,66 @@
+#include "global/stripe/step_book.h"
+
+#include "base/check.h"
+#include "base/convert.h"
+
+namespace headwater {
+
+void StepBook::Take(const proto::StripeOrders& orders) {
+  if (orders.has_model()) {
+    Result<Layout> whole = Layout::Of(FromProto(orders.model()));
+    HW_CHECK(whole.ok() && whole->FitsStripes(stripes_).ok());
+    whole_layout_ = std::make_shared<const Layout>(*std::move(whole));
+    layout_ = std::make_shared<const Layout>(whole_layout_->Stripe(stripe_, stripes_));
+  }
+  for (const proto::ChosenStep& step : orders.steps()) {
+    if (step.restores() != 0) restores_.push_back(entries_.size());
+    entries_.push_back({.name = FromProto(step.part().name()),
+                        .sealed = {FromProto(step.part().digest()), step.part().bytes()},
+                        .checkpoint = FromProto(step.checkpoint()),
+                        .restores = step.restores(),
+                        .rate = step.rule().rate(),
+                        .momentum = step.rule().momentum(),
+                        .look_ahead = step.rule().look_ahead(),
+                        .hold = step.rule().hold(),
+                        .carry = step.rule().carry()});
+  }
+  if (orders.has_history()) kept_ = orders.history();
+  for (const proto::DeltaId& delta : orders.judged_through()) {
+    judged_through_[delta.region()] = FromProto(delta);
+  }
+}
+
+std::optional<std::uint64_t> StepBook::version() const {
+  if (entries_.empty()) return std::nullopt;
+  return entries_.size() - 1;
+}
+
+WantedPayload StepBook::Step(std::uint64_t version) const {
+  const Entry& entry = at(version);
+  WantedPayload step{.id = StepId(entry.name, version, entry.restores, layout_->shards())};
+  *step.payload.mutable_name() = ToProto(entry.name);
+  *step.payload.mutable_digest() = ToProto(entry.sealed.digest);
+  step.payload.set_bytes(entry.sealed.bytes);
+  return step;
+}
+
+proto::OuterRule StepBook::Rule(std::uint64_t version) const {
+  proto::OuterRule rule;
+  rule.set_rate(at(version).rate);
+  rule.set_momentum(at(version).momentum);
+  rule.set_look_ahead(at(version).look_ahead);
+  rule.set_hold(at(version).hold);
+  rule.set_carry(at(version).carry);
+  return rule;
+}
+
+PayloadId StepBook::Checkpoint(std::uint64_t version) const {
+  return {at(version).checkpoint, PayloadKind::kCheckpoint, version, layout_->shards()};
+}
+
+bool StepBook::Judged(const DeltaId& delta) const {
+  const auto through = judged_through_.find(delta.region);
+  return through != judged_through_.end() && delta <= through->second;
+}
+
+}  // namespace headwater

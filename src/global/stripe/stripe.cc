@@ -1,0 +1,185 @@
+#include "global/stripe/stripe.h"
+
+#include "base/convert.h"
+
+namespace headwater {
+
+Stripe::Stripe(const ClusterConfig& config, StripeOptions options, const StripePorts& ports,
+               ToHead to_head)
+    : config_(config),
+      to_head_(std::move(to_head)),
+      book_(options.stripe, config.stripes),
+      context_{config_,    options.self, book_,     ports.wan,
+               ports.jobs, ports.log,    ports.now, [this] { awake_ = true; }},
+      archive_(context_, ports.payloads,
+               [this](const Digest& step, std::uint32_t shard, Blob bytes) {
+                 region_work_.OnSlice({step, shard, std::move(bytes)});
+               }),
+      chain_(context_, archive_),
+      fetcher_(context_, archive_),
+      catch_up_(context_, archive_, chain_),
+      applier_(context_, archive_, chain_),
+      combiner_(context_, archive_),
+      region_work_(context_, ports.region, applier_, combiner_),
+      first_weights_(context_, archive_, ports.region, std::move(options.first_weights)) {}
+
+void Stripe::OnOrders(const proto::StripeOrders& orders) {
+  awake_ = true;
+  book_.Take(orders);
+  if (!orders.steps().empty() || !orders.judged_through().empty()) region_work_.OnVerdicts();
+  if (orders.has_agenda()) {
+    combiner_.OnAgenda(orders.agenda());
+    region_work_.OnAgenda(orders.agenda());
+  }
+  if (orders.has_course()) course_ = orders.course();
+  if (orders.has_share()) {
+    context_.wan.SetShare(orders.share().share());
+    share_serial_ = orders.share().serial();
+  }
+  region_work_.OnTask(orders.task());
+}
+
+void Stripe::OnMessage(RegionId from, const proto::HubMessage& message) {
+  if (from >= context_.regions() || message.has_agreement() || message.has_report() ||
+      message.has_agenda()) {
+    return;
+  }
+  awake_ = true;
+  switch (message.body_case()) {
+    case proto::HubMessage::kWantPieces:
+      return region_work_.OnWant(from, message.want_pieces());
+    case proto::HubMessage::kWantShards:
+      backlog_.OnAsked(message.want_shards());
+      return archive_.Serve(from, message.want_shards());
+    case proto::HubMessage::kLackShards:
+      return fetcher_.OnLack(from, message.lack_shards());
+    case proto::HubMessage::kLease: {
+      proto::HubMessage reply;
+      *reply.mutable_inventory() = chain_.Lease(from, message.lease().from_version());
+      return context_.Send(from, reply);
+    }
+    case proto::HubMessage::kWantSketch:
+      return sketch_source_.OnWant(from, message.want_sketch());
+    case proto::HubMessage::kInventory:
+      return catch_up_.OnInventory(from, message.inventory());
+    default:
+      return;
+  }
+}
+
+void Stripe::OnParcel(RegionId from, const std::string& header, Blob body) {
+  proto::ParcelHeader parcel;
+  if (from >= context_.regions() || !parcel.ParseFromString(header)) return;
+  if (parcel.has_delta()) {
+    combiner_.OnPiece(from, FromProto(parcel.delta()), parcel.shard(), std::move(body));
+  } else if (parcel.has_sketch()) {
+    region_work_.sketch().OnFrame(from, parcel.sketch(), parcel.shard(), std::move(body));
+  } else if (parcel.fetched()) {
+    fetcher_.OnShard(from, FromProto(parcel.payload()), parcel.shard(), std::move(body));
+  } else {
+    combiner_.OnSlice(from, FromProto(parcel.payload()), parcel.shard(), std::move(body));
+  }
+}
+
+void Stripe::OnTick() {
+  awake_ = true;
+  Settle();
+}
+
+// The first course follows the whole ledger, and says what the disk must keep.
+void Stripe::Settle() {
+  while (course_.serial() != 0 && std::exchange(awake_, false)) Advance();
+}
+
+void Stripe::Advance() {
+  fetcher_.DropWrongPayloads();
+  std::vector<Digest> needed;
+  for (const auto& each : course_.needed()) needed.push_back(FromProto(each.part().name()));
+  if (lacks_first_weights()) first_weights_.Seek();
+  region_work_.Advance();
+  applier_.Advance(course_);
+  sketch_source_.Advance(course_.has_sound_through() ? applier_.applied() : std::nullopt);
+  Tidy(needed);
+  combiner_.Advance(needed);
+  archive_.Advance();
+  scrubber_.Advance();
+  Fetch();
+  Report();
+}
+
+// A checkpoint makes older payloads needless only once it has given the right model.
+void Stripe::Tidy(std::vector<Digest> needed) {
+  const std::optional<std::uint64_t> applied = applier_.applied();
+  if (!applied || !course_.has_sound_through()) return;
+  applier_.ListInUse(needed);
+  chain_.Truncate(std::min(*applied, course_.sound_through()), needed);
+  if (course_.sound_through() == book_.version() && chain_.Rebuilds(course_.sound_through())) {
+    archive_.ClearAside();
+  }
+}
+
+bool Stripe::lacks_first_weights() const {
+  return course_.recovered() && !applier_.applied() && chain_.Checkpoints().empty() &&
+         !(book_.version() && chain_.HoldsStep(0));
+}
+
+void Stripe::Fetch() {
+  if (sketch().needs_the_link()) return fetcher_.Pursue(chain_.Repairs());
+  std::vector<WantedPayload> wanted;
+  if (const std::optional<std::uint64_t> newest = book_.version()) {
+    // Version 0 has no checkpoint to make up for its loss.
+    wanted = catch_up_.Wanted(*newest == 0 ? 0 : applier_.next_step());
+    backlog_.OnWanted(wanted);
+  }
+  for (const proto::NeededPart& each : course_.needed()) {
+    if (archive_.Holds(each.part()) || catch_up_.StillArriving(each.version())) continue;
+    wanted.push_back(
+        {StepId(FromProto(each.part().name()), each.version(), each.restores(), each.shards()),
+         each.part()});
+  }
+  if (wanted.empty()) wanted = chain_.LostHistory();
+  std::vector<WantedPayload> repairs = chain_.Repairs();
+  std::erase_if(repairs, [&](const WantedPayload& repair) {
+    return std::ranges::any_of(wanted,
+                               [&](const auto& each) { return each.id.name == repair.id.name; });
+  });
+  wanted.insert(wanted.begin(), repairs.begin(), repairs.end());
+  fetcher_.Pursue(wanted);
+}
+
+void Stripe::Report() {
+  proto::StripeReport report;
+  report.set_course(course_.serial());
+  for (const proto::NeededPart& each : course_.needed()) {
+    if (archive_.Holds(each.part())) *report.add_holds() = each.part();
+  }
+  const std::optional<std::uint64_t> newest = book_.version();
+  if (newest && chain_.Rebuilds(*newest)) report.set_rebuilds_version(*newest);
+  chain_.DescribeHistory(report);
+  report.set_regions(context_.regions());
+  report.set_disk_failing(archive_.failing());
+  *report.mutable_damage() = archive_.damage();
+
+  const LinkState link = context_.wan.link();
+  report.set_bytes_per_s(static_cast<float>(link.bytes_per_s));
+  report.set_cut_off(link.cut_off);
+  report.set_backlog_s(
+      static_cast<float>(static_cast<double>(link.live_backlog_bytes) / link.bytes_per_s));
+
+  report.set_wants_first_weights(lacks_first_weights() && first_weights_.wants_a_site());
+  if (const auto offer = newest ? std::nullopt : first_weights_.offer()) {
+    *report.mutable_offer() = *offer;
+  }
+  report.set_share_serial(share_serial_);
+  backlog_.Describe(report);
+  applier_.Describe(report);
+  combiner_.Describe(report);
+  region_work_.Describe(report);
+
+  std::string bytes = report.SerializeAsString();
+  if (bytes == reported_ && !report.has_done()) return;
+  reported_ = std::move(bytes);
+  to_head_(report);
+}
+
+}  // namespace headwater

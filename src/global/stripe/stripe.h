@@ -1,0 +1,91 @@
+// One stripe's share of the global tier: its part of every delta, step and version. It does as its
+// hub's head orders, and talks to the same stripe of the other hubs. Like the head, it has no
+// socket, disk, clock or thread of its own.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "global/stripe/backlog.h"
+#include "global/stripe/catch_up.h"
+#include "global/stripe/first_weights.h"
+#include "global/stripe/region_work.h"
+#include "global/stripe/scrubber.h"
+#include "global/stripe/sketch_source.h"
+#include "proto/stripe.pb.h"
+
+namespace headwater {
+
+// All must outlive the Stripe. No job may run once the Stripe is gone.
+struct StripePorts {
+  Wan& wan;
+  PayloadStore& payloads;
+  RegionalStripe& region;
+  Jobs& jobs;
+  spdlog::logger& log;
+  std::function<Instant()> now;
+};
+
+struct StripeOptions {
+  RegionId self = 0;
+  StripeId stripe = 0;
+  GivenStart first_weights;
+};
+
+class Stripe {
+ public:
+  using ToHead = std::function<void(const proto::StripeReport&)>;
+
+  Stripe(const ClusterConfig& config, StripeOptions options, const StripePorts& ports,
+         ToHead to_head);
+
+  // The list of regions only grows.
+  void SetRegions(const std::vector<RegionConfig>& regions) { config_.regions = regions; }
+
+  void OnOrders(const proto::StripeOrders& orders);
+  // It ignores those that are for the head.
+  void OnMessage(RegionId from, const proto::HubMessage& message);
+  void OnParcel(RegionId from, const std::string& header, Blob body);
+  // Call about every 20 to 50 ms.
+  void OnTick();
+  // Acts on what has happened. Call after the receivers above, and after a job's `done`.
+  void Settle();
+
+  [[nodiscard]] const Fetcher& fetcher() const { return fetcher_; }
+  [[nodiscard]] const Applier& applier() const { return applier_; }
+  [[nodiscard]] const Sketch& sketch() const { return region_work_.sketch(); }
+  [[nodiscard]] VersionSource& versions() { return applier_.versions(); }
+  [[nodiscard]] const StepBook& book() const { return book_; }
+
+ private:
+  void Advance();
+  void Tidy(std::vector<Digest> needed);
+  void Fetch();
+  [[nodiscard]] bool lacks_first_weights() const;
+  void Report();
+
+  ClusterConfig config_;  // Jobs may read all of it but `regions`.
+  ToHead to_head_;
+  StepBook book_;
+  StripeContext context_;
+  Archive archive_;
+  Chain chain_;
+  Fetcher fetcher_;
+  CatchUp catch_up_;
+  Scrubber scrubber_{context_, archive_};
+  Backlog backlog_{context_, archive_};
+  Applier applier_;
+  SketchSource sketch_source_{context_, applier_.model()};
+  Combiner combiner_;
+  RegionWork region_work_;
+  LocalFirstWeights first_weights_;
+
+  bool awake_ = false;
+  proto::Course course_;
+  std::uint64_t share_serial_ = 0;
+  std::string reported_;
+};
+
+}  // namespace headwater

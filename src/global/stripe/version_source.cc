@@ -1,0 +1,128 @@
+#include "global/stripe/version_source.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/try.h"
+
+namespace headwater {
+namespace {
+
+// One read is at most this part of a stripe and this many values, or else one shard.
+constexpr std::uint32_t kLeastReads = 16;
+constexpr std::uint64_t kMostValuesInRead = 8 << 20;
+
+Range ShardsOfRead(const Layout& layout, std::uint32_t first) {
+  const std::uint64_t most = std::min<std::uint64_t>(layout.shards() / kLeastReads,
+                                                     kMostValuesInRead / layout.shard(0).count);
+  return {first, std::clamp<std::uint64_t>(most, 1, layout.shards() - first)};
+}
+
+Error Gone(std::uint64_t version) {
+  return {ErrorCode::kNotFound, fmt::format("this hub doesn't hold version {}", version)};
+}
+
+// `reading` is left at the payload that was read last.
+Result<Blob> ReplayShard(PayloadStore& store, const VersionSource::Recipe& recipe,
+                         std::uint32_t shard, Vectors vectors, Digest& reading) {
+  const PayloadId& base = recipe.base.value();
+  Result<Bytes> bytes = store.Get(reading = base.name, shard);
+  HW_TRY(bytes);
+  const std::uint64_t values = recipe.layout->shard(shard).count;
+  HW_TRY(CheckShardSize(*bytes, values, VectorsIn(base.version)));
+  bytes->resize(ShardBytes(values, Vectors::kBoth), std::byte{0});
+
+  const std::span both(reinterpret_cast<float*>(bytes->data()), 2 * values);
+  const std::vector<Tile> tiles = TilesOf(*recipe.layout, shard);
+  for (const VersionSource::Recipe::Step& step : recipe.steps) {
+    Result<Bytes> slice = store.Get(reading = step.name, shard);
+    HW_TRY(slice);
+    const TiledRun run(MakeBlob(*std::move(slice)), values);
+    ForEachTile(tiles, [&](const Tile& tile) {
+      const Range own{tile.values.first - tiles.front().values.first, tile.values.count};
+      ApplySlice(run, tile.index, step.rule, recipe.layout->holds_buffers(shard),
+                 own.Of(both.last(values)), own.Of(both));
+    });
+  }
+  bytes->resize(ShardBytes(values, vectors));
+  return MakeBlob(*std::move(bytes));
+}
+
+}  // namespace
+
+VersionSource::VersionSource(const StripeContext& context, Archive& archive, const Chain& chain,
+                             const GlobalModel& model)
+    : context_(context), archive_(archive), chain_(chain), model_(model) {}
+
+Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Open(std::uint64_t version) {
+  const StepBook& book = context_.book;
+  if (book.version() < version) return Gone(version);
+  Recipe recipe{version, book.layout()};
+  if (chain_.Rebuilds(version)) {
+    recipe.base = book.Step(0).id;
+    for (const std::uint64_t checkpoint : chain_.Checkpoints()) {
+      if (checkpoint <= version) recipe.base = book.Checkpoint(checkpoint);
+    }
+    for (std::uint64_t step = recipe.base->version + 1; step <= version; ++step) {
+      recipe.steps.push_back({book.at(step).name, book.Rule(step)});
+    }
+  }
+  auto shared = std::make_shared<const Recipe>(std::move(recipe));
+  open_.push_back(shared);
+  return shared;
+}
+
+void VersionSource::Read(const std::shared_ptr<const Recipe>& recipe, std::uint32_t first,
+                         Vectors vectors, Done done) {
+  const Range shards = ShardsOfRead(*recipe->layout, first);
+  context_.jobs.Run(
+      Queue::kModel,
+      [this, version = recipe->version, shards, vectors] {
+        Shards copies;
+        if (!model_.version() || model_.version()->number != version) return copies;
+        for (auto shard = static_cast<std::uint32_t>(shards.first); shard < shards.end(); ++shard) {
+          copies.push_back(model_.CopyShard(shard, vectors));
+        }
+        return copies;
+      },
+      [this, recipe, shards, vectors, done = std::move(done)](Shards copies) {
+        if (!copies.empty()) return done(std::move(copies));
+        if (!recipe->base) return done(Gone(recipe->version));
+        Replay(recipe, shards, vectors, done);
+      });
+}
+
+void VersionSource::Replay(const std::shared_ptr<const Recipe>& recipe, Range shards,
+                           Vectors vectors, Done done) {
+  const auto reading = std::make_shared<Digest>();
+  context_.jobs.Run(
+      Queue::kReplay,
+      [&store = archive_.store(), recipe, shards, vectors, reading]() -> Result<Shards> {
+        Shards made;
+        for (auto shard = static_cast<std::uint32_t>(shards.first); shard < shards.end(); ++shard) {
+          Result<Blob> bytes = ReplayShard(store, *recipe, shard, vectors, *reading);
+          HW_TRY(bytes);
+          made.push_back(*std::move(bytes));
+        }
+        return made;
+      },
+      [this, reading, done = std::move(done)](Result<Shards> made) {
+        if (!made.ok() && made.error().code == ErrorCode::kCorrupt) {
+          archive_.Recheck(*reading);
+        }
+        done(std::move(made));
+      });
+}
+
+void VersionSource::ListInUse(std::vector<Digest>& names) {
+  std::erase_if(open_, [&](const std::weak_ptr<const Recipe>& open) {
+    const std::shared_ptr<const Recipe> recipe = open.lock();
+    if (!recipe) return true;
+    if (recipe->base) names.push_back(recipe->base->name);
+    for (const Recipe::Step& step : recipe->steps) names.push_back(step.name);
+    return false;
+  });
+}
+
+}  // namespace headwater

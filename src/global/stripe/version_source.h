@@ -1,0 +1,54 @@
+// Gives out this stripe of a version a few shards at a time, while the model moves on.
+//
+// A shard is copied from the model if that is still at the version. Otherwise it is made again from
+// the disk: from a checkpoint and the steps after it. So nobody needs a copy of the whole stripe.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "global/stripe/chain.h"
+#include "global/stripe/global_model.h"
+
+namespace headwater {
+
+class VersionSource {
+ public:
+  // The payloads that it names stay on the disk for as long as it lives.
+  struct Recipe {
+    struct Step {
+      Digest name;
+      proto::OuterRule rule;
+    };
+    std::uint64_t version = 0;
+    std::shared_ptr<const Layout> layout;
+    std::optional<PayloadId> base;  // Empty if the disk can't rebuild the version.
+    std::vector<Step> steps;
+  };
+  using Done = std::function<void(Result<Shards>)>;
+
+  // `model` is read only by jobs on Queue::kModel.
+  VersionSource(const StripeContext& context, Archive& archive, const Chain& chain,
+                const GlobalModel& model);
+
+  // Fails for a version that is not in the book.
+  Result<std::shared_ptr<const Recipe>> Open(std::uint64_t version);
+  // Gives one or more shards, from `first` on. Fails with kNotFound if the version is gone.
+  void Read(const std::shared_ptr<const Recipe>& recipe, std::uint32_t first, Vectors vectors,
+            Done done);
+  // Adds the names of the payloads that the open recipes need.
+  void ListInUse(std::vector<Digest>& names);
+
+ private:
+  void Replay(const std::shared_ptr<const Recipe>& recipe, Range shards, Vectors vectors,
+              Done done);
+
+  const StripeContext& context_;
+  Archive& archive_;
+  const Chain& chain_;
+  const GlobalModel& model_;
+  std::vector<std::weak_ptr<const Recipe>> open_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_library(admin LINK hw_base hw_net hw_monitor)

@@ -1,0 +1,308 @@
+#include "hub/admin/reader_service.h"
+
+#include <algorithm>
+#include <future>
+
+#include "base/convert.h"
+#include "base/try.h"
+#include "monitor/picture_json.h"
+#include "proto/reader.pb.h"
+
+namespace headwater {
+namespace {
+
+// A reader that sends or takes nothing for this long loses its place.
+constexpr Duration kPatience = std::chrono::seconds(30);
+constexpr std::size_t kValueFrameBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxQuestionBytes = 4096;
+constexpr std::uint32_t kMaxEntries = 1024;
+constexpr std::size_t kMaxEntryBytes = std::size_t{1} << 20;
+
+void CloseSoon(const std::shared_ptr<Channel>& channel) {
+  asio::post(channel->executor(), [channel] { channel->Close(); });
+}
+
+proto::Answer FailureOf(const Error& error) {
+  proto::Answer answer;
+  answer.mutable_failure()->set_lasting(error.code != ErrorCode::kUnavailable);
+  answer.mutable_failure()->set_gone(error.code == ErrorCode::kNotFound);
+  answer.mutable_failure()->set_message(error.message);
+  return answer;
+}
+
+Result<proto::Answer> AnswerOf(const Result<Version>& version) {
+  HW_TRY(version);
+  proto::Answer answer;
+  *answer.mutable_version() = ToProto(*version);
+  return answer;
+}
+
+// One reader's questions and answers, as blocking calls on a thread of its own.
+class Conversation {
+ public:
+  Conversation(std::shared_ptr<Channel> channel, HubView* hub, StripeView& stripe,
+               const ClusterConfig& config, std::atomic<int>& model_reads)
+      : channel_(std::move(channel)),
+        hub_(hub),
+        stripe_(stripe),
+        config_(config),
+        model_reads_(model_reads) {}
+
+  void Run() {
+    asio::post(channel_->executor(),
+               [channel = channel_] { channel->LimitFrames(kMaxQuestionBytes, 0); });
+    proto::Question question;
+    Bytes body;
+    while (Await([&] { return channel_->Read(question, body); }).ok() && Reply(question).ok()) {
+    }
+    CloseSoon(channel_);
+  }
+
+ private:
+  template <typename Operation>
+  Status Await(Operation operation) {
+    // asio::use_future would start a thread pool of its own.
+    std::promise<Status> promise;
+    std::future<Status> done = promise.get_future();
+    asio::co_spawn(
+        channel_->executor(), operation,
+        [promise = std::move(promise)](const std::exception_ptr& thrown, Status status) mutable {
+          promise.set_value(thrown ? Error{ErrorCode::kIo, "out of memory"} : std::move(status));
+        });
+    if (done.wait_for(kPatience) != std::future_status::ready) CloseSoon(channel_);
+    return done.get();
+  }
+
+  Status Send(const proto::Answer& answer, ByteView body = {}) {
+    return Await([&] { return channel_->Write(answer, body); });
+  }
+
+  Status Send(const Result<proto::Answer>& answer) {
+    return Send(answer.ok() ? *answer : FailureOf(answer.error()));
+  }
+
+  Status Reply(const proto::Question& question) {
+    if (const Status member = channel_->JudgeMember(); !member.ok())
+      return Send(FailureOf(member.error()));
+    if (question.has_pull()) return SendPart(question.pull());
+    if (hub_ == nullptr) return Send(Redirect());
+    switch (question.kind_case()) {
+      case proto::Question::kNewest:
+        return Send(AnswerOf(hub_->Newest()));
+      case proto::Question::kModel:
+        return Send(Model(hub_->Newest()));
+      case proto::Question::kModelOf:
+        return Send(Model(hub_->VersionAt(question.model_of())));
+      case proto::Question::kHistory:
+        return Send(History(std::nullopt));
+      case proto::Question::kWish:
+        return Send(History(question.wish()));
+      case proto::Question::kEntries:
+        return Send(Entries(question.entries()));
+      case proto::Question::kLookup:
+        return Send(Lookup(question.lookup()));
+      case proto::Question::kStatus:
+        return Send(State());
+      case proto::Question::kLook:
+        return Send(Look(question.look()));
+      case proto::Question::kFind:
+        return Send(Find(question.find()));
+      case proto::Question::kAcknowledgedWithinMs:
+        return Send(Acknowledged(std::chrono::milliseconds(question.acknowledged_within_ms())));
+      case proto::Question::kVouch:
+        return Send(Vouch());
+      case proto::Question::kDrain:
+        return Send(Drain(question.drain()));
+      default:
+        return Error{ErrorCode::kInvalid, "an unknown question"};
+    }
+  }
+
+  Result<proto::Answer> Entries(const proto::Question::Entries& wanted) {
+    const auto manifests = hub_->Manifests(std::max<std::uint64_t>(wanted.first_index(), 1),
+                                           std::min(wanted.most(), kMaxEntries));
+    HW_TRY(manifests);
+    proto::Answer answer;
+    proto::Answer::Entries& entries = *answer.mutable_entries();
+    std::size_t bytes = 0;
+    for (const std::string& manifest : *manifests) {
+      bytes += manifest.size();
+      if (bytes > kMaxEntryBytes && entries.manifests_size() > 0) break;
+      entries.add_manifests(manifest);
+    }
+    entries.set_more(bytes > kMaxEntryBytes || manifests->size() == kMaxEntries);
+    return answer;
+  }
+
+  Result<proto::Answer> Find(const proto::LedgerQuery& query) {
+    const DeltaId delta = FromProto(query.delta());
+    if (query.has_delta() && (delta.incarnation == 0 || delta.sequence == 0)) {
+      return Error{ErrorCode::kInvalid, "no delta can have the id " + delta.Text() +
+                                            ": incarnations and sequences count from 1"};
+    }
+    auto findings = hub_->Find(query);
+    HW_TRY(findings);
+    proto::Answer answer;
+    *answer.mutable_findings() = *std::move(findings);
+    return answer;
+  }
+
+  Result<proto::Answer> Lookup(const proto::DeltaId& delta) {
+    proto::LedgerQuery query;
+    *query.mutable_delta() = delta;
+    auto answer = Find(query);
+    HW_TRY(answer);
+    answer->set_verdict(answer->findings().findings(0).verdict());
+    return answer;
+  }
+
+  proto::Answer Look(const proto::Look& look) {
+    proto::Answer answer;
+    *answer.mutable_picture() = hub_->Look(look);
+    return answer;
+  }
+
+  Result<proto::Answer> Acknowledged(Duration patience) {
+    const auto version = hub_->Acknowledged(std::min(patience, kPatience));
+    HW_TRY(version);
+    proto::Answer answer;
+    proto::Answer::Acknowledged& acknowledged = *answer.mutable_acknowledged();
+    if (const std::optional<std::uint64_t> number = *version) acknowledged.set_version(*number);
+    return answer;
+  }
+
+  Result<proto::Answer> Drain(bool drained) {
+    if (!MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
+    const auto rest = hub_->Drain(drained);
+    HW_TRY(rest);
+    proto::Answer answer;
+    answer.mutable_rest()->set_reached(rest->reached);
+    answer.mutable_rest()->set_was_drained(rest->was_drained);
+    answer.mutable_rest()->set_unclosed(rest->unclosed);
+    if (rest->version) answer.mutable_rest()->set_version(*rest->version);
+    return answer;
+  }
+
+  Result<proto::Answer> Vouch() {
+    if (!MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
+    HW_TRY(hub_->Vouch());
+    proto::Answer answer;
+    answer.set_vouched(true);
+    return answer;
+  }
+
+  proto::Answer State() {
+    proto::Look look;
+    look.set_sites(proto::Look::OWN_SITES);
+    const proto::Picture picture = hub_->Look(look);
+    proto::Answer answer;
+    answer.set_status_json(OneLine(HubJson(picture, picture.self())));
+    return answer;
+  }
+
+  proto::Answer Redirect() {
+    const std::vector<std::string> addresses = stripe_.addresses();
+    proto::Answer answer;
+    answer.set_redirect(addresses.empty() ? "" : addresses.front());
+    return answer;
+  }
+
+  Result<proto::Answer> History(const std::optional<proto::Wish>& wish) {
+    if (wish && !MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
+    if (wish && !proto::Wish::Kind_IsValid(wish->kind()))
+      return Error{ErrorCode::kInvalid, "an unknown wish"};
+    auto history = hub_->History(wish);
+    HW_TRY(history);
+    proto::Answer answer;
+    *answer.mutable_history() = *std::move(history);
+    return answer;
+  }
+
+  Result<proto::Answer> Model(const Result<Version>& version) {
+    HW_TRY(version);
+    const std::vector<std::string> addresses = stripe_.addresses();
+    if (addresses.size() != config_.stripes) {
+      return Error{ErrorCode::kUnavailable, "the hub is waiting for its stripes"};
+    }
+    const auto tensors = hub_->Tensors();
+    HW_TRY(tensors);
+    proto::Answer answer;
+    *answer.mutable_model()->mutable_version() = ToProto(*version);
+    *answer.mutable_model()->mutable_spec() = ToProto(*tensors);
+    answer.mutable_model()->mutable_stripe_addresses()->Assign(addresses.begin(), addresses.end());
+    return answer;
+  }
+
+  Status SendPart(const proto::Question::Pull& pull) {
+    Status status;
+    if (++model_reads_ > ReaderService::kMaxModelReads) {
+      status = Error{ErrorCode::kUnavailable,
+                     "the hub is sending its model to other readers; try again shortly"};
+    } else if (pull.stripe() != stripe_.stripe()) {
+      status = Error{ErrorCode::kUnavailable, "the stripe has moved to another machine; try again"};
+    } else {
+      status = stripe_.ReadWeights(pull.version(), pull.skip(),
+                                   std::bind_front(&Conversation::SendValues, this));
+    }
+    --model_reads_;
+    if (status.ok()) return {};
+    // Damage on this disk is being repaired, and says nothing about the question.
+    const Error& error = status.error();
+    return Send(
+        FailureOf({error.code == ErrorCode::kNotFound ? error.code : ErrorCode::kUnavailable,
+                   error.message}));
+  }
+
+  Status SendValues(ByteView values) {
+    proto::Answer answer;
+    answer.mutable_values();
+    while (!values.empty()) {
+      const std::size_t size = std::min(values.size(), kValueFrameBytes);
+      HW_TRY(Send(answer, values.first(size)));
+      values = values.subspan(size);
+    }
+    return {};
+  }
+
+  std::shared_ptr<Channel> channel_;
+  HubView* hub_;
+  StripeView& stripe_;
+  const ClusterConfig& config_;
+  std::atomic<int>& model_reads_;
+};
+
+}  // namespace
+
+ReaderService::ReaderService(HubView* hub, StripeView& stripe, ClusterConfig config)
+    : hub_(hub), stripe_(stripe), config_(std::move(config)) {}
+
+ReaderService::~ReaderService() { Stop(); }
+
+void ReaderService::Serve(std::shared_ptr<Channel> channel) {
+  const std::lock_guard lock(mutex_);
+  sessions_.remove_if([](const Session& session) { return session.finished.load(); });
+  if (stopped_ || sessions_.size() >= kMaxReaders) {
+    channel->Close();
+    return;
+  }
+  Session& session = sessions_.emplace_back();
+  session.channel = channel;
+  session.thread = std::jthread([this, &session, channel = std::move(channel)]() mutable {
+    Conversation(std::move(channel), hub_, stripe_, config_, model_reads_).Run();
+    session.finished = true;
+  });
+}
+
+void ReaderService::Stop() {
+  std::list<Session> closing;
+  {
+    const std::lock_guard lock(mutex_);
+    stopped_ = true;
+    closing.swap(sessions_);
+  }
+  for (const Session& session : closing) {
+    if (const auto channel = session.channel.lock()) CloseSoon(channel);
+  }
+}
+
+}  // namespace headwater

@@ -1,0 +1,322 @@
+#include "hub/machines/peers.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/try.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+using Frame = proto::PeerFrame;
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kRedial = 100ms;
+constexpr Duration kLongestSilence = 5s;
+constexpr Duration kConflictLasts = 2s;
+constexpr std::size_t kMaxStrangers = std::size_t{2} * (kMaxStripes + kMaxSpares);
+
+Error Dropped() { return {ErrorCode::kCancelled, "this machine has no use for it"}; }
+
+// What the stripes of one hub act on together. Regions that don't vote may come and go.
+std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
+  std::string voters;
+  for (const RegionId id : config.replicas()) {
+    voters +=
+        fmt::format("{}{} (number {})", voters.empty() ? "" : ", ", config.regions[id].name, id);
+  }
+  return {{"max_staleness", fmt::to_string(config.max_staleness)},
+          {"lan_bits", fmt::to_string(config.lan_bits)},
+          {"model_bits", fmt::to_string(config.model_bits)},
+          {"own_share", fmt::to_string(config.own_share)},
+          {"checkpoint_every", fmt::to_string(config.checkpoint_every)},
+          {"the regions that vote", voters}};
+}
+
+Frame FrameOf(const Stance& stance) {
+  Frame frame;
+  frame.mutable_stance()->set_willing(stance.willing);
+  frame.mutable_stance()->set_cut_off(stance.cut_off);
+  if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
+  if (stance.claim) {
+    frame.mutable_stance()->mutable_claim()->set_stripe(stance.claim->stripe);
+    frame.mutable_stance()->mutable_claim()->set_incarnation(stance.claim->incarnation);
+  }
+  return frame;
+}
+
+Stance StanceIn(const Frame::Stance& told) {
+  Stance stance{.willing = told.willing(), .cut_off = told.cut_off()};
+  if (told.has_scouted()) stance.scouted = told.scouted();
+  if (told.has_claim()) stance.claim = Claim{told.claim().stripe(), told.claim().incarnation()};
+  return stance;
+}
+
+}  // namespace
+
+Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
+             std::optional<Claim> claim, bool stands_back)
+    : config_(std::move(config)),
+      region_(region),
+      self_(self),
+      tls_(std::move(tls)),
+      silence_(std::min(config_.takeover, kLongestSilence)),
+      scout_(io_, config_, region, self, tls_,
+             [this](StripeId stripe, bool reached) {
+               const std::scoped_lock lock(mutex_);
+               placement_.OnScouted(stripe, reached);
+             }),
+      placement_({self, static_cast<std::uint32_t>(listed().size()), config_.stripes,
+                  config_.takeover, stands_back},
+                 claim, Clock::now()) {}
+
+Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config, RegionId region,
+                                            MachineId self, const TlsContext& tls,
+                                            std::optional<Claim> claim, bool stands_back) {
+  std::unique_ptr<Peers> peers(new Peers(config, region, self, tls, claim, stands_back));
+  if (peers->listed().size() == 1) return peers;
+  Peers& own = *peers;
+  const MachineConfig& machine = own.listed()[self];
+  auto listener = Listener::Open(
+      own.io_, tls, machine.peer_listen.value_or(machine.peer_address), [&own](auto channel) {
+        if (own.strangers_.size() >= kMaxStrangers) {
+          own.strangers_.front()->End(Dropped());
+          own.strangers_.pop_front();
+        }
+        own.strangers_.push_back(
+            PeerLink::Accept(own.io_, own.tls_, std::move(channel), own.silence_));
+      });
+  HW_TRY(listener);
+  own.listener_ = *std::move(listener);
+  own.Tick();
+  own.thread_ = std::thread([&own] { own.io_.run(); });
+  return peers;
+}
+
+Peers::~Peers() {
+  io_.stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Peers::Tick() {
+  for (MachineId machine = 0; machine < listed().size(); ++machine) {
+    if (machine != self_) Follow(machine, followed_[machine]);
+  }
+  const bool was_cut_off = placement_.stance().cut_off;
+  placement_.Advance(Clock::now());
+  if (was_cut_off && !placement_.stance().claim) {
+    spdlog::error(
+        "this machine reaches no other region and a spare does, so it gives up its stripe");
+  }
+  if (const std::optional<StripeId> stripe = placement_.StripeToScout()) scout_.Search(*stripe);
+  const std::optional<Claim> claim = placement_.stance().claim;
+  if (offer_ && (!claim || offer_->link->ended())) DropOffer();
+  Announce();
+
+  ticker_.expires_after(kTick);
+  ticker_.async_wait([this](const asio::error_code& /*error*/) {
+    {
+      const std::scoped_lock lock(mutex_);
+      Tick();
+    }
+    HearStrangers();
+  });
+}
+
+void Peers::HearStrangers() {
+  strangers_.remove_if([this](const std::shared_ptr<PeerLink>& link) {
+    const std::optional<Frame> first = link->Next();
+    if (!first) return link->ended().has_value();
+    const std::scoped_lock lock(mutex_);
+    Greet(link, first->hello());
+    return true;
+  });
+}
+
+void Peers::Follow(MachineId machine, Followed& followed) {
+  if (!followed.link) {
+    if (Clock::now() >= followed.dial_at) followed.link = Dial(machine, std::nullopt);
+    return;
+  }
+  while (const std::optional<Frame> frame = followed.link->Next()) {
+    if (!frame->has_stance() || frame->stance().claim().stripe() >= config_.stripes) {
+      followed.link->End({ErrorCode::kInvalid, "it sent something other than a stance"});
+      break;
+    }
+    placement_.OnHeard(machine, StanceIn(frame->stance()));
+    if (!std::exchange(followed.complaint, "").empty())
+      spdlog::info("machine {} is heard", machine);
+  }
+  const std::optional<Error> ended = followed.link->ended();
+  if (!ended) return;
+  followed.link.reset();
+  followed.dial_at = Clock::now() + kRedial;
+  if (ended->code == ErrorCode::kRefused) {
+    placement_.OnRefused(machine);
+    return NoteConflict(ended->message);
+  }
+  placement_.OnLost(machine);
+  if (std::exchange(followed.complaint, ended->message) != ended->message) {
+    spdlog::warn("machine {} is not heard: {}", machine, ended->message);
+  }
+}
+
+std::string Peers::Mismatch(const Frame::Hello& hello) const {
+  const auto differ = [&](std::string_view what, const auto& theirs, const auto& ours) {
+    return fmt::format("the cluster file of machine {} has {} = {}, and that of machine {} has {}",
+                       hello.from(), what, theirs, self_, ours);
+  };
+  if (hello.stripes() != config_.stripes)
+    return differ("stripes", hello.stripes(), config_.stripes);
+  if (hello.from() >= listed().size() || hello.from() == self_) {
+    return fmt::format("the cluster file of machine {} lists no other machine {}", self_,
+                       hello.from());
+  }
+  if (hello.to() != self_) {
+    return fmt::format(
+        "the cluster file of machine {} gives machine {} the peer_address of machine {}",
+        hello.from(), hello.to(), self_);
+  }
+  if (!hello.has_link()) return "";
+  const auto& settings = hello.link().settings();
+  for (const auto& [key, ours] : SharedSettings(config_)) {
+    const std::string theirs = settings.contains(key) ? settings.at(key) : "nothing";
+    if (theirs != ours) return differ(key, theirs, ours);
+  }
+  return "";
+}
+
+void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hello) {
+  if (const std::string mismatch = Mismatch(hello); !mismatch.empty()) {
+    return Refuse(*link, mismatch + "; give every machine the same file, and restart it");
+  }
+  if (!hello.has_link()) {
+    link->Receive([](const Frame& /*frame*/) {
+      return Error{ErrorCode::kInvalid, "a follower has nothing to say"};
+    });
+    link->Send(FrameOf(placement_.stance()));
+    if (const auto before = std::exchange(followers_[hello.from()], link)) before->End(Dropped());
+    return;
+  }
+  // Either side may not have heard the news yet, and the head dials again.
+  const std::optional<Claim> claim = placement_.stance().claim;
+  if (!claim || claim->stripe != hello.link().stripe() || placement_.HolderOf(0) != hello.from()) {
+    return link->End(Dropped());
+  }
+  DropOffer();
+  offer_ = {hello.from(), link};
+}
+
+void Peers::Refuse(PeerLink& link, const std::string& cause) {
+  link.Refuse(cause);
+  NoteConflict(cause);
+}
+
+void Peers::NoteConflict(const std::string& cause) {
+  const Instant now = Clock::now();
+  if (now >= conflict_.until) {
+    spdlog::error("{}", cause);
+  } else if (cause != conflict_.cause) {
+    return;
+  }
+  conflict_ = {cause, now + kConflictLasts};
+}
+
+void Peers::DropOffer() {
+  if (const auto offer = std::exchange(offer_, std::nullopt)) offer->link->End(Dropped());
+}
+
+void Peers::Announce() {
+  const Stance stance = placement_.stance();
+  if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
+  announce_at_ = Clock::now() + PeerLink::kHeartbeat - kTick;
+  for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance));
+}
+
+std::shared_ptr<PeerLink> Peers::Dial(MachineId machine, std::optional<StripeId> stripe) {
+  Frame frame;
+  Frame::Hello& hello = *frame.mutable_hello();
+  hello.set_from(self_);
+  hello.set_to(machine);
+  hello.set_stripes(config_.stripes);
+  if (stripe) {
+    hello.mutable_link()->set_stripe(*stripe);
+    const auto settings = SharedSettings(config_);
+    hello.mutable_link()->mutable_settings()->insert(settings.begin(), settings.end());
+  }
+  auto link = PeerLink::Dial(io_, tls_, listed()[machine].peer_address, silence_);
+  link->Send(frame);
+  return link;
+}
+
+std::shared_ptr<PeerLink> Peers::LinkTo(MachineId worker, StripeId stripe) {
+  const std::scoped_lock lock(mutex_);
+  return Dial(worker, stripe);
+}
+
+bool Peers::has_offer() const {
+  const std::scoped_lock lock(mutex_);
+  return offer_.has_value();
+}
+
+std::optional<Peers::Offer> Peers::TakeOffer() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(offer_, std::nullopt);
+}
+
+std::optional<Peers::Stint> Peers::stint() const {
+  const std::scoped_lock lock(mutex_);
+  if (!placement_.settled()) return std::nullopt;
+  return Stint{placement_.stint(), placement_.stance().claim};
+}
+
+void Peers::RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation) {
+  const std::scoped_lock lock(mutex_);
+  if (serial == placement_.stint()) placement_.RaiseIncarnation(incarnation);
+}
+
+void Peers::Supersede(std::uint64_t serial) {
+  const std::scoped_lock lock(mutex_);
+  if (serial == placement_.stint()) placement_.Supersede();
+}
+
+bool Peers::ShouldGiveUp(std::optional<Instant> trouble_since) {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnDisk(trouble_since);
+  return placement_.ShouldGiveUp();
+}
+
+bool Peers::HearsWillingSpare() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.HearsWillingSpare();
+}
+
+void Peers::OnWan(bool isolated) {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnWan(isolated);
+}
+
+std::optional<MachineId> Peers::HolderOf(StripeId stripe) const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.HolderOf(stripe);
+}
+
+std::vector<MachineStatus> Peers::machines() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<MachineStatus> machines(listed().size());
+  for (MachineId machine = 0; machine < machines.size(); ++machine) {
+    const std::optional<Stance> stance = placement_.StanceOf(machine);
+    machines[machine].up = stance.has_value();
+    machines[machine].cut_off = stance && stance->cut_off;
+    if (stance && stance->claim) machines[machine].stripe = stance->claim->stripe;
+  }
+  return machines;
+}
+
+std::string Peers::conflict() const {
+  const std::scoped_lock lock(mutex_);
+  return Clock::now() < conflict_.until ? conflict_.cause : "";
+}
+
+}  // namespace headwater

@@ -1,0 +1,117 @@
+// One machine's dealings with the others of its region: it tells them its stance, follows theirs,
+// and makes the links between a head and its workers.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/ids.h"
+#include "hub/machines/peer_link.h"
+#include "hub/machines/placement.h"
+#include "hub/machines/scout.h"
+#include "monitor/hub_status.h"
+
+namespace headwater {
+
+// Runs on a thread of its own until it is destroyed, and must outlive the links that it gives out.
+// Every method may be called from any thread, and none waits.
+class Peers {
+ public:
+  // A time during which this machine holds one stripe without a break.
+  struct Stint {
+    std::uint64_t serial = 0;
+    std::optional<Claim> claim;  // Empty at a spare.
+  };
+
+  // Listens on the machine's peer_address, if its region has other machines.
+  static Result<std::unique_ptr<Peers>> Start(const ClusterConfig& config, RegionId region,
+                                              MachineId self, const TlsContext& tls,
+                                              std::optional<Claim> claim, bool stands_back);
+  ~Peers();
+
+  // Empty while the machine listens for a better claim than the one on its disk.
+  [[nodiscard]] std::optional<Stint> stint() const;
+  // These two do nothing once that stint is over.
+  void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation);
+  void Supersede(std::uint64_t serial);
+  // Takes the state of its disk, as Placement::OnDisk does.
+  [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since);
+  [[nodiscard]] bool HearsWillingSpare() const;
+  // As Placement::OnWan.
+  void OnWan(bool isolated);
+
+  [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
+  [[nodiscard]] std::vector<MachineStatus> machines() const;
+  // A sentence, if this machine's cluster file conflicts with that of another. Otherwise empty.
+  [[nodiscard]] std::string conflict() const;
+
+  // At the head.
+  std::shared_ptr<PeerLink> LinkTo(MachineId worker, StripeId stripe);
+  // At a worker: the newest link from the head that is not taken yet, if there is one.
+  [[nodiscard]] bool has_offer() const;
+  struct Offer {
+    MachineId head = 0;
+    std::shared_ptr<PeerLink> link;
+  };
+  std::optional<Offer> TakeOffer();
+
+ private:
+  struct Followed {
+    std::shared_ptr<PeerLink> link;
+    Instant dial_at;
+    std::string complaint;  // The last one that was logged.
+  };
+  struct Conflict {
+    std::string cause;
+    Instant until;
+  };
+
+  Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
+        std::optional<Claim> claim, bool stands_back);
+
+  // Reads without `mutex_`. A stranger may become a worker's link, whose receiver calls this class
+  // under the link's own lock.
+  void HearStrangers();
+
+  // These require `mutex_`.
+  void Tick();
+  void Follow(MachineId machine, Followed& followed);
+  void Greet(const std::shared_ptr<PeerLink>& link, const proto::PeerFrame::Hello& hello);
+  void Announce();
+  void Refuse(PeerLink& link, const std::string& cause);
+  void NoteConflict(const std::string& cause);
+  void DropOffer();
+  [[nodiscard]] std::string Mismatch(const proto::PeerFrame::Hello& hello) const;
+  std::shared_ptr<PeerLink> Dial(MachineId machine, std::optional<StripeId> stripe);
+
+  [[nodiscard]] const std::vector<MachineConfig>& listed() const {
+    return config_.regions[region_].machines;
+  }
+
+  const ClusterConfig config_;
+  const RegionId region_;
+  const MachineId self_;
+  const TlsContext tls_;
+  const Duration silence_;
+
+  asio::io_context io_{1};
+  asio::steady_timer ticker_{io_};
+  Scout scout_;
+  std::unique_ptr<Listener> listener_;
+  std::list<std::shared_ptr<PeerLink>> strangers_;  // Their hello has not come. Only for `thread_`.
+  std::thread thread_;
+
+  mutable std::mutex mutex_;
+  Placement placement_;
+  std::map<MachineId, Followed> followed_;
+  std::map<MachineId, std::shared_ptr<PeerLink>> followers_;
+  std::optional<Offer> offer_;
+  Stance announced_;
+  Instant announce_at_;
+  Conflict conflict_;
+};
+
+}  // namespace headwater

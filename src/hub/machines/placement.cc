@@ -1,0 +1,196 @@
+#include "hub/machines/placement.h"
+
+#include <algorithm>
+#include <set>
+
+namespace headwater {
+namespace {
+
+constexpr Duration kLongestBackoff = std::chrono::hours(24);
+
+}  // namespace
+
+Placement::Placement(const Rules& rules, std::optional<Claim> claim, Instant now)
+    : rules_(rules),
+      claim_(claim),
+      clock_(now),
+      others_(rules.machines),
+      vacant_since_(rules.stripes),
+      backoff_(rules.takeover) {
+  others_.at(rules.self).tried = true;
+  Advance(now);
+}
+
+void Placement::OnHeard(MachineId from, const Stance& stance) {
+  others_.at(from) = {.stance = stance, .heard_at = clock_.now(), .tried = true};
+  if (!stance.claim) return;
+  vacant_since_.at(stance.claim->stripe) = clock_.now();
+  if (stance.claim->stripe == scouted_ && !stance.cut_off) scouted_.reset();
+  if (stance.claim->stripe == 0) {
+    // Silence from a head that this machine can hear means something again.
+    backoff_ = rules_.takeover;
+    unwilling_until_ = {};
+  }
+  if (claim_ && claim_->stripe == stance.claim->stripe &&
+      Outranks(from, *stance.claim, rules_.self, *claim_)) {
+    Become(std::nullopt);
+  }
+}
+
+void Placement::OnLost(MachineId machine) { others_.at(machine) = {.tried = true}; }
+
+void Placement::OnRefused(MachineId by) {
+  OnLost(by);
+  std::ranges::fill(vacant_since_, clock_.now());
+}
+
+void Placement::OnDisk(std::optional<Instant> trouble_since) {
+  if (std::exchange(trouble_, trouble_since) != trouble_since) troubled_at_ = clock_.now();
+}
+
+void Placement::OnWan(bool isolated) {
+  isolated_at_ = isolated ? std::optional(isolated_at_.value_or(clock_.now())) : std::nullopt;
+}
+
+void Placement::OnScouted(StripeId stripe, bool reached) {
+  if (StripeToScout() == stripe) scouted_ = reached ? std::optional(stripe) : std::nullopt;
+}
+
+// Having no link may be the other regions' fault, and if they all gave way, every copy of the
+// stripe would be fenced. So it takes a spare that has reached them all the while that this machine
+// didn't.
+void Placement::GiveWayIfCutOff() {
+  const Stance own = stance();
+  bool rivalled = false;
+  for (MachineId machine = 0; machine < rules_.machines && own.claim && own.cut_off; ++machine) {
+    const Stance other = StanceOf(machine).value_or(Stance());
+    rivalled = rivalled || (other.willing && other.scouted == own.claim->stripe);
+  }
+  if (!rivalled) unrivalled_at_ = clock_.now();
+  if (clock_.now() - unrivalled_at_ < rules_.takeover) return;
+  Become(std::nullopt);
+  rests_until_ = clock_.now() + kDiskPatience * rules_.takeover;
+}
+
+void Placement::Advance(Instant now) {
+  clock_.Advance(now);
+  settled_ =
+      settled_ || clock_.now() >= kListenFirst || std::ranges::all_of(others_, &Other::tried);
+  if (superseded_at_ && HearsAll()) superseded_at_.reset();
+  if (superseded_at_ && clock_.now() - *superseded_at_ >= kListenFirst) Yield();
+  GiveWayIfCutOff();
+  if (claim_) vacant_since_[claim_->stripe] = clock_.now();
+  // A machine that is cut off would see every stripe as vacant, also just after it returns.
+  if (!HearsEnoughStripes() && !HearsAll()) std::ranges::fill(vacant_since_, clock_.now());
+  if (!stance().willing || !IsFirstSpare()) return;
+  for (StripeId stripe = 0; stripe < rules_.stripes; ++stripe) {
+    if (clock_.now() - vacant_since_[stripe] >= rules_.takeover)
+      return Become(Claim{.stripe = stripe});
+  }
+}
+
+void Placement::RaiseIncarnation(std::uint64_t incarnation) {
+  if (claim_) claim_->incarnation = std::max(claim_->incarnation, incarnation);
+}
+
+void Placement::Supersede() {
+  if (rules_.machines == rules_.stripes) return Yield();
+  ++stint_;
+  superseded_at_ = clock_.now();
+  // What it heard may be from before a pause.
+  for (Other& other : others_) other.stance.reset();
+}
+
+// The other head is alive though unheard, so taking the stripe back soon would only swap them
+// again.
+void Placement::Yield() {
+  Become(std::nullopt);
+  backoff_ = std::min(backoff_ * kBackoff, kLongestBackoff);
+  unwilling_until_ = clock_.now() + backoff_;
+}
+
+Stance Placement::stance() const {
+  if (StandsBack()) return {};
+  return {.claim = claim_,
+          .willing = !claim_ && clock_.now() >= std::max(unwilling_until_, rests_until_),
+          .cut_off = claim_ && isolated_at_ && clock_.now() - *isolated_at_ >= rules_.takeover / 2,
+          .scouted = scouted_};
+}
+
+std::optional<StripeId> Placement::StripeToScout() const {
+  for (MachineId machine = 0; machine < rules_.machines && stance().willing; ++machine) {
+    const Stance other = StanceOf(machine).value_or(Stance());
+    if (other.claim && other.cut_off) return other.claim->stripe;
+  }
+  return std::nullopt;
+}
+
+std::optional<Stance> Placement::StanceOf(MachineId machine) const {
+  if (machine == rules_.self) return stance();
+  const Other& other = others_.at(machine);
+  return clock_.now() - other.heard_at < rules_.takeover / 2 ? other.stance : std::nullopt;
+}
+
+std::optional<MachineId> Placement::HolderOf(StripeId stripe) const {
+  std::optional<MachineId> holder;
+  Claim best;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    const std::optional<Claim> claim = StanceOf(machine).value_or(Stance()).claim;
+    if (!claim || claim->stripe != stripe) continue;
+    if (holder && Outranks(*holder, best, machine, *claim)) continue;
+    holder = machine;
+    best = *claim;
+  }
+  return holder;
+}
+
+void Placement::Become(std::optional<Claim> claim) {
+  claim_ = claim;
+  superseded_at_.reset();
+  isolated_at_.reset();
+  scouted_.reset();
+  ++stint_;
+}
+
+bool Placement::HearsAll() const {
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (!StanceOf(machine)) return false;
+  }
+  return true;
+}
+
+bool Placement::HearsEnoughStripes() const {
+  std::set<StripeId> heard;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (const auto claim = StanceOf(machine).value_or(Stance()).claim) heard.insert(claim->stripe);
+  }
+  return heard.size() >= rules_.stripes / 2;
+}
+
+bool Placement::HearsWillingSpare() const {
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (machine != rules_.self && StanceOf(machine).value_or(Stance()).willing) return true;
+  }
+  return false;
+}
+
+bool Placement::ShouldGiveUp() const {
+  return stance().claim && trouble_ &&
+         clock_.now() - troubled_at_ >= kDiskPatience * rules_.takeover && HearsWillingSpare();
+}
+
+bool Placement::StandsBack() const {
+  return rules_.stands_back && clock_.now() < kDiskPatience * rules_.takeover;
+}
+
+// One that is known to reach the other regions goes before the rest.
+bool Placement::IsFirstSpare() const {
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    const Stance other = StanceOf(machine).value_or(Stance());
+    if (other.willing && std::pair(!other.scouted, machine) < std::pair(!scouted_, rules_.self))
+      return false;
+  }
+  return true;
+}
+
+}  // namespace headwater

@@ -1,0 +1,116 @@
+// Decides which stripe one machine of a region holds. docs/internals/design.md has the rules.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/awake_clock.h"
+#include "config/claim.h"
+#include "config/config.h"
+
+namespace headwater {
+
+// What a machine tells the others about itself.
+struct Stance {
+  std::optional<Claim> claim;  // Empty at a spare.
+  bool willing = false;        // A spare that would take a stripe.
+  bool cut_off = false;        // A holder that has had no link to any other region for a while.
+  std::optional<StripeId> scouted;  // A spare reaches this stripe in enough other regions.
+
+  friend bool operator==(const Stance&, const Stance&) = default;
+};
+
+// A deterministic state machine. It keeps a region working, and never decides what is safe: two
+// machines that can't hear each other may hold one stripe, and agreement then fences one head.
+class Placement {
+ public:
+  struct Rules {
+    MachineId self = 0;
+    std::uint32_t machines = 1;
+    std::uint32_t stripes = 1;
+    Duration takeover = std::chrono::seconds(5);
+    // Its last process gave up, so this one leaves the spare some time before it claims anything.
+    bool stands_back = false;
+  };
+
+  // A machine that starts waits at most this long to hear whether it was replaced.
+  static constexpr Duration kListenFirst = std::chrono::seconds(2);
+  // Each time that an unheard head supersedes this one, it waits so many times longer.
+  static constexpr int kBackoff = 12;
+  // One trouble of its disk may last so many times `takeover`. It then stands back for as long.
+  static constexpr int kDiskPatience = 12;
+
+  // `claim` is what the machine's disk says.
+  Placement(const Rules& rules, std::optional<Claim> claim, Instant now);
+
+  // Requires a machine other than this one, and a stripe that exists.
+  void OnHeard(MachineId from, const Stance& stance);
+  // The connection to it ended, or could not be made.
+  void OnLost(MachineId machine);
+  // It has a conflicting cluster file, so it may hold any stripe.
+  void OnRefused(MachineId by);
+  // When the trouble began that its disk has now, if it has any.
+  void OnDisk(std::optional<Instant> trouble_since);
+  // Whether its stripe is at work, and has no link to any other region.
+  void OnWan(bool isolated);
+  // Whether this spare reached the stripe that StripeToScout named.
+  void OnScouted(StripeId stripe, bool reached);
+  void Advance(Instant now);
+
+  // The hub is whole under this incarnation of the ledger, with this machine in it.
+  void RaiseIncarnation(std::uint64_t incarnation);
+  // Agreement or the ledger has put another head in its place. That one may since have given way to
+  // this machine's claim, so it listens before it lets go.
+  void Supersede();
+
+  [[nodiscard]] Stance stance() const;
+  // Whether it has listened for long enough to act on its claim.
+  [[nodiscard]] bool settled() const { return settled_ && !superseded_at_ && !StandsBack(); }
+  // Whether a spare would take its stripe, and whether its disk makes it time to let one.
+  [[nodiscard]] bool HearsWillingSpare() const;
+  [[nodiscard]] bool ShouldGiveUp() const;
+  // At a spare: a stripe whose holder is cut off.
+  [[nodiscard]] std::optional<StripeId> StripeToScout() const;
+  // Changes whenever this machine takes or loses a stripe.
+  [[nodiscard]] std::uint64_t stint() const { return stint_; }
+  // Empty unless the machine is heard now.
+  [[nodiscard]] std::optional<Stance> StanceOf(MachineId machine) const;
+  // The best claimant that is heard now, this machine included.
+  [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
+
+ private:
+  struct Other {
+    std::optional<Stance> stance;
+    Duration heard_at{};
+    bool tried = false;
+  };
+
+  void Yield();
+  void GiveWayIfCutOff();
+  void Become(std::optional<Claim> claim);
+  [[nodiscard]] bool HearsAll() const;
+  [[nodiscard]] bool HearsEnoughStripes() const;
+  [[nodiscard]] bool StandsBack() const;
+  [[nodiscard]] bool IsFirstSpare() const;
+
+  Rules rules_;
+  std::optional<Claim> claim_;
+  std::uint64_t stint_ = 0;
+  bool settled_ = false;
+  std::optional<Duration> superseded_at_;  // While it listens.
+
+  AwakeClock clock_;  // Of all times below.
+  std::vector<Other> others_;
+  std::vector<Duration> vacant_since_;  // For each stripe.
+  Duration backoff_;
+  Duration unwilling_until_{};
+  std::optional<Instant> trouble_;  // Only tells one from the next.
+  Duration troubled_at_{};
+  std::optional<Duration> isolated_at_;
+  Duration unrivalled_at_{};  // When no spare was last known to do better on the WAN.
+  Duration rests_until_{};    // After it gave way for that.
+  std::optional<StripeId> scouted_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,59 @@
+#include "hub/machines/witnesses.h"
+
+#include <algorithm>
+
+namespace headwater {
+namespace {
+
+constexpr Duration kLookAtLinks = std::chrono::milliseconds(20);
+
+}  // namespace
+
+std::uint64_t WitnessedStamp(const Path& runtime_dir) {
+  return ReadCounter(FileSystem::Real(), runtime_dir / kWitnessFile).value_or(0);
+}
+
+// No stamp costs the head a quorum. An old one would vouch for an old disk.
+Status Witness(const Path& runtime_dir, std::uint64_t stamp) {
+  FileSystem& memory = FileSystem::Real();
+  if (stamp != 0 && WriteCounter(memory, runtime_dir / kWitnessFile, stamp).ok()) return {};
+  return memory.Remove(runtime_dir / kWitnessFile);
+}
+
+// Each write reached all of the other machines but as many as there are spares. So among one more
+// than that, one has the last write's stamp.
+bool Witnesses::VouchFor(const DiskJournal& journal, std::size_t spares) const {
+  const auto vouching = std::ranges::count_if(links_.workers(), [&](const auto& entry) {
+    return journal.HasStamp(entry.second.witnessed);
+  });
+  return std::cmp_greater(vouching, spares);
+}
+
+void Witnesses::Tell(std::uint64_t stamp) {
+  {
+    const std::scoped_lock lock(mutex_);
+    unanswered_ += links_.workers().size();
+  }
+  proto::PeerFrame frame;
+  frame.set_stamp(stamp);
+  for (const auto& [stripe, worker] : links_.workers()) worker.link->Send(frame);
+  const auto ended = [](const auto& entry) { return entry.second.link->ended().has_value(); };
+  do {
+    std::unique_lock lock(mutex_);
+    if (answered_.wait_for(lock, kLookAtLinks, [this] { return unanswered_ == 0; })) return;
+    if (stopped_) break;
+  } while (std::ranges::none_of(links_.workers(), ended));
+  throw WriteAbandoned();
+}
+
+void Witnesses::OnAnswer() {
+  const std::scoped_lock lock(mutex_);
+  if (unanswered_ > 0 && --unanswered_ == 0) answered_.notify_all();
+}
+
+void Witnesses::Stop() {
+  const std::scoped_lock lock(mutex_);
+  stopped_ = true;
+}
+
+}  // namespace headwater

@@ -1,0 +1,1 @@
+headwater_library(ledger LINK hw_config hw_work)

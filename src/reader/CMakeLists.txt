@@ -1,2 +1,0 @@
-headwater_library(reader LINK hw_base hw_dial hw_work hw_work)
-add_subdirectory(service)

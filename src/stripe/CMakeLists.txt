@@ -1,1 +1,0 @@
-headwater_library(stripe LINK hw_global hw_numeric)

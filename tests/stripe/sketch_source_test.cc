@@ -1,0 +1,83 @@
+#include "global/stripe/sketch_source.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "numeric/kernels.h"
+#include "numeric/samples.h"
+
+namespace headwater {
+namespace {
+
+// One shard of a model that moves on, and a peer that adds the frames that reach it.
+class SketchCoderTest : public testing::Test {
+ protected:
+  SketchCoderTest() {
+    rule_.set_rate(0.5F);
+    rule_.set_momentum(0.8F);
+    rule_.set_look_ahead(0.4F);
+    std::vector<float> first = Gaussian(layout_->values(), 0);
+    Scale(100, first);
+    EXPECT_TRUE(model_.Load(layout_, 0, FirstPayload(*layout_, first)).ok());
+  }
+
+  void Step() {
+    std::vector<float> change = Gaussian(layout_->values(), model_.version().value().number + 1);
+    Shards step;
+    for (std::uint32_t shard = 0; shard < layout_->shards(); ++shard) {
+      step.push_back(MakeBlob(Encode(kLossless, layout_->shard(shard).Of(change))));
+    }
+    model_.Apply(step, rule_);
+  }
+
+  SketchCoder::Frame Next(double bits) { return coder_.Next(model_, rule_, 0, held_, bits); }
+
+  proto::SketchFrame Take(double bits) {
+    const SketchCoder::Frame frame = Next(bits);
+    if (frame.header.after() == 0) std::ranges::fill(sketch_, 0.0F);
+    EXPECT_TRUE(AddIfValid(*frame.body, 1, sketch_));
+    held_ = frame.header.name();
+    return frame.header;
+  }
+
+  double Error() {
+    Floats gap = sketch_;
+    AddScaled(layout_->shard(0).Of(model_.weights()), -1, gap);
+    AddScaled(layout_->shard(0).Of(model_.momentum()), -rule_.look_ahead(), gap);
+    return std::sqrt(SumOfSquares(gap));
+  }
+
+  std::shared_ptr<const Layout> layout_ =
+      std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {1 << 18}}}));
+  proto::OuterRule rule_;
+  GlobalModel model_;
+  SketchCoder coder_;
+  Floats sketch_ = Floats(layout_->shard(0).count, 0.0F);
+  std::uint64_t held_ = 0;
+};
+
+TEST_F(SketchCoderTest, AThirdOfABitFollowsTheModelAndKnowsItsError) {
+  for (int pass = 0; pass < 10; ++pass) Take(1.2);
+  for (int version = 1; version <= 40; ++version) {
+    Step();
+    const proto::SketchFrame frame = Take(0.35);
+    EXPECT_NEAR(frame.error(), Error(), 1e-3 * Error());
+    EXPECT_LT(frame.error(), 4 * frame.pace()) << version;
+  }
+}
+
+TEST_F(SketchCoderTest, ALostFrameIsSentAgainAndALostSourceStartsAnew) {
+  Take(1.2);
+  const SketchCoder::Frame lost = Next(1.2);
+  Step();
+  EXPECT_EQ(Take(0.5).name(), lost.header.name());
+  EXPECT_NE(Take(1.2).after(), 0);
+  coder_ = {};
+  const proto::SketchFrame first = Take(1.2);
+  EXPECT_EQ(first.after(), 0);
+  EXPECT_NEAR(first.error(), Error(), 1e-3 * Error());
+}
+
+}  // namespace
+}  // namespace headwater
