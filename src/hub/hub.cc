@@ -160,8 +160,9 @@ class Machine final : public Hub {
   Status Step() {
     ShowConfig();
     const std::optional<Peers::Stint> stint = peers_->stint();
-    if (stint) Record(stint->claim);
     HW_TRY(Follow(stint));
+    // Only now, since a stripe that still ran would write the counter that this removes.
+    if (stint) Record(stint->claim);
     if (!assignment_) {
       if (stint) WaitFor(SpareWaitsFor());
       return {};

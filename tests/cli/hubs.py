@@ -188,6 +188,7 @@ class SufferingHub(Hubs):
         """North's disks alone must rebuild a model that another hub has served."""
         exported = self.folder / "exported"
         output("export", self.folder, exported, "--region", self.regions[-1])
+        self.kill("oslo")  # Further versions would in time prune that one's step.
         with safe_open(exported, "np") as model:
             served = model.metadata()
         eventually(lambda: (self.status().get("version") or 0) >= int(served["headwater.version"]))

@@ -21,13 +21,19 @@ def make(tmp_path):
 
     def make_one(*arguments, **options):
         made.append(SufferingHub(tmp_path / "run", *arguments, **options))
-        # Keeps every step, so that the disks rebuild whichever version was served.
+        # Keeps many steps, so that the disks rebuild the version that was served last.
         made[-1].edit("# checkpoint_every = 32", "checkpoint_every = 10000")
         return made[-1]
 
     yield make_one
     for cluster in made:
         cluster.kill(*cluster.processes)
+
+
+def patient(cluster):
+    """For tests that count takeovers: a stall of a busy machine must not start another."""
+    cluster.edit("takeover_s = 2", "takeover_s = 10")
+    return cluster
 
 
 @pytest.mark.parametrize("stripe", range(3))
@@ -59,7 +65,7 @@ def test_a_hub_comes_back_from_a_killed_a_paused_and_a_wiped_stripe(make, stripe
 
 @pytest.mark.parametrize(("stripes", "stripe"), [(1, 0), (3, 0), (3, 2)])
 def test_a_spare_takes_over_and_the_machine_that_returns_is_the_next_spare(make, stripes, stripe):
-    cluster = make(stripes, 1)
+    cluster = patient(make(stripes, 1))
     cluster.train()
     spare = stripes
 
@@ -82,7 +88,7 @@ def test_a_spare_takes_over_and_the_machine_that_returns_is_the_next_spare(make,
 
 @pytest.mark.parametrize(("stripes", "stripe"), [(1, 0), (2, 0), (2, 1)])
 def test_a_paused_machine_is_fenced_and_its_data_stays(make, stripes, stripe):
-    cluster = make(stripes, 1)
+    cluster = patient(make(stripes, 1))
     cluster.train()
     cluster.signal(stripe, signal.SIGSTOP)
     cluster.logs(stripes, f"holding stripe {stripe}")
@@ -98,6 +104,23 @@ def test_a_paused_machine_is_fenced_and_its_data_stays(make, stripes, stripe):
     [left] = [disk for disk in found["disks"] if disk["folder"] == str(cluster.disk(stripe))]
     assert left["term"] is None
     assert left["steps"]
+
+
+def test_a_fenced_head_stops_before_it_notes_that_on_its_disk(make):
+    """A head that ran on would write its counter again, which then vouches for an old disk."""
+    cluster = make(1, 1)
+    cluster.train()
+    eventually(lambda: (cluster.disk(0) / "claim.hw").exists())
+    cluster.signal(0, signal.SIGSTOP)
+    cluster.logs(1, "holding stripe 0")
+    cluster.advances()
+
+    draft = cluster.disk(0) / "claim.hw.new"
+    draft.unlink(missing_ok=True)
+    os.mkfifo(draft)  # Writing the claim hangs.
+    cluster.signal(0, signal.SIGCONT)
+    cluster.logs(0, "fenced")
+    eventually(lambda: not (cluster.root / "north.run" / "counter.hw").exists())
 
 
 @pytest.mark.parametrize("make_obstacle", [os.mkdir, os.mkfifo], ids=["fails", "hangs"])
