@@ -11,7 +11,14 @@ namespace headwater {
 
 bool Exists(const Path& path) {
   std::error_code ignored;
-  return std::filesystem::exists(path, ignored);
+  return std::filesystem::status(path, ignored).type() != std::filesystem::file_type::not_found;
+}
+
+Result<std::optional<std::string>> ReadIfAny(const Path& path) {
+  const Result<Bytes> bytes = ReadFile(FileSystem::Real(), path);
+  if (bytes.ok()) return std::optional(TextOf(*bytes));
+  if (bytes.error().code == ErrorCode::kNotFound) return std::optional<std::string>();
+  return bytes.error();
 }
 
 Status WriteNew(const Path& path, const Result<std::string>& text, Readers readers) {
@@ -95,6 +102,12 @@ Path ClusterFolder::BestCredential(RegionId region) const {
   return best;
 }
 
+Result<TlsContext> ClusterFolder::TlsFor(RegionId region) const {
+  const auto tls = TlsContext::Load(BestCredential(region));
+  HW_TRY(tls);
+  return tls->Expecting(config.regions[region].name);
+}
+
 std::vector<Path> ClusterFolder::CredentialFiles() const {
   using Walk = std::filesystem::recursive_directory_iterator;
   std::vector<Path> files;
@@ -114,16 +127,17 @@ Path ClusterFolder::format_mark(RegionId region, MachineId machine) const {
   return dir / "formatted" / MachineName(region, machine);
 }
 
-std::uint64_t ClusterFolder::Formats(RegionId region, MachineId machine) const {
-  const Result<Bytes> lines = ReadFile(FileSystem::Real(), format_mark(region, machine));
-  return lines.ok() ? std::ranges::count(*lines, std::byte{'\n'}) : 0;
+Result<std::uint64_t> ClusterFolder::Formats(RegionId region, MachineId machine) const {
+  const auto lines = ReadIfAny(format_mark(region, machine));
+  HW_TRY(lines);
+  return static_cast<std::uint64_t>(std::ranges::count(lines->value_or(""), '\n'));
 }
 
 Status ClusterFolder::NoteFormat(RegionId region, MachineId machine, const Path& data) const {
   const Path mark = format_mark(region, machine);
-  const Result<Bytes> lines = ReadFile(FileSystem::Real(), mark);
-  return PublishFile(mark, Readers::kAnyone,
-                     AsBytes((lines.ok() ? TextOf(*lines) : "") + data.string() + "\n"));
+  const auto lines = ReadIfAny(mark);
+  HW_TRY(lines);
+  return PublishFile(mark, Readers::kAnyone, AsBytes(lines->value_or("") + data.string() + "\n"));
 }
 
 bool ClusterFolder::AnyFormatted() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,8 @@ struct ClusterFolder {
   // For talking to that region's hub: the one that the user chose, or else the strongest anywhere
   // under DIR/credentials, whatever its file is called.
   [[nodiscard]] Path BestCredential(RegionId region) const;
+  // That credential, for dialing that hub and no other.
+  [[nodiscard]] Result<TlsContext> TlsFor(RegionId region) const;
   // All but the authority, in order.
   [[nodiscard]] std::vector<Path> CredentialFiles() const;
   // `chosen`, unless it is empty.
@@ -40,7 +43,7 @@ struct ClusterFolder {
   // Lies outside the data folder, so that losing that disk doesn't make formatting look safe.
   [[nodiscard]] Path format_mark(RegionId region, MachineId machine) const;
   // How often `format` has run for that machine. Its mark has a line for each time.
-  [[nodiscard]] std::uint64_t Formats(RegionId region, MachineId machine) const;
+  [[nodiscard]] Result<std::uint64_t> Formats(RegionId region, MachineId machine) const;
   Status NoteFormat(RegionId region, MachineId machine, const Path& data) const;
   [[nodiscard]] bool AnyFormatted() const;
 
@@ -60,7 +63,9 @@ struct ClusterFolder {
 Status WriteNew(const Path& path, const Result<std::string>& text,
                 Readers readers = Readers::kOwner);
 
-// False also if the path can't be examined, which its first use then reports.
+// True also if the path can't be examined, which its first use then reports.
 bool Exists(const Path& path);
+// Empty only if there is no such file.
+Result<std::optional<std::string>> ReadIfAny(const Path& path);
 
 }  // namespace headwater

@@ -41,10 +41,11 @@ HubFinder::HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& 
   for (const RegionId region : regions) {
     const Path credential = cluster.BestCredential(region);
     if (!loaded.contains(credential)) loaded.emplace(credential, TlsContext::Load(credential));
+    Result<TlsContext> tls = loaded.at(credential);
+    if (tls.ok()) tls = tls->Expecting(cluster.config.regions[region].name);
     const std::vector<MachineConfig>& machines = cluster.config.regions[region].machines;
     for (const MachineConfig& machine : machines) {
-      lines_.push_back(
-          {region, &machine == machines.data(), machine.site_address, loaded.at(credential)});
+      lines_.push_back({region, &machine == machines.data(), machine.site_address, tls});
     }
   }
 }

@@ -166,6 +166,12 @@ Result<TlsContext> TlsContext::FromPem(const std::string& credential_pem) {
   return loaded;
 }
 
+TlsContext TlsContext::Expecting(std::string region) const {
+  TlsContext copy = *this;
+  copy.expected_region_ = std::move(region);
+  return copy;
+}
+
 Status TlsContext::Refresh() const {
   if (state_->file.empty()) return {};
   // A dialer doesn't wait for another thread's disk.

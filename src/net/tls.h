@@ -34,6 +34,11 @@ class TlsContext {
   static Result<TlsContext> Load(const std::filesystem::path& credential);
   static Result<TlsContext> FromPem(const std::string& credential_pem);
 
+  // A copy whose dials fail unless the hub of that region answers. Regions may share an address.
+  [[nodiscard]] TlsContext Expecting(std::string region) const;
+  // Empty if any hub will do.
+  [[nodiscard]] const std::string& expected_region() const { return expected_region_; }
+
   // Reads the credential and the list beside it again, if they have changed. A file that is wrong
   // changes nothing. Each Dial does this by itself.
   Status Refresh() const;
@@ -73,6 +78,7 @@ class TlsContext {
   Status RefreshRevocations() const;
 
   std::shared_ptr<State> state_;
+  std::string expected_region_;
 };
 
 // Says whose a credential is, without the cost of loading and checking it.

@@ -56,6 +56,12 @@ asio::awaitable<Status> TlsChannel::Call(std::string_view protocol) {
     co_return Fail({ErrorCode::kRefused,
                     fmt::format("it has the credential of {}, not a hub's", peer_->Holder())});
   }
+  if (const std::string& region = tls_.expected_region();
+      !region.empty() && peer_->region != region) {
+    co_return Fail({ErrorCode::kUnavailable,
+                    fmt::format("it is {}, and isn't this region's hub; check the cluster file",
+                                peer_->Holder())});
+  }
   // The hub's operator can cure this, so its sites must not give up.
   status = tls_.Judge(*peer_);
   if (!status.ok()) co_return Fail({ErrorCode::kUnavailable, status.error().message});

@@ -151,7 +151,7 @@ std::vector<Delivery> Deliver(const ClusterConfig& config, const TlsContext& tls
     outcomes.reserve(region.machines.size());
     for (const MachineConfig& machine : region.machines) {
       asio::co_spawn(
-          io, SwapRevocations(tls, machine.site_address, timeout),
+          io, SwapRevocations(tls.Expecting(region.name), machine.site_address, timeout),
           [outcome = &outcomes.emplace_back()](const std::exception_ptr& thrown, Status status) {
             if (thrown) std::rethrow_exception(thrown);
             *outcome = std::move(status);
@@ -201,9 +201,9 @@ bool IsExposed(const Path& file) {
 }
 
 Status KeepRevocationsIn(const TlsContext& tls, const Path& file) {
-  const auto kept = Exists(file) ? ReadFile(FileSystem::Real(), file) : Bytes();
+  const auto kept = ReadIfAny(file);
   tls.KeepAllRevocations(
-      [file, found = kept.ok() ? TextOf(*kept) : ""](const std::string& text) -> Status {
+      [file, found = kept.ok() ? kept->value_or("") : ""](const std::string& text) -> Status {
         // With nothing to add, a write could only undo what another command has just added.
         if (text == found && Exists(file)) return {};
         const auto old = ReadFile(FileSystem::Real(), file);
@@ -212,7 +212,7 @@ Status KeepRevocationsIn(const TlsContext& tls, const Path& file) {
         return PublishFile(file, Readers::kAsBefore, AsBytes(text));
       });
   HW_TRY(kept);
-  const Status added = tls.AddRevocations(TextOf(*kept));
+  const Status added = tls.AddRevocations(kept->value_or(""));
   if (added.ok()) return {};
   return Error{added.error().code, fmt::format("{}: {}", file.string(), added.error().message)};
 }

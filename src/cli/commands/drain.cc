@@ -46,7 +46,7 @@ Result<Targets> TargetsOf(const Arguments& arguments) {
   HW_TRY(selected);
   Targets targets;
   for (const RegionId region : *selected) {
-    const auto tls = TlsContext::Load(cluster->BestCredential(region));
+    const auto tls = cluster->TlsFor(region);
     HW_TRY(tls);
     auto addresses = AddressBook::Parse(cluster->SiteAddresses(region));
     HW_TRY(addresses);

@@ -46,7 +46,7 @@ Result<Path> DefaultRuntimeFolder(const std::string& run, const Path& data) {
 
 Result<TlsContext> LoadHubCredential(const ClusterFolder& cluster, RegionId self) {
   const Path path = cluster.credential(Role::kHub, self);
-  if (std::error_code denied; !std::filesystem::exists(path, denied) && !denied) {
+  if (!Exists(path)) {
     return Error{ErrorCode::kNotFound,
                  fmt::format("{} is missing; check --region, or copy that file from where "
                              "`headwater init` ran",
@@ -159,6 +159,8 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   HW_TRY(runtime);
   const auto first_model = FindFirstModel(*cluster);
   HW_TRY(first_model);
+  const auto formats = cluster->Formats(*self, *machine);
+  HW_TRY(formats);
   return HubOptions{
       .config = cluster->config,
       .live = std::make_shared<LiveConfig>(cluster->config, *self, cluster->dir / kClusterFile),
@@ -167,7 +169,7 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .tls = *tls,
       .data_dir = data,
       .runtime_dir = *runtime,
-      .restarts = std::max<std::uint64_t>(cluster->Formats(*self, *machine), 1) - 1,
+      .restarts = std::max<std::uint64_t>(*formats, 1) - 1,
       .first_weights = WeightsOf(*first_model, cluster->config),
       .fits = std::bind_front(MayBegin, *first_model, cluster->config)};
 }
@@ -216,6 +218,8 @@ Status RunFormat(const MachineArguments& arguments) {
   const auto machine = FindMachine(*cluster, *self, arguments);
   HW_TRY(machine);
   const Path mark = cluster->format_mark(*self, *machine);
+  const auto formats = cluster->Formats(*self, *machine);
+  HW_TRY(formats);
   if (Exists(mark) && !arguments.again) {
     return Error{
         ErrorCode::kRefused,
@@ -227,7 +231,7 @@ Status RunFormat(const MachineArguments& arguments) {
   }
   const Path data = cluster->data(*self, *machine, arguments.data);
   HW_TRY(MakeFolders(FileSystem::Real(), mark.parent_path()));
-  const DiskOrigin origin{.restarts = cluster->Formats(*self, *machine)};
+  const DiskOrigin origin{.restarts = *formats};
   HW_TRY(Store::Format(data, DiskOwner::Of(cluster->config, *self, *machine, origin)));
   HW_TRY(cluster->NoteFormat(*self, *machine, data));
   fmt::print("formatted {}\n", data.string());

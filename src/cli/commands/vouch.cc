@@ -14,7 +14,7 @@ Status RunVouch(const ReaderArguments& arguments) {
   const auto selected = cluster->Select(arguments.region);
   HW_TRY(selected);
   if (selected->size() != 1) return Error{ErrorCode::kInvalid, "name one region with --region"};
-  const auto tls = TlsContext::Load(cluster->BestCredential(selected->front()));
+  const auto tls = cluster->TlsFor(selected->front());
   HW_TRY(tls);
   auto addresses = AddressBook::Parse(cluster->SiteAddresses(selected->front()));
   HW_TRY(addresses);
