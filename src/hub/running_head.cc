@@ -217,7 +217,8 @@ class RunningHead final : private HubView, public StripeHost {
             .leader = agreement.leader(),
             .ledger_size = agreement.ledger().size(),
             .chosen_version = newest,
-            .applied = head_->serving() ? applied : std::nullopt,
+            .leaders_version = head_->leaders_version(),
+            .applied = head_->served(),
             .version_age_s = ToSeconds(Clock::now() - head_->applied_at()),
             .link_mbit_s = head_->link_bytes_per_s() * 8 / 1e6,
             .waiting_for = head_->waiting_for(),
@@ -237,7 +238,7 @@ class RunningHead final : private HubView, public StripeHost {
   Result<Version> Newest() override {
     return Ask([this]() -> Result<Version> {
       if (!head_->serving()) return NotReady();
-      return head_->applied().value();
+      return head_->served().value();
     });
   }
 
@@ -259,7 +260,7 @@ class RunningHead final : private HubView, public StripeHost {
       if (!head_->serving()) return NotReady();
       if (wish) HW_TRY(head_->history().Ask(*wish));
       Result<proto::History> history = head_->history().List();
-      if (history.ok()) history->set_applied(head_->applied().value().number);
+      if (history.ok()) history->set_applied(head_->served().value().number);
       return history;
     });
   }
@@ -340,10 +341,10 @@ class RunningHead final : private HubView, public StripeHost {
     return Ask([this, drained]() -> Result<Rest> {
       const bool was_drained = head_->intake() == Intake::kLeavingSites;
       head_->Drain(drained);
-      const std::optional<Version>& applied = head_->applied();
+      const std::optional<Version>& served = head_->served();
       const std::optional<std::uint64_t> chosen = head_->agreement().ledger().version();
       const bool level =
-          whole() && (applied ? std::optional(applied->number) : std::nullopt) == chosen;
+          whole() && (served ? std::optional(served->number) : std::nullopt) == chosen;
       return Rest{level && head_->at_rest(), chosen, was_drained, head_->unclosed()};
     });
   }

@@ -36,6 +36,7 @@ struct HubStatus {
   std::optional<RegionId> leader;
   std::uint64_t ledger_size = 0;
   std::optional<std::uint64_t> chosen_version;
+  std::optional<std::uint64_t> leaders_version;  // As in Head. Its ledger may be far behind it.
   std::optional<Version> applied;
   double version_age_s = 0;
   double link_mbit_s = 0;

@@ -188,7 +188,9 @@ std::string WhyNotReady(const HubStatus& status, const ClusterConfig& config) {
     return hears_head || !status.waiting_for.empty() ? status.waiting_for
                                                      : "it doesn't hear a head";
   }
-  const bool current = status.rebuilt_version.value_or(0) + kReadyLag >= status.chosen_version;
+  const bool current =
+      status.leaders_version &&
+      status.applied.value_or(Version()).number + kReadyLag >= status.leaders_version;
   const bool ready = !status.stalled && !status.stopping && status.recovered && status.leader &&
                      current && (status.voting || !config.regions.at(status.self).replica);
   if (ready) return "";

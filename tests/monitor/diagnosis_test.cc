@@ -117,11 +117,17 @@ TEST_F(DiagnosisTest, NotesLagProgressMachinesAndLinks) {
 
 TEST_F(DiagnosisTest, AHubIsReadyOnceTheRunCanCountOnIt) {
   EXPECT_EQ(WhyNotReady(hubs_[0], config_), "");
-  EXPECT_EQ(
-      WhyNotReady({.recovered = true, .voting = true, .leader = 0, .waiting_for = "version 0"},
-                  config_),
-      "");
-  hubs_[0].chosen_version = 50;
+  EXPECT_EQ(WhyNotReady({.recovered = true,
+                         .voting = true,
+                         .leader = 0,
+                         .leaders_version = 0,
+                         .waiting_for = "version 0"},
+                        config_),
+            "");
+  // Its own ledger says nothing of what it missed while it was down.
+  hubs_[0].leaders_version.reset();
+  EXPECT_NE(WhyNotReady(hubs_[0], config_), "");
+  hubs_[0].leaders_version = 50;
   hubs_[1].voting = false;
   hubs_[2].leader.reset();
   for (const auto& [id, hub] : hubs_) EXPECT_NE(WhyNotReady(hub, config_), "");

@@ -24,6 +24,7 @@ inline HubStatus SampleStatus(RegionId self, std::uint64_t version = 40, int sit
                    .leader = 0,
                    .ledger_size = version + 2,
                    .chosen_version = version,
+                   .leaders_version = version,
                    .applied = Version{version, {1, 2}},
                    .version_age_s = 1,
                    .link_mbit_s = 7,

@@ -78,6 +78,18 @@ TEST_F(ReaderTest, AConnectionThatTheHubClosedIsReplacedUnnoticed) {
   EXPECT_EQ(reader->Newest().error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(ReaderTest, AnOlderVersionFromTheSameAddressIsUnavailable) {
+  const auto reader = Open();
+  ASSERT_EQ(reader->Newest()->number, 7);
+  hub_.Advance(6);
+  const Result<Version> older = reader->Newest();
+  ASSERT_FALSE(older.ok());
+  EXPECT_EQ(older.error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(reader->ReadNewest().ok());
+  hub_.Advance(8);
+  EXPECT_EQ(reader->ReadNewest()->version.number, 8);
+}
+
 TEST_F(ReaderTest, AReplacedHeadCannotTakeAReaderBack) {
   auto spare = std::make_unique<FakeHub>(1, hub_.authority);
   auto replaced = std::make_unique<FakeHub>(1, hub_.authority);

@@ -109,8 +109,8 @@ class HubCluster : public Cluster {
     World::Require(!head.superseded() || machine.rivalled || head.agreement().displaced(),
                    "a running hub lost its incarnation to a dead process");
     // With a forged checkpoint a hub may compute other weights, but it may never serve them.
-    if (head.serving() || (head.applied() && !world_.rot()))
-      model_checker_.OnComputed(*head.applied());
+    if (head.serving()) model_checker_.OnComputed(*head.served());
+    if (head.applied() && !world_.rot()) model_checker_.OnComputed(*head.applied());
   }
 
   bool Tidy() override {

@@ -91,9 +91,9 @@ class HubReader final : public Reader {
   }
 
  private:
-  // A head that a spare has replaced answers until it learns of that.
+  // A head that a spare has replaced answers until it learns of that, maybe at the same address.
   Status Admit(const Version& version) {
-    if (version.number < newest_ && head_.address() != newest_from_) {
+    if (version.number < newest_) {
       head_.Close();
       return Error{ErrorCode::kUnavailable,
                    fmt::format("{} has only version {}, and {} gave version {}", head_.address(),

@@ -128,9 +128,9 @@ void Head::MoveModel() {
   lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
   ServeIfCaughtUp();
   if (claims_.Advance()) contributor_.OnStranger();
-  const bool has_leader = agreement_.leader() && agenda_.ballot() == agreement_.ballot();
-  const bool on_offer = serving() && lockstep_.level();
-  if (contributor_.Advance(has_leader, on_offer ? applied() : std::nullopt)) return;
+  const bool on_offer = serves_applied() && lockstep_.level();
+  if (contributor_.Advance(leaders_version().has_value(), on_offer ? served_ : std::nullopt))
+    return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
     context_.log.error("version {} is {} here but {} on a majority; rebuilding it", wrong->number,
                        wrong->digest.Hex(), AgreedDigest(wrong->number).value_or(Digest()).Hex());
@@ -218,13 +218,19 @@ void Head::OnApplied() {
 }
 
 void Head::ServeIfCaughtUp() {
+  if (lockstep_.wrong()) served_.reset();
   if (!agreement_.recovered() || !lockstep_.sound()) return;
   if (!must_reach_) must_reach_ = context_.ledger.version();
-  const bool was_serving = std::exchange(serving_, applied()->number >= must_reach_);
-  if (!serving_) return;
-  if (!was_serving) context_.log.info("serving from version {}", applied()->number);
+  if (applied()->number < must_reach_) return;
+  if (!served_) context_.log.info("serving from version {}", applied()->number);
+  served_ = applied();
   // A model that is being rebuilt is not shown until it is back where it was.
   must_reach_ = applied()->number;
+}
+
+std::optional<VersionNumber> Head::leaders_version() const {
+  if (!agreement_.leader() || agenda_.ballot() != agreement_.ballot()) return std::nullopt;
+  return std::max<VersionNumber>(agenda_.chosen_version(), context_.ledger.version().value_or(0));
 }
 
 void Head::Lead() {
@@ -263,7 +269,7 @@ void Head::Lead() {
 // At full pace a link has no room to make up even a step or two, so a hub that has been behind is
 // not current until it has them all.
 bool Head::IsCurrent() const {
-  if (!serving() || reports_.disk_failing() || agenda_.ballot() == 0) return false;
+  if (!serves_applied() || reports_.disk_failing() || agenda_.ballot() == 0) return false;
   const VersionNumber newest =
       std::max<VersionNumber>(agenda_.chosen_version(), context_.ledger.version().value());
   return applied().value().number + (current_ ? kMostVersionsBehind : 0) >= newest;
@@ -313,11 +319,12 @@ void Head::Report() {
 }
 
 Result<Version> Head::VersionAt(std::uint64_t number) const {
-  if (number > applied().value().number) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("this hub has no version {} yet; its newest is {}", number,
-                             applied().value().number)};
+  if (number > served_.value().number) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("this hub has no version {} yet; its newest is {}", number, served_->number)};
   }
+  if (number == served_->number) return *served_;
   const std::optional<Digest> digest = context_.ledger.Attested(number);
   return Version{number, digest.value_or(lockstep_.DigestOf(number).value_or(Digest()))};
 }
@@ -356,7 +363,8 @@ std::string Head::waiting_for() const {
         reason, config_.regions[context_.self].name);
   }
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
-  const std::optional<VersionNumber> newest = context_.ledger.version();
+  std::optional<VersionNumber> newest = context_.ledger.version();
+  if (newest) newest = std::max(newest, leaders_version());
   if (!newest && !config_.first_weights.empty()) {
     return "the run has no version 0 yet; it must be the file of `headwater init --from`, so all "
            "machines of a hub must have started with first-weights.safetensors. Unless that is an "

@@ -78,9 +78,13 @@ class Head : private AgreementHost {
   [[nodiscard]] const Agreement& agreement() const { return agreement_; }
   // The last version that all stripes held at once.
   [[nodiscard]] const std::optional<Version>& applied() const { return lockstep_.applied(); }
-  // Whether the applied version is known to be right, and is at least as new as any that this hub
-  // showed before it started.
-  [[nodiscard]] bool serving() const { return serving_ && lockstep_.sound(); }
+  // The one rule for what a hub may show to anyone: the newest version that is known to be right
+  // here, and is at least as new as any that it has shown, also before it started. It stays while
+  // a later one is in doubt, and ends only if the model proves wrong.
+  [[nodiscard]] const std::optional<Version>& served() const { return served_; }
+  [[nodiscard]] bool serving() const { return served_.has_value(); }
+  // The newest version, by the ledger or the leader. Empty until the present leader has said.
+  [[nodiscard]] std::optional<VersionNumber> leaders_version() const;
   // Zero until the ledger has granted it.
   [[nodiscard]] std::uint64_t incarnation() const { return contributor_.incarnation(); }
   [[nodiscard]] bool superseded() const {
@@ -108,6 +112,7 @@ class Head : private AgreementHost {
   void OnAgenda(const proto::Agenda& agenda);
   void OnApplied();
   void ServeIfCaughtUp();
+  [[nodiscard]] bool serves_applied() const { return served_ && served_ == applied(); }
   void Advance();
   void SeekFirstWeights();
   void MoveModel();
@@ -147,7 +152,7 @@ class Head : private AgreementHost {
   Instant seek_at_;
 
   std::optional<VersionNumber> must_reach_;  // The ledger's version when the hub recovered.
-  bool serving_ = false;
+  std::optional<Version> served_;
   bool current_ = false;
   Instant applied_at_;
   Instant log_version_at_;

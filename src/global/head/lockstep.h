@@ -34,6 +34,8 @@ class Lockstep {
   // Whether `applied` is known to be right. The ledger has the digest of every step but of no
   // checkpoint, so a model that was loaded from one is in doubt until it matches a majority's.
   [[nodiscard]] bool sound() const;
+  // Whether a version has differed from a majority's, until RebuildIfWrong.
+  [[nodiscard]] bool wrong() const { return wrong_.has_value(); }
   // What the stripes computed for a recent version.
   [[nodiscard]] std::optional<Digest> DigestOf(VersionNumber version) const;
   // The recent versions from `first` on that a match has shown to be right.
