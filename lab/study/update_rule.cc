@@ -8,6 +8,7 @@
 #include "base/median.h"
 #include "base/parallel.h"
 #include "global/leader/beat.h"
+#include "global/stripe/global_model.h"
 #include "numeric/codec.h"
 #include "numeric/cosine.h"
 #include "numeric/kernels.h"
@@ -130,6 +131,7 @@ void UpdateRule::Seal(double now, bool closing) {
   flight.values = Quantize(bits, uncombined_);
   flight.rule = closing ? ClosingRule(settings_.hub, last_rule_, run_)
                         : OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
+  SetArithmetic(++versions_, flight.rule);
   last_rule_ = flight.rule;
   const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
   flight.run = {before.steps + steps,
@@ -143,8 +145,7 @@ void UpdateRule::See(std::size_t flight, const Range& shard) {
   const proto::OuterRule& rule = seen.rule;
   const std::span<float> weights = shard.Of(weights_);
   const std::span<float> velocity = shard.Of(velocity_);
-  AddScaled(velocity, rule.carry(), weights);
-  OuterStep(shard.Of(seen.values), rule.rate(), rule.momentum(), velocity, weights);
+  ApplyStep(shard.Of(seen.values), rule, velocity, weights);
   std::ranges::copy(weights, shard.Of(seen.values).begin());
 
   const float pull = 1 - rule.hold();

@@ -70,6 +70,7 @@ class UpdateRule {
   double next_seal_;
   double acknowledged_at_ = 0;
   proto::OuterRule last_rule_;
+  std::uint64_t versions_ = 0;
   RunSoFar run_;
   float gain_ = 1;
   double bits_ = 0;

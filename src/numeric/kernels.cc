@@ -66,7 +66,19 @@ double SumOfSquaresKernel(In values) {
   return std::accumulate(sums.begin(), sums.end(), 0.0);
 }
 
-void OuterStepKernel(In step, float rate, float momentum, Out velocity, Out weights) {
+template <typename D>
+HWY_INLINE hn::Vec<D> AddDithered(D d, hn::Vec<D> weight, hn::Vec<D> move, float dither) {
+  const hn::RebindToSigned<D> di;
+  const auto sum = hn::Add(weight, move);
+  const auto missed = hn::Sub(move, hn::Sub(sum, weight));
+  // The next float toward `missed`: one more in magnitude if the signs agree, else one less.
+  const auto signs = hn::BroadcastSignBit(hn::BitCast(di, hn::Xor(sum, missed)));
+  const auto next = hn::BitCast(d, hn::Add(hn::BitCast(di, sum), hn::Or(signs, hn::Set(di, 1))));
+  const auto threshold = hn::Mul(hn::Set(d, dither), hn::Abs(hn::Sub(next, sum)));
+  return hn::IfThenElse(hn::Gt(hn::Abs(missed), threshold), next, sum);
+}
+
+void OuterStepKernel(In step, float rate, float momentum, Out velocity, Out weights, float dither) {
   ForEachVector(step.size(), [=](auto d, std::size_t at) HWY_ATTR {
     const auto mu = hn::Set(d, momentum);
     const auto u = hn::LoadU(d, &step[at]);
@@ -75,7 +87,9 @@ void OuterStepKernel(In step, float rate, float momentum, Out velocity, Out weig
     m = hn::IfThenZeroElse(hn::Lt(hn::Abs(m), hn::Set(d, std::numeric_limits<float>::min())), m);
     hn::StoreU(m, d, &velocity[at]);
     const auto move = hn::Mul(hn::Set(d, rate), hn::Add(u, hn::Mul(mu, m)));
-    hn::StoreU(hn::Add(hn::LoadU(d, &weights[at]), move), d, &weights[at]);
+    const auto weight = hn::LoadU(d, &weights[at]);
+    hn::StoreU(dither == 0 ? hn::Add(weight, move) : AddDithered(d, weight, move, dither), d,
+               &weights[at]);
   });
 }
 
@@ -195,9 +209,9 @@ double SumOfSquares(std::span<const float> values) {
 }
 
 void OuterStep(std::span<const float> step, float rate, float momentum, std::span<float> velocity,
-               std::span<float> weights) {
+               std::span<float> weights, float dither) {
   HW_CHECK(step.size() == velocity.size() && step.size() == weights.size());
-  HWY_DYNAMIC_DISPATCH(OuterStepKernel)(step, rate, momentum, velocity, weights);
+  HWY_DYNAMIC_DISPATCH(OuterStepKernel)(step, rate, momentum, velocity, weights, dither);
 }
 
 void Widen(DType dtype, const void* from, std::span<float> to) {

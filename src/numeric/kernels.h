@@ -16,8 +16,12 @@ void Scale(float factor, std::span<float> values);
 double SumOfSquares(std::span<const float> values);
 
 // M = momentum * M + step;  G += rate * (step + momentum * M).
+//
+// Momentum pays a step out in parts, which can each be too small for fp32 to add. So G goes one
+// float further if its rounding missed more than `dither` of the way there. Over dithers that are
+// spread from 0 to 1, nothing is lost on average. With 0, G is rounded to nearest.
 void OuterStep(std::span<const float> step, float rate, float momentum, std::span<float> velocity,
-               std::span<float> weights);
+               std::span<float> weights, float dither = 0);
 
 // Between fp32 and a tensor's own type, rounding to nearest even.
 void Widen(DType dtype, const void* from, std::span<float> to);

@@ -28,7 +28,7 @@ Result<bool> ScanAcceptor(FileSystem& files, const Path& folder, JournalScan& sc
   scan.head = *head;
   scan.acceptor = TextOf(records.at(kAcceptorTag));
   if (reader->version() != 1 &&
-      !reader->StartsWith(AcceptorFile(*scan.owner, scan.head, scan.acceptor))) {
+      !reader->StartsWith(AcceptorFile(*scan.owner, scan.head, scan.acceptor, reader->version()))) {
     scan.damage.push_back(fmt::format("one of the two copies in {} is damaged", kAcceptorFile));
   }
   return true;
@@ -87,12 +87,13 @@ Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder) {
 }
 
 // No other hub has a copy of a promise, so the file has two, on different sectors.
-Bytes AcceptorFile(const DiskOwner& owner, const DiskHead& head, const std::string& acceptor) {
+Bytes AcceptorFile(const DiskOwner& owner, const DiskHead& head, const std::string& acceptor,
+                   std::uint32_t version) {
   Bytes copy;
   owner.AppendTo(kAcceptorKind, copy);
   AppendRecord(kAcceptorKind, kHeadTag, ViewOf(head), copy);
   AppendRecord(kAcceptorKind, kAcceptorTag, AsBytes(acceptor), copy);
-  Bytes out = Preamble(kAcceptorKind);
+  Bytes out = Preamble(kAcceptorKind, version);
   out.insert(out.end(), copy.begin(), copy.end());
   const std::size_t to_next_sector = kSectorBytes - out.size() % kSectorBytes;
   AppendRecord(kAcceptorKind, kSpacerTag, Bytes(to_next_sector, std::byte{0}), out);

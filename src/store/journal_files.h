@@ -45,7 +45,8 @@ Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder);
 // That of a folder's acceptor file, without reading the ledger.
 Result<std::optional<DiskOwner>> ReadOwner(FileSystem& files, const Path& folder);
 
-Bytes AcceptorFile(const DiskOwner& owner, const DiskHead& head, const std::string& acceptor);
+Bytes AcceptorFile(const DiskOwner& owner, const DiskHead& head, const std::string& acceptor,
+                   std::uint32_t version = kFormatVersion);
 
 // The stamp in the counter, if one was written since this machine booted.
 std::optional<std::uint64_t> ReadCounter(FileSystem& files, const Path& path);

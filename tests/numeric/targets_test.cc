@@ -51,6 +51,8 @@ void RunKernels(std::span<const float> values, Outputs& outputs) {
   OuterStep(values, 0.2F, 0.9F, first, second);
   outputs["momentum"] = BitsOf(first);
   outputs["weights"] = BitsOf(second);
+  OuterStep(values, 1e-7F, 0.9F, first, second, 0.2F);
+  outputs["dithered weights"] = BitsOf(second);
 }
 
 void RunConversions(std::span<const float> values, Outputs& outputs) {

@@ -160,7 +160,7 @@ void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule
   for (std::size_t index = 0; index < step.size(); ++index) {
     const bool buffer = index >= chosen_.layout()->parameter_values();
     if (!buffer) weights[index] += rule.carry() * momentum_[index];
-    momentum_[index] = rule.momentum() * momentum_[index] + step[index];
+    momentum_[index] = rule.momentum() == 0 ? 0 : rule.momentum() * momentum_[index] + step[index];
     weights[index] +=
         buffer ? step[index] : rule.rate() * (step[index] + rule.momentum() * momentum_[index]);
   }

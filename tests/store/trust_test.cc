@@ -203,7 +203,7 @@ TEST_F(StoreTest, ALaterFormatIsRefusedAndLeftAlone) {
                     disk_.bytes(kData / kLedgerFile).begin());
   const auto before = disk_.Copy(kData);
   EXPECT_THAT(Store::Open(kData, kRuntime, kOwner, disk_).error().message,
-              HasSubstr("format version 3"));
+              HasSubstr("format version 4"));
   EXPECT_EQ(disk_.Copy(kData), before);
 }
 

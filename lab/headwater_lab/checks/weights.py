@@ -48,7 +48,7 @@ def gains(record: Record, last: int) -> dict[int, float]:
             followed = entry["restores"]
             continue
         rate, momentum = entry["outer_rate"], entry["outer_momentum"]
-        out[version] = rate * (1 + momentum) + later
+        out[version] = rate * (1 + momentum) + (later if momentum else 0)
         later = entry.get("outer_carry", 0) + momentum * (rate * momentum + later)
     return out
 

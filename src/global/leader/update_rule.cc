@@ -135,4 +135,11 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
   return rule;
 }
 
+// Multiples of the golden ratio fill the interval evenly over any span of versions.
+void SetArithmetic(std::uint64_t version, proto::OuterRule& rule) {
+  constexpr std::uint64_t kGolden = 0x9E3779B97F4A7C15;
+  rule.set_arithmetic(proto::OuterRule::FORMAT_3);
+  rule.set_dither(std::ldexp(static_cast<float>((version * kGolden) >> 40U | 1U), -24));
+}
+
 }  // namespace headwater

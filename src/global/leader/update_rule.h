@@ -47,8 +47,11 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
                              const RunSoFar& run);
 
-// The bits a value of a closing version and its deltas. These leave about a hundredth of the
-// squared error, and take three times as long to send as the fewest.
-inline constexpr double kClosingBits = 3.5;
+// Sets how a rule that is made now is applied to `version`.
+void SetArithmetic(std::uint64_t version, proto::OuterRule& rule);
+
+// The bits a value of a closing version and its deltas. What they leave is in no export. Each block
+// has its own scale, so it is under a 250th of the block's largest value.
+inline constexpr double kClosingBits = 8;
 
 }  // namespace headwater

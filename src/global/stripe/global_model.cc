@@ -38,6 +38,16 @@ std::vector<TiledRun> Tiled(const Layout& layout, const Shards& shards) {
   return runs;
 }
 
+void ApplyStep(std::span<const float> step, const proto::OuterRule& rule, std::span<float> momentum,
+               std::span<float> weights) {
+  if (rule.carry() != 0) AddScaled(momentum, rule.carry(), weights);
+  OuterStep(step, rule.rate(), rule.momentum(), momentum, weights, rule.dither());
+  // G has then taken all of the step, so a later version with momentum must not pay it out again.
+  if (rule.momentum() == 0 && rule.arithmetic() != proto::OuterRule::FORMAT_2) {
+    std::ranges::fill(momentum, 0.0F);
+  }
+}
+
 void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights) {
   if (buffers) {
@@ -46,8 +56,7 @@ void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule&
   }
   const TileScratch step(weights.size());
   slice.AddDecoded(tile, 1, *step);
-  if (rule.carry() != 0) AddScaled(momentum, rule.carry(), weights);
-  OuterStep(*step, rule.rate(), rule.momentum(), momentum, weights);
+  ApplyStep(*step, rule, momentum, weights);
 }
 
 void GlobalModel::Become(std::uint64_t version) {

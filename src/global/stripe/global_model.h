@@ -40,7 +40,10 @@ Shards FirstPayload(const Layout& layout, std::span<const float> weights);
 // Each shard of a step or a delta, ready to be decoded tile by tile.
 std::vector<TiledRun> Tiled(const Layout& layout, const Shards& shards);
 
-// The outer step on one tile of a shard. Buffers take the slice as it is, with no momentum.
+// The outer step on some parameters. One with no momentum leaves M at zero.
+void ApplyStep(std::span<const float> step, const proto::OuterRule& rule, std::span<float> momentum,
+               std::span<float> weights);
+// The same on one tile of a shard. Buffers take the slice as it is, with no momentum.
 void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights);
 

@@ -22,7 +22,9 @@ void StepBook::Take(const proto::StripeOrders& orders) {
                         .momentum = step.rule().momentum(),
                         .look_ahead = step.rule().look_ahead(),
                         .hold = step.rule().hold(),
-                        .carry = step.rule().carry()});
+                        .carry = step.rule().carry(),
+                        .dither = step.rule().dither(),
+                        .arithmetic = step.rule().arithmetic()});
   }
   if (orders.has_history()) kept_ = orders.history();
   for (const proto::DeltaId& delta : orders.judged_through()) {
@@ -51,6 +53,8 @@ proto::OuterRule StepBook::Rule(std::uint64_t version) const {
   rule.set_look_ahead(at(version).look_ahead);
   rule.set_hold(at(version).hold);
   rule.set_carry(at(version).carry);
+  rule.set_dither(at(version).dither);
+  rule.set_arithmetic(at(version).arithmetic);
   return rule;
 }
 

@@ -38,6 +38,8 @@ class StepBook {
     float look_ahead = 0;
     float hold = 0;
     float carry = 0;
+    float dither = 0;
+    proto::OuterRule::Arithmetic arithmetic{};
   };
 
   StepBook(StripeId stripe, std::uint32_t stripes) : stripe_(stripe), stripes_(stripes) {}
