@@ -37,6 +37,7 @@ inline void BindEdits(nanobind::module_& module, void (*raise)(const Error&)) {
              new (self) Edits(std::move(parameters), std::move(sample));
            })
       .def("before_load", taking(&Edits::BeforeLoad))
+      .def("after_load", &Edits::AfterLoad)
       .def("look", taking(&Edits::Look))
       .def("after_writing", taking(&Edits::AfterWriting))
       .def("after_step",

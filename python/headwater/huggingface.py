@@ -2,16 +2,18 @@
 
 import inspect
 import logging
+import sys
 import traceback
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from functools import partial
+from types import FrameType
 from typing import Any
 
 import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
-from transformers.trainer_callback import ExportableState
+from transformers.trainer_utils import has_length
 
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import say
@@ -22,9 +24,12 @@ from headwater.pytorch.loaders import reshuffle
 FINISHED_SHARE = 0.95
 # A job that follows at once should find this one's steps in the run.
 USUAL_WAIT_S = 30
+# Among a checkpoint's callbacks. Under the class's name, the Trainer would build a callback from
+# what was saved, and use that in place of the user's.
+STATE_KEY = "headwater"
 
 
-class HeadwaterCallback(TrainerCallback, ExportableState):
+class HeadwaterCallback(TrainerCallback):
     """Joins when training begins, and leaves when it ends.
 
     The site gets an order of the data of its own. Its schedule follows the run, and it ends when
@@ -48,15 +53,18 @@ class HeadwaterCallback(TrainerCallback, ExportableState):
         self._first_step = 0  # The run's, when this job first began. It picks the data's order.
         self._last_step = 0
         self._batches: list[tuple[torch.Tensor, torch.Tensor | int | None]] = []  # Loss, tokens.
+        self._counts: dict[str, int | None] = {}  # Of the step, in each unit that it can count.
 
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
     ) -> None:
         self._cleanup.close()  # The Trainer may begin again without having ended.
         self._batches.clear()
-        self._trainer = _calling_trainer()
-        callbacks: Any = state.stateful_callbacks or {}
-        saved = callbacks.get(type(self).__name__, {})
+        loop = _training_loop()
+        self._trainer = loop.f_locals["self"]
+        callbacks: Any = state.stateful_callbacks
+        earlier = callbacks.pop(type(self).__name__, {})  # As release 0.1 saved it.
+        saved = callbacks.get(STATE_KEY, earlier)
         options = {"state": saved.get("site"), **self._options}
         site = self.site = join(given["model"], given["optimizer"], self._hub, **options)
         self._cleanup.callback(site.close)
@@ -75,7 +83,15 @@ class HeadwaterCallback(TrainerCallback, ExportableState):
         self._first_step = saved.get("first_step", 0) if state.global_step else site.first_step
         reshuffle(given["train_dataloader"], hash((site.seed, self._first_step)))
         self._wrap("training_step", self._training_step)
-        self._wrap("_run_epoch", self._run_epoch)
+        self._wrap("_finalize_training", partial(self._finalize_training, loop))
+        if not has_length(given["train_dataloader"]):
+            self._wrap("_run_epoch", self._run_epoch_of_stream)
+            self._wrap("get_batch_samples", self._get_batches_of_stream)
+        if saved.get("seed") != site.seed:
+            self._wrap("_load_rng_state", lambda *_: None)  # Other members may have them too.
+        if "tokens_per_step" not in self._options:
+            site._recount = self._count_in_runs_unit
+        self._save(state)
 
     def on_step_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
@@ -97,15 +113,15 @@ class HeadwaterCallback(TrainerCallback, ExportableState):
         rows = self._trainer._train_batch_size
         all_rows = self._trainer.get_total_train_batch_size(args)
         replicas = all_rows // (rows * args.gradient_accumulation_steps)
-        tokens = [count for _, count in batches if count is not None]
-        # It can count in any unit that the run has, unless the inputs have no tokens.
-        unit = self.site.progress.unit
-        if tokens and unit in (None, "tokens"):
-            self.site.unit, self.site.tokens_per_step = "tokens", int(sum(tokens)) * replicas
-        elif unit == "steps":
-            self.site.tokens_per_step = None
-        else:
-            self.site.unit, self.site.tokens_per_step = "samples", len(batches) * rows * replicas
+        self._counts = {"samples": len(batches) * rows * replicas, "steps": None}
+        if tokens := [count for _, count in batches if count is not None]:
+            self._counts["tokens"] = int(sum(tokens)) * replicas
+        self._count_in_runs_unit(self.site)
+
+    def on_step_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
+    ) -> None:
+        self._save(state)
 
     def on_train_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
@@ -120,18 +136,19 @@ class HeadwaterCallback(TrainerCallback, ExportableState):
                     raise
                 say(logging.WARNING, "the hub has the last work, but no version holds it yet")
 
-    def state(self) -> dict[str, Any]:
-        """What the Trainer saves of this callback, and builds one from if it is told to."""
-        arguments = self._options | {
-            "hub": self._hub,
-            "durable_within_s": self._durable_within_s,
-            "start_step": self._start_step,
-        }
-        plain = {
-            key: each for key, each in arguments.items() if isinstance(each, str | int | float)
-        }
-        site = self.site and self.site.state_dict()
-        return {"args": plain, "attributes": {}, "site": site, "first_step": self._first_step}
+    def _save(self, state: TrainerState) -> None:
+        """The Trainer writes its state into each checkpoint."""
+        callbacks: Any = state.stateful_callbacks
+        if site := self.site:
+            own = {"site": site.state_dict(), "seed": site.seed, "first_step": self._first_step}
+            callbacks[STATE_KEY] = own
+
+    def _count_in_runs_unit(self, site: TorchSite) -> None:
+        unit = site.progress.unit or "tokens"
+        unit = unit if unit in self._counts else "samples"
+        site.tokens_per_step = self._counts.get(unit)
+        if unit != "steps":
+            site.unit = unit
 
     def _follow_run(self, site: TorchSite, scheduler: Any) -> int:
         scheduler = getattr(scheduler, "scheduler", scheduler)  # The Trainer steps it only once.
@@ -153,21 +170,42 @@ class HeadwaterCallback(TrainerCallback, ExportableState):
         self._batches.append((loss.detach(), tokens))
         return loss
 
-    def _run_epoch(self, method: Callable[..., None], *, epoch: int, **named: Any) -> None:
-        """A fast site needs more epochs than the Trainer has planned."""
-        trainer = self._trainer
-        method(epoch=epoch, **named)
-        state = trainer.state
-        while epoch + 1 >= state.num_train_epochs and not trainer.control.should_training_stop:
+    def _finalize_training(
+        self, loop: FrameType, method: Callable[..., object], *given: Any, **named: Any
+    ) -> object:
+        """A fast site needs more epochs than the Trainer has planned, even as it resumes."""
+        trainer, known = self._trainer, loop.f_locals
+        names = inspect.signature(Trainer._run_epoch).parameters.keys() - {"self", "epoch"}
+        epoch = known.get("epoch", known["epochs_trained"] - 1)
+        while not trainer.control.should_training_stop:
             epoch += 1
-            trainer.callback_handler.on_epoch_begin(trainer.args, state, trainer.control)
-            method(epoch=epoch, **named)
+            trainer.callback_handler.on_epoch_begin(trainer.args, trainer.state, trainer.control)
+            trainer._run_epoch(epoch=epoch, **{name: known[name] for name in names})
+        return method(*given, **named)
+
+    def _run_epoch_of_stream(
+        self, method: Callable[..., None], *, epoch: int, epochs_trained: int, **named: Any
+    ) -> None:
+        """The Trainer would end it after `max_steps` of its own, and begin the stream again."""
+        args, state = self._trainer.args, self._trainer.state
+        named["num_update_steps_per_epoch"] = sys.maxsize
+        if epoch == epochs_trained and not args.ignore_data_skip:
+            batches = state.global_step * args.gradient_accumulation_steps
+            named["steps_trained_in_current_epoch"] = batches
+        method(epoch=epoch - epochs_trained, epochs_trained=0, **named)
+
+    def _get_batches_of_stream(
+        self, method: Callable[..., tuple[list[object], object]], *given: Any, **named: Any
+    ) -> object:
+        found = method(*given, **named)
+        self._trainer.control.should_epoch_stop |= not found[0]
+        return found
 
 
-def _calling_trainer() -> Any:
+def _training_loop() -> FrameType:
     for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        if isinstance(caller := frame.f_locals.get("self"), Trainer):
-            return caller
+        if isinstance(frame.f_locals.get("self"), Trainer):
+            return frame
     raise HeadwaterError("HeadwaterCallback works only in a Trainer; use headwater.join")
 
 

@@ -19,7 +19,7 @@ from torch import jit, nn
 from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
-from headwater.pytorch.samples import Sampler, Values, as_values, differ
+from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
 from headwater.pytorch.tensors import ModelTensor
 
 TIMES_USUAL = 4
@@ -44,10 +44,12 @@ class Edits:
         self.was_trust_breached = False  # By a step that the library has taken, unjudged.
         self._clean_steps, self._trust_after = 0, TRUST_AFTER_STEPS
         self._steps = 0
+        self._has_stepped = False
         firsts = [(x.name, self.sampler.of(at, self.latest)) for at, x in enumerate(parameters)]
         self.judge = _native.Edits([(name, values.tolist()) for name, values in firsts])
         self._loads = 0
         self._is_loading = False
+        self._sums: list[int] = []  # From before a load. Until the first step, from the join.
         hook = Hook(lambda module, *_: self._note_load(module is model))
         self._hooks = [
             each.register_load_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
@@ -85,7 +87,10 @@ class Edits:
 
     def look(self, may_have_changed: bool = True) -> None:
         """Comes before each optimizer step, and judges what happened since the last."""
-        self._is_loading = False
+        if self._is_loading:
+            self._is_loading = False
+            pairs = enumerate(zip(self._sums, self._sum_bits(), strict=True))
+            self.judge.after_load([index for index, (old, new) in pairs if old != new])
         before, use = self._gathered, partial(self._use_look, self._steps)
         if not may_have_changed:
             use(self.latest)
@@ -98,6 +103,8 @@ class Edits:
     def after_step(self, trained: list[int]) -> None:
         """`trained` are the indexes of the parameters that had a gradient."""
 
+        self._has_stepped = True
+
         def use(sample: Values) -> None:
             self.last_step = self.before_step, sample
             self.judge.after_step(sample, trained)
@@ -107,6 +114,8 @@ class Edits:
     def after_writing(self) -> None:
         """The library has changed the weights."""
         self._read(self.judge.after_writing)
+        if not self._has_stepped:
+            self._sums = self._sum_bits()
 
     def begin_step(self, may_trust: bool) -> None:
         """Comes last in a site's step."""
@@ -139,6 +148,12 @@ class Edits:
             self._is_loading = True
             self.readings.catch_up()
             self.judge.before_load(self._take())
+            if self._has_stepped:  # A distributed checkpoint writes before the hook.
+                self._sums = self._sum_bits()
+
+    def _sum_bits(self) -> list[int]:
+        """A load of a few rows may miss every sampled value."""
+        return [sum_of_bits(parameter.found) for parameter in self.parameters]
 
     def _use_look(self, step: int, sample: Values) -> None:
         is_changed = sample is not self.latest and differ(sample, self.latest).any()

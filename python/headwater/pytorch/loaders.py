@@ -1,6 +1,7 @@
 """Gives a data loader that someone else has built an order of this site's own."""
 
 import itertools
+import logging
 import random
 from collections.abc import Iterator
 from functools import partial
@@ -10,8 +11,12 @@ import numpy as np
 import torch
 from torch.utils.data import IterableDataset, SequentialSampler
 
+from headwater.events import say
+
 # No job has so many epochs, and a sampler's own seed can be added without passing 32 bits.
 OFFSETS = range(2**24, 2**30)
+# What skip, take and shard make of a stream of the package `datasets`.
+BY_POSITION = ("SkipExamplesIterable", "TakeExamplesIterable", "StepExamplesIterable")
 
 
 class _Rotated(SequentialSampler):
@@ -30,9 +35,16 @@ def reshuffle(loader: object, seed: int) -> None:
     The last also pick dropout and masks. Ranks that had equal seeds keep equal ones.
     """
     offset = OFFSETS[seed % len(OFFSETS)]
+    is_split = _picks_by_position(getattr(loader, "dataset", None), set())
+    if is_split:
+        say(
+            logging.WARNING,
+            "the stream picks its rows by position, so another order would be another split. It "
+            "keeps its order in every epoch: give each member other files",
+        )
     for source in _sources(loader):
         if hasattr(type(source), "set_epoch"):
-            source.set_epoch = partial(_set_epoch, source, offset)
+            source.set_epoch = partial(_set_epoch, source, None if is_split else offset)
             source.set_epoch(0)
         if type(source) in (SequentialSampler, _Rotated):
             source.__class__, source.offset = _Rotated, random.Random(offset).random()
@@ -52,6 +64,20 @@ def _sources(holder: object, depth: int = 4) -> Iterator[Any]:
             yield from _sources(source, depth - 1)
 
 
-def _set_epoch(source: Any, offset: int, epoch: int) -> None:
+def _picks_by_position(part: object, seen: set[int]) -> bool:
+    """Whether a stream has such a part. Its epoch would shuffle the rows that it picks from."""
+    is_stream = isinstance(part, IterableDataset) or type(part).__module__.startswith("datasets.")
+    if not is_stream or id(part) in seen:
+        return False
+    seen.add(id(part))
+    held = getattr(part, "__dict__", {})
+    if type(part).__name__ in BY_POSITION or held.get("with_indices"):
+        return True
+    lists = (each if isinstance(each, list | tuple) else [each] for each in held.values())
+    return any(_picks_by_position(each, seen) for each in itertools.chain.from_iterable(lists))
+
+
+def _set_epoch(source: Any, offset: int | None, epoch: int) -> None:
     """One source may pass its epoch on to another, or back to itself."""
-    type(source).set_epoch(source, epoch if epoch >= offset else epoch + offset)
+    own = 0 if offset is None else epoch if epoch >= offset else epoch + offset
+    type(source).set_epoch(source, own)

@@ -115,7 +115,7 @@ class Memory:
         ]
         self._loans = [(slot.loan, slot.holding.tensor) for slot in self.slots if slot.loan]
         self._lends_all = not self.device and all(x.loan or x.is_buffer for x in self.slots)
-        self._shapes = [(each.tensor, each.tensor.value.shape) for each in holdings]
+        self._forms = [(x.tensor, x.tensor.value.shape, x.tensor.value.dtype) for x in holdings]
 
     def add_to(self, native: _native.Site) -> None:
         hosts = {slot.holding.tensor: slot.host for slot in self.slots}
@@ -141,11 +141,18 @@ class Memory:
             slot.kept.copy_(slot.host)
         self.push()
 
-    def check_shapes(self) -> None:
-        for tensor, shape in self._shapes:
-            if tensor.value.shape != shape:
+    def check_forms(self) -> None:
+        for tensor, shape, dtype in self._forms:
+            value = tensor.value
+            # A narrower type would round each merge away, and the rounding would go out as work.
+            if value.dtype != dtype and tensor.role is Role.PARAMETER:
                 raise HeadwaterError(
-                    f"{tensor.name!r} was resized from {list(shape)} to {list(tensor.value.shape)} "
+                    f"{tensor.name!r} was cast from {dtype} to {value.dtype} after joining; cast "
+                    "the model before headwater.join"
+                )
+            if value.shape != shape:
+                raise HeadwaterError(
+                    f"{tensor.name!r} was resized from {list(shape)} to {list(value.shape)} "
                     "after joining. Give it its size first, as by a forward pass, and start a new "
                     f"run. If it keeps changing, pass local=[{tensor.name!r}]"
                 )

@@ -2,11 +2,12 @@
 
 import functools
 import inspect
+import os
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Protocol
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 from torch import optim
@@ -46,12 +47,15 @@ class _Seen:
 
 class Optimizers:
     def __init__(self, inventory: Inventory, given: list[object]) -> None:
-        self.given = given
+        self._given = given
         self._inventory = inventory
         self._index = {tensor: at for at, tensor in enumerate(inventory.having(Role.PARAMETER))}
         self._seen: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
         self._order: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
+        self._inner: WeakSet[Optimizer] = WeakSet()  # These step inside another's step.
         self._turn = 0
+        self._ended_at = 0  # The last turn of the site's last step.
+        self._ended: set[int] = set()  # The parameters of a site's step that has just been counted.
         for optimizer in [each for outer in given for each in _innermost(outer)]:
             if self._look_at(optimizer).steps_model:
                 self._order[optimizer] = self._seen[optimizer]
@@ -78,23 +82,37 @@ class Optimizers:
                 return False
             if frame.f_code is HOOKED_STEP:
                 stepping.append(frame.f_locals["self"])
-        return sum(self._look_at(each).steps_model for each in stepping) <= 1
+        if sum(self._look_at(each).steps_model for each in stepping) <= 1:
+            return True
+        self._inner.add(optimizer)
+        return False
 
-    def take_turn(self, optimizer: Optimizer) -> tuple[bool, bool]:
+    def involved_in(self, optimizer: Optimizer) -> list[object]:
+        """All that may hold state for its step."""
+        return [optimizer, *self._given, *self._inner]
+
+    def take_turn(self, optimizer: Optimizer, trained: set[int]) -> tuple[bool, bool]:
         """Whether this step showed that a site's step was over before it, and whether it ends one.
 
         A site's step is over when no optimizer is due that comes later in the order. One is due
-        if it has stepped since this one last did, so any of them may sit out.
+        if it has stepped since this one last did, so any of them may sit out. One that is back
+        from that steps after the site's step was counted, so its work goes with the next.
         """
         seen = self._order.setdefault(optimizer, self._seen[optimizer])
         order = list(self._order.values())
-        later = order[next(at for at, each in enumerate(order) if each is seen) + 1 :]
-        is_due = any(each.last_turn >= seen.last_turn for each in later)
-        repeats = seen.last_turn == self._turn > 0
+        place = next(at for at, each in enumerate(order) if each is seen)
+        is_due = any(each.last_turn >= seen.last_turn for each in order[place + 1 :])
+        repeats = seen.last_turn > self._ended_at
+        follows = any(each.last_turn == self._turn for each in order[:place])
+        is_back = follows and bool(self._ended) and self._ended.isdisjoint(trained)
+        ends = not (is_due or is_back)
+        self._ended = trained if ends else self._ended | trained if is_back else set()
+        if ends or repeats:
+            self._ended_at = self._turn + ends
         self._turn += 1
         seen.last_turn = self._turn
         seen.steps += 1
-        return repeats, not is_due
+        return repeats, ends
 
     def steps_of(self, optimizer: Optimizer) -> int:
         return self._seen[optimizer].steps
@@ -119,7 +137,7 @@ class Optimizers:
 
     def mend(self) -> None:
         """After a refusal. A moment that isn't finite would spoil the clean weights again."""
-        for optimizer in list(self._order):
+        for optimizer in {*self._order, *self._inner}:
             for parameter, state in list(optimizer.state.items()):
                 moments = list(tensors_in(state))
                 floats = [each for each in map(plain, moments) if each.dtype in MOMENT_TYPES]
@@ -144,6 +162,7 @@ class Optimizers:
 
 
 _listeners: dict[Optimizers, Follower] = {}
+os.register_at_fork(after_in_child=_listeners.clear)  # A child has none of the library's threads.
 _uncompiled: Callable[..., Any] = torch.compiler.disable
 
 

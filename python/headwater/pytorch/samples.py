@@ -44,6 +44,13 @@ def spread_over(tensor: torch.Tensor) -> torch.Tensor:
     return tensor.view(-1)[:: sample_stride(tensor.numel())]
 
 
+def sum_of_bits(tensor: torch.Tensor) -> int:
+    """Of all its values, which have 16 or 32 bits. The sum wraps round, and so needs no copy."""
+    values = plain(tensor)
+    kind = torch.int16 if values.itemsize == 2 else torch.int32
+    return int(values.view(kind).sum(dtype=kind))
+
+
 def as_values(view: torch.Tensor) -> Values:
     return view.double().cpu().numpy()
 

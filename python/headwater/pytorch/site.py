@@ -3,7 +3,7 @@
 import dataclasses
 import time
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import SupportsFloat
 
@@ -15,7 +15,7 @@ from torch.distributed.fsdp import FSDPModule
 from torch.optim import Optimizer
 
 from headwater import _native
-from headwater.errors import HeadwaterError
+from headwater.errors import HeadwaterError, RefusedError
 from headwater.pytorch.constants import Constants
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import deal, spread
@@ -40,7 +40,7 @@ from headwater.site import Site, checked_unit, token_count
 
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
 
-_sites: dict[nn.Module, "TorchSite"] = {}
+_sites: dict[Inventory, "TorchSite"] = {}
 
 
 class TorchSite(Site):
@@ -54,6 +54,8 @@ class TorchSite(Site):
         self, inventory: Inventory, optimizers: Optimizers, ranks: Ranks, settings: Settings
     ) -> None:
         self.tokens_per_step: int | None = None
+        # Sets that and `unit` again, for a loop that can count in whichever unit the run gets.
+        self._recount: Callable[[TorchSite], None] | None = None
         self._schedulers: dict[object, Schedulers] = {}
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
@@ -94,9 +96,8 @@ class TorchSite(Site):
             cleanup.callback(self._inputs.close)
             optimizers.listen(self)
             cleanup.callback(optimizers.close)
-            key = _key_of(inventory.model)
-            _sites[key] = self
-            cleanup.callback(_sites.pop, key)
+            _sites[inventory] = self
+            cleanup.callback(_sites.pop, inventory)
             self._cleanup = cleanup.pop_all()
 
     def catch_up(
@@ -167,7 +168,7 @@ class TorchSite(Site):
             )
         with self._timed(), self._stopping_on_error():
             self._inventory.follow()
-            self._memory.check_shapes()
+            self._memory.check_forms()
             if not self._edits.readings.is_late:  # Such steps end the trust, and come again.
                 self._unseen.check()
             self._mend_broken_step()
@@ -192,10 +193,10 @@ class TorchSite(Site):
             self._edits.after_step(list(decays))
             self._inputs.after_step(self._edits)
             self._noise.look(optimizer)
-            steps_again, is_last = self._optimizers.take_turn(optimizer)
+            steps_again, is_last = self._optimizers.take_turn(optimizer, set(decays))
             if _is_audited(self._optimizers.steps_of(optimizer)):
                 self._edits.readings.catch_up()
-                check_no_own_weights([optimizer, *self._optimizers.given], self._edits)
+                check_no_own_weights(self._optimizers.involved_in(optimizer), self._edits)
             self._decay.update({index: share for index, share in decays.items() if share})
             if steps_again and self._is_mid_step:
                 self._unreported.append(tokens)
@@ -204,7 +205,7 @@ class TorchSite(Site):
                 self._end_step(tokens)
 
     def _end_step(self, tokens: int) -> None:
-        self._memory.check_shapes()  # Again, since a closure may have made a pass.
+        self._memory.check_forms()  # Again, since a closure may have made a pass.
         if self._ranks.apart:
             self._unreported.append(tokens)
             return
@@ -253,7 +254,15 @@ class TorchSite(Site):
             self._optimizers.mend()
         if plan.touches:
             self._memory.hand_over()
-        self._native.step(tokens, plan)
+        try:
+            self._native.step(tokens, plan)
+        except RefusedError:  # The version that sets the run's unit may have come in this step.
+            if not self._recount:
+                raise
+            self._recount(self)
+            tokens = self._count(self.tokens_per_step)
+            self._native.set_unit(self._counted_unit)
+            self._native.step(tokens, plan)
         self._sealed_tokens = max(1, tokens) * plan.seal
         self._held_tokens *= not tokens
         if plan.writes:
@@ -370,10 +379,6 @@ class TorchSite(Site):
             raise
 
 
-def _key_of(model: nn.Module) -> nn.Module:
-    return model[0] if isinstance(model, Parts) else model
-
-
 def _is_audited(step: int) -> bool:
     return step.bit_count() == 1 or step % 256 == 0
 
@@ -433,13 +438,14 @@ def join(
     given = [optimizer] if not isinstance(optimizer, list | tuple) else list(optimizer)
     if not given:
         raise HeadwaterError("an empty list of optimizers holds none of this model's parameters")
-    if earlier := _sites.get(_key_of(model)):  # A framework may begin again without having ended.
-        with suppress(HeadwaterError):
-            earlier.leave()
     for module in model.modules():
         if isinstance(module, FSDPModule):  # A forward pass may have left gathered copies in it.
             module.reshard()
     inventory = Inventory(model, buffers, local, places or {}, masters or {})
+    for theirs, earlier in _sites.copy().items():
+        if theirs.trains_any_of(inventory):  # A framework may begin again without having ended.
+            with suppress(HeadwaterError):
+                earlier.leave()
     optimizers = Optimizers(inventory, [each for each in given if each is not None])
     token_count(tokens_per_step)
     checked_unit(unit)

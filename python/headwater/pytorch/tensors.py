@@ -164,6 +164,11 @@ class Inventory:
         found: ModelTensor | None = self._by_object.get(tensor)  # type: ignore[no-untyped-call]
         return found
 
+    def trains_any_of(self, other: "Inventory") -> bool:
+        """However each of the two models is wrapped."""
+        places = {(each.owner, each.attribute) for each in self._parameters}
+        return any((each.owner, each.attribute) in places for each in other._parameters)
+
     def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
         return _matches(self._local, name, tensor)
 
@@ -191,7 +196,13 @@ class Inventory:
                 continue
             self._by_object[each.found] = known
             # Between its passes, FSDP may show a gathered copy in a parameter's place.
-            if is_first and known.name == each.name and not isinstance(known.parameter, DTensor):
+            is_gathered = _split_of(known.parameter) and not _split_of(each.found)
+            if is_first and known.name == each.name and not is_gathered:
+                if known.role in SHARED and _split_of(each.found) != _split_of(known.parameter):
+                    raise HeadwaterError(
+                        f"{each.name!r} was sharded anew after joining; give the model its last "
+                        "form before headwater.join"
+                    )
                 known.owner = each.owner
                 setattr(known, "found" if known.copy is None else "copy", each.found)
         for name in sorted(missing):
@@ -264,6 +275,10 @@ def _size_observers(model: nn.Module) -> None:
         observe = dict(module.named_children()).get("weight_fake_quant")
         if observe and (weight := module._parameters.get("weight")) is not None:
             observe(weight.detach())
+
+
+def _split_of(tensor: torch.Tensor) -> object:
+    return (tensor.device_mesh, tensor.placements) if isinstance(tensor, DTensor) else None
 
 
 def _has_values(tensor: torch.Tensor) -> bool:

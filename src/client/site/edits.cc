@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "base/try.h"
@@ -83,8 +84,10 @@ void Edits::BeforeLoad(Sample now) {
   if (!before_load_) before_load_ = std::move(now);
 }
 
+void Edits::AfterLoad(std::vector<std::size_t> changed) { loaded_ = std::move(changed); }
+
 void Edits::Look(Sample now) {
-  if (!std::ranges::equal(now, latest_, IsSame)) {
+  if (!loaded_.empty() || !std::ranges::equal(now, latest_, IsSame)) {
     std::vector<Difference> found;
     found.reserve(tensors_.size());
     for (const Tensor& tensor : tensors_) found.push_back(Compare(tensor, now));
@@ -100,6 +103,7 @@ void Edits::Look(Sample now) {
     if (judged.change > now_.change) now_ = std::move(judged);
   }
   before_load_.reset();
+  loaded_.clear();
   latest_ = std::move(now);
 }
 
@@ -202,10 +206,13 @@ Edits::Step Edits::Judge(const Sample& now, std::span<const Difference> found) {
   for (std::size_t index = 0; index < found.size(); ++index) {
     const Tensor& tensor = tensors_[index];
     // Only a load of trained tensors is one of a checkpoint. A target network's is an edit.
-    if (before_load_ && IsTrained(tensor) && found[index].size > 0 &&
-        Distance(tensor.places.Of(now), tensor.places.Of(*before_load_)) > 0) {
-      loaded.change = Change::kAnnounced;
-      loaded.undone[index] = found[index].size;
+    if (before_load_ && IsTrained(tensor)) {
+      const bool shows = Distance(tensor.places.Of(now), tensor.places.Of(*before_load_)) > 0;
+      const bool hides = found[index].size == 0 && std::ranges::binary_search(loaded_, index);
+      if (shows ? found[index].size > 0 : hides) {
+        loaded.change = Change::kAnnounced;
+        loaded.undone[index] = std::max(found[index].size, std::numeric_limits<double>::min());
+      }
     }
     // The weights were put back, so the same edit of them has about the same size again.
     if (undone_ && index < undone_->step.undone.size() && undone_->step.undone[index] > 0) {

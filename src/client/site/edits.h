@@ -39,6 +39,8 @@ class Edits {
   // For a loop whose steps are seen from both sides. A site's step has a Look and an AfterStep for
   // each optimizer, and `trained` are the parameters that had a gradient.
   void BeforeLoad(Sample now);
+  // Names the parameters that it changed anywhere, in order. Their samples may not show it.
+  void AfterLoad(std::vector<std::size_t> changed);
   void Look(Sample now);
   void AfterStep(Sample now, std::span<const std::size_t> trained);
   // The library has changed the weights.
@@ -94,6 +96,7 @@ class Edits {
   std::vector<Tensor> tensors_;
   Sample latest_;
   std::optional<Sample> before_load_;
+  std::vector<std::size_t> loaded_;
   // The places that this step, the last one and any step have changed.
   std::vector<bool> moved_, moved_last_, moving_;
   Step now_;

@@ -2,13 +2,15 @@
 
 import itertools
 import json
+import sys
 import time
+from pathlib import Path
 
 import headwater
 import pytest
 import torch
 from headwater.huggingface import HeadwaterCallback
-from local_run import PATIENCE_S, headwater_command, step_until
+from local_run import PATIENCE_S, headwater_command, output_of, step_until
 from loops import Climber, first_weights
 from torch import nn
 from transformers import Trainer, TrainerCallback, TrainingArguments
@@ -22,13 +24,22 @@ class Model(nn.Module):
     def __init__(self):
         super().__init__()
         self.w = nn.Parameter(first_weights())
-        self.rows = []
+        self.rows, self.draws = [], []
 
     def forward(self, input_ids):
         if len(input_ids) > 8:
             raise torch.OutOfMemoryError("CUDA out of memory.")
         self.rows += input_ids[:, 0].tolist()
+        self.draws.append(torch.rand(1).item())  # As dropout does.
         return {"loss": 3 + self.w.sum() - self.w.sum().detach()}
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __init__(self, rows):
+        self.rows = rows
+
+    def __iter__(self):
+        return ({"input_ids": torch.full((LENGTH,), row)} for row in range(self.rows))
 
 
 class Job(TrainerCallback):
@@ -37,9 +48,10 @@ class Job(TrainerCallback):
         self.model, self.rates, self.each_step = Model(), [], each_step
         usual = {"learning_rate": 0.001, "use_cpu": True, "report_to": [], "save_strategy": "no"}
         given = TrainingArguments(run.folder / "trainer", disable_tqdm=True, **usual | arguments)
-        data = torch.utils.data.StackDataset(
-            input_ids=torch.arange(rows)[:, None].expand(-1, LENGTH)
-        )
+        data = rows
+        if isinstance(rows, int):
+            ids = torch.arange(rows)[:, None].expand(-1, LENGTH)
+            data = torch.utils.data.StackDataset(input_ids=ids)
         self.trainer = Trainer(self.model, given, None, data, callbacks=[self.callback, self])
 
     def on_optimizer_step(self, *_, optimizer, **__):
@@ -119,3 +131,96 @@ def test_a_resumed_job_goes_on_in_its_own_order(any_run):
     first = Job(any_run, 240, max_steps=10, save_strategy="steps").train()
     second = Job(any_run, 240, max_steps=30).train(resume_from_checkpoint=True)
     assert sorted(first.model.rows + second.model.rows) == list(range(240))
+
+
+def outrun(job, own_steps):
+    """The job's schedule moves once in so many of its steps, as that of a fast member does."""
+    job.callback._follow_run = lambda *_: job.trainer.state.global_step // own_steps
+    return job
+
+
+def stop_after(job, steps):
+    job.each_step = lambda: setattr(
+        job.trainer.control, "should_training_stop", len(job.rates) == steps
+    )
+    return job
+
+
+def test_a_fast_trainer_that_resumes_after_its_planned_epochs_trains_to_the_runs_end(run):
+    saving = {"max_steps": 20, "save_strategy": "steps", "save_steps": 25}
+    stop_after(outrun(Job(run, 80, **saving), 2), 25).train()
+    resumed = outrun(Job(run, 80, **saving), 2).train(resume_from_checkpoint=True)
+    assert resumed.trainer.state.global_step == 39
+
+
+def test_a_fast_trainer_reads_on_in_its_stream_also_after_resuming(run):
+    saving = {"max_steps": 20, "save_strategy": "steps", "save_steps": 25}
+    first = stop_after(outrun(Job(run, Stream(1000), **saving), 3), 25).train()
+    second = outrun(Job(run, Stream(1000), **saving), 3).train(resume_from_checkpoint=True)
+    assert first.model.rows + second.model.rows == list(range(58 * 8))
+
+
+def test_a_stream_that_ends_begins_again(run):
+    assert Job(run, Stream(40), max_steps=12).train().model.rows == (list(range(40)) * 3)[:96]
+
+
+def test_members_that_resume_from_one_checkpoint_draw_other_numbers(run):
+    Job(run, max_steps=5, save_strategy="steps").train()
+    jobs = [stop_after(Job(run, options={"name": name}, max_steps=1000), 5) for name in ("b", "c")]
+    b, c = (job.train(resume_from_checkpoint=True).model.draws for job in jobs)
+    assert len({*b, *c}) == 10
+
+
+def test_a_resumed_job_goes_on_with_its_own_random_numbers(run):
+    first = Job(run, max_steps=5, save_strategy="steps").train()
+    following = torch.rand(1).item()
+    second = Job(run, max_steps=10).train(resume_from_checkpoint=True)
+    assert second.model.draws[0] == following not in first.model.draws
+
+
+def test_a_resumed_job_keeps_its_options_when_the_trainer_restores_callbacks(run):
+    def job(**arguments):
+        made = Job(run, options={"local": ["own"]}, **arguments)
+        made.model.own = nn.Parameter(torch.ones(3))
+        return made
+
+    job(max_steps=10, save_strategy="steps").train()
+    resumed = job(max_steps=30, restore_callback_states_from_checkpoint=True)
+    assert len(resumed.train(resume_from_checkpoint=True).rates) == 20
+
+
+def test_a_job_that_began_alone_may_join_and_save(run):
+    alone = Job(run, max_steps=10, save_strategy="steps")
+    alone.trainer.remove_callback(alone.callback)
+    alone.train()
+    joined = Job(run, max_steps=30, save_strategy="steps", save_steps=5)
+    assert len(joined.train(resume_from_checkpoint=True).rates) == 20
+
+
+def test_a_checkpoint_of_the_last_release_still_gives_the_newest_version_seen(run):
+    first = Job(run, max_steps=10, save_strategy="steps").train()
+    file = run.folder / "trainer/checkpoint-10/trainer_state.json"
+    state = json.loads(file.read_text())
+    site = {"version": first.callback.site.version.number, "digest": "0" * 31}
+    state["stateful_callbacks"] = {"HeadwaterCallback": {"site": site, "first_step": 0}}
+    file.write_text(json.dumps(state))
+    with pytest.raises(headwater.HeadwaterError, match="state= must be"):
+        Job(run, max_steps=30).train(resume_from_checkpoint=True)
+
+
+def test_the_runs_unit_may_be_set_in_the_middle_of_a_step(run):
+    job = Job(run, max_steps=30)
+
+    def let_another_site_be_first(*_):
+        if not job.rates:
+            plain = Climber(run)
+            step_until(lambda: job.callback.site.progress.unit, lambda: plain.climb(1))
+            plain.site.close()
+
+    job.trainer.create_optimizer().register_step_pre_hook(let_another_site_be_first)
+    assert job.train().callback.site.progress.unit == "steps"
+
+
+def test_a_stream_keeps_its_split_and_is_shuffled_where_that_is_safe(run):
+    python = Path(sys.prefix, "titan/bin/python")  # It has the package `datasets`.
+    output_of(run.python(Path(__file__).with_name("streams.py"), python=python))

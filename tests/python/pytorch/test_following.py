@@ -1,0 +1,160 @@
+"""The library trains what the loop trains, and counts each of its steps once."""
+
+import headwater
+import pytest
+import torch
+import torch.distributed as dist
+from local_run import step_until
+from loops import RATE, Climber, assert_climbed, first_weights, make_model
+from torch import nn, optim
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.optim import ZeroRedundancyOptimizer
+
+
+@pytest.fixture
+def mesh():
+    """Of this process alone."""
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    yield init_device_mesh("cpu", (1,))
+    dist.destroy_process_group()
+
+
+class Weights(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.w = nn.Parameter(first_weights())
+
+
+def test_a_sharded_site_may_assign_its_checkpoint_and_then_make_its_optimizer(mesh, any_run):
+    first = Climber(any_run)
+    first.climb(30)
+    first.finish()
+    loop = Climber(any_run, fully_shard(Weights(), mesh=mesh))
+    loop.model.load_state_dict({"w": loop.model.w.detach() - 1}, assign=True)
+    loop.climb(31, optim.SGD(loop.model.parameters(), RATE))
+    assert_climbed(any_run, loop.finish()["w"], 60)
+
+
+def test_sharding_after_joining_is_named(mesh, run):
+    loop = Climber(run, Weights())
+    fully_shard(loop.model, mesh=mesh)
+    with pytest.raises(headwater.HeadwaterError, match="'w' was sharded anew after joining"):
+        loop.climb(1, optim.SGD(loop.model.parameters(), RATE))
+
+
+def test_a_cast_after_joining_is_named_before_anything_is_sent(run, device):
+    run.is_plain, loop = True, Climber(run, make_model().to(device))
+    loop.climb(20)
+    loop.model.bfloat16()
+    with pytest.raises(headwater.HeadwaterError, match=r"'w' was cast from torch\.float32 to"):
+        loop.climb(1)
+    assert_climbed(run, loop.finish()["w"], 20)
+
+
+def train_one_row(loop, steps):
+    """The values that are sampled at each step miss it."""
+    for _ in range(steps):
+        loop.optimizer.zero_grad()
+        (-loop.model["w"][1].sum()).backward()
+        loop.optimizer.step()
+
+
+def table(row=0.0):
+    weights = torch.zeros(5000, 8)
+    weights[1] = row
+    return {"w": weights}
+
+
+@pytest.mark.parametrize("when", ["later", "restart", "restart in place"])
+def test_a_load_of_a_few_rows_never_moves_the_run(run, when):
+    loop = Climber(run, nn.ParameterDict(table()))
+    train_one_row(loop, 40)
+    if when != "later":
+        loop.finish()
+        loop = Climber(run, nn.ParameterDict(table()))
+    if when == "restart in place":  # As torch.distributed.checkpoint does it.
+        loop.model["w"].data.copy_(table(30 * RATE)["w"])
+    loop.model.load_state_dict(table(30 * RATE))
+    train_one_row(loop, 21)
+    assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([60] * 8, abs=0.5)
+
+
+def test_a_few_rows_may_be_swapped_out_and_back(run):
+    loop = Climber(run, nn.ParameterDict(table()))
+    for _ in range(30):
+        train_one_row(loop, 1)
+        own = {"w": loop.model["w"].detach().clone()}
+        loop.model.load_state_dict(table(5))
+        loop.model.load_state_dict(own)
+    assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([30] * 8, abs=0.5)
+
+
+def test_zeros_inner_optimizer_is_mended_after_a_refusal(mesh, run):
+    model = make_model()
+    optimizer = ZeroRedundancyOptimizer(model.parameters(), optim.Adagrad, lr=RATE)
+    loop = Climber(run, model, optimizer)
+    model["w"].grad = torch.full((256,), torch.nan)
+    optimizer.step()
+    step_until(lambda: len(loop.site.receipts) > 5, lambda: loop.climb(1))
+    assert loop.site.receipts[0].refusal
+    assert not loop.site.receipts[-1].refusal
+    assert (loop.finish()["w"] > first_weights()).all()
+
+
+def test_master_weights_inside_zero_are_named(mesh, run):
+    class WithMasters(optim.SGD):
+        def step(self, closure=None):
+            super().step()
+            [parameter] = self.param_groups[0]["params"]
+            self.state[parameter]["master"] = parameter.detach().clone()
+
+    model = make_model()
+    optimizer = ZeroRedundancyOptimizer(model.parameters(), WithMasters, lr=RATE)
+    with pytest.raises(headwater.HeadwaterError, match="WithMasters keeps its own copy of 'w'"):
+        Climber(run, model, optimizer).climb(1)
+
+
+@pytest.mark.parametrize("turns", ["a ab", "a a ab", "a abc", "a ac ab", "abc"])
+@pytest.mark.parametrize("are_given", [True, False])
+def test_an_optimizer_that_sits_out_adds_no_steps(run, turns, are_given):
+    model = make_model(*"abc")
+    optimizers = {name: optim.SGD([model[name]], RATE) for name in "abc"}
+    given = list(optimizers.values()) if are_given else optimizers["a"]
+    run.is_plain, loop = True, Climber(run, model, given, tokens_per_step=10)
+    iterations = turns.split() * 12
+    for name in "".join(iterations):
+        loop.climb(1, optimizers[name])
+    weights = loop.finish()
+    for name in "abc":
+        assert_climbed(run, weights[name], "".join(iterations).count(name))
+    booked = Climber(run, make_model(*"abc")).site.progress.tokens
+    assert booked == pytest.approx(10 * len(iterations), abs=10)
+
+
+def test_a_loop_may_make_a_new_optimizer_for_every_step_and_keep_them(run):
+    loop = Climber(run)
+    optimizers = [optim.SGD(loop.model.parameters(), RATE) for _ in range(10)]
+    loop.climb(1)
+    for optimizer in optimizers:
+        loop.climb(1, optimizer)
+    assert loop.site._steps == 11
+
+
+def test_joining_again_in_a_new_wrapper_takes_the_place_of_the_earlier_site(mesh, run):
+    run.is_plain, model = True, Weights()
+    for _ in range(2):
+        loop = Climber(run, nn.parallel.DistributedDataParallel(model), name="same")
+        loop.climb(30)
+    assert_climbed(run, loop.finish()["w"], 60)
+
+
+def test_the_empty_step_of_a_distributed_checkpoint_hides_no_load(run):
+    model = Weights()
+    loop = Climber(run, model, optim.AdamW(model.parameters(), RATE))
+    weights, moments = get_state_dict(model, loop.optimizer)
+    weights["w"].neg_()
+    set_state_dict(model, loop.optimizer, model_state_dict=weights, optim_state_dict=moments)
+    with pytest.raises(headwater.HeadwaterError, match="'w' was loaded after joining"):
+        loop.climb(2)
