@@ -36,6 +36,17 @@ within 1.5 s (5 tries, on an overloaded machine, with the checkpoint in the page
 `progress` could have gone back with the weights. Loops use it to end, and schedulers only step forward, so it rises, and the
 undone steps are given beside it.
 
+## A wish is prepared before the ledger hears of it
+
+The ledger can't take an entry back, so the hub that is asked first makes sure of the version: its stripes keep what rebuilds a pin, and read
+a restore's checkpoint back. [The bugs](bugs/pin-loses-race.md) [behind this](bugs/restore-of-rotten-version.md) have the cases.
+
+| Option | |
+|---|---|
+| Every voter reads the checkpoint before its vote | Versions wait for those reads, and a restarted voter would take its own vote for lost. It was tried, and worked |
+| The leader checks that a majority can rebuild a pin | Its reports are a round trip old, which is the race itself |
+| **The asked hub alone, before it reports the wish** | Nothing waits but the command. One good copy is enough, since the others mend theirs from it |
+
 ## What it costs
 
 `smoke.toml` with 1M values, 45 s and a checkpoint every 4 versions, twice with `history = 0` and twice with 8, all at once on a busy machine: 253 and 256

@@ -118,12 +118,13 @@ double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizin
              ((kRoundNs + job.sites * site_ns) / sizing.round_s + version_ns / sizing.period_s);
 }
 
-// Two checkpoints stay, with the steps since the older one, while a third is written. The
-// kept versions come on top, and so would pins.
+// Two checkpoints stay, with the steps since the older one, while a third is written. Hubs that
+// catch up may lease two older ones, and steps of the size of one. The kept versions come on top,
+// and so would pins.
 double DiskBytesPerValue(const ClusterConfig& config, double bits) {
   const double step = BytesPerValue(bits);
   const auto worth = StepsWorthACheckpoint(kSampleValues, std::llround(step * kSampleValues));
-  return (3 + config.history) * kCheckpointBytes +
+  return (6 + config.history) * kCheckpointBytes +
          2 * step * static_cast<double>(std::min(config.checkpoint_every, worth));
 }
 

@@ -227,7 +227,8 @@ class RunningHead final : private HubView, public StripeHost {
             .stopping = head_->intake() == Intake::kNone,
             .rebuilt_version = applied ? std::optional(applied->number) : std::nullopt,
             .fetched_share = global().fetcher().share_done(),
-            .progress = newest ? agreement.ledger().ProgressAt(*newest) : Progress(),
+            .progress = agreement.ledger().progress(),
+            .lacking = head_->history().Lacking(),
             .damage = {damage.found(), damage.newest(), damage.unrepaired()},
             .divergence = head_->divergence(),
             .health = agreement.ledger().health()};

@@ -40,7 +40,6 @@ Status CheckVersion(const proto::Manifest& manifest, VersionNumber next_version)
   return {};
 }
 
-// Requires that `next` counts the manifest's version already.
 Status AdvanceHistory(LedgerTip& next, const proto::Manifest& manifest) {
   if (manifest.has_restore()) {
     const auto from = next.kept->find(manifest.restore().from());
@@ -49,17 +48,25 @@ Status AdvanceHistory(LedgerTip& next, const proto::Manifest& manifest) {
         std::ranges::any_of(manifest.judgements(), &proto::Judgement::applied)) {
       return Refusal(manifest, "restores something other than a kept version");
     }
+    next.undo = next.Replaced();
     next.restored_at = manifest.version();
+    next.restored_from = manifest.restore().from();
   }
+  if (manifest.has_payload()) ++next.versions;
   if (manifest.kept().empty() && manifest.released().empty()) return {};
   auto kept = std::make_shared<KeptVersions>(*next.kept);
   for (const proto::Kept& each : manifest.kept()) {
     if (each.version() == 0 || each.version() >= next.versions) {
       return Refusal(manifest, "keeps a version that has no checkpoint");
     }
-    (*kept)[each.version()] = each;
+    proto::Kept& known = (*kept)[each.version()];
+    if (known.pinned() != each.pinned()) next.pins_at = manifest.index();
+    known = each;
   }
-  for (const VersionNumber version : manifest.released()) kept->erase(version);
+  for (const VersionNumber version : manifest.released()) {
+    if (const auto gone = kept->extract(version); gone && gone.mapped().pinned())
+      next.pins_at = manifest.index();
+  }
   next.kept = std::move(kept);
   return {};
 }
@@ -98,7 +105,6 @@ Status Advance(LedgerTip& next, const proto::Manifest& manifest, const Digest& d
   }
   ++next.size;
   next.head = digest;
-  if (manifest.has_payload()) ++next.versions;
   return AdvanceHistory(next, manifest);
 }
 
@@ -149,6 +155,10 @@ class ParsedBatch {
 };
 
 }  // namespace
+
+VersionNumber LedgerTip::Replaced() const {
+  return versions - 1 == restored_at ? restored_from : VersionNumber(versions - 1);
+}
 
 Result<LedgerTip> LedgerTip::After(const proto::Manifest& manifest) const {
   LedgerTip next = *this;
@@ -205,10 +215,14 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
     attested_.push_back(FromProto(version.digest()));
   }
 
-  const Progress before = recent_.empty() ? Progress{} : recent_.back().progress;
+  const Progress before = progress();
   if ((index - 1) % kBlockEntries == 0) progress_before_.push_back(before);
   recent_.push_back({bytes, After(before, manifest)});
-  if (source_ && recent_.size() > kRecentEntries) recent_.pop_front();
+  if (source_ && recent_.size() > kRecentEntries) {
+    if (version() && IndexOf(*version()) == index - kRecentEntries)
+      newest_version_ = std::move(recent_.front());
+    recent_.pop_front();
+  }
 
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const proto::DeltaId& delta = judgement.delta();
@@ -241,8 +255,8 @@ Digest Ledger::head() const { return tip_.head; }
 
 const Ledger::Entry* Ledger::Recent(LedgerIndex index) const {
   HW_CHECK(index >= 1 && index <= size());
-  return size() - index < recent_.size() ? &recent_[recent_.size() - 1 - (size() - index)]
-                                         : nullptr;
+  if (size() - index < recent_.size()) return &recent_[recent_.size() - 1 - (size() - index)];
+  return version() && IndexOf(*version()) == index ? &newest_version_ : nullptr;
 }
 
 Result<std::string> Ledger::ReadBytes(LedgerIndex index) const {
@@ -309,13 +323,15 @@ Result<LedgerIndex> Ledger::IndexOf(const DeltaId& delta) const {
   }
 }
 
-Progress Ledger::ProgressAt(VersionNumber version) const {
+Result<Progress> Ledger::ProgressAt(VersionNumber version) const {
   const std::uint64_t last = IndexOf(version);
   if (const Entry* recent = Recent(last)) return recent->progress;
   const std::uint64_t block = (last - 1) / kBlockEntries;
   Progress progress = progress_before_[block];
   for (LedgerIndex index = block * kBlockEntries + 1; index <= last; ++index) {
-    progress = After(progress, at(index));
+    const Result<proto::Manifest> manifest = Read(index);
+    HW_TRY(manifest);
+    progress = After(progress, *manifest);
   }
   return progress;
 }

@@ -40,6 +40,16 @@ struct LedgerTip {
   std::map<RegionId, RegionStanding> standings;
   std::shared_ptr<const KeptVersions> kept = std::make_shared<const KeptVersions>();
   VersionNumber restored_at = 0;  // The version that the last restore made. Earlier work is void.
+  VersionNumber restored_from = 0;
+  VersionNumber undo = 0;     // As Replaced was before that restore.
+  std::uint64_t pins_at = 0;  // The index of the last manifest that pinned or unpinned a version.
+
+  // The version to keep for the newest one's weights. A restore has no checkpoint of its own.
+  [[nodiscard]] VersionNumber Replaced() const;
+  // Whether only an operator's wish can end its keeping.
+  [[nodiscard]] bool Protects(const proto::Kept& each) const {
+    return each.pinned() || each.version() == undo;
+  }
 
   // The tip after `manifest`, or why it may not come next.
   [[nodiscard]] Result<LedgerTip> After(const proto::Manifest& manifest) const;
@@ -70,7 +80,8 @@ class Ledger {
   // Fails only if an old manifest was damaged on the disk while this process ran.
   [[nodiscard]] Result<proto::Manifest> Read(LedgerIndex index) const;
   [[nodiscard]] Result<std::string> ReadBytes(LedgerIndex index) const;
-  // Ends the process on such damage, which the next start repairs from the other hubs.
+  // Ends the process on such damage, which the next start repairs from the other hubs. The recent
+  // manifests are in memory, and so is the newest version's.
   [[nodiscard]] proto::Manifest at(LedgerIndex index) const;
 
   // The indexes that have failed to be read since this was last asked.
@@ -87,9 +98,13 @@ class Ledger {
   // Its tensors, with every float parameter as fp32 once a site has more such than the first had.
   // Requires version 0.
   [[nodiscard]] std::vector<TensorSpec> TensorsToExport() const;
-  // The index of the manifest that made `version`, and the run's progress at that version.
+  // The index of the manifest that made `version`.
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
-  [[nodiscard]] Progress ProgressAt(VersionNumber version) const;
+  // The run's progress at that version, which fails as Read does, and at the newest.
+  [[nodiscard]] Result<Progress> ProgressAt(VersionNumber version) const;
+  [[nodiscard]] Progress progress() const {
+    return recent_.empty() ? Progress() : recent_.back().progress;
+  }
   [[nodiscard]] proto::RunHealth health() const { return health_.Report(*tip_.kept); }
 
   [[nodiscard]] RegionStanding standing(RegionId region) const;
@@ -123,6 +138,7 @@ class Ledger {
   std::deque<Digest> attested_;  // By version. Zero where there is none.
   ManifestSource source_;
   std::deque<Entry> recent_;
+  Entry newest_version_;                   // Once it is no longer recent.
   std::vector<Progress> progress_before_;  // For each block.
   // The first version of each run of manifests that all make one, and its index.
   std::map<std::uint64_t, std::uint64_t> version_runs_;

@@ -27,6 +27,10 @@ proto::PayloadRef JoinParts(std::span<const proto::PayloadRef> parts) {
   return payload;
 }
 
+bool HasParts(const proto::PayloadRef& payload, std::uint32_t stripes) {
+  return std::cmp_equal(payload.parts_size(), stripes == 1 ? 0 : stripes);
+}
+
 proto::PayloadRef PartOf(const proto::PayloadRef& payload, StripeId stripe) {
   if (std::cmp_greater_equal(stripe.value(), payload.parts_size())) return payload;
   proto::PayloadRef part = payload.parts(static_cast<int>(stripe));

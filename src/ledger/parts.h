@@ -11,6 +11,9 @@ namespace headwater {
 // `parts` has one for each stripe.
 proto::PayloadRef JoinParts(std::span<const proto::PayloadRef> parts);
 
+// Whether it was stored by hubs of so many stripes.
+bool HasParts(const proto::PayloadRef& payload, std::uint32_t stripes);
+
 // What that stripe's store holds of it.
 proto::PayloadRef PartOf(const proto::PayloadRef& payload, StripeId stripe);
 

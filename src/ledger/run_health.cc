@@ -33,6 +33,8 @@ void RunHealth::Take(const proto::Manifest& manifest) {
   }
   if (manifest.has_restore()) {
     usual_ = usual_at_kept_[manifest.restore().from()];
+    // No sound loss will ever be measured on the versions that it leaves behind.
+    spikes_.push_back({.last_good = last_good_, .last = manifest.version() - 1});
     last_good_ = manifest.version();
     spiking_ = false;
     regions_.clear();

@@ -59,6 +59,7 @@ struct HubStatus {
   MeshReport mesh;             // Of this process's stripe.
   std::string refused_change;  // What its cluster file has that is not in force, and why.
   std::vector<std::string> host_troubles;  // What its machine denies this process.
+  std::string lacking;                     // As HistoryDesk::Lacking.
   DiskDamage damage;
   Divergence divergence;
   proto::RunHealth health;

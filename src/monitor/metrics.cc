@@ -193,7 +193,7 @@ std::string WhyNotReady(const HubStatus& status, const ClusterConfig& config) {
       status.applied.value_or(Version()).number + kReadyLag >= status.leaders_version;
   const bool ready = !status.stalled && !status.stopping && status.recovered && status.leader &&
                      current && (status.voting || !config.regions.at(status.self).replica);
-  if (ready) return "";
+  if (ready) return status.lacking;
   return status.waiting_for.empty() ? "it is recovering" : status.waiting_for;
 }
 

@@ -147,6 +147,7 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   AddMachines(status, config.regions.at(status.self).machines, hub);
   if (status.credentials) AddWarnings(*status.credentials, hub);
   for (const std::string& trouble : status.host_troubles) hub.add_warnings(trouble);
+  if (!status.lacking.empty()) hub.add_warnings(status.lacking);
   AddWarnings(status.damage, hub);
   AddWarnings(status.divergence, hub);
   if (rates.refused_share >= kLosingShare) {

@@ -68,8 +68,8 @@ TEST_F(LedgerTest, AnswersForEveryDeltaEvenOneThatNeverArrived) {
   EXPECT_EQ(ledger_.Lookup({2, 2, 1}), Verdict::kPending);
   EXPECT_EQ(ledger_.standing(2).judged, 0);
   EXPECT_EQ(ledger_.IndexOf(1), 3);
-  EXPECT_EQ(ledger_.ProgressAt(1).tokens, 100);
-  EXPECT_EQ(ledger_.ProgressAt(1).steps, 8);
+  EXPECT_EQ(ledger_.ProgressAt(1)->tokens, 100);
+  EXPECT_EQ(ledger_.ProgressAt(1)->steps, 8);
   EXPECT_EQ(ledger_.layout()->values(), 256);
 }
 
@@ -146,10 +146,10 @@ TEST_F(LongLedgerTest, AnswersFromItsSourceAsFromMemory) {
     }
     if (!manifest.has_payload()) continue;
     ASSERT_EQ(paged.IndexOf(manifest.version()), index);
-    ASSERT_EQ(paged.ProgressAt(manifest.version()).steps,
-              ledger_.ProgressAt(manifest.version()).steps);
-    ASSERT_EQ(paged.ProgressAt(manifest.version()).tokens,
-              ledger_.ProgressAt(manifest.version()).tokens);
+    ASSERT_EQ(paged.ProgressAt(manifest.version())->steps,
+              ledger_.ProgressAt(manifest.version())->steps);
+    ASSERT_EQ(paged.ProgressAt(manifest.version())->tokens,
+              ledger_.ProgressAt(manifest.version())->tokens);
   }
   EXPECT_EQ(*paged.IndexOf(DeltaId{1, 1, 1'000'000}), 0U);
 }
@@ -160,6 +160,23 @@ TEST_F(LongLedgerTest, KeepsOnlyRecentManifestsAndReportsDamageToOlderOnes) {
   damaged_ = true;
   EXPECT_TRUE(paged.Read(paged.size() - Ledger::kRecentEntries + 1).ok());
   EXPECT_FALSE(paged.Read(paged.size() - Ledger::kRecentEntries).ok());
+}
+
+TEST_F(LongLedgerTest, DamageFailsTheProgressOfAnOldVersionButNeverThatOfTheNewest) {
+  Ledger paged;
+  ASSERT_TRUE(paged.Load(stored_, Source()).ok());
+  const VersionNumber newest = paged.version().value();
+  for (std::uint64_t count = 0; count <= Ledger::kRecentEntries; ++count) {
+    proto::Manifest idle;
+    idle.set_index(paged.size() + 1);
+    *idle.mutable_parent() = ToProto(paged.head());
+    paged.Append(idle);
+  }
+  damaged_ = true;
+  EXPECT_EQ(paged.ProgressAt(newest - 1).error().code, ErrorCode::kCorrupt);
+  EXPECT_FALSE(paged.TakeUnreadable().empty());
+  EXPECT_EQ(paged.ProgressAt(newest)->tokens, ledger_.progress().tokens);
+  EXPECT_EQ(paged.Read(paged.IndexOf(newest))->version(), newest);
 }
 
 TEST_F(LongLedgerTest, LoadStopsBeforeABadManifest) {

@@ -33,7 +33,12 @@ class RunHealthTest : public testing::Test {
     }
   }
 
+  // A closing version has no loss.
+  void Close() { health_.Take(NextVersion()); }
+
+  // It keeps the version before it.
   void Restore(std::uint64_t from) {
+    kept_[version_].mutable_payload();
     proto::Manifest manifest = NextVersion();
     manifest.mutable_restore()->set_from(from);
     health_.Take(manifest);
@@ -87,6 +92,16 @@ TEST_F(RunHealthTest, AfterARestoreTheLossIsJudgedByTheOldVersions) {
   EXPECT_FALSE(report().has_spike());
   Train(2, {9});
   EXPECT_TRUE(report().has_spike());
+}
+
+TEST_F(RunHealthTest, TheVersionThatARestoreReplacedIsNotNamedAsGood) {
+  Train(41, {2});
+  Train(5, {9});
+  Close();
+  Restore(30);
+  Train(1, {9});
+  ASSERT_TRUE(report().has_spike());
+  EXPECT_EQ(report().spike().good_version(), 30);
 }
 
 TEST_F(RunHealthTest, ANoisyFallingLossIsNoSpikeButItsDoublingIs) {

@@ -42,6 +42,7 @@ ScriptedRun::ScriptedRun(const Options& options)
       configs_(options.regions, ConfigOf(options, world_)),
       layout_(
           std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {options.values}}}))),
+      marks_(options.marks),
       checker_(configs_.front(), chosen_) {
   for (RegionId region = 0; region < options.regions; ++region) {
     world_.region(region).bytes_per_s =
@@ -53,7 +54,7 @@ ScriptedRun::ScriptedRun(const Options& options)
 
 void ScriptedRun::Start(RegionId region) {
   const MarkingRegion::Sites sites{
-      {layout_, std::make_shared<const Floats>(layout_->values(), 1.0F)}, FromSeconds(0.3)};
+      {layout_, std::make_shared<const Floats>(layout_->values(), 1.0F)}, FromSeconds(0.3), marks_};
   const auto make_region = [&](SimRegion::Context context) {
     return std::make_unique<MarkingRegion>(std::move(context), sites);
   };

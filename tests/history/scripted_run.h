@@ -15,6 +15,7 @@ class ScriptedRun {
     std::size_t regions = 3;
     std::size_t replicas = 3;  // The first regions.
     std::uint64_t values = 4000;
+    std::uint32_t marks = 1;  // As in MarkingRegion::Sites.
     std::uint32_t history = 2;
     bool striped = false;
     std::uint64_t seed = 1;
@@ -60,6 +61,7 @@ class ScriptedRun {
   World world_;
   std::vector<ClusterConfig> configs_;
   std::shared_ptr<const Layout> layout_;
+  std::uint32_t marks_;
   Ledger chosen_;
   ModelChecker checker_;
   std::function<void(RegionId)> watch_;

@@ -124,6 +124,9 @@ TEST_F(DiagnosisTest, AHubIsReadyOnceTheRunCanCountOnIt) {
                          .waiting_for = "version 0"},
                         config_),
             "");
+  hubs_[0].lacking = "it has yet to fetch version 8";
+  EXPECT_EQ(WhyNotReady(hubs_[0], config_), hubs_[0].lacking);
+  hubs_[0].lacking.clear();
   // Its own ledger says nothing of what it missed while it was down.
   hubs_[0].leaders_version.reset();
   EXPECT_NE(WhyNotReady(hubs_[0], config_), "");

@@ -90,6 +90,10 @@ class HubCluster : public Cluster {
 
   std::unique_ptr<Process> Boot(HostId host) override {
     ledger_checker_.OnBoot(host);
+    // Faults don't wait for a new disk to fetch the kept versions, as an operator must.
+    for (const auto& [version, kept] : *ledger_checker_.chosen().tip().kept) {
+      if (world_.Impaired(world_.RegionOf(host)) && !Survives(kept)) wiped_.insert(version);
+    }
     return std::make_unique<WholeHub>(
         world_, model_checker_, config_, host,
         [this](SimRegion::Context context) -> std::unique_ptr<SimRegion> {
@@ -171,8 +175,22 @@ class HubCluster : public Cluster {
     return step_s > 0.4 ? nullptr : &hub->head();
   }
 
-  // Whether each hub that follows the run holds the kept version, unless all its disks were lost.
+  bool Survives(const proto::Kept& kept) {
+    for (StripeId stripe = 0; kept.has_payload() && stripe < config_.stripes; ++stripe) {
+      bool held = false;
+      for (RegionId region = 0; region < world_.regions(); ++region) {
+        held |= world_.holder(region).disk.HoldsSealed(FromProto(kept.payload().name()), stripe);
+      }
+      if (!held) return false;
+    }
+    return true;
+  }
+
+  // Whether each hub that follows the run holds the kept version, unless a fault took its last
+  // copy.
   bool HasSpread(const proto::Kept& kept) {
+    World::Require(Survives(kept) || wiped_.contains(kept.version()),
+                   "the hubs have given up the last copy of a kept version");
     for (StripeId stripe = 0; kept.has_payload() && stripe < config_.stripes; ++stripe) {
       std::set<bool> holds;
       for (RegionId region = 0; region < world_.regions(); ++region) {
@@ -217,6 +235,7 @@ class HubCluster : public Cluster {
   ModelChecker model_checker_;
   std::optional<Sites> sites_;
   std::uint64_t marked_version_ = 0;
+  std::set<std::uint64_t> wiped_;  // Kept versions.
 };
 
 }  // namespace

@@ -46,7 +46,7 @@ void SiteChecker::CheckApplied(const Update& update) const {
   if (!update.receipt || update.receipt->share == 0) return;
   World::Require(update.receipt->share == update.weight, "a receipt gave the wrong share");
   const std::uint64_t parent = chosen_.at(*chosen_.IndexOf(update.delta.value())).version() - 1;
-  World::Require(update.part.trained_from >= chosen_.ProgressAt(parent).restore.version,
+  World::Require(update.part.trained_from >= chosen_.ProgressAt(parent)->restore.version,
                  "an update from before a restore was applied");
   const auto versions = static_cast<double>(parent + 1 - update.part.trained_from);
   const auto most = static_cast<double>(config_.max_staleness + 1);

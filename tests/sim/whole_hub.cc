@@ -31,6 +31,7 @@ void WholeHub::OnTick() {
     if (member.place.stripe == 0) {
       World& world = member.place.world;
       if (world.now() >= world.machine(member.place.host).hung_until) region_->Train();
+      if (world.now() < wish_until_ && head_->serving()) std::ignore = head_->history().Ask(wish_);
       head_->OnTick();
     }
     member.stripe->OnTick();
@@ -72,7 +73,8 @@ void WholeHub::Wish(Random& random) {
   wish.set_version(wish.kind() == proto::Wish::PIN || tip.kept->empty()
                        ? tip.versions - 1 - random.Below(std::min<std::uint64_t>(tip.versions, 6))
                        : std::next(tip.kept->begin(), random.Below(tip.kept->size()))->first);
-  std::ignore = head_->history().Ask(wish);
+  wish_ = wish;
+  wish_until_ = members_.front().place.world.now() + std::chrono::seconds(2);
 }
 
 void WholeHub::SendOrders(StripeId to, const proto::StripeOrders& orders) {

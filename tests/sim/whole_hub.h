@@ -60,6 +60,8 @@ class WholeHub : public WanProcess {
   spdlog::logger log_;
   std::deque<Member> members_;
   std::unique_ptr<Head> head_;
+  proto::Wish wish_;  // It is repeated for a while, as the command does.
+  Instant wish_until_;
 };
 
 }  // namespace headwater::sim

@@ -186,13 +186,9 @@ Status RunRestore(const Arguments& arguments) {
                  fmt::format("another restore came first: version {} restored version {}",
                              restore.version, restore.from)};
   }
-  // The version before it may itself have been a restore.
-  const std::uint64_t undo = restore.version - 1 == wish.restored_at()
-                                 ? before->progress().restored_from()
-                                 : restore.version - 1;
   fmt::print(
       "Version {} has the weights and momentum of version {}. To undo that, restore version {}.\n",
-      restore.version, restore.from, undo);
+      restore.version, restore.from, after->undo());
   return {};
 }
 

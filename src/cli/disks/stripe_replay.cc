@@ -38,8 +38,8 @@ void StripeReplay::Index(const PayloadId& id, const SealedPayload& sealed) {
   if (id.kind == PayloadKind::kCheckpoint) {
     bases_.emplace(id.version, id);
     // Each restore since has it as its checkpoint too.
-    for (Restore restore = ledger_->ProgressAt(ledger_->version().value()).restore;
-         restore.version != 0; restore = ledger_->ProgressAt(restore.version - 1).restore) {
+    for (Restore restore = ledger_->progress().restore; restore.version != 0;
+         restore = ledger_->ProgressAt(restore.version - 1)->restore) {
       if (restore.from == id.version) bases_.emplace(restore.version, id);
     }
     return;

@@ -147,7 +147,12 @@ bool Contributor::AdoptionIsDue(const std::optional<Version>& version) const {
 // Drops the open delta if it can no longer be applied, or belongs to a model that is given up.
 void Contributor::Adopt(const Version& version, bool from_sketch) {
   const Ledger& ledger = context_.ledger;
-  region_.Void(start_anew_ ? UINT64_MAX : ledger.ProgressAt(version.number).restore.version);
+  const Result<Progress> progress = ledger.ProgressAt(version.number);
+  if (!progress.ok()) {
+    adopt_at_ = context_.now() + kAdoptAgain;
+    return;
+  }
+  region_.Void(start_anew_ ? UINT64_MAX : progress->restore.version);
   const RegionalTier::Move move = region_.MoveOnto(*ledger.layout(), version);
   const bool discard = open_base_ && (move == RegionalTier::Move::kAnew || TooOldNow(*open_base_));
   if (discard) drop_at_ = context_.now() + kDropAgain;
@@ -172,6 +177,7 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
   // old at once.
   task_ = {.closed = discard ? std::optional(region_.Close(std::nullopt)) : std::nullopt,
            .adopting = version,
+           .progress = *progress,
            .cause = std::exchange(start_anew_, std::nullopt).value_or(proto::Judgement::STALE),
            .holds_rounds = discard || move == RegionalTier::Move::kAnew || !shown_ ||
                            version.number != *shown_ + 1};
@@ -256,7 +262,7 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   const std::shared_ptr<const Layout> layout = context_.ledger.layout();
   if (holding_since_) holding_since_ = context_.now();
   if (const std::optional<Version>& version = task.adopting) {
-    region_.Adopted(layout, *version, context_.ledger.ProgressAt(version->number));
+    region_.Adopted(layout, *version, task.progress);
     shown_ = version->number;
     if (!task.closed) return;
     context_.log.warn("dropped its work from version {}, and goes on from {}", task.closed->base,

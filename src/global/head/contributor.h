@@ -53,6 +53,7 @@ class Contributor {
   struct Task {
     std::optional<ClosedDelta> closed;
     std::optional<Version> adopting;                          // Empty for a seal.
+    Progress progress;                                        // At that version.
     proto::Judgement::Cause cause = proto::Judgement::STALE;  // For an adoption that drops work.
     bool holds_rounds = false;
     Instant began;

@@ -155,7 +155,9 @@ void Head::Attest(std::optional<proto::Manifest>& proposal) {
     return;
   }
   const Duration patience = agenda_.cuts().empty() ? kAttestWhenIdle : kAttestAtLast;
-  if (!proposal && context_.now() - attest_since_ < patience) return;
+  const bool due =
+      coordinator_.value().awaits_digest() || context_.now() - attest_since_ >= patience;
+  if (!proposal && !due) return;
   if (!proposal) proposal.emplace();
   for (const Version& version : versions) *proposal->add_attested() = ToProto(version);
   attest_since_ = context_.now();
@@ -166,6 +168,7 @@ void Head::SendOrders() {
   proto::Course course;
   course.set_recovered(agreement_.recovered());
   needed_.Describe(course);
+  history_.Describe(course);
   lockstep_.Describe(course);
   const auto hubs = std::ranges::count(config_.regions, false, &RegionConfig::removed);
   dealer_.Advance(static_cast<std::uint32_t>(hubs) - 1, context_.now());

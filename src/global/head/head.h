@@ -68,8 +68,8 @@ class Head : private AgreementHost {
   // Whether it has done so, or waiting longer won't help.
   [[nodiscard]] bool left() const { return departure_.done(context_.now()); }
 
-  // Both require serving(). `VersionAt` leaves the digest zero if it is no longer known.
   [[nodiscard]] HistoryDesk& history() { return history_; }
+  // Requires serving(). Leaves the digest zero if it is no longer known.
   [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
 
   // As Agreement::Confirm.

@@ -10,11 +10,15 @@ namespace headwater {
 namespace {
 
 constexpr Duration kWishLasts = std::chrono::seconds(2);
+// A pin may still be granted after its command has gone.
+constexpr Duration kKeepForPin = std::chrono::seconds(60);
 
 template <typename... Parts>
 Error Refusal(fmt::format_string<Parts...> text, Parts&&... parts) {
   return {ErrorCode::kRefused, fmt::format(text, std::forward<Parts>(parts)...)};
 }
+
+Error UntilRepaired(const Error& damage) { return {ErrorCode::kUnavailable, damage.message}; }
 
 }  // namespace
 
@@ -23,12 +27,14 @@ Result<proto::History> HistoryDesk::List() const {
   proto::History history;
   for (const auto& [version, kept] : *ledger.tip().kept) {
     const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
-    HW_TRY(manifest);
+    if (!manifest.ok()) return UntilRepaired(manifest.error());
+    const Result<Progress> progress = ledger.ProgressAt(version);
+    if (!progress.ok()) return UntilRepaired(progress.error());
     proto::History::Entry& entry = *history.add_entries();
     entry.mutable_version()->set_number(version);
     if (const auto digest = ledger.Attested(version))
       *entry.mutable_version()->mutable_digest() = ToProto(*digest);
-    *entry.mutable_progress() = ToProto(ledger.ProgressAt(version));
+    *entry.mutable_progress() = ToProto(*progress);
     entry.set_time_s(manifest->time_s());
     entry.set_pinned(kept.pinned());
     entry.set_stored(IsStored(kept, context_.config.stripes));
@@ -36,22 +42,31 @@ Result<proto::History> HistoryDesk::List() const {
     entry.set_bytes(kept.payload().bytes());
   }
   history.set_first_recent(std::min(reports_.rebuilds_from(), ledger.version().value()));
-  *history.mutable_progress() = ToProto(ledger.ProgressAt(ledger.version().value()));
+  *history.mutable_progress() = ToProto(ledger.progress());
+  history.set_undo(ledger.tip().undo);
   return history;
 }
 
 Status HistoryDesk::Ask(const proto::Wish& wish) {
-  if (Granted(wish, context_.ledger.tip())) return {};
-  HW_TRY(Check(wish));
-  wish_ = wish;
-  wished_until_ = context_.now() + kWishLasts;
+  const LedgerTip& tip = context_.ledger.tip();
+  if (Granted(wish, tip)) return {};
+  const std::pair key(wish.kind(), VersionNumber(wish.version()));
+  if (wish.kind() == proto::Wish::RESTORE) HW_TRY(CheckRestore(wish.version()));
+  if (wish.kind() == proto::Wish::PIN)
+    HW_TRY(CheckPin(wish.version(), pending_.contains(key) && Prepared(pending_.at(key))));
+  Pending& pending = pending_[key];
+  pending.wish = wish;
+  pending.wish.set_pins_at(tip.pins_at);
+  pending.asked_at = context_.now();
+  if (pending.errand || wish.kind() == proto::Wish::UNPIN) return {};
+  proto::Errand& errand = pending.errand.emplace();
+  errand.set_serial(++errands_);
+  errand.set_version(wish.version());
+  errand.set_read(wish.kind() == proto::Wish::RESTORE);
   return {};
 }
 
-Status HistoryDesk::Check(const proto::Wish& wish) const {
-  const VersionNumber version = wish.version();
-  if (wish.kind() == proto::Wish::PIN) return CheckPin(version);
-  if (wish.kind() == proto::Wish::UNPIN) return {};
+Status HistoryDesk::CheckRestore(VersionNumber version) const {
   const KeptVersions& kept = *context_.ledger.tip().kept;
   if (!kept.contains(version)) {
     return Refusal(
@@ -59,12 +74,13 @@ Status HistoryDesk::Check(const proto::Wish& wish) const {
         "still be pinned",
         version);
   }
+  HW_TRY(CheckNotLost(version));
   // Versions stop until a majority holds it, so there must be a hub to fetch it from.
   if (IsStored(kept.at(version), context_.config.stripes) && !reports_.LackKept(version)) return {};
   return Error{ErrorCode::kUnavailable, fmt::format("version {} is still being stored", version)};
 }
 
-Status HistoryDesk::CheckPin(VersionNumber version) const {
+Status HistoryDesk::CheckPin(VersionNumber version, bool held) const {
   const Ledger& ledger = context_.ledger;
   if (version > ledger.version()) {
     return Refusal("there is no version {} yet; the newest is {}", version,
@@ -75,20 +91,61 @@ Status HistoryDesk::CheckPin(VersionNumber version) const {
   if (CountPins(*ledger.tip().kept) >= kMaxPins) {
     return Refusal("{} versions are pinned, which is the limit; unpin one first", kMaxPins);
   }
-  if (ledger.tip().kept->contains(version)) return {};
-  if (const Restore restore = ledger.ProgressAt(version).restore; restore.version == version) {
-    return Refusal("version {} only restores version {}; name that one", version, restore.from);
+  if (ledger.tip().kept->contains(version)) return CheckNotLost(version);
+  const Result<proto::Manifest> maker = ledger.Read(ledger.IndexOf(version));
+  if (!maker.ok()) return UntilRepaired(maker.error());
+  if (maker->has_restore()) {
+    return Refusal("version {} only restores version {}; name that one", version,
+                   maker->restore().from());
   }
+  if (held || version >= reports_.rebuilds_from()) return {};
   if (reports_.rebuilds_from() == UINT64_MAX)
     return Error{ErrorCode::kUnavailable, "the hub is fetching the newest version"};
-  if (version >= reports_.rebuilds_from()) return {};
   return Refusal("version {} is gone; `headwater history` lists those that are left", version);
+}
+
+Status HistoryDesk::CheckNotLost(VersionNumber version) const {
+  if (!reports_.LostKept(version)) return {};
+  const std::string cause = fmt::format("version {} is damaged or missing on this hub", version);
+  if (std::ranges::count(context_.config.regions, false, &RegionConfig::removed) == 1)
+    return Refusal("{}, and the run has no other", cause);
+  return Error{ErrorCode::kUnavailable, cause + ", until it is fetched from another"};
+}
+
+std::string HistoryDesk::Lacking() const {
+  const LedgerTip& tip = context_.ledger.tip();
+  for (const auto& [version, kept] : *tip.kept) {
+    if (!tip.Protects(kept) || !reports_.LostKept(version)) continue;
+    return fmt::format(
+        "it has yet to fetch version {}, which {}, so replace no other disk. If no hub has it, {}",
+        version, kept.pinned() ? "is pinned" : "undoes the last restore",
+        kept.pinned() ? "unpin it" : "the next restore releases it");
+  }
+  return "";
+}
+
+// The stripes learn of a granted pin with the same orders that end its errand.
+void HistoryDesk::Describe(proto::Course& course) {
+  std::erase_if(pending_, [this](const auto& each) {
+    const Pending& pending = each.second;
+    const Duration lasts = pending.wish.kind() == proto::Wish::PIN ? kKeepForPin : kWishLasts;
+    return Granted(pending.wish, context_.ledger.tip()) ||
+           context_.now() - pending.asked_at >= lasts;
+  });
+  for (const auto& [key, pending] : pending_) {
+    if (pending.errand) *course.add_errands() = *pending.errand;
+  }
 }
 
 void HistoryDesk::Describe(proto::Report& report) const {
   reports_.DescribeKept(report);
-  if (context_.now() < wished_until_ && !Granted(wish_, context_.ledger.tip()))
-    *report.mutable_wish() = wish_;
+  report.set_history(context_.config.history);
+  for (const auto& [key, pending] : pending_) {
+    if (context_.now() - pending.asked_at < kWishLasts && Prepared(pending) &&
+        !Granted(pending.wish, context_.ledger.tip())) {
+      *report.mutable_wish() = pending.wish;
+    }
+  }
 }
 
 }  // namespace headwater

@@ -1,7 +1,9 @@
 // Answers operators' questions about the kept versions, and passes their wishes on to the leader.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 
 #include "global/head/head_context.h"
 #include "global/head/stripe_reports.h"
@@ -17,16 +19,33 @@ class HistoryDesk {
   [[nodiscard]] Result<proto::History> List() const;
   Status Ask(const proto::Wish& wish);
 
+  // Names a pinned version, or the one that undoes a restore, which this hub has yet to fetch. No
+  // other hub's disk should be replaced meanwhile. Empty if there is none.
+  [[nodiscard]] std::string Lacking() const;
+
+  // A wish goes to the leader only once every stripe has done its errand.
+  void Describe(proto::Course& course);
   void Describe(proto::Report& report) const;
 
  private:
-  [[nodiscard]] Status Check(const proto::Wish& wish) const;
-  [[nodiscard]] Status CheckPin(VersionNumber version) const;
+  struct Pending {
+    proto::Wish wish;
+    std::optional<proto::Errand> errand;
+    Instant asked_at;
+  };
+
+  [[nodiscard]] Status CheckRestore(VersionNumber version) const;
+  // `held` says that the stripes keep the version for this wish.
+  [[nodiscard]] Status CheckPin(VersionNumber version, bool held) const;
+  [[nodiscard]] Status CheckNotLost(VersionNumber version) const;
+  [[nodiscard]] bool Prepared(const Pending& pending) const {
+    return !pending.errand || reports_.Did(*pending.errand);
+  }
 
   const HeadContext& context_;
   const StripeReports& reports_;
-  proto::Wish wish_;
-  Instant wished_until_;
+  std::map<std::pair<proto::Wish::Kind, VersionNumber>, Pending> pending_;
+  std::uint64_t errands_ = 0;
 };
 
 }  // namespace headwater

@@ -1,6 +1,7 @@
 #include "global/head/needed_payloads.h"
 
 #include "base/convert.h"
+#include "ledger/parts.h"
 
 namespace headwater {
 namespace {
@@ -21,9 +22,7 @@ bool NeededPayloads::Hold(const proto::Manifest& manifest) {
 bool NeededPayloads::Hold(const proto::PayloadRef& payload, VersionNumber version,
                           std::uint32_t shards, std::uint64_t restores) {
   const std::uint32_t stripes = context_.config.stripes;
-  if (shards < stripes || std::cmp_not_equal(payload.parts_size(), stripes == 1 ? 0 : stripes)) {
-    return false;
-  }
+  if (shards < stripes || !HasParts(payload, stripes)) return false;
   const auto [found, added] = needs_.try_emplace(FromProto(payload.name()));
   Need& need = found->second;
   if (added) {

@@ -74,6 +74,9 @@ void StripeOrders::AddSteps(Batch& batch) {
       *step.mutable_rule() = manifest.rule();
       *step.mutable_checkpoint() = manifest.has_restore() ? step.part().name() : checkpoint;
       step.set_restores(manifest.restore().from());
+      // After `headwater restripe`, the ledger's digests are of other parts than the stripes have.
+      if (manifest.has_restore() && !HasParts(manifest.payload(), context_.config.stripes))
+        step.mutable_part()->clear_digest();
     }
   }
 }
@@ -90,9 +93,11 @@ void StripeOrders::AddVerdicts(Batch& batch) {
 
 void StripeOrders::AddHistory(Batch& batch) {
   const std::shared_ptr<const KeptVersions>& all = context_.ledger.tip().kept;
-  if (std::exchange(kept_sent_, all) == all) return;
+  const VersionNumber undo = context_.ledger.tip().undo;
+  if (std::exchange(kept_sent_, {all, undo}) == std::pair(all, undo)) return;
   for (StripeId stripe = 0; stripe < batch.size(); ++stripe) {
     proto::KeptParts& parts = *batch[stripe].mutable_history();
+    parts.set_undo(undo);
     for (const auto& [version, kept] : *all) {
       proto::Kept& part = *parts.add_kept() = kept;
       part.clear_payload();

@@ -42,8 +42,8 @@ class StripeOrders {
   std::optional<proto::Task> task_;
   std::uint64_t versions_sent_ = 0;
   std::uint64_t manifests_sent_ = 0;
-  std::vector<std::uint64_t> shares_sent_;  // Their serials.
-  std::shared_ptr<const KeptVersions> kept_sent_;
+  std::vector<std::uint64_t> shares_sent_;                                   // Their serials.
+  std::pair<std::shared_ptr<const KeptVersions>, VersionNumber> kept_sent_;  // With the undo.
   std::string course_;
   std::uint64_t serial_ = 0;
 };

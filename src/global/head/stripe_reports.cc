@@ -56,6 +56,18 @@ bool StripeReports::LackKept(VersionNumber version) const {
   });
 }
 
+bool StripeReports::LostKept(VersionNumber version) const {
+  return !All([version](const Report& report) {
+    return std::ranges::count(report.lost_kept(), version) == 0;
+  });
+}
+
+bool StripeReports::Did(const proto::Errand& errand) const {
+  return All([&errand](const Report& report) {
+    return std::ranges::count(report.errands_done(), errand.serial()) > 0;
+  });
+}
+
 void StripeReports::DescribeKept(proto::Report& report) const {
   for (const proto::Kept& kept : reports_.front().stored_kept()) {
     std::vector<proto::PayloadRef> parts;

@@ -24,6 +24,9 @@ class StripeReports {
   // The first of the recent versions that every stripe rebuilds.
   [[nodiscard]] VersionNumber rebuilds_from() const;
   [[nodiscard]] bool LackKept(VersionNumber version) const;
+  // Whether one lacks it, and can get it only from another hub.
+  [[nodiscard]] bool LostKept(VersionNumber version) const;
+  [[nodiscard]] bool Did(const proto::Errand& errand) const;
   // Adds the kept versions that every stripe has stored, and that the ledger has no payload for.
   void DescribeKept(proto::Report& report) const;
   [[nodiscard]] bool disk_failing() const;

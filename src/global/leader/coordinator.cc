@@ -48,7 +48,10 @@ void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant n
 
 Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
   roster_.SetTime(now);
-  if (can_propose && std::exchange(restoring_, false)) ++revision_;
+  if (can_propose && restore_ == RestoreStage::kProposed) {
+    restore_ = RestoreStage::kNone;
+    ++revision_;
+  }
   if (!ledger_.version()) {
     if (can_propose && first_.Review(roster_, now)) ++revision_;
   } else if (roster_.settled()) {
@@ -56,7 +59,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
     WatchCuts(now);
     MindClosing(now);
     policy_.Review(Facts(), now);
-    if (!leavers_.handing_over() && !restoring_) CutIfDue(now);
+    if (!leavers_.handing_over() && restore_ == RestoreStage::kNone) CutIfDue(now);
     ListLateDeltas();
   }
   MindLeavers(now);
@@ -239,7 +242,7 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   const std::span work(deltas.begin(), end_of_work);
   const std::span closing(end_of_work, deltas.end());
   const VersionNumber version = ledger_.version().value();
-  const Progress progress = ledger_.ProgressAt(version);
+  const Progress progress = ledger_.progress();
   const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_};
   if (work.empty()) {
     const proto::OuterRule last =
@@ -265,14 +268,18 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
 // No manifest is open, so no cut is proposed. Their deltas are refused afterwards.
 std::optional<proto::Manifest> Coordinator::BeginRestore() {
   std::optional<proto::Manifest> manifest = historian_.Restore();
-  if (!manifest) return std::nullopt;
+  const RestoreStage stage = manifest ? RestoreStage::kAwaitsDigest : RestoreStage::kNone;
+  if (std::exchange(restore_, stage) == RestoreStage::kNone && manifest) {
+    cuts_.clear();
+    policy_.OnAbandoned();
+    ++revision_;
+  }
+  // Hubs go straight to a restore, so the version before it would never get a digest afterwards.
+  if (!manifest || ledger_.tip().attested < ledger_.tip().versions) return std::nullopt;
   effects_.events.push_back(fmt::format("version {} restores version {}", manifest->version(),
                                         manifest->restore().from()));
-  cuts_.clear();
-  policy_.OnAbandoned();
   drift_ = manifest->drift();
-  restoring_ = true;
-  ++revision_;
+  restore_ = RestoreStage::kProposed;
   return manifest;
 }
 

@@ -46,8 +46,12 @@ class Coordinator {
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] const std::optional<Version>& agreed() const { return roster_.agreed(); }
+  // Whether versions wait for the ledger to record the newest one's digest.
+  [[nodiscard]] bool awaits_digest() const { return restore_ == RestoreStage::kAwaitsDigest; }
 
  private:
+  enum class RestoreStage { kNone, kAwaitsDigest, kProposed };
+
   struct Sent {
     std::uint64_t revision = 0;
     Instant at;
@@ -84,7 +88,7 @@ class Coordinator {
   Leavers leavers_;
   FirstVersion first_;
   Historian historian_{config_, ledger_, roster_};
-  bool restoring_ = false;  // A restore is proposed, so no cut can know its version.
+  RestoreStage restore_ = RestoreStage::kNone;  // Meanwhile no cut can know its version.
   CutPolicy policy_;
   Sharer sharer_{config_.max_staleness};
 

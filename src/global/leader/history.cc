@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/convert.h"
+#include "ledger/parts.h"
 
 namespace headwater {
 namespace {
@@ -21,8 +22,7 @@ const proto::Kept* FindStored(const proto::Report& report, VersionNumber version
 }  // namespace
 
 bool IsStored(const proto::Kept& kept, std::uint32_t stripes) {
-  const auto parts = static_cast<std::uint32_t>(std::max(1, kept.payload().parts_size()));
-  return kept.has_payload() && parts == stripes;
+  return kept.has_payload() && HasParts(kept.payload(), stripes);
 }
 
 std::size_t CountPins(const KeptVersions& kept) {
@@ -59,7 +59,8 @@ std::optional<proto::Manifest> Historian::Restore() const {
       continue;
     }
     const Result<proto::Manifest> old = ledger_.Read(ledger_.IndexOf(wish.version()));
-    if (!old.ok()) continue;
+    const Result<Progress> then = ledger_.ProgressAt(wish.version());
+    if (!old.ok() || !then.ok()) continue;
     proto::Manifest manifest;
     manifest.set_version(tip.versions);
     *manifest.mutable_payload() = kept->second.payload();
@@ -67,13 +68,10 @@ std::optional<proto::Manifest> Historian::Restore() const {
     manifest.mutable_rule()->clear_carry();
     manifest.mutable_rule()->clear_closing();
     *manifest.mutable_drift() = old->drift();
-    const Progress then = ledger_.ProgressAt(wish.version());
     manifest.mutable_restore()->set_from(wish.version());
-    manifest.mutable_restore()->set_steps(then.steps - then.restore.undone_steps);
+    manifest.mutable_restore()->set_steps(then->steps - then->restore.undone_steps);
     // The version that it replaces is kept, so that the restore can be undone.
-    const std::uint64_t last = tip.versions - 1;
-    if (last != tip.restored_at && !tip.kept->contains(last))
-      manifest.add_kept()->set_version(last);
+    if (!tip.kept->contains(tip.Replaced())) manifest.add_kept()->set_version(tip.Replaced());
     return manifest;
   }
   return std::nullopt;
@@ -84,12 +82,14 @@ void Historian::Amend(proto::Manifest& manifest) const {
   KeptVersions kept = before;
   GrantPins(kept);
   RecordStored(kept);
-  Thin(kept);
-  const auto unstored = std::ranges::count_if(
-      kept, [](const auto& each) { return !each.second.has_payload() && !each.second.pinned(); });
-  if (const VersionNumber version = manifest.version();
-      version > 0 && version % config_.checkpoint_every == 0 && config_.history > 0 &&
-      unstored < kMostUnstored) {
+  const std::size_t quota = Quota();
+  Thin(kept, quota);
+  const auto unstored = std::ranges::count_if(kept, [this](const auto& each) {
+    return !each.second.has_payload() && !ledger_.tip().Protects(each.second);
+  });
+  if (const VersionNumber version = manifest.version(); version > 0 &&
+                                                        version % config_.checkpoint_every == 0 &&
+                                                        quota > 0 && unstored < kMostUnstored) {
     kept[version].set_version(version);
   }
   for (const auto& [version, each] : kept) {
@@ -110,12 +110,17 @@ void Historian::GrantPins(KeptVersions& kept) const {
     const proto::Report& report = roster_.report(region);
     const proto::Wish& wish = report.wish();
     const VersionNumber version = wish.version();
-    if (!report.has_wish() || wish.kind() == proto::Wish::RESTORE || Granted(wish, ledger_.tip()))
+    // A wish that is older than the last change of pins may have been granted and undone since.
+    if (!report.has_wish() || wish.kind() == proto::Wish::RESTORE ||
+        wish.pins_at() != ledger_.tip().pins_at || Granted(wish, ledger_.tip())) {
       continue;
+    }
     const bool pin = wish.kind() == proto::Wish::PIN;
-    if (version == 0 || version > ledger_.version() || (pin && CountPins(kept) >= kMaxPins) ||
-        ledger_.ProgressAt(version).restore.version == version) {
+    if (version == 0 || version > ledger_.version() || (pin && CountPins(kept) >= kMaxPins))
       continue;
+    if (!kept.contains(version)) {
+      const Result<proto::Manifest> maker = ledger_.Read(ledger_.IndexOf(version));
+      if (!maker.ok() || maker->has_restore()) continue;
     }
     kept[version].set_version(version);
     kept[version].set_pinned(pin);
@@ -138,17 +143,35 @@ void Historian::RecordStored(KeptVersions& kept) const {
   }
 }
 
-void Historian::Thin(KeptVersions& kept) const {
-  const std::uint64_t patience = kVersionsToStore + 4 * config_.checkpoint_every;
-  std::erase_if(kept, [&](const auto& each) {
-    return !each.second.has_payload() && each.first + patience < ledger_.version();
-  });
+std::vector<std::uint64_t> Historian::Periodic(const KeptVersions& kept) const {
   std::vector<std::uint64_t> versions;
   for (const auto& [version, each] : kept) {
-    const bool undoes_restore = version + 1 == ledger_.tip().restored_at;
-    if (each.has_payload() && !each.pinned() && !undoes_restore) versions.push_back(version);
+    if (each.has_payload() && !ledger_.tip().Protects(each)) versions.push_back(version);
   }
-  while (versions.size() > config_.history) {
+  return versions;
+}
+
+// All hubs keep the same versions, so the largest `history` counts. One that this leader has never
+// heard may have any, so then the history doesn't shrink.
+std::size_t Historian::Quota() const {
+  std::size_t quota = config_.history;
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    if (config_.regions[region].removed) continue;
+    const proto::Report& report = roster_.report(region);
+    quota = std::max(quota, report.nonce() == 0 ? Periodic(*ledger_.tip().kept).size()
+                                                : std::size_t{report.history()});
+  }
+  return quota;
+}
+
+void Historian::Thin(KeptVersions& kept, std::size_t quota) const {
+  const std::uint64_t patience = kVersionsToStore + 4 * config_.checkpoint_every;
+  std::erase_if(kept, [&](const auto& each) {
+    return !each.second.has_payload() && !ledger_.tip().Protects(each.second) &&
+           each.first + patience < ledger_.version();
+  });
+  std::vector<std::uint64_t> versions = Periodic(kept);
+  while (versions.size() > quota) {
     const VersionNumber version = LeastMissed(versions, config_.checkpoint_every);
     kept.erase(version);
     std::erase(versions, version);

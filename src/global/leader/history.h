@@ -37,7 +37,9 @@ class Historian {
  private:
   void GrantPins(KeptVersions& kept) const;
   void RecordStored(KeptVersions& kept) const;
-  void Thin(KeptVersions& kept) const;
+  [[nodiscard]] std::vector<std::uint64_t> Periodic(const KeptVersions& kept) const;
+  [[nodiscard]] std::size_t Quota() const;
+  void Thin(KeptVersions& kept, std::size_t quota) const;
 
   const ClusterConfig& config_;
   const Ledger& ledger_;

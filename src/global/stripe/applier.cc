@@ -70,8 +70,10 @@ void Applier::Move(const PayloadId& payload) {
         if (digests.ok()) {
           held_ = {payload.version, *std::move(digests)};
           // The ledger has the digest of a restore's payload, as it has a step's.
-          if (!IsStep(payload))
-            loaded_ = context_.book.at(payload.version).restores == 0 ? payload.version : 0;
+          const StepBook& book = context_.book;
+          const bool checked =
+              book.at(payload.version).restores != 0 && !book.LacksDigest(payload.version);
+          if (!IsStep(payload)) loaded_ = checked ? 0 : payload.version;
           reported_ = false;
           return;
         }

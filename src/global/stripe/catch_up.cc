@@ -19,7 +19,7 @@ constexpr int kMostCheckpointsOffered = 64;
 
 }  // namespace
 
-CatchUp::CatchUp(const StripeContext& context, const Archive& archive, const Chain& chain)
+CatchUp::CatchUp(const StripeContext& context, Archive& archive, const Chain& chain)
     : context_(context), archive_(archive), chain_(chain) {}
 
 void CatchUp::OnInventory(RegionId from, const proto::Inventory& inventory) {
@@ -119,8 +119,21 @@ void CatchUp::Reconsider(std::uint64_t first_missing) {
     context_.log.info("catching up from the checkpoint of version {}: {:.1f} MB to fetch",
                       best->id.version, least / 1e6);
     lease_at_ = {};
+    AbandonBefore(best->id.version);
   }
   checkpoint_ = best;
+}
+
+// A hub whose link is too thin gives up one checkpoint after another, and never applies any.
+void CatchUp::AbandonBefore(std::uint64_t version) {
+  std::vector<Digest> names;
+  for (const auto& [name, entry] : archive_.entries()) {
+    const bool kept =
+        entry.id.kind == PayloadKind::kCheckpoint &&
+        std::ranges::count(context_.book.kept(), entry.id.version, &proto::Kept::version) > 0;
+    if (entry.id.version < version && !kept) names.push_back(name);
+  }
+  for (const Digest& name : names) archive_.Abandon(name);
 }
 
 double CatchUp::MissingBytes(const WantedPayload& wanted) const {

@@ -14,7 +14,7 @@ namespace headwater {
 
 class CatchUp {
  public:
-  CatchUp(const StripeContext& context, const Archive& archive, const Chain& chain);
+  CatchUp(const StripeContext& context, Archive& archive, const Chain& chain);
 
   void OnInventory(RegionId from, const proto::Inventory& inventory);
   // What to fetch now, most urgent first. `next_step` is the first step that the hub hasn't
@@ -31,11 +31,12 @@ class CatchUp {
   };
 
   void Reconsider(std::uint64_t first_missing);
+  void AbandonBefore(std::uint64_t version);
   [[nodiscard]] double MissingBytes(const WantedPayload& wanted) const;
   [[nodiscard]] double MissingStepBytes(std::uint64_t first) const;
 
   const StripeContext& context_;
-  const Archive& archive_;
+  Archive& archive_;
   const Chain& chain_;
   std::map<RegionId, Stock> stocks_;
   std::optional<WantedPayload> checkpoint_;

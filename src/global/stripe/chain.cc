@@ -7,8 +7,8 @@ namespace headwater {
 namespace {
 
 constexpr Duration kLeaseLasts = std::chrono::seconds(15);
-// A peer whose link is too thin ever to catch up must not fill this disk.
-constexpr std::uint64_t kMostIntervalsLeased = 64;
+// A tiny model makes many versions within a round trip, so its leases may take this much.
+constexpr std::uint64_t kLeastBytesToLease = 1 << 20;
 constexpr int kMostCheckpointsOffered = 4;
 
 }  // namespace
@@ -18,6 +18,7 @@ Chain::Chain(const StripeContext& context, Archive& archive)
 
 bool Chain::HoldsStep(std::uint64_t version) const {
   const StepBook::Entry& step = context_.book.at(version);
+  if (context_.book.LacksDigest(version)) return archive_.Sealed(step.name).has_value();
   return archive_.Holds(step.name, step.sealed.digest);
 }
 
@@ -37,29 +38,37 @@ std::vector<std::uint64_t> Chain::Checkpoints() const {
   return versions;
 }
 
-bool Chain::Rebuilds(std::uint64_t version) const {
+std::uint64_t Chain::FirstStepFor(std::uint64_t version) const {
   std::uint64_t first_step = 0;
   for (const std::uint64_t checkpoint : Checkpoints()) {
     if (checkpoint <= version) first_step = checkpoint + 1;
   }
-  for (std::uint64_t step = first_step; step <= version; ++step) {
+  return first_step;
+}
+
+bool Chain::Rebuilds(std::uint64_t version) const {
+  for (std::uint64_t step = FirstStepFor(version); step <= version; ++step) {
     if (!HoldsStep(step)) return false;
   }
   return true;
 }
 
-// A checkpoint's name comes from its manifest, so the shards that peers have under it are the right
-// ones. Its digest is not in the ledger, but that of the model which it gives is.
+void Chain::ListSources(std::uint64_t version, std::vector<Digest>& names) const {
+  if (!Rebuilds(version)) return;
+  const std::uint64_t first_step = FirstStepFor(version);
+  if (first_step > 0) names.push_back(context_.book.at(first_step - 1).checkpoint);
+  for (std::uint64_t step = first_step; step <= version; ++step)
+    names.push_back(context_.book.at(step).name);
+}
+
 std::vector<WantedPayload> Chain::Repairs() const {
   const StepBook& book = context_.book;
   std::vector<WantedPayload> repairs;
   for (const auto& [name, entry] : archive_.entries()) {
     if (!entry.damaged || entry.missing == 0 || entry.id.version > book.version()) continue;
-    WantedPayload repair = book.Step(entry.id.version);
-    if (entry.id.kind == PayloadKind::kCheckpoint) {
-      repair = {.id = book.Checkpoint(entry.id.version)};
-      repair.payload.set_bytes(2 * sizeof(float) * book.layout()->values());
-    }
+    WantedPayload repair = entry.id.kind == PayloadKind::kCheckpoint
+                               ? book.CheckpointByName(entry.id.version)
+                               : book.Step(entry.id.version);
     repair.repair = true;
     if (repair.id.name == name) repairs.push_back(std::move(repair));
   }
@@ -70,15 +79,22 @@ const Digest& Chain::NameOf(const proto::Kept& kept) const {
   return context_.book.at(kept.version()).checkpoint;
 }
 
-// One with the wrong digest is wanted too, which has it set aside.
+// One with the wrong digest is wanted too, which has it set aside. The ledger has that digest only
+// once a majority holds the version, which may itself take a fetch.
 std::vector<WantedPayload> Chain::LostHistory() const {
   std::vector<WantedPayload> lost;
+  std::ptrdiff_t asked_for = 0;
   for (const proto::Kept& kept : context_.book.kept()) {
-    if (!kept.has_payload() || archive_.Holds(kept.payload())) continue;
-    if (!archive_.Sealed(NameOf(kept)) && Rebuilds(kept.version())) continue;
-    lost.push_back({context_.book.Checkpoint(kept.version()), kept.payload(), /*repair=*/true});
+    if (archive_.Sealed(NameOf(kept)) ? !kept.has_payload() || archive_.Holds(kept.payload())
+                                      : Rebuilds(kept.version())) {
+      continue;
+    }
+    WantedPayload wanted = context_.book.CheckpointByName(kept.version());
+    if (kept.has_payload()) wanted.payload = kept.payload();
+    wanted.repair = true;
+    lost.insert(lost.begin() + asked_for, std::move(wanted));
+    if (context_.book.Protects(kept)) ++asked_for;
   }
-  std::ranges::reverse(lost);
   return lost;
 }
 
@@ -100,6 +116,7 @@ void Chain::DescribeHistory(proto::StripeReport& report) const {
       *stored.mutable_payload() = *part;
     }
   }
+  for (const WantedPayload& lost : LostHistory()) report.add_lost_kept(lost.id.version);
   if (!report.has_rebuilds_version()) return;
   // A checkpoint, and all the steps from it on.
   const std::vector<std::uint64_t> checkpoints = Checkpoints();
@@ -137,25 +154,34 @@ proto::Inventory Chain::Lease(RegionId peer, std::uint64_t from_version) {
   return inventory;
 }
 
+// While a peer fetches a checkpoint, a link that can ever catch up falls behind by less than that.
+// A thinner one must not fill this disk.
+std::uint64_t Chain::OldestToLease(std::uint64_t floor) const {
+  const std::uint64_t most = std::max(context_.book.checkpoint_bytes(), kLeastBytesToLease);
+  for (std::uint64_t bytes = 0; floor > 0; --floor) {
+    bytes += context_.book.at(floor - 1).sealed.bytes;
+    if (bytes > most) break;
+  }
+  return floor;
+}
+
 void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed) {
   const std::uint64_t newest = context_.book.version().value_or(0);
   std::vector<std::uint64_t> own = Checkpoints();
   std::erase_if(own, [applied](std::uint64_t version) { return version > applied; });
   // The older of two checkpoints stands in if the newer one turns out to be damaged.
-  std::uint64_t floor = own.size() < 2 ? 0 : own[own.size() - 2];
-  if (const std::optional<std::uint64_t> unmade = NextToKeep()) {
-    const auto base = std::ranges::upper_bound(own, *unmade);
-    floor = std::min(floor, base == own.begin() ? 0 : *std::prev(base));
-  }
+  const std::uint64_t floor = own.size() < 2 ? 0 : own[own.size() - 2];
   std::uint64_t first_step = floor;
   std::set<std::uint64_t> leased;
   for (const auto& [peer, lease] : leases_) {
-    const std::uint64_t reach = kMostIntervalsLeased * context_.config.checkpoint_every;
-    if (context_.now() >= lease.until || lease.from_version + reach < newest) continue;
+    if (context_.now() >= lease.until || lease.from_version < OldestToLease(floor)) continue;
     leased.insert(lease.from_version);
     first_step = std::min(first_step, lease.from_version);
   }
-  for (const proto::Kept& kept : context_.book.kept()) needed.push_back(NameOf(kept));
+  for (const proto::Kept& kept : context_.book.kept()) {
+    needed.push_back(NameOf(kept));
+    if (!archive_.Sealed(NameOf(kept))) ListSources(kept.version(), needed);
+  }
   for (const std::uint64_t version : context_.book.restores()) {
     if (version >= first_step) needed.push_back(context_.book.at(version).name);
   }

@@ -20,11 +20,14 @@ class Chain {
   [[nodiscard]] std::vector<std::uint64_t> Checkpoints() const;
   // Whether the disk alone rebuilds `version`.
   [[nodiscard]] bool Rebuilds(std::uint64_t version) const;
+  // Adds the names of the payloads that do so, if it does.
+  void ListSources(std::uint64_t version, std::vector<Digest>& names) const;
 
   // The damaged payloads that lack shards.
   [[nodiscard]] std::vector<WantedPayload> Repairs() const;
 
-  // The kept versions that this stripe lacks, and can't make from its own disk. Newest first.
+  // The kept versions that this stripe lacks, and can't make from its own disk. First those that
+  // an operator asked for, and then the newest.
   [[nodiscard]] std::vector<WantedPayload> LostHistory() const;
   // A kept version that it lacks, and can make.
   [[nodiscard]] std::optional<std::uint64_t> NextToKeep() const;
@@ -42,6 +45,10 @@ class Chain {
     Instant until;
   };
 
+  // The first step that follows the newest checkpoint up to `version`.
+  [[nodiscard]] std::uint64_t FirstStepFor(std::uint64_t version) const;
+  // The oldest version that peers may lease, if this hub needs nothing before `floor`.
+  [[nodiscard]] std::uint64_t OldestToLease(std::uint64_t floor) const;
   [[nodiscard]] const Digest& NameOf(const proto::Kept& kept) const;
 
   const StripeContext& context_;

@@ -39,7 +39,7 @@ Fetcher::Fetcher(const StripeContext& context, Archive& archive)
 void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
   if (wanted.empty() && wanted_.empty()) return;
   wanted_.clear();
-  for (const WantedPayload& each : wanted) wanted_[each.id.name] = each;
+  for (const WantedPayload& each : wanted) wanted_.try_emplace(each.id.name, each);
   for (Peer& peer : peers_) Expire(peer);
   if (archive_.failing()) return;
   // Hubs begin with different peers, so that they don't all lean on one.
@@ -57,6 +57,7 @@ std::optional<double> Fetcher::share_done() const {
   double shards = 0;
   double missing = 0;
   for (const auto& [name, each] : wanted_) {
+    if (each.later) continue;
     const Archive::Entry* entry = archive_.Find(name);
     shards += each.id.shards;
     missing += entry != nullptr ? entry->missing : each.id.shards;
@@ -111,6 +112,7 @@ void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
   const bool was_idle = peer.asked.empty();
   for (const WantedPayload& each : wanted) {
     if (owed > window) break;
+    if (each.later) continue;
     const auto lacked = peer.lacks_until.find(each.id.name);
     const bool fetching_too = lacked != peer.lacks_until.end();
     if (fetching_too && context_.now() < lacked->second) continue;

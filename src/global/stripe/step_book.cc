@@ -39,6 +39,7 @@ std::optional<std::uint64_t> StepBook::version() const {
 
 WantedPayload StepBook::Step(std::uint64_t version) const {
   const Entry& entry = at(version);
+  if (LacksDigest(version)) return CheckpointByName(entry.restores);
   WantedPayload step{.id = StepId(entry.name, version, entry.restores, layout_->shards())};
   *step.payload.mutable_name() = ToProto(entry.name);
   *step.payload.mutable_digest() = ToProto(entry.sealed.digest);
@@ -61,6 +62,16 @@ proto::OuterRule StepBook::Rule(std::uint64_t version) const {
 PayloadId StepBook::Checkpoint(std::uint64_t version) const {
   return {at(version).checkpoint, PayloadKind::kCheckpoint, version, layout_->shards()};
 }
+
+// A checkpoint's name comes from its manifest, so the shards that peers have under it are the right
+// ones. Its digest is not in the ledger, but that of the model which it gives is.
+WantedPayload StepBook::CheckpointByName(std::uint64_t version) const {
+  WantedPayload checkpoint{.id = Checkpoint(version)};
+  checkpoint.payload.set_bytes(checkpoint_bytes());
+  return checkpoint;
+}
+
+std::uint64_t StepBook::checkpoint_bytes() const { return 2 * sizeof(float) * layout_->values(); }
 
 bool StepBook::Judged(const DeltaId& delta) const {
   const auto through = judged_through_.find(delta.region);

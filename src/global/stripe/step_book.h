@@ -17,6 +17,7 @@ struct WantedPayload {
   PayloadId id;
   proto::PayloadRef payload;  // It has no name if its digest is not known.
   bool repair = false;        // Of damage. It may be that no peer has it.
+  bool later = false;         // Nothing more of it is asked for now, but what comes is taken.
 };
 
 // What a version is made from: a step, or the checkpoint of the version that it `restores`.
@@ -59,10 +60,22 @@ class StepBook {
   // Every hub's checkpoint of a version has the same name.
   [[nodiscard]] PayloadId Checkpoint(std::uint64_t version) const;
 
+  // For fetching it by its name alone.
+  [[nodiscard]] WantedPayload CheckpointByName(std::uint64_t version) const;
+  [[nodiscard]] std::uint64_t checkpoint_bytes() const;
+  // Whether it is a restore whose part has no digest in the ledger.
+  [[nodiscard]] bool LacksDigest(std::uint64_t version) const {
+    return at(version).restores != 0 && at(version).sealed.digest == Digest();
+  }
+
   // The versions that restores made. Each has the checkpoint that it restores as its step, and as
   // its own checkpoint too.
   [[nodiscard]] const std::vector<std::uint64_t>& restores() const { return restores_; }
   [[nodiscard]] const auto& kept() const { return kept_.kept(); }
+  // As in LedgerTip.
+  [[nodiscard]] bool Protects(const proto::Kept& kept) const {
+    return kept.pinned() || kept.version() == kept_.undo();
+  }
 
   [[nodiscard]] bool Judged(const DeltaId& delta) const;
 

@@ -3,6 +3,16 @@
 #include "base/convert.h"
 
 namespace headwater {
+namespace {
+
+// Whether it is there, to be fetched now.
+bool Lists(const std::vector<WantedPayload>& wanted, const WantedPayload& payload) {
+  return std::ranges::any_of(wanted, [&](const WantedPayload& each) {
+    return each.id.name == payload.id.name && !each.later;
+  });
+}
+
+}  // namespace
 
 Stripe::Stripe(const ClusterConfig& config, StripeOptions options, const StripePorts& ports,
                ToHead to_head)
@@ -99,6 +109,7 @@ void Stripe::Advance() {
   region_work_.Advance();
   applier_.Advance(course_);
   sketch_source_.Advance(course_.has_sound_through() ? applier_.applied() : std::nullopt);
+  errands_.Advance(course_);
   Tidy(needed);
   combiner_.Advance(needed);
   archive_.Advance();
@@ -112,6 +123,7 @@ void Stripe::Tidy(std::vector<Digest> needed) {
   const std::optional<std::uint64_t> applied = applier_.applied();
   if (!applied || !course_.has_sound_through()) return;
   applier_.ListInUse(needed);
+  errands_.ListInUse(needed);
   chain_.Truncate(std::min(*applied, course_.sound_through()), needed);
   if (course_.sound_through() == book_.version() && chain_.Rebuilds(course_.sound_through())) {
     archive_.ClearAside();
@@ -137,12 +149,13 @@ void Stripe::Fetch() {
         {StepId(FromProto(each.part().name()), each.version(), each.restores(), each.shards()),
          each.part()});
   }
-  if (wanted.empty()) wanted = chain_.LostHistory();
+  const bool busy = !wanted.empty();
+  for (WantedPayload& lost : chain_.LostHistory()) {
+    lost.later = busy;
+    if (!Lists(wanted, lost)) wanted.push_back(std::move(lost));
+  }
   std::vector<WantedPayload> repairs = chain_.Repairs();
-  std::erase_if(repairs, [&](const WantedPayload& repair) {
-    return std::ranges::any_of(wanted,
-                               [&](const auto& each) { return each.id.name == repair.id.name; });
-  });
+  std::erase_if(repairs, [&](const WantedPayload& repair) { return Lists(wanted, repair); });
   wanted.insert(wanted.begin(), repairs.begin(), repairs.end());
   fetcher_.Pursue(wanted);
 }
@@ -156,6 +169,7 @@ void Stripe::Report() {
   const std::optional<std::uint64_t> newest = book_.version();
   if (newest && chain_.Rebuilds(*newest)) report.set_rebuilds_version(*newest);
   chain_.DescribeHistory(report);
+  errands_.Describe(report);
   report.set_regions(context_.regions());
   report.set_disk_failing(archive_.failing());
   *report.mutable_damage() = archive_.damage();

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "global/stripe/backlog.h"
 #include "global/stripe/catch_up.h"
+#include "global/stripe/errands.h"
 #include "global/stripe/first_weights.h"
 #include "global/stripe/region_work.h"
 #include "global/stripe/scrubber.h"
@@ -75,6 +76,7 @@ class Stripe {
   Fetcher fetcher_;
   CatchUp catch_up_;
   Scrubber scrubber_{context_, archive_};
+  Errands errands_{context_, archive_, chain_};
   Backlog backlog_{context_, archive_};
   Applier applier_;
   SketchSource sketch_source_{context_, applier_.model()};

@@ -1,0 +1,137 @@
+// What an operator is told of a pin or a restore stays true.
+#include <gmock/gmock.h>
+
+#include "history/scripted_run.h"
+
+namespace headwater::sim {
+namespace {
+
+using proto::Wish;
+using testing::HasSubstr;
+
+constexpr std::uint64_t kEvery = ScriptedRun::kCheckpointEvery;
+
+void Rot(ScriptedRun& run, RegionId region, VersionNumber version) {
+  Disk::Payloads& payloads = run.world().machine(region).disk.stripes.at(run.world().stripes() - 1);
+  payloads.at(run.CheckpointOf(version)).shards.back().flipped = true;
+}
+
+TEST(Wishes, AFinishedUnpinNeverActsAgain) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(kEvery + 4) && run.Drain());
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  run.Pass(5);
+  const std::uint64_t entries = run.ledger().size();
+  ASSERT_TRUE(run.Wish(0, Wish::UNPIN, kEvery).ok());
+  ASSERT_TRUE(run.Wish(1, Wish::PIN, kEvery).ok());
+  run.Pass(10);
+  EXPECT_TRUE(run.kept().at(kEvery).pinned());
+  EXPECT_EQ(run.ledger().size(), entries + 2);
+}
+
+TEST(Wishes, AnUnpinThatReachesTheLeaderLateUndoesNoLaterPin) {
+  ScriptedRun run({.regions = 4});
+  ASSERT_TRUE(run.Advance(kEvery + 4) && run.Drain());
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  run.Pass(5);
+  constexpr Duration kDelay = std::chrono::seconds(6);
+  const Instant heard_at = run.world().now() + kDelay;
+  for (RegionId peer = 0; peer < 3; ++peer) run.world().link(3, peer).delay = kDelay;
+  Wish unpin;
+  unpin.set_kind(Wish::UNPIN);
+  unpin.set_version(kEvery);
+  ASSERT_TRUE(run.head(3).history().Ask(unpin).ok());
+  ASSERT_TRUE(run.Wish(0, Wish::UNPIN, kEvery).ok());
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_LT(run.world().now(), heard_at);
+  const std::uint64_t entries = run.ledger().size();
+  run.Pass(15);
+  EXPECT_EQ(run.ledger().size(), entries);
+}
+
+TEST(Wishes, AVersionThatOnlyOneHubCanRebuildIsPinnedAndRestored) {
+  for (const bool striped : {false, true}) {
+    ScriptedRun run({.striped = striped});
+    ASSERT_TRUE(run.Advance(3 * kEvery + 2) && run.Drain());
+    for (const RegionId region : {1, 2}) {
+      run.ReplaceDisk(region);
+      run.head(region).Drain(true);
+      ASSERT_TRUE(run.Until([&] { return run.head(region).agreement().voting(); }) && run.Drain());
+    }
+    const VersionNumber recent = run.head(0).history().List()->first_recent() + 1;
+    for (const RegionId region : {1, 2})
+      ASSERT_GT(run.head(region).history().List()->first_recent(), recent);
+    const Status pinned = run.Wish(0, Wish::PIN, recent);
+    ASSERT_TRUE(pinned.ok()) << pinned.error().message;
+    EXPECT_TRUE(run.Until([&] { return run.Holds(1, recent) && run.Holds(2, recent); }));
+    EXPECT_TRUE(run.Wish(1, Wish::RESTORE, recent).ok());
+  }
+}
+
+// Its steps are deleted with the next checkpoint, while the wish is on its way.
+TEST(Wishes, APinOfAVersionThatIsAboutToGoIsStored) {
+  ScriptedRun run({.regions = 4, .history = 0});
+  ASSERT_TRUE(run.Advance(4 * kEvery - 1));
+  const VersionNumber oldest = run.head(3).history().List()->first_recent() + 1;
+  for (RegionId peer = 0; peer < 3; ++peer) run.world().link(3, peer).delay = FromSeconds(4);
+  ASSERT_TRUE(run.Wish(3, Wish::PIN, oldest).ok());
+  EXPECT_TRUE(run.Until([&] { return run.Holds(0, oldest); }));
+}
+
+TEST(Wishes, TheOnlyCopyOfAVersionIsNotRestoredIfItHasRotted) {
+  ScriptedRun run({.regions = 1, .replicas = 1, .history = 4, .striped = true});
+  ASSERT_TRUE(run.Advance(4 * kEvery + 2));
+  Rot(run, 0, kEvery);
+  ASSERT_EQ(run.head(0).damage().found(), 0);
+  const Status refused = run.Wish(0, Wish::RESTORE, kEvery);
+  ASSERT_FALSE(refused.ok());
+  EXPECT_THAT(refused.error().message, HasSubstr("damaged"));
+  EXPECT_TRUE(run.Advance(5));
+  EXPECT_TRUE(run.Wish(0, Wish::RESTORE, 2 * kEvery).ok());
+  EXPECT_TRUE(run.Advance(5));
+}
+
+TEST(Wishes, ARottenVersionIsRepairedBeforeItIsRestored) {
+  ScriptedRun run({.history = 4});
+  ASSERT_TRUE(run.Advance(4 * kEvery + 2));
+  Rot(run, 1, kEvery);
+  ASSERT_EQ(run.head(1).damage().found(), 0);
+  bool restored_rot = false;
+  run.Watch([&](RegionId /*region*/) {
+    restored_rot |= run.ledger().tip().restored_at != 0 && run.world().machine(1).disk.Flipped();
+  });
+  EXPECT_TRUE(run.Wish(1, Wish::RESTORE, kEvery).ok());
+  EXPECT_FALSE(restored_rot);
+}
+
+TEST(Wishes, TheVersionThatUndoesASecondRestoreStays) {
+  for (const std::uint32_t history : {0, 2}) {
+    ScriptedRun run({.history = history});
+    ASSERT_TRUE(run.Advance(4) && run.Drain());
+    for (const VersionNumber version : {2, 3}) ASSERT_TRUE(run.Wish(0, Wish::PIN, version).ok());
+    ASSERT_TRUE(run.Wish(0, Wish::RESTORE, 3).ok());
+    ASSERT_TRUE(run.Wish(0, Wish::UNPIN, 3).ok());
+    run.Pass(3);
+    ASSERT_TRUE(run.Wish(0, Wish::RESTORE, 2).ok());
+    run.Resume();
+    ASSERT_TRUE(run.Advance(12 * kEvery));
+    EXPECT_TRUE(run.Wish(1, Wish::RESTORE, 3).ok()) << history;
+  }
+}
+
+TEST(Wishes, TheVersionBeforeEachRestoreHasItsDigest) {
+  ScriptedRun run({.striped = true});
+  ASSERT_TRUE(run.Advance(4));
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, 3).ok());
+  run.world().weather().lateness = 0.1;  // Some jobs are slow.
+  for (int turn = 0; turn < 40; ++turn) {
+    ASSERT_TRUE(run.Advance(1));
+    ASSERT_TRUE(run.Wish(turn % 3, Wish::RESTORE, 3).ok());
+    const VersionNumber restored_at = run.ledger().tip().restored_at;
+    ASSERT_TRUE(run.Until([&] { return run.ledger().Attested(restored_at).has_value(); }));
+    ASSERT_TRUE(run.ledger().Attested(restored_at - 1)) << turn;
+  }
+}
+
+}  // namespace
+}  // namespace headwater::sim
