@@ -115,8 +115,8 @@ struct SiteOptions {
 struct StepPlan {
   bool merge = false;  // Add the regional models that have arrived to the weights.
   bool seal = false;   // Read the weights, and send an update.
-  // Not zero: the hub refused this update, or another rank has restarted, so overwrite the weights
-  // with the regional model.
+  // Not zero: the hub refused an update, or another rank has restarted, so overwrite the weights
+  // with the regional model. The number only tells one such time from the next.
   std::uint64_t refused_update = 0;
 };
 
@@ -134,7 +134,8 @@ class Site {
   Status Step(std::uint64_t tokens) { return Step(tokens, Plan()); }
 
   // The two halves of Step, for a site of several ranks or with its weights on a device. With an
-  // empty plan, Step doesn't touch the weights.
+  // empty plan, Step doesn't touch the weights. Carry out an agreed plan before asking for the
+  // next.
   [[nodiscard]] virtual StepPlan Plan() = 0;
   virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
 
@@ -164,7 +165,9 @@ class Site {
 
   // Hands in the last work and leaves the region. Waits up to `durable_within` for that work to be
   // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt,
-  // for up to a minute. It doesn't change the weights.
+  // for up to a minute. It doesn't change the weights. It also fails if the last steps had to be
+  // dropped. A later call doesn't wait, and succeeds only if what it asks for was confirmed by
+  // then.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
 
   // Call before the first Step. Waits until all the work of this site's earlier launches has its

@@ -119,6 +119,8 @@ class PythonSite {
       return call();
     }();
     if (device_) device_->RaiseFailure();
+    // A signal's handler may have raised when all that mattered was done.
+    if (PyErr_Occurred() != nullptr) throw nb::python_error();
     if (!result.ok()) Raise(result.error());
     return result;
   }

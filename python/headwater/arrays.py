@@ -21,7 +21,8 @@ class ArraySite(Site):
 
     The first site of a run gives its arrays as version 0 instead. Update them in place, and call
     `step` after each update. Those named in `buffers` are running statistics: they are averaged,
-    with no outer momentum. The other arguments are as in `headwater.join`.
+    with no outer momentum. One array under several names is shared once. The other arguments are as
+    in `headwater.join`.
     """
 
     def __init__(
@@ -39,13 +40,15 @@ class ArraySite(Site):
             raise HeadwaterError(f"buffers= names {min(unknown)!r}, which is not among the arrays")
         checked_unit(unit)
         native = _native.Site()
+        names = _names_by_memory(arrays, buffers)
+        arrays = {key: arrays[key] for key in names}
         for key, array in arrays.items():
-            _check(key, array)
             kind = (BUFFER_TYPES if key in buffers else TYPES)[array.dtype.name]
-            native.add(key, array.shape, key in buffers, [], array, 0, kind)
+            native.add(key, array.shape, key in buffers, names[key][1:], array, 0, kind)
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
         self.unit = unit
         self._is_trained = {key: key not in buffers for key in arrays}
+        self._first_names = {alias: key for key, aliases in names.items() for alias in aliases}
         trained = [array for key, array in arrays.items() if key not in buffers]
         largest = max(trained, key=np.size, default=np.zeros(0)).reshape(-1)
         self._sample = largest[:: largest.size // (2 * MOST_SIGNS) | 1]
@@ -72,9 +75,22 @@ class ArraySite(Site):
         if not isinstance(decay, Mapping):
             decay = {key: decay for key, trained in self._is_trained.items() if trained}
         for key in decay:
-            if not self._is_trained.get(key):
+            if not self._is_trained.get(self._first_names.get(key, key)):
                 raise HeadwaterError(f"decay= names {key!r}, which is not among the trained arrays")
+        decay = {self._first_names[key]: share for key, share in decay.items()}
         return [float(decay.get(key, 0)) for key in self._is_trained]
+
+
+def _names_by_memory(
+    arrays: Mapping[str, npt.NDArray[Any]], buffers: Collection[str]
+) -> dict[str, list[str]]:
+    """All the names of each array, by its first. The library refuses any other overlap."""
+    names: dict[object, list[str]] = {}
+    for key, array in arrays.items():
+        _check(key, array)
+        memory = array.ctypes.data, array.shape, array.dtype, key in buffers
+        names.setdefault(memory if array.size else key, []).append(key)
+    return {keys[0]: keys for keys in names.values()}
 
 
 def _check(name: str, array: object) -> None:

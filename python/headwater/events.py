@@ -89,13 +89,6 @@ class EventPump(threading.Thread):
             elif event["event"] == "fate":
                 self._on_fate(_receipt_of(event))
 
-    def has_receipts_to(self, step: int) -> bool:
-        """Whether a delta holds the update that ended with this step. Only after the pump's end."""
-        update, last_step = self._unjudged[-1] if self._unjudged else (0, 0)
-        return last_step == step and any(
-            each.delta and each.last_update == update for each in self.receipts
-        )
-
     def _on_fate(self, fate: Receipt) -> None:
         """Brings the receipts up to date. One that was lost with its hub is added."""
         while self._unjudged and self._unjudged[0][0] <= fate.last_update:

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 from headwater import _native
 from headwater.batches import digest_of
 from headwater.clock import Clock, Reading
-from headwater.errors import HeadwaterError
+from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import EventPump, Record, say
 from headwater.records import OwnWork, Progress, Receipt, Version
 from headwater.settings import Settings
@@ -61,6 +61,9 @@ class Site:
         self._pump = EventPump(native, self._record, rank)
         self._final: tuple[Version, Progress] | None = None
         self._is_leaving = False
+        # Why the last work has no receipt, and why it is in no version. They hold after leaving.
+        closed = UnavailableError("this site was closed, which drops the work that wasn't sent")
+        self._failures: list[HeadwaterError | None] = [closed, closed]
         self._pid = os.getpid()
         self._steps = 0
         self._tokens = 0
@@ -115,7 +118,7 @@ class Site:
     @property
     def is_handed_in(self) -> bool:
         """After leaving: whether the hub took the last work, even if no version holds it yet."""
-        return self._final is not None and self._pump.has_receipts_to(self._steps)
+        return self._final is not None and self._failures[0] is None
 
     def report_loss(self, loss: SupportsFloat) -> None:
         """Gives a batch's mean training loss, for `status` and the alert on a spike.
@@ -167,23 +170,23 @@ class Site:
 
         With zero it waits for the hub's receipt, for up to a minute. Otherwise it waits that long
         for the work to be in an acknowledged version. It raises RefusedError or UnavailableError
-        if the work wasn't confirmed; the site has left then too.
+        if the work wasn't confirmed; the site has left then too. A later call doesn't wait, and
+        raises unless what it asks for was confirmed by then.
         """
         if not durable_within_s >= 0:
             raise HeadwaterError(f"durable_within_s is {durable_within_s}; give zero or more")
+        within_ms = math.ceil(min(durable_within_s, LONGEST_WAIT_S) * 1000)
         if self._final:
+            if failure := self._failures[within_ms > 0]:
+                raise failure
             return
-        within_ms = round(min(durable_within_s, LONGEST_WAIT_S) * 1000)
         if self._is_leaving:  # A signal's handler has come during the first call, which will close.
             self._native.leave(within_ms)
             return
         self._record.add("leaving")
         error = "interrupted"
         try:
-            self._before_leaving()
-            self._is_leaving = True
-            self._native.leave(within_ms)
-            self._after_leaving()
+            self._hand_in(within_ms)
             error = ""
         except HeadwaterError as failure:
             error = str(failure)
@@ -209,10 +212,30 @@ class Site:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        if error is None:
+        if error is None and not self._final:
             self.leave()
         else:
             self.close()
+
+    def _hand_in(self, within_ms: int) -> None:
+        try:
+            self._before_leaving()
+            self._is_leaving = True
+            failure = self._failure_to_leave(within_ms)
+            self._failures = [self._failure_to_leave(0), self._failure_to_leave(1)]
+            if not failure:
+                self._after_leaving()
+        except HeadwaterError as error:
+            failure, self._failures = error, [error, error]
+        if failure:
+            raise failure
+
+    def _failure_to_leave(self, within_ms: int) -> HeadwaterError | None:
+        try:
+            self._native.leave(within_ms)
+        except HeadwaterError as failure:
+            return failure
+        return None
 
     def _stop(self) -> None:
         self._native.close()

@@ -39,7 +39,7 @@ class SessionTest : public testing::Test {
   std::uint64_t Offer() {
     session_.OnCall({});
     EXPECT_TRUE(session_.called());
-    const std::uint64_t update = session_.BeginSeal({.steps = 4, .tokens = 40}, session_.epoch());
+    const std::uint64_t update = session_.BeginSeal({.steps = 4, .tokens = 40});
     EXPECT_FALSE(session_.TakeOffer());
     session_.OnSealed(update);
     return session_.TakeOffer().value().update();
@@ -91,8 +91,8 @@ TEST_F(SessionTest, OffersALostUpdateAgainToTheSameHub) {
   EXPECT_EQ(Offer(), 2);
 }
 
-TEST_F(SessionTest, NeverOffersAnOldUpdateToANewHub) {
-  Offer();
+TEST_F(SessionTest, NeverOffersANewHubWhatAnOldOneMayHaveTaken) {
+  Upload();
   Connect("hub_nonce: 2");
   Connect("hub_nonce: 2 remembers: true last_taken: 0");
   EXPECT_EQ(session_.Outcome(false).value().error().code, ErrorCode::kUnavailable);
@@ -100,12 +100,48 @@ TEST_F(SessionTest, NeverOffersAnOldUpdateToANewHub) {
   EXPECT_EQ(Offer(), 2);
 }
 
-TEST_F(SessionTest, DropsAnUpdateThatWasPlannedForTheOldHub) {
-  session_.OnCall({});
-  const std::uint64_t planned_in = session_.epoch();
+TEST_F(SessionTest, OffersANewHubWhatNoHubHasTaken) {
+  Upload();
+  Offer();
   Connect("hub_nonce: 2");
-  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}, planned_in));
+  Connect("hub_nonce: 3");
+  EXPECT_THAT(TakeFates(), ElementsAre());
+  EXPECT_EQ(session_.OnModel(Text{"kind: WHOLE label { hub_nonce: 3 }"}), 1);
+  session_.OnCall({});
+  EXPECT_FALSE(session_.wants_seal());
+  EXPECT_EQ(session_.TakeOffer().value().update(), 2);
+}
+
+TEST_F(SessionTest, DropsAnUpdateWhoseCodesANewHubCannotRead) {
+  Offer();
+  session_.OnDisconnect();
+  ASSERT_TRUE(session_.OnWelcome(Text{"bits: 4 model_bits: 8 hub_nonce: 2"}).ok());
+  EXPECT_THAT(TakeFates(), ElementsAre("1-1 refused_closed"));
+  EXPECT_EQ(session_.OnModel(Text{"kind: WHOLE label { hub_nonce: 2 }"}), 1);
   EXPECT_EQ(Offer(), 2);
+}
+
+TEST_F(SessionTest, SaysAtItsNextPlanThatItLacksItsPartOfAPeersUpdate) {
+  session_.OnCall({});
+  EXPECT_FALSE(session_.OnPlan());
+  session_.OnPeerOffered();
+  EXPECT_FALSE(session_.TakeOffer());
+  EXPECT_TRUE(session_.OnPlan());
+  EXPECT_FALSE(session_.wants_seal());
+  EXPECT_EQ(session_.TakeOffer().value().update(), 0);
+  EXPECT_EQ(Offer(), 1);
+}
+
+TEST_F(SessionTest, DroppedUpdatesDoNotStopItFromSealing) {
+  session_.OnCrew(1);
+  for (std::uint64_t crash = 1; crash <= 2 * Session::kMaxUnsettled; ++crash) {
+    Offer();
+    Connect("hub_nonce: 1 remembers: true last_taken: 0");
+    session_.OnCrew(1 + crash);
+    session_.OnReset(session_.reset_due());
+  }
+  session_.OnCall({});
+  EXPECT_TRUE(session_.wants_seal());
 }
 
 TEST_F(SessionTest, StopsSealingWhileModelsAreLate) {
@@ -170,16 +206,15 @@ TEST_F(SessionTest, AsksEachNewHubForTheVerdictsThatItAwaits) {
   EXPECT_EQ(session_.Hello().awaits_size(), 0);
 
   session_.OnCall({});
-  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}, session_.epoch()));
+  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}));
   EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 80);
 }
 
 TEST_F(SessionTest, LearnsFromThePastWhatBecameOfUpdatesWithNoReceipt) {
   Upload();
   Upload();
-  Offer();
   Connect("hub_nonce: 2");
-  EXPECT_THAT(TakeFates(), ElementsAre("3-3 refused_closed"));
+  EXPECT_THAT(TakeFates(), ElementsAre());
   session_.OnPast(
       Text{"updates { session: 9 first_update: 1 last_update: 1 judged { verdict: 1 } }"
            "updates { session: 8 first_update: 2 last_update: 2 judged { verdict: 1 } }"});
@@ -198,8 +233,9 @@ TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {
   ASSERT_NE(session_.reset_due(), 0);
   session_.OnReset(40);
   EXPECT_EQ(Offer(), 2);
+  EXPECT_EQ(session_.reset_due(), 0);
   IsNews("first_update: 2 last_update: 2 refusal: 'NaN'");
-  EXPECT_EQ(session_.reset_due(), 2);
+  EXPECT_EQ(session_.reset_due(), 41);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHeartbeatEvery = 500ms;
+constexpr Duration kTick = 50ms;  // On average.
 
 }  // namespace
 
@@ -32,9 +33,11 @@ SimSite::SimSite(World& world, SiteChecker& checker, std::shared_ptr<const Layou
 
 void SimSite::Mark() {
   for (Rank& rank : ranks_) rank.marked_update = rank.sealed.update;
+  marked_updates_ = checker_.updates_of(name_);
 }
 
 bool SimSite::informed() const {
+  if (checker_.updates_of(name_) < marked_updates_ + 2) return false;
   return std::ranges::all_of(ranks_, [this](const Rank& rank) {
     for (std::uint64_t update = 1; rank.session && update <= rank.marked_update; ++update) {
       if (!checker_.has_fate(rank.id, update)) return false;
@@ -52,8 +55,9 @@ void SimSite::Tick() {
   if (world_.now() < faults_end_ && world_.random().Chance(faultiness_)) Disturb();
   for (Rank& rank : ranks_) {
     if (rank.session && world_.now() >= rank.frozen_until) Talk(rank);
+    if (rank.session && world_.now() >= rank.frozen_until) Train(rank);
   }
-  Train();
+  Agree();
 }
 
 void SimSite::Disturb() {
@@ -67,15 +71,17 @@ void SimSite::Disturb() {
   } else if (fault == 1) {
     rank.frozen_until = world_.now() + random.Seconds(0, 8);
   } else if (fault == 2) {
-    next_step_ = world_.now() + random.Seconds(0, 25);
+    rank.busy_until = world_.now() + random.Seconds(0, 25);
   } else if (fault == 3) {
     Stop(rank);
     Start(rank);
   } else if (fault == 4) {
     for (Rank& each : ranks_) Stop(each);
   } else if (std::ranges::all_of(ranks_, [](auto& any) { return any.session->has_model(); })) {
-    plan_.reset();
-    for (Rank& each : ranks_) each.leaves_at = world_.now() + random.Seconds(0, 3);
+    for (Rank& each : ranks_) {
+      each.vote.reset();
+      each.leaves_at = world_.now() + random.Seconds(0, 3);
+    }
   }
 }
 
@@ -97,7 +103,7 @@ void SimSite::Start(Rank& rank) {
   }
   rank = {.id = hello.session()};
   rank.session.emplace(std::move(hello), newest_seen_);
-  plan_.reset();
+  for (Rank& each : ranks_) each.vote.reset();
 }
 
 void SimSite::Stop(Rank& rank) {
@@ -139,7 +145,7 @@ void SimSite::Talk(Rank& rank) {
     wire.down.pop_front();
   } while (world_.random().Chance(0.9));
 
-  if (rank.leaves_at && world_.now() >= *rank.leaves_at) Leave(rank);
+  if (rank.leaves_at && world_.now() >= *rank.leaves_at && !rank.plan) Leave(rank);
   if (std::optional<proto::Offer> offer = session.TakeOffer()) {
     offer->set_step_seconds(ToSeconds(step_));
     *wire.up.emplace_back().mutable_offer() = *std::move(offer);
@@ -164,6 +170,7 @@ void SimSite::Take(Rank& rank, const proto::ToSite& message) {
   if (message.has_welcome()) sound = session.OnWelcome(message.welcome()).ok();
   if (message.has_crew()) session.OnCrew(message.crew());
   if (message.has_call()) session.OnCall(message.call());
+  if (message.has_peer_offered()) session.OnPeerOffered();
   if (message.has_receipt()) sound = session.OnReceipt(message.receipt()).ok();
   if (message.has_judged()) session.OnJudged(message.judged());
   if (message.has_past()) session.OnPast(message.past());
@@ -184,37 +191,46 @@ void SimSite::Take(Rank& rank, const proto::ToSite& message) {
   World::Require(sound, "a hub refused a sound site, or broke the protocol with it");
 }
 
-void SimSite::Train() {
-  const auto ready = [this](const Rank& rank) {
-    return rank.session && rank.session->has_model() && !rank.leaves_at &&
-           world_.now() >= rank.frozen_until;
-  };
-  if (!std::ranges::all_of(ranks_, ready)) return;
-  if (!plan_) {
-    if (world_.now() < next_step_) return;
-    next_step_ = world_.now() + step_;
-    Plan& plan = plan_.emplace(Plan{});
-    for (Rank& rank : ranks_) {
-      const Session& session = rank.session.value();
-      rank.planned_epoch = session.epoch();
-      plan.seal = plan.seal && session.wants_seal();
-      plan.refused_update = std::max(plan.refused_update, session.reset_due());
-    }
-    return;
-  }
-  const Plan plan = *std::exchange(plan_, std::nullopt);
-  ++steps_;
-  for (Rank& rank : ranks_) {
-    ++rank.work.steps;
+void SimSite::Train(Rank& rank) {
+  Session& session = rank.session.value();
+  if (!session.has_model() || world_.now() < rank.busy_until) return;
+  if (const std::optional<Plan> plan = std::exchange(rank.plan, std::nullopt)) {
+    if (rank.work.steps++ == 0) rank.work.first_step = plan->step;
     rank.work.tokens += step_tokens_;
-    rank.merged_version = rank.session.value().version().number;
-    if (plan.refused_update != 0) {
-      rank.session.value().OnReset(plan.refused_update);
+    rank.merged_version = session.version().number;
+    if (plan->refused_update != 0) {
+      session.OnReset(plan->refused_update);
       StartNewWork(rank);
-    } else if (plan.seal) {
+    } else if (plan->seal) {
       Seal(rank);
     }
+    rank.busy_until = world_.now() + step_ - kTick + Pause();
+  } else if (!rank.vote && !rank.leaves_at) {
+    session.OnPlan();
+    rank.vote = {session.wants_seal(), session.reset_due()};
   }
+}
+
+void SimSite::Agree() {
+  if (!std::ranges::all_of(ranks_, [](const Rank& rank) { return rank.session && rank.vote; })) {
+    return;
+  }
+  Plan plan{.step = ++steps_};
+  for (Rank& rank : ranks_) {
+    const Plan vote = std::exchange(rank.vote, std::nullopt).value();
+    plan.seal = plan.seal && vote.seal;
+    plan.refused_update = std::max(plan.refused_update, vote.refused_update);
+  }
+  for (Rank& rank : ranks_) {
+    rank.plan = plan;
+    rank.busy_until = world_.now() + Pause();
+  }
+}
+
+// As when a rank collects its garbage, or saves a checkpoint.
+Duration SimSite::Pause() const {
+  const bool pauses = world_.now() < faults_end_ && world_.random().Chance(0.05);
+  return pauses ? world_.random().Seconds(0, 3) : Duration::zero();
 }
 
 void SimSite::Leave(Rank& rank) {
@@ -222,7 +238,6 @@ void SimSite::Leave(Rank& rank) {
   if (session.connected() && !std::exchange(rank.said_leaving, true)) {
     rank.wire->up.emplace_back().mutable_leaving();
   }
-  rank.planned_epoch = session.epoch();
   if (session.reset_due() != 0) StartNewWork(rank);
   if (rank.work.steps > 0 && session.called()) Seal(rank);
   if (rank.work.steps == 0) session.OnLastWorkSealed();
@@ -231,7 +246,7 @@ void SimSite::Leave(Rank& rank) {
 void SimSite::Seal(Rank& rank) {
   Session& session = rank.session.value();
   const Work& work = rank.work;
-  const std::uint64_t update = session.BeginSeal(work, rank.planned_epoch);
+  const std::uint64_t update = session.BeginSeal(work);
   session.OnSealed(update);
   rank.sealed = {name_,      IndexOf(rank), static_cast<std::uint32_t>(ranks_.size()),
                  rank.id,    update,        work.first_step,
@@ -239,9 +254,7 @@ void SimSite::Seal(Rank& rank) {
   StartNewWork(rank);
 }
 
-void SimSite::StartNewWork(Rank& rank) const {
-  rank.work = {.first_step = steps_ + 1, .base_version = rank.merged_version};
-}
+void SimSite::StartNewWork(Rank& rank) { rank.work = {.base_version = rank.merged_version}; }
 
 std::uint32_t SimSite::IndexOf(const Rank& rank) const {
   return static_cast<std::uint32_t>(&rank - ranks_.data());

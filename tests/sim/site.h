@@ -1,5 +1,6 @@
-// A site of one or more ranks that step together, each with the client's real Session. It outlives
-// its hub's processes, and has faults of its own.
+// A site of one or more ranks, each with the client's real Session. They agree on each step's plan,
+// but ask for it and carry it out in their own time. It outlives its hub's processes, and has
+// faults of its own.
 #pragma once
 
 #include <functional>
@@ -25,10 +26,15 @@ class SimSite {
           std::string name, Dial dial, Instant faults_end);
 
   void Mark();
-  // Whether each update from before Mark has its fate.
+  // Whether each update from before Mark has its fate, and two more have reached a delta.
   [[nodiscard]] bool informed() const;
 
  private:
+  struct Plan {
+    bool seal = true;
+    std::uint64_t refused_update = 0;
+    std::uint64_t step = 0;  // Of all the site's lives.
+  };
   struct Rank {
     std::optional<Session> session;  // Empty while it is down.
     std::uint64_t id = 0;            // Of its session.
@@ -37,16 +43,14 @@ class SimSite {
     Instant next_heartbeat;
     std::optional<proto::Model> download;
     std::uint64_t merged_version = 0;
+    Instant busy_until;
+    std::optional<Plan> vote;  // It waits for the other ranks'.
+    std::optional<Plan> plan;  // Agreed, and yet to be carried out.
     Work work;
     Part sealed;  // Its newest update.
     std::uint64_t marked_update = 0;
-    std::uint64_t planned_epoch = 0;
     std::optional<Instant> leaves_at;
     bool said_leaving = false;
-  };
-  struct Plan {
-    bool seal = true;
-    std::uint64_t refused_update = 0;
   };
 
   void Tick();
@@ -56,10 +60,12 @@ class SimSite {
   static void HangUp(Rank& rank);
   void Talk(Rank& rank);
   void Take(Rank& rank, const proto::ToSite& message);
-  void Train();
+  void Train(Rank& rank);
+  void Agree();
+  [[nodiscard]] Duration Pause() const;
   void Leave(Rank& rank);
   void Seal(Rank& rank);
-  void StartNewWork(Rank& rank) const;
+  static void StartNewWork(Rank& rank);
   [[nodiscard]] std::uint32_t IndexOf(const Rank& rank) const;
 
   World& world_;
@@ -76,8 +82,7 @@ class SimSite {
   std::uint64_t launch_ = 1;
   std::optional<Version> newest_seen_;
   std::uint64_t steps_ = 0;  // Of all its lives.
-  Instant next_step_;
-  std::optional<Plan> plan_;  // Agreed at one tick, and carried out at the next.
+  std::uint64_t marked_updates_ = 0;
 };
 
 }  // namespace headwater::sim

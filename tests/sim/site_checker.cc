@@ -17,6 +17,7 @@ void SiteChecker::OnClosed(const DeltaId& delta, const Folded& folded) {
     update.part = part;
   }
   World::Require(ranks.size() == first.ranks, "an update was folded without one of its ranks");
+  ++folded_[first.site];
   for (std::uint64_t step = first.first_step; step < first.first_step + first.steps; ++step) {
     World::Require(steps_[first.site].insert(step).second, "a step is in two updates");
   }
@@ -74,6 +75,11 @@ void SiteChecker::Audit() {
     World::Require(books_[site.first].AccountOf(site.second).applied_tokens == applied,
                    "the ledger credits a site with other tokens than its versions hold");
   }
+}
+
+std::uint64_t SiteChecker::updates_of(const std::string& site) const {
+  const auto found = folded_.find(site);
+  return found == folded_.end() ? 0 : found->second;
 }
 
 bool SiteChecker::has_fate(std::uint64_t session, std::uint64_t update) const {

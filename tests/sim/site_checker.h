@@ -33,6 +33,8 @@ class SiteChecker {
   void Audit();
 
   [[nodiscard]] bool has_fate(std::uint64_t session, std::uint64_t update) const;
+  // How many of the site's have reached a delta.
+  [[nodiscard]] std::uint64_t updates_of(const std::string& site) const;
 
  private:
   struct Update {
@@ -49,6 +51,7 @@ class SiteChecker {
   const Ledger& chosen_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Update> updates_;  // By session and number.
   std::map<std::string, std::set<std::uint64_t>> steps_;               // In deltas, by site.
+  std::map<std::string, std::uint64_t> folded_;                        // Updates, by site.
   std::map<RegionId, Books> books_;
   std::uint64_t booked_ = 0;  // Entries.
 };

@@ -23,7 +23,8 @@ class Sites {
   std::unique_ptr<SimRegion> MakeRegion(SimRegion::Context context);
 
   void Mark();
-  // Whether the sites of every running hub know the fate of each update from before Mark.
+  // Whether the sites of every running hub know the fate of each update from before Mark, and have
+  // gone on.
   bool Informed();
 
  private:

@@ -48,10 +48,15 @@ void Exchange::WaitForNews() {
   fresh_news_ = false;
 }
 
-std::future<void> Exchange::Seal(const Work& work, std::uint64_t epoch, bool hurry) {
+void Exchange::OnPlan() {
+  const std::scoped_lock lock(mutex_);
+  if (session_.OnPlan()) link_.Post([this] { OfferIfDue(); });
+}
+
+std::future<void> Exchange::Seal(const Work& work, bool hurry) {
   // Queued under the lock, so that any model that settles this update is queued behind it.
   return Update([&](Session& session) {
-    const std::uint64_t update = session.BeginSeal(work, epoch);
+    const std::uint64_t update = session.BeginSeal(work);
     std::packaged_task<void()> task([this, work, hurry, update, codec = CodecOf(session)] {
       link_.Post([this, work, update, codes = weights_.Seal(update, codec, hurry)] {
         newest_update_ = codes;
@@ -141,6 +146,9 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
     case proto::ToSite::kCall:
       Update([&](Session& session) { session.OnCall(frame.call()); });
       OfferIfDue();
+      return {};
+    case proto::ToSite::kPeerOffered:
+      Update([](Session& session) { session.OnPeerOffered(); });
       return {};
     case proto::ToSite::kJudged:
       Update([&](Session& session) { session.OnJudged(frame.judged()); });

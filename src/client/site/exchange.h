@@ -43,8 +43,9 @@ class Exchange final : private HubLink::Handler {
   // Returns when the view may have changed, or after a tenth of a second.
   void WaitForNews();
 
+  void OnPlan();
   // Reads the weights on the worker. They must not change until the result is ready.
-  std::future<void> Seal(const Work& work, std::uint64_t epoch, bool hurry);
+  std::future<void> Seal(const Work& work, bool hurry);
   void set_step_s(double step_s) { step_s_ = step_s; }
   void OnReset(std::uint64_t refused_update);
   void AnnounceLeaving();

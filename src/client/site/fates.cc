@@ -94,6 +94,8 @@ void Fates::Abandon() {
   for (auto& [update, sent] : std::exchange(unanswered_, {})) {
     if (sent.credit) {
       orphans_[update] = std::move(sent);
+    } else if (update == newest_) {
+      unanswered_[update] = std::move(sent);
     } else {
       Lose(update, sent, kLostWithHub);
     }

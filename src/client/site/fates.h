@@ -29,7 +29,8 @@ class Fates {
   void OnJudged(const proto::Judged& judged);
   void OnPast(const proto::Past& past);
 
-  // No receipt will come for the updates that have none, as their hub is gone.
+  // No receipt will come for the updates that have none, as their hub is gone. The newest stays
+  // unanswered if no hub can have taken it.
   void Abandon();
   // The newest update won't be offered again. Requires that no hub has taken it.
   void DropNewest(const std::string& reason);

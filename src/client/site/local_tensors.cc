@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
 
 #include "base/dtypes.h"
+#include "base/try.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -42,10 +44,32 @@ void AddToIntegers(std::span<const float> change, std::byte* data, std::span<flo
   }
 }
 
+// Each merge would be added to such memory twice, and the surplus would go out as work.
+Status CheckApart(const std::vector<Tensor>& tensors) {
+  const auto begin = [](const Tensor* tensor) {
+    return std::bit_cast<std::uintptr_t>(tensor->data);
+  };
+  std::vector<const Tensor*> held;
+  for (const Tensor& tensor : tensors) {
+    if (tensor.data != nullptr && tensor.count > 0) held.push_back(&tensor);
+  }
+  std::ranges::stable_sort(held, {}, begin);
+  const auto pair = std::ranges::adjacent_find(held, [&](const Tensor* low, const Tensor* high) {
+    return begin(high) - begin(low) < low->count * FactsOf(low->spec.dtype).bytes;
+  });
+  if (pair == held.end()) return {};
+  return Error{
+      ErrorCode::kInvalid,
+      fmt::format("tensors \"{}\" and \"{}\" overlap in memory; give each its own, or list "
+                  "a tied one once, with its other names as aliases",
+                  pair[0]->spec.name, pair[1]->spec.name)};
+}
+
 }  // namespace
 
 Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<Tensor>& tensors,
                                       Parameters parameters) {
+  HW_TRY(CheckApart(tensors));
   LocalTensors local;
   local.values_ = packing.values();
   if (parameters == Parameters::kElsewhere) local.first_here_ = packing.parameter_values();

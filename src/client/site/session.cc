@@ -33,14 +33,12 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
   if (!ValidLanBits(welcome.bits()) || !ValidModelBits(welcome.model_bits()))
     return Broken("an unknown codec");
   if (!welcome.remembers() || welcome.hub_nonce() != hub_nonce_) {
-    ++epoch_;
-    abandoned_ = updates_;
-    untaken_.reset();
     fates_.Abandon();
-  } else {
-    const bool lost = updates_ > welcome.last_taken() && fates_.unanswered(updates_);
-    untaken_ = lost ? newest_offer_ : std::nullopt;
+    if (welcome.bits() != bits_) fates_.DropNewest("its hub restarted with other lan_bits");
+    abandoned_ = updates_ - (fates_.unanswered(updates_) ? 1 : 0);
   }
+  const bool lost = updates_ > welcome.last_taken() && fates_.unanswered(updates_);
+  untaken_ = lost ? newest_offer_ : std::nullopt;
   connected_ = true;
   hub_nonce_ = welcome.hub_nonce();
   bits_ = welcome.bits();
@@ -59,7 +57,6 @@ void Session::OnDisconnect() { connected_ = called_ = last_call_ = awaits_credit
 
 void Session::OnCrew(std::uint64_t crew) {
   if (std::exchange(crew_, crew).value_or(crew) == crew) return;
-  ++epoch_;
   must_reset_ = true;
   if (untaken_) DropNewest("another rank of the site restarted, and its part is gone");
 }
@@ -110,13 +107,24 @@ Result<proto::Gift> Session::Gift(const proto::Ask& ask) const {
 void Session::OnCall(const proto::Call& call) {
   called_ = true;
   last_call_ = call.last();
+  peer_offered_ = declines_ = false;
 }
 
-std::uint64_t Session::BeginSeal(const Work& work, std::uint64_t epoch) {
+// The peer sealed by a plan that this rank has carried out too, so this rank's part is gone.
+bool Session::OnPlan() {
+  if (!peer_offered_ || !called()) return false;
+  declines_ = true;
+  return true;
+}
+
+std::uint64_t Session::BeginSeal(const Work& work) {
+  if (untaken_) DropNewest("the loop sealed another before the hub had taken it");
   proto::Offer& offer = newest_offer_.emplace();
   offer.set_update(++updates_);
   offer.set_tokens(work.tokens);
   offer.set_steps(work.steps);
+  offer.set_last_reset(last_reset_);
+  offer.set_steps_before(std::exchange(steps_before_, steps_before_ + work.steps));
   offer.set_base_version(work.base_version);
   offer.mutable_decay()->Add(work.decay.begin(), work.decay.end());
   offer.set_noise(work.noise);
@@ -128,8 +136,6 @@ std::uint64_t Session::BeginSeal(const Work& work, std::uint64_t epoch) {
   fates_.OnSealed(offer);
   untaken_ = offer;
   sealing_ = true;
-  // Another rank may have sealed it just before the change, and all must agree.
-  if (epoch != epoch_) DropNewest("its hub or another rank restarted while it was sealed");
   return updates_;
 }
 
@@ -138,7 +144,7 @@ void Session::OnSealed(std::uint64_t update) {
 }
 
 std::optional<proto::Offer> Session::TakeOffer() {
-  if (!called_ || sealing_ || (!untaken_ && !out_of_work_)) return std::nullopt;
+  if (!called_ || sealing_ || (!untaken_ && !out_of_work_ && !declines_)) return std::nullopt;
   called_ = false;
   awaits_credit_ = untaken_.has_value();
   if (untaken_ && !untaken_->decay().empty()) {
@@ -178,8 +184,8 @@ Fingerprints Session::constants() const {
 }
 
 std::uint64_t Session::reset_due() const {
-  if (must_reset_) return std::max<std::uint64_t>(1, last_refused_);
-  return last_refused_ > recovered_from_ ? last_refused_ : 0;
+  const bool due = must_reset_ || last_refused_ > recovered_from_;
+  return due ? std::max(last_reset_ + 1, last_refused_) : 0;
 }
 
 bool Session::OnApplied(const Restore& restore) {
@@ -191,8 +197,9 @@ bool Session::OnApplied(const Restore& restore) {
 }
 
 void Session::OnReset(std::uint64_t refused_update) {
-  // A rank that has restarted has made fewer updates than the others.
-  recovered_from_ = std::max(recovered_from_, std::min(refused_update, updates_));
+  recovered_from_ = updates_;
+  last_reset_ = refused_update;
+  steps_before_ = 0;
   must_reset_ = false;
   shown_restore_ = applied_restore_.value_or(Restore());
 }

@@ -1,6 +1,7 @@
 // A rank's decisions in the protocol of proto/site.proto. It sees no socket, clock or vector.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -50,8 +51,12 @@ class Session {
   [[nodiscard]] Result<proto::Gift> Gift(const proto::Ask& ask) const;
 
   void OnCall(const proto::Call& call);
-  // Numbers an update. `epoch` is what epoch() was when the seal was planned.
-  std::uint64_t BeginSeal(const Work& work, std::uint64_t epoch);
+  void OnPeerOffered() { peer_offered_ = true; }
+  // The loop has carried out all earlier plans, and makes the next. Returns whether an Offer is
+  // due.
+  bool OnPlan();
+  // Numbers an update.
+  std::uint64_t BeginSeal(const Work& work);
   void OnSealed(std::uint64_t update);
   // The loop has ended, and has no work left to seal.
   void OnLastWorkSealed() { out_of_work_ = true; }
@@ -69,17 +74,19 @@ class Session {
   std::vector<Fates::News> TakeNews() { return fates_.TakeNews(); }
 
   // StepPlan::refused_update. After another rank's restart, the work that this rank has not handed
-  // in lacks that rank's part, so it goes like refused work.
+  // in lacks that rank's part, so it goes like refused work. It is larger for each reset.
   [[nodiscard]] std::uint64_t reset_due() const;
-  // All ranks have taken the regional model again, for the largest of their reset_due.
   // P is now a model with this last restore. Returns whether that is new to a site that had one.
   // The loop's weights must then be reset, and progress() shows the restore from that moment.
   bool OnApplied(const Restore& restore);
+  // All ranks have taken the regional model again, for the largest of their reset_due.
   void OnReset(std::uint64_t refused_update);
 
   // Whether the hub is waiting for a new update.
-  [[nodiscard]] bool called() const { return called_ && !untaken_; }
-  [[nodiscard]] bool wants_seal() const { return called() && updates_ - settled_ < kMaxUnsettled; }
+  [[nodiscard]] bool called() const { return called_ && !untaken_ && !declines_; }
+  [[nodiscard]] bool wants_seal() const {
+    return called() && updates_ - std::max(settled_, abandoned_) < kMaxUnsettled;
+  }
   // How the newest update ended, once that is known: its receipt, or if `durable` its verdict.
   [[nodiscard]] std::optional<Status> Outcome(bool durable) const {
     return fates_.Outcome(durable);
@@ -88,8 +95,6 @@ class Session {
   [[nodiscard]] bool connected() const { return connected_; }
   [[nodiscard]] bool dismissed() const { return last_call_ && !called_; }
   [[nodiscard]] bool has_model() const { return held_.has_value(); }
-  // Grows each time that a hub doesn't know this session, or another rank restarts.
-  [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
   [[nodiscard]] std::uint32_t bits() const { return bits_; }
   [[nodiscard]] std::uint32_t model_bits() const { return model_bits_; }
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
@@ -111,7 +116,6 @@ class Session {
 
   bool connected_ = false;
   std::uint64_t hub_nonce_ = 0;
-  std::uint64_t epoch_ = 0;
   std::optional<std::uint64_t> crew_;
   bool must_reset_ = false;  // The crew has changed, or the run was restored.
   std::optional<Restore> applied_restore_;
@@ -120,6 +124,8 @@ class Session {
   std::uint32_t model_bits_ = 0;
   bool called_ = false;
   bool last_call_ = false;
+  bool peer_offered_ = false;  // These two are about the open Call.
+  bool declines_ = false;
   bool out_of_work_ = false;
 
   std::uint64_t updates_ = 0;
@@ -132,7 +138,9 @@ class Session {
   std::uint64_t abandoned_ = 0;  // No model will say that it settles the updates up to this one.
 
   std::uint64_t last_refused_ = 0;
-  std::uint64_t recovered_from_ = 0;  // The last refused update that led to a reset.
+  std::uint64_t recovered_from_ = 0;  // The weights have been reset since this update.
+  std::uint64_t last_reset_ = 0;      // These two are as in proto::Offer.
+  std::uint64_t steps_before_ = 0;
   Fates fates_;
 };
 

@@ -24,11 +24,22 @@ using View = Exchange::View;
 
 // How long Leave waits for a receipt when it is given no time of its own.
 constexpr Duration kReceiptWithin = std::chrono::minutes(1);
+// And then for the hub to let it go, which a hub that lacks one of the ranks never does.
+constexpr Duration kDismissalWithin = std::chrono::seconds(3);
 constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
 // A rank that has taken the run's order may be refused once more, with one that hasn't yet.
 constexpr int kMostTries = 4;
 // How much of the step time that the hub is told comes from the newest step.
 constexpr double kStepTimeWeight = 0.25;
+constexpr std::string_view kWhyReset =
+    "the site had to take the regional model again, as after a refused update, a restore or "
+    "another rank's restart";
+
+Error Unconfirmed() {
+  return {ErrorCode::kUnavailable,
+          "the last work wasn't confirmed in time, though it may still count; check `headwater "
+          "status`, and give the next job's leave more time"};
+}
 
 proto::Hello MakeHello(const SiteOptions& options, const Layout& layout, const Share& holds) {
   proto::Hello hello;
@@ -124,8 +135,8 @@ class TrainingSite final : public Site {
   }
 
   StepPlan Plan() override {
+    exchange_->OnPlan();
     return exchange_->With([this](const View& view) {
-      planned_epoch_ = view.session.epoch();
       return StepPlan{
           .merge = weights_->can_merge(),
           .seal = view.session.wants_seal() && !(has_peers_ && (first_step_ || jumps_.in_doubt())),
@@ -147,6 +158,7 @@ class TrainingSite final : public Site {
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
     if (plan.refused_update != 0 || !load->empty()) {
       if (plan.refused_update != 0) exchange_->OnReset(plan.refused_update);
+      DropWork(plan.refused_update != 0 ? kWhyReset : "the weights were loaded in the last step");
       Reset();
       return {};
     }
@@ -155,11 +167,8 @@ class TrainingSite final : public Site {
       weights_->Merge();
       jumps_.AfterMerge();
     }
-    if (!(plan.seal || owes_seal_) || work_.tokens == 0) return {};
-    // A doubt that began with this step wasn't in the plan, so the other ranks seal and then wait.
-    // The hub refuses this one's later seal for its steps, and all start again.
-    owes_seal_ = has_peers_ && jumps_.in_doubt();
-    if (!jumps_.in_doubt()) Seal(overlap_);
+    // A doubt that began with this step wasn't in the plan. If other ranks seal, all start again.
+    if (plan.seal && work_.tokens > 0 && !jumps_.in_doubt()) Seal(overlap_);
     return {};
   }
 
@@ -206,16 +215,20 @@ class TrainingSite final : public Site {
   }
 
   Status Leave(std::chrono::milliseconds durable_within) override {
-    if (left_) return {};
+    if (left_)
+      return Outcome(durable_within.count() > 0).value_or(Refusal().value_or(Unconfirmed()));
     FinishSeal();
     // A signal's handler may call this from `interrupted`. The first call then goes on waiting.
     if (std::exchange(leaving_, true)) return HandIn(durable_within);
     const Status unloaded = work_.tokens > 0 || jumps_.in_doubt() ? jumps_.CheckAtEnd() : Status();
-    if (!unloaded.ok()) StartNewWork();
+    if (!unloaded.ok()) {
+      dropped_ = unloaded;
+      StartNewWork();
+    }
     const Status status = HandIn(durable_within);
     exchange_->Stop();
     left_ = true;
-    return unloaded.ok() ? status : unloaded;
+    return Outcome(durable_within.count() > 0).value_or(status);
   }
 
   [[nodiscard]] Fingerprints constants() const override {
@@ -270,6 +283,14 @@ class TrainingSite final : public Site {
     work_ = {.first_step = work_.first_step + work_.steps, .base_version = merged_version_};
   }
 
+  void DropWork(std::string_view why) {
+    if (work_.tokens > 0) {
+      dropped_ =
+          Error{ErrorCode::kRefused, fmt::format("the last steps are in no version: {}", why)};
+    }
+    StartNewWork();
+  }
+
   void Reset() {
     merged_version_ = AppliedVersion();
     weights_->Reset();
@@ -282,7 +303,8 @@ class TrainingSite final : public Site {
     work_.noise = noise_;
     work_.unit = unit_;
     work_.batches.assign(batches_.begin(), batches_.end());
-    seal_ = exchange_->Seal(work_, planned_epoch_, /*hurry=*/!overlap);
+    seal_ = exchange_->Seal(work_, /*hurry=*/!overlap);
+    dropped_ = {};
     StartNewWork();
     if (!overlap) FinishSeal();
   }
@@ -298,22 +320,28 @@ class TrainingSite final : public Site {
     const Instant deadline = Clock::now() + (durable ? limit : kReceiptWithin);
     exchange_->AnnounceLeaving();
     HW_TRY(WaitUntil(deadline, [this] {
-      if (Plan().refused_update != 0) StartNewWork();  // It was built on refused weights.
-      if (work_.tokens > 0 &&
-          exchange_->With([](const View& view) { return view.session.called(); })) {
-        Seal(/*overlap=*/false);
-      }
+      const auto [reset_due, called] = exchange_->With([](const View& view) {
+        return std::pair(view.session.reset_due() != 0, view.session.called());
+      });
+      if (reset_due) DropWork(kWhyReset);
+      if (work_.tokens > 0 && called) Seal(/*overlap=*/false);
       return work_.tokens == 0;
     }));
     exchange_->OnLastWorkSealed();
-    std::optional<Status> outcome;
-    const Status status = WaitUntil(deadline, [&] {
-      return exchange_->With([&](const View& view) {
-        outcome = view.session.Outcome(durable);
-        return outcome && (view.session.dismissed() || !view.session.connected());
-      });
-    });
-    return outcome.value_or(status);
+    HW_TRY(WaitUntil(deadline, [&] { return Outcome(durable).has_value(); }));
+    static_cast<void>(WaitUntil(std::min(deadline, Clock::now() + kDismissalWithin), [this] {
+      return exchange_->With(
+          [](const View& view) { return view.session.dismissed() || !view.session.connected(); });
+    }));
+    return Outcome(durable).value_or(Unconfirmed());
+  }
+
+  // How the last step ended, once that is known: with a receipt, or if `durable` in a version.
+  [[nodiscard]] std::optional<Status> Outcome(bool durable) const {
+    if (work_.tokens > 0) return std::nullopt;
+    const std::optional<Status> newest = exchange_->With(
+        [&](const View& view) { return view.session.Outcome(durable && dropped_.ok()); });
+    return newest && newest->ok() ? dropped_ : newest;
   }
 
   Status WaitUntil(Instant deadline, const std::function<bool()>& done) {
@@ -322,11 +350,7 @@ class TrainingSite final : public Site {
       if (events_.interrupted && events_.interrupted()) {
         return Error{ErrorCode::kCancelled, "interrupted while waiting for the hub"};
       }
-      if (Clock::now() >= deadline) {
-        return Error{ErrorCode::kUnavailable,
-                     "the last work wasn't confirmed in time, though it may still count; check "
-                     "`headwater status`, or wait longer"};
-      }
+      if (Clock::now() >= deadline) return Unconfirmed();
       exchange_->WaitForNews();
     }
     return {};
@@ -340,14 +364,13 @@ class TrainingSite final : public Site {
   std::optional<Weights> weights_;
   std::optional<Exchange> exchange_;
   Jumps jumps_;
-  bool owes_seal_ = false;
   bool leaving_ = false;
   bool left_ = false;
 
   Work work_;
+  Status dropped_;  // Why steps that came after the newest update will be in none.
   std::future<void> seal_;
   std::uint64_t merged_version_ = 0;
-  std::uint64_t planned_epoch_ = 0;
   float noise_ = 0;
   Unit unit_ = Unit::kTokens;
   std::set<std::uint32_t> batches_;

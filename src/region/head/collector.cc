@@ -51,6 +51,13 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
   mail_.book().Offered(rank.session);
   if (!is_new) place.rank->finished = exchange.last();
   if (!is_new && offer.update() != 0) SendCredit(place.rank->connection, offer.update(), nullptr);
+  if (is_new && exchange.due().size() == 1) {
+    proto::ToSite message;
+    message.set_peer_offered(true);
+    for (const std::uint32_t peer : exchange.unanswered()) {
+      driver_.Send(place.site->ranks.at(peer).connection, message);
+    }
+  }
   if (!exchange.answered()) return {};
   if (!exchange.due().empty()) {
     const std::string fault = exchange.Fault();

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "proto/site.pb.h"
@@ -29,6 +30,7 @@ class Exchange {
   // Zero before Begin.
   [[nodiscard]] UpdateId id() const { return update_.id; }
   [[nodiscard]] bool last() const { return last_; }
+  [[nodiscard]] const std::set<std::uint32_t>& unanswered() const { return unanswered_; }
   [[nodiscard]] bool answered() const { return unanswered_.empty(); }
   // The ranks that have offered a part that isn't in yet, with their numbers for it.
   [[nodiscard]] const std::map<std::uint32_t, std::uint64_t>& due() const { return due_; }
@@ -43,8 +45,9 @@ class Exchange {
   std::set<std::uint32_t> unanswered_;
   std::map<std::uint32_t, std::uint64_t> due_;
   std::optional<std::uint32_t> counted_rank_;
-  std::vector<std::uint64_t> steps_;  // By rank.
-  double losses_ = 0;                 // The ranks that have reported one.
+  std::vector<std::uint64_t> steps_;                          // By rank.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> starts_;  // Where the ranks' steps begin.
+  double losses_ = 0;                                         // The ranks that have reported one.
   SiteUpdate update_;
 };
 

@@ -1,0 +1,109 @@
+// A site's ranks act as one, whenever a hub or one of them restarts.
+#include "region/test_hub.h"
+
+namespace headwater::regional {
+namespace {
+
+using testing::HasSubstr;
+
+class Ranks : public testing::Test {
+ protected:
+  void SetUp() override {
+    hub_.Begin(0);
+    low_.options.find_loads = high_.options.find_loads = false;
+    low_.StartJoin();
+    ASSERT_TRUE(high_.Join().ok() && low_.FinishJoin().ok());
+  }
+
+  // Until both ranks would seal at their next step.
+  void StepToASeal() {
+    StepTogether(low_, high_, 0, 0);
+    ASSERT_TRUE(Eventually([&] { return low_.site->Plan().seal && high_.site->Plan().seal; }));
+  }
+
+  void RestartHub() {
+    const std::uint64_t old = low_.record().hub_nonce;
+    hub_.Restart();
+    hub_.Begin(0);
+    ASSERT_TRUE(Eventually(
+        [&] { return low_.record().hub_nonce != old && high_.record().hub_nonce != old; }));
+  }
+
+  // Leaves, and expects that the delta holds `sum` for both ranks.
+  void ExpectHandedIn(float sum) {
+    auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(0ms); });
+    ASSERT_TRUE(high_.site->Leave(0ms).ok() && leaving.get().ok());
+    std::vector<float> delta;
+    hub_.Seal(delta);
+    EXPECT_EQ(delta[0], sum);
+    EXPECT_EQ(delta[299'999], sum);
+  }
+
+  TestHub hub_;
+  TestSite low_{hub_, "big", 0, 0, 2};
+  TestSite high_{hub_, "big", 0, 1, 2};
+};
+
+TEST_F(Ranks, GoOnIfTheHubRestartsBetweenTheirPlans) {
+  StepToASeal();
+  RestartHub();
+  ASSERT_TRUE(Eventually([&] { return high_.site->Plan().seal; }));
+  low_.Step(1, 10, {.seal = true});
+  high_.Step(1, 10, {.seal = true});
+  ASSERT_TRUE(Eventually([&] { return StepTogether(low_, high_), hub_->OpenBase().has_value(); }));
+  ExpectHandedIn(1);
+}
+
+TEST_F(Ranks, GoOnIfTheHubRestartsBetweenTheirSeals) {
+  StepToASeal();
+  low_.Step(1, 10, {.seal = true});
+  RestartHub();
+  high_.Step(1, 10, {.seal = true});
+  ASSERT_TRUE(Eventually([&] { return StepTogether(low_, high_), hub_->OpenBase().has_value(); }));
+  ExpectHandedIn(1);
+}
+
+TEST_F(Ranks, StartAgainIfOnlyOneOfThemSeals) {
+  StepToASeal();
+  low_.Step(1, 10, {.seal = true});
+  high_.Step(1, 10, {});
+  ASSERT_TRUE(Eventually([&] { return StepTogether(low_, high_), hub_->OpenBase().has_value(); }));
+  StepTogether(low_, high_, 2);
+  ExpectHandedIn(2);
+}
+
+TEST_F(Ranks, EquallyManyStepsAreNotTheSameSteps) {
+  StepToASeal();
+  low_.Step(1, 10, {.refused_update = 1});
+  high_.Step(1, 10, {.refused_update = 2});
+  low_.Step(1, 10, {.seal = true});
+  high_.Step(1, 10, {.seal = true});
+  ASSERT_TRUE(Eventually([&] { return !low_.record().receipts.empty(); }));
+  EXPECT_THAT(low_.record().receipts.front().refusal, HasSubstr("different steps"));
+  EXPECT_FALSE(hub_->OpenBase());
+}
+
+TEST_F(Ranks, LeavingFailsIfAnotherRanksRestartDroppedTheLastSteps) {
+  low_.Step(1, 10, {});
+  high_.site.reset();
+  ASSERT_TRUE(high_.Join().ok());
+  ASSERT_TRUE(Eventually([&] { return low_.site->Plan().refused_update != 0; }));
+  const Status left = low_.site->Leave(60s);
+  ASSERT_FALSE(left.ok());
+  EXPECT_THAT(left.error().message, HasSubstr("the last steps are in no version"));
+}
+
+TEST_F(Ranks, OneWhoseWorkIsInDoesNotWaitForTheOthersToLeave) {
+  StepToASeal();
+  StepTogether(low_, high_, 1);
+  auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(24h); });
+  ASSERT_TRUE(Eventually([&] { return hub_->OpenBase().has_value(); }));
+  std::vector<float> delta;
+  hub_.Judge(hub_.Seal(delta), true);
+  const bool returned = leaving.wait_for(kPatience) == std::future_status::ready;
+  EXPECT_TRUE(high_.site->Leave(24h).ok());
+  EXPECT_TRUE(returned && leaving.get().ok());
+}
+
+}  // namespace
+}  // namespace headwater::regional
