@@ -28,6 +28,7 @@ struct ClosedDelta {
   double seconds = 0;  // The time that its rounds cover.
   double steps = 0;    // Optimizer steps of a typical site in that time.
   Stride stride;
+  double round_step_s = 0;  // The step by which the region times its rounds: its median site's.
   proto::Tally tally;
   // As in proto::DeltaHeader: by the version that updates were trained from, their assumed age.
   std::map<std::uint64_t, std::uint64_t> rebased;

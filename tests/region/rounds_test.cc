@@ -157,6 +157,18 @@ TEST(Rounds, ThatVersionsCutShortTakeEachStepAsItEnds) {
   EXPECT_LE(region.longest_wait, 6s);
 }
 
+TEST(Rounds, ThatVersionsCutShortCallAQuickSiteAmongSlowOnes) {
+  Clockwork region({3s, 3s, 150ms}, 10ms);
+  region.RunFor(1ms);
+  for (int cut = 0; cut < 60; ++cut) {
+    region.rounds.WantModel();
+    region.rounds.CutShort();
+    region.RunFor(500ms);
+  }
+  EXPECT_NEAR(region.sites[0].delivered, 10, 1);
+  EXPECT_GE(region.sites[2].delivered, 29);
+}
+
 TEST(Rounds, AreNotCutShortWhileTransfersTakeTheTime) {
   Clockwork region({100ms, 100ms}, 5s);
   region.RunFor(12s);

@@ -327,7 +327,10 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
   open_base_.reset();
   // Its next round is due well within this time, unless its sites are gone.
   const double round_s = work.seconds / std::max(1.0, work.steps) * context_.config.round_steps;
-  working_until_ = context_.now() + FromSeconds(1 + 2 * round_s);
+  // The leader goes by the step of a typical token, and would wait for a round that comes far
+  // later.
+  const bool slow_rounds = work.round_step_s > 2 * work.stride.step_s && work.stride.step_s > 0;
+  working_until_ = context_.now() + FromSeconds(slow_rounds ? 0 : 1 + 2 * round_s);
   return header;
 }
 

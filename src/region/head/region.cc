@@ -97,6 +97,7 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
 ClosedDelta Region::Close(std::optional<Codec> codec) {
   HW_CHECK(held());
   ClosedDelta closed = model_.Close();
+  closed.round_step_s = ToSeconds(rounds_.typical_step());
   if (codec) passes_.SetSealing(SealOrder{closed.sequence, *codec});
   return closed;
 }

@@ -192,6 +192,8 @@ std::optional<Instant> Rounds::call_time(const Seat& seat) const {
   if (seat.stage != Stage::kIdle || folding_ || !may_call(seat)) return std::nullopt;
   if (seat.hurried) return opened_;
   if (seat.called_in == round_) return std::nullopt;
+  // Such a round never gets to the time of a quick site's call.
+  if (cut_short_) return opened_;
   return deadline() - seat.step.value_or(typical_step_);
 }
 
