@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "agreement/timing.h"
+#include "base/check.h"
 
 namespace headwater::paxos {
 
@@ -25,6 +26,8 @@ void LedgerScrub::Advance(Instant now) {
     const JournalDamage scrubbed = journal_.Scrub();
     if (!scrubbed.repaired.empty()) Note(scrubbed.repaired + " was damaged");
     found.insert(scrubbed.entries.begin(), scrubbed.entries.end());
+    if (acceptor_.mending()) Regain(scrubbed.regained);
+    Reread();
   }
   LedgerEntries remembered;
   for (const LedgerIndex index : found) {
@@ -37,6 +40,23 @@ void LedgerScrub::Advance(Instant now) {
   if (damaged_.empty() || now < ask_at_) return;
   ask_at_ = now + kFetchTimeout;
   Ask();
+}
+
+void LedgerScrub::Regain(const std::vector<std::string>& stored) {
+  Manifests manifests;
+  for (const std::string& bytes : stored) HW_CHECK(manifests.Add()->ParseFromString(bytes));
+  acceptor_.Learn(manifests);
+}
+
+// A read error may have passed, and there may be no other hub to ask.
+void LedgerScrub::Reread() {
+  LedgerEntries readable;
+  for (const LedgerIndex index : damaged_) {
+    Result<std::string> bytes = acceptor_.ledger().ReadBytes(index);
+    if (!bytes.ok()) break;
+    readable[index] = *std::move(bytes);
+  }
+  Mend(readable);
 }
 
 // Both choices are random, so that neither a lost entry nor a deaf peer holds up the rest.

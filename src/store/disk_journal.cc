@@ -59,7 +59,7 @@ Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
 
   // Entries that the head doesn't count may be pages that a failed fsync left in the cache, so they
   // are written again. A ledger that has lost entries stays as it is until one is to be added.
-  HW_TRY(ledger_.Open(scan.ledger));
+  HW_TRY(ledger_.Open(scan.ledger, head_.entries));
   if (ledger_.size() > head_.entries ||
       (!ledger_.appendable() && ledger_.size() == head_.entries && scan.ledger.salvaged.empty())) {
     HW_TRY(ledger_.Rewrite({}));

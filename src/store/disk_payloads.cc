@@ -69,7 +69,7 @@ struct DiskPayloads::Payload {
   }
 
   [[nodiscard]] StoredPayload Describe() const {
-    StoredPayload stored{id, {}, sealed, damaged};
+    StoredPayload stored{id, {}, sealed, damaged, unread};
     for (const auto& place : shards) stored.present.push_back(place.has_value());
     return stored;
   }
@@ -87,6 +87,7 @@ struct DiskPayloads::Payload {
   std::vector<std::optional<Place>> shards;
   std::optional<SealedPayload> sealed;
   bool damaged = false;
+  bool unread = false;
 };
 
 DiskPayloads::DiskPayloads(FileSystem& files, Path folder, const Digest& mark, Access access)
@@ -124,7 +125,7 @@ Status DiskPayloads::RemoveAll(std::initializer_list<std::string_view> extension
   return {};
 }
 
-Result<std::shared_ptr<DiskPayloads::Payload>> DiskPayloads::ReadFile(const Path& path) {
+Result<DiskPayloads::FoundFile> DiskPayloads::ReadFile(const Path& path) {
   auto reader = RecordReader::Open(files_, path, PayloadFileKind(path));
   HW_TRY(reader);
   const bool named_sealed = path.extension() == kSealed;
@@ -143,7 +144,7 @@ Result<std::shared_ptr<DiskPayloads::Payload>> DiskPayloads::ReadFile(const Path
   }
   const auto id = ValueOf<StoredId>(label, kIdTag);
   if (!id || id->shards > kMaxShards || path != PathOf(id->name, named_sealed)) {
-    return std::shared_ptr<Payload>();
+    return FoundFile{nullptr, reader->unread()};
   }
   const auto payload = std::make_shared<Payload>(
       PayloadId{id->name, static_cast<PayloadKind>(id->kind), id->version, id->shards});
@@ -152,24 +153,26 @@ Result<std::shared_ptr<DiskPayloads::Payload>> DiskPayloads::ReadFile(const Path
   for (const auto& [shard, place] : places) {
     if (shard < id->shards) payload->shards[shard] = place;
   }
-  if (!named_sealed) return payload;
+  if (!named_sealed) return FoundFile{payload, reader->unread()};
   // Format 1 has no mark, and no second label.
   const bool labelled = label_records == (reader->version() == 1 ? 1 : 4);
   if (labelled && !reader->TakeDamage()) payload->sealed = payload->Summary();
   payload->damaged = !payload->sealed;
-  return payload;
+  payload->unread = !reader->unread().ok();
+  return FoundFile{payload, reader->unread()};
 }
 
 Status DiskPayloads::LoadFile(const Path& path, bool only_marked) {
   const auto found = ReadFile(path);
   HW_TRY(found);
-  const std::shared_ptr<Payload>& payload = *found;
+  const auto& [payload, unread] = *found;
   const bool named_sealed = path.extension() == kSealed;
   if (named_sealed && (!payload || payload->damaged)) {
-    damage_.push_back(fmt::format("{} fails its checksums", path.string()));
+    damage_.push_back(unread.ok() ? fmt::format("{} fails its checksums", path.string())
+                                  : unread.error().message);
   }
   if (!payload || (only_marked && payload->mark != mark_) || payloads_.contains(payload->id.name)) {
-    if (access_ == Access::kReadOnly) return {};
+    if (access_ == Access::kReadOnly || (named_sealed && !unread.ok())) return {};
     return named_sealed ? MoveAside(path) : files_.Remove(path);
   }
   if (!named_sealed && access_ == Access::kReadWrite) return Rewrite(path, *payload);
@@ -180,7 +183,9 @@ Status DiskPayloads::LoadFile(const Path& path, bool only_marked) {
 // The first that was set aside under a name is the one that this disk had. Later ones were fetched.
 Status DiskPayloads::MoveAside(const Path& path) {
   const Path aside = Path(path).replace_extension(kAside);
-  if (files_.Open(aside, OpenMode::kRead).ok()) return files_.Remove(path);
+  const auto earlier = files_.Open(aside, OpenMode::kRead);
+  if (earlier.ok()) return files_.Remove(path);
+  if (earlier.error().code != ErrorCode::kNotFound) return earlier.error();
   return files_.Rename(path, aside);
 }
 
@@ -279,7 +284,7 @@ Result<SealedPayload> DiskPayloads::Seal(const Digest& name) {
   HW_TRY(synced);
   const std::lock_guard lock(payload->mutex);
   payload->sealed = summary;
-  payload->damaged = false;
+  payload->damaged = payload->unread = false;
   return *summary;
 }
 
@@ -351,12 +356,13 @@ std::optional<StoredPayload> DiskPayloads::Recheck(const Digest& name) {
     // The file's name may not be durable if its seal failed, so it is written again in any case.
     const auto next = std::make_shared<Payload>(before->id);
     next->damaged = true;
+    next->unread = !found.ok() || !found->unread.ok();
     if (!found.ok()) {
       std::ranges::replace_copy_if(
           before->shards, next->shards.begin(),
           [](const auto& place) { return place && !place->durable; }, std::optional<Place>());
-    } else if (*found && ToStored((*found)->id) == ToStored(before->id)) {
-      next->shards = (*found)->shards;
+    } else if (found->payload && ToStored(found->payload->id) == ToStored(before->id)) {
+      next->shards = found->payload->shards;
     }
     const std::lock_guard lock(mutex_);
     payloads_[name] = next;

@@ -48,8 +48,12 @@ class DiskPayloads final : public PayloadStore {
  private:
   struct Payload;
 
-  // Null if the file doesn't say which payload it is.
-  Result<std::shared_ptr<Payload>> ReadFile(const Path& path);
+  struct FoundFile {
+    std::shared_ptr<Payload> payload;  // Null if the file doesn't say which payload it is.
+    Status unread;                     // A read that failed.
+  };
+
+  Result<FoundFile> ReadFile(const Path& path);
   Status LoadFile(const Path& path, bool only_marked);
   Status MoveAside(const Path& path);
   Status RemoveAll(std::initializer_list<std::string_view> extensions);

@@ -23,6 +23,7 @@ Result<bool> ScanAcceptor(FileSystem& files, const Path& folder, JournalScan& sc
   const auto head = ValueOf<DiskHead>(records, kHeadTag);
   if (!scan.owner || !head || !records.contains(kAcceptorTag)) {
     if (reader->exists()) scan.damage.push_back(fmt::format("{} is unreadable", kAcceptorFile));
+    scan.unread = reader->unread();
     return false;
   }
   scan.head = *head;
@@ -36,6 +37,7 @@ Result<bool> ScanAcceptor(FileSystem& files, const Path& folder, JournalScan& sc
 
 void NameLedgerDamage(JournalScan& scan) {
   const LedgerScan& ledger = scan.ledger;
+  if (!ledger.unread.ok()) scan.damage.push_back(ledger.unread.error().message);
   if (ledger.damaged_start || (!ledger.exists && scan.head.standing != DiskStanding::kUntrusted)) {
     scan.damage.push_back(fmt::format("{} is missing, or its start is damaged", kLedgerFile));
   }
@@ -63,6 +65,7 @@ const std::string& BootId() {
 Result<std::optional<DiskOwner>> ReadOwner(FileSystem& files, const Path& folder) {
   JournalScan scan;
   HW_TRY(ScanAcceptor(files, folder, scan));
+  HW_TRY(scan.unread);
   return scan.owner;
 }
 
@@ -74,6 +77,7 @@ Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder) {
   HW_TRY(ledger);
   scan.ledger = *std::move(ledger);
   if (!scan.owner) scan.owner = scan.ledger.owner;
+  if (!*has_head && scan.unread.ok()) scan.unread = scan.ledger.unread;
   // The ledger file is made first, so an empty one alone is a start that was cut short.
   if (!*has_head && scan.damage.empty() && !scan.ledger.offsets.empty()) {
     scan.damage.push_back(fmt::format("{} is missing", kAcceptorFile));

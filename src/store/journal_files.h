@@ -38,6 +38,9 @@ struct JournalScan {
   std::string acceptor;
   LedgerScan ledger;
   std::vector<std::string> damage;
+  // A failed read, if it hides the acceptor's record or how long the ledger is. No other hub has a
+  // copy of those, so nothing may then be written.
+  Status unread;
 };
 
 // Changes nothing on the disk.

@@ -1,6 +1,7 @@
 #include "store/ledger_file.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/try.h"
 
@@ -54,6 +55,7 @@ Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder) {
   }
   std::erase_if(scan.salvaged,
                 [&](const auto& entry) { return entry.first <= scan.manifests.size(); });
+  scan.unread = reader->unread();
   scan.owner = DiskOwner::From(start);
   scan.damaged_start |= scan.exists && !scan.owner;
   return scan;
@@ -62,7 +64,7 @@ Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder) {
 LedgerFile::LedgerFile(FileSystem& files, const Path& folder, DiskOwner owner)
     : files_(files), path_(folder / kLedgerFile), owner_(std::move(owner)) {}
 
-Status LedgerFile::Open(const LedgerScan& scan) {
+Status LedgerFile::Open(const LedgerScan& scan, std::uint64_t fsynced) {
   auto reader = RecordReader::Open(files_, path_, kLedgerKind);
   HW_TRY(reader);
   reader_ = *std::move(reader);
@@ -71,7 +73,9 @@ Status LedgerFile::Open(const LedgerScan& scan) {
   size_ = scan.manifests.size();
   last_index_ = scan.salvaged.empty() ? size_ : scan.salvaged.rbegin()->first;
   end_ = scan.end;
-  appendable_ = scan.owner == owner_ && reader_.version() == kFormatVersion &&
+  fsynced_ = fsynced;
+  unread_ = !scan.unread.ok();
+  appendable_ = scan.owner == owner_ && reader_.version() == kFormatVersion && !unread_ &&
                 !scan.damaged_start && !scan.damaged_entries;
   return {};
 }
@@ -84,9 +88,17 @@ void LedgerFile::Note(std::uint64_t index, std::uint64_t offset) {
 
 Status LedgerFile::Rewrite(const LedgerEntries& more) {
   LedgerEntries entries = more;
+  entries.insert(waiting_.begin(), waiting_.end());
   if (reader_.exists()) HW_TRY(reader_.Seek(0));
   while (const std::optional<Record> record = reader_.Next()) {
     if (IsEntry(record->header.tag)) entries.try_emplace(record->header.tag, TextOf(record->body));
+  }
+  const std::uint64_t had = std::max(fsynced_, size_);
+  if (!reader_.unread().ok() &&
+      std::cmp_less(std::distance(entries.begin(), entries.upper_bound(had)), had)) {
+    if (more.empty() || more.rbegin()->first > had) return reader_.unread();
+    waiting_.insert(more.begin(), more.end());
+    return {};
   }
   LedgerFile next(files_, path_.parent_path(), owner_);
   Bytes bytes = FileStart(kLedgerKind, owner_);
@@ -105,6 +117,8 @@ Status LedgerFile::Rewrite(const LedgerEntries& more) {
   last_index_ = std::max(next.last_index_, size_);
   end_ = bytes.size();
   appendable_ = true;
+  unread_ = false;
+  waiting_.clear();
   return {};
 }
 
@@ -135,8 +149,21 @@ Status LedgerFile::Append(std::span<const std::string> manifests) {
 }
 
 std::vector<std::string> LedgerFile::Read(std::uint64_t first_index, std::uint64_t count) {
-  if (BlockOf(first_index) >= offsets_.size()) return std::vector<std::string>(count);
-  return ReadEntries(reader_, offsets_[BlockOf(first_index)], first_index, count);
+  std::vector<std::string> manifests =
+      BlockOf(first_index) < offsets_.size()
+          ? ReadEntries(reader_, offsets_[BlockOf(first_index)], first_index, count)
+          : std::vector<std::string>(count);
+  for (auto copy = waiting_.lower_bound(first_index);
+       copy != waiting_.end() && copy->first < first_index + count; ++copy) {
+    manifests[copy->first - first_index] = copy->second;
+  }
+  return manifests;
+}
+
+std::vector<std::string> LedgerFile::Regain(RecordReader& reader) const {
+  std::vector<std::string> manifests = ReadEntries(reader, 0, size_ + 1, fsynced_ - size_);
+  manifests.erase(std::ranges::find(manifests, ""), manifests.end());
+  return manifests;
 }
 
 // It opens the file by its name, and so also notices one that was deleted or replaced.
@@ -154,6 +181,7 @@ JournalDamage LedgerFile::Scrub() {
     }
   }
   reader->ReadAhead(kReadAheadBytes);
+  if (unread_ && size_ < fsynced_) damage.regained = Regain(*reader);
   const std::uint64_t offset = scrub_block_ < offsets_.size() ? offsets_[scrub_block_] : end_;
   const std::vector<std::string> manifests = ReadEntries(*reader, offset, first_index, count);
   for (std::uint64_t at = 0; at < count; ++at) {

@@ -22,6 +22,7 @@ struct LedgerScan {
   LedgerEntries salvaged;              // The good ones after that.
   std::vector<std::uint64_t> offsets;  // Where each block of entries begins.
   std::uint64_t end = 0;               // Where the last good record ends.
+  Status unread;                       // A read that failed.
 };
 
 // Changes nothing on the disk.
@@ -32,8 +33,11 @@ class LedgerFile {
   LedgerFile(FileSystem& files, const Path& folder, DiskOwner owner);
 
   // Goes on with the file as it was found. It stays open, so that no read needs a descriptor.
-  Status Open(const LedgerScan& scan);
-  // Replaces the file with one that has its good entries and these.
+  // `fsynced` entries were once written to it.
+  Status Open(const LedgerScan& scan, std::uint64_t fsynced);
+  // Replaces the file with one that has its good entries and these. If that would drop an entry
+  // which only couldn't be read, the file stays, and these wait in memory for the next try. It
+  // then fails unless they only stand in for fsynced ones.
   Status Rewrite(const LedgerEntries& more);
   // Durable on success. After a failure, call it again with the same manifests.
   Status Append(std::span<const std::string> manifests);
@@ -50,6 +54,7 @@ class LedgerFile {
 
  private:
   void Note(std::uint64_t index, std::uint64_t offset);
+  std::vector<std::string> Regain(RecordReader& reader) const;
 
   FileSystem& files_;
   Path path_;
@@ -59,6 +64,9 @@ class LedgerFile {
   std::uint64_t size_ = 0;
   std::uint64_t last_index_ = 0;  // More than `size_` if there is a gap.
   std::uint64_t end_ = 0;
+  std::uint64_t fsynced_ = 0;  // At the start.
+  bool unread_ = false;        // Whether a read failed then.
+  LedgerEntries waiting_;      // Good copies that are not yet in the file.
   bool appendable_ = false;
   std::uint64_t scrub_block_ = 0;
 };

@@ -35,7 +35,10 @@ Result<std::optional<ClaimRecord>> ReadClaim(FileSystem& files, const Path& data
   HW_TRY(reader);
   const Records records = reader->Rest();
   const std::optional<DiskOwner> owner = DiskOwner::From(records);
-  if (!owner || !records.contains(kClaimTag)) return std::optional<ClaimRecord>();
+  if (!owner || !records.contains(kClaimTag)) {
+    HW_TRY(reader->unread());
+    return std::optional<ClaimRecord>();
+  }
   ClaimRecord record{.owner = *owner};
   if (const auto stored = ValueOf<StoredClaim>(records, kClaimTag);
       stored && stored->stripe < owner->stripes) {

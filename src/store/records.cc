@@ -22,11 +22,6 @@ std::uint64_t CheckOf(const FileKind& kind, const RecordHeader& header) {
          DigestOf(AsBytes(kind.magic)).low ^ DigestOf(AsBytes(kind.name)).low;
 }
 
-template <typename T>
-bool ReadValue(File& file, std::uint64_t offset, T& value) {
-  return file.Read(offset, std::as_writable_bytes(std::span(&value, 1))).ok();
-}
-
 }  // namespace
 
 RecordHeader RecordHeader::For(const FileKind& kind, std::uint64_t tag, ByteView body) {
@@ -61,7 +56,7 @@ Result<RecordReader> RecordReader::Open(FileSystem& files, const Path& path, con
   HW_TRY(reader.Seek(0));
 
   StoredPreamble preamble;
-  reader.damaged_ = !ReadValue(*reader.file_, 0, preamble) ||
+  reader.damaged_ = !reader.ReadFromFile(0, std::as_writable_bytes(std::span(&preamble, 1))) ||
                     !std::ranges::equal(ViewOf(preamble), Preamble(kind, preamble.version));
   if (!reader.damaged_) reader.version_ = preamble.version;
   if (reader.version_ <= kFormatVersion) return reader;
@@ -85,7 +80,7 @@ std::uint64_t RecordReader::FindHeader() {
     window.erase(window.begin(), window.end() - std::min<std::ptrdiff_t>(std::ssize(window),
                                                                          sizeof(RecordHeader) - 1));
     window.resize(window.size() + count);
-    if (!file_->Read(end, std::span(window).last(count)).ok()) window.clear();
+    if (!ReadFromFile(end, std::span(window).last(count))) window.clear();
     end += count;
     for (std::size_t at = 0; at + sizeof(RecordHeader) <= window.size(); ++at) {
       RecordHeader header;
@@ -135,19 +130,28 @@ Status RecordReader::Seek(std::uint64_t offset) {
   size_ = *size;
   offset_ = std::max<std::uint64_t>(offset, sizeof(StoredPreamble));
   ahead_.clear();
+  unread_ = {};
   return {};
+}
+
+// A file that is too short is damaged, which is known without a read.
+bool RecordReader::ReadFromFile(std::uint64_t offset, std::span<std::byte> out) {
+  if (offset + out.size() > size_) return false;
+  const Status read = file_->Read(offset, out);
+  if (unread_.ok()) unread_ = read;
+  return read.ok();
 }
 
 bool RecordReader::Read(std::uint64_t offset, std::span<std::byte> out) {
   if (offset < ahead_offset_ || offset + out.size() > ahead_offset_ + ahead_.size()) {
-    if (out.size() >= ahead_bytes_) return file_->Read(offset, out).ok();
+    if (out.size() >= ahead_bytes_) return ReadFromFile(offset, out);
     ahead_offset_ = offset;
     ahead_.resize(std::min<std::uint64_t>(ahead_bytes_, size_ - offset));
     if (!file_->Read(offset, ahead_).ok()) {
       // A bad sector further on must not cost the records before it.
       ahead_bytes_ = 0;
       ahead_.clear();
-      return file_->Read(offset, out).ok();
+      return ReadFromFile(offset, out);
     }
   }
   std::copy_n(ahead_.data() + (offset - ahead_offset_), out.size(), out.data());

@@ -86,6 +86,9 @@ class RecordReader {
   Records Rest();
   // Whether it has passed over any bytes since this was last asked.
   bool TakeDamage() { return std::exchange(damaged_, false); }
+  // The first read that failed since Open or Seek. What it passed over may then be sound, and only
+  // a whole copy may take its place.
+  [[nodiscard]] const Status& unread() const { return unread_; }
   [[nodiscard]] bool StartsWith(ByteView bytes);
 
   // Goes on from the record at `offset`, or from the first, and sees what was appended since.
@@ -100,6 +103,7 @@ class RecordReader {
   [[nodiscard]] std::uint64_t size() const { return size_; }
 
  private:
+  bool ReadFromFile(std::uint64_t offset, std::span<std::byte> out);
   bool Read(std::uint64_t offset, std::span<std::byte> out);
   [[nodiscard]] bool Fits(const RecordHeader& header, std::uint64_t offset) const;
   // The offset of the first good header after `offset_`, or else the file's size.
@@ -111,6 +115,7 @@ class RecordReader {
   std::uint64_t size_ = 0;
   std::uint64_t offset_ = 0;
   bool damaged_ = false;
+  Status unread_;
   std::size_t ahead_bytes_ = 0;
   std::uint64_t ahead_offset_ = 0;
   Bytes ahead_;

@@ -22,6 +22,8 @@ using LedgerEntries = std::map<std::uint64_t, std::string>;
 struct JournalDamage {
   std::vector<std::uint64_t> entries;  // Of the ledger. Each needs a good copy.
   std::string repaired;                // Names anything that needed none.
+  // The entries next after the ledger's last, which the start couldn't read and the scrub could.
+  std::vector<std::string> regained;
 };
 
 // The small records of agreement. A write returns only once it is durable. If the disk is full or
@@ -89,6 +91,8 @@ struct StoredPayload {
   std::optional<SealedPayload> sealed;
   // It was sealed, and has failed a check. Its present shards are still durable.
   bool damaged = false;
+  // Reads failed, so a later Recheck may find more shards.
+  bool unread = false;
 };
 
 struct Scrubbed {

@@ -40,6 +40,7 @@ Result<ClaimedFolder> ClaimFolder(FileSystem& files, const Path& folder, const D
   HW_TRY(lock);
   auto scan = ScanJournal(files, folder);
   HW_TRY(scan);
+  HW_TRY(scan->unread);
   auto recorded = CheckOwner(folder, *scan, owner);
   HW_TRY(recorded);
   HW_TRY(MakeFolders(files, folder / kPayloadFolder));
@@ -104,6 +105,7 @@ Result<StoppedDisk> Store::Inspect(const Path& data_dir, FileSystem& files) {
   HW_TRY(scanned);
   JournalScan& scan = *scanned;
   if (!scan.owner) {
+    HW_TRY(scan.unread);
     return Error{scan.damage.empty() ? ErrorCode::kNotFound : ErrorCode::kCorrupt,
                  fmt::format("{} has no readable {}; name a hub's data folder, such as "
                              "DIR/data/REGION",

@@ -96,6 +96,21 @@ TEST(Damage, ARunningHubReplacesAnOldEntryWithAPeers) {
   EXPECT_EQ(cluster[1].damage().unrepaired(), "");
 }
 
+TEST(Damage, ALoneReplicaGoesOnWhenItsDiskReadsAgain) {
+  ScriptedCluster cluster(1, 1);
+  cluster.Boot();
+  Choose(cluster, {1, 2, 3, 4});
+  ScriptedCluster::Hub& hub = cluster.hub(0);
+  const std::vector<std::string> whole = LoseEntry(hub.disk, 2);
+  cluster.Start(0, DiskTrust::kCurrent);
+  cluster.Run(20);
+  ASSERT_FALSE(cluster[0].recovered());
+  hub.regained = {whole[1]};
+  cluster.Run(20);
+  Choose(cluster, {5});
+  EXPECT_THAT(cluster.Names(0), ElementsAre(1, 2, 3, 4, 5));
+}
+
 // Its ledger shares `common` entries with the others', and is then longer or shorter.
 class AnotherHistory : public testing::TestWithParam<std::tuple<int, int>> {};
 

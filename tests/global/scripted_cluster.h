@@ -32,7 +32,9 @@ class ScriptedCluster {
       disk.acceptor = record;
       Note("fsyncs its record");
     }
-    JournalDamage Scrub() override { return {.entries = std::exchange(rotten, {})}; }
+    JournalDamage Scrub() override {
+      return {.entries = std::exchange(rotten, {}), .regained = std::exchange(regained, {})};
+    }
     void Mend(const LedgerEntries& entries) override {
       mended.insert(entries.begin(), entries.end());
     }
@@ -47,6 +49,7 @@ class ScriptedCluster {
     JournalContents disk;
     std::unique_ptr<Agreement> agreement;  // Null while it is down.
     std::vector<std::uint64_t> rotten;     // The entries that the next scrub finds.
+    std::vector<std::string> regained;     // And those that it can read again.
     LedgerEntries mended;
     bool holds_base = true;
     std::set<std::uint64_t> lacks;  // The manifests whose payloads it can't get.

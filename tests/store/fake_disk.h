@@ -33,6 +33,10 @@ class FakeDisk final : public FileSystem {
   // Crash.
   std::function<bool(std::string_view call)> fails = [](std::string_view) { return false; };
 
+  // Asked before each read, with the name that the file was opened by. True makes it fail.
+  using ReadFails = std::function<bool(const Path&, std::uint64_t offset, std::uint64_t bytes)>;
+  ReadFails read_fails;
+
   // Each unsynced name, length and run of bytes survives or not, at random.
   void LosePower() {
     for (const auto& [path, inode] : names_) {
@@ -70,7 +74,7 @@ class FakeDisk final : public FileSystem {
       names_[path] = MakeInode({});
     }
     if (!names_.contains(path)) return Error{ErrorCode::kNotFound, "no " + path.string()};
-    return std::unique_ptr<File>(std::make_unique<FakeFile>(*this, names_[path]));
+    return std::unique_ptr<File>(std::make_unique<FakeFile>(*this, path, names_[path]));
   }
   Status Rename(const Path& from, const Path& to) override {
     if (fails("rename") || !names_.contains(from)) return Failure();
@@ -106,12 +110,13 @@ class FakeDisk final : public FileSystem {
  private:
   class FakeFile final : public File {
    public:
-    FakeFile(FakeDisk& disk, std::shared_ptr<Inode> inode)
-        : disk_(disk), inode_(std::move(inode)) {}
+    FakeFile(FakeDisk& disk, Path path, std::shared_ptr<Inode> inode)
+        : disk_(disk), path_(std::move(path)), inode_(std::move(inode)) {}
 
     Result<std::uint64_t> Size() override { return inode_->cache.size(); }
     Status Read(std::uint64_t offset, std::span<std::byte> out) override {
       if (offset + out.size() > inode_->cache.size()) return Failure();
+      if (disk_.read_fails && disk_.read_fails(path_, offset, out.size())) return Failure();
       std::ranges::copy(ByteView(inode_->cache).subspan(offset, out.size()), out.begin());
       return {};
     }
@@ -148,6 +153,7 @@ class FakeDisk final : public FileSystem {
     }
 
     FakeDisk& disk_;
+    Path path_;
     std::shared_ptr<Inode> inode_;
   };
 

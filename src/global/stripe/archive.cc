@@ -10,6 +10,7 @@ namespace headwater {
 namespace {
 
 constexpr Duration kRestAfterFailure = std::chrono::seconds(2);
+constexpr Duration kRereadAfter = std::chrono::seconds(10);
 constexpr std::uint32_t kMostShards = 1024;
 // What may wait in memory for the disk: this much, and three checkpoints.
 constexpr std::uint64_t kMostQueuedBytes = std::uint64_t{64} << 20U;
@@ -82,6 +83,7 @@ void Archive::Enter(StoredPayload found) {
                                             .sealed = found.sealed,
                                             .generation = ++generations_,
                                             .damaged = found.damaged};
+  if (found.unread && missing > 0) entry.reread_at = context_.now() + kRereadAfter;
   if (missing == 0 && !entry.sealed && !entry.damaged) Seal(entry);
 }
 
@@ -95,6 +97,7 @@ void Archive::Advance() {
   if (failing()) return;
   for (auto& [name, entry] : entries_) {
     if (entry.damaged && entry.missing == 0 && !entry.busy) Seal(entry);
+    if (entry.reread_at && context_.now() >= *entry.reread_at) Reload(entry);
   }
 }
 
@@ -112,6 +115,7 @@ void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source s
   Entry& entry = entries_[id.name];
   if (!SamePayload(entry.id, id) || entry.present[shard]) return;
   entry.present[shard] = true;
+  entry.reread_at.reset();
   if (source == Source::kOwner) entry.pushed_at = context_.now();
   queued_bytes_ += bytes->size();
 

@@ -34,6 +34,8 @@ class Archive {
     // It was sealed, and has failed a check. Its good shards are kept until it is sealed again.
     bool damaged = false;
     bool busy = false;  // It is being read again, or sealed.
+    // Set if reads of it failed, until a repair brings a shard.
+    std::optional<Instant> reread_at;
   };
 
   enum class Source {
@@ -61,7 +63,8 @@ class Archive {
   // for when the stripe is known not to need them.
   void SetAside(const Digest& name);
   void ClearAside();
-  // Seals the damaged payloads that have all their shards again.
+  // Seals the damaged payloads that have all their shards again, and tries those that couldn't be
+  // read.
   void Advance();
 
   void Serve(RegionId to, const proto::WantShards& want);
