@@ -15,16 +15,9 @@
 #endif
 
 #define MAJORITY (N / 2 + 1)
-#define R (N >= 5 -> 2 : (N >= 2 -> 1 : 0))   /* Disks that may be lost or rolled back at once. */
+#define R (N >= 5 -> 2 : (N >= 2 -> 1 : 0))   /* Disks that may be old at once. Any may be empty. */
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-
-/* With ONLY_WIPES no disk is ever rolled back, but any number may be lost at once. */
-#ifdef ONLY_WIPES
-#define BAD_AT_ONCE N
-#else
-#define BAD_AT_ONCE R
-#endif
 
 mtype:Stage = { voting, learning, announcing };
 mtype:Disk = { intact, restarted, blank };
@@ -201,9 +194,11 @@ inline weigh_answers(i) {
 #ifdef COUNT_BLANK
   doubtful = doubtful + blanks; blanks = 0;
 #endif
-  /* Rule: a blank disk is no answer, and up to R restarted ones may be old. Once every replica has
-     answered, the blank ones are set against R. */
+  /* Rule: a blank disk is no answer, and up to R restarted ones may be old, whatever is blank. */
+  suspects = R;
+#ifdef BLANK_VOUCHES
   suspects = (count == N && blanks <= R -> R - blanks : R);
+#endif
 #ifdef PLAIN_MAJORITY
   suspects = 0;
 #endif
@@ -301,23 +296,23 @@ inline start(i) {
 inline restart(i) {
   d_step {
     restarts++;
-    for (x : 0 .. N - 1) { others_bad = others_bad + (x != i && replica[x].bad) }
+    for (x : 0 .. N - 1) {
+      others_old = others_old + (x != i && replica[x].bad && replica[x].disk != blank)
+    }
     skip
   }
   if
   :: skip                              /* Only the process. */
   :: replica[i].counter = false        /* The machine. */
-  :: others_bad < BAD_AT_ONCE -> d_step { wipe(i); skip }
-#ifndef ONLY_WIPES
-  :: others_bad < BAD_AT_ONCE -> roll_back(i)
-#endif
+  :: d_step { wipe(i); skip }
+  :: others_old < R -> roll_back(i)
   fi;
-  others_bad = 0;
+  others_old = 0;
   d_step { start(i) }
 }
 
 init {
-  byte i, j, others_bad;
+  byte i, j, others_old;
   d_step {
     for (i : 0 .. N - 1) {
       reset(replica[i].known); replica[i].disk = intact; replica[i].counter = true;

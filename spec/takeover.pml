@@ -20,7 +20,14 @@
 #ifdef SMALL_CLAIM
 #define CLAIM_QUORUM (N - MAJORITY + 1)
 #else
-#define CLAIM_QUORUM MAJORITY
+#define CLAIM_QUORUM MIN(MAJORITY, N - 1)
+#endif
+
+/* Rule: with two replicas, only a replica's first machine recovers. */
+#ifdef ANY_HEAD
+#define MAY_BE_HEAD(h) true
+#else
+#define MAY_BE_HEAD(h) (N != 2 || h < N)
 #endif
 
 mtype = { stopped, announcing, claiming, voting };
@@ -86,7 +93,8 @@ inline conclude(h) {
     :: else
     fi
   }
-  sure = count - blanks - MIN(doubtful, (count == N && blanks <= R -> R - blanks : R));
+  sure = count - blanks -
+         MIN(doubtful, (head[h].stage == claiming && count == N && blanks <= R -> R - blanks : R));
   if
   :: head[h].stage == announcing && sure >= CLAIM_QUORUM ->
      head[h].voted = any; head[h].blank = false;
@@ -105,7 +113,7 @@ inline conclude(h) {
    `any` whether some majority votes, knows no member superseded, and has only this for `voted`. */
 inline find_majority(with_vote) {
   any = 0;
-  for (team : 0 .. (N == 3 -> 26 : 80)) {
+  for (team : 0 .. (N == 2 -> 8 : (N == 3 -> 26 : 80))) {
     count = 0; sure = 1; digit = team;
     for (x : 0 .. N - 1) {
       if
@@ -176,7 +184,8 @@ init {
             fi;
             skip
           }
-       :: starts < STARTS && (head[h].stage == stopped || head[(h + N) % HEADS].epoch > 1) ->
+       :: starts < STARTS && MAY_BE_HEAD(h) &&
+          (N == 2 || head[h].stage == stopped || head[(h + N) % HEADS].epoch > 1) ->
           d_step {
             starts++; newest[h % N]++;
             head[h].epoch = newest[h % N]; head[h].epochs[h % N] = newest[h % N];

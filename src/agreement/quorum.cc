@@ -21,14 +21,9 @@ std::uint32_t Quorum::rollbacks() const {
   return size() >= 2 ? 1 : 0;
 }
 
+// An empty disk says nothing about the others, so it leaves as many of them in doubt.
 std::uint32_t Quorum::Trusted(const DiskCount& replies) const {
-  std::uint32_t suspects = rollbacks();
-  // With every replica heard there is nobody left to wait for, so the disks known to be lost are
-  // set against the allowance. Otherwise a power cut that destroyed one of three would end the run.
-  if (replies.intact + replies.restarted + replies.blank == size() && replies.blank <= suspects) {
-    suspects -= replies.blank;
-  }
-  return replies.intact + replies.restarted - std::min(replies.restarted, suspects);
+  return replies.intact + replies.restarted - std::min(replies.restarted, rollbacks());
 }
 
 std::uint32_t Quorum::Shortfall(const DiskCount& replies) const {
@@ -39,6 +34,16 @@ std::uint32_t Quorum::Shortfall(const DiskCount& replies) const {
 std::uint32_t Quorum::TenureShortfall(const DiskCount& replies) const {
   const std::uint32_t needed = std::min(majority(), size() - 1);
   return needed - std::min(needed, Trusted(replies));
+}
+
+// The claimant's own disk counts as empty. Once every replica has recorded the claim, nobody is
+// left to tell, so the empty disks are set against r.
+std::uint32_t Quorum::ClaimShortfall(const DiskCount& replies) const {
+  const std::uint32_t valid = replies.intact + replies.restarted;
+  if (valid + replies.blank < size() || replies.blank > rollbacks())
+    return TenureShortfall(replies);
+  return TenureShortfall(
+      {.intact = valid - std::min(replies.restarted, rollbacks() - replies.blank)});
 }
 
 VoterId Quorum::OwnerOf(Ballot ballot) const {

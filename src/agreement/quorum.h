@@ -20,6 +20,10 @@ struct DiskCount {
   std::uint32_t blank = 0;
 };
 
+// Whether a spare may take a replica's stripe 0. With two replicas, each head and the other's spare
+// would be a majority, and neither pair would hear of the other.
+constexpr bool HeadsMayMove(std::size_t replicas) { return replicas != 2; }
+
 class Quorum {
  public:
   explicit Quorum(std::vector<RegionId> replicas);
@@ -37,6 +41,8 @@ class Quorum {
   // The same with spares. Every later recovery must hear of a takeover, even one that counts the
   // replaced head among its replies.
   [[nodiscard]] std::uint32_t TenureShortfall(const DiskCount& replies) const;
+  // The same for the round that only has a tenure recorded, and adopts nothing.
+  [[nodiscard]] std::uint32_t ClaimShortfall(const DiskCount& replies) const;
 
   // Each ballot belongs to one replica. Zero is no ballot.
   [[nodiscard]] VoterId OwnerOf(Ballot ballot) const;

@@ -134,7 +134,7 @@ void Recovery::Advance(Instant now) {
     TakeEpoch(kFirstEpoch);
     Finish();
   }
-  if (stage_ == Stage::kLearning && Shortfall(reports()) == 0) {
+  if (stage_ == Stage::kLearning && MayBeHead() && Shortfall(reports()) == 0) {
     Announce();
     InspectOwnDisk();
   }
@@ -228,7 +228,13 @@ std::vector<Report> Recovery::reports() const {
   return out;
 }
 
-std::uint32_t Recovery::Shortfall(std::span<const Report> reports) const {
+// Earlier releases let the head of one of two replicas move. Such a head may go on.
+bool Recovery::MayBeHead() const {
+  return !machine_ || *machine_ == 0 || HeadsMayMove(acceptor_.quorum().size()) ||
+         acceptor_.newest_tenure(acceptor_.voter_id()) % kMachines == *machine_;
+}
+
+DiskCount Recovery::Count(std::span<const Report> reports) const {
   DiskCount count;
   for (const Report& report : reports) {
     const Disk disk = DiskOf(report.voter_id);
@@ -236,8 +242,13 @@ std::uint32_t Recovery::Shortfall(std::span<const Report> reports) const {
     count.restarted += disk == Message::Testimony::RESTARTED ? 1 : 0;
     count.blank += disk == Message::Testimony::BLANK ? 1 : 0;
   }
+  return count;
+}
+
+std::uint32_t Recovery::Shortfall(const DiskCount& count) const {
   const Quorum& quorum = acceptor_.quorum();
-  const std::uint32_t usual = stage_ == Stage::kClaiming ? 0 : quorum.Shortfall(count);
+  if (stage_ == Stage::kClaiming) return quorum.ClaimShortfall(count);
+  const std::uint32_t usual = quorum.Shortfall(count);
   // In every round, or two new heads would vouch for each other, and neither old one would know.
   return machine_ ? std::max(usual, quorum.TenureShortfall(count)) : usual;
 }
@@ -251,10 +262,22 @@ std::string Recovery::waiting_for() const {
         quorum.majority() - std::min<std::size_t>(heard.size(), quorum.majority());
     return "the first start needs to hear from " + MoreReplicas(missing);
   }
+  if (!MayBeHead()) {
+    return "with two replicas, no spare can take stripe 0; start the machine that has --stripe 0";
+  }
   const std::size_t missing = std::min<std::size_t>(Shortfall(heard), quorum.size() - heard.size());
   if (missing > 0) {
     return "recovery needs to hear from at least " + MoreReplicas(missing) +
            ", since a restarted disk may be an old copy";
+  }
+  // A claim's own disk counts as empty, and is a restarted one at the next start.
+  const DiskCount count = Count(heard);
+  const DiskCount vouched{count.intact + count.restarted + (stage_ == Stage::kClaiming ? 1 : 0)};
+  if (Shortfall(count) > 0 && Shortfall(vouched) == 0) {
+    return std::string(
+               "recovery waits for an operator: a replica's disk is empty, and the restarted ones "
+               "may be old copies. Run `headwater vouch` for each of those that is not") +
+           (machine_ && announced_ ? ", after restarting this hub if it is one of them" : "");
   }
   if (Shortfall(heard) > 0 && machine_ && acceptor_.record().blank()) {
     return "recovery can't finish: too many replicas have empty or replaced disks. If another "

@@ -62,7 +62,12 @@ class Recovery {
   [[nodiscard]] Disk DiskOf(VoterId voter_id) const;
   // Leaves out the superseded.
   [[nodiscard]] std::vector<Report> reports() const;
-  [[nodiscard]] std::uint32_t Shortfall(std::span<const Report> reports) const;
+  [[nodiscard]] bool MayBeHead() const;
+  [[nodiscard]] DiskCount Count(std::span<const Report> reports) const;
+  [[nodiscard]] std::uint32_t Shortfall(const DiskCount& count) const;
+  [[nodiscard]] std::uint32_t Shortfall(std::span<const Report> reports) const {
+    return Shortfall(Count(reports));
+  }
 
   Acceptor& acceptor_;
   std::optional<MachineId> machine_;

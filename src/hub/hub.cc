@@ -170,7 +170,7 @@ class Machine final : public Hub {
     Status advanced = std::visit([this](auto& stage) { return Advance(stage); }, stage_);
     if (advanced.ok()) return {};
     // Ending the process shows a mistake at once, and lets a spare take over.
-    if (!has_served_ || HearsSpare()) {
+    if (!has_served_ || peers_->HearsWillingSpare()) {
       if (Replaceable() && files_->trouble_since(Clock::now()) && peers_->HearsWillingSpare()) {
         GiveUp();
       }
@@ -283,12 +283,6 @@ class Machine final : public Hub {
       spdlog::error("can't record which stripe this machine holds: {}", recorded.error().message);
       record_at_ = Clock::now() + kRetryAfter;
     }
-  }
-
-  [[nodiscard]] bool HearsSpare() const {
-    return std::ranges::any_of(peers_->machines(), [](const MachineStatus& machine) {
-      return machine.up && !machine.stripe;
-    });
   }
 
   [[nodiscard]] std::string SpareWaitsFor() const {

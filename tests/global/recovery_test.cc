@@ -181,7 +181,43 @@ TEST(Recovery, TwoRegionsThatGoBackToReplacedDisksWaitForOneThatVoted) {
   cluster.hub(1).disk = replaced[1];
   cluster.Start(1, DiskTrust::kMaybeOld, 1);
   cluster.Run(10);
+  ASSERT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+  cluster.Run(10);
   EXPECT_TRUE(cluster[0].voting() && cluster[1].voting());
+}
+
+// Each head beside the other's spare would be a majority.
+TEST(Recovery, WithTwoReplicasOnlyTheFirstMachineBecomesTheHead) {
+  ScriptedCluster cluster(2, 2);
+  cluster.Boot();
+  cluster.Propose(0, 7);
+  cluster.Run(1);
+  cluster.Start(1, DiskTrust::kNone, 1);
+  cluster.Run(30);
+  EXPECT_FALSE(cluster[1].voting());
+  EXPECT_THAT(cluster[1].waiting_for(), HasSubstr("no spare can take stripe 0"));
+
+  cluster.Start(1, DiskTrust::kNone, 0);
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].voting());
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+}
+
+TEST(Recovery, WithTwoReplicasASpareThatIsAlreadyTheHeadGoesOn) {
+  ScriptedCluster cluster(2, 2);
+  cluster.Boot();
+  constexpr std::uint64_t kOfMachine1 = kMaxStripes + kMaxSpares + 1;
+  proto::AcceptorRecord record;
+  ASSERT_TRUE(record.ParseFromString(cluster.hub(1).disk.acceptor));
+  record.set_epoch(kOfMachine1);
+  record.set_crash_vector(1, kOfMachine1);
+  record.set_tenure(kOfMachine1);
+  record.mutable_tenures()->Resize(2, 0);
+  record.set_tenures(1, kOfMachine1);
+  cluster.hub(1).disk.acceptor = record.SerializeAsString();
+  cluster.Start(1, DiskTrust::kMaybeOld, 1);
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].voting());
 }
 
 TEST(Recovery, AProvenDiskNeedsNoQuorum) {
@@ -221,12 +257,27 @@ TEST(Recovery, NobodyCanVouchForALedgerThatLacksEntries) {
   EXPECT_FALSE(cluster[1].may_be_vouched_for());
 }
 
+TEST(Recovery, AnEmptyDiskBesideAnOldOneWaitsRatherThanForgets) {
+  ScriptedCluster cluster(3, 3);
+  cluster.hub(1).disk = ChooseWithoutTheThird(cluster);
+  cluster.Start(0, DiskTrust::kNone);
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Start(2, DiskTrust::kMaybeOld);
+  cluster.Run(30);
+  for (const RegionId region : {0, 1, 2}) {
+    EXPECT_FALSE(cluster[region].recovered());
+    EXPECT_THAT(cluster[region].waiting_for(), HasSubstr("headwater vouch"));
+  }
+}
+
 TEST(Recovery, SurvivesAPowerCutThatDestroysOneDiskOfThree) {
   ScriptedCluster cluster(3, 3);
   ChooseWithoutTheThird(cluster);
   cluster.Start(0, DiskTrust::kNone);
   cluster.Start(1, DiskTrust::kMaybeOld);
   cluster.Start(2, DiskTrust::kMaybeOld);
+  cluster.Run(5);
+  for (const RegionId region : {1, 2}) ASSERT_TRUE(cluster[region].Vouch(cluster.now()).ok());
   cluster.Run(5);
   EXPECT_TRUE(cluster[0].voting());
   EXPECT_THAT(cluster.Names(0), ElementsAre(7));
@@ -304,6 +355,8 @@ TEST(Recovery, SurvivesAPowerCutThatDamagesTheOnlyCopyOfAnUnchosenPayload) {
   cluster.hub(2).lacks = {7};
   for (const RegionId region : {0, 1, 2}) cluster.Start(region, DiskTrust::kMaybeOld);
   cluster.Run(5);
+  for (const RegionId region : {0, 1}) ASSERT_TRUE(cluster[region].Vouch(cluster.now()).ok());
+  cluster.Run(5);
   for (const RegionId region : {0, 1, 2}) EXPECT_EQ(cluster[region].waiting_for(), "");
 }
 
@@ -327,14 +380,14 @@ TEST(Recovery, AHubThatDoesNotVoteTrustsOnlyALeaderWithAMajority) {
 TEST(Quorum, EnoughRepliesHoldOneThatRemembersEachMajority) {
   for (std::uint32_t size = 1; size <= 8; ++size) {
     const paxos::Quorum quorum{std::vector<RegionId>(size)};
-    EXPECT_EQ(
-        quorum.Shortfall({.restarted = size - quorum.rollbacks(), .blank = quorum.rollbacks()}), 0);
+    EXPECT_EQ(quorum.Shortfall({.intact = size - quorum.rollbacks(), .blank = quorum.rollbacks()}),
+              0);
+    EXPECT_EQ(quorum.Shortfall({.restarted = size}), 0);
     for (std::uint32_t mix = 0; mix < 9 * 9 * 9; ++mix) {
       const paxos::DiskCount replies{mix % 9, mix / 9 % 9, mix / 81};
       const std::uint32_t valid = replies.intact + replies.restarted;
       if (valid + replies.blank > size || quorum.Shortfall(replies) > 0) continue;
-      const std::uint32_t old = quorum.rollbacks() - std::min(quorum.rollbacks(), replies.blank);
-      EXPECT_GT(valid - std::min(old, replies.restarted) + quorum.majority(), size);
+      EXPECT_GT(valid - std::min(quorum.rollbacks(), replies.restarted) + quorum.majority(), size);
     }
   }
 }

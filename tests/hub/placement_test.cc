@@ -27,7 +27,8 @@ class Region {
     std::vector<MachineId> hub;  // The machines of that incarnation.
   };
 
-  Region(std::uint32_t stripes, std::uint32_t spares) : stripes_(stripes), all_(stripes + spares) {
+  Region(std::uint32_t stripes, std::uint32_t spares, bool head_may_move = true)
+      : stripes_(stripes), head_may_move_(head_may_move), all_(stripes + spares) {
     for (MachineId machine = 0; machine < all_.size(); ++machine) Wipe(machine);
     for (MachineId machine = 0; machine < all_.size(); ++machine) Start(machine);
     Run(3s);
@@ -39,8 +40,9 @@ class Region {
 
   void Start(MachineId machine, bool stands_back = false) {
     all_[machine].incarnation = 0;
-    all_[machine].placement.emplace(Placement::Rules{machine, size(), stripes_, 5s, stands_back},
-                                    all_[machine].disk, now_);
+    all_[machine].placement.emplace(
+        Placement::Rules{machine, size(), stripes_, 5s, stands_back, head_may_move_},
+        all_[machine].disk, now_);
   }
   void Kill(MachineId machine) {
     all_[machine].placement.reset();
@@ -106,6 +108,7 @@ class Region {
   }
 
   std::uint32_t stripes_;
+  bool head_may_move_;
   std::vector<Machine> all_;
   Instant now_;
   std::uint64_t grants_ = 0;
@@ -312,6 +315,19 @@ TEST(Placement, AfterAnyFaultsEachStripeHasOneHolderForGood) {
     ASSERT_EQ(region.Stripes(), settled) << "seed " << seed;
     ASSERT_EQ(region.grants(), grants) << "seed " << seed;
   }
+}
+
+TEST(Placement, WhereTheHeadMayNotMoveASpareTakesOnlyAWorkersStripe) {
+  Region region(2, 1, /*head_may_move=*/false);
+  EXPECT_FALSE(region[0].placement.value().HearsWillingSpare());
+  EXPECT_TRUE(region[1].placement.value().HearsWillingSpare());
+  region.Kill(0);
+  region.Run(60s);
+  EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, kSpare));
+  region.Start(0);
+  region.Kill(1);
+  region.Run(10s);
+  EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, 1));
 }
 
 }  // namespace

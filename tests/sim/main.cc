@@ -44,11 +44,17 @@ void NameSeed(int signal_number) {
   _exit(written < 0 ? 1 : 128 + signal_number);
 }
 
-void RequireProgress(World& world, Cluster& cluster, const char* otherwise) {
+// Without `as_operator`, nobody does what the hubs ask for.
+void RequireProgress(World& world, Cluster& cluster, const char* otherwise,
+                     Nemesis* as_operator = nullptr) {
   cluster.Mark();
   // The only majority may be on links of a tenth, and may first have to catch up.
   const Duration limit = world.uneven() ? 10 * kTimeToProgress : kTimeToProgress;
-  if (world.RunUntil(limit, [&] { return cluster.Progressed(); })) return;
+  const auto progressed = [&] {
+    if (as_operator != nullptr) as_operator->Operate();
+    return cluster.Progressed();
+  };
+  if (world.RunUntil(limit, progressed)) return;
   for (RegionId region = 0; region < world.regions(); ++region) {
     const Process* process = world.holder(region).process.get();
     if (process != nullptr) world.Trace(region, "waits: " + process->waiting_for());
@@ -72,7 +78,7 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
   });
   world.RunUntil(kFaultTime, [] { return false; });
   nemesis.Relent();
-  RequireProgress(world, *cluster, "no progress after the faults ended");
+  RequireProgress(world, *cluster, "no progress after the faults ended", &nemesis);
   if (world.spares()) {
     // A dead machine's announcement may still displace a head.
     world.RunUntil(kTimeToPileUp, [] { return false; });

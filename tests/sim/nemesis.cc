@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kOldDisksKept = 3;
 // As `headwater serve` allows by default.
 constexpr Duration kLongCut = std::chrono::seconds(60);
+// Longer than any state that only passes.
+constexpr Duration kOperatorsDelay = std::chrono::seconds(10);
 constexpr Duration kTimeToStop = std::chrono::seconds(60);
 
 std::string For(Duration duration) { return " for " + std::to_string(ToSeconds(duration)) + " s"; }
@@ -55,7 +57,9 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
     world.weather().misrouting = random_.OneOf({0.0, 0.1, 0.5});
     whole_hubs_move_ = random_.Chance(0.5);
     faults_.insert(faults_.end(), random_.OneOf<std::size_t>({3, 10, 30}), &Nemesis::TakeOver);
-    faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 2}), &Nemesis::TakeOverEverywhere);
+    for (const Fault fault : {&Nemesis::TakeOverEverywhere, &Nemesis::TakeOverAcrossAPartition}) {
+      faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 2}), fault);
+    }
   }
   for (RegionId region = 0; region < world.regions(); ++region) {
     world.After(random_.Seconds(0, random_.Chance(0.1) ? 20 : 1), [this, region] {
@@ -68,6 +72,7 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
 void Nemesis::Relent() {
   world_.Trace(0, "== faults end");
   active_ = false;
+  asked_since_ = world_.now();
   world_.weather() = {};
   for (HostId host = 0; host < world_.hosts(); ++host) {
     for (HostId to = 0; to < world_.hosts(); ++to) {
@@ -80,6 +85,27 @@ void Nemesis::Relent() {
   for (RegionId region = 0; region < world_.regions(); ++region) {
     if (world_.spares()) EndTakeovers(region);
     Boot(world_.region(region).holder);
+  }
+}
+
+void Nemesis::Operate() {
+  const auto asks = [this](RegionId region, std::string_view what) {
+    const Process* process = world_.holder(region).process.get();
+    return process != nullptr && process->waiting_for().find(what) != std::string::npos;
+  };
+  const std::vector<RegionId>& replicas = world_.quorum().replicas();
+  const bool asked = std::ranges::any_of(
+      replicas, [&](RegionId region) { return asks(region, "waits for an operator"); });
+  if (!asked) asked_since_ = world_.now();
+  if (world_.now() - asked_since_ < kOperatorsDelay) return;
+  for (const RegionId region : replicas) {
+    const HostId host = world_.region(region).holder;
+    if (world_.machine(host).bad_disk || !HasNewestTenure(host)) continue;
+    if (asks(region, "after restarting this hub")) {
+      world_.Kill(host);
+      Boot(host);
+    }
+    world_.AfterOn(host, {}, [](Process& process) { process.Vouch(); });
   }
 }
 

@@ -17,6 +17,8 @@ class Nemesis {
 
   // Ends all faults, and starts every hub that is down.
   void Relent();
+  // Does what `status` asks of an operator, who tells the truth. Call it now and then.
+  void Operate();
   // With no faults: asks some hubs to stop at once, or all. Each must finish its work, and soon.
   void StopSome();
   // With no faults: cuts one hub off until its work is too old for any version, if the others go
@@ -59,13 +61,17 @@ class Nemesis {
   // These are in takeovers.cc.
   void TakeOver();
   void TakeOverEverywhere();
+  void TakeOverAcrossAPartition();
   void TakeOverIn(RegionId region);
+  // Makes a spare the holder, without starting it. Empty if the region may not be impaired.
+  std::optional<HostId> CallSpare(RegionId region);
   // Moves the holder's stripes but `replaced` to `spare`, which becomes the holder.
   void MoveHub(HostId spare, std::optional<StripeId> replaced);
   void Strand(HostId old, HostId spare);
   void Retire(HostId host, Duration delay);
   void EndTakeovers(RegionId id);
   [[nodiscard]] bool Settled(RegionId region);
+  [[nodiscard]] bool HasNewestTenure(HostId host);
 
   // Ends the process when it says that it may, or at the deadline, and then calls `then`.
   void AwaitLeaving(HostId host, Instant deadline, const std::function<void(bool finished)>& then);
@@ -87,6 +93,7 @@ class Nemesis {
   Cluster& cluster_;
   Random& random_;
   bool active_ = true;
+  Instant asked_since_;                       // For an operator.
   std::map<HostId, std::uint64_t> stopping_;  // The life that was last asked to stop.
   double mean_gap_s_;
   std::vector<Fault> faults_;

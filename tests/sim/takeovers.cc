@@ -23,12 +23,32 @@ void Nemesis::TakeOverEverywhere() {
   }
 }
 
+// As when the machines of each region have different uplinks: every spare is on the other side from
+// the head that it replaces, and both heads run on.
+void Nemesis::TakeOverAcrossAPartition() {
+  std::uint64_t sides = 0;
+  for (RegionId region = 0; region < world_.regions(); ++region) {
+    const HostId old = world_.region(region).holder;
+    const std::optional<HostId> spare = CallSpare(region);
+    sides |= std::uint64_t{1} << (spare && random_.Chance(0.5) ? *spare : old);
+    if (!spare) continue;
+    if (!Whole(world_.machine(old))) Retire(old, random_.Seconds(0, kLongestToStopS));
+    Boot(*spare);
+  }
+  Split(sides, random_.Seconds(5, 25));
+}
+
 void Nemesis::TakeOverIn(RegionId region) {
-  const paxos::Quorum& quorum = world_.quorum();
   const HostId old = world_.region(region).holder;
-  // With two replicas, each head and the other's spare would be a majority.
-  const bool unlimited = world_.sound_disks() && quorum.size() > 2;
-  if (!unlimited && !MayLoseDisk(old)) return;
+  const std::optional<HostId> spare = CallSpare(region);
+  if (!spare) return;
+  Strand(old, *spare);
+  Boot(*spare);
+}
+
+std::optional<HostId> Nemesis::CallSpare(RegionId region) {
+  const HostId old = world_.region(region).holder;
+  if (!world_.sound_disks() && !MayLoseDisk(old)) return std::nullopt;
   std::vector<HostId> spares = world_.HostsOf(region);
   std::erase(spares, old);
   const HostId spare = spares[random_.Below(spares.size())];
@@ -41,8 +61,7 @@ void Nemesis::TakeOverIn(RegionId region) {
   world_.Trace(spare, "== replaces " + (replaced ? "stripe " + std::to_string(*replaced) : "all") +
                           " of " + std::to_string(old));
   MoveHub(spare, replaced);
-  Strand(old, spare);
-  Boot(spare);
+  return spare;
 }
 
 void Nemesis::MoveHub(HostId spare, std::optional<StripeId> replaced) {
@@ -119,7 +138,7 @@ void Nemesis::Notice(HostId host) {
   });
 }
 
-// A replaced head that votes can only yield, so it may run on. With two replicas it may not.
+// A replaced head that votes can only yield, so it may run on.
 bool Nemesis::Settled(RegionId region) {
   const Machine& holder = world_.holder(region);
   if (!holder.process || !holder.process->agreement().voting()) return false;
@@ -127,19 +146,27 @@ bool Nemesis::Settled(RegionId region) {
   return std::ranges::all_of(world_.HostsOf(region), [&](HostId host) {
     const Machine& other = world_.machine(host);
     return &other == &holder || !other.process || other.stripe_gone.front() ||
-           (other.process->agreement().voting() && world_.quorum().size() > 2);
+           other.process->agreement().voting();
   });
 }
 
-// Past r, a region may have to go back to the machine that has its data.
+bool Nemesis::HasNewestTenure(HostId host) {
+  const std::uint64_t own = world_.machine(host).disk.Record().tenure();
+  return std::ranges::all_of(world_.HostsOf(world_.RegionOf(host)), [&](HostId other) {
+    return world_.machine(other).disk.Record().tenure() <= own;
+  });
+}
+
+// Past r, or with two replicas, a region may have to go back to the machine that has its data.
 void Nemesis::EndTakeovers(RegionId id) {
   const Region& region = world_.region(id);
   const std::vector<HostId> hosts = world_.HostsOf(id);
+  const bool fixed = !paxos::HeadsMayMove(world_.quorum().size());
   const HostId best = std::ranges::max(hosts, {}, [this](HostId host) {
     const Machine& machine = world_.machine(host);
     return std::pair(machine.disk.Record().tenure(), machine.head == 0);
   });
-  if (!world_.sound_disks() || !world_.quorum().VoterIdOf(id)) {
+  if ((!world_.sound_disks() && !fixed) || !world_.quorum().VoterIdOf(id)) {
     for (const HostId host : hosts) Retire(host, random_.Seconds(0, kLongestToStopS));
     return;
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "agreement/quorum.h"
 #include "base/try.h"
 
 namespace headwater {
@@ -67,9 +68,11 @@ Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext t
                const std::scoped_lock lock(mutex_);
                placement_.OnScouted(stripe, reached);
              }),
-      placement_({self, static_cast<std::uint32_t>(listed().size()), config_.stripes,
-                  config_.takeover, stands_back},
-                 claim, Clock::now()) {}
+      placement_(
+          {self, static_cast<std::uint32_t>(listed().size()), config_.stripes, config_.takeover,
+           stands_back,
+           !config_.regions[region].replica || paxos::HeadsMayMove(config_.replicas().size())},
+          claim, Clock::now()) {}
 
 Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config, RegionId region,
                                             MachineId self, const TlsContext& tls,

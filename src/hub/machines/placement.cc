@@ -64,7 +64,8 @@ void Placement::GiveWayIfCutOff() {
   bool rivalled = false;
   for (MachineId machine = 0; machine < rules_.machines && own.claim && own.cut_off; ++machine) {
     const Stance other = StanceOf(machine).value_or(Stance());
-    rivalled = rivalled || (other.willing && other.scouted == own.claim->stripe);
+    rivalled =
+        rivalled || (WouldTake(machine, own.claim->stripe) && other.scouted == own.claim->stripe);
   }
   if (!rivalled) unrivalled_at_ = clock_.now();
   if (clock_.now() - unrivalled_at_ < rules_.takeover) return;
@@ -82,9 +83,9 @@ void Placement::Advance(Instant now) {
   if (claim_) vacant_since_[claim_->stripe] = clock_.now();
   // A machine that is cut off would see every stripe as vacant, also just after it returns.
   if (!HearsEnoughStripes() && !HearsAll()) std::ranges::fill(vacant_since_, clock_.now());
-  if (!stance().willing || !IsFirstSpare()) return;
+  if (!stance().willing) return;
   for (StripeId stripe = 0; stripe < rules_.stripes; ++stripe) {
-    if (clock_.now() - vacant_since_[stripe] >= rules_.takeover)
+    if (clock_.now() - vacant_since_[stripe] >= rules_.takeover && IsFirstSpare(stripe))
       return Become(Claim{.stripe = stripe});
   }
 }
@@ -120,7 +121,8 @@ Stance Placement::stance() const {
 std::optional<StripeId> Placement::StripeToScout() const {
   for (MachineId machine = 0; machine < rules_.machines && stance().willing; ++machine) {
     const Stance other = StanceOf(machine).value_or(Stance());
-    if (other.claim && other.cut_off) return other.claim->stripe;
+    if (other.claim && other.cut_off && WouldTake(rules_.self, other.claim->stripe))
+      return other.claim->stripe;
   }
   return std::nullopt;
 }
@@ -168,8 +170,8 @@ bool Placement::HearsEnoughStripes() const {
 }
 
 bool Placement::HearsWillingSpare() const {
-  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
-    if (machine != rules_.self && StanceOf(machine).value_or(Stance()).willing) return true;
+  for (MachineId machine = 0; machine < rules_.machines && claim_; ++machine) {
+    if (machine != rules_.self && WouldTake(machine, claim_->stripe)) return true;
   }
   return false;
 }
@@ -183,14 +185,20 @@ bool Placement::StandsBack() const {
   return rules_.stands_back && clock_.now() < kDiskPatience * rules_.takeover;
 }
 
+bool Placement::WouldTake(MachineId machine, StripeId stripe) const {
+  return StanceOf(machine).value_or(Stance()).willing &&
+         (rules_.head_may_move || (machine == 0) == (stripe == 0));
+}
+
 // One that is known to reach the other regions goes before the rest.
-bool Placement::IsFirstSpare() const {
+bool Placement::IsFirstSpare(StripeId stripe) const {
   for (MachineId machine = 0; machine < rules_.machines; ++machine) {
     const Stance other = StanceOf(machine).value_or(Stance());
-    if (other.willing && std::pair(!other.scouted, machine) < std::pair(!scouted_, rules_.self))
+    if (WouldTake(machine, stripe) &&
+        std::pair(!other.scouted, machine) < std::pair(!scouted_, rules_.self))
       return false;
   }
-  return true;
+  return WouldTake(rules_.self, stripe);
 }
 
 }  // namespace headwater

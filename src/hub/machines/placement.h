@@ -32,6 +32,8 @@ class Placement {
     Duration takeover = std::chrono::seconds(5);
     // Its last process gave up, so this one leaves the spare some time before it claims anything.
     bool stands_back = false;
+    // Otherwise only machine 0 takes stripe 0, and it takes no other.
+    bool head_may_move = true;
   };
 
   // A machine that starts waits at most this long to hear whether it was replaced.
@@ -92,7 +94,8 @@ class Placement {
   [[nodiscard]] bool HearsAll() const;
   [[nodiscard]] bool HearsEnoughStripes() const;
   [[nodiscard]] bool StandsBack() const;
-  [[nodiscard]] bool IsFirstSpare() const;
+  [[nodiscard]] bool WouldTake(MachineId machine, StripeId stripe) const;
+  [[nodiscard]] bool IsFirstSpare(StripeId stripe) const;
 
   Rules rules_;
   std::optional<Claim> claim_;
