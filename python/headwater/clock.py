@@ -2,7 +2,7 @@
 
 from collections import deque
 from itertools import pairwise
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 KEPT_READINGS = 16
 
@@ -14,6 +14,42 @@ class Reading(NamedTuple):
     own: float  # What this site has done since it joined.
     judged: float  # The part of that whose fate is known.
 
+    @property
+    def likely(self) -> float:
+        return self.run + self.own - self.judged
+
+
+class Lead(NamedTuple):
+    """How far a schedule is ahead of the run, since it was trained on before it came there."""
+
+    ahead: float
+    run: float  # Where the run stood when this was noted.
+    length: int  # Of the schedule's steps.
+    start: int
+
+
+class Schedule(Protocol):
+    @property
+    def step(self) -> int:
+        """The one that it has reached by itself."""
+
+    @property
+    def noted(self) -> Lead | None: ...
+
+    def note(self, lead: Lead) -> None:
+        """It is saved with the schedule."""
+
+
+def lead_of(schedule: Schedule | None, now: Reading, length: int, start: int) -> float:
+    """After a restart the schedule's own step says nothing, since the run has gone on meanwhile."""
+    if not schedule or not schedule.step:
+        return 0
+    noted = schedule.noted
+    # A run never goes back, so a note from further on is another run's.
+    if noted and (noted.length, noted.start) == (length, start) and noted.run <= now.run:
+        return noted.ahead
+    return max(0.0, schedule.step * length - now.likely)
+
 
 class Clock:
     """The run's progress is known only up to its last version, which is some seconds old.
@@ -22,11 +58,9 @@ class Clock:
     the run than one version explains. A site that trains alone then keeps its own count.
     """
 
-    def __init__(self, now: Reading, at_least: float) -> None:
-        likely = now.run + now.own - now.judged
-        # A checkpoint may have been trained for a while before it came to this run.
-        self._lead = max(0.0, at_least - likely) if at_least else 0
-        self._position = likely
+    def __init__(self, now: Reading, lead: float) -> None:
+        self.lead = lead
+        self._position = now.likely
         self._own = now.own
         self._versions = deque([now], maxlen=KEPT_READINGS)
 
@@ -38,7 +72,7 @@ class Clock:
         counted = self._position + now.own - self._own
         self._position = max(self._position, least, min(counted, most))
         self._own = now.own
-        return self._lead + self._position
+        return self.lead + self._position
 
     def _bounds(self, now: Reading) -> tuple[float, float]:
         first, last = self._versions[0], self._versions[-1]

@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from collections import deque
+from contextlib import suppress
 from typing import Any
 
 from headwater import _native
@@ -25,7 +26,8 @@ def say(level: int, line: str) -> None:
     if _logger.hasHandlers():
         _logger.log(level, "%s", line)
     elif level >= (_logger.level or logging.INFO):
-        print(f"headwater: {line}", file=sys.stderr, flush=True)
+        with suppress(OSError, ValueError):  # Its reader may have gone, or it is closed.
+            print(f"headwater: {line}", file=sys.stderr, flush=True)
 
 
 class Record:
@@ -39,9 +41,13 @@ class Record:
             raise HeadwaterError(f"HEADWATER_RECORD={path}: {error.strerror}") from None
 
     def add(self, event: str, **fields: object) -> None:
-        if self._file:
+        if file := self._file:
             line = json.dumps({"event": event, "t": time.monotonic(), **fields})
-            self._file.write(f"{line}\n".encode())
+            try:
+                file.write(f"{line}\n".encode())
+            except OSError as error:
+                self._file = None
+                say(logging.WARNING, f"the record {file.name} ends here: {error.strerror}")
 
     def close(self) -> None:
         if self._file:

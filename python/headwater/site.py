@@ -1,11 +1,10 @@
 """What every kind of site has: joining, leaving and its view of the run."""
 
-import atexit
 import logging
 import math
 import operator
 import os
-import sys
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -14,7 +13,8 @@ from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 
 from headwater import _native
 from headwater.batches import digest_of
-from headwater.clock import Clock, Reading
+from headwater.clock import Clock, Lead, Reading, Schedule, lead_of
+from headwater.ending import Ending
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import EventPump, Record, say
 from headwater.records import OwnWork, Progress, Receipt, Version
@@ -65,6 +65,7 @@ class Site:
         closed = UnavailableError("this site was closed, which drops the work that wasn't sent")
         self._failures: list[HeadwaterError | None] = [closed, closed]
         self._pid = os.getpid()
+        self._lock = threading.RLock()  # Another thread may leave, as when the program ends.
         self._steps = 0
         self._tokens = 0
         self._counted_unit = "tokens"
@@ -82,7 +83,7 @@ class Site:
             raise
         self._joined_at = time.monotonic()
         self._last_step = self._joined_at, self._inside_s
-        atexit.register(self._at_exit)
+        self._ending = Ending(self._on_end)
         version, steps = self.version, self.progress.steps
         self._record.add(
             "join", version=version.number, digest=version.digest, progress_steps=steps
@@ -140,7 +141,7 @@ class Site:
             per_tokens: Follow tokens instead: so many of all sites make one step.
             start: The run's steps, or its tokens, at the schedule's step 0.
         """
-        return self._schedule_step(None, per_steps, per_tokens, start, 0)
+        return self._schedule_step(None, per_steps, per_tokens, start)
 
     def state_dict(self) -> dict[str, int | str]:
         """Save it with a checkpoint, and pass it as `state=` to take no older version."""
@@ -176,6 +177,8 @@ class Site:
         if not durable_within_s >= 0:
             raise HeadwaterError(f"durable_within_s is {durable_within_s}; give zero or more")
         within_ms = math.ceil(min(durable_within_s, LONGEST_WAIT_S) * 1000)
+        if self._is_forked:
+            return
         if self._final:
             if failure := self._failures[within_ms > 0]:
                 raise failure
@@ -197,9 +200,9 @@ class Site:
 
     def close(self) -> None:
         """Leaves at once, and drops the work that hasn't been sent."""
-        if self._final:
+        if self._final or self._is_forked:
             return
-        atexit.unregister(self._at_exit)
+        self._ending.cancel()
         self._final = self.version, self.progress
         self._stop()
 
@@ -217,10 +220,16 @@ class Site:
         else:
             self.close()
 
+    @property
+    def _is_forked(self) -> bool:
+        """A forked child has none of the library's threads, and the site is its parent's."""
+        return os.getpid() != self._pid
+
     def _hand_in(self, within_ms: int) -> None:
         try:
-            self._before_leaving()
-            self._is_leaving = True
+            with self._lock:
+                self._before_leaving()
+                self._is_leaving = True
             failure = self._failure_to_leave(within_ms)
             self._failures = [self._failure_to_leave(0), self._failure_to_leave(1)]
             if not failure:
@@ -249,9 +258,8 @@ class Site:
         """Raises if the loop did some work that the library couldn't send."""
 
     def _schedule_step(
-        self, key: object, steps: int, tokens: int | None, start: int, own: int
+        self, schedule: Schedule | None, steps: int, tokens: int | None, start: int
     ) -> int:
-        """`own` is the step that the schedule has reached by itself."""
         length = steps if tokens is None else tokens
         if not length > 0 or not start >= 0:
             raise HeadwaterError(
@@ -262,9 +270,11 @@ class Site:
         run = progress.steps if tokens is None else progress.tokens
         each = 1 if tokens is None else self._tokens / max(1, self._steps)
         now = Reading(run - start, each * self._steps, each * self._pump.judged_steps)
-        key = key, steps, tokens, start
+        key = schedule, steps, tokens, start
         if key not in self._clocks:
-            self._clocks[key] = Clock(now, own * length)
+            self._clocks[key] = Clock(now, lead_of(schedule, now, length, start))
+        if schedule:
+            schedule.note(Lead(self._clocks[key].lead, now.run, length, start))
         return max(0, int((self._clocks[key].read(now) + 0.5) // length))
 
     def _count(self, tokens: SupportsIndex | None) -> int:
@@ -281,6 +291,7 @@ class Site:
         losses, self._losses = self._losses, []
         for loss in losses:
             self._report_loss(loss)
+        self._ending.note_step()
         self._steps += 1
         self._tokens += tokens
         (began, inside_before_s), now = self._last_step, time.monotonic()
@@ -295,17 +306,15 @@ class Site:
     def _timed(self) -> Iterator[None]:
         started = time.monotonic()
         try:
-            yield
+            with self._lock:
+                if self._is_leaving and not self._final:
+                    raise HeadwaterError("this site has left; join again to train on")
+                yield
         finally:
             self._inside_s += time.monotonic() - started
 
-    def _at_exit(self) -> None:
-        if os.getpid() != self._pid:  # A forked child has none of the library's threads.
-            return
-        if hasattr(sys, "last_value"):  # An exception may have left a step half done.
-            self.close()
-            return
+    def _on_end(self, has_failed: bool) -> None:
         try:
-            self.leave()
+            self.close() if has_failed else self.leave()
         except HeadwaterError as error:
             say(logging.WARNING, str(error))

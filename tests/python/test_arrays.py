@@ -129,13 +129,13 @@ site.leave(600)
 @pytest.mark.parametrize("call", ["headwater.ArraySite({'w': weights})", "site.leave(600)"])
 def test_a_program_may_end_while_a_daemon_thread_waits_for_the_hub(run, call):
     script = f"""{ONE_STEP}
-import atexit, threading, time, types
+import threading, time, types
 class SlowEnd:
     def __del__(self, sleep=time.sleep):
         sleep(1)  # The thread asks for the GIL while the interpreter is ending.
 sys.modules["slow"] = types.ModuleType("slow")
 sys.modules["slow"].end = SlowEnd()
-atexit.unregister(site._at_exit)
+site._ending.cancel()
 input("joined\\n")
 site.step(7)
 threading.Thread(target=lambda: {call}, daemon=True).start()

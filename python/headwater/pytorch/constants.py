@@ -33,9 +33,11 @@ def fingerprint(tensor: torch.Tensor) -> Fingerprint:
 
 
 def _declared_piece(tensor: ModelTensor) -> Piece | None:
+    """None for the whole, even if it has a place for the sake of its name."""
     if tensor.place is None:
         return None
-    return piece_of(tensor.name, torch.empty(tensor.value.shape, device="meta"), tensor.place)
+    piece = piece_of(tensor.name, torch.empty(tensor.value.shape, device="meta"), tensor.place)
+    return None if piece.sizes == piece.shape else piece
 
 
 def _among_zeros(tensor: ModelTensor, piece: torch.Tensor) -> torch.Tensor:

@@ -18,7 +18,7 @@ from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.optimizers import tensors_in
 from headwater.pytorch.ranks import Ranks
-from headwater.pytorch.samples import Values, as_values, plain, spread_over
+from headwater.pytorch.samples import Sampler, Values, as_values, plain, spread_over
 from headwater.pytorch.tensors import Inventory, Role
 
 NEAR = 0.1  # Of the spread of a tensor's values.
@@ -29,6 +29,8 @@ SEARCH_STEPS = 4
 LEAST_RISE = 0.005  # Of the rate in a step. A slower search would take thousands.
 LEAST_SWEEP = 300  # Times the rate that it began with.
 RUINOUS_STEP = 0.03  # Of the weights.
+ROUNDING = torch.finfo(torch.bfloat16).eps  # Of a master, on its way into the model.
+SMALLEST = torch.finfo(torch.float16).smallest_normal
 
 
 class UnseenSteps:
@@ -147,6 +149,42 @@ class Masks:
 
 def _is_mask(tensor: torch.Tensor) -> bool:
     return not isinstance(tensor, DTensor) and bool((tensor == tensor.bool()).all())
+
+
+class Masters:
+    """An optimizer that has replaced its masters, as in a load, trains ones that no one reads."""
+
+    def __init__(self, edits: Edits) -> None:
+        self._readings = edits.readings
+        self._tensors = [each for each in edits.parameters if each.copy is not None]
+        self._samplers = Sampler(), Sampler()
+        self._are_dead = False
+
+    def before_step(self) -> None:
+        if self._tensors:
+            self._before = self._gather()
+
+    def after_step(self) -> None:
+        if not self._tensors:
+            return
+        (old_masters, old_copies), (masters, copies) = self._before, self._gather()
+        is_apart = ((copies - masters).abs() > ROUNDING * masters.abs() + SMALLEST).any()
+        are_dead = is_apart & (copies != old_copies).any() & (masters == old_masters).all()
+        self._readings.read(are_dead[None], self._use)
+        if self._are_dead:
+            raise HeadwaterError(
+                f"{self._tensors[0].name!r} was trained, but not its master. If the optimizer's "
+                "load_state_dict replaces its masters, load it before headwater.join"
+            )
+
+    def _use(self, flag: Values) -> None:
+        self._are_dead |= bool(flag.any())
+
+    def _gather(self) -> tuple[torch.Tensor, torch.Tensor]:
+        return (
+            self._samplers[0].gather([each.found for each in self._tensors]),
+            self._samplers[1].gather([each.parameter for each in self._tensors]),
+        )
 
 
 def check_no_own_weights(optimizers: list[object], edits: Edits) -> None:

@@ -9,9 +9,11 @@ from typing import Any
 import torch
 from torch.optim.lr_scheduler import ChainedScheduler, ReduceLROnPlateau
 
+from headwater.clock import Lead
 from headwater.errors import HeadwaterError
 
 SCHEDULED_KEYS = ("lr", "momentum", "betas")
+LEAD_KEY = "headwater_lead"  # A scheduler's state_dict has all of its attributes.
 
 
 class Schedulers:
@@ -26,6 +28,15 @@ class Schedulers:
     @property
     def step(self) -> int:
         return max((_count(each) // stride for each, stride in self._each), default=0)
+
+    @property
+    def noted(self) -> Lead | None:
+        notes = (vars(each).get(LEAD_KEY) for each, _ in self._each)
+        return next((Lead(*note) for note in notes if note), None)
+
+    def note(self, lead: Lead) -> None:
+        for each, _ in self._each:
+            vars(each)[LEAD_KEY] = tuple(lead)  # torch.load takes no class of ours.
 
     def move_to(self, step: int) -> None:
         """A scheduler can't step backwards, so one that is ahead gets its earlier state back."""

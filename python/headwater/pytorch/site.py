@@ -12,6 +12,7 @@ import torch.distributed as dist
 from torch import nn
 from torch.cuda import is_current_stream_capturing
 from torch.distributed.fsdp import FSDPModule
+from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
 from headwater import _native
@@ -26,6 +27,7 @@ from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import (
     Masks,
+    Masters,
     RateSearches,
     UnseenSteps,
     check_no_own_weights,
@@ -89,6 +91,7 @@ class TorchSite(Site):
             self._run_is_new = ranks.most(self.version.number) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
             self._masks = Masks(inventory)
+            self._masters = Masters(self._edits)
             self._searches = RateSearches(self._edits)
             self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
@@ -116,7 +119,7 @@ class TorchSite(Site):
         with self._timed():
             given = Schedulers([] if scheduler is None else scheduler)
             known = self._schedulers.setdefault(given.key, given)
-            own = self._schedule_step(known.key, per_steps, per_tokens, start, known.step)
+            own = self._schedule_step(known, per_steps, per_tokens, start)
             step = self._ranks.most(own)
             known.move_to(step if end is None else min(step, end))
             return step
@@ -133,8 +136,10 @@ class TorchSite(Site):
             return
         settings = dataclasses.replace(self._settings, newest_seen=seen)
         kept = self.tokens_per_step, self.unit
-        self.close()
         self._inventory.refresh()
+        if seen[0] == 0:  # Joining again would overwrite such a load unseen.
+            self._check_no_load_into_new_run()
+        self.close()
         TorchSite.__init__(self, self._inventory, self._optimizers, self._ranks, settings)
         self.tokens_per_step, self.unit = kept
 
@@ -145,16 +150,16 @@ class TorchSite(Site):
         """
         work = super().resume(within_s)
         self._inventory.refresh()
-        if self._run_is_new and work.steps == 0:  # Then it raises if the weights were loaded.
-            self._edits.look()
-            if change := self._ranks.most(self._edits.change):
-                self._edits.end_step(change, self._edits.echo, run_is_new=True)
+        if work.steps == 0:
+            self._check_no_load_into_new_run()
         self._memory.release()
         self._put_back()
         self._memory.hold()
         return work
 
     def close(self) -> None:
+        if self._is_forked:
+            return
         self._cleanup.close()
         super().close()
         if self._memory.on_device:
@@ -174,6 +179,7 @@ class TorchSite(Site):
             self._mend_broken_step()
             self._edits.look(may_have_changed=not self._memory.is_as_kept())
             self._searches.check(optimizer)
+            self._masters.before_step()
 
     def before_writing(self) -> None:
         if not self._memory.device and not self._edits.may_drop_step:
@@ -191,6 +197,7 @@ class TorchSite(Site):
             self._unseen.forget()  # A closure's passes are a part of the step.
             decays = self._optimizers.stepped(optimizer)
             self._edits.after_step(list(decays))
+            self._masters.after_step()
             self._inputs.after_step(self._edits)
             self._noise.look(optimizer)
             steps_again, is_last = self._optimizers.take_turn(optimizer, set(decays))
@@ -203,6 +210,13 @@ class TorchSite(Site):
             self._is_mid_step = not is_last
             if is_last:
                 self._end_step(tokens)
+
+    def _check_no_load_into_new_run(self) -> None:
+        if self._run_is_new:
+            self._edits.look()
+            if change := self._ranks.most(self._edits.change):
+                self._edits.end_step(change, self._edits.echo, run_is_new=True)
+                self._edits.end_step(0, 0, run_is_new=True)  # No step will show it to be a habit.
 
     def _end_step(self, tokens: int) -> None:
         self._memory.check_forms()  # Again, since a closure may have made a pass.
@@ -276,6 +290,8 @@ class TorchSite(Site):
         self._native.before_update()
 
     def _report_loss(self, loss: SupportsFloat) -> None:
+        if isinstance(loss, DTensor):
+            loss = loss.full_tensor()
         if isinstance(loss, torch.Tensor):
             self._edits.readings.read(loss, lambda read: self._native.report_loss(read.item()))
         else:

@@ -1,16 +1,22 @@
 """The library trains what the loop trains, and counts each of its steps once."""
 
+import json
+
 import headwater
 import pytest
 import torch
 import torch.distributed as dist
-from local_run import step_until
+from headwater.pytorch.constants import Constants
+from headwater.pytorch.ranks import Ranks
+from headwater.pytorch.tensors import Inventory
+from local_run import headwater_command, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.optim import ZeroRedundancyOptimizer
+from torch.distributed.tensor import distribute_tensor
 
 
 @pytest.fixture
@@ -158,3 +164,31 @@ def test_the_empty_step_of_a_distributed_checkpoint_hides_no_load(run):
     set_state_dict(model, loop.optimizer, model_state_dict=weights, optim_state_dict=moments)
     with pytest.raises(headwater.HeadwaterError, match="'w' was loaded after joining"):
         loop.climb(2)
+
+
+def test_a_loss_may_be_a_dtensor(mesh, run):
+    loop = Climber(run)
+    loop.site.report_loss(distribute_tensor(torch.tensor(2.5), mesh))
+    loop.climb(1)
+    loop.finish()
+    lines = headwater_command("ledger", run.folder, "--json").splitlines()
+    deltas = [each for line in lines for each in json.loads(line)["judgements"] if each["tokens"]]
+    assert [each["loss"] for each in deltas] == [2.5]
+
+
+def test_stages_may_hold_one_table_under_two_names():
+    def stage(name, table):
+        module = make_model(name)
+        module.register_buffer(table, torch.arange(8.0), persistent=False)
+        return module
+
+    rank = Ranks(None)
+    places = {"other": headwater.Place(name="table")}
+    ours, theirs = (
+        Inventory(stage(*names), (), (), given, {})
+        for names, given in [(("a", "table"), {}), (("b", "other"), places)]
+    )
+    gathered = []
+    rank.gather = lambda own: gathered.append(own) or gathered
+    alone = Constants(theirs, rank).own
+    assert Constants(ours, rank).own == alone

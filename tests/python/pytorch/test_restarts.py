@@ -109,3 +109,22 @@ def test_masters_carry_steps_that_bf16_would_lose_and_merges_reach_the_model(run
     assert torch.equal(second["w"], master.bfloat16())
     assert weights.dtype == torch.float32
     assert ((weights - start) / RATE).tolist() == pytest.approx([61] * 256, abs=0.1)
+
+
+def test_an_optimizer_that_has_replaced_its_masters_is_stopped(run, device):
+    model = make_model().to(device, torch.bfloat16)
+    keeper = KeepsMasters(model)
+    loop = Climber(run, model, keeper, masters=dict(keeper.masters))
+    loop.climb(5)
+    keeper.masters["w"] = keeper.masters["w"].clone()  # As its load_state_dict may.
+    with pytest.raises(headwater.HeadwaterError, match="'w' was trained, but not its master"):
+        loop.climb(40)
+
+
+def test_a_site_in_the_checkpoint_hides_no_load_into_a_new_run(run):
+    loop = Climber(run)
+    state = loop.site.state_dict()
+    loop.site.load_state_dict(state)
+    loop.model["w"].data.neg_()
+    with pytest.raises(headwater.HeadwaterError, match="'w' was loaded after joining"):
+        loop.site.load_state_dict(state)

@@ -10,7 +10,7 @@ import pytest
 import torch
 from accelerate import Accelerator
 from headwater.pytorch.schedules import Schedulers
-from local_run import PATIENCE_S, headwater_command, step_until
+from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from loops import Climber
 from torch import nn
 from torch.optim import lr_scheduler as kinds
@@ -119,3 +119,40 @@ def test_status_names_sites_with_the_same_batches_and_copies_of_the_model_work(a
     for seed in (1, 2, 1):
         train(seed)
     step_until(is_named)
+
+
+def resumed(saved):
+    scheduler = kinds.StepLR(make_optimizer(), 1)
+    scheduler.load_state_dict(saved)
+    return scheduler
+
+
+def test_a_checkpoint_keeps_its_lead_through_a_restart(run):
+    scheduler = kinds.StepLR(make_optimizer(), 1)
+    scheduler.last_epoch = 1000
+    first = Climber(run)
+    assert first.site.catch_up(scheduler) == 1000
+    saved = copy.deepcopy(scheduler.state_dict())
+    first.climb(50)
+    first.finish()
+    assert Climber(run).site.catch_up(resumed(saved)) == 1050
+
+
+def test_a_fast_site_gains_no_lead_by_a_restart(run):
+    scheduler = kinds.StepLR(make_optimizer(), 1)
+    first = Climber(run)
+    assert first.site.catch_up(scheduler, per_steps=100) == 0
+    first.climb(50)
+    scheduler.last_epoch = 1  # Its own count of an epoch was full.
+    first.finish()
+    assert Climber(run).site.catch_up(resumed(scheduler.state_dict()), per_steps=100) == 0
+
+
+def test_a_checkpoint_of_another_run_gets_a_new_lead(run, tmp_path):
+    scheduler = kinds.StepLR(make_optimizer(), 1)
+    first = Climber(run)
+    first.climb(50)
+    first.finish()
+    assert Climber(run).site.catch_up(scheduler) == 50
+    with LocalRun(tmp_path / "next") as second:
+        assert Climber(second).site.catch_up(resumed(scheduler.state_dict())) == 50

@@ -1,0 +1,56 @@
+"""Tells a site that its process ends, and whether the loop has failed."""
+
+import atexit
+import multiprocessing.util
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+from multiprocessing.process import BaseProcess
+from types import FrameType
+
+
+class Ending:
+    """Calls `on_end(has_failed)` once. A failure may have left a step half done."""
+
+    def __init__(self, on_end: Callable[[bool], None]) -> None:
+        self._on_end: Callable[[bool], None] | None = on_end
+        self._worker = _worker_frame()
+        self.note_step()
+        atexit.register(self._end)
+        if self._worker:  # A forked one runs no atexit.
+            multiprocessing.util.Finalize(None, self._end, exitpriority=0)
+
+    def note_step(self) -> None:
+        """A prompt or a notebook keeps its last error, though the loop has gone on since."""
+        self._earlier_error = getattr(sys, "last_value", None)
+        self._thread = threading.current_thread()
+
+    def cancel(self) -> None:
+        self._on_end = None
+        atexit.unregister(self._end)
+
+    def _end(self) -> None:
+        has_failed = self._has_failed()
+        # A worker runs its finalizers before it waits for its threads.
+        if self._on_end and not self._thread.daemon and self._thread is not threading.main_thread():
+            self._thread.join()
+        if on_end := self._on_end:
+            self.cancel()
+            on_end(has_failed)
+
+    def _has_failed(self) -> bool:
+        if not self._worker:
+            return getattr(sys, "last_value", None) is not self._earlier_error
+        # multiprocessing catches a worker's exception, before its finalizers or after them.
+        if isinstance(leaving := sys.exc_info()[1], SystemExit):
+            return leaving.code not in (None, 0)
+        return bool(self._worker.f_locals.get("exitcode") != 0)
+
+
+def _worker_frame() -> FrameType | None:
+    """The one that runs a `multiprocessing` worker, and learns its exit code."""
+    innermost = sys._current_frames().get(threading.main_thread().ident or 0)
+    runs_worker = BaseProcess._bootstrap.__code__  # type: ignore[attr-defined]
+    frames = traceback.walk_stack(innermost) if innermost else ()
+    return next((frame for frame, _ in frames if frame.f_code is runs_worker), None)

@@ -1,0 +1,128 @@
+"""A process that ends well hands in its last work, and one that fails hands in no half step."""
+
+import os
+import subprocess
+
+import numpy as np
+import pytest
+from headwater import ArraySite
+from local_run import PATIENCE_S, output_of
+from safetensors.numpy import load_file
+
+# Steps without tokens aren't sent, so all that the run gets of these comes from the program's end.
+PROGRAM = """
+import multiprocessing, os, sys, threading, numpy, headwater
+
+def train():
+    global site, weights
+    weights = numpy.zeros(300, numpy.float32)
+    site = headwater.ArraySite({"w": weights})
+    weights += 1
+    site._native.step(1, (False, False, 0))
+
+def fail():
+    train()
+    weights[:100] += 1
+    1 / 0
+
+def exit_well():
+    train()
+    sys.exit()
+
+def exit_badly():
+    train()
+    sys.exit(3)
+
+"""
+IN_A_WORKER = """
+if __name__ == "__main__":
+    worker = multiprocessing.get_context(sys.argv[1]).Process(target=globals()[sys.argv[2]])
+    worker.start()
+    worker.join()
+"""
+
+
+def weights_after_one_more_step(run):
+    """The run's own, since a version with that step holds all earlier work."""
+    weights = np.zeros(300, np.float32)
+    site = run.join(ArraySite, {"w": weights})
+    site.step(1)
+    site.leave(PATIENCE_S)
+    return load_file(run.export())["w"]
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(run, tmp_path, method):
+    program = tmp_path / "program.py"
+    program.write_text(PROGRAM + IN_A_WORKER)
+    expected = 0
+    for target, adds in ("train", 1), ("fail", 0), ("exit_well", 1), ("exit_badly", 0):
+        output_of(run.python(program, method, target))
+        expected += adds
+        assert weights_after_one_more_step(run) == pytest.approx(expected, abs=0.05), target
+
+
+def test_an_error_from_before_the_last_step_does_not_drop_it(run):
+    """A prompt, a notebook and pytest keep their last error in `sys`."""
+    output_of(run.python("-c", f"{PROGRAM}\nsys.last_value = KeyError()\ntrain()"))
+    assert weights_after_one_more_step(run) == pytest.approx(1, abs=0.05)
+
+
+def test_a_forked_child_ends_and_leaves_its_parents_site_alone(run):
+    program = f"""{PROGRAM}
+train()
+with site:
+    for end in (sys.exit, lambda: 1 / 0, lambda: (site.leave(), site.close(), sys.exit())):
+        if os.fork() == 0:
+            end()
+        os.wait()
+"""
+    output_of(run.python("-c", program), PATIENCE_S / 2)
+    assert weights_after_one_more_step(run) == pytest.approx(1, abs=0.05)
+
+
+def test_leaving_waits_for_a_step_in_another_thread_and_refuses_the_next(run):
+    program = f"""{PROGRAM}
+train()
+inside, order = threading.Event(), []
+class SlowLoss:
+    def __float__(self):
+        inside.set()
+        threading.Event().wait(1)
+        order.append("step")
+        return 1.0
+def go_on():
+    site.report_loss(SlowLoss())
+    site.step(1)
+    try:
+        while True:
+            site.step(0)
+    except headwater.HeadwaterError as error:
+        print(error)
+site._before_leaving = lambda: order.append("leave")
+thread = threading.Thread(target=go_on)
+thread.start()
+inside.wait()
+site.leave()
+thread.join()
+assert order == ["step", "leave"], order
+"""
+    assert "this site has left" in output_of(run.python("-c", program))
+
+
+@pytest.mark.parametrize("broken", ["log", "record"])
+def test_receipts_go_on_if_nothing_can_be_written(run, monkeypatch, broken):
+    program = f"""{PROGRAM}
+train()
+site.step(1)
+site.leave({PATIENCE_S})
+assert [each.verdict for each in site.receipts] == ["applied"], site.receipts
+"""
+    stderr = subprocess.PIPE
+    if broken == "record":
+        monkeypatch.setenv("HEADWATER_RECORD", "/dev/full")
+    else:
+        reader, stderr = os.pipe()
+        os.close(reader)
+        program += "os._exit(0)"  # Python itself fails if it can't flush.
+    output_of(run.python("-c", program, stderr=stderr))
