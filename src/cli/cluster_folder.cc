@@ -127,6 +127,10 @@ Path ClusterFolder::format_mark(RegionId region, MachineId machine) const {
   return dir / "formatted" / MachineName(region, machine);
 }
 
+Path ClusterFolder::revocations_copy(RegionId region, MachineId machine) const {
+  return format_mark(region, machine) += "@revoked";
+}
+
 Result<std::uint64_t> ClusterFolder::Formats(RegionId region, MachineId machine) const {
   const auto lines = ReadIfAny(format_mark(region, machine));
   HW_TRY(lines);

@@ -42,6 +42,8 @@ struct ClusterFolder {
   [[nodiscard]] Path data(RegionId region, MachineId machine, const std::string& chosen = "") const;
   // Lies outside the data folder, so that losing that disk doesn't make formatting look safe.
   [[nodiscard]] Path format_mark(RegionId region, MachineId machine) const;
+  // The machine's second copy of the revocations, which outlasts its disk in the same way.
+  [[nodiscard]] Path revocations_copy(RegionId region, MachineId machine) const;
   // How often `format` has run for that machine. Its mark has a line for each time.
   [[nodiscard]] Result<std::uint64_t> Formats(RegionId region, MachineId machine) const;
   Status NoteFormat(RegionId region, MachineId machine, const Path& data) const;

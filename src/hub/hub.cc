@@ -9,9 +9,11 @@
 
 #include "base/try.h"
 #include "hub/background_log.h"
+#include "hub/drain_mark.h"
 #include "hub/lobby.h"
 #include "hub/running_head.h"
 #include "hub/running_worker.h"
+#include "hub/spare_port.h"
 #include "net/descriptors.h"
 #include "store/machine_disk.h"
 #include "store/watched_files.h"
@@ -113,6 +115,11 @@ class Machine final : public Hub {
     return stopping_;
   }
 
+  Duration version_gap() override {
+    const std::scoped_lock lock(mutex_);
+    return host_ != nullptr ? host_->version_gap() : Duration();
+  }
+
  private:
   void Tell(RegionId to, std::string message) {
     const std::scoped_lock lock(mutex_);
@@ -163,10 +170,14 @@ class Machine final : public Hub {
     HW_TRY(Follow(stint));
     // Only now, since a stripe that still ran would write the counter that this removes.
     if (stint) Record(stint->claim);
+    if (stint && std::exchange(may_be_drained_, held_ == StripeId(0)) && !may_be_drained_) {
+      DrainMark::Remove(options_.runtime_dir);
+    }
     if (!assignment_) {
-      if (stint) WaitFor(SpareWaitsFor());
+      if (stint && !stopping_) StandBy();
       return {};
     }
+    spare_port_.reset();
     Status advanced = std::visit([this](auto& stage) { return Advance(stage); }, stage_);
     if (advanced.ok()) return {};
     // Ending the process shows a mistake at once, and lets a spare take over.
@@ -179,6 +190,16 @@ class Machine final : public Hub {
     Enter(Resting{Clock::now() + kRetryAfter});
     WaitFor("it can't start again: " + advanced.error().message);
     return {};
+  }
+
+  void StandBy() {
+    if (spare_port_ == nullptr && Clock::now() >= listen_at_) {
+      auto port = SparePort::Open(options_);
+      if (port.ok()) spare_port_ = *std::move(port);
+      if (!port.ok() && listen_at_ == Instant()) spdlog::warn("{}", port.error().message);
+      if (!port.ok()) listen_at_ = Clock::now() + kRetryAfter;
+    }
+    WaitFor(SpareWaitsFor());
   }
 
   // Leaves the assignment if its stint is over, and takes that of the new one.
@@ -315,7 +336,10 @@ class Machine final : public Hub {
   std::optional<StripeId> held_;  // The last stripe, until it is known to be another machine's.
   Stage stage_;
   bool has_served_ = false;
+  bool may_be_drained_ = true;  // It has been nothing but the head since it last removed the mark.
   Instant record_at_;
+  std::unique_ptr<SparePort> spare_port_;
+  Instant listen_at_;
   std::shared_ptr<const ClusterConfig> shown_config_;
 
   std::mutex mutex_;

@@ -57,6 +57,8 @@ class Hub {
   // Has the whole hub get its last delta judged, and give up its shards and the lead. Call it again
   // and again: it returns whether that is over. The process then does nothing more.
   virtual bool Leave() = 0;
+  // The time between the last two versions, or zero.
+  virtual Duration version_gap() = 0;
 };
 
 }  // namespace headwater

@@ -11,6 +11,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "global/head/head.h"
+#include "hub/drain_mark.h"
 #include "hub/machines/witnesses.h"
 #include "monitor/ledger_search.h"
 #include "region/site_service.h"
@@ -50,7 +51,7 @@ class RunningHead final : private HubView, public StripeHost {
     for (const auto& [stripe, worker] : links_->workers()) {
       worker.link->Receive(std::bind_front(&RunningHead::OnFrame, this, stripe));
     }
-    if (marked_drained()) Control([this] { head_->Drain(true); });
+    if (drain_mark_.drained()) Control([this] { head_->Drain(true); });
     Run();
     return {};
   }
@@ -83,9 +84,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   void Leave() override {
     leaving_ = true;
-    if (const Status unmarked = MarkDrained(false); !unmarked.ok()) {
-      spdlog::warn("{}", unmarked.error().message);
-    }
+    drain_mark_.Retire();
     Control([this] { head_->Leave(); });
   }
 
@@ -175,6 +174,7 @@ class RunningHead final : private HubView, public StripeHost {
   void OnTick() override {
     head_->OnTick();
     SettleAll();
+    if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
     superseded_ = head_->superseded();
     left_cleanly_ = head_->at_rest();
     left_ = head_->left();
@@ -321,32 +321,18 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  // A crash must not undo a drain, so a mark in the runtime folder outlives the process. A stop
-  // that was asked for removes it.
-  [[nodiscard]] Path drain_mark() const { return assignment().options.runtime_dir / "drained"; }
-  [[nodiscard]] bool marked_drained() const {
-    std::error_code ignored;
-    return std::filesystem::exists(drain_mark(), ignored);
-  }
-  Status MarkDrained(bool drained) {
-    const std::scoped_lock lock(mark_mutex_);
-    FileSystem& memory = FileSystem::Real();
-    if (!drained || leaving_) return memory.Remove(drain_mark());
-    if (marked_drained()) return {};
-    HW_TRY(MakeFolders(memory, assignment().options.runtime_dir));
-    return ReplaceFile(memory, drain_mark(), {});
-  }
-
   Result<Rest> Drain(bool drained) override {
-    HW_TRY(MarkDrained(drained));
     return Ask([this, drained]() -> Result<Rest> {
+      HW_TRY(drain_mark_.Set(drained));
       const bool was_drained = head_->intake() == Intake::kLeavingSites;
       head_->Drain(drained);
       const std::optional<Version>& served = head_->served();
       const std::optional<std::uint64_t> chosen = head_->agreement().ledger().version();
       const bool level =
           whole() && (served ? std::optional(served->number) : std::nullopt) == chosen;
-      return Rest{level && head_->at_rest(), chosen, was_drained, head_->unclosed()};
+      // Only its grant settles the deltas of the process before it.
+      const bool settled = head_->at_rest() && head_->incarnation() != 0;
+      return Rest{level && settled, chosen, was_drained, head_->unclosed()};
     });
   }
 
@@ -361,7 +347,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   const std::unique_ptr<WorkerLinks> links_;
   Witnesses witnesses_;
-  std::mutex mark_mutex_;
+  DrainMark drain_mark_{assignment().options.runtime_dir};
   std::mutex status_mutex_;
   HubStatus status_ =
       MachineStatusOf(assignment().options, assignment().peers);  // As of the last tick.

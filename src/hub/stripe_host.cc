@@ -168,10 +168,18 @@ void StripeHost::Tick() {
     if (error) return;
     ticked_at_ = Clock::now();
     FollowConfig();
+    TimeVersions();
     TickAll();
     SettleAll();
     Tick();
   });
+}
+
+void StripeHost::TimeVersions() {
+  const std::optional<std::uint64_t> version = stripe_->book().version();
+  if (std::exchange(version_, version) == version) return;
+  const Instant now = Clock::now();
+  version_gap_ = now - std::exchange(version_at_, now);
 }
 
 void StripeHost::FollowConfig() {

@@ -27,6 +27,7 @@ class StripeHost : private Jobs, private StripeView {
   // These are for any thread, and wait for neither the disk nor the network.
   HubStatus status();
   [[nodiscard]] Mesh& mesh() { return *mesh_; }
+  [[nodiscard]] Duration version_gap() const { return version_gap_; }
   // Makes the hub finish its work, so that Poll then gives a cause.
   virtual void Leave() = 0;
 
@@ -95,6 +96,7 @@ class StripeHost : private Jobs, private StripeView {
   void TickAll();
   void Tick();
   void FollowConfig();
+  void TimeVersions();
   [[nodiscard]] Duration since_tick() const { return Clock::now() - ticked_at_.load(); }
   [[nodiscard]] bool stalled() const;
 
@@ -105,6 +107,9 @@ class StripeHost : private Jobs, private StripeView {
   std::atomic<bool> woken_ = false;
   std::atomic<std::uint64_t> relayed_bytes_ = 0;  // That wait for the control thread.
   std::vector<std::string> addresses_;
+  std::optional<std::uint64_t> version_;
+  Instant version_at_ = Clock::now();
+  std::atomic<Duration> version_gap_{};
 
   asio::io_context control_{1};
   asio::steady_timer ticker_{control_};

@@ -69,6 +69,8 @@ void AddMachines(const HubStatus& status, const std::vector<MachineConfig>& list
 void AddWarnings(const CredentialHealth& health, proto::HubSummary& hub) {
   if (health.revoked)
     hub.add_warnings("its own credential is revoked; `headwater issue` makes another");
+  if (!health.ignored.empty()) hub.add_warnings("it ignores " + health.ignored);
+  if (!health.doubt.empty()) hub.add_warnings(health.doubt);
   for (const std::optional<Identity>& holder : {std::optional(health.own), health.soonest_peer}) {
     if (!holder || holder->expires_at > WallNow() + kExpiryWarning) continue;
     hub.add_warnings(fmt::format("the credential of {} ends on {}; `headwater issue` renews it",

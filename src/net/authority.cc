@@ -39,12 +39,16 @@ Result<Certificate> Certify(const Identity& holder, EVP_PKEY& key, const X509* i
                             EVP_PKEY& issuer_key) {
   Certificate made(X509_new());
   const std::string role(NameOf(holder.role));
+  const auto text_of = [](WallTime time) {
+    return std::to_string(time.time_since_epoch().count());
+  };
   const std::initializer_list<std::pair<int, std::string>> fields = {
       {NID_organizationName, holder.run},
       {NID_organizationalUnitName, issuer == nullptr ? "authority" : role},
       {NID_localityName, holder.region},
       {NID_commonName, holder.name},
-      {kIssuedAtField, std::to_string(holder.issued_at.time_since_epoch().count())}};
+      {kIssuedAtField, text_of(holder.issued_at)},
+      {kIssuerKnewField, holder.issuer_knew ? text_of(*holder.issuer_knew) : ""}};
   X509_NAME* subject = X509_get_subject_name(made.get());
   for (const auto& [field, value] : fields) {
     if (value.empty()) continue;

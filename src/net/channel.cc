@@ -67,12 +67,14 @@ class Door : public std::enable_shared_from_this<Door> {
   using OnChannel = std::function<void(std::shared_ptr<Channel>)>;
 
   Door(asio::io_context& io, TlsContext tls, Tcp::acceptor acceptor, OnChannel on_channel,
-       Gate gate)
+       Gate gate, std::string closed)
       : io_(io),
         tls_(std::move(tls)),
         acceptor_(std::move(acceptor)),
         on_channel_(std::move(on_channel)),
-        gate_(std::move(gate)) {}
+        gate_(std::move(gate)) {
+    quotas_.closed = std::move(closed);
+  }
 
   void Open() {
     asio::co_spawn(acceptor_.get_executor(), Accept(shared_from_this()), asio::detached);
@@ -263,9 +265,11 @@ asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view proto
   co_return failure(status.error());
 }
 
-Result<std::unique_ptr<Listener>> Listener::Open(
-    asio::io_context& io, TlsContext tls, const std::string& address,
-    std::function<void(std::shared_ptr<Channel>)> on_channel, Gate gate) {
+namespace {
+
+Result<std::unique_ptr<Listener>> Listen(asio::io_context& io, TlsContext tls,
+                                         const std::string& address, Door::OnChannel on_channel,
+                                         Gate gate, std::string closed) {
   const auto at = HostPort::Parse(address);
   if (!at.ok()) return at.error();
   const std::string cannot = "can't listen on " + address + ": ";
@@ -282,12 +286,26 @@ Result<std::unique_ptr<Listener>> Listener::Open(
     const std::uint16_t port = acceptor.local_endpoint().port();
     return std::unique_ptr<Listener>(std::make_unique<TlsListener>(
         std::make_shared<Door>(io, std::move(tls), std::move(acceptor), std::move(on_channel),
-                               std::move(gate)),
+                               std::move(gate), std::move(closed)),
         port));
   } catch (const std::system_error& failure) {
     const bool foreign = failure.code().value() == EADDRNOTAVAIL;
     return Error{ErrorCode::kIo, cannot + failure.code().message() + (foreign ? kNotOwn : "")};
   }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> Listener::Open(
+    asio::io_context& io, TlsContext tls, const std::string& address,
+    std::function<void(std::shared_ptr<Channel>)> on_channel, Gate gate) {
+  return Listen(io, std::move(tls), address, std::move(on_channel), std::move(gate), "");
+}
+
+Result<std::unique_ptr<Listener>> Listener::OpenForRevocations(asio::io_context& io, TlsContext tls,
+                                                               const std::string& address,
+                                                               std::string why) {
+  return Listen(io, std::move(tls), address, nullptr, {}, std::move(why));
 }
 
 }  // namespace headwater

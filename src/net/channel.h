@@ -36,7 +36,8 @@ using Gate = std::function<Turn()>;
 
 // Use a Channel only on its executor, with at most one Read and one Write under way. After any
 // failure it is closed, and every later call fails. It fails at its next frame, either way, once
-// the peer's credential is revoked or has expired.
+// the peer's credential is revoked or has expired. A side that takes a renewed credential proves it
+// at its next frame, and the connection then goes by that one.
 class Channel {
  public:
   // Connects to "host:port". Fails with kRefused if either side rejects the other's credential or
@@ -73,6 +74,11 @@ class Listener {
   static Result<std::unique_ptr<Listener>> Open(
       asio::io_context& io, TlsContext tls, const std::string& address,
       std::function<void(std::shared_ptr<Channel>)> on_channel, Gate gate = {});
+
+  // One that only swaps revocations. It tells all other callers `why`, and to try again.
+  static Result<std::unique_ptr<Listener>> OpenForRevocations(asio::io_context& io, TlsContext tls,
+                                                              const std::string& address,
+                                                              std::string why);
 
   virtual ~Listener() = default;
 

@@ -27,6 +27,8 @@ struct Identity {
   std::string name;    // A site's or a reader's. Empty lets a site be any of its region.
   WallTime issued_at{};
   WallTime expires_at{};
+  // The holder's newest revocation that its issuer knew of. Earlier releases didn't say.
+  std::optional<WallTime> issuer_knew{};
 
   // The same for all of one holder's credentials, such as: site "oslo-1" of "north".
   [[nodiscard]] std::string Holder() const;

@@ -8,6 +8,21 @@
 
 namespace headwater {
 
+namespace {
+
+using Signing = Owned<EVP_MD_CTX, EVP_MD_CTX_free>;
+
+std::optional<WallTime> TimeField(const X509& certificate, int field) {
+  const std::string text = SubjectField(certificate, field);
+  std::int64_t us = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), us).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return WallTime(WallTime::duration(us));
+}
+
+}  // namespace
+
 int NoPassword(char* /*buffer*/, int /*size*/, int /*writing*/, void* /*user*/) { return -1; }
 
 std::string TakeOpenSslError() {
@@ -46,15 +61,35 @@ Result<Identity> IdentityOf(const X509& certificate) {
   if (!role || ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) != 1) {
     return Error{ErrorCode::kRefused, "the certificate names no role in a run"};
   }
-  const std::string issued = SubjectField(certificate, kIssuedAtField);
-  std::int64_t issued_us = 0;
-  std::from_chars(issued.data(), issued.data() + issued.size(), issued_us);
   return Identity{.run = SubjectField(certificate, NID_organizationName),
                   .role = *role,
                   .region = SubjectField(certificate, NID_localityName),
                   .name = SubjectField(certificate, NID_commonName),
-                  .issued_at = WallTime(WallTime::duration(issued_us)),
-                  .expires_at = WallTime(std::chrono::seconds(::timegm(&expiry)))};
+                  .issued_at = TimeField(certificate, kIssuedAtField).value_or(WallTime()),
+                  .expires_at = WallTime(std::chrono::seconds(::timegm(&expiry))),
+                  .issuer_knew = TimeField(certificate, kIssuerKnewField)};
+}
+
+Result<Signature> Sign(EVP_PKEY& key, std::string_view message) {
+  Signature signature{};
+  std::size_t size = signature.size();
+  const Signing signing(EVP_MD_CTX_new());
+  if (signing && EVP_DigestSignInit(signing.get(), nullptr, nullptr, nullptr, &key) == 1 &&
+      EVP_DigestSign(signing.get(), signature.data(), &size, Unsigned(message), message.size()) ==
+          1) {
+    return signature;
+  }
+  return Error{ErrorCode::kInvalid, "can't sign: " + TakeOpenSslError()};
+}
+
+bool Verifies(EVP_PKEY& key, std::string_view message, const Signature& signature) {
+  const Signing signing(EVP_MD_CTX_new());
+  const bool good = signing &&
+                    EVP_DigestVerifyInit(signing.get(), nullptr, nullptr, nullptr, &key) == 1 &&
+                    EVP_DigestVerify(signing.get(), signature.data(), signature.size(),
+                                     Unsigned(message), message.size()) == 1;
+  ERR_clear_error();
+  return good;
 }
 
 }  // namespace headwater

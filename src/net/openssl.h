@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
+#include <array>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -34,6 +35,7 @@ inline constexpr std::string_view kRevocationsProtocol = "headwater-revocations/
 
 // The part of a subject that holds Identity::issued_at. Without it, that is the start of 1970.
 inline constexpr int kIssuedAtField = NID_dnQualifier;
+inline constexpr int kIssuerKnewField = NID_generationQualifier;
 
 struct Pem {
   Key key;
@@ -54,5 +56,10 @@ int NoPassword(char* buffer, int size, int writing, void* user);
 Pem ParsePem(const std::string& text);
 std::string SubjectField(const X509& certificate, int field);
 Result<Identity> IdentityOf(const X509& certificate);
+
+// Ed25519. Each use begins its message in its own way, so that no signature passes for another.
+using Signature = std::array<unsigned char, 64>;
+Result<Signature> Sign(EVP_PKEY& key, std::string_view message);
+bool Verifies(EVP_PKEY& key, std::string_view message, const Signature& signature);
 
 }  // namespace headwater

@@ -3,6 +3,7 @@
 #include <google/protobuf/wrappers.pb.h>
 
 #include "base/digest.h"
+#include "base/try.h"
 #include "net/tls_channel.h"
 
 // Three steps: the dialer's digest; the listener's, with its list if they differ; and if that still
@@ -30,6 +31,12 @@ asio::steady_timer Limit(const std::shared_ptr<Channel>& channel) {
   return deadline;
 }
 
+// A `whole` list ends any doubt of this side's.
+Status Take(const TlsContext& tls, const Bytes& list, bool whole) {
+  HW_TRY(tls.AddRevocations(TextOf(list)));
+  return whole && tls.in_doubt() ? tls.TrustRevocations() : Status();
+}
+
 asio::awaitable<Status> Give(Channel& channel, const std::string& list) {
   const UInt64Value header;
   Status status = co_await channel.Write(header, AsBytes(list));
@@ -47,10 +54,11 @@ asio::awaitable<Status> SwapRevocations(TlsContext tls, std::string address, Dur
   if (!channel.ok()) co_return channel.error();
   const asio::steady_timer deadline = Limit(*channel);
   UInt64Value digest = DigestHeader(tls.revocations());
+  const std::uint64_t asked = digest.value();
   Status status = co_await (*channel)->Write(digest, ByteView());
   Bytes theirs;
   if (status.ok()) status = co_await (*channel)->Read(digest, theirs);
-  if (status.ok()) status = tls.AddRevocations(TextOf(theirs));
+  if (status.ok()) status = Take(tls, theirs, /*whole=*/!theirs.empty() || asked == digest.value());
   const std::string ours = tls.revocations();
   if (!status.ok() || DigestHeader(ours).value() == digest.value()) co_return status;
   co_return co_await Give(**channel, ours);
@@ -62,15 +70,19 @@ asio::awaitable<Status> AnswerSwap(TlsContext tls, std::shared_ptr<Channel> chan
   Bytes theirs;
   Status status = co_await channel->Read(digest, theirs);
   if (!status.ok()) co_return status;
-  // A list that the disk refused earlier must not pass for saved, so claim none.
-  const std::string ours = tls.AddRevocations("").ok() ? tls.revocations() : "";
+  // A hub would take a list in doubt for a whole one. The operator's word ends the doubt.
+  const bool of_operator = channel->peer().role == Role::kOperator;
+  if (tls.in_doubt() && !of_operator) co_return status;
+  if (digest.value() == DigestHeader("").value()) std::ignore = Take(tls, {}, of_operator);
+  // A list that isn't saved must not pass for saved, so claim none.
+  const std::string ours = !tls.in_doubt() && tls.AddRevocations("").ok() ? tls.revocations() : "";
   const UInt64Value our_digest = DigestHeader(ours);
   const ByteView list = our_digest.value() == digest.value() ? ByteView() : AsBytes(ours);
   status = co_await channel->Write(our_digest, list);
   if (status.ok()) status = co_await channel->Read(digest, theirs);
   if (!status.ok()) co_return status;
   StringValue complaint;
-  if (const Status added = tls.AddRevocations(TextOf(theirs)); !added.ok()) {
+  if (const Status added = Take(tls, theirs, of_operator); !added.ok()) {
     complaint.set_value(added.error().message);
   }
   co_return co_await channel->Write(complaint, ByteView());

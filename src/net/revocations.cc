@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 
-#include <array>
 #include <charconv>
 
+#include "base/try.h"
 #include "config/config.h"
 #include "net/openssl.h"
 
@@ -14,29 +14,28 @@ namespace {
 
 // No certificate starts like this, so neither kind of signature can pass for the other.
 constexpr std::string_view kSignedPrefix = "headwater revocation 1\n";
-constexpr std::size_t kSignatureBytes = 64;
-
-using Signature = std::array<unsigned char, kSignatureBytes>;
-using Signing = Owned<EVP_MD_CTX, EVP_MD_CTX_free>;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 std::string KeyOf(const Identity& holder) {
   return fmt::format("{} {} {}", NameOf(holder.role), holder.region.empty() ? "-" : holder.region,
                      holder.name.empty() ? "-" : holder.name);
 }
 
-bool Verifies(EVP_PKEY& authority, std::string_view claim, const std::string& hex) {
-  const std::string message = std::string(kSignedPrefix).append(claim);
+bool IsSigned(EVP_PKEY& authority, std::string_view claim, const std::string& hex) {
   Signature signature{};
   std::size_t size = 0;
-  const Signing signing(EVP_MD_CTX_new());
-  const bool good =
+  const bool parsed =
       OPENSSL_hexstr2buf_ex(signature.data(), signature.size(), &size, hex.c_str(), '\0') == 1 &&
-      hex == fmt::format("{:02x}", fmt::join(signature, "")) && signing &&
-      EVP_DigestVerifyInit(signing.get(), nullptr, nullptr, nullptr, &authority) == 1 &&
-      EVP_DigestVerify(signing.get(), signature.data(), size, Unsigned(message), message.size()) ==
-          1;
+      hex == fmt::format("{:02x}", fmt::join(signature, ""));
   ERR_clear_error();
-  return good;
+  return parsed && Verifies(authority, std::string(kSignedPrefix).append(claim), signature);
+}
+
+std::string_view Trimmed(std::string_view line) {
+  constexpr std::string_view kBlanks = " \t\r";
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  line.remove_prefix(std::min(line.find_first_not_of(kBlanks), line.size()));
+  return line.substr(0, line.find_last_not_of(kBlanks) + 1);
 }
 
 // Removes the last word from `text`.
@@ -58,16 +57,9 @@ Result<std::string> Revocations::Sign(EVP_PKEY& authority, const Identity& holde
   }
   const std::string claim =
       fmt::format("{} {}", KeyOf(holder), issued_before.time_since_epoch().count());
-  const std::string message = std::string(kSignedPrefix) + claim;
-  Signature signature{};
-  std::size_t size = signature.size();
-  const Signing signing(EVP_MD_CTX_new());
-  if (!signing || EVP_DigestSignInit(signing.get(), nullptr, nullptr, nullptr, &authority) != 1 ||
-      EVP_DigestSign(signing.get(), signature.data(), &size, Unsigned(message), message.size()) !=
-          1) {
-    return Error{ErrorCode::kInvalid, "can't sign a revocation: " + TakeOpenSslError()};
-  }
-  return fmt::format("{} {:02x}\n", claim, fmt::join(signature, ""));
+  const auto signature = headwater::Sign(authority, std::string(kSignedPrefix) + claim);
+  HW_TRY(signature);
+  return fmt::format("{} {:02x}\n", claim, fmt::join(*signature, ""));
 }
 
 Status Revocations::Merge(std::string_view text, EVP_PKEY& authority, bool only_hubs) {
@@ -76,9 +68,10 @@ Status Revocations::Merge(std::string_view text, EVP_PKEY& authority, bool only_
   Status first_failure;
   int bad_lines = 0;
   for (std::size_t number = 1; !text.empty() && bad_lines < kMostBadLines; ++number) {
-    const std::string_view line = text.substr(0, text.find('\n'));
-    text.remove_prefix(std::min(line.size() + 1, text.size()));
-    if (line.empty() || (only_hubs && !line.starts_with("hub "))) continue;
+    const std::size_t end = std::min(text.find('\n'), text.size());
+    const std::string_view line = Trimmed(text.substr(0, end));
+    text.remove_prefix(std::min(end + 1, text.size()));
+    if (line.empty() || line.starts_with('#') || (only_hubs && !line.starts_with("hub "))) continue;
     const Status taken = Take(line, authority);
     if (taken.ok() || bad_lines++ > 0) continue;
     first_failure =
@@ -98,7 +91,7 @@ Status Revocations::Take(std::string_view line, EVP_PKEY& authority) {
 
   const auto known = entries_.find(std::string(holder));
   if (known != entries_.end() && issued_before <= known->second.issued_before) return {};
-  if (!Verifies(authority, claim, signature)) {
+  if (!IsSigned(authority, claim, signature)) {
     return Error{ErrorCode::kInvalid, "is not a revocation that this run's authority signed"};
   }
   if (known == entries_.end() && entries_.size() >= kMaxHolders) {
@@ -113,6 +106,12 @@ Status Revocations::Take(std::string_view line, EVP_PKEY& authority) {
 WallTime Revocations::VoidBefore(const Identity& holder) const {
   const auto found = entries_.find(KeyOf(holder));
   return found == entries_.end() ? WallTime() : found->second.issued_before;
+}
+
+bool Revocations::Voids(const Identity& credential) const {
+  const WallTime before = VoidBefore(credential);
+  if (credential.issued_at == before) return false;
+  return credential.issued_at < before || credential.issuer_knew.value_or(before) < before;
 }
 
 std::string Revocations::Text() const {

@@ -13,7 +13,8 @@ struct evp_pkey_st;
 namespace headwater {
 
 // A list is text, with one line for each holder: ROLE REGION NAME ISSUED_BEFORE_US SIGNATURE. Each
-// line is signed by itself and lists are only ever merged, so no list can undo another.
+// line is signed by itself and lists are only ever merged, so no list can undo another. A line that
+// begins with # is skipped.
 class Revocations {
  public:
   static constexpr std::size_t kMaxHolders = 10'000;
@@ -28,6 +29,9 @@ class Revocations {
 
   // The holder's credentials that were issued before this are void.
   [[nodiscard]] WallTime VoidBefore(const Identity& holder) const;
+  // So are those whose issuer didn't know of that revocation, whatever its clock said, but for one
+  // of that very moment, which `revoke --older` spares.
+  [[nodiscard]] bool Voids(const Identity& credential) const;
   // Equal for equal lists.
   [[nodiscard]] std::string Text() const;
   [[nodiscard]] std::size_t size() const { return entries_.size(); }

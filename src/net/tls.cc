@@ -135,14 +135,17 @@ struct TlsContext::State {
   Stamp credential_stamp{};
   Stamp revocations_stamp{};
   Save save;
-  std::uint64_t saved_revision = 0;
+  std::optional<std::uint64_t> saved_revision = 0;
 
   std::mutex mutex;
   Credential credential;
   Revocations revocations;
   std::atomic<std::uint64_t> revision = 0;
   std::set<std::string> removed_regions;
-  std::atomic<std::uint64_t> removals = 0;
+  std::atomic<std::uint64_t> other_changes = 0;  // Removals and renewals.
+  std::string ignored;
+  std::string doubt;
+  std::atomic<Instant> sites_held_until;
   std::list<Identity> peers;
 };
 
@@ -179,7 +182,10 @@ Status TlsContext::Refresh() const {
   if (!changing) return {};
   const Status credential = RefreshCredential();
   const Status revocations = RefreshRevocations();
-  return credential.ok() ? revocations : credential;
+  Status status = credential.ok() ? revocations : credential;
+  const std::scoped_lock lock(state_->mutex);
+  state_->ignored = status.ok() ? "" : status.error().message;
+  return status;
 }
 
 Status TlsContext::RefreshCredential() const {
@@ -195,6 +201,7 @@ Status TlsContext::RefreshCredential() const {
   state_->credential_stamp = stamp;
   const std::scoped_lock lock(state_->mutex);
   state_->credential = *std::move(next);
+  ++state_->other_changes;
   return {};
 }
 
@@ -224,11 +231,38 @@ Status TlsContext::AddRevocations(std::string_view text) const {
     state_->revocations = std::move(merged);
     state_->revision = state_->revocations.changes();
   }
-  if (state_->save && state_->saved_revision != state_->revision) {
+  if (state_->save && state_->doubt.empty() && state_->saved_revision != state_->revision) {
     HW_TRY(state_->save(state_->revocations.Text()));
     state_->saved_revision = state_->revision;
   }
   return status;
+}
+
+void TlsContext::DoubtRevocations(std::string cause) const {
+  const std::scoped_lock changing(state_->changing);
+  const std::scoped_lock lock(state_->mutex);
+  state_->doubt = std::move(cause);
+}
+
+Status TlsContext::TrustRevocations() const {
+  const std::scoped_lock changing(state_->changing);
+  DoubtRevocations("");
+  state_->saved_revision.reset();
+  return AddRevocations("");
+}
+
+bool TlsContext::in_doubt() const {
+  const std::scoped_lock lock(state_->mutex);
+  return !state_->doubt.empty();
+}
+
+void TlsContext::HoldSitesUntil(Instant until) const { state_->sites_held_until = until; }
+
+Status TlsContext::AdmitsSites() const {
+  const std::scoped_lock lock(state_->mutex);
+  if (!state_->doubt.empty()) return Error{ErrorCode::kUnavailable, state_->doubt};
+  if (Clock::now() >= state_->sites_held_until.load()) return {};
+  return Error{ErrorCode::kUnavailable, "it has just started, and asks the others who is revoked"};
 }
 
 std::string TlsContext::revocations() const {
@@ -241,12 +275,17 @@ WallTime TlsContext::VoidBefore(const Identity& holder) const {
   return state_->revocations.VoidBefore(holder);
 }
 
-void TlsContext::RemoveRegion(const std::string& region) const {
+bool TlsContext::IsRevoked(const Identity& credential) const {
   const std::scoped_lock lock(state_->mutex);
-  if (state_->removed_regions.insert(region).second) ++state_->removals;
+  return state_->revocations.Voids(credential);
 }
 
-std::uint64_t TlsContext::revision() const { return state_->revision + state_->removals; }
+void TlsContext::RemoveRegion(const std::string& region) const {
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->removed_regions.insert(region).second) ++state_->other_changes;
+}
+
+std::uint64_t TlsContext::revision() const { return state_->revision + state_->other_changes; }
 
 Status TlsContext::JudgeMember(const Identity& peer) const {
   const std::scoped_lock lock(state_->mutex);
@@ -260,9 +299,12 @@ Status TlsContext::JudgeMember(const Identity& peer) const {
 Status TlsContext::Judge(const Identity& peer) const {
   constexpr std::string_view kFix = "replace its file with a new one from `headwater issue`";
   if (peer.role == Role::kSite) HW_TRY(JudgeMember(peer));
-  if (peer.issued_at < VoidBefore(peer)) {
+  if (IsRevoked(peer)) {
+    constexpr std::string_view kElsewhere =
+        ", in a folder that knows of the revocation; `headwater revoke DIR` fetches it";
     return Error{ErrorCode::kRefused,
-                 fmt::format("the credential of {} was revoked: {}", peer.Holder(), kFix)};
+                 fmt::format("the credential of {} was revoked: {}{}", peer.Holder(), kFix,
+                             peer.issued_at < VoidBefore(peer) ? "" : kElsewhere)};
   }
   if (WallNow() <= peer.expires_at) return {};
   return Error{ErrorCode::kUnavailable, fmt::format("the credential of {} expired on {}: {}",
@@ -277,6 +319,37 @@ std::shared_ptr<const Identity> TlsContext::Meet(Identity peer) const {
             const std::scoped_lock erasing(state->mutex);
             state->peers.erase(at);
           }};
+}
+
+Result<std::string> TlsContext::Prove(std::string_view challenge) const {
+  const std::shared_ptr<SSL_CTX> context = native();
+  const auto signature = Sign(*SSL_CTX_get0_privatekey(context.get()), challenge);
+  HW_TRY(signature);
+  unsigned char* encoded = nullptr;
+  const int size = i2d_X509(SSL_CTX_get0_certificate(context.get()), &encoded);
+  HW_CHECK(size > 0);
+  std::string proof(signature->begin(), signature->end());
+  proof.append(encoded, encoded + size);
+  OPENSSL_free(encoded);
+  return proof;
+}
+
+Result<Identity> TlsContext::CheckProof(std::string_view proof, std::string_view challenge) const {
+  const Error bad{ErrorCode::kInvalid, "its proof of a new credential doesn't hold"};
+  Signature signature{};
+  if (proof.size() <= signature.size()) return bad;
+  std::copy_n(proof.begin(), signature.size(), signature.begin());
+  proof.remove_prefix(signature.size());
+  const unsigned char* encoded = Unsigned(proof);
+  const Certificate certificate(d2i_X509(nullptr, &encoded, static_cast<long>(proof.size())));
+  std::unique_lock lock(state_->mutex);
+  const std::shared_ptr<EVP_PKEY> authority = state_->credential.authority;
+  lock.unlock();
+  const bool certified = certificate && X509_verify(certificate.get(), authority.get()) == 1;
+  EVP_PKEY* key = certified ? X509_get0_pubkey(certificate.get()) : nullptr;
+  ERR_clear_error();
+  if (key == nullptr || !Verifies(*key, challenge, signature)) return bad;
+  return IdentityOf(*certificate);
 }
 
 const std::filesystem::path& TlsContext::file() const { return state_->file; }
@@ -300,8 +373,10 @@ CredentialHealth TlsContext::health() const {
   const std::scoped_lock lock(state_->mutex);
   const Identity& own = state_->credential.identity;
   CredentialHealth health{.own = own,
-                          .revoked = own.issued_at < state_->revocations.VoidBefore(own),
-                          .revoked_holders = state_->revocations.size()};
+                          .revoked = state_->revocations.Voids(own),
+                          .revoked_holders = state_->revocations.size(),
+                          .ignored = state_->ignored,
+                          .doubt = state_->doubt};
   const auto soonest = std::ranges::min_element(state_->peers, {}, &Identity::expires_at);
   if (soonest != state_->peers.end()) health.soonest_peer = *soonest;
   return health;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/time.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
 #include "net/authority.h"
@@ -24,6 +25,8 @@ struct CredentialHealth {
   bool revoked = false;                  // Its own credential.
   std::optional<Identity> soonest_peer;  // Of the connected peers, the first to expire.
   std::size_t revoked_holders = 0;
+  std::string ignored;  // A file that Refresh last found wrong, and why. Empty if none.
+  std::string doubt;    // As given to DoubtRevocations.
 };
 
 // One holder's credential, and whom it trusts. Copies share both, and any thread may use them.
@@ -48,12 +51,23 @@ class TlsContext {
   void KeepAllRevocations(Save save) const;
   // Succeeds once all of them are in force and saved.
   Status AddRevocations(std::string_view text) const;
+  // The list may lack lines. Until TrustRevocations it isn't saved or passed on, and no site or
+  // reader is admitted. They are told `cause`.
+  void DoubtRevocations(std::string cause) const;
+  // Ends the doubt, and saves the list.
+  Status TrustRevocations() const;
+  [[nodiscard]] bool in_doubt() const;
+  // Sites and readers wait until then too, in case another machine has news of them.
+  void HoldSitesUntil(Instant until) const;
+  // kUnavailable while they must wait for either.
+  Status AdmitsSites() const;
   [[nodiscard]] std::string revocations() const;
   // The holder's credentials that were issued before this are void.
   [[nodiscard]] WallTime VoidBefore(const Identity& holder) const;
+  [[nodiscard]] bool IsRevoked(const Identity& credential) const;
   // From now on that region's credentials are refused: its sites' by Judge, and all by JudgeMember.
   void RemoveRegion(const std::string& region) const;
-  // Grows with the revocations and removals, and costs no lock.
+  // Grows with the revocations, removals and renewals, and costs no lock.
   [[nodiscard]] std::uint64_t revision() const;
 
   // kRefused if the credential is revoked. kUnavailable if it has expired, since a renewed file
@@ -62,6 +76,12 @@ class TlsContext {
   Status JudgeMember(const Identity& peer) const;
   // Counts `peer` in health() while the result lives.
   [[nodiscard]] std::shared_ptr<const Identity> Meet(Identity peer) const;
+
+  // The present credential's certificate, and its signature of `challenge`.
+  [[nodiscard]] Result<std::string> Prove(std::string_view challenge) const;
+  // Whose proof that is. Fails unless this run's authority made the credential.
+  [[nodiscard]] Result<Identity> CheckProof(std::string_view proof,
+                                            std::string_view challenge) const;
 
   // Empty if the credential came as text.
   [[nodiscard]] const std::filesystem::path& file() const;

@@ -25,6 +25,9 @@ struct Prefix {
   std::uint32_t header_bytes;
   std::uint32_t body_bytes;
 };
+// In place of a header's size. The body is then the proof of a renewed credential.
+constexpr std::uint32_t kProofMark = UINT32_MAX;
+constexpr std::size_t kMaxProofBytes = std::size_t{8} << 10;
 static_assert(std::endian::native == std::endian::little);
 
 const BIO_METHOD* AppendToBytes() {
@@ -82,13 +85,20 @@ asio::awaitable<Status> TlsChannel::Read(google::protobuf::MessageLite& header, 
     co_await asio::post(socket_.get_executor(), asio::use_awaitable);
   }
   std::array<std::byte, sizeof(Prefix)> prefix_bytes{};
-  Status status = co_await Receive(prefix_bytes);
-  if (!status.ok()) co_return status;
-  const auto prefix = std::bit_cast<Prefix>(prefix_bytes);
+  Status status;
+  Prefix prefix{};
+  for (bool is_proof = true; is_proof;) {
+    status = co_await Receive(prefix_bytes);
+    prefix = std::bit_cast<Prefix>(prefix_bytes);
+    is_proof = prefix.header_bytes == kProofMark && prefix.body_bytes <= kMaxProofBytes;
+    if (status.ok() && is_proof) status = co_await HearProof(prefix.body_bytes);
+    if (!status.ok()) co_return status;
+  }
   if (prefix.header_bytes > most_header_bytes_ || prefix.body_bytes > most_body_bytes_) {
     co_return Fail(Oversized(prefix.header_bytes, prefix.body_bytes));
   }
   CheckPeer();
+  OfferDueProof();
   status = co_await ReadHeader(header, prefix.header_bytes);
   if (!status.ok()) co_return status;
   body.clear();  // So that growing it copies nothing.
@@ -178,6 +188,8 @@ asio::awaitable<Status> TlsChannel::Write(const google::protobuf::MessageLite& h
     co_return Fail(Oversized(header_bytes, body.size()));
   }
   CheckPeer();
+  writing_ = true;
+  EncryptDueProof();
 
   // The start of the body fills the header's record, so a small frame is one record.
   const std::size_t body_at = sizeof(Prefix) + header_bytes;
@@ -201,10 +213,29 @@ asio::awaitable<Status> TlsChannel::Write(const google::protobuf::MessageLite& h
     }
   }
   Status status = co_await Flush();
+  writing_ = false;
   // A hub has many connections, and few of them write at any moment.
   header_out_ = Bytes();
   if (ciphertext_.empty()) ciphertext_ = Bytes();
   co_return status;
+}
+
+void TlsChannel::EncryptDueProof() {
+  const std::optional<std::string> proof = TakeDueProof();
+  if (!proof || failure_) return;
+  const Prefix prefix{kProofMark, static_cast<std::uint32_t>(proof->size())};
+  Encrypt(std::as_bytes(std::span(&prefix, 1)));
+  Encrypt(AsBytes(*proof));
+}
+
+void TlsChannel::OfferDueProof() {
+  if (writing_) return;
+  EncryptDueProof();
+  if (ciphertext_.empty() || failure_) return;
+  // The rest goes with the next frame, either way.
+  const ssize_t taken =
+      ::send(socket_.native_handle(), ciphertext_.data(), ciphertext_.size(), MSG_NOSIGNAL);
+  if (taken > 0) ciphertext_.erase(ciphertext_.begin(), ciphertext_.begin() + taken);
 }
 
 void TlsChannel::Encrypt(ByteView plain) {

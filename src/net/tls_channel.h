@@ -25,6 +25,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   struct SiteQuotas {
     std::shared_ptr<Quota> connections;
     std::shared_ptr<Quota> header_bytes;
+    std::string closed;  // If not empty, why it takes nothing but revocations.
   };
 
   TlsChannel(TlsContext tls, asio::ip::tcp::socket socket);
@@ -67,6 +68,15 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void Establish();
   // Closes the channel if the peer's credential no longer holds.
   void CheckPeer();
+  // What the side that proves a new credential signs. No other connection has it.
+  [[nodiscard]] std::string Challenge(bool of_listener) const;
+  // The proof of this side's credential, if the peer knows only an earlier one.
+  std::optional<std::string> TakeDueProof();
+  // Call only between frames.
+  void EncryptDueProof();
+  // For a side that may never write. It doesn't wait.
+  void OfferDueProof();
+  asio::awaitable<Status> HearProof(std::size_t bytes);
   asio::awaitable<Status> ReadHeader(google::protobuf::MessageLite& header, std::size_t bytes);
   asio::awaitable<Status> Receive(std::span<std::byte> into);
   // After an OpenSSL call returned `result`: success if it only lacks input, else its failure.
@@ -82,7 +92,11 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   asio::steady_timer deadline_;
   Bytes ciphertext_;
   Owned<SSL, SSL_free> ssl_;
-  std::shared_ptr<const Identity> peer_;
+  std::shared_ptr<const Identity> peer_;             // As of the handshake.
+  std::shared_ptr<const Identity> peer_credential_;  // The newest that it has proved.
+  Identity own_credential_;                          // Likewise.
+  std::optional<std::uint64_t> proved_revision_;
+  Instant refresh_at_;
   std::uint64_t judged_revision_ = 0;
   Quota::Lease place_;
   std::shared_ptr<Quota> header_quota_;  // Only for a site.
@@ -93,6 +107,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   std::atomic<bool> spoke_ = false;
   std::optional<Error> failure_;
   bool established_ = false;
+  bool writing_ = false;
   Bytes header_in_;
   Bytes header_out_;
   std::size_t bytes_since_yield_ = 0;

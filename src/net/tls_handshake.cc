@@ -21,6 +21,9 @@ constexpr std::byte kNotNow{3};
 // Ours take about 1.3 KiB.
 constexpr std::uint64_t kMaxHandshakeBytes = std::uint64_t{16} << 10;
 
+constexpr std::string_view kProofLabel = "EXPORTER-headwater-renewal";
+constexpr Duration kRefreshGap = std::chrono::seconds(2);
+
 Bytes VerdictOf(const Status& status) {
   if (status.ok()) return {kAccepted};
   const ByteView reason = AsBytes(status.error().message);
@@ -125,17 +128,24 @@ Status TlsChannel::IdentifyPeer() {
   }
   auto identity = IdentityOf(*certificate);
   HW_TRY(identity);
-  peer_ = std::make_shared<const Identity>(*std::move(identity));
+  peer_ = peer_credential_ = std::make_shared<const Identity>(*std::move(identity));
+  auto own = IdentityOf(*SSL_get_certificate(ssl_.get()));
+  HW_TRY(own);
+  own_credential_ = *std::move(own);
   judged_revision_ = tls_.revision();  // Before the peer is judged, so that none is missed.
   return {};
 }
 
 Status TlsChannel::Admit(const SiteQuotas& quotas) {
   HW_TRY(tls_.Judge(*peer_));
+  if (!quotas.closed.empty() && protocol() == kProtocol) {
+    return Error{ErrorCode::kUnavailable, quotas.closed};
+  }
   if (MayOperate(*peer_)) return {};
   if (protocol() != kProtocol) {
     return Error{ErrorCode::kRefused, kOnlyOperators};
   }
+  HW_TRY(tls_.AdmitsSites());
   if (IsReserved(socket_.native_handle())) {
     return Error{ErrorCode::kUnavailable, NoteDescriptorShortage()};
   }
@@ -164,18 +174,61 @@ asio::awaitable<Status> TlsChannel::HearVerdict() {
 void TlsChannel::Establish() {
   established_ = true;
   deadline_.cancel();
-  peer_ = tls_.Meet(*peer_);
+  peer_credential_ = tls_.Meet(*peer_);
   SSL_set_read_ahead(ssl_.get(), 1);  // Only now, so that a stranger can't fill the buffer.
   SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
 }
 
 void TlsChannel::CheckPeer() {
   const std::uint64_t revision = tls_.revision();
-  if (revision == judged_revision_ && WallNow() <= peer_->expires_at) return;
+  if (revision == judged_revision_ && WallNow() <= peer_credential_->expires_at) return;
   judged_revision_ = revision;
   // Not kRefused: the peer may come straight back with a renewed credential, or else hears why not.
-  const Status status = tls_.Judge(*peer_);
+  const Status status = tls_.Judge(*peer_credential_);
   if (!status.ok()) Fail({ErrorCode::kUnavailable, status.error().message});
+}
+
+std::string TlsChannel::Challenge(bool of_listener) const {
+  std::array<unsigned char, 32> secret{};
+  HW_CHECK(SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), kProofLabel.data(),
+                                      kProofLabel.size(), nullptr, 0, 0) == 1);
+  return fmt::format("headwater renewal by the {}\n{:02x}", of_listener ? "listener" : "dialer",
+                     fmt::join(secret, ""));
+}
+
+std::optional<std::string> TlsChannel::TakeDueProof() {
+  if (failure_) return std::nullopt;
+  // A hub watches its file. Others look only once their hub warns of the old one, since a disk that
+  // hangs would silence them.
+  if (own_credential_.role != Role::kHub &&
+      own_credential_.expires_at < WallNow() + kExpiryWarning && Clock::now() >= refresh_at_) {
+    refresh_at_ = Clock::now() + kRefreshGap;
+    std::ignore = tls_.Refresh();
+  }
+  const std::uint64_t revision = tls_.revision();
+  if (std::exchange(proved_revision_, revision) == revision) return std::nullopt;
+  Identity own = tls_.identity();
+  // One in another name needs a connection of its own.
+  if (own.issued_at == own_credential_.issued_at || own.name != own_credential_.name) {
+    return std::nullopt;
+  }
+  own_credential_ = std::move(own);
+  auto proof = tls_.Prove(Challenge(SSL_is_server(ssl_.get()) != 0));
+  return proof.ok() ? std::optional(*std::move(proof)) : std::nullopt;
+}
+
+asio::awaitable<Status> TlsChannel::HearProof(std::size_t bytes) {
+  std::string proof(bytes, '\0');
+  const Status received = co_await Receive(std::as_writable_bytes(std::span(proof)));
+  if (!received.ok()) co_return received;
+  auto renewed = tls_.CheckProof(proof, Challenge(SSL_is_server(ssl_.get()) == 0));
+  if (!renewed.ok()) co_return Fail(renewed.error());
+  if (renewed->Holder() != peer_->Holder()) {
+    co_return Fail({ErrorCode::kInvalid, "its new credential is of " + renewed->Holder()});
+  }
+  // A file that was put back by mistake takes nothing from the connection.
+  if (tls_.Judge(*renewed).ok()) peer_credential_ = tls_.Meet(*std::move(renewed));
+  co_return Status();
 }
 
 }  // namespace headwater

@@ -199,6 +199,81 @@ TEST_F(TrustTest, ADialerKeepsAwayFromARevokedHubButDoesNotGiveUp) {
   EXPECT_THAT(refusal.message, HasSubstr(R"(the hub of "oslo" was revoked)"));
 }
 
+TEST_F(TrustTest, AListReadsTheSameAsAnEditorMaySaveIt) {
+  std::string line = Revocation(kHub);
+  line.pop_back();
+  for (const std::string& saved :
+       {line, line + "\r\n", " " + line + " \t\n\n", "\xEF\xBB\xBF" + line + "\r\n"}) {
+    const TlsContext site = *TlsContext::Load(Put("site.pem", Pem(kSite)));
+    Put(kRevokedFile, saved);
+    EXPECT_FALSE(Dial(site).ok());
+    EXPECT_EQ(site.revocations(), line + "\n");
+  }
+}
+
+TEST_F(TrustTest, ARevocationVoidsWhatWasIssuedWithoutKnowingOfItWhateverItsDate) {
+  Identity site = kSite;
+  site.issued_at = WallNow() + 10min;
+  site.issuer_knew = WallTime();
+  const TlsContext from_a_fast_clock = Issue(site);
+  EXPECT_TRUE(Dial(from_a_fast_clock).ok());
+  ASSERT_TRUE(hub_.AddRevocations(Revocation(kSite)).ok());
+  EXPECT_EQ(Dial(from_a_fast_clock).error().code, ErrorCode::kRefused);
+  site.issuer_knew = hub_.VoidBefore(kSite);
+  const TlsContext renewed = Issue(site);
+  EXPECT_TRUE(Dial(renewed).ok());
+  ASSERT_TRUE(hub_.AddRevocations(*SignRevocation(authority_.pem(), kSite, site.issued_at)).ok());
+  EXPECT_TRUE(Dial(renewed).ok());
+}
+
+TEST_F(TrustTest, AConnectionGoesByTheCredentialThatWasRenewedOnIt) {
+  Identity brief = kSite;
+  brief.expires_at = WallNow() + 48h;
+  const std::string first = Pem(brief);
+  const TlsContext site = *TlsContext::Load(Put("site.pem", first));
+  const auto channel = *Dial(site);
+  const auto of_a_thief = *Dial(*TlsContext::Load(Put("stolen.pem", first)));
+  const std::string older = Revocation(kSite);
+  Put("site.pem", Pem(kSite));
+  ASSERT_TRUE(Echoes(*channel));
+  ASSERT_TRUE(hub_.AddRevocations(older).ok());
+  EXPECT_FALSE(Echoes(*of_a_thief));
+  EXPECT_TRUE(Echoes(*channel));
+  ASSERT_TRUE(hub_.AddRevocations(Revocation(kSite)).ok());
+  EXPECT_FALSE(Echoes(*channel));
+}
+
+TEST_F(TrustTest, AProofNeedsThisRunsAuthorityAndThisConnectionsChallenge) {
+  const std::string proof = *Issue(kSite).Prove("challenge");
+  EXPECT_EQ(hub_.CheckProof(proof, "challenge")->Holder(), kSite.Holder());
+  EXPECT_FALSE(hub_.CheckProof(proof, "another").ok());
+  EXPECT_FALSE(hub_.CheckProof(proof.substr(0, 100), "challenge").ok());
+  EXPECT_FALSE(hub_.CheckProof("", "challenge").ok());
+  const TlsContext stranger = TestAuthority().Issue(Role::kSite, "oslo", "site-3");
+  EXPECT_FALSE(hub_.CheckProof(*stranger.Prove("challenge"), "challenge").ok());
+}
+
+TEST_F(TrustTest, AListInDoubtAdmitsNoSiteAndIsPassedToNoHubUntilTheOperatorMendsIt) {
+  const TlsContext site = Issue(kSite);
+  const TlsContext other_hub = Issue({"run", Role::kHub, "lima"});
+  other_hub.KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
+  other_hub.DoubtRevocations("its own is damaged");
+  hub_.DoubtRevocations("the list is damaged");
+  EXPECT_THAT(Dial(site).error().message, HasSubstr("the list is damaged"));
+  EXPECT_FALSE(Swap(other_hub).ok());
+  EXPECT_TRUE(other_hub.in_doubt());
+
+  const TlsContext the_operator = Operator();
+  ASSERT_TRUE(the_operator.AddRevocations(Revocation(kSite)).ok());
+  ASSERT_TRUE(Swap(the_operator).ok());
+  EXPECT_EQ(saved_, the_operator.revocations());
+  EXPECT_EQ(Dial(site).error().code, ErrorCode::kRefused);
+  EXPECT_TRUE(Dial(Issue(kOtherSite)).ok());
+  EXPECT_TRUE(Swap(other_hub).ok());
+  EXPECT_FALSE(other_hub.in_doubt());
+  EXPECT_TRUE(other_hub.IsRevoked(site.identity()));
+}
+
 TEST_F(TrustTest, HealthNamesTheConnectedPeerThatExpiresFirst) {
   Identity brief = kOtherSite;
   brief.expires_at = WallNow() + 48h;

@@ -75,7 +75,8 @@ struct MachineArguments {
   bool again = false;
   std::optional<std::uint32_t> spare;
   std::string runtime;
-  double stop_s = 60;
+  double stop_s = 0;
+  bool has_stop_s = false;
 };
 Status RunFormat(const MachineArguments& arguments);
 

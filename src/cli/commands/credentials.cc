@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/try.h"
 #include "cli/commands/commands.h"
@@ -33,12 +34,24 @@ struct Arguments {
 
 using Days = std::chrono::duration<double, std::chrono::days::period>;
 
+// For a hub's machines to take a file that was installed just now, and to prove it to each other.
+constexpr Duration kRenewalTime = std::chrono::seconds(1);
+
 Path RevokedFile(const ClusterFolder& cluster) {
   return cluster.authority().replace_filename(kRevokedFile);
 }
 
+Status AddRevocationsFrom(const TlsContext& tls, const Path& file) {
+  const auto kept = ReadIfAny(file);
+  HW_TRY(kept);
+  const Status added = tls.AddRevocations(kept->value_or(""));
+  if (added.ok()) return {};
+  return Error{added.error().code, fmt::format("{}: {}", file.string(), added.error().message)};
+}
+
 // The run's authority, and what it has revoked.
 struct Authority {
+  // It writes nothing until the list grows.
   static Result<Authority> Open(const ClusterFolder& cluster) {
     const auto pem = ReadFile(FileSystem::Real(), cluster.authority());
     if (!pem.ok()) {
@@ -52,7 +65,12 @@ struct Authority {
     HW_TRY(credential);
     const auto tls = TlsContext::FromPem(*credential);
     HW_TRY(tls);
-    HW_TRY(KeepRevocationsIn(*tls, RevokedFile(cluster)));
+    const Path file = RevokedFile(cluster);
+    tls->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
+    HW_TRY(AddRevocationsFrom(*tls, file));
+    tls->KeepAllRevocations([file](const std::string& text) {
+      return PublishFile(file, Readers::kAsBefore, AsBytes(text));
+    });
     return Authority{TextOf(*pem), *tls};
   }
 
@@ -78,6 +96,7 @@ WallTime NextMoment(const ClusterFolder& cluster, const Authority& authority,
 
 Status Issue(const ClusterFolder& cluster, const Authority& authority, Identity holder) {
   holder.issued_at = NextMoment(cluster, authority, holder);
+  holder.issuer_knew = authority.tls.VoidBefore(holder);
   return WriteNew(cluster.credential(holder), IssueCredential(authority.pem, holder));
 }
 
@@ -106,33 +125,32 @@ Result<Identity> HolderOf(const ClusterFolder& cluster, const Arguments& argumen
                   arguments.site};
 }
 
-Status Revoke(const ClusterFolder& cluster, const Arguments& arguments) {
-  const auto holder = HolderOf(cluster, arguments);
-  HW_TRY(holder);
+// Adds a line to the folder's list, and returns its date.
+Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
+                        const Arguments& arguments) {
+  // Two commands at once would each overwrite the other's line.
+  const auto lock = FileSystem::Real().Lock(cluster.authority().parent_path(), false);
+  if (!lock.ok() && lock.error().code == ErrorCode::kRefused) {
+    return Error{ErrorCode::kRefused, "another `headwater revoke` is running; try again"};
+  }
+  HW_TRY(lock);
   const auto authority = Authority::Open(cluster);
   HW_TRY(authority);
-  if (!holder->name.empty() && !arguments.elsewhere && !Exists(cluster.credential(*holder))) {
+  if (!holder.name.empty() && !arguments.elsewhere && !Exists(cluster.credential(holder))) {
     return Error{ErrorCode::kNotFound,
                  fmt::format("nothing was revoked, as this folder has no credential for {}. Check "
                              "the spelling with `headwater credentials`. A site that uses its "
                              "region's shared credential needs --shared. If the file was deleted, "
                              "or issued in another folder, pass --elsewhere",
-                             holder->Holder())};
+                             holder.Holder())};
   }
-  const auto before =
-      arguments.older ? IssuedAt(cluster, *holder) : NextMoment(cluster, *authority, *holder);
+  auto before =
+      arguments.older ? IssuedAt(cluster, holder) : NextMoment(cluster, *authority, holder);
   HW_TRY(before);
-  const auto line = SignRevocation(authority->pem, *holder, *before);
+  const auto line = SignRevocation(authority->pem, holder, *before);
   HW_TRY(line);
   HW_TRY(authority->tls.AddRevocations(*line));
-  fmt::print("revoked {} of {}\n", arguments.older ? "the older credentials" : "every credential",
-             holder->Holder());
-  if (arguments.site.empty() || arguments.older) return {};
-  const auto shared = TlsContext::Load(cluster.credential({.region = holder->region}));
-  if (shared.ok() && authority->tls.Judge(shared->identity()).ok()) {
-    fmt::print("note: the region's shared credential still admits any name; see --shared\n");
-  }
-  return {};
+  return before;
 }
 
 struct Delivery {
@@ -162,29 +180,40 @@ std::vector<Delivery> Deliver(const ClusterConfig& config, const TlsContext& tls
   return deliveries;
 }
 
-// A hub has been told once a machine for each stripe has. Its spares ask the others by themselves.
-Status TellHubs(const ClusterFolder& cluster, Duration timeout) {
-  const auto authority = Authority::Open(cluster);
-  HW_TRY(authority);
+// Any machine may be the next to admit a site, a spare too.
+Status Report(const ClusterFolder& cluster, const std::vector<Delivery>& deliveries) {
   std::vector<std::string> missed;
-  for (const auto& [region, machines] : Deliver(cluster.config, authority->tls, timeout)) {
-    if (std::ranges::count_if(machines, &Status::ok) >= cluster.config.stripes) {
-      fmt::print("{}: in force\n", region);
-      continue;
-    }
-    missed.push_back(region);
+  for (const auto& [region, machines] : deliveries) {
+    const auto failed = std::ranges::find_if_not(machines, &Status::ok);
     fmt::print("{}: {}\n", region,
-               std::ranges::find_if_not(machines, &Status::ok)->error().message);
+               failed == machines.end() ? "in force" : Printable(failed->error().message));
+    if (failed != machines.end()) missed.push_back(region);
   }
   if (missed.empty()) return {};
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("the revocations are saved, but not confirmed by {}. A hub gets them "
-                           "from any other that it can reach. To check, run `headwater revoke {}`",
-                           fmt::join(missed, ", "), cluster.dir.string())};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("the revocations are saved, but not confirmed by {}. A machine gets them "
+                  "from any other that it can reach. To check, run `headwater revoke {}`",
+                  fmt::join(missed, ", "), cluster.dir.string())};
+}
+
+// What is wrong with the file itself, if it isn't what its place in the folder says.
+std::string Misfit(const ClusterFolder& cluster, const Path& file, const TlsContext& held,
+                   const Digest& authority) {
+  const Identity holder = held.identity();
+  if (holder.run != cluster.config.run) return fmt::format("is of run {:?}", holder.run);
+  if (held.authority() != authority) return "is of another authority";
+  for (RegionId id = 0; id < cluster.config.regions.size(); ++id) {
+    const Identity hub{holder.run, Role::kHub, cluster.config.regions[id].name};
+    if (file == cluster.credential(hub) && holder.Holder() != hub.Holder()) {
+      return "is for " + holder.Holder();
+    }
+  }
+  return "";
 }
 
 std::string StateOf(const Identity& holder, const TlsContext& judge, const Path& file) {
-  if (holder.issued_at < judge.VoidBefore(holder)) return "revoked";
+  if (judge.IsRevoked(holder)) return "revoked";
   if (!judge.JudgeMember(holder).ok()) return "region removed";
   if (holder.expires_at < WallNow()) return "expired";
   if (IsExposed(file)) return "readable by others";
@@ -198,23 +227,6 @@ bool IsExposed(const Path& file) {
   std::error_code error;
   const perms granted = std::filesystem::status(file, error).permissions();
   return !error && (granted & (perms::group_read | perms::others_read)) != perms::none;
-}
-
-Status KeepRevocationsIn(const TlsContext& tls, const Path& file) {
-  const auto kept = ReadIfAny(file);
-  tls.KeepAllRevocations(
-      [file, found = kept.ok() ? kept->value_or("") : ""](const std::string& text) -> Status {
-        // With nothing to add, a write could only undo what another command has just added.
-        if (text == found && Exists(file)) return {};
-        const auto old = ReadFile(FileSystem::Real(), file);
-        if (old.ok() && TextOf(*old) == text) return {};
-        HW_TRY(MakeFolders(FileSystem::Real(), file.parent_path()));
-        return PublishFile(file, Readers::kAsBefore, AsBytes(text));
-      });
-  HW_TRY(kept);
-  const Status added = tls.AddRevocations(kept->value_or(""));
-  if (added.ok()) return {};
-  return Error{added.error().code, fmt::format("{}: {}", file.string(), added.error().message)};
 }
 
 void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
@@ -266,16 +278,51 @@ Status RunIssue(const Arguments& arguments) {
 Status RunRevoke(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
-  if (HoldersNamed(arguments) > 0 || arguments.older || !arguments.region.empty()) {
-    // Two commands at once would each overwrite the other's line.
-    const auto lock = FileSystem::Real().Lock(cluster->authority().parent_path(), false);
-    if (!lock.ok() && lock.error().code == ErrorCode::kRefused) {
-      return Error{ErrorCode::kRefused, "another `headwater revoke` is running; try again"};
-    }
-    HW_TRY(lock);
-    HW_TRY(Revoke(*cluster, arguments));
+  const auto deliver = [&]() -> Result<std::vector<Delivery>> {
+    const auto authority = Authority::Open(*cluster);
+    HW_TRY(authority);
+    return Deliver(cluster->config, authority->tls, FromSeconds(arguments.timeout_s));
+  };
+  if (HoldersNamed(arguments) == 0 && !arguments.older && arguments.region.empty()) {
+    const auto deliveries = deliver();
+    HW_TRY(deliveries);
+    return Report(*cluster, *deliveries);
   }
-  return TellHubs(*cluster, FromSeconds(arguments.timeout_s));
+  const auto holder = HolderOf(*cluster, arguments);
+  HW_TRY(holder);
+  const auto before = Revoke(*cluster, *holder, arguments);
+  HW_TRY(before);
+  fmt::print("revoked {} of {}\n", arguments.older ? "the older credentials" : "every credential",
+             holder->Holder());
+  if (arguments.older && arguments.hub) std::this_thread::sleep_for(kRenewalTime);
+  auto deliveries = deliver();
+  HW_TRY(deliveries);
+  const auto authority = Authority::Open(*cluster);
+  HW_TRY(authority);
+  // The hubs knew of one with a later date, from another folder, and took that in place of this.
+  if (!arguments.older && authority->tls.VoidBefore(*holder) > *before) {
+    HW_TRY(Revoke(*cluster, *holder, arguments));
+    deliveries = deliver();
+    HW_TRY(deliveries);
+  }
+  const auto shared = TlsContext::Load(cluster->credential({.region = holder->region}));
+  if (!arguments.site.empty() && !arguments.older && shared.ok() &&
+      authority->tls.Judge(shared->identity()).ok()) {
+    fmt::print("note: the region's shared credential still admits any name; see --shared\n");
+  }
+  return Report(*cluster, *deliveries);
+}
+
+// With the folder's revocations and removals. A hub's machine has no authority, only `any` of its
+// credentials.
+Result<TlsContext> JudgeIn(const ClusterFolder& cluster, const Path& any) {
+  const auto authority = Authority::Open(cluster);
+  auto judge = authority.ok() ? authority->tls : TlsContext::Load(any);
+  HW_TRY(judge);
+  judge->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
+  HW_TRY(AddRevocationsFrom(*judge, RevokedFile(cluster)));
+  RefuseRemovedRegions(cluster.config, *judge);
+  return judge;
 }
 
 Status RunCredentials(const Arguments& arguments) {
@@ -286,27 +333,32 @@ Status RunCredentials(const Arguments& arguments) {
     return Error{ErrorCode::kNotFound, fmt::format("{} holds no credential",
                                                    cluster->authority().parent_path().string())};
   }
-  const auto judge = TlsContext::Load(files.front());
+  const auto judge = JudgeIn(*cluster, files.front());
   HW_TRY(judge);
-  judge->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
-  HW_TRY(judge->Refresh());
-  RefuseRemovedRegions(cluster->config, *judge);
+  std::string misfits;
   for (const Path& file : files) {
-    const auto holder = ReadIdentity(file);
-    HW_TRY(holder);
-    const std::string state = StateOf(*holder, *judge, file);
+    const auto held = TlsContext::Load(file);
+    HW_TRY(held);
+    const Identity holder = held->identity();
+    const std::string misfit = Misfit(*cluster, file, *held, judge->authority());
+    if (!misfit.empty()) misfits += fmt::format("\n  {} {}", file.string(), misfit);
+    const std::string state = misfit.empty() ? StateOf(holder, *judge, file) : "wrong file";
     if (!arguments.json) {
-      fmt::print("{:<18}  until {}  {}\n", state, DateOf(holder->expires_at), holder->Holder());
+      fmt::print("{:<18}  until {}  {}\n", state, DateOf(holder.expires_at), holder.Holder());
       continue;
     }
     fmt::print("{}\n", OneLine({{"file", file.string()},
-                                {"role", NameOf(holder->role)},
-                                {"region", holder->region},
-                                {"name", holder->name},
+                                {"role", NameOf(holder.role)},
+                                {"region", holder.region},
+                                {"name", holder.name},
                                 {"state", state},
-                                {"days_left", Days(holder->expires_at - WallNow()).count()}}));
+                                {"days_left", Days(holder.expires_at - WallNow()).count()}}));
   }
-  return {};
+  if (misfits.empty()) return {};
+  return Error{ErrorCode::kInvalid,
+               "not every credential fits this folder; copy the right ones from where `headwater "
+               "init` ran:" +
+                   misfits};
 }
 
 void AddHolderOptions(const Command& command, Arguments& arguments) {

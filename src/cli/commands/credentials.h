@@ -8,9 +8,6 @@ namespace headwater {
 // Makes the authority too, if the folder has no credential at all.
 Status MakeMissingCredentials(const ClusterFolder& cluster);
 
-// Makes `tls` keep all revocations in `file`, and takes those that are there already.
-Status KeepRevocationsIn(const TlsContext& tls, const Path& file);
-
 void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
                           std::string_view except = "");
 

@@ -228,7 +228,9 @@ Status RunResume(const Arguments& arguments) {
   }
   if (const std::string missed = NamesWhere(*targets, std::not_fn(&Target::answered));
       !missed.empty()) {
-    return NotYet(missed + " didn't resume. A hub that is down does so when it starts");
+    return NotYet(missed +
+                  " didn't resume. A hub that crashed during a drain starts drained, so run "
+                  "`headwater resume` again once it is up");
   }
   if (std::ranges::any_of(*targets, resumed)) return {};
   return Error{ErrorCode::kRefused,

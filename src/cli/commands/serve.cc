@@ -13,12 +13,14 @@
 #include "base/try.h"
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
+#include "cli/disks/kept_text.h"
 #include "cli/models/first_model.h"
 #include "cli/serving/credential_keeper.h"
 #include "cli/serving/farewell.h"
 #include "cli/serving/signals.h"
 #include "cli/sizing.h"
 #include "hub/background_log.h"
+#include "hub/drain_mark.h"
 #include "hub/hub.h"
 #include "hub/machine_memory.h"
 #include "store/store.h"
@@ -26,6 +28,7 @@
 namespace headwater {
 namespace {
 
+constexpr Duration kStopWait = std::chrono::seconds(60);
 // A hub whose disk hangs never finishes stopping. A kill at any moment is safe.
 constexpr unsigned kStopLimitS = 10;
 
@@ -199,13 +202,25 @@ void GiveBackLargeBuffers() {
   ::mallopt(M_TRIM_THRESHOLD, 16 << 20);  // NOLINT(concurrency-mt-unsafe)
 }
 
-void Leave(Hub& hub, const Signals& signals, double limit_s) {
-  const Instant deadline = Clock::now() + FromSeconds(limit_s);
-  while (!hub.Leave()) {
-    if (signals.Wait(std::chrono::milliseconds(20)) != SIGINT && Clock::now() < deadline) continue;
-    spdlog::warn("stopping without waiting; work that is not yet in a version may be lost");
-    return;
+// It takes about two versions, however long those are.
+Status Leave(Hub& hub, const Signals& signals, const MachineArguments& arguments) {
+  constexpr const char* kUnfinished =
+      "stopping without waiting; work that is not yet in a version may be lost";
+  const Instant began = Clock::now();
+  for (Duration gap{}; !hub.Leave();) {
+    if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT) {
+      spdlog::warn(kUnfinished);
+      return {};
+    }
+    gap = std::max(gap, hub.version_gap());
+    const Duration limit =
+        arguments.has_stop_s ? FromSeconds(arguments.stop_s) : kStopWait + 4 * gap;
+    if (Clock::now() < began + limit) continue;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the stop isn't over after {:.0f} s, so it is {}", ToSeconds(limit),
+                             kUnfinished)};
   }
+  return {};
 }
 
 }  // namespace
@@ -250,16 +265,23 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
   const auto farewell = [&stop, tls = options->tls, address = options->site_listen()] {
     BidFarewell(tls, address, stop);
   };
+  const ClusterFolder cluster{arguments.dir, options->config};
   if (options->config.regions[options->self].removed) {
     farewell();
-    return ClusterFolder{arguments.dir, options->config}.FindMember(arguments.region).error();
+    return cluster.FindMember(arguments.region).error();
   }
 
-  const CredentialKeeper keeper(options->tls, options->live, options->data_dir);
+  HW_TRY(CheckKnownRegions(options->data_dir, options->config));
+  CredentialKeeper keeper(options->tls, options->live, options->data_dir,
+                          cluster.revocations_copy(options->self, options->machine));
   std::once_flag once;
   Status outcome;
+  std::atomic<bool> failed = false;
+  const auto note = [&](const Error& error) { std::call_once(once, [&] { outcome = error; }); };
+  const Path runtime = options->runtime_dir;
   options->on_fatal = [&](const Error& error) {
-    std::call_once(once, [&] { outcome = error; });
+    failed = true;
+    note(error);
     ::kill(::getpid(), SIGTERM);
   };
   const auto removed = [live = options->live, self = options->self] {
@@ -268,10 +290,13 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
   {
     const auto hub = Hub::Start(*std::move(options));
     HW_TRY(hub);
+    keeper.Start();
     while (stop.Wait(std::chrono::milliseconds(200)) == 0 && !removed()) {
     }
     spdlog::info("stopping");
-    Leave(**hub, stop, arguments.stop_s);
+    // A stop that was asked for ends a drain, and a failure doesn't.
+    if (!failed) DrainMark::Remove(runtime);
+    if (const Status left = Leave(**hub, stop, arguments); !left.ok()) note(left.error());
     ::alarm(kStopLimitS);
   }
   if (removed()) {
@@ -328,9 +353,11 @@ void AddServe(CommandLine& line) {
       .Excludes(stripe);
   command.Add("--runtime", &arguments.runtime,
               "A folder that a reboot empties. The default is under /dev/shm");
-  command.Add("--stop-s", &arguments.stop_s, "How long a stop may wait for the last delta")
+  command
+      .Add("--stop-s", &arguments.stop_s,
+           "How long a stop may wait for the last delta. The default is 60 and four versions")
       .Between(0, 86'400)
-      .ShowDefault();
+      .Notes(arguments.has_stop_s);
 }
 
 }  // namespace headwater

@@ -1,6 +1,7 @@
 // `headwater verify`.
 #include "base/try.h"
 #include "cli/commands/commands.h"
+#include "cli/disks/kept_text.h"
 #include "cli/disks/rebuild.h"
 #include "cli/models/safetensors.h"
 #include "cli/output.h"
@@ -93,7 +94,10 @@ Status RunVerify(const Arguments& arguments) {
   std::vector<const StoppedDisk*> disks;
   for (const FoundStore& store : *stores) disks.push_back(&store.disk);
   const DiskOwner& owner = disks.front()->owner;
-  const Rebuilt rebuilt = Rebuild(disks, /*with_model=*/!arguments.out.empty());
+  Rebuilt rebuilt = Rebuild(disks, /*with_model=*/!arguments.out.empty());
+  for (const std::string& disk : arguments.disks) {
+    std::ranges::copy(KeptTextDamage(disk), std::back_inserter(rebuilt.problems));
+  }
   if (arguments.json) {
     fmt::print("{}\n", OneLine(AsJson(owner, *stores, rebuilt)));
   } else {

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/digest.h"
+#include "base/try.h"
 #include "cli/commands/credentials.h"
+#include "cli/disks/kept_text.h"
 #include "net/revocation_swap.h"
 
 namespace headwater {
@@ -15,60 +17,127 @@ constexpr Duration kLookGap = 200ms;
 constexpr Duration kSwapGap = 20s;
 constexpr Duration kDialTimeout = 4s;
 constexpr Duration kWarningGap = 24h;
-// A machine that has just started may have missed something, so it tries this often without pause.
-constexpr int kEagerTries = 8;
+// A machine that starts may have missed something. Its sites wait this long for it to ask.
+constexpr Duration kLongestHold = 2s;
+// After a failure it tries this many more machines without a pause.
+constexpr std::size_t kEagerTries = 8;
+// The pause after those, until its first swap. Each is twice the one before.
+constexpr Duration kFirstRetry = 500ms;
 
-// The other machines of its own region, and every machine of the others.
-std::vector<std::string> AddressesFor(const ClusterConfig& config, const std::string& own_region) {
-  std::vector<std::string> addresses;
+// Those of other regions first, if asked, since its own may have been away with it. Spares don't
+// answer there, so they come last.
+std::vector<std::string> AddressesFor(const ClusterConfig& config, const std::string& own_region,
+                                      bool others_first) {
+  std::array<std::vector<std::string>, 3> ranks;
   for (const RegionConfig& region : config.regions) {
-    if (region.removed || (region.name == own_region && region.machines.size() == 1)) continue;
-    for (const MachineConfig& machine : region.machines) {
-      addresses.push_back(machine.hub_address);
+    const bool own = region.name == own_region;
+    if (region.removed || (own && region.machines.size() == 1)) continue;
+    for (std::size_t id = 0; id < region.machines.size(); ++id) {
+      const std::size_t rank = id >= config.stripes ? 2 : static_cast<int>(own && others_first);
+      ranks.at(rank).push_back(region.machines[id].hub_address);
     }
   }
+  std::vector<std::string> addresses;
+  for (std::vector<std::string>& rank : ranks) {
+    std::ranges::shuffle(rank, std::mt19937_64(RandomNonce()));
+    addresses.insert(addresses.end(), rank.begin(), rank.end());
+  }
+  addresses.resize(std::min(addresses.size(), kEagerTries));
   return addresses;
+}
+
+// A second copy that can't be made is done without, as where DIR is read-only. One that is out of
+// date would later pass for whole.
+Status Save(const Path& first, const Path& second, const std::string& text) {
+  HW_TRY(WriteKeptText(first, text));
+  Status copied = WriteKeptText(second, text);
+  if (copied.ok() || Exists(second)) return copied;
+  spdlog::warn("the revocations have no second copy: {}", copied.error().message);
+  return {};
 }
 
 }  // namespace
 
 CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live,
-                                   const Path& data_dir)
+                                   Path data_dir, const Path& second_copy)
     : tls_(std::move(tls)),
       live_(std::move(live)),
-      others_(AddressesFor(*live_->get(), tls_.identity().region)),
+      data_dir_(std::move(data_dir)),
       last_(tls_.health()) {
-  if (const Status kept = KeepRevocationsIn(tls_, data_dir / kRevokedFile); !kept.ok()) {
-    Warn(kept.error().message + "; run `headwater revoke DIR` to send the revocations again");
+  const Path first_copy = data_dir_ / kRevokedFile;
+  tls_.DoubtRevocations("it is starting");
+  tls_.KeepAllRevocations(std::bind_front(Save, first_copy, second_copy));
+  bool sound = false;
+  for (const Path& file : {second_copy, first_copy}) {
+    if (!Exists(file)) continue;
+    const Status loaded = Load(file);
+    sound = sound || loaded.ok();
+    if (!loaded.ok()) Warn(damage_ = loaded.error().message);
+  }
+  if (sound) damage_.clear();
+  if (!damage_.empty()) {
+    tls_.DoubtRevocations(fmt::format(
+        "it admits no site, as its list of revocations is damaged ({}). It mends that from another "
+        "hub, or from `headwater revoke DIR`",
+        damage_));
   }
   if (IsExposed(tls_.file())) {
     Warn(fmt::format("others may read the key in {0}: run `chmod 600 {0}`", tls_.file().string()));
   }
   Look();
-  asio::co_spawn(io_, Watch(), asio::detached);
-  if (!others_.empty()) asio::co_spawn(io_, Spread(), asio::detached);
-  thread_ = std::jthread([this] { io_.run(); });
 }
 
 CredentialKeeper::~CredentialKeeper() { io_.stop(); }
 
+Status CredentialKeeper::Load(const Path& file) {
+  const KeptText kept = ReadKeptText(file).value_or(KeptText());
+  const Status added = tls_.AddRevocations(kept.text);
+  if (!kept.damage.empty()) return Error{ErrorCode::kCorrupt, kept.damage};
+  if (added.ok()) return {};
+  return Error{added.error().code, fmt::format("{}: {}", file.string(), added.error().message)};
+}
+
+void CredentialKeeper::Start() {
+  tls_.HoldSitesUntil(Clock::now() + kLongestHold);
+  asio::co_spawn(io_, Watch(), asio::detached);
+  asio::co_spawn(io_, Spread(), asio::detached);
+  thread_ = std::jthread([this] { io_.run(); });
+}
+
 asio::awaitable<void> CredentialKeeper::Watch() {
+  if (const Status saved = damage_.empty() ? tls_.TrustRevocations() : Status(); !saved.ok()) {
+    Warn(saved.error().message);
+  }
   for (asio::steady_timer pause(io_);;) {
+    Keep();
     pause.expires_after(kLookGap);
     co_await pause.async_wait(asio::use_awaitable);
     Look();
   }
 }
 
+void CredentialKeeper::Keep() {
+  const std::shared_ptr<const ClusterConfig> config = live_->get();
+  if (config == noted_) return;
+  if (const Status noted = NoteKnownRegions(data_dir_, *config); !noted.ok()) {
+    return Warn(noted.error().message);
+  }
+  noted_ = config;
+}
+
 asio::awaitable<void> CredentialKeeper::Spread() {
-  std::ranges::shuffle(others_, std::mt19937_64(RandomNonce()));
   asio::steady_timer pause(io_);
-  for (std::size_t turn = 0, eager = kEagerTries;; ++turn) {
-    const Status swapped =
-        co_await SwapRevocations(tls_, others_[turn % others_.size()], kDialTimeout);
-    eager = swapped.ok() || eager == 0 ? 0 : eager - 1;
-    if (eager > 0) continue;
-    pause.expires_after(kSwapGap);
+  for (Duration gap = kFirstRetry;; gap = std::min(2 * gap, kSwapGap)) {
+    const std::vector<std::string> addresses =
+        AddressesFor(*live_->get(), tls_.identity().region, /*others_first=*/gap < kSwapGap);
+    for (const std::string& address : addresses) {
+      const Status swapped = co_await SwapRevocations(tls_, address, kDialTimeout);
+      if (!swapped.ok()) continue;
+      gap = kSwapGap;
+      break;
+    }
+    tls_.HoldSitesUntil(Clock::now());
+    pause.expires_after(gap);
     co_await pause.async_wait(asio::use_awaitable);
   }
 }

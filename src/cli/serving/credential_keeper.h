@@ -17,20 +17,30 @@ namespace headwater {
 // and warns of credentials that will expire.
 class CredentialKeeper {
  public:
-  // The revocations on disk are in force when this returns. It keeps its own copy in `data_dir`.
-  CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live, const Path& data_dir);
+  // The revocations on disk are in force when this returns. It keeps them in `data_dir`, and in
+  // `second_copy`, which outlasts that disk.
+  CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live, Path data_dir,
+                   const Path& second_copy);
   ~CredentialKeeper();
 
+  // Call once the data folder is known to be this machine's. Nothing is written before.
+  void Start();
+
  private:
+  // Fails if the file is there, and isn't sound.
+  Status Load(const Path& file);
   asio::awaitable<void> Watch();
   asio::awaitable<void> Spread();
   void Look();
+  void Keep();
   // Logs each text at most once a day.
   void Warn(const std::string& text);
 
   TlsContext tls_;
   std::shared_ptr<const LiveConfig> live_;
-  std::vector<std::string> others_;
+  Path data_dir_;
+  std::string damage_;  // If no copy of the list was sound at the start.
+  std::shared_ptr<const ClusterConfig> noted_;
   CredentialHealth last_;
   std::map<std::string, Instant> warned_;
   asio::io_context io_{1};

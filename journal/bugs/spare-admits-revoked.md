@@ -1,0 +1,16 @@
+# A spare admitted a site whose revocation was confirmed
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `revoke` said "in force" for every hub, the head died, and the site's work entered versions through the spare. The spare had the
+list only after 30 s.
+
+**Cause.** A spare listened on no `site_address`, and `revoke` was content with as many machines as there are stripes. The spare asked one address
+every 20 s, from a list that was fixed at its start, and waited as long after each that failed.
+
+**Fix.** A spare takes revocations on its `site_address`, and tells all other callers to go elsewhere. `revoke` needs every machine. Machines take
+their addresses from the cluster file in force, go on at once after a failure, and hold sites at their start until they have asked, for up to 2 s. The
+cost: `revoke` fails while a spare is down.
+
+**Test.** `test_a_spare_has_every_revocation_that_was_confirmed` and `test_a_hub_that_was_down_asks_for_revocations_before_it_admits_a_site`, in
+`tests/cli/test_revocations.py`.

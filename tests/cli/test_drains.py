@@ -1,0 +1,143 @@
+"""A drain ends when the operator says so, and a drain or a stop confirms only what is so."""
+
+import subprocess
+
+import pytest
+from command import BIN, eventually, objects, output, refusal
+from hubs import Hubs, SufferingHub
+
+
+@pytest.fixture
+def hub(tmp_path):
+    with SufferingHub(tmp_path, stripes=1, spares=1) as made:
+        made.train()
+        yield made
+
+
+def head_is(hub, machine):
+    eventually(lambda: (own := hub.status()).get("machine") == machine and own["voting"])
+
+
+def drain_and_lose_the_head(hub):
+    output("drain", hub.folder)
+    hub.kill("north")
+    head_is(hub, 1)
+    output("resume", hub.folder)
+    hub.advances()
+
+
+def test_a_drain_does_not_come_back_with_a_machine_that_was_a_spare_meanwhile(hub):
+    drain_and_lose_the_head(hub)
+    hub.serve("north")
+    eventually(lambda: hub.status().get("spares_up"))
+    hub.kill("north@1")
+    head_is(hub, 0)
+    hub.advances()
+
+
+def test_a_drain_does_not_come_back_with_a_head_that_was_down_meanwhile(hub):
+    drain_and_lose_the_head(hub)
+    hub.kill("north@1")
+    hub.serve("north")
+    head_is(hub, 0)
+    hub.advances()
+
+
+def test_a_drain_outlasts_crashes_and_resume_says_so(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        output("drain", hubs.folder)
+        for _ in range(2):
+            hubs.kill("north")
+            assert "starts drained" in refusal("resume", hubs.folder)
+            grants = count_grants(hubs)
+            hubs.serve("north")
+            eventually(lambda grants=grants: count_grants(hubs, "north") > grants)
+            assert hubs.status("north")["drained"]
+        output("resume", hubs.folder)
+        hubs.advance("north")
+
+
+def count_grants(hubs, region="east"):
+    return sum(len(one["grants"]) for one in objects("ledger", hubs.folder, "--region", region))
+
+
+def test_a_stop_ends_a_drain_also_while_the_head_waits_for_a_stripe(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3", stripes=2, regions=["north"]) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        output("drain", hubs.folder)
+        hubs.kill("north@1")
+        eventually(lambda: hubs.status("north").get("recovered") is False)
+        hubs.stop("north")
+        hubs.serve_all()
+        hubs.advance("north")
+
+
+def test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "west")
+        hubs.advance("west")
+        hubs.kill("north", "east")
+        receipts = len(hubs.events("oslo", "receipt"))
+        eventually(lambda: len(hubs.events("oslo", "receipt")) > receipts + 3)
+        hubs.kill("west", "oslo")
+        hubs.serve("west")
+        eventually(lambda: hubs.status("west").get("recovered"))
+        assert "west didn't come to rest" in refusal(
+            "drain", hubs.folder, "--region=west", "--wait-s=2"
+        )
+        hubs.serve_all("north", "east")
+        output("drain", hubs.folder, "--region=west")
+        last = hubs.events("oslo", "receipt")[-1]["delta"]
+        [found] = objects("ledger", hubs.folder, "--region=west", "--delta", last)
+        assert found["verdict"] != "pending"
+
+
+@pytest.fixture
+def slow_run(tmp_path):
+    """Versions have come every 6 s, and the next one would take minutes."""
+    with Hubs(tmp_path, "beat = 6\nwan_bits = 32", regions=["north", "east"]) as hubs:
+        yield hubs
+
+
+def set_budgets(hubs, mbit_s):
+    for region in hubs.regions:
+        output("budget", hubs.folder, "--region", region, "--mbit-s", mbit_s)
+    hubs.give(*hubs.regions)
+    for region in hubs.regions:
+        eventually(lambda region=region: hubs.status(region).get("budget_mbit_s") == mbit_s)
+
+
+def slow_down(hubs, *options):
+    north = hubs.start(
+        *("north", BIN / "headwater", "serve", hubs.home("north"), "--region=north", *options),
+        *("--runtime", hubs.root / "north.run"),
+    )
+    hubs.serve("east")
+    hubs.site("oslo", "north", values=4_000_000)
+    eventually(lambda: (hubs.status("north").get("cluster", {}).get("period_s") or 0) > 5)
+    set_budgets(hubs, 0.5)
+    north.terminate()
+    return north
+
+
+def test_a_stop_waits_for_as_long_as_versions_take(slow_run):
+    north = slow_down(slow_run)
+    with pytest.raises(subprocess.TimeoutExpired):
+        north.wait(61)
+    set_budgets(slow_run, 1000)
+    assert north.wait(120) == 0
+    slow_run.serve("north")
+    last = [each["delta"] for each in slow_run.events("oslo", "receipt") if each["delta"]][-1]
+    found = eventually(lambda: objects("ledger", slow_run.folder, "--delta", last))
+    assert found[0]["verdict"] == "applied"
+
+
+def test_a_stop_that_runs_out_of_time_fails(slow_run):
+    assert slow_down(slow_run, "--stop-s=1").wait(120) == 1
+    assert "may be lost" in slow_run.log("north")

@@ -1,0 +1,191 @@
+"""A revocation or a removal holds on every machine for good, and a renewal restarts nothing."""
+
+import shutil
+
+import pytest
+from command import call, eventually, objects, output, refusal
+from hubs import Hubs
+
+GONE = ("--region=north", "--site=gone")
+
+
+def revoke(hubs):
+    """Returns the void credential."""
+    credential = hubs.issue("gone", "north")
+    eventually(lambda: call("revoke", hubs.folder).returncode == 0)
+    output("revoke", hubs.folder, *GONE)
+    return credential
+
+
+def assert_stays_out(hubs, credential):
+    (hubs.root / "gone.log").unlink(missing_ok=True)
+    site = hubs.site("gone", "north", credential)
+    eventually(lambda: site.poll() is not None or hubs.events("gone", "model"))
+    assert not hubs.events("gone", "model")
+    assert "was revoked" in hubs.log("gone")
+
+
+def flip(file):
+    text = bytearray(file.read_bytes())
+    text[len(text) // 2] ^= 1
+    file.write_bytes(text)
+
+
+def notes(hubs, region):
+    return str(hubs.status(region).get("cluster", {}).get("notes"))
+
+
+@pytest.fixture
+def lone(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2", regions=["north"]) as hubs:
+        hubs.serve_all()
+        yield hubs
+
+
+def test_a_spare_has_every_revocation_that_was_confirmed(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2\ntakeover_s = 2", spares=1) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        assert "not confirmed by north, east, west" in refusal("revoke", hubs.folder)
+        for region in hubs.regions:
+            hubs.serve(region, 1)
+        credential = revoke(hubs)
+        hubs.kill("north")
+        assert_stays_out(hubs, credential)
+        eventually(lambda: hubs.status("north").get("machine") == 1)
+        hubs.advance("north")
+
+
+def test_a_hub_that_was_down_asks_for_revocations_before_it_admits_a_site(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "east")
+        hubs.advance("north")
+        hubs.kill("north")
+        credential = hubs.issue("gone", "north")
+        assert "not confirmed by north" in refusal("revoke", hubs.folder, *GONE)
+        hubs.serve("north")
+        assert_stays_out(hubs, credential)
+
+
+def test_revocations_outlast_starting_over(lone):
+    credential = revoke(lone)
+    lone.stop("north")
+    shutil.rmtree(lone.home("north") / "data")
+    output("format", lone.home("north"), "--region=north", "--again")
+    lone.serve_all()
+    assert_stays_out(lone, credential)
+    lone.site("oslo", "north")
+    lone.advance("north")
+
+
+def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
+    disk = lone.home("north") / "data/north"
+    credential = revoke(lone)
+    lone.stop("north")
+    output("verify", disk)
+    flip(disk / "revoked")
+    assert "revoked fails its checksum" in call("verify", disk).stdout
+    assert call("verify", disk).returncode == 1
+    lone.serve_all()
+    assert_stays_out(lone, credential)
+    output("revoke", lone.folder)
+    lone.stop("north")
+    output("verify", disk)
+
+    for copy in (disk / "revoked", lone.home("north") / "formatted/north@revoked"):
+        flip(copy)
+    for _ in range(2):
+        lone.kill("north")
+        lone.serve_all()
+        eventually(lambda: "list of revocations is damaged" in notes(lone, "north"))
+    assert (
+        "is damaged"
+        in call("status", lone.folder, "--credentials", credential, "--timeout-s=1").stdout
+    )
+    output("revoke", lone.folder)
+    assert_stays_out(lone, credential)
+    lone.site("oslo", "north")
+    lone.advance("north")
+
+
+def test_a_list_of_an_earlier_release_holds(lone):
+    disk = lone.home("north") / "data/north"
+    credential = revoke(lone)
+    lone.stop("north")
+    shutil.copy(lone.folder / "credentials/revoked", disk)
+    (lone.home("north") / "formatted/north@revoked").unlink(missing_ok=True)
+    output("verify", disk)
+    lone.serve_all()
+    assert_stays_out(lone, credential)
+    lone.site("oslo", "north")
+    lone.advance("north")
+
+
+def test_only_a_folder_that_knows_of_a_revocation_issues_past_it(lone, tmp_path):
+    """So no date lets a credential pass for a later one, as a fast clock's would."""
+    other = shutil.copytree(lone.folder, tmp_path / "other")
+    revoke(lone)
+    output("issue", other, *GONE)
+    credential = other / "credentials/sites/north/gone.pem"
+    assert_stays_out(lone, credential)
+    output("revoke", other)
+    output("issue", other, *GONE)
+    lone.site("gone", "north", credential)
+    lone.advance("north")
+
+
+def test_a_hub_refuses_to_start_with_a_file_that_forgets_a_region(lone):
+    file = lone.home("north") / "cluster.toml"
+    without = file.read_text()
+    output("add-region", lone.folder, "--region=south", "--budget-mbit-s=100")
+    added = (lone.folder / "cluster.toml").read_text()
+    output("remove-region", lone.folder, "--region=south")
+    lone.stop("north")
+    lone.give("north")
+    lone.serve_all()
+    lone.site("oslo", "north")
+    lone.advance("north")
+    lone.stop("north")
+    for slip in (without, added, file.read_text().replace("south", "lima")):
+        file.write_text(slip)
+        assert "'south', which was removed" in refusal("serve", file.parent, "--region=north")
+    lone.give("north")
+    lone.serve_all()
+    lone.advance("north")
+
+
+def test_a_striped_hub_renews_its_credential_without_a_restart(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2", stripes=2, regions=["north", "east"]) as hubs:
+        hub = ("--region=north", "--hub")
+        output("issue", hubs.folder, *hub, "--days=20")
+        hubs.give("north")
+        hubs.serve_all()
+        hubs.site("oslo", "north", hubs.issue("oslo", "north", "--days=10"))
+        hubs.advance("north")
+        assert 'site "oslo" of "north" ends on' in notes(hubs, "north").replace("\\", "")
+        eventually(lambda: notes(hubs, "east").count("ends on") == 3)
+
+        hubs.issue("oslo", "north")
+        output("issue", hubs.folder, *hub)
+        hubs.give("north")
+        eventually(lambda: "ends on" not in notes(hubs, "east"))
+        output("revoke", hubs.folder, *hub, "--older")
+        hubs.advance("north", 10)
+        grants = [grant for entry in objects("ledger", hubs.folder) for grant in entry["grants"]]
+        assert [grant["incarnation"] for grant in grants] == [1, 1]
+
+
+def test_credentials_fails_on_a_file_that_a_hub_would_refuse(lone, tmp_path):
+    home, file = lone.home("north"), lone.home("north") / "credentials/hub-north.pem"
+    output("init", tmp_path / "draft", "--region=north")
+    assert "valid" in output("credentials", home)
+    eventually(lambda: lone.status("north").get("recovered"))
+    for wrong in (tmp_path / "draft/credentials/hub-north.pem", lone.issue("oslo", "north")):
+        shutil.copy(wrong, file)
+        assert str(file) in refusal("credentials", home)
+        eventually(lambda: f"it ignores {file}" in notes(lone, "north"))
+    lone.give("north")
+    output("credentials", home)
+    eventually(lambda: "it ignores" not in notes(lone, "north"))
