@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <thread>
 
 #include "base/try.h"
 #include "cli/output.h"
@@ -22,6 +23,7 @@ constexpr Duration kHomeHeadStart = 100ms;
 constexpr Duration kGrace = 300ms;
 // A hub that takes longer over the cluster's picture is no longer the only one that is asked.
 constexpr Duration kSurveyTime = 1s;
+constexpr Duration kAskAgain = 200ms;
 
 const proto::HubSummary& OwnSummary(const proto::Picture& picture) {
   return picture.regions(static_cast<int>(picture.self())).hub();
@@ -51,9 +53,8 @@ HubFinder::HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& 
 }
 
 std::optional<proto::Picture> HubFinder::Look(proto::Look::Sites sites) {
-  Forget();
   sites_ = sites;
-  source_ = Survey();
+  Persist([this] { return (source_ = Survey()) != nullptr; });
   if (source_ == nullptr) return std::nullopt;
   proto::Picture picture = source_->picture.value();
   FillGaps(picture);
@@ -105,22 +106,27 @@ void HubFinder::FillGaps(proto::Picture& picture) {
       region.clear_error();
     } else if (!region.has_hub() && !region.removed() && region.error().empty()) {
       region.set_error(Trouble(id).empty() ? "it wasn't asked" : Trouble(id));
+    } else if (!region.has_hub() && !region.removed() && !Trouble(id).empty()) {
+      // Only a dial is told of a credential that has expired or was revoked.
+      region.set_error(fmt::format("{} (from here: {})", region.error(), Trouble(id)));
     }
   }
 }
 
 std::optional<HubFinder::Hub> HubFinder::FindServing() {
-  Forget();
   const auto having = [this](auto test) { return [this, test] { return FirstHub(test); }; };
   const auto serving = having([](const proto::HubSummary& hub) { return hub.recovered(); });
   const auto led =
       having([](const proto::HubSummary& hub) { return hub.recovered() && hub.has_leader(); });
   const auto any = having([](const proto::HubSummary&) { return true; });
   const auto all = [](RegionId) { return true; };
-  Probe(all, any, timeout_);
-  if (any() != nullptr) Probe(all, led, kGrace);
+  Persist([&] {
+    Probe(all, any, timeout_);
+    if (any() != nullptr) Probe(all, led, kGrace);
+    return serving() != nullptr;
+  });
   if (const Line* line = led() != nullptr ? led() : serving())
-    return Hub{line->region, line->address, *line->tls};
+    return Hub{line->region, line->address, *line->tls, led() != nullptr};
   return std::nullopt;
 }
 
@@ -155,6 +161,14 @@ std::string HubFinder::Trouble(RegionId region) const {
   return trouble;
 }
 
+void HubFinder::Persist(const std::function<bool()>& search) {
+  const auto hopeful = [](const Line& line) { return !line.refused; };
+  for (const Instant deadline = Clock::now() + timeout_;; std::this_thread::sleep_for(kAskAgain)) {
+    Forget();
+    if (search() || First(hopeful) == nullptr || Clock::now() + kAskAgain >= deadline) return;
+  }
+}
+
 void HubFinder::Forget() {
   io_.restart();
   io_.poll();
@@ -162,6 +176,7 @@ void HubFinder::Forget() {
     line.asked = line.asked_for_cluster = false;
     line.picture.reset();
     line.error.clear();
+    line.refused = false;
   }
 }
 
@@ -214,6 +229,7 @@ asio::awaitable<void> HubFinder::Run(Line& line, proto::Question question) {
     line.channel.reset();
     line.picture.reset();
     line.error = picture.error().message;
+    line.refused = picture.error().code != ErrorCode::kUnavailable;
   }
 }
 
@@ -270,6 +286,21 @@ Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::s
   HubFinder finder(cluster, *regions, timeout);
   if (std::optional<HubFinder::Hub> hub = finder.FindServing()) return *std::move(hub);
   return finder.Failure(cluster, "no hub can answer; check `headwater status`");
+}
+
+Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout) {
+  std::string cause = "it hears no leader";
+  if (found.led) {
+    const auto confirmed = AskAcknowledged(hub, timeout);
+    if (confirmed.ok()) return {};
+    cause = confirmed.error().message;
+  }
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the hub at {} may be behind the run: {}", found.address, cause)};
+}
+
+void WarnIfUnconfirmed(const Status& confirmed) {
+  if (!confirmed.ok()) fmt::print(stderr, "warning: {}\n", Printable(confirmed.error().message));
 }
 
 Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout) {

@@ -21,9 +21,10 @@ class HubFinder {
     RegionId region = 0;
     std::string address;
     TlsContext tls;
+    bool led = false;  // Whether it hears a leader.
   };
 
-  // `timeout` is how long to wait while no hub has answered.
+  // `timeout` is how long to go on asking while no hub has answered.
   HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions, Duration timeout);
 
   // The picture of the first hub to answer, with its gaps filled by hubs that can be dialed.
@@ -53,9 +54,12 @@ class HubFinder {
     bool asked_for_cluster = false;
     std::optional<proto::Picture> picture;
     std::string error;
+    bool refused = false;  // Asking again won't help.
   };
   using Test = std::function<bool(const Line&)>;
 
+  // Repeats `search` until it finds, every machine has refused, or the timeout has passed.
+  void Persist(const std::function<bool()>& search);
   void Forget();
   void Ask(Line& line, bool cluster);
   asio::awaitable<void> Run(Line& line, proto::Question question);
@@ -80,6 +84,11 @@ class HubFinder {
 // In that region, or if `region` is empty, in any.
 Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
                                       Duration timeout);
+
+// Fails unless a majority confirms that this hub's ledger is current.
+Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout);
+// For an answer that is given all the same.
+void WarnIfUnconfirmed(const Status& confirmed);
 
 // As HubView::Acknowledged. `timeout` is the channel's.
 Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout);

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/printable.h"
 #include "base/time.h"
 
 namespace headwater {
@@ -18,6 +19,25 @@ using Pool = std::shared_ptr<spdlog::details::thread_pool>;
 constexpr std::size_t kQueuedLines = 4096;
 constexpr Duration kFlushPatience = 2s;
 
+// Keeps each event to one line, whatever text of a peer it quotes.
+class OneLineSink final : public spdlog::sinks::sink {
+ public:
+  void log(const spdlog::details::log_msg& message) override {
+    const std::string text = Printable({message.payload.data(), message.payload.size()}, "\"\\");
+    spdlog::details::log_msg escaped = message;
+    escaped.payload = text;
+    stderr_.log(escaped);
+  }
+  void flush() override { stderr_.flush(); }
+  void set_pattern(const std::string& pattern) override { stderr_.set_pattern(pattern); }
+  void set_formatter(std::unique_ptr<spdlog::formatter> formatter) override {
+    stderr_.set_formatter(std::move(formatter));
+  }
+
+ private:
+  spdlog::sinks::stderr_color_sink_st stderr_;
+};
+
 // Never destroyed, as that would wait for a thread that may hang in its write.
 const Pool& Writer() {
   static const Pool* const pool =
@@ -28,9 +48,9 @@ const Pool& Writer() {
 }  // namespace
 
 void BackgroundLog::Start() {
-  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
-      "hub", std::make_shared<spdlog::sinks::stderr_color_sink_st>(), Writer(),
-      spdlog::async_overflow_policy::overrun_oldest));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::async_logger>("hub", std::make_shared<OneLineSink>(), Writer(),
+                                             spdlog::async_overflow_policy::overrun_oldest));
 }
 
 bool BackgroundLog::Flush() {

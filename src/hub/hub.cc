@@ -14,6 +14,7 @@
 #include "hub/running_head.h"
 #include "hub/running_worker.h"
 #include "hub/spare_port.h"
+#include "monitor/files_in_force.h"
 #include "net/descriptors.h"
 #include "store/machine_disk.h"
 #include "store/watched_files.h"
@@ -25,6 +26,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPoll = 20ms;
 constexpr Duration kRetryAfter = 1s;
+constexpr Duration kShowFilesEvery = 200ms;
 // In the runtime folder, from a process that gave its stripe up to the next one.
 constexpr std::string_view kGaveUpFile = "gave-up";
 
@@ -194,10 +196,11 @@ class Machine final : public Hub {
 
   void StandBy() {
     if (spare_port_ == nullptr && Clock::now() >= listen_at_) {
-      auto port = SparePort::Open(options_);
-      if (port.ok()) spare_port_ = *std::move(port);
-      if (!port.ok() && listen_at_ == Instant()) spdlog::warn("{}", port.error().message);
-      if (!port.ok()) listen_at_ = Clock::now() + kRetryAfter;
+      if (auto port = SparePort::Open(options_); port.ok()) {
+        spare_port_ = *std::move(port);
+      } else if (std::exchange(listen_at_, Clock::now() + kRetryAfter) == Instant()) {
+        spdlog::warn("{}", port.error().message);
+      }
     }
     WaitFor(SpareWaitsFor());
   }
@@ -322,6 +325,9 @@ class Machine final : public Hub {
   void ShowConfig() {
     const std::shared_ptr<const ClusterConfig> config = options_.live->get();
     if (std::exchange(shown_config_, config) != config) monitor_->Reconfigure(*config);
+    if (Clock::now() < show_files_at_) return;
+    show_files_at_ = Clock::now() + kShowFilesEvery;
+    peers_->Show(FilesOf(*config, options_.live->refused(), options_.tls.health()));
   }
 
   static constexpr const char* kStarting = "it is starting, and checks its disk";
@@ -338,6 +344,7 @@ class Machine final : public Hub {
   bool has_served_ = false;
   bool may_be_drained_ = true;  // It has been nothing but the head since it last removed the mark.
   Instant record_at_;
+  Instant show_files_at_;
   std::unique_ptr<SparePort> spare_port_;
   Instant listen_at_;
   std::shared_ptr<const ClusterConfig> shown_config_;

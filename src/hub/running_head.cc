@@ -206,6 +206,13 @@ class RunningHead final : private HubView, public StripeHost {
     return head_->serving() || (agreement.recovered() && !agreement.ledger().version());
   }
 
+  std::uint64_t TimeOf(VersionNumber version) {
+    if (std::exchange(timed_version_, version) == version) return version_time_s_;
+    const Ledger& ledger = head_->agreement().ledger();
+    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
+    return version_time_s_ = manifest.ok() ? manifest->time_s() : 0;
+  }
+
   [[nodiscard]] HubStatus ControlStatus() {
     const Agreement& agreement = head_->agreement();
     const std::optional<std::uint64_t> newest = agreement.ledger().version();
@@ -220,6 +227,7 @@ class RunningHead final : private HubView, public StripeHost {
             .leaders_version = head_->leaders_version(),
             .applied = head_->served(),
             .version_age_s = ToSeconds(Clock::now() - head_->applied_at()),
+            .version_time_s = newest ? TimeOf(*newest) : 0,
             .link_mbit_s = head_->link_bytes_per_s() * 8 / 1e6,
             .waiting_for = head_->waiting_for(),
             .machine = assignment().options.machine,
@@ -358,6 +366,8 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<bool> left_cleanly_ = false;
   std::atomic<std::uint64_t> incarnation_ = 0;
   std::uint64_t told_incarnation_ = 0;
+  std::optional<VersionNumber> timed_version_;
+  std::uint64_t version_time_s_ = 0;
 
   std::unique_ptr<SiteService> region_;
   std::optional<Head> head_;

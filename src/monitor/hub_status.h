@@ -20,6 +20,7 @@ struct MachineStatus {
   std::optional<std::uint32_t> stripe;  // Empty for a spare.
   bool up = false;                      // Whether this process hears it.
   bool cut_off = false;                 // Its stripe has no link to any other region.
+  proto::MachineFiles files{};          // Empty for this machine itself, and until it is heard.
 };
 
 // On all of a hub's disks, since its head started.
@@ -39,6 +40,7 @@ struct HubStatus {
   std::optional<std::uint64_t> leaders_version;  // As in Head. Its ledger may be far behind it.
   std::optional<Version> applied;
   double version_age_s = 0;
+  std::uint64_t version_time_s = 0;  // Of `chosen_version`, by its leader's clock. Zero if unknown.
   double link_mbit_s = 0;
   std::string waiting_for;  // Why this hub isn't advancing, in a sentence. Empty if it is.
   RegionStatus region;

@@ -59,14 +59,25 @@ void AddAgreement(const HubStatus& status, const ClusterConfig& config, Families
           !status.damage.unrepaired.empty());
 }
 
+// What a process finds on its disk, or fetches as it recovers, may be far older than the process.
+double VersionAge(const HubStatus& status, const Rates& rates) {
+  if (rates.saw_a_version || status.version_time_s == 0) return status.version_age_s;
+  const double now_s = std::chrono::duration<double>(WallNow().time_since_epoch()).count();
+  return std::max(status.version_age_s, now_s - static_cast<double>(status.version_time_s));
+}
+
 void AddVersions(const HubStatus& status, const Rates& rates, Families& out) {
   if (!status.chosen_version) return;
   out.Add("chosen_version", "The newest version in the hub's ledger.", *status.chosen_version);
-  out.Add("acknowledged_tokens_total", "The whole run's tokens in acknowledged versions.",
-          status.progress.tokens);
+  // A part of the ledger would look like a counter that has started again.
+  if (status.recovered) {
+    out.Add("acknowledged_tokens_total", "The whole run's tokens in acknowledged versions.",
+            status.progress.tokens);
+  }
   out.Add("applied_version", "The version that the hub's model has reached.",
           status.rebuilt_version.value_or(0));
-  out.Add("version_age_seconds", "Time since the hub applied a version.", status.version_age_s);
+  out.Add("version_age_seconds", "Time since the hub got a new version.",
+          VersionAge(status, rates));
   out.Add("version_period_seconds", "Recent time between versions, or 0 if unknown.",
           rates.period_s);
 }

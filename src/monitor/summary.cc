@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/convert.h"
+#include "monitor/files_in_force.h"
 
 namespace headwater {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 using proto::SiteSummary;
 
 constexpr std::size_t kMostRefusedPeers = 4;
+constexpr std::size_t kMostFileWarnings = 4;
 constexpr double kLosingShare = 0.5;
 
 SiteSummary::State StateOf(const SiteStatus& site) {
@@ -63,6 +65,17 @@ void AddMachines(const HubStatus& status, const std::vector<MachineConfig>& list
     added.set_up(machine.up);
     if (machine.up || id >= listed.size()) continue;
     added.set_host(listed[id].peer_address.substr(0, listed[id].peer_address.rfind(':')));
+  }
+}
+
+void AddFileWarnings(const HubStatus& status, const ClusterConfig& config, proto::HubSummary& hub) {
+  std::size_t room = status.head() ? kMostFileWarnings : 0;
+  for (std::size_t id = 0; id < status.machines.size(); ++id) {
+    for (const std::string& warning : FileWarnings(config, id, status.machines[id].files)) {
+      if (room == 0) return;
+      --room;
+      hub.add_warnings(warning);
+    }
   }
 }
 
@@ -147,6 +160,9 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   hub.set_trained_tokens_s(static_cast<float>(rates.trained_tokens_s));
   hub.set_machine(status.machine);
   AddMachines(status, config.regions.at(status.self).machines, hub);
+  hub.set_listed_regions(static_cast<std::uint32_t>(config.regions.size()));
+  hub.set_removed_regions(RemovedRegions(config));
+  AddFileWarnings(status, config, hub);
   if (status.credentials) AddWarnings(*status.credentials, hub);
   for (const std::string& trouble : status.host_troubles) hub.add_warnings(trouble);
   if (!status.lacking.empty()) hub.add_warnings(status.lacking);

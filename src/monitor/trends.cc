@@ -37,7 +37,8 @@ void Trends::Add(const HubStatus& status, Instant now) {
   Rates& rates = points_.back().rates;
   rates = {.trained_tokens_s = RateOf(&Point::trained_tokens, kTokenWindow),
            .out_mbit_s = RateOf(&Point::bytes_out, kLinkWindow) * 8 / 1e6,
-           .in_mbit_s = RateOf(&Point::bytes_in, kLinkWindow) * 8 / 1e6};
+           .in_mbit_s = RateOf(&Point::bytes_in, kLinkWindow) * 8 / 1e6,
+           .saw_a_version = !arrivals_.empty()};
   if (const double refused = RateOf(&Point::refused_tokens, kVerdictWindow); refused > 0) {
     rates.refused_share = refused / (refused + RateOf(&Point::applied_tokens, kVerdictWindow));
   }

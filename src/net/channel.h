@@ -51,6 +51,9 @@ class Channel {
 
   // Parses the next frame's header into `header`, and resizes `body` to hold its body.
   virtual asio::awaitable<Status> Read(google::protobuf::MessageLite& header, Bytes& body) = 0;
+  // The same in two calls. Between them, the body takes none of this process's memory.
+  virtual asio::awaitable<Status> ReadHeader(google::protobuf::MessageLite& header) = 0;
+  virtual asio::awaitable<Status> ReadBody(Bytes& body) = 0;
   virtual asio::awaitable<Status> Write(const google::protobuf::MessageLite& header,
                                         ByteView body) = 0;
   virtual void Close() = 0;
@@ -61,6 +64,9 @@ class Channel {
   // Fails if the peer is of a removed region. Its hub keeps its links until it has left, but may
   // ask for nothing.
   [[nodiscard]] virtual Status JudgeMember() const = 0;
+  // A peer with its region's shared credential goes by this name from now on. Fails, with the
+  // channel still open, if a site of that name was ever revoked.
+  virtual Status GoesBy(const std::string& name) = 0;
   [[nodiscard]] virtual asio::any_io_executor executor() = 0;
   [[nodiscard]] virtual asio::ip::tcp::socket& socket() = 0;
 };

@@ -74,7 +74,7 @@ class FrameLoop : public std::enable_shared_from_this<FrameLoop<In, Out>> {
   [[nodiscard]] std::size_t queued() const { return queue_.size(); }
 
  protected:
-  // False leaves the frame, and all that follows it, until Wake.
+  // False leaves its body, and all that follows it, in the socket until Wake.
   virtual bool Takes(const In& /*header*/) { return true; }
   // A failure closes the connection. The body may be moved from.
   virtual Status OnFrame(const In& header, Bytes& body) = 0;
@@ -107,12 +107,14 @@ class FrameLoop : public std::enable_shared_from_this<FrameLoop<In, Out>> {
     In header;
     Bytes body;
     while (!closed_) {
-      Status status = co_await channel_->Read(header, body);
-      heard_at_ = awake();
+      Status status = co_await channel_->ReadHeader(header);
       while (status.ok() && !closed_ && !Takes(header)) {
+        heard_at_ = awake();
         status = written_;
         if (status.ok()) co_await Wait(reader_);
       }
+      if (status.ok() && !closed_) status = co_await channel_->ReadBody(body);
+      heard_at_ = awake();
       if (status.ok() && !closed_) status = OnFrame(header, body);
       if (!status.ok()) Close(status.error());
     }

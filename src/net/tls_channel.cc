@@ -80,6 +80,13 @@ TlsChannel::TlsChannel(TlsContext tls, asio::ip::tcp::socket socket)
 
 asio::awaitable<Status> TlsChannel::Read(google::protobuf::MessageLite& header, Bytes& body) {
   const auto self = shared_from_this();
+  const Status status = co_await ReadHeader(header);
+  if (!status.ok()) co_return status;
+  co_return co_await ReadBody(body);
+}
+
+asio::awaitable<Status> TlsChannel::ReadHeader(google::protobuf::MessageLite& header) {
+  const auto self = shared_from_this();
   if (bytes_since_yield_ >= kYieldBytes) {
     bytes_since_yield_ = 0;
     co_await asio::post(socket_.get_executor(), asio::use_awaitable);
@@ -99,15 +106,19 @@ asio::awaitable<Status> TlsChannel::Read(google::protobuf::MessageLite& header, 
   }
   CheckPeer();
   OfferDueProof();
-  status = co_await ReadHeader(header, prefix.header_bytes);
-  if (!status.ok()) co_return status;
+  body_bytes_ = prefix.body_bytes;
+  co_return co_await ReceiveHeader(header, prefix.header_bytes);
+}
+
+asio::awaitable<Status> TlsChannel::ReadBody(Bytes& body) {
+  const auto self = shared_from_this();
   body.clear();  // So that growing it copies nothing.
-  body.resize(prefix.body_bytes);
+  body.resize(std::exchange(body_bytes_, 0));
   co_return co_await Receive(body);
 }
 
-asio::awaitable<Status> TlsChannel::ReadHeader(google::protobuf::MessageLite& header,
-                                               std::size_t bytes) {
+asio::awaitable<Status> TlsChannel::ReceiveHeader(google::protobuf::MessageLite& header,
+                                                  std::size_t bytes) {
   Quota::Lease lease;
   while (header_quota_ && bytes > kFreeHeaderBytes && !failure_) {
     lease = header_quota_->Take(peer_->Holder(), bytes, kMaxHeaderBytes);

@@ -38,6 +38,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   asio::awaitable<Status> Answer(SiteQuotas quotas);
 
   asio::awaitable<Status> Read(google::protobuf::MessageLite& header, Bytes& body) override;
+  asio::awaitable<Status> ReadHeader(google::protobuf::MessageLite& header) override;
+  asio::awaitable<Status> ReadBody(Bytes& body) override;
   asio::awaitable<Status> Write(const google::protobuf::MessageLite& header,
                                 ByteView body) override;
   void Close() override;
@@ -52,6 +54,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void set_records_per_key(std::uint64_t records) { records_per_key_ = records; }
   [[nodiscard]] const Identity& peer() const override { return *peer_; }
   [[nodiscard]] Status JudgeMember() const override { return tls_.JudgeMember(*peer_); }
+  Status GoesBy(const std::string& name) override;
   [[nodiscard]] asio::any_io_executor executor() override { return socket_.get_executor(); }
   [[nodiscard]] asio::ip::tcp::socket& socket() override { return socket_; }
 
@@ -77,7 +80,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   // For a side that may never write. It doesn't wait.
   void OfferDueProof();
   asio::awaitable<Status> HearProof(std::size_t bytes);
-  asio::awaitable<Status> ReadHeader(google::protobuf::MessageLite& header, std::size_t bytes);
+  asio::awaitable<Status> ReceiveHeader(google::protobuf::MessageLite& header, std::size_t bytes);
   asio::awaitable<Status> Receive(std::span<std::byte> into);
   // After an OpenSSL call returned `result`: success if it only lacks input, else its failure.
   Status Diagnose(int result);
@@ -95,6 +98,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   std::shared_ptr<const Identity> peer_;             // As of the handshake.
   std::shared_ptr<const Identity> peer_credential_;  // The newest that it has proved.
   Identity own_credential_;                          // Likewise.
+  std::string peer_name_;                            // As given to GoesBy.
   std::optional<std::uint64_t> proved_revision_;
   Instant refresh_at_;
   std::uint64_t judged_revision_ = 0;
@@ -110,6 +114,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   bool writing_ = false;
   Bytes header_in_;
   Bytes header_out_;
+  std::size_t body_bytes_ = 0;  // Of the frame whose header was read last.
   std::size_t bytes_since_yield_ = 0;
 };
 

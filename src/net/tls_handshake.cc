@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/try.h"
+#include "config/config.h"
 #include "net/descriptors.h"
 #include "net/tls_channel.h"
 
@@ -184,8 +185,23 @@ void TlsChannel::CheckPeer() {
   if (revision == judged_revision_ && WallNow() <= peer_credential_->expires_at) return;
   judged_revision_ = revision;
   // Not kRefused: the peer may come straight back with a renewed credential, or else hears why not.
-  const Status status = tls_.Judge(*peer_credential_);
+  Status status = tls_.Judge(*peer_credential_);
+  if (status.ok()) status = GoesBy(peer_name_);
   if (!status.ok()) Fail({ErrorCode::kUnavailable, status.error().message});
+}
+
+Status TlsChannel::GoesBy(const std::string& name) {
+  if (peer_->role != Role::kSite || !peer_->name.empty() || !IsName(name)) return {};
+  const Identity named{peer_->run, Role::kSite, peer_->region, name};
+  if (tls_.VoidBefore(named) == WallTime()) {
+    peer_name_ = name;
+    return {};
+  }
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("{} was revoked, and the shared credential doesn't bring it back: give it "
+                  "its own from `headwater issue`",
+                  named.Holder())};
 }
 
 std::string TlsChannel::Challenge(bool of_listener) const {

@@ -170,3 +170,21 @@ def test_a_capped_hub_outlasts_strangers_and_a_broken_site(hubs):
     print(f"peak MiB: idle {idle_mib:.0f}, strangers {strangers_mib:.0f}, site {peak_mib(hub):.0f}")
     assert hub.poll() is None
     assert peak_mib(hub) < idle_mib + 200
+
+
+def test_chunks_that_come_without_credit_take_none_of_a_stripes_memory(tmp_path):
+    attach = struct.pack("<II", 2, 0) + b"\x3a\x00"
+    chunk = struct.pack("<II", 2, MIB) + b"\x2a\x00" + bytes(MIB)
+    with Hubs(tmp_path, stripes=2, regions=["north"]) as hubs:
+        hubs.edit("[promises]\n", "[promises]\nsilence_s = 60\n")
+        hubs.give("north")
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        stripe, broken = hubs.processes["north@1"], hubs.issue("broken", "north")
+        port, idle_mib = int(hubs.site_addresses("north")[1].split(":")[1]), peak_mib(stripe)
+        with contextlib.ExitStack() as stack:
+            for _ in range(200):
+                offer(dial_as(stack, port, broken), attach + chunk)
+            hubs.advance("north")
+            assert peak_mib(stripe) < idle_mib + 100

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from command import call, eventually, objects, output, refusal
+from command import BIN, call, eventually, objects, output, refusal
 from hubs import Hubs
 
 GONE = ("--region=north", "--site=gone")
@@ -67,6 +67,20 @@ def test_a_hub_that_was_down_asks_for_revocations_before_it_admits_a_site(tmp_pa
         assert "not confirmed by north" in refusal("revoke", hubs.folder, *GONE)
         hubs.serve("north")
         assert_stays_out(hubs, credential)
+
+
+def test_the_shared_credential_admits_no_revoked_name(lone):
+    shared = lone.folder / "credentials/site-north.pem"
+    gone = lone.site("gone", "north", shared)
+    lone.site("oslo", "north", shared)
+    eventually(lambda: lone.events("gone", "receipt"))
+    output("revoke", lone.folder, *GONE, "--elsewhere")
+    assert eventually(gone.poll) == 1
+    assert 'site "gone" of "north" was revoked' in lone.log("gone")
+    lone.advance("north")
+    receipts = len(lone.events("gone", "receipt"))
+    lone.site("gone", "north")
+    eventually(lambda: len(lone.events("gone", "receipt")) > receipts)
 
 
 def test_revocations_outlast_starting_over(lone):
@@ -189,3 +203,34 @@ def test_credentials_fails_on_a_file_that_a_hub_would_refuse(lone, tmp_path):
     lone.give("north")
     output("credentials", home)
     eventually(lambda: "it ignores" not in notes(lone, "north"))
+
+
+@pytest.mark.xfail(reason="sites are never sent the revocations", strict=True)
+def test_a_site_refuses_a_hub_that_was_revoked_while_it_trained_there(lone, tmp_path):
+    stolen = shutil.copytree(
+        lone.home("north"), tmp_path / "stolen", ignore=shutil.ignore_patterns("data", "formatted")
+    )
+    output("format", stolen, "--region=north")
+    credential = lone.issue("oslo", "north")
+    lone.site("oslo", "north", credential)
+    lone.advance("north")
+    output("issue", lone.folder, "--region=north", "--hub")
+    lone.give("north")
+    output("revoke", lone.folder, "--region=north", "--hub", "--older")
+    lone.advance("north")
+    lone.kill("north", "oslo")
+    lone.start(
+        "stolen",
+        BIN / "headwater",
+        "serve",
+        stolen,
+        "--region=north",
+        "--runtime",
+        tmp_path / "stolen.run",
+    )
+    models = len(lone.events("oslo", "model"))
+    lone.site("oslo", "north", credential)
+    eventually(
+        lambda: "was revoked" in lone.log("oslo") or len(lone.events("oslo", "model")) > models
+    )
+    assert "was revoked" in lone.log("oslo")

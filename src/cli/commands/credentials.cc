@@ -137,12 +137,14 @@ Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
   const auto authority = Authority::Open(cluster);
   HW_TRY(authority);
   if (!holder.name.empty() && !arguments.elsewhere && !Exists(cluster.credential(holder))) {
-    return Error{ErrorCode::kNotFound,
-                 fmt::format("nothing was revoked, as this folder has no credential for {}. Check "
-                             "the spelling with `headwater credentials`. A site that uses its "
-                             "region's shared credential needs --shared. If the file was deleted, "
-                             "or issued in another folder, pass --elsewhere",
-                             holder.Holder())};
+    return Error{
+        ErrorCode::kNotFound,
+        fmt::format(
+            "nothing was revoked, as this folder has no credential for {}. Check "
+            "the spelling with `headwater credentials`. If the file was deleted, "
+            "or issued in another folder, pass --elsewhere. That also bars the name of a site "
+            "with its region's shared credential, but only --shared voids that one",
+            holder.Holder())};
   }
   auto before =
       arguments.older ? IssuedAt(cluster, holder) : NextMoment(cluster, *authority, holder);
@@ -308,7 +310,7 @@ Status RunRevoke(const Arguments& arguments) {
   const auto shared = TlsContext::Load(cluster->credential({.region = holder->region}));
   if (!arguments.site.empty() && !arguments.older && shared.ok() &&
       authority->tls.Judge(shared->identity()).ok()) {
-    fmt::print("note: the region's shared credential still admits any name; see --shared\n");
+    fmt::print("note: the region's shared credential still admits any other name; see --shared\n");
   }
   return Report(*cluster, *deliveries);
 }

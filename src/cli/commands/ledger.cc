@@ -36,6 +36,8 @@ constexpr std::uint64_t kDefaultLast = 20;
 constexpr std::size_t kFormattingThreads = 8;
 constexpr const char* kMalformed = "a malformed manifest";
 constexpr auto kPollPeriod = std::chrono::milliseconds(250);
+// After this, a hub must show that the run is quiet, and not that it is cut off.
+constexpr auto kLongestQuiet = std::chrono::seconds(3);
 
 std::string HealthText(std::optional<double> loss, double size) {
   return (loss ? fmt::format(", loss {:.4g}", *loss) : "") +
@@ -132,11 +134,17 @@ class Printer {
   Printer(const Arguments& arguments, proto::LedgerQuery query)
       : arguments_(arguments), query_(std::move(query)), next_(arguments.first_index) {}
 
-  Status PrintFrom(HubChannel& hub) {
+  Status PrintFrom(const HubFinder::Hub& source, HubChannel& hub) {
+    confirm_ = [&] { return ConfirmLedger(source, hub, FromSeconds(arguments_.timeout_s)); };
     proto::Question question;
     *question.mutable_find() = query_;
-    const auto answer = hub.Ask(question, proto::Answer::kFindings);
+    auto answer = hub.Ask(question, proto::Answer::kFindings);
+    if (query_.has_version() && !answer.ok()) {
+      HW_TRY(confirm_());
+      answer = hub.Ask(question, proto::Answer::kFindings);
+    }
     HW_TRY(answer);
+    if (!source.led && !query_.has_version() && !arguments_.follow) WarnIfUnconfirmed(confirm_());
     const proto::LedgerFindings& found = answer->findings();
     if (query_.has_delta() || query_.has_site()) return PrintFindings(found);
     if (query_.has_version()) {
@@ -185,7 +193,7 @@ class Printer {
     // One batch is printed while the next is fetched.
     std::future<bool> printing;
     const auto printed = [&printing] { return !printing.valid() || printing.get(); };
-    while (next_ <= last_index) {
+    for (Instant heard_at = Clock::now(); next_ <= last_index;) {
       proto::Question question;
       question.mutable_entries()->set_first_index(next_);
       question.mutable_entries()->set_most(std::min(last_index - next_ + 1, kEntriesAtOnce));
@@ -196,6 +204,9 @@ class Printer {
       next_ += count;
       printing = std::async(std::launch::async, PrintBatch, *std::move(answer), arguments_.json);
       if (count == 0) std::this_thread::sleep_for(kPollPeriod);
+      if (count == 0 && Clock::now() < heard_at + kLongestQuiet) continue;
+      if (count == 0) HW_TRY(confirm_());
+      heard_at = Clock::now();
     }
     if (!printed()) return hub.Broken(kMalformed);
     return {};
@@ -203,7 +214,8 @@ class Printer {
 
   const Arguments& arguments_;
   proto::LedgerQuery query_;
-  std::uint64_t next_;  // Zero until it is known.
+  std::function<Status()> confirm_;  // During PrintFrom.
+  std::uint64_t next_;               // Zero until it is known.
 };
 
 Status PrintFromAny(const ClusterFolder& cluster, const Arguments& arguments, Printer& printer) {
@@ -212,7 +224,7 @@ Status PrintFromAny(const ClusterFolder& cluster, const Arguments& arguments, Pr
   const auto address = AddressBook::Parse(found->address);
   HW_TRY(address);
   HubChannel hub(found->tls, *address, FromSeconds(arguments.timeout_s));
-  return printer.PrintFrom(hub);
+  return printer.PrintFrom(*found, hub);
 }
 
 Status RunLedger(const Arguments& arguments) {

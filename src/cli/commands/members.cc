@@ -129,6 +129,7 @@ Status RunMembers(const Arguments& arguments) {
   const auto address = AddressBook::Parse(found->address);
   HW_TRY(address);
   HubChannel hub(found->tls, *address, FromSeconds(arguments.timeout_s));
+  WarnIfUnconfirmed(ConfirmLedger(*found, hub, FromSeconds(arguments.timeout_s)));
   Statement statement(*since, *until);
   HW_TRY(ReadLedger(hub, statement));
 

@@ -1,7 +1,6 @@
 // `headwater status`.
 #include <unistd.h>
 
-#include <cmath>
 #include <thread>
 
 #include "base/try.h"
@@ -9,6 +8,7 @@
 #include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "cli/status_text.h"
+#include "monitor/files_in_force.h"
 
 namespace headwater {
 namespace {
@@ -30,27 +30,6 @@ std::string JsonLines(const proto::Picture& picture, bool only_self) {
     lines += OneLine(hub) + "\n";
   }
   return lines;
-}
-
-// The commands that change a run only edit a file, and copying it is easily forgotten.
-void NoteUncopied(const ClusterConfig& config, proto::Picture& picture) {
-  constexpr double kRounding = 1e-3;
-  for (int id = 0; std::cmp_less(id, config.regions.size()); ++id) {
-    const RegionConfig& filed = config.regions[id];
-    const auto note = [&picture](int region, const std::string& change) {
-      picture.mutable_regions(region)->mutable_hub()->add_warnings(fmt::format(
-          "this folder's cluster file {}, and the hub's doesn't; copy the newer one", change));
-    };
-    const auto self = static_cast<int>(picture.self());
-    if (id >= picture.regions_size()) {
-      if (!filed.removed) note(self, "lists " + filed.name);
-    } else if (const proto::Picture::Region& running = picture.regions(id); filed.removed) {
-      if (!running.removed()) note(self, "removes " + filed.name);
-    } else if (running.has_hub() && running.hub().refused_change().empty() &&
-               std::abs(running.hub().budget_mbit_s() / filed.budget_mbit_s - 1) > kRounding) {
-      note(id, fmt::format("gives it {:.6g} Mbit/s", filed.budget_mbit_s));
-    }
-  }
 }
 
 std::string Silence(const ClusterFolder& cluster, const std::vector<RegionId>& regions,

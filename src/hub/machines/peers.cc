@@ -35,8 +35,9 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
           {"the regions that vote", voters}};
 }
 
-Frame FrameOf(const Stance& stance) {
+Frame FrameOf(const Stance& stance, const proto::MachineFiles& files) {
   Frame frame;
+  *frame.mutable_stance()->mutable_files() = files;
   frame.mutable_stance()->set_willing(stance.willing);
   frame.mutable_stance()->set_cut_off(stance.cut_off);
   if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
@@ -148,6 +149,7 @@ void Peers::Follow(MachineId machine, Followed& followed) {
       break;
     }
     placement_.OnHeard(machine, StanceIn(frame->stance()));
+    followed.files = frame->stance().files();
     if (!std::exchange(followed.complaint, "").empty())
       spdlog::info("machine {} is heard", machine);
   }
@@ -198,7 +200,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     link->Receive([](const Frame& /*frame*/) {
       return Error{ErrorCode::kInvalid, "a follower has nothing to say"};
     });
-    link->Send(FrameOf(placement_.stance()));
+    link->Send(FrameOf(placement_.stance(), files_));
     if (const auto before = std::exchange(followers_[hello.from()], link)) before->End(Dropped());
     return;
   }
@@ -234,7 +236,7 @@ void Peers::Announce() {
   const Stance stance = placement_.stance();
   if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
   announce_at_ = Clock::now() + PeerLink::kHeartbeat - kTick;
-  for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance));
+  for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, files_));
 }
 
 std::shared_ptr<PeerLink> Peers::Dial(MachineId machine, std::optional<StripeId> stripe) {
@@ -300,6 +302,11 @@ void Peers::OnWan(bool isolated) {
   placement_.OnWan(isolated);
 }
 
+void Peers::Show(proto::MachineFiles files) {
+  const std::scoped_lock lock(mutex_);
+  files_ = std::move(files);
+}
+
 std::optional<MachineId> Peers::HolderOf(StripeId stripe) const {
   const std::scoped_lock lock(mutex_);
   return placement_.HolderOf(stripe);
@@ -313,6 +320,8 @@ std::vector<MachineStatus> Peers::machines() const {
     machines[machine].up = stance.has_value();
     machines[machine].cut_off = stance && stance->cut_off;
     if (stance && stance->claim) machines[machine].stripe = stance->claim->stripe;
+    if (stance && followed_.contains(machine))
+      machines[machine].files = followed_.at(machine).files;
   }
   return machines;
 }

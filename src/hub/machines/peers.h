@@ -43,6 +43,9 @@ class Peers {
   // As Placement::OnWan.
   void OnWan(bool isolated);
 
+  // Passes it on to the others, for the head's status.
+  void Show(proto::MachineFiles files);
+
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] std::vector<MachineStatus> machines() const;
   // A sentence, if this machine's cluster file conflicts with that of another. Otherwise empty.
@@ -63,6 +66,7 @@ class Peers {
     std::shared_ptr<PeerLink> link;
     Instant dial_at;
     std::string complaint;  // The last one that was logged.
+    proto::MachineFiles files;
   };
   struct Conflict {
     std::string cause;
@@ -110,6 +114,7 @@ class Peers {
   std::map<MachineId, std::shared_ptr<PeerLink>> followers_;
   std::optional<Offer> offer_;
   Stance announced_;
+  proto::MachineFiles files_;
   Instant announce_at_;
   Conflict conflict_;
 };

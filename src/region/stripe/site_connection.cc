@@ -111,6 +111,12 @@ void SiteConnection::TakeFirst(const proto::FromSite& message) {
   if (message.hello().reader()) return owner_.OnReader(Release());
   data_only_ = message.has_attach();
   LimitFrames();
+  if (const Status named = channel().GoesBy(message.hello().name()); !named.ok()) {
+    proto::ToSite refusal;
+    refusal.mutable_refusal()->set_reason(named.error().message);
+    Send(std::move(refusal));
+    return Finish();
+  }
   owner_.OnFirst(std::static_pointer_cast<SiteConnection>(shared_from_this()), message,
                  channel().peer());
 }
