@@ -1,4 +1,4 @@
-"""A torchtitan job as a site. Kill it and start it again: it goes on where the run's work ends.
+"""A torchtitan job as a site. Kill it and start it again: it goes on from the run's weights.
 
     pip install torchtitan==0.3.0
     export HEADWATER_HUB=... HEADWATER_CREDENTIALS=... HEADWATER_SITE=titan
@@ -15,7 +15,7 @@ import headwater
 import shims  # noqa: F401  It must come before torchtitan.
 import torch.distributed as dist
 from torchtitan.config import ConfigManager
-from torchtitan.tools.logging import init_logger, logger
+from torchtitan.tools.logging import init_logger
 from torchtitan.trainer import Trainer
 
 
@@ -31,11 +31,8 @@ class SiteTrainer(Trainer):
         self.checkpointer.states["site"] = self.site
 
     def batch_generator(self, data_iterable: Any) -> Iterator[Any]:
-        """Comes after the checkpoint is loaded, which may be behind the run or ahead of it."""
-        work = self.site.resume()
-        logger.info(f"The run holds {work.steps} steps and {work.tokens} tokens of this site")
-        self.step = work.steps
-        data_iterable.seek(self.site.seed, work.read_tokens)
+        """Comes after the checkpoint is loaded, so the batches go on from its step."""
+        data_iterable.seek(self.site.seed, self.step * self.step_tokens)
         return iter(super().batch_generator(data_iterable))
 
     def should_continue_training(self) -> bool:

@@ -104,9 +104,6 @@ struct SiteOptions {
   // True promises that the loop calls BeforeUpdate() before it writes to the weights. The library
   // then reads them during the forward and backward passes, off the training thread.
   bool overlap = false;
-  // A step that jumps as a loaded checkpoint does isn't sent, and the site goes on from the run's
-  // weights. False promises that only training ever writes to the tensors.
-  bool find_loads = true;
   SiteEvents events;
 };
 
@@ -169,11 +166,6 @@ class Site {
   // dropped. A later call doesn't wait, and succeeds only if what it asks for was confirmed by
   // then.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
-
-  // Call before the first Step. Waits until all the work of this site's earlier launches has its
-  // verdict, and tells what the run has of it. A data loader that goes on after `tokens` and
-  // `refused_tokens` neither repeats nor skips.
-  virtual Result<OwnWork> WaitForOwnWork(std::chrono::milliseconds within) = 0;
 
   // SiteOptions::constants of the run's first site.
   [[nodiscard]] virtual Fingerprints constants() const = 0;

@@ -14,4 +14,4 @@ Comparing with the library's copy was the other way. It was dropped: a rank has 
 
 **Tests.** `test_a_load_of_a_few_rows_never_moves_the_run`, and `test_a_few_rows_may_be_swapped_out_and_back` against false alarms.
 
-**Cost.** One pass over the weights at a join, and two at a load. A write to a few rows that no hook announces still passes as work: see [small loads](small-loads-pass-as-work.md).
+**Cost.** One pass over the weights at a join, and two at a load. A write to a few rows that no hook announces still passes as work.

@@ -6,7 +6,7 @@
 
 **Cause.** `load_state_dict` joins again, which overwrote the load before any check saw it.
 
-**Fix.** It first makes the check that `resume` makes, unless the state is of a later version.
+**Fix.** It first looks for a load, and raises if the run is new, unless the state is of a later version.
 
 **Test.** `test_a_site_in_the_checkpoint_hides_no_load_into_a_new_run`.
 

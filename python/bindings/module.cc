@@ -101,7 +101,6 @@ class PythonSite {
                         .ranks = ranks,
                         .launch = launch_,
                         .overlap = overlap,
-                        .find_loads = !overlap,  // A loop that is seen before its steps has Edits.
                         .events = events_.Callbacks()};
     if (seen) options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
     options.events.interrupted = [this] {
@@ -205,12 +204,6 @@ void BindState(nb::class_<PythonSite>& site) {
   site.def("version", [](PythonSite& self) {
     const Version version = self.site()->version();
     return std::tuple(version.number, version.digest.Hex());
-  });
-  site.def("own_work", [](PythonSite& self, std::int64_t within_ms) {
-    const OwnWork work = *WithoutGil([site = self.site(), within_ms] {
-      return site->WaitForOwnWork(std::chrono::milliseconds(within_ms));
-    });
-    return std::tuple(work.steps, work.tokens, work.refused_tokens);
   });
   site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
   site.def("progress", [](PythonSite& self) {

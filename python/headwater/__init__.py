@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from headwater.arrays import ArraySite
 from headwater.errors import HeadwaterError, RefusedError, UnavailableError
-from headwater.records import OwnWork, Place, Progress, Receipt, Version
+from headwater.records import Place, Progress, Receipt, Version
 from headwater.site import Site
 
 if TYPE_CHECKING:
@@ -28,7 +28,6 @@ else:
 __all__ = [
     "ArraySite",
     "HeadwaterError",
-    "OwnWork",
     "Place",
     "Progress",
     "Receipt",

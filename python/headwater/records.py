@@ -27,20 +27,6 @@ class Progress:
 
 
 @dataclass(frozen=True)
-class OwnWork:
-    """What the ledger has of one site: of all its launches under one name in one region."""
-
-    steps: int  # These two are in versions.
-    tokens: int
-    refused_tokens: int  # Trained on, but refused or lost with a hub.
-
-    @property
-    def read_tokens(self) -> int:
-        """Where the site's data loader goes on."""
-        return self.tokens + self.refused_tokens
-
-
-@dataclass(frozen=True)
 class Receipt:
     """What is known of this site's updates `first_update` to `last_update`, from 1."""
 

@@ -22,7 +22,6 @@ class Settings:
     name: str
     region: str
     newest_seen: tuple[int, int, int] | None  # The number, and the digest's two halves.
-    has_lasting_name: bool
 
 
 def find_settings(
@@ -49,7 +48,7 @@ def find_settings(
     name = name or os.environ.get("HEADWATER_SITE") or own_name
     passing_name = f"{socket.gethostname()}-{os.getpid()}"
     seen = None if state is None else newest_seen(state)
-    return Settings(hub, str(file), name or passing_name, region, seen, bool(name))
+    return Settings(hub, str(file), name or passing_name, region, seen)
 
 
 def newest_seen(state: Mapping[str, object]) -> tuple[int, int, int]:

@@ -17,7 +17,7 @@ from headwater.clock import Clock, Lead, Reading, Schedule, lead_of
 from headwater.ending import Ending
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import EventPump, Record, say
-from headwater.records import OwnWork, Progress, Receipt, Version
+from headwater.records import Progress, Receipt, Version
 from headwater.settings import Settings
 
 if TYPE_CHECKING:
@@ -149,22 +149,6 @@ class Site:
         # Only "seen" is read, since a distributed checkpoint takes each value from any rank.
         seen = f"{version.number} {version.digest}"
         return {"version": version.number, "digest": version.digest, "seen": seen}
-
-    def resume(self, within_s: float = 600) -> OwnWork:
-        """Tells what the run has of this site's earlier launches. Call it before the first step.
-
-        It waits for the verdicts on their last work, and raises UnavailableError after `within_s`.
-        """
-        if not within_s >= 0:
-            raise HeadwaterError(f"within_s is {within_s}; give zero or more")
-        if not self._settings.has_lasting_name:
-            raise HeadwaterError(
-                "this site is named after its process, so it has no earlier launches; pass name=, "
-                "or set HEADWATER_SITE"
-            )
-        if self._steps > 0:
-            raise HeadwaterError("resume() must come before the site's first step")
-        return OwnWork(*self._native.own_work(round(min(within_s, LONGEST_WAIT_S) * 1000)))
 
     def leave(self, durable_within_s: float = 0) -> None:
         """Hands in the last work, and leaves the run. The weights stay as they are.

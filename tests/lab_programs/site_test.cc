@@ -42,9 +42,6 @@ class FakeSite : public Site {
     seen_.left = !options_.events.interrupted();
     return {};
   }
-  Result<OwnWork> WaitForOwnWork(std::chrono::milliseconds /*within*/) override {
-    return OwnWork();
-  }
   [[nodiscard]] Fingerprints constants() const override { return {}; }
   [[nodiscard]] Version version() const override { return version_; }
   [[nodiscard]] Progress progress() const override { return {.steps = 100}; }

@@ -10,7 +10,6 @@ class Leaving : public testing::Test {
  protected:
   void SetUp() override {
     hub_.Begin(0);
-    site_.options.find_loads = false;
     ASSERT_TRUE(site_.Join().ok());
   }
 

@@ -10,7 +10,6 @@ class Ranks : public testing::Test {
  protected:
   void SetUp() override {
     hub_.Begin(0);
-    low_.options.find_loads = high_.options.find_loads = false;
     low_.StartJoin();
     ASSERT_TRUE(high_.Join().ok() && low_.FinishJoin().ok());
   }

@@ -36,7 +36,7 @@ from headwater.pytorch.safeguards import (
 from headwater.pytorch.schedules import Schedulers
 from headwater.pytorch.tensors import Inventory, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
-from headwater.records import OwnWork, Place, Plan
+from headwater.records import Place, Plan
 from headwater.settings import FilePath, Settings, find_settings, newest_seen
 from headwater.site import Site, checked_unit, token_count
 
@@ -142,20 +142,6 @@ class TorchSite(Site):
         self.close()
         TorchSite.__init__(self, self._inventory, self._optimizers, self._ranks, settings)
         self.tokens_per_step, self.unit = kept
-
-    def resume(self, within_s: float = 600) -> OwnWork:
-        """As for any site. Call it on every rank, after loading a checkpoint.
-
-        It also puts the run's weights back, so that the first batch is trained on those.
-        """
-        work = super().resume(within_s)
-        self._inventory.refresh()
-        if work.steps == 0:
-            self._check_no_load_into_new_run()
-        self._memory.release()
-        self._put_back()
-        self._memory.hold()
-        return work
 
     def close(self) -> None:
         if self._is_forked:

@@ -12,6 +12,8 @@
 namespace headwater {
 namespace {
 
+// Of the usual size of a step, at each step.
+constexpr double kFading = 0.9;
 // A clamp takes back at most what the step and the merge before it did.
 constexpr double kTimesUsual = 1.5;
 // An edit that comes at every step may vary this much in a single tensor.
@@ -35,6 +37,20 @@ double FiniteOrZero(double size) { return std::isfinite(size) ? size : 0; }
 
 Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
+Error LoadedIntoNewRun(const std::string& name) {
+  return Invalid(fmt::format(
+      "'{}' was loaded after joining, but this new run already has other weights as its version 0. "
+      "Load the weights before joining, and start a new run",
+      name));
+}
+
+std::string LoadWasUndone(const std::string& name) {
+  return fmt::format(
+      "'{}' was replaced outside an optimizer step. A load is not work, so this site goes on from "
+      "the run's weights",
+      name);
+}
+
 }  // namespace
 
 // Of one tensor since the latest sample. The counts are of places.
@@ -53,20 +69,6 @@ struct Edits::Difference {
     return moved - changed_of_moved >= kFewestPlaces && changed == zeroed;
   }
 };
-
-Error LoadedIntoNewRun(const std::string& name) {
-  return Invalid(fmt::format(
-      "'{}' was loaded after joining, but this new run already has other weights as its version 0. "
-      "Load the weights before joining, and start a new run",
-      name));
-}
-
-std::string LoadWasUndone(const std::string& name) {
-  return fmt::format(
-      "'{}' was replaced outside an optimizer step. A load is not work, so this site goes on from "
-      "the run's weights",
-      name);
-}
 
 Edits::Edits(std::vector<Parameter> parameters, Sample first)
     : latest_(std::move(first)),

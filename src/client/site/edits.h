@@ -106,8 +106,4 @@ class Edits {
   int unexplained_ = 0;
 };
 
-// The words for a load in a run that has no training in it yet, and for one that was undone.
-Error LoadedIntoNewRun(const std::string& name);
-std::string LoadWasUndone(const std::string& name);
-
 }  // namespace headwater

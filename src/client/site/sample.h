@@ -11,9 +11,6 @@ namespace headwater {
 
 using Sample = std::vector<double>;
 
-// Of the usual size of a step, at each step.
-inline constexpr double kFading = 0.9;
-
 // The distance between the places in a tensor of `count` values. It has nothing in common with the
 // usual widths, or with the period of a regular mask.
 std::uint64_t SampleStride(std::uint64_t count);

@@ -14,7 +14,6 @@
 #include "client/site/device_arithmetic.h"
 #include "client/site/exchange.h"
 #include "client/site/host_arithmetic.h"
-#include "client/site/jumps.h"
 #include "work/health.h"
 
 namespace headwater {
@@ -72,7 +71,6 @@ class TrainingSite final : public Site {
                Packing packing, std::unique_ptr<Arithmetic> arithmetic)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
-        has_peers_(options.ranks > 1),
         tensors_(options.tensors.size()) {
     for (std::size_t index = 0; index < tensors_; ++index) {
       in_layout_.push_back(packing.index_in_layout(index));
@@ -86,8 +84,7 @@ class TrainingSite final : public Site {
                       Session(std::move(hello), options.newest_seen), *weights_, events_);
   }
 
-  // `watched` are the tensors in which to find loads.
-  Status TakeFirstModel(const std::vector<Tensor>& watched) {
+  Status TakeFirstModel() {
     Instant explain_at = Clock::now() + kExplainWaitAfter;
     HW_TRY(WaitUntil(Instant::max(), [&] {
       const auto [joined, connected] = exchange_->With(
@@ -103,7 +100,6 @@ class TrainingSite final : public Site {
       return joined;
     }));
     Reset();
-    jumps_ = Jumps(watched, version().number == 0);
     joined_at_ = stepped_at_ = Clock::now();
     return {};
   }
@@ -111,20 +107,6 @@ class TrainingSite final : public Site {
   // Empty unless the hub has refused this site's.
   [[nodiscard]] std::vector<TensorSpec> runs_model() const {
     return exchange_->With([](const View& view) { return FromProto(view.session.runs_model()); });
-  }
-
-  Result<OwnWork> WaitForOwnWork(std::chrono::milliseconds within) override {
-    std::optional<OwnWork> work;
-    const Instant deadline =
-        Clock::now() + std::min<std::chrono::milliseconds>(within, std::chrono::years(1));
-    HW_TRY(WaitUntil(Instant::max(), [&] {
-      work = exchange_->With([](const View& view) { return view.session.own_work(); });
-      return work || left_ || Clock::now() >= deadline;
-    }));
-    if (work) return *work;
-    return Error{ErrorCode::kUnavailable,
-                 "this site's earlier work has no verdict yet, as when its region is cut off; "
-                 "check `headwater status`, or wait longer"};
   }
 
   // The bits a value of updates, and of differences.
@@ -137,10 +119,9 @@ class TrainingSite final : public Site {
   StepPlan Plan() override {
     exchange_->OnPlan();
     return exchange_->With([this](const View& view) {
-      return StepPlan{
-          .merge = weights_->can_merge(),
-          .seal = view.session.wants_seal() && !(has_peers_ && (first_step_ || jumps_.in_doubt())),
-          .refused_update = view.session.reset_due()};
+      return StepPlan{.merge = weights_->can_merge(),
+                      .seal = view.session.wants_seal(),
+                      .refused_update = view.session.reset_due()};
     });
   }
 
@@ -152,23 +133,18 @@ class TrainingSite final : public Site {
     TimeStep(stopwatch.started);
     FinishSeal();
     ++work_.steps;
-    const Result<std::string> load = jumps_.AfterStep();
-    HW_TRY(load);
-    if (!load->empty()) Warn(*load);
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
-    if (plan.refused_update != 0 || !load->empty()) {
-      if (plan.refused_update != 0) exchange_->OnReset(plan.refused_update);
-      DropWork(plan.refused_update != 0 ? kWhyReset : "the weights were loaded in the last step");
+    if (plan.refused_update != 0) {
+      exchange_->OnReset(plan.refused_update);
+      DropWork();
       Reset();
       return {};
     }
     if (plan.merge) {
       merged_version_ = AppliedVersion();
       weights_->Merge();
-      jumps_.AfterMerge();
     }
-    // A doubt that began with this step wasn't in the plan. If other ranks seal, all start again.
-    if (plan.seal && work_.tokens > 0 && !jumps_.in_doubt()) Seal(overlap_);
+    if (plan.seal && work_.tokens > 0) Seal(overlap_);
     return {};
   }
 
@@ -220,11 +196,6 @@ class TrainingSite final : public Site {
     FinishSeal();
     // A signal's handler may call this from `interrupted`. The first call then goes on waiting.
     if (std::exchange(leaving_, true)) return HandIn(durable_within);
-    const Status unloaded = work_.tokens > 0 || jumps_.in_doubt() ? jumps_.CheckAtEnd() : Status();
-    if (!unloaded.ok()) {
-      dropped_ = unloaded;
-      StartNewWork();
-    }
     const Status status = HandIn(durable_within);
     exchange_->Stop();
     left_ = true;
@@ -265,10 +236,6 @@ class TrainingSite final : public Site {
     return exchange_->With([](const View& view) { return view.applied_version; });
   }
 
-  void Warn(const std::string& line) const {
-    if (events_.on_log) events_.on_log(true, line);
-  }
-
   void TimeStep(Instant now) {
     const double took_s = ToSeconds(now - std::exchange(stepped_at_, now));
     // The first step includes start-up, such as compiling.
@@ -283,10 +250,10 @@ class TrainingSite final : public Site {
     work_ = {.first_step = work_.first_step + work_.steps, .base_version = merged_version_};
   }
 
-  void DropWork(std::string_view why) {
+  void DropWork() {
     if (work_.tokens > 0) {
-      dropped_ =
-          Error{ErrorCode::kRefused, fmt::format("the last steps are in no version: {}", why)};
+      dropped_ = Error{ErrorCode::kRefused,
+                       fmt::format("the last steps are in no version: {}", kWhyReset)};
     }
     StartNewWork();
   }
@@ -294,7 +261,6 @@ class TrainingSite final : public Site {
   void Reset() {
     merged_version_ = AppliedVersion();
     weights_->Reset();
-    jumps_.AfterReset();
     StartNewWork();
   }
 
@@ -323,7 +289,7 @@ class TrainingSite final : public Site {
       const auto [reset_due, called] = exchange_->With([](const View& view) {
         return std::pair(view.session.reset_due() != 0, view.session.called());
       });
-      if (reset_due) DropWork(kWhyReset);
+      if (reset_due) DropWork();
       if (work_.tokens > 0 && called) Seal(/*overlap=*/false);
       return work_.tokens == 0;
     }));
@@ -358,12 +324,10 @@ class TrainingSite final : public Site {
 
   const SiteEvents events_;
   const bool overlap_;
-  const bool has_peers_;  // Other ranks.
   const std::size_t tensors_;
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
   std::optional<Exchange> exchange_;
-  Jumps jumps_;
   bool leaving_ = false;
   bool left_ = false;
 
@@ -436,11 +400,10 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(const SiteOptions& options, Device
   std::vector<TensorSpec> specs;
   specs.reserve(options.tensors.size());
   for (const Tensor& tensor : options.tensors) specs.push_back(tensor.spec);
-  const std::vector<Tensor> watched = options.find_loads ? options.tensors : std::vector<Tensor>();
   for (int tries = 1;; ++tries) {
     Result<std::unique_ptr<TrainingSite>> site = Dial(options, specs, device);
     HW_TRY(site);
-    const Status joined = (*site)->TakeFirstModel(watched);
+    const Status joined = (*site)->TakeFirstModel();
     if (joined.ok()) return site;
     const std::vector<TensorSpec> run = (*site)->runs_model();
     if (run.empty() || tries == kMostTries) return joined.error();

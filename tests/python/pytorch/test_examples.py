@@ -28,7 +28,7 @@ def test_the_trainer_callback_trains_and_checkpoints_its_version(run, tmp_path):
     step_until(lambda: "version 0 " not in headwater_command(*export))
     output_of(run.python(*train, "--steps=110", "--resume"))
     saved = json.loads((tmp_path / "checkpoint-110/trainer_state.json").read_text())
-    assert saved["stateful_callbacks"]["HeadwaterCallback"]["site"]["version"] > 0
+    assert saved["stateful_callbacks"]["headwater"]["site"]["version"] > 0
     assert saved["log_history"][-1]["loss"] < 3.5
     assert "transformer.wte.weight" in run.exported_header()
 
@@ -55,16 +55,13 @@ def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path, monkeypatc
             for rank in psutil.Process(first.pid).children():
                 rank.kill()
         log = output_of(torchtitan(run, tmp_path, "pipeline"))
-        steps, tokens = map(int, re.search(r"holds (\d+) steps and (\d+) tokens", log).groups())
         losses = {int(at): float(x) for at, x in re.findall(r"step: +(\d+) +loss: +(\d\S*)", log)}
-        assert "Loading the checkpoint" in log
-        assert 0 < steps <= 18 and tokens == 64 * steps
-        assert min(losses) == steps + 1
+        saved = int(re.search(r"Loading the checkpoint from \S*step-(\d+)", log)[1])
+        assert 0 < saved == min(losses) - 1
         assert max(losses.values()) < 7  # It starts at 8.
 
         def tokens_in_run():
-            return json.loads(headwater_command("status", run.folder, "--json"))["sites"][0][
-                "tokens"
-            ]
+            [site] = json.loads(headwater_command("status", run.folder, "--json"))["sites"]
+            return site["tokens"]
 
-        step_until(lambda: tokens_in_run() == 64 * max(losses))
+        step_until(lambda: 0 < tokens_in_run() / 64 - len(losses) <= 18)  # The first launch's.

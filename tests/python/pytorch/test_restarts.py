@@ -1,80 +1,36 @@
 """A site that crashes and starts again from a distributed checkpoint, and master weights."""
 
-import time
-
 import headwater
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
-from local_run import PATIENCE_S, step_until
-from loops import RATE, Climber, exported, first_weights, make_model
+from local_run import step_until
+from loops import RATE, Climber, assert_climbed, make_model
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:torch.distributed is disabled", "ignore:Detected an existing"
 )
-TOKENS = 10
 
 
-class Reader:
-    """Batch i raises weight i, so the run's model shows how often each batch was trained on."""
+def test_a_site_that_loads_a_distributed_checkpoint_goes_on_from_the_runs_weights(run, tmp_path):
+    run.is_plain, first = True, Climber(run)
+    first.climb(20)
+    dcp.save({"site": first.site, "model": first.model}, checkpoint_id=tmp_path / "saved")
+    first.climb(30)
+    first.finish()
 
-    def __init__(self, run, checkpoint, **options):
-        self.model, self.checkpoint = make_model(), checkpoint
-        self.optimizer = torch.optim.SGD(self.model.parameters(), RATE)
-        options = {"name": "reader", "tokens_per_step": TOKENS, **options}
-        self.site = run.join(headwater.join, self.model, self.optimizer, **options)
-        if checkpoint.exists():
-            get_optimizer_state_dict(self.model, self.optimizer)  # This makes an empty step.
-            dcp.load(self.state(), checkpoint_id=checkpoint)
-        self.work = self.site.resume(PATIENCE_S)
-        self.batch = self.work.read_tokens // TOKENS
-
-    def state(self):
-        return {"site": self.site, "model": self.model}
-
-    def train(self, steps):
-        for _ in range(steps):
-            self.model["w"].grad = -(torch.arange(256) == self.batch).float()
-            self.optimizer.step()
-            self.batch += 1
-            time.sleep(0.005)
-
-    def save(self):
-        dcp.save(self.state(), checkpoint_id=self.checkpoint)
-
-
-def test_a_loader_neither_repeats_nor_skips_over_crashes(run, tmp_path):
-    """The checkpoint is behind the run or ahead of it, and the last update has no verdict yet."""
-    for before_saving, after_saving in (20, 25), (30, 0), (1, 0), (10, 7), (25, 1):
-        reader = Reader(run, tmp_path / "checkpoint")
-        assert reader.work == headwater.OwnWork(reader.batch, reader.batch * TOKENS, 0)
-        reader.train(before_saving)
-        reader.save()
-        reader.train(after_saving)
-        reader.site.close()
-    reader = Reader(run, tmp_path / "checkpoint")
-    assert reader.batch > 25
-    reader.train(10)
-    reader.site.leave(PATIENCE_S)
-    times = (exported(run)["w"] - first_weights()) / RATE
-    assert times.tolist() == pytest.approx([int(at < reader.batch) for at in range(256)], abs=0.1)
+    loop = Climber(run)
+    get_optimizer_state_dict(loop.model, loop.optimizer)  # This makes an empty step.
+    dcp.load({"model": loop.model, "site": loop.site}, checkpoint_id=tmp_path / "saved")
+    loop.climb(10)
+    assert_climbed(run, loop.finish()["w"], 60)
 
 
 def test_a_loaded_state_of_another_run_is_refused(run):
     loop = Climber(run)
     with pytest.raises(headwater.RefusedError, match="from another run"):
         loop.site.load_state_dict({"version": 0, "digest": "1" * 32})
-
-
-def test_resume_says_why_it_has_no_answer(run):
-    nameless = Climber(run, name=None)
-    with pytest.raises(headwater.HeadwaterError, match="pass name="):
-        nameless.site.resume()
-    loop = Climber(run)
-    loop.climb(1)
-    with pytest.raises(headwater.HeadwaterError, match="before the site's first step"):
-        loop.site.resume()
 
 
 class KeepsMasters(torch.optim.Optimizer):

@@ -1,0 +1,20 @@
+# Guessing loads at NumPy and C++ sites lost honest work
+
+**Found by** an independent test of the clients, before the feature was released.
+
+**How it showed.** These sites see their weights only once a step, so `Jumps` took a change that was far larger than the earlier steps for a load, and undid it. That went wrong in four ways:
+
+- Only one rank of two saw the load, and skipped a seal that both had agreed on. The site handed in nothing for 400 steps.
+- A loop that keeps its weights on a device, and refreshes them as `site.h` says, got a false error from `Leave`, and lost 50 of 150 steps.
+- `Step` with an empty plan wrote to the weights, against its contract.
+- A site with sparse steps sent an old checkpoint as work all the same, and the loss tripled.
+
+An earlier trial of honest loops had already forced it to let every second load pass.
+
+**Cause.** A load and the step after it are one change, so no rule can tell them from training that jumps. The guess was also made after the ranks had agreed on their plan.
+
+**Fix.** The feature is taken out. Putting the guess into `StepPlan` would have mended the first case only, and would have broken every program that combines plans.
+
+**Tests.** `test_a_rate_that_jumps_is_no_load` and `test_a_few_values_that_move_far_are_no_load` stay.
+
+**Cost.** As in the last release, such a site sends a load as work. `test_a_load_never_moves_the_run` shows that, and is expected to fail. Only a call by which the loop announces a load could end it.
