@@ -6,20 +6,18 @@
 
 **Cause.** A site is called one of its steps before the round's deadline. Versions cut each round short before that, and the close moved the deadline on.
 
-**Fix.** A round that is cut short calls every idle site. A region whose rounds go by a step over twice its typical token's no longer asks the leader to wait for
-its next round.
+**Fix.** A round that is cut short calls every idle site. The finder's script then counts 13 updates of the quick site, and 10 of each slow one.
 
-**What failed.** The first half alone cut versions from 119 to 43 in a trial: the leader waited for a quick round, while the region waited for versions to cut its round short. Keeping each
-site's call time across a close did about the same. Weighting the median step by tokens steadied one case and cost another.
+**What failed.** That slows versions, since the leader now waits for a quick round while the region waits for versions to cut its round short. So a first fix also had such a
+region tell the leader not to wait. Versions then came so fast that a slow step outlasted the bound on age, and all of the slow sites' work was refused. It was taken out again.
+Keeping each site's call time across a close did no better in a trial. Weighting the median step by tokens steadied one case and cost another.
 
 **Test.** `Rounds.ThatVersionsCutShortCallAQuickSiteAmongSlowOnes`, and seed 15 of the simulator's sites.
 
-**Cost.** An MLP under Adam on real hubs for 40 s, one run each. The cells are held-out loss and versions.
+**Cost.** Such runs make about half as many versions. An MLP under Adam on real hubs for 40 s, one run each, with held-out loss and versions:
 
-| Steps | Before | After |
-|---|---|---|
-| Ten sites of 0.1 or 0.15 s | 1.180, 259 | 1.180, 261 |
-| As above: 3, 3 and 0.15 s, beside 0.05 s | 1.196, 156 | 1.195, 260 |
-| 3, 3 and 0.05 s, the last with most tokens, beside 0.05 s | 1.213, 294 | 1.183, 490 |
-
-In the last row a slow step now lasts 36 versions, so the slow sites' work is refused as stale. Before, 8 of their 12 updates counted.
+| Steps | Before | After | The first fix |
+|---|---|---|---|
+| Ten sites of 0.1 or 0.15 s | 1.180, 259 | not run | 1.180, 261 |
+| 3, 3 and 0.15 s, beside 0.05 s | 1.196, 156 | 1.196, 89 | 1.195, 260 |
+| 3, 3 and 0.05 s, the last with most tokens, beside 0.05 s | 1.213, 294 | 1.187, 137 | 1.183, 490 |

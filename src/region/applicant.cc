@@ -73,9 +73,11 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
                       .layout = std::make_shared<const Layout>(*std::move(layout)),
                       .holds = *std::move(holds),
                       .last_receipt = hello.last_receipt(),
+                      .unanswered = hello.unanswered(),
+                      .incarnation = hello.incarnation(),
                       .launch = hello.launch()};
   applicant.fp32_tensors = CountFp32(applicant.layout->tensors());
-  if (hello.awaits_size() > kMostAwaited) {
+  if (hello.awaits_size() + hello.unanswered().first_updates_size() > kMostAwaited) {
     return Refuse("a site may await the verdicts on at most {} deltas", kMostAwaited);
   }
   for (const proto::DeltaId& delta : hello.awaits()) applicant.awaits.push_back(FromProto(delta));

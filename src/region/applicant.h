@@ -35,6 +35,8 @@ struct Applicant {
   std::optional<Digest> weights;
   std::uint64_t last_receipt = 0;
   std::vector<DeltaId> awaits;
+  proto::Unanswered unanswered;
+  std::uint64_t incarnation = 0;
   std::optional<RegionalLabel> portions_of;
   Portions held_portions;
   std::uint64_t launch = 0;

@@ -28,7 +28,6 @@ struct ClosedDelta {
   double seconds = 0;  // The time that its rounds cover.
   double steps = 0;    // Optimizer steps of a typical site in that time.
   Stride stride;
-  double round_step_s = 0;  // The step by which the region times its rounds: its median site's.
   proto::Tally tally;
   // As in proto::DeltaHeader: by the version that updates were trained from, their assumed age.
   std::map<std::uint64_t, std::uint64_t> rebased;
@@ -73,6 +72,12 @@ class RegionalTier {
   virtual void SetBooks(const Books& books) = 0;
   // The ledger granted this process its incarnation. Called once. Receipts are held back till then.
   virtual void Grant(std::uint64_t incarnation) = 0;
+  // The region's newest incarnation in the ledger, whoever has it, and whether the hub has a
+  // leader.
+  virtual void SetStanding(std::uint64_t /*incarnation*/, bool /*has_leader*/) {}
+  // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
+  // they may have been told that their work is lost, so the region's model must be given up.
+  [[nodiscard]] virtual std::uint64_t promised() const { return 0; }
   // The ledger judged one of this incarnation's deltas, against version `parent`. Comes in order of
   // sequence.
   virtual void Judged(const proto::Judgement& judgement, std::uint64_t parent) = 0;

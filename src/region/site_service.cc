@@ -69,6 +69,15 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.OnGranted(incarnation); });
   }
 
+  void SetStanding(std::uint64_t incarnation, bool has_leader) override {
+    Tell([&](Instant) { region_.SetStanding(incarnation, has_leader); });
+  }
+
+  [[nodiscard]] std::uint64_t promised() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.promised();
+  }
+
   void SetBooks(const Books& books) override {
     Tell([&](Instant) { region_.SetBooks(books); });
   }
@@ -190,6 +199,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
       return;
     }
     const proto::Hello& hello = message.hello();
+    if (hello.probe()) return AnswerProbe(*connection, peer);
     Result<Applicant> applicant = ReadHello(hello, peer, region_name_);
     if (applicant.ok() && !applicant->newest_seen && !has_model_ && options_.fits) {
       if (Status fits = options_.fits(*applicant->layout); !fits.ok()) applicant = fits.error();
@@ -203,6 +213,14 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
         region_.OnBadHello(connection->id(), name, applicant.error().message);
       }
     });
+  }
+
+  void AnswerProbe(SiteConnection& connection, const Identity& peer) const {
+    const std::scoped_lock lock(mutex_);
+    proto::ToSite answer;
+    answer.set_adrift(!region_.in_touch() || peer.region != region_name_);
+    connection.Send(std::move(answer));
+    connection.Finish();
   }
 
   void OnHeard(ConnectionId id) override {

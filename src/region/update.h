@@ -93,6 +93,7 @@ struct SiteUpdate {
   std::uint32_t fp32_tensors = 0;  // As in Applicant.
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;
+  std::uint64_t incarnation = 0;  // As in proto::Credit.
 };
 
 // Past these, a site's figures are a mistake that would take all the say, and overflow the books.
@@ -108,8 +109,8 @@ struct UpdateOutcome {
   std::string site;
   std::vector<UpdateSource> sources;
   std::uint64_t tokens = 0;
-  std::string refusal;  // Empty if it was folded.
-  std::uint64_t sequence = 0;
+  std::string refusal;         // Empty if it was folded.
+  std::uint64_t sequence = 0;  // Of the delta that holds it, or that books its refused tokens.
   float share = 0;
   proto::Cutback cutback;
   Vitals vitals;

@@ -5,8 +5,8 @@
 namespace headwater {
 namespace {
 
-// A site has read its receipts before it offers again, so only its last two deltas can hold updates
-// that it has none for. A few more may be judged before it hears of those.
+// Of a session's older rows, only which updates were applied is kept. A site has read its receipts
+// before it offers again, so it seldom asks about those.
 constexpr std::size_t kRecentDeltas = 8;
 
 proto::Judged MakeJudged(const DeltaId& delta, Verdict verdict) {
@@ -52,13 +52,27 @@ std::vector<TallyReader::Row> Books::Take(const proto::Judgement& judgement) {
   std::vector<TallyReader::Row> rows = reader_.Read(judgement);
   sites_.resize(names().size());
   for (const TallyReader::Row& row : rows) {
-    auto& [account, recent] = sites_[row.site];
+    auto& [account, sessions] = sites_[row.site];
     account.Add(row, judgement.applied());
     if (row.steps == 0) continue;
-    if (recent.size() == kRecentDeltas) recent.erase(recent.begin());
-    recent.push_back({row.session, row.first_update, row.last_update, delta});
+    sessions[row.session].push_back({row.first_update, row.last_update, delta});
+    Condense(sessions[row.session]);
   }
   return rows;
+}
+
+void Books::Condense(std::vector<Updates>& rows) const {
+  if (rows.size() <= kRecentDeltas) return;
+  const auto row = rows.end() - kRecentDeltas - 1;
+  if (!row->delta) return;
+  const auto unusual = unusual_.find(*std::exchange(row->delta, std::nullopt));
+  if (unusual != unusual_.end() &&
+      static_cast<Verdict>(unusual->second.verdict()) != Verdict::kApplied) {
+    rows.erase(row);
+  } else if (row != rows.begin() && std::prev(row)->last + 1 == row->first) {
+    std::prev(row)->last = row->last;
+    rows.erase(row);
+  }
 }
 
 std::optional<proto::Judged> Books::Lookup(const DeltaId& delta) const {
@@ -76,16 +90,22 @@ Account Books::AccountOf(const std::string& site) const {
   return index ? sites_[*index].account : Account();
 }
 
-proto::Past Books::PastOf(const std::string& site) const {
+proto::Past Books::PastOf(const std::string& site, const proto::Unanswered& asked) const {
   proto::Past past;
   const std::optional<std::size_t> index = reader_.Find(site);
   if (!index) return past;
-  for (const Updates& recent : sites_[*index].recent) {
-    proto::Past::Updates& updates = *past.add_updates();
-    updates.set_session(recent.session);
-    updates.set_first_update(recent.first);
-    updates.set_last_update(recent.last);
-    *updates.mutable_judged() = Lookup(recent.delta).value();
+  for (const auto& [session, first_update] : asked.first_updates()) {
+    const auto rows = sites_[*index].sessions.find(session);
+    if (rows == sites_[*index].sessions.end()) continue;
+    for (const Updates& row : rows->second) {
+      if (row.last < first_update) continue;
+      proto::Past::Updates& updates = *past.add_updates();
+      updates.set_session(session);
+      updates.set_first_update(row.first);
+      updates.set_last_update(row.last);
+      updates.mutable_judged()->set_verdict(static_cast<std::uint32_t>(Verdict::kApplied));
+      if (row.delta) *updates.mutable_judged() = Lookup(*row.delta).value();
+    }
   }
   return past;
 }

@@ -37,7 +37,8 @@ class Books {
 
   // Empty while it is pending.
   [[nodiscard]] std::optional<proto::Judged> Lookup(const DeltaId& delta) const;
-  [[nodiscard]] proto::Past PastOf(const std::string& site) const;
+  // It has every applied update of these sessions, from the given ones on.
+  [[nodiscard]] proto::Past PastOf(const std::string& site, const proto::Unanswered& asked) const;
 
   // Every site that the ledger names.
   [[nodiscard]] const std::vector<std::string>& names() const { return reader_.names(); }
@@ -45,15 +46,16 @@ class Books {
 
  private:
   struct Updates {
-    std::uint64_t session = 0;
     std::uint64_t first = 0;
     std::uint64_t last = 0;
-    DeltaId delta;
+    std::optional<DeltaId> delta;  // Without one, they were applied.
   };
   struct Site {
     Account account;
-    std::vector<Updates> recent;
+    std::map<std::uint64_t, std::vector<Updates>> sessions;  // Oldest first.
   };
+
+  void Condense(std::vector<Updates>& rows) const;
 
   TallyReader reader_;
   std::vector<Site> sites_;

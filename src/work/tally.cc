@@ -9,6 +9,9 @@ namespace headwater {
 
 void TallyWriter::Add(const Launch& launch, std::uint64_t update, std::uint64_t tokens,
                       std::uint64_t steps) {
+  // A row stands for consecutive updates, so the launch begins anew after one that isn't here.
+  const auto last = known_.find(launch);
+  if (last != known_.end() && update > last->second.last_update + 1) known_.erase(last);
   Known& known = Introduce(launch, update);
   Row& row = rows_[known.number];
   row.tokens += tokens;
@@ -47,8 +50,9 @@ proto::Tally TallyWriter::Close() {
 
 TallyWriter::Known& TallyWriter::Introduce(const Launch& launch, std::uint64_t update) {
   HW_CHECK(update > 0);
-  const auto [known, is_new] = known_.try_emplace(launch, Known{known_.size(), update - 1});
+  const auto [known, is_new] = known_.try_emplace(launch, Known{introduced_, update - 1});
   if (is_new) {
+    ++introduced_;
     proto::Tally::Launch& added = *open_.add_launches();
     added.set_name(launch.name);
     added.set_session(launch.session);

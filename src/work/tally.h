@@ -45,6 +45,7 @@ class TallyWriter {
   Known& Introduce(const Launch& launch, std::uint64_t update);
 
   std::map<Launch, Known> known_;
+  std::uint64_t introduced_ = 0;
   proto::Tally open_;                  // Only its launches.
   std::map<std::uint64_t, Row> rows_;  // By launch.
 };

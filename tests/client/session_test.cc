@@ -210,6 +210,22 @@ TEST_F(SessionTest, AsksEachNewHubForTheVerdictsThatItAwaits) {
   EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 80);
 }
 
+TEST_F(SessionTest, ReportsRefusedTokensAgainIfTheirBookingIsLost) {
+  Upload();
+  IsNews("first_update: 1 last_update: 1 refusal: 'NaN' booked_in { incarnation: 1 sequence: 2 }");
+  Upload();
+  IsNews("first_update: 2 last_update: 2 refusal: 'NaN' booked_in { incarnation: 1 sequence: 3 }");
+  Connect("hub_nonce: 2");
+  ASSERT_EQ(session_.Hello().awaits_size(), 2);
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 2 } verdict: 1"});
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 3 } verdict: 3"});
+  EXPECT_THAT(TakeFates(), ElementsAre());
+
+  session_.OnCall({});
+  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}));
+  EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 40);
+}
+
 TEST_F(SessionTest, LearnsFromThePastWhatBecameOfUpdatesWithNoReceipt) {
   Upload();
   Upload();
@@ -218,7 +234,10 @@ TEST_F(SessionTest, LearnsFromThePastWhatBecameOfUpdatesWithNoReceipt) {
   session_.OnPast(
       Text{"updates { session: 9 first_update: 1 last_update: 1 judged { verdict: 1 } }"
            "updates { session: 8 first_update: 2 last_update: 2 judged { verdict: 1 } }"});
-  EXPECT_THAT(TakeFates(), ElementsAre("1-1 applied", "2-2 refused_closed"));
+  EXPECT_THAT(TakeFates(), ElementsAre("1-1 applied"));
+  EXPECT_EQ(session_.Hello().unanswered().first_updates().at(9), 2);
+  session_.OnPast(Text{"complete: true"});
+  EXPECT_THAT(TakeFates(), ElementsAre("2-2 refused_closed"));
   EXPECT_EQ(session_.reset_due(), 0);
 }
 

@@ -26,7 +26,8 @@ class Churn : RegionDriver {
  public:
   Churn(std::uint64_t seed, std::uint32_t stripes)
       : random_(seed),
-        config_{.max_staleness = 1000,
+        config_{.regions = {{.name = "oslo"}},
+                .max_staleness = 1000,
                 .silence = kSilence,
                 .lan_bits = 32,
                 .model_bits = 32,

@@ -76,7 +76,7 @@ TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
   EXPECT_THAT(Round({UpdateOf("hung", 12)}, 88)[0].refusal, HasSubstr("stale"));
   EXPECT_FALSE(delta_.base());
   Round({UpdateOf("hung", 88)}, 88);
-  EXPECT_THAT(delta_.Close(50).tally.refused_tokens(), testing::ElementsAre(100));
+  EXPECT_THAT(delta_.Close(50).tally.refused_tokens(), testing::ElementsAre(100, 0));
 }
 
 TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {

@@ -83,6 +83,83 @@ TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {
   EXPECT_EQ(covered, 5000);
 }
 
+TEST(ReceiptBook, CoversNoUpdateThatItNeverHad) {
+  ReceiptBook book(0);
+  book.Connect(kRank);
+  for (std::uint64_t update = 1; update <= 5000; ++update) {
+    if (update % 3 != 0) Settle(book, update);
+  }
+  book.Grant(1);
+  std::uint64_t covered = 0;
+  for (const proto::Receipt& receipt : TakeReceipts(book)) {
+    for (std::uint64_t update = receipt.first_update(); update <= receipt.last_update(); ++update) {
+      ASSERT_NE(update % 3, 0);
+      ++covered;
+    }
+  }
+  EXPECT_EQ(covered, 5000 - 5000 / 3);
+}
+
+std::string TakePast(ReceiptBook& book, const Applicant& rank, const Books& books = {}) {
+  const std::vector<proto::ToSite> due = book.TakeDue(rank, books);
+  const auto found = std::ranges::find_if(due, &proto::ToSite::has_past);
+  if (found == due.end()) return "nothing";
+  return std::to_string(found->past().updates_size()) + (found->past().complete() ? "" : " so far");
+}
+
+TEST(ReceiptBook, TellsASessionThatItForgotItsPastOnlyOnceItsUpdateIsJudged) {
+  ReceiptBook book(0);
+  book.Grant(1);
+  book.Connect(kRank);
+  book.Taken({.site = kRank.name, .sources = {{kSession, 1}}});
+  book.Settle({.site = kRank.name, .sources = {{kSession, 1}}, .sequence = 1}, 1);
+  book.Disconnect(kSession);
+  for (std::uint64_t session = 100; session < 5000; ++session) {
+    book.Connect({.session = session});
+    book.Disconnect(session);
+  }
+  Applicant back = kRank;
+  (*back.unanswered.mutable_first_updates())[kSession] = 1;
+  ASSERT_FALSE(book.Connect(back));
+  EXPECT_EQ(TakePast(book, back), "nothing");
+
+  TallyWriter tally;
+  tally.Add({kRank.name, kSession}, 1, 30, 3);
+  proto::Judgement judgement;
+  *judgement.mutable_delta() = ToProto(DeltaId{0, 1, 1});
+  *judgement.mutable_tally() = tally.Close();
+  Books books;
+  books.Take(judgement);
+  EXPECT_EQ(TakePast(book, back, books), "1");
+}
+
+TEST(ReceiptBook, CallsNothingLostWhileAnotherHeadMayStillHandItIn) {
+  ReceiptBook book(0);
+  book.Grant(4);
+  Applicant back = kRank;
+  back.unanswered.set_incarnation(5);
+  back.unanswered.set_void_from(50);
+  book.Connect(back);
+  EXPECT_EQ(TakePast(book, back), "0 so far");
+  book.Judged(49);
+  EXPECT_EQ(TakePast(book, back), "nothing");
+  book.Judged(50);
+  EXPECT_EQ(TakePast(book, back), "0");
+  EXPECT_EQ(TakePast(book, back), "nothing");
+}
+
+TEST(ReceiptBook, PromisesTheIncarnationAfterTheHighestThatItHasHeardOf) {
+  ReceiptBook book(0);
+  book.NoteIncarnation(2);
+  book.Connect({.session = kSession, .incarnation = 3});
+  EXPECT_EQ(book.Promise(), 4);
+  book.NoteIncarnation(5);
+  EXPECT_EQ(book.Promise(), 4);
+  book.Grant(6);
+  EXPECT_EQ(book.Promise(), 6);
+  EXPECT_EQ(book.promised(), 4);
+}
+
 TEST(ReceiptBook, ForgetsASessionOnlyAfterThousandsOfOthers) {
   ReceiptBook book(0);
   const auto visit = [&](std::uint64_t session) {

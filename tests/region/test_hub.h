@@ -47,19 +47,30 @@ inline std::vector<TensorSpec> TestModel() {
 class TestHub {
  public:
   explicit TestHub(int bits = 32, Duration silence = 20s, std::uint32_t stripes = 1)
-      : config_{.run = "run",
-                .regions = {{.name = "oslo"}},
-                .silence = silence,
-                .lan_bits = bits,
-                .model_bits = bits,
-                .stripes = stripes},
-        addresses_(stripes, "127.0.0.1:0") {
+      : TestHub({.run = "run",
+                 .regions = {{.name = "oslo"}},
+                 .silence = silence,
+                 .lan_bits = bits,
+                 .model_bits = bits,
+                 .stripes = stripes}) {}
+  // It shares the credentials of `twin`, if there is one.
+  explicit TestHub(ClusterConfig config, const TestHub* twin = nullptr)
+      : authority_(twin != nullptr ? twin->authority_ : TestAuthority()),
+        config_(std::move(config)),
+        addresses_(config_.stripes, "127.0.0.1:0") {
     std::filesystem::create_directories(folder_);
     Restart();
   }
   ~TestHub() {
     Stop();
     std::filesystem::remove_all(folder_);
+  }
+
+  static ClusterConfig WithSpare() {
+    ClusterConfig config{.run = "run", .regions = {{.name = "oslo", .machines = {{}, {}}}}};
+    config.lan_bits = config.model_bits = 32;
+    config.takeover = 100ms;
+    return config;
   }
 
   void Stop() {

@@ -210,6 +210,19 @@ TEST_P(Training, ALaterLaunchTakesOverFromWhatIsLeftOfAnEarlierOne) {
   EXPECT_TRUE(lingering.record().versions.empty());
 }
 
+TEST_P(Training, ASiteWhoseOfferIsNonsenseIsToldSoAndStopsDialing) {
+  TestHub hub = MakeHub();
+  hub.Begin(0);
+  TestSite site(hub, "site");
+  ASSERT_TRUE(site.Join().ok());
+  const std::vector<float> all(site.values.size(), 1);
+  ASSERT_TRUE(site.site->ReportDecay(all).ok() && site.site->ReportDecay(all).ok());
+  site.Step(1, 10, {});
+  const Status left = site.site->Leave(0ms);
+  ASSERT_FALSE(left.ok());
+  EXPECT_THAT(left.error().message, HasSubstr("report it once a step"));
+}
+
 TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
   TestHub hub = MakeHub();
   hub.Begin(0);

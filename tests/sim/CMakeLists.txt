@@ -12,9 +12,10 @@ add_test(NAME sim.spares.agreement
 add_test(NAME sim.spares.hubs COMMAND headwater-sim --kind hubs --spares --seeds 1..300 --jobs 2)
 add_test(NAME sim.spares.stripes
          COMMAND headwater-sim --kind stripes --spares --seeds 1..200 --jobs 2)
+add_test(NAME sim.spares.sites COMMAND headwater-sim --kind sites --spares --seeds 1..100 --jobs 2)
 add_test(NAME sim.rot.hubs COMMAND headwater-sim --kind hubs --rot --seeds 1..100 --jobs 2)
 add_test(NAME sim.rot.stripes COMMAND headwater-sim --kind stripes --rot --seeds 1..30 --jobs 2)
 add_test(NAME sim.uneven COMMAND headwater-sim --kind hubs --uneven --seeds 1..60 --jobs 2)
 add_test(NAME sim.placement COMMAND headwater-sim --kind placement --seeds 1..300 --jobs 2)
 set_tests_properties(sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
-                     sim.spares.stripes PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+                     sim.spares.stripes sim.spares.sites PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -29,6 +29,10 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   void WantFirstWeights() override { region_.WantFirstWeights(); }
   void SetBooks(const Books& books) override { region_.SetBooks(books); }
   void Grant(std::uint64_t incarnation) override;
+  void SetStanding(std::uint64_t incarnation, bool has_leader) override {
+    region_.SetStanding(incarnation, has_leader);
+  }
+  [[nodiscard]] std::uint64_t promised() const override { return region_.promised(); }
   void Judged(const proto::Judgement& judgement, std::uint64_t parent) override;
   void SetIntake(Intake intake) override { region_.SetIntake(intake, world().now()); }
   [[nodiscard]] bool at_rest() const override { return region_.at_rest(world().now()); }

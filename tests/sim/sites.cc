@@ -36,7 +36,10 @@ bool Sites::Informed() {
 }
 
 std::shared_ptr<Wire> Sites::Dial(RegionId region) {
-  auto* hub = static_cast<WholeHub*>(world_.holder(region).process.get());
+  // With spares, a site may reach any of the heads that run.
+  const std::vector<HostId> hosts = world_.HostsOf(region);
+  const HostId host = world_.spares() ? hosts[world_.random().Below(hosts.size())] : hosts.front();
+  auto* hub = static_cast<WholeHub*>(world_.machine(host).process.get());
   return hub == nullptr ? nullptr : static_cast<RealRegion&>(hub->region()).Accept();
 }
 

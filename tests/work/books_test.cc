@@ -23,6 +23,23 @@ Verdict Lookup(const Books& books, const DeltaId& delta) {
   return static_cast<Verdict>(books.Lookup(delta).value_or(proto::Judged()).verdict());
 }
 
+proto::Unanswered AskedOf(const Launch& launch, std::uint64_t first_update) {
+  proto::Unanswered asked;
+  (*asked.mutable_first_updates())[launch.session] = first_update;
+  return asked;
+}
+
+std::vector<std::uint64_t> AppliedOf(const Books& books, const Launch& launch) {
+  std::vector<std::uint64_t> applied;
+  const proto::Past past = books.PastOf(launch.name, AskedOf(launch, 1));
+  for (const auto& updates : past.updates()) {
+    if (static_cast<Verdict>(updates.judged().verdict()) != Verdict::kApplied) continue;
+    for (auto one = updates.first_update(); one <= updates.last_update(); ++one)
+      applied.push_back(one);
+  }
+  return applied;
+}
+
 TEST(Books, CountEachSitesTokensThroughRestartsOfSitesAndHubs) {
   const Launch oslo{"oslo", 1};
   const Launch bergen{"bergen", 2};
@@ -51,11 +68,41 @@ TEST(Books, CountEachSitesTokensThroughRestartsOfSitesAndHubs) {
   EXPECT_EQ(Lookup(books, {0, 2, 2}), Verdict::kPending);
 
   std::vector<std::array<std::uint64_t, 3>> past;
-  const proto::Past of_bergen = books.PastOf("bergen");
+  const proto::Past of_bergen = books.PastOf("bergen", AskedOf(bergen, 1));
   for (const auto& updates : of_bergen.updates()) {
     past.push_back({updates.first_update(), updates.last_update(), updates.judged().verdict()});
   }
   EXPECT_THAT(past, ElementsAre(ElementsAre(1, 1, 1), ElementsAre(2, 2, 2), ElementsAre(9, 9, 1)));
+}
+
+TEST(Books, KnowEveryAppliedUpdateHoweverManyDeltasAndNamesakesFollow) {
+  const Launch first{"oslo", 1};
+  const Launch namesake{"oslo", 2};
+  Books books;
+  TallyWriter writer;
+  writer.Add(first, 1, 10, 1);
+  books.Take(Judge({0, 1, 1}, true, writer));
+  std::vector<std::uint64_t> applied;
+  for (std::uint64_t update = 1; update <= 100; ++update) {
+    writer.Add(namesake, update, 10, 1);
+    books.Take(Judge({0, 1, 1 + update}, update != 50, writer));
+    if (update != 50) applied.push_back(update);
+  }
+  EXPECT_THAT(AppliedOf(books, first), ElementsAre(1));
+  EXPECT_EQ(AppliedOf(books, namesake), applied);
+  EXPECT_EQ(books.PastOf("oslo", AskedOf(namesake, 1)).updates_size(), 10);
+}
+
+TEST(Books, DoNotTakeAnUpdateBetweenTwoAppliedOnesForApplied) {
+  const Launch oslo{"oslo", 1};
+  Books books;
+  TallyWriter writer;
+  for (const std::uint64_t update : {1, 3}) writer.Add(oslo, update, 10, 1);
+  books.Take(Judge({0, 1, 1}, true, writer));
+  for (const std::uint64_t update : {5, 6}) writer.Add(oslo, update, 10, 1);
+  books.Take(Judge({0, 1, 2}, true, writer));
+  EXPECT_THAT(AppliedOf(books, oslo), ElementsAre(1, 3, 5, 6));
+  EXPECT_THAT(books.AccountOf("oslo"), FieldsAre(40, 0, 4, 6));
 }
 
 TEST(Tally, TakesFourBytesASiteOnceTheSitesAreKnown) {
@@ -64,7 +111,10 @@ TEST(Tally, TakesFourBytesASiteOnceTheSitesAreKnown) {
   for (std::uint64_t delta = 0; delta < 2; ++delta) {
     for (std::uint64_t site = 0; site < 1000; ++site) {
       const std::uint64_t steps = 7 + site % 3;
-      writer.Add({"site-" + std::to_string(site), site}, 1'000'000 + 4 * delta, steps << 20, steps);
+      for (std::uint64_t update = 0; update < 4; ++update) {
+        writer.Add({"site-" + std::to_string(site), site}, 1'000'000 + 4 * delta + update,
+                   steps << 20, steps);
+      }
     }
     bytes = writer.Close().ByteSizeLong();
   }

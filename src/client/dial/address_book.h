@@ -35,6 +35,9 @@ class AddressBook {
   void Restart();
 
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] const std::string& address(std::size_t index) const {
+    return entries_[index].address;
+  }
   // Whether the user named it.
   [[nodiscard]] bool given(const std::string& address) const;
 

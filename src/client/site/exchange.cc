@@ -153,6 +153,13 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
     case proto::ToSite::kJudged:
       Update([&](Session& session) { session.OnJudged(frame.judged()); });
       return {};
+    case proto::ToSite::kAdrift:
+      if (frame.adrift()) {
+        Log(true,
+            "this head has lost the other hubs, so the site also looks for one that replaced it");
+      }
+      link_.OnAdrift(frame.adrift());
+      return {};
     case proto::ToSite::kDrained:
       Log(true, frame.drained() ? "the hub is drained: this site's steps reach no version until "
                                   "the operator resumes the run, or the site leaves"

@@ -42,14 +42,17 @@ void Fates::OnReceipt(const proto::Receipt& receipt) {
     updates.unbooked_tokens += sent->second.unbooked_tokens;
   }
   unanswered_.erase(begin, end);
-  news_.emplace_back(
-      Receipt{.first_update = updates.first_update,
-              .last_update = updates.last_update,
-              .delta = receipt.has_delta() ? std::optional(updates.delta) : std::nullopt,
-              .refusal = receipt.refusal(),
-              .share = receipt.share(),
-              .cutback = FromProto(receipt.cutback()),
-              .round = receipt.round()});
+  news_.emplace_back(Receipt{.first_update = updates.first_update,
+                             .last_update = updates.last_update,
+                             .delta = receipt.has_delta() ? updates.delta : std::nullopt,
+                             .refusal = receipt.refusal(),
+                             .share = receipt.share(),
+                             .cutback = FromProto(receipt.cutback()),
+                             .round = receipt.round()});
+  incarnation_ = std::max(incarnation_, receipt.delta().incarnation());
+  if (receipt.has_booked_in()) {
+    refused_tokens_[FromProto(receipt.booked_in())] += updates.unbooked_tokens;
+  }
   if (!receipt.has_delta()) {
     Tell({.first_update = updates.first_update,
           .last_update = updates.last_update,
@@ -72,9 +75,14 @@ void Fates::OnJudged(const proto::Judged& judged) {
     if (in_it(updates)) Finish(updates, judged);
   }
   std::erase_if(carried_, in_it);
+  const auto refused = refused_tokens_.extract(FromProto(judged.delta()));
+  if (refused && static_cast<Verdict>(judged.verdict()) == Verdict::kRefusedClosed) {
+    lost_tokens_ += refused.mapped();
+  }
 }
 
 void Fates::OnPast(const proto::Past& past) {
+  incarnation_ = std::max(incarnation_, past.incarnation());
   for (const auto& [update, sent] : std::exchange(orphans_, {})) {
     const proto::Credit& credit = sent.credit.value();
     const auto found = std::ranges::find_if(past.updates(), [&](const auto& updates) {
@@ -83,10 +91,17 @@ void Fates::OnPast(const proto::Past& past) {
              credit.site_update() <= updates.last_update();
     });
     if (found == past.updates().end()) {
-      Lose(update, sent, kLostWithHub);
-    } else {
-      Finish({update, update, FromProto(found->judged().delta())}, found->judged());
+      if (past.complete()) {
+        Lose(update, sent, kLostWithHub);
+      } else {
+        orphans_[update] = sent;
+      }
+      continue;
     }
+    const proto::Judged& judged = found->judged();
+    Finish({update, update,
+            judged.has_delta() ? std::optional(FromProto(judged.delta())) : std::nullopt},
+           judged);
   }
 }
 
@@ -108,7 +123,20 @@ void Fates::DropNewest(const std::string& reason) {
 
 void Fates::Describe(proto::Hello& hello) const {
   hello.set_last_receipt(unanswered_.empty() ? newest_ : unanswered_.begin()->first - 1);
-  for (const Carried& updates : carried_) *hello.add_awaits() = ToProto(updates.delta);
+  for (const Carried& updates : carried_) *hello.add_awaits() = ToProto(updates.delta.value());
+  for (const auto& [delta, tokens] : refused_tokens_) *hello.add_awaits() = ToProto(delta);
+  hello.set_incarnation(incarnation_);
+  proto::Unanswered& asked = *hello.mutable_unanswered();
+  for (const auto* updates : {&orphans_, &unanswered_}) {
+    for (const auto& [update, sent] : *updates) {
+      if (!sent.credit) continue;
+      const proto::Credit& credit = *sent.credit;
+      // They ascend, so the first stays.
+      asked.mutable_first_updates()->insert({credit.site_session(), credit.site_update()});
+      asked.set_incarnation(std::max(asked.incarnation(), credit.incarnation()));
+      asked.set_void_from(std::max(asked.void_from(), credit.void_from()));
+    }
+  }
 }
 
 std::optional<Status> Fates::Outcome(bool durable) const {
@@ -140,7 +168,7 @@ void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
         .last_update = updates.last_update,
         .verdict = verdict,
         .delta = updates.delta,
-        .refusal = RefusalOf(updates.delta, verdict),
+        .refusal = RefusalOf(updates.delta.value_or(DeltaId()), verdict),
         .cutback = FromProto(judged.cutback())});
 }
 

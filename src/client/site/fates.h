@@ -53,7 +53,7 @@ class Fates {
   struct Carried {
     std::uint64_t first_update = 0;
     std::uint64_t last_update = 0;
-    DeltaId delta;
+    std::optional<DeltaId> delta;
     std::uint64_t unbooked_tokens = 0;
   };
 
@@ -64,9 +64,11 @@ class Fates {
   std::uint64_t newest_ = 0;
   std::optional<Fate> newest_fate_;
   std::map<std::uint64_t, Sent> unanswered_;
-  std::map<std::uint64_t, Sent> orphans_;  // Their hub is gone, and may have taken them.
-  std::deque<Carried> carried_;            // They have receipts, and await verdicts.
+  std::map<std::uint64_t, Sent> orphans_;            // Their hub is gone, and may have taken them.
+  std::deque<Carried> carried_;                      // They have receipts, and await verdicts.
+  std::map<DeltaId, std::uint64_t> refused_tokens_;  // By the unjudged delta that books them.
   std::uint64_t lost_tokens_ = 0;
+  std::uint64_t incarnation_ = 0;  // As in proto::Hello.
   std::vector<News> news_;
 };
 

@@ -10,6 +10,7 @@ namespace headwater {
 namespace {
 
 constexpr Duration kDialTimeout = std::chrono::seconds(3);
+constexpr Duration kProbeEvery = std::chrono::seconds(1);
 
 bool IsForGood(const Error& error) {
   return error.code == ErrorCode::kRefused || error.code == ErrorCode::kInvalid;
@@ -24,6 +25,7 @@ HubLink::HubLink(TlsContext tls, AddressBook addresses, Handler& handler)
 
 void HubLink::Start() {
   asio::co_spawn(io_, DialForEver(), Rethrow);
+  asio::co_spawn(io_, ProbeWhileAdrift(), Rethrow);
   thread_ = std::thread([this] {
     // Signals belong to the program's own threads.
     sigset_t all;
@@ -62,6 +64,7 @@ asio::awaitable<void> HubLink::DialForEver() {
       ++connections_;
       error = co_await connection_->Serve();
       connection_.reset();
+      adrift_ = false;
     } else {
       error = dialed.channel.error();
     }
@@ -69,6 +72,34 @@ asio::awaitable<void> HubLink::DialForEver() {
     if (IsForGood(error)) co_return;
     if (std::exchange(welcomed_, false)) co_await Wait(pause, AddressBook::kRedialAfter);
   }
+}
+
+asio::awaitable<void> HubLink::ProbeWhileAdrift() {
+  asio::steady_timer pause(io_);
+  for (std::size_t turn = 0;; ++turn) {
+    co_await Wait(pause, kProbeEvery);
+    const std::string& address = dialer_.book().address(turn % dialer_.book().size());
+    if (adrift_ && address != address_) Spawn(io_.get_executor(), Probe(address));
+  }
+}
+
+// Moves to the head at `address`, if there is one whose work the run counts.
+asio::awaitable<void> HubLink::Probe(std::string address) {
+  const Result<std::shared_ptr<Channel>> dialed =
+      co_await Channel::Dial(tls_, address, kDialTimeout);
+  if (!dialed.ok()) co_return;
+  const std::shared_ptr<Channel> channel = *dialed;
+  asio::steady_timer limit(io_, kDialTimeout);
+  limit.async_wait([channel](std::error_code /*cancelled*/) { channel->Close(); });
+  proto::FromSite question;
+  question.mutable_hello()->set_probe(true);
+  proto::ToSite answer;
+  Bytes body;
+  Status status = co_await channel->Write(question, {});
+  if (status.ok()) status = co_await channel->Read(answer, body);
+  if (!status.ok() || !answer.has_adrift() || answer.adrift() || !adrift_) co_return;
+  dialer_.book().Favour(address);
+  connection_->End({ErrorCode::kUnavailable, "it was replaced by the head at " + address});
 }
 
 void HubLink::Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses) {

@@ -30,6 +30,7 @@ class HubLink {
 
   // For the handler to pass on the frames that decide where to dial, and whether to.
   void OnWelcome(const proto::Welcome& welcome);
+  void OnAdrift(bool adrift) { adrift_ = adrift; }
   Error OnRedirect(const proto::Redirect& redirect);
   Error OnRefusal(const proto::Refusal& refusal);
 
@@ -45,6 +46,8 @@ class HubLink {
 
  private:
   asio::awaitable<void> DialForEver();
+  asio::awaitable<void> ProbeWhileAdrift();
+  asio::awaitable<void> Probe(std::string address);
   void Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses);
 
   TlsContext tls_;
@@ -55,6 +58,7 @@ class HubLink {
   std::shared_ptr<HubConnection> connection_;
   std::uint64_t connections_ = 0;
   bool welcomed_ = false;
+  bool adrift_ = false;  // By the connection's head.
   std::optional<Instant> name_in_use_since_;
   std::thread thread_;
 };

@@ -84,9 +84,14 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   incarnation_ = standing.incarnation;
   region_.SetBooks(std::exchange(books_, {}));
   region_.Grant(incarnation_);
+  const std::uint64_t promised = region_.promised();
+  if (promised != 0 && promised < incarnation_) start_anew_ = proto::Judgement::STALE;
 }
 
 bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact) {
+  const std::pair standing(context_.ledger.standing(context_.self).incarnation, has_leader);
+  if (std::exchange(standing_, standing) != standing)
+    region_.SetStanding(standing.first, has_leader);
   const std::optional<Version> on_offer = Offer(exact);
   if (task_) {
     const std::optional<proto::TaskResult> result = reports_.TakeResult();
@@ -327,10 +332,7 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
   open_base_.reset();
   // Its next round is due well within this time, unless its sites are gone.
   const double round_s = work.seconds / std::max(1.0, work.steps) * context_.config.round_steps;
-  // The leader goes by the step of a typical token, and would wait for a round that comes far
-  // later.
-  const bool slow_rounds = work.round_step_s > 2 * work.stride.step_s && work.stride.step_s > 0;
-  working_until_ = context_.now() + FromSeconds(slow_rounds ? 0 : 1 + 2 * round_s);
+  working_until_ = context_.now() + FromSeconds(1 + 2 * round_s);
   return header;
 }
 

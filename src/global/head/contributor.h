@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/limits.h"
@@ -86,7 +87,8 @@ class Contributor {
   proto::Agenda agenda_;
   Instant seal_at_;
   std::uint64_t incarnation_ = 0;
-  Books books_;  // Until the grant. The region then keeps them.
+  std::pair<std::uint64_t, bool> standing_;  // As the region was last told.
+  Books books_;                              // Until the grant. The region then keeps them.
   std::deque<proto::DeltaHeader> unjudged_;
   // For each version not yet adopted, the last sequence that it or an earlier entry judged.
   std::map<std::uint64_t, std::uint64_t> settled_by_;

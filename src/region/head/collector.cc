@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "work/lateness.h"
+
 namespace headwater::regional {
 namespace {
 
@@ -10,8 +12,9 @@ constexpr double kShortestStepSeconds = 1e-6;
 
 }  // namespace
 
-Collector::Collector(const Parts& parts)
-    : driver_(parts.driver),
+Collector::Collector(std::uint64_t max_staleness, const Parts& parts)
+    : max_staleness_(max_staleness),
+      driver_(parts.driver),
       stripes_(parts.stripes),
       roster_(parts.roster),
       rounds_(parts.rounds),
@@ -36,12 +39,14 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
   const Applicant& rank = place.rank->hello;
   const auto found = exchanges_.find(site);
   if (found == exchanges_.end()) return Violation("it offered an update without a call");
-  if (!(offer.noise() >= 0 && offer.noise() <= 1)) return Violation("its noise isn't from 0 to 1");
+  if (!(offer.noise() >= 0 && offer.noise() <= 1)) return BadOffer("its noise isn't from 0 to 1");
   const auto valid = [&](float share) { return share >= 0 && share <= offer.steps(); };
   if (!offer.decay().empty() &&
       (std::cmp_not_equal(offer.decay_size(), rank.layout->tensors().size()) ||
        !std::ranges::all_of(offer.decay(), valid))) {
-    return Violation("its weight decay isn't a share from 0 to 1 for each tensor and step");
+    return BadOffer(
+        "its weight decay isn't a share from 0 to 1 for each tensor and step; report it once a "
+        "step");
   }
   Exchange& exchange = found->second;
   const bool is_new = offer.update() > mail_.book().last_taken(rank.session);
@@ -85,11 +90,11 @@ void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason) {
 
 void Collector::Credit(const SiteEntry& site) {
   Exchange& exchange = exchanges_.at(site.id);
-  exchange.Begin(stripes_.NewUpdateId());
+  exchange.Begin(stripes_.NewUpdateId(), mail_.book().Promise());
   for (const auto& [index, update] : exchange.due()) {
     const RankEntry& rank = site.ranks.at(index);
     stripes_.Expect(rank.connection, exchange.id(), false);
-    SendCredit(rank.connection, update, &exchange.update().sources.front());
+    SendCredit(rank.connection, update, &exchange.update());
   }
 }
 
@@ -126,14 +131,16 @@ std::vector<SiteUpdate> Collector::Collect(const std::vector<SiteId>& deliveries
 
 // Without `upload_as`, the rank is told to send no chunks.
 void Collector::SendCredit(ConnectionId connection, std::uint64_t update,
-                           const UpdateSource* upload_as) {
+                           const SiteUpdate* upload_as) {
   proto::ToSite message;
   proto::Credit& credit = *message.mutable_credit();
   credit.set_update(update);
   credit.set_skip(upload_as == nullptr);
   if (upload_as != nullptr) {
-    credit.set_site_session(upload_as->session);
-    credit.set_site_update(upload_as->update);
+    credit.set_site_session(upload_as->sources.front().session);
+    credit.set_site_update(upload_as->sources.front().update);
+    credit.set_incarnation(upload_as->incarnation);
+    credit.set_void_from(upload_as->base_version + OldestAge(max_staleness_) + 1);
   }
   driver_.Send(connection, std::move(message));
 }

@@ -16,8 +16,10 @@ namespace headwater::regional {
 // A longer step time would overflow durations.
 inline constexpr double kLongestStepSeconds = 86'400;
 
-// Of the protocol, by a site.
+// Of the protocol, by a site, which may dial again.
 inline Error Violation(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
+// It would make the same Offer on every new connection, so it is refused for good.
+inline Error BadOffer(std::string message) { return {ErrorCode::kRefused, std::move(message)}; }
 
 class Collector {
  public:
@@ -31,7 +33,7 @@ class Collector {
     Mail& mail;
   };
 
-  explicit Collector(const Parts& parts);
+  Collector(std::uint64_t max_staleness, const Parts& parts);
 
   void Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout);
   Status OnOffer(const Roster::Place& place, const proto::Offer& offer, Instant now);
@@ -44,8 +46,9 @@ class Collector {
  private:
   void RefuseUnseen(const SiteEntry& site, const std::string& reason);
   void EndExchange(SiteId site);
-  void SendCredit(ConnectionId connection, std::uint64_t update, const UpdateSource* upload_as);
+  void SendCredit(ConnectionId connection, std::uint64_t update, const SiteUpdate* upload_as);
 
+  std::uint64_t max_staleness_;
   RegionDriver& driver_;
   StripeGroup& stripes_;
   Roster& roster_;

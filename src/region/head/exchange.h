@@ -23,7 +23,10 @@ class Exchange {
   bool Pass(std::uint32_t rank) { return unanswered_.erase(rank) == 1; }
 
   // The due ranks are told to upload, and the stripes stage their parts under `id`.
-  void Begin(UpdateId id) { update_.id = id; }
+  void Begin(UpdateId id, std::uint64_t incarnation = 0) {
+    update_.id = id;
+    update_.incarnation = incarnation;
+  }
   // Requires that the rank is due.
   void Stage(std::uint32_t rank, const Squares& squares);
 

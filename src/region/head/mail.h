@@ -26,6 +26,7 @@ class Mail {
   void SendAllReceipts();
 
   ReceiptBook& book() { return book_; }
+  [[nodiscard]] const ReceiptBook& book() const { return book_; }
   [[nodiscard]] const Books& books() const { return books_; }
 
  private:

@@ -57,6 +57,11 @@ void Membership::SetDrained(bool drained) {
   for (const auto& [connection, place] : roster_.places()) SendDrained(connection);
 }
 
+void Membership::SetAdrift(bool adrift) {
+  if (std::exchange(adrift_, adrift) == adrift) return;
+  for (const auto& [connection, place] : roster_.places()) SendAdrift(connection);
+}
+
 void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant now) {
   const Roster::Clash clash = roster_.ClashOf(applicant);
   if (clash == Roster::Clash::kNameInUse) {
@@ -160,7 +165,7 @@ void Membership::OnClosed(ConnectionId connection, const std::string& reason) {
 }
 
 void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
-  const bool known = mail_.book().Connect(hello);
+  mail_.book().Connect(hello);
   proto::ToSite message;
   proto::Welcome& welcome = *message.mutable_welcome();
   welcome.set_hub_nonce(hub_nonce_);
@@ -170,11 +175,11 @@ void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
   welcome.set_heartbeat_s(ToSeconds(HeartbeatPeriod(silence_)));
   welcome.set_silence_s(ToSeconds(silence_));
   // A rank that missed its first Welcome may still hold updates that were meant for an earlier hub.
-  welcome.set_remembers(known && (mail_.book().has_offered(hello.session) ||
-                                  (hello.held && hello.held->hub_nonce == hub_nonce_)));
+  welcome.set_remembers(mail_.book().has_offered(hello.session));
   welcome.set_last_taken(mail_.book().last_taken(hello.session));
   driver_.Send(connection, std::move(message));
   if (drained_) SendDrained(connection);
+  if (adrift_) SendAdrift(connection);
 }
 
 void Membership::Review() {
@@ -282,6 +287,12 @@ void Membership::SendRefusal(ConnectionId connection, const std::string& reason,
 void Membership::SendDrained(ConnectionId connection) {
   proto::ToSite message;
   message.set_drained(drained_);
+  driver_.Send(connection, std::move(message));
+}
+
+void Membership::SendAdrift(ConnectionId connection) {
+  proto::ToSite message;
+  message.set_adrift(adrift_);
   driver_.Send(connection, std::move(message));
 }
 

@@ -47,6 +47,9 @@ class Membership {
   void WantFirstWeights() { admission_.WantFirstWeights(!has_first_weights_); }
   void Seeded(proto::RegionPass::Kind pass);
   void SetDrained(bool drained);
+  void SetAdrift(bool adrift);
+  // For good.
+  void Refuse(SiteId site, const std::string& reason);
   void Remove(SiteId site, const std::string& state, const std::string& reason);
   // Returns when to call it again at the latest.
   Instant Advance(Instant now);
@@ -77,13 +80,13 @@ class Membership {
   void Review();
   void Admit(SiteEntry& site);
   void AskDonor(Instant now);
-  void Refuse(SiteId site, const std::string& reason);
   // Whether the run has a model, and this rank has another.
   [[nodiscard]] bool Differs(const Applicant& applicant) const;
   // Such a rank dials again by itself, so it isn't reported as refused.
   [[nodiscard]] bool IsReordered(const Applicant& applicant) const;
   void SendRefusal(ConnectionId connection, const std::string& reason, Ground ground);
   void SendDrained(ConnectionId connection);
+  void SendAdrift(ConnectionId connection);
 
   Duration silence_;
   int lan_bits_;
@@ -100,6 +103,7 @@ class Membership {
   Admission admission_;
   bool review_due_ = false;
   bool drained_ = false;
+  bool adrift_ = false;
   std::optional<Donation> donation_;
   bool seeding_ = false;                  // A gift waits for its pass.
   std::vector<ModelFeed::Giver> givers_;  // Of the last gift, unless it is first weights.

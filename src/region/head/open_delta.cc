@@ -77,7 +77,9 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
   for (std::size_t index = 0; index < updates.size(); ++index) {
     Entry& entry = round_.emplace_back(Entry{updates[index], std::move(refusals[index])});
     if (entry.refusal.empty()) Age(entry, version);
-    if (entry.update.layout != layout_) entry.refusal = kReplaced;
+    if (entry.update.layout != layout_ || entry.update.incarnation < incarnation_) {
+      entry.refusal = kReplaced;
+    }
     if (entry.refusal.empty()) sound.push_back(ContributionOf(entry.update));
   }
   const std::vector<Weight> weights = weigher_.Enter(sound, seated_, now);
@@ -189,6 +191,7 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
           .sources = update.sources,
           .tokens = update.tokens,
           .refusal = std::move(reason),
+          .sequence = Countable(update) ? sequence_ : 0,
           .vitals = VitalsOf(update),
           .batches = update.batches};
 }

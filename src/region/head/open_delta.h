@@ -36,6 +36,8 @@ class OpenDelta {
   void Reset(const std::shared_ptr<const Layout>& layout);
   // Work from before it is refused.
   void SetRestore(const Restore& restore) { restore_ = restore; }
+  // So is work that was promised to an earlier incarnation.
+  void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
   void SetWeights(double size) { screen_.SetWeights(size); }
 
   // Adds updates to the open round. Those without a weight are refused.
@@ -79,6 +81,7 @@ class OpenDelta {
   std::shared_ptr<const Layout> layout_;
   double whitened_share_ = 0;  // Of the parameters.
   Restore restore_;
+  std::uint64_t incarnation_ = 0;
   Screen screen_;
   Weigher weigher_;
   std::vector<Entry> round_;

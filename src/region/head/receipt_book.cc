@@ -27,6 +27,8 @@ bool ReceiptBook::Connect(const Applicant& rank) {
   session.awaits = {rank.awaits.begin(), rank.awaits.end()};
   std::erase_if(session.awaits, [this](const DeltaId& delta) { return delta.region != region_; });
   session.knows_past = session.knows_own_work = false;
+  session.told_after.reset();
+  NoteIncarnation(rank.incarnation);
   return !is_new;
 }
 
@@ -36,6 +38,12 @@ void ReceiptBook::Disconnect(std::uint64_t session) {
   if (departed_.size() <= kDepartedSessions) return;
   sessions_.erase(departed_.front());
   departed_.pop_front();
+}
+
+std::uint64_t ReceiptBook::Promise() {
+  if (incarnation_ != 0) return incarnation_;
+  if (promised_ == 0) promised_ = known_ + 1;
+  return promised_;
 }
 
 void ReceiptBook::Offered(std::uint64_t session) {
@@ -57,7 +65,7 @@ void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
     const auto session = sessions_.find(source.session);
     if (session == sessions_.end()) continue;
     session->second.entries.push_back({source.update, source.update, round, outcome.sequence,
-                                       outcome.share, outcome.refusal, outcome.cutback});
+                                       Promise(), outcome.share, outcome.refusal, outcome.cutback});
     Trim(session->second.entries);
   }
 }
@@ -70,6 +78,7 @@ std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Boo
     entry.stage = Stage::kSent;
     const proto::Receipt& receipt = *due.emplace_back().mutable_receipt() = ReceiptOf(entry);
     if (receipt.has_delta()) session.awaits.insert(FromProto(receipt.delta()));
+    if (receipt.has_booked_in()) session.awaits.insert(FromProto(receipt.booked_in()));
   }
   // The ledger judges deltas in order.
   for (; !session.awaits.empty(); session.awaits.erase(session.awaits.begin())) {
@@ -77,31 +86,36 @@ std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Boo
     if (!judged) break;
     *due.emplace_back().mutable_judged() = *judged;
   }
-  if (incarnation_ != 0 && !std::exchange(session.knows_past, true)) {
-    *due.emplace_back().mutable_past() = books.PastOf(rank.name);
-  }
-  if (const auto own_work = TakeOwnWork(rank, books))
-    *due.emplace_back().mutable_own_work() = *own_work;
+  if (!session.knows_past && IntakeIsJudged(rank, books)) TellPast(rank, books, due);
   return due;
 }
 
-std::optional<proto::OwnWork> ReceiptBook::TakeOwnWork(const Applicant& rank, const Books& books) {
-  Session& session = sessions_.at(rank.session);
-  if (session.knows_own_work) return std::nullopt;
+// Whether all that this hub had taken from the site, when the rank came, is in the books.
+bool ReceiptBook::IntakeIsJudged(const Applicant& rank, const Books& books) {
+  std::optional<std::uint64_t>& last = sessions_.at(rank.session).told_after;
   const auto found = intakes_.find(rank.name);
   const Intake intake = found == intakes_.end() ? Intake() : found->second;
-  if (!session.own_work_after && intake.unsettled == 0)
-    session.own_work_after = intake.last_sequence;
-  if (!session.own_work_after || incarnation_ == 0) return std::nullopt;
-  const DeltaId last{region_, incarnation_, *session.own_work_after};
-  if (last.sequence != 0 && !books.Lookup(last)) return std::nullopt;
-  session.knows_own_work = true;
+  if (!last && intake.unsettled == 0) last = intake.last_sequence;
+  return last && incarnation_ != 0 && (*last == 0 || books.Lookup({region_, incarnation_, *last}));
+}
+
+void ReceiptBook::TellPast(const Applicant& rank, const Books& books,
+                           std::vector<proto::ToSite>& due) {
+  Session& session = sessions_.at(rank.session);
+  // A head that expects a later incarnation may yet get it, and hand in what it took.
+  session.knows_past =
+      incarnation_ >= rank.unanswered.incarnation() || open_until_ >= rank.unanswered.void_from();
+  const bool first = !std::exchange(session.knows_own_work, true);
+  if (!first && !session.knows_past) return;
+  proto::Past& past = *due.emplace_back().mutable_past() = books.PastOf(rank.name, rank.unanswered);
+  past.set_complete(session.knows_past);
+  past.set_incarnation(incarnation_);
+  if (!first) return;
   const Account account = books.AccountOf(rank.name);
-  proto::OwnWork work;
+  proto::OwnWork& work = *due.emplace_back().mutable_own_work();
   work.set_steps(account.applied_steps);
   work.set_tokens(account.applied_tokens);
   work.set_refused_tokens(account.refused_tokens);
-  return work;
 }
 
 bool ReceiptBook::has_offered(std::uint64_t session) const {
@@ -134,10 +148,12 @@ void ReceiptBook::Trim(std::deque<Entry>& entries) {
   // A hub that is cut off for long has no incarnation, and folds all its updates into one delta.
   const auto old_end = entries.end() - kRecentEntries;
   const auto pair = std::adjacent_find(entries.begin(), old_end, [](auto& left, auto& right) {
-    return left.refusal.empty() && right.refusal.empty() && left.sequence == right.sequence;
+    return left.refusal.empty() && right.refusal.empty() && left.sequence == right.sequence &&
+           left.last_update + 1 == right.first_update;
   });
   if (pair == old_end) {
-    entries.pop_front();
+    const auto read = std::ranges::find(entries.begin(), old_end, Stage::kRead, &Entry::stage);
+    if (read != old_end) entries.erase(read);
     return;
   }
   std::next(pair)->first_update = pair->first_update;
@@ -151,7 +167,11 @@ proto::Receipt ReceiptBook::ReceiptOf(const Entry& entry) const {
   receipt.set_first_update(entry.first_update);
   receipt.set_last_update(entry.last_update);
   receipt.set_refusal(entry.refusal);
-  if (!entry.refusal.empty()) return receipt;
+  if (!entry.refusal.empty()) {
+    const DeltaId books{region_, entry.incarnation, entry.sequence};
+    if (books.sequence != 0) *receipt.mutable_booked_in() = ToProto(books);
+    return receipt;
+  }
   *receipt.mutable_delta() = ToProto(DeltaId{region_, incarnation_, entry.sequence});
   receipt.set_share(entry.share);
   if (entry.first_update == entry.last_update) receipt.set_round(entry.round);

@@ -2,6 +2,7 @@
 // connections. A pure state machine.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -34,6 +35,15 @@ class ReceiptBook {
   // The model of `round` is the first to account for this update.
   void Settle(const UpdateOutcome& outcome, std::uint64_t round);
   void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
+  // The ledger has granted the region this one, to any process.
+  void NoteIncarnation(std::uint64_t incarnation) { known_ = std::max(known_, incarnation); }
+  // One of this process's deltas was judged against this version.
+  void Judged(std::uint64_t parent) { open_until_ = parent; }
+  // proto::Credit's incarnation. Before the grant, the first call fixes it.
+  std::uint64_t Promise();
+  // Zero unless one was made before the grant.
+  [[nodiscard]] std::uint64_t promised() const { return promised_; }
+  [[nodiscard]] bool granted() const { return incarnation_ != 0; }
 
   // The receipts and verdicts that can go out now. They then count as sent.
   std::vector<proto::ToSite> TakeDue(const Applicant& rank, const Books& books);
@@ -49,6 +59,7 @@ class ReceiptBook {
     std::uint64_t last_update = 0;
     std::uint64_t round = 0;
     std::uint64_t sequence = 0;
+    std::uint64_t incarnation = 0;  // Of a refusal.
     float share = 0;
     std::string refusal;
     proto::Cutback cutback;
@@ -60,10 +71,10 @@ class ReceiptBook {
     std::uint64_t taken = 0;
     std::deque<Entry> entries;
     std::set<DeltaId> awaits;
-    bool knows_past = false;
-    // It is told the site's own work once this delta is judged. Zero if no delta need be.
-    std::optional<std::uint64_t> own_work_after;
+    // It is told the site's past and own work once this delta is judged. Zero if no delta need be.
+    std::optional<std::uint64_t> told_after;
     bool knows_own_work = false;
+    bool knows_past = false;  // For good.
   };
   // The updates that this hub has taken from a site, in any launch.
   struct Intake {
@@ -72,12 +83,16 @@ class ReceiptBook {
   };
 
   void Promote(std::uint64_t session, Stage from, Stage to);
-  std::optional<proto::OwnWork> TakeOwnWork(const Applicant& rank, const Books& books);
+  bool IntakeIsJudged(const Applicant& rank, const Books& books);
+  void TellPast(const Applicant& rank, const Books& books, std::vector<proto::ToSite>& due);
   static void Trim(std::deque<Entry>& entries);
   [[nodiscard]] proto::Receipt ReceiptOf(const Entry& entry) const;
 
   RegionId region_;
   std::uint64_t incarnation_ = 0;  // Zero until it is granted.
+  std::uint64_t known_ = 0;        // The region's highest incarnation, by its ledger or a site.
+  std::uint64_t promised_ = 0;
+  std::uint64_t open_until_ = 0;  // No later incarnation has work in the versions up to this one.
   std::map<std::uint64_t, Session> sessions_;
   std::map<std::string, Intake> intakes_;
   std::deque<std::uint64_t> departed_;

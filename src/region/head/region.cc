@@ -20,6 +20,9 @@ using Pass = proto::RegionPass;
 Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_nonce,
                RegionDriver& driver)
     : codec_{static_cast<double>(config.lan_bits)},
+      takeover_(config.regions[self].machines.size() > config.stripes
+                    ? std::optional(config.takeover)
+                    : std::nullopt),
       driver_(driver),
       stripes_(config.stripes, driver),
       model_(config, hub_nonce, std::bind_front(&Region::Seated, this)),
@@ -28,13 +31,15 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       feed_(config.stripes),
       mail_(self, driver, roster_, log_),
       membership_(config, hub_nonce, {driver, stripes_, roster_, feed_, mail_, log_, *this}),
-      collector_({driver, stripes_, roster_, rounds_, model_, feed_, mail_}),
+      collector_(config.max_staleness, {driver, stripes_, roster_, rounds_, model_, feed_, mail_}),
       passes_(stripes_, [this](const Pass& pass, const PassResult& result) {
         if (const auto publication = model_.Finish(pass, result)) OnPublished(*publication);
       }) {}
 
 Instant Region::Advance(Instant now) {
   const Instant wake = membership_.Advance(now);
+  if (in_touch() || !in_touch_at_) in_touch_at_ = now;
+  membership_.SetAdrift(takeover_ && now - *in_touch_at_ > *takeover_);
   // Adopting a version first would waste the gift, and every site would fetch a whole model.
   passes_.DeferHolds(membership_.resuming());
   FeedModels();
@@ -49,7 +54,18 @@ void Region::SetIntake(Intake intake, Instant now) {
   if (intake != Intake::kNone) membership_.SetDrained(intake == Intake::kLeavingSites);
 }
 
+void Region::SetStanding(std::uint64_t incarnation, bool has_leader) {
+  mail_.book().NoteIncarnation(incarnation);
+  has_leader_ = has_leader;
+}
+
+void Region::OnGranted(std::uint64_t incarnation) {
+  model_.Grant(incarnation);
+  mail_.OnGranted(incarnation);
+}
+
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
+  mail_.book().Judged(parent);
   model_.Judged(parent);
   mail_.OnJudged(judgement);
 }
@@ -57,7 +73,11 @@ void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
 void Region::OnMessage(ConnectionId connection, const proto::FromSite& message, Instant now) {
   const auto place = roster_.Find(connection);
   if (!place) return;
-  if (Status status = Handle(*place, message, now); !status.ok()) {
+  const Status status = Handle(*place, message, now);
+  if (status.ok()) return;
+  if (status.error().code == ErrorCode::kRefused) {
+    membership_.Refuse(place->site->id, status.error().message);
+  } else {
     membership_.Remove(place->site->id, "removed", status.error().message);
   }
 }
@@ -97,7 +117,6 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
 ClosedDelta Region::Close(std::optional<Codec> codec) {
   HW_CHECK(held());
   ClosedDelta closed = model_.Close();
-  closed.round_step_s = ToSeconds(rounds_.typical_step());
   if (codec) passes_.SetSealing(SealOrder{closed.sequence, *codec});
   return closed;
 }

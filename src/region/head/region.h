@@ -54,12 +54,16 @@ class Region : private Membership::Listener {
   }
   void Vouch(const Version& version, bool ours) { membership_.Revise().Vouch(version, ours); }
   void Void(std::uint64_t before) { model_.Void(before); }
-  void OnGranted(std::uint64_t incarnation) { mail_.OnGranted(incarnation); }
+  void SetStanding(std::uint64_t incarnation, bool has_leader);
+  void OnGranted(std::uint64_t incarnation);
+  [[nodiscard]] std::uint64_t promised() const { return mail_.book().promised(); }
   void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
 
   // Returns when to call it again at the latest.
   Instant Advance(Instant now);
 
+  // Whether the run counts this head's work now.
+  [[nodiscard]] bool in_touch() const { return has_leader_ && mail_.book().granted(); }
   [[nodiscard]] RegionStatus status() const;
   [[nodiscard]] const SiteLog& log() const { return log_; }
   [[nodiscard]] const RegionalModel& model() const { return model_; }
@@ -81,7 +85,8 @@ class Region : private Membership::Listener {
   void CopyModel();
   void OnPublished(const Publication& publication);
 
-  Codec codec_;  // Of updates.
+  Codec codec_;                       // Of updates.
+  std::optional<Duration> takeover_;  // If the region has spares.
   RegionDriver& driver_;
   StripeGroup stripes_;
   RegionalModel model_;
@@ -94,6 +99,8 @@ class Region : private Membership::Listener {
   Collector collector_;
   Suspects suspects_{rounds_, model_};
   PassQueue passes_;
+  bool has_leader_ = false;
+  std::optional<Instant> in_touch_at_;  // From the first Advance.
   bool model_due_ = false;  // A version was adopted, which sites must get even if none works.
 };
 

@@ -50,6 +50,7 @@ class RegionalModel {
   std::optional<Publication> Finish(const proto::RegionPass& pass, const PassResult& result);
 
   // As in RegionalTier.
+  void Grant(std::uint64_t incarnation) { delta_.Grant(incarnation); }
   void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
   [[nodiscard]] RegionalTier::Move MoveOnto(const Layout& layout, const Version& version) const;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
