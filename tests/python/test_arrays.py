@@ -112,6 +112,7 @@ import contextlib, signal
 def handle(*_):
     with contextlib.suppress(headwater.UnavailableError):
         site.{call}
+    print("handled")
     sys.exit(0)
 signal.signal(signal.SIGALRM, handle)
 input("joined\\n")
@@ -123,7 +124,7 @@ site.leave(600)
     assert process.stdout.readline() == "joined\n"
     run.stop()  # So that leaving takes until the signal comes.
     process.stdin.write("\n")
-    output_of(process)
+    assert output_of(process) == "handled\n"
 
 
 @pytest.mark.parametrize("call", ["headwater.ArraySite({'w': weights})", "site.leave(600)"])

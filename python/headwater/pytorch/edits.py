@@ -191,8 +191,5 @@ class Hook:
         self._call(*given)
 
     def __reduce__(self) -> tuple[object, ...]:
-        """A copy or a pickle of the model gets a built-in that ignores its arguments.
-
-        It must return None, or it would replace a forward pass's inputs. None.__init__ does.
-        """
+        """A copy or a pickle of the model gets a built-in that ignores its arguments."""
         return getattr, (None, "__init__")

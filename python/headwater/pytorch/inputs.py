@@ -4,7 +4,7 @@ import torch
 from torch import nn
 
 from headwater.batches import digest_of, digest_of_step
-from headwater.pytorch.edits import Edits, Hook
+from headwater.pytorch.edits import Edits
 from headwater.pytorch.optimizers import tensors_in
 from headwater.pytorch.samples import Values, spread_over
 
@@ -17,13 +17,22 @@ class Inputs:
     def __init__(self, model: nn.Module) -> None:
         self._samples: list[torch.Tensor] = []
         self._digest: int | None = None
-        self._hook = None
+        self._model, self._compiled = model, model._compiled_call_impl
+        # Unlike a hook, this isn't in the way of a compiler, and isn't copied with the model.
         if not isinstance(model, torch.jit.ScriptModule):
-            self._hook = model.register_forward_pre_hook(Hook(self._look), with_kwargs=True)
+            model._compiled_call_impl = self
 
     def close(self) -> None:
-        if self._hook:
-            self._hook.remove()
+        if vars(self._model).get("_compiled_call_impl") is self:
+            self._model._compiled_call_impl = self._compiled
+
+    def __call__(self, *given: object, **named: object) -> object:
+        self._look(given, named)
+        return (self._compiled or self._model._call_impl)(*given, **named)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """For modules that copy all their attributes. They get None."""
+        return type(None), ()
 
     def after_step(self, edits: Edits) -> None:
         samples, self._samples = self._samples, []
@@ -39,7 +48,7 @@ class Inputs:
     def _use(self, sample: Values) -> None:
         self._digest = digest_of([sample.tobytes()])
 
-    def _look(self, _: nn.Module, *inputs: object) -> None:
+    def _look(self, *inputs: object) -> None:
         if torch.compiler.is_compiling() or self._samples or not torch.is_grad_enabled():
             return
         tensors = [each for each in tensors_in(inputs) if _is_readable(each)]

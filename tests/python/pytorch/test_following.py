@@ -1,6 +1,8 @@
 """The library trains what the loop trains, and counts each of its steps once."""
 
+import copy
 import json
+from unittest.mock import MagicMock
 
 import headwater
 import pytest
@@ -192,3 +194,25 @@ def test_stages_may_hold_one_table_under_two_names():
     rank.gather = lambda own: gathered.append(own) or gathered
     alone = Constants(theirs, rank).own
     assert Constants(ours, rank).own == alone
+
+
+@pytest.mark.filterwarnings("ignore:`torch.jit")
+def test_a_joined_model_and_its_copies_may_be_compiled_and_scripted(run):
+    loop = Climber(run, nn.Sequential(nn.Linear(8, 8), nn.ReLU()))
+    loop.climb(1)
+    inputs, twin = torch.randn(4, 8), copy.deepcopy(loop.model)
+    for made in (
+        *(torch.compile(each, fullgraph=True, backend="eager") for each in (twin, loop.model)),
+        *map(torch.jit.script, (twin, loop.model)),
+    ):
+        assert torch.equal(made(inputs), loop.model(inputs))
+
+
+def test_a_step_is_known_by_its_inputs(run):
+    loop = Climber(run, nn.Linear(8, 8))
+    loop.site._native = MagicMock(wraps=loop.site._native)
+    for fill in 1.0, 2.0, 1.0:
+        loop.model(input=torch.full((4, 8), fill))
+        loop.climb(1)
+    one, two, again = loop.site._native.report_batch.call_args_list
+    assert one == again != two

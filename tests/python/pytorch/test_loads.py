@@ -1,5 +1,6 @@
 """Only training is work: loads never move the run, and edits that are a part of training do."""
 
+import contextlib
 import copy
 import pickle
 
@@ -402,3 +403,26 @@ def test_a_load_after_an_interrupted_step_is_never_sent(run, loads):
     with pytest.raises(headwater.HeadwaterError, match="was interrupted"):
         loop.finish()
     assert (exported(run)["w"] >= first_weights()).all()
+
+
+@pytest.mark.xfail(reason="a linear search for the rate looks like a warm-up", strict=True)
+def test_a_linear_search_for_the_learning_rate_never_moves_the_run(run):
+    loop = Climber(run)
+    with contextlib.suppress(headwater.HeadwaterError):
+        for step in range(100):
+            loop.optimizer.param_groups[0]["lr"] = 0.001 * (step + 1)
+            loop.climb(1)
+        announce(loop.model, first_weights())
+        loop.climb(1)
+    assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4
+
+
+@pytest.mark.xfail(reason="a write that no hook announces is judged by samples", strict=True)
+def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run):
+    loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
+    for step in range(61):
+        if step == 40:
+            loop.model["w"].data[1] = 0
+        loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
+        loop.optimizer.step()
+    assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([60] * 8, abs=1.5)
