@@ -116,25 +116,9 @@ void FromTerms(std::span<const float> terms, DType dtype, std::byte* values) {
   }
 }
 
-void AddChange(DType dtype, const std::byte* before, const std::byte* now, std::span<float> terms) {
-  const Exact old = Load(dtype, before);
-  // What the type couldn't hold stays, so that rounding never looks like a change.
-  const Exact remainder = std::isfinite(old) ? Sum(terms) - old : 0;
+void Rewrite(DType dtype, const std::byte* now, std::span<float> terms) {
   // The other terms keep the first value's high bits, which averaging would round.
-  terms.back() =
-      static_cast<float>(Load(dtype, now) - Sum(terms.first(terms.size() - 1)) + remainder);
-}
-
-void MendVariances(const TensorSpec& buffer, std::span<float> terms) {
-  const std::string_view name = std::string_view(buffer.name).substr(buffer.name.rfind('.') + 1);
-  const std::string_view word = name.substr(name.rfind('_') + 1);
-  if ((word != "var" && word != "variance") || name.find("log") != std::string_view::npos) return;
-  const std::size_t count = FactsOf(buffer.dtype).terms;
-  for (std::size_t at = 0; at < terms.size(); at += count) {
-    const std::span<float> value = terms.subspan(at, count);
-    // Not zero, which would blow the layer's output up.
-    if (const Exact sum = Sum(value); sum < 0) value.back() -= static_cast<float>(2 * sum);
-  }
+  terms.back() = static_cast<float>(Load(dtype, now) - Sum(terms.first(terms.size() - 1)));
 }
 
 }  // namespace headwater

@@ -42,8 +42,10 @@ struct SealOrder {
 // One stripe of it.
 struct SealedDelta {
   std::vector<Blob> pieces;  // For each shard.
-  double squares = 0;        // Of the parameters' changes.
-  double alignment = 0;      // As in proto::Drift. The global tier fills it in.
+  // What it took out of A: the same, but for buffers, whose pieces hold writes.
+  std::vector<Blob> changes;
+  double squares = 0;    // Of the parameters' changes.
+  double alignment = 0;  // As in proto::Drift. The global tier fills it in.
 };
 
 // One stripe of the weights that are offered as version 0.

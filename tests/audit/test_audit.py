@@ -63,9 +63,9 @@ def test_every_promise_holds(audited):
     assert "moves of a stripe: 0" not in result.stdout
 
 
-def scale_marks(least, most):
+def scale_marks(least, most, kind="changes"):
     def change(line):
-        line["changes"] = [[cell, low * least, high * most] for cell, low, high in line["changes"]]
+        line[kind] = [[cell, low * least, high * most] for cell, low, high in line[kind]]
 
     return change
 
@@ -115,6 +115,8 @@ LIES = {
     "acknowledged early": ("disk-*", "disk", put(version=1), "but the disks rebuild"),
     "forked ledger": ("reader-r1*", "entry", put(digest="0"), "was read in two forms"),
     "applied twice": ("reader-r1*", "values", scale_marks(2, 2), ", not 0."),
+    "written twice": ("reader-r1*", "values", scale_marks(2, 2, "writes"), "is 2.0, not"),
+    "not written": ("reader-r1*", "values", scale_marks(0, 0, "writes"), "is 0.0, not"),
     "dropped": ("reader-r1*", "values", scale_marks(0, 0), "is 0.0, not"),
     "dropped by one stripe": ("reader-r1*", "values", scale_marks(0, 1), "is torn"),
     "refused, yet applied": ("site-r1*", "receipt", put(delta=None), "not 0.000000 to 0.000000"),

@@ -84,32 +84,33 @@ class Watcher {
       fields["wild"].push_back(
           std::ranges::count_if(values, [](float value) { return !(std::abs(value) < 100); }));
     }
-    fields["changes"] = Changes(*model);
+    fields["changes"] = with_weights_ ? Changes(*model, /*buffers=*/false) : Json::array();
+    fields["writes"] = Changes(*model, /*buffers=*/true);
     Record("values", fields);
     return true;
   }
 
   // Each cell that changed, with the least and the most that any of its marks holds.
-  Json Changes(const Model& model) {
+  Json Changes(const Model& model, bool buffers) {
     const auto rounded = [](float value) {
       return std::round(static_cast<double>(value) * 1e7) / 1e7;
     };
     const std::size_t cells = model.values.at(0).size();
-    known_.resize(cells);
+    auto& known = buffers ? known_writes_ : known_;
+    known.resize(cells);
     Json changes = Json::array();
     for (std::size_t cell = 0; cell < cells; ++cell) {
       float least = std::numeric_limits<float>::max();
       float most = -least;
       for (std::size_t index = 0; index < model.tensors.size(); ++index) {
-        const bool buffer = model.tensors[index].buffer;
-        if (!buffer && !with_weights_) continue;
-        const float value = model.values[index][buffer ? cells - 1 - cell : cell];
+        if (model.tensors[index].buffer != buffers) continue;
+        const float value = model.values[index][buffers ? cells - 1 - cell : cell];
         least = std::min(least, value);
         most = std::max(most, value);
       }
-      const auto [old_least, old_most] = known_[cell];
+      const auto [old_least, old_most] = known[cell];
       if (std::max(std::abs(least - old_least), std::abs(most - old_most)) > kSmallestChange) {
-        known_[cell] = {least, most};
+        known[cell] = {least, most};
         changes.push_back({cell, rounded(least), rounded(most)});
       }
     }
@@ -161,6 +162,7 @@ class Watcher {
   bool with_weights_;
   std::optional<Version> newest_;
   std::vector<std::pair<float, float>> known_;
+  std::vector<std::pair<float, float>> known_writes_;
   std::uint64_t next_index_ = 1;
   std::map<std::uint64_t, Json> entries_;
   std::map<DeltaId, std::string> verdicts_;

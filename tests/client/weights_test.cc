@@ -189,8 +189,8 @@ TEST(Weights, ABufferMayChangeWhileItsSealRuns) {
   mean[0] = 2;
   rank.weights.BeginSeal(kLossless);
   mean[0] = 10;
-  EXPECT_EQ(rank.Decode(*rank.weights.Seal(++rank.updates, kLossless, false))[0], 1);
-  EXPECT_EQ(rank.Seal()[0], 8);
+  EXPECT_EQ(rank.Decode(*rank.weights.Seal(++rank.updates, kLossless, false))[0], 2);
+  EXPECT_EQ(rank.Seal()[0], 10);
 }
 
 // What a site with other values gets from a run that began with `values`.
@@ -236,16 +236,42 @@ TEST(Weights, ABufferMayLeaveInfinityButIsNamedIfItGetsThere) {
   EXPECT_THAT(rank.weights.NameWhatWasNotFinite(), testing::HasSubstr("\"least\""));
 }
 
-TEST(Weights, AMergeLeavesNoVarianceNegative) {
-  std::vector<float> variance{1};
-  std::vector<float> logarithm{1};
-  Rank rank({Whole("norm.running_var", variance, DType::kFloat32, true),
-             Whole("norm.log_var", logarithm, DType::kFloat32, true)});
-  rank.weights.TakeDifference(rank.Model({-1.25F, -1.25F}), 0);
+TEST(Weights, ABufferKeepsItsSignWhateverItsName) {
+  std::vector<float> value{1};
+  Rank rank({Whole("state_var", value, DType::kFloat32, true)});
+  rank.weights.TakeDifference(rank.Model({-1.25F}), 0);
   rank.weights.Merge();
-  EXPECT_EQ(variance[0], 0.25F);
-  EXPECT_EQ(logarithm[0], -0.25F);
-  EXPECT_EQ(rank.Seal()[0], 0.5F);  // So the run's is mended too.
+  EXPECT_EQ(value[0], -0.25F);
+  EXPECT_EQ(rank.Seal()[0], 0);
+}
+
+TEST(Weights, AChangeOfABufferIsKeptAsFarAsTheOthersHaveNotMadeItToo) {
+  for (const bool sealed : {false, true}) {
+    std::vector<float> values{8, 8, 8, 8};
+    Rank rank({Whole("variance", values, DType::kFloat32, true)});
+    std::ranges::copy(std::vector{1, 1, 1, 8}, values.begin());
+    if (sealed) rank.Seal();
+    const auto merge = [&](const std::vector<float>& model, std::uint64_t settled) {
+      rank.weights.TakeWhole(rank.Model(model), settled);
+      rank.weights.Merge();
+      return values;
+    };
+    EXPECT_THAT(merge({1, 3, 20, 5}, 0), testing::ElementsAre(1, 1, 13, 5));
+    rank.Seal();
+    EXPECT_THAT(merge({2, 2, 2, 2}, rank.updates), Each(2));
+    EXPECT_THAT(rank.Seal(), Each(0));
+  }
+}
+
+TEST(Weights, ARankWritesOnlyThePartOfABufferThatItHolds) {
+  std::vector<float> values(10, 1);
+  Rank rank({{{"mean", {100}, DType::kFloat32, true}, values.data(), 20, values.size()}});
+  rank.weights.TakeWhole(rank.Model(std::vector<float>(100, 5)), 0);
+  rank.weights.Merge();
+  values[3] = 6;
+  std::vector<float> expected(kBlockValues);
+  expected[23] = 6;
+  EXPECT_EQ(rank.Seal(), expected);
 }
 
 TEST(Weights, ResetForgetsWeightsThatWereNotFinite) {

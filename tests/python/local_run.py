@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+import numpy as np
 from headwater_lab.running.ports import reserve_ports
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -92,6 +93,16 @@ class LocalRun:
         file = to or self.folder / "model.safetensors"
         headwater_command("export", self.folder, file, "--region", region, *options)
         return file
+
+    def exported(self):
+        """The export of a model that is all fp32, as flat arrays."""
+        data = self.export().read_bytes()
+        start = 8 + int.from_bytes(data[:8], "little")
+        return {
+            name: np.frombuffer(data[start:][slice(*entry["data_offsets"])], np.float32)
+            for name, entry in json.loads(data[8:start]).items()
+            if name != "__metadata__"
+        }
 
     def exported_header(self):
         data = self.export().read_bytes()

@@ -231,7 +231,12 @@ TEST_P(Joining, ASiteJoinsWholeWhileRoundsGoOn) {
   EXPECT_TRUE(Eventually([&] {
     first.Step();
     second.Step();
-    return second.Holds(first.values[0][0], 1e-4F);
+    // The buffer has all of its one writer's changes, and parameters only that site's share.
+    return std::ranges::equal(
+        first.values, second.values, [](const auto& ours, const auto& theirs) {
+          return std::ranges::all_of(theirs,
+                                     [&](float v) { return std::abs(v - ours[0]) <= 1e-4F; });
+        });
   }));
   EXPECT_GT(second.values[0][0], 1);
 }

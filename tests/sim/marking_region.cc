@@ -34,10 +34,7 @@ void MarkingRegion::Train() {
                 [this, &vectors, first, places, after = sealing_](WanProcess& process) {
                   regional::SharedVectors& shared = vectors.shared.value();
                   shared.Follow(after);
-                  for (const std::uint64_t at : places) {
-                    const regional::SharedVectors::Locks locks = shared.Lock({at - first, 1});
-                    shared.progress()[at - first] += 1;
-                  }
+                  for (const std::uint64_t at : places) Mark(shared, at - first, 1);
                   if (--folds_under_way_ == 0 && hold_) process.OnTick();
                 });
   }

@@ -102,7 +102,7 @@ void ModelChecker::OnSketched(RegionId region, const Version& version,
       double own = 0;
       for (std::uint64_t at = range.first; at < range.end(); ++at) {
         const double weight = weights_[number][at];
-        const double momentum = chosen_.layout()->holds_buffers(shard) ? 0 : momenta_[number][at];
+        const double momentum = momenta_[number][at];
         own += std::pow(sketch[at] - weight - rule.look_ahead() * momentum, 2) -
                std::pow(1.01 * most * pace * momentum, 2) - std::pow(kTolerance * weight, 2);
       }
@@ -158,11 +158,13 @@ void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule
   World::Require(rule.carry() == 0 || rule.closing(), "a version that closes nothing has a carry");
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {
-    const bool buffer = index >= chosen_.layout()->parameter_values();
-    if (!buffer) weights[index] += rule.carry() * momentum_[index];
+    if (index >= chosen_.layout()->parameter_values()) {
+      if (step[index] != 0) weights[index] = kWritten;
+      continue;
+    }
+    weights[index] += rule.carry() * momentum_[index];
     momentum_[index] = rule.momentum() == 0 ? 0 : rule.momentum() * momentum_[index] + step[index];
-    weights[index] +=
-        buffer ? step[index] : rule.rate() * (step[index] + rule.momentum() * momentum_[index]);
+    weights[index] += rule.rate() * (step[index] + rule.momentum() * momentum_[index]);
   }
   weights_.push_back(std::move(weights));
 }

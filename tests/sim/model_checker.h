@@ -15,6 +15,8 @@ namespace headwater::sim {
 
 class ModelChecker {
  public:
+  static constexpr float kWritten = 7;  // What any region writes to a buffer.
+
   ModelChecker(const ClusterConfig& config, const Ledger& chosen);
 
   void OnOffered(const FirstWeights& first);

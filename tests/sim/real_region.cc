@@ -146,9 +146,7 @@ void RealRegion::MakePass(SimStripe& stripe, const proto::RegionPass& pass) {
       folded.parts.push_back(part);
       for (std::uint64_t step = 0; step < part.steps && holds.count > 0; ++step) {
         const std::uint64_t place = holds.first + world().random().Below(holds.count);
-        const Range local{place - stripe.values.first, 1};
-        const regional::SharedVectors::Locks locks = stripe.shared.value().Lock(local);
-        stripe.shared.value().progress()[local.first] += update.weight();
+        Mark(stripe.shared.value(), place - stripe.values.first, update.weight());
         marks_[place] += update.weight();
       }
     }

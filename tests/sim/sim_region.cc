@@ -40,6 +40,17 @@ void SimRegion::NoteAdopted(const Version& version) {
   checker().OnAdopted(region(), version, context_.weights());
 }
 
+void Mark(regional::SharedVectors& shared, std::uint64_t place, float weight) {
+  const regional::SharedVectors::Locks locks = shared.Lock({place, 1});
+  if (place < shared.layout().parameter_values()) {
+    shared.progress()[place] += weight;
+    return;
+  }
+  // As if from far below any version's value, so that no rebase takes a part of it back.
+  shared.progress()[place] += 2 * ModelChecker::kWritten;
+  shared.regional()[place] = ModelChecker::kWritten;
+}
+
 FirstWeights StripeOf(const FirstWeights& whole, StripeId stripe, std::uint32_t stripes) {
   const auto part = whole.layout->StripeValues(stripe, stripes).Of(*whole.weights);
   return {whole.layout, std::make_shared<const Floats>(part.begin(), part.end())};

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "region/regional_tier.h"
+#include "region/stripe/shared_vectors.h"
 #include "sim/model_checker.h"
 #include "sim/world.h"
 
@@ -50,6 +51,9 @@ class SimRegion : public RegionalTier {
 };
 
 // One stripe's part of `whole`.
+// Marks a place of the stripe. A parameter's work is `weight`, and a buffer becomes kWritten.
+void Mark(regional::SharedVectors& shared, std::uint64_t place, float weight);
+
 FirstWeights StripeOf(const FirstWeights& whole, StripeId stripe, std::uint32_t stripes);
 
 }  // namespace headwater::sim

@@ -5,6 +5,7 @@
 
 #include "global/stripe/predictor.h"
 #include "global/stripe/slice_mixer.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 #include "numeric/samples.h"
 
@@ -33,6 +34,7 @@ class PredictorTest : public testing::Test {
     rule_.set_rate(0.5F);
     rule_.set_momentum(0.5F);
     rule_.set_look_ahead(0.25F);
+    rule_.set_arithmetic(proto::OuterRule::FORMAT_3);
     predictor_.Follow({}, {}, 0);
     predictor_.AddDelta(1, 0, Shards(3, Constant(2)));
     predictor_.Expect({{kStep, 1, rule_, /*own_sequence=*/1}}, 0);
@@ -82,7 +84,6 @@ TEST_F(PredictorTest, EndsAlikeWithAndWithoutAPreview) {
   predictor_.Follow(kStep, rule_, 1);
   EXPECT_THAT(Revised(0), Each(FloatEq(kAfter)));
   EXPECT_THAT(Revised(1), Each(FloatEq(kAfter)));
-  EXPECT_THAT(Revised(2), Each(FloatEq(1 + 4 + 8)));  // Buffers have no momentum and no discount.
 }
 
 TEST_F(PredictorTest, DropsAPreviewOfAStepThatLostToAnother) {
@@ -97,22 +98,38 @@ TEST_F(PredictorTest, MovesPartOfTheWayForEachVersionButDropsAnAbandonedStepAtOn
   rule_.set_hold(0.75F);
   predictor_.Expect({{{1, 2}, 1, rule_, /*own_sequence=*/1}}, 0);
   Revised(0);
+  std::ranges::fill(model_.layout()->shard(2).Of(regional_), 100);
   for (const std::uint32_t shard : {0, 2}) predictor_.AddSlice({{1, 2}, shard, Constant(4)});
   EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
   EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
-  EXPECT_THAT(Revised(2), Each(FloatEq(1 + 4 + 8)));
+  EXPECT_THAT(Revised(2), Each(4 + 8));  // Buffers have no momentum, no discount and no hold.
   predictor_.Expect({}, 0);
   EXPECT_THAT(Revised(0), Each(FloatEq(kBefore)));
+}
+
+TEST_F(PredictorTest, ACorrectionOfABufferThatOthersHaveMadeTooIsNotAddedToTheirs) {
+  std::ranges::fill(regional_, 1 + 2 + 8);
+  EXPECT_THAT(Revised(2), Each(11));
+  model_.Apply(Shards(3, Constant(11)), rule_);
+  predictor_.Follow({2, 1}, rule_, 0);
+  EXPECT_THAT(Revised(2), Each(11));
+}
+
+TEST_F(PredictorTest, AStoredStepOfFormat2IsAddedToBuffers) {
+  rule_.clear_arithmetic();
+  model_.Apply(Shards(3, Constant(4)), rule_);
+  EXPECT_THAT(model_.layout()->shard(2).Of(model_.weights()), Each(1 + 4));
 }
 
 TEST_F(PredictorTest, AClosingVersionBecomesTheModelThatSitesTrainedFrom) {
   model_.Apply(Shards(3, Constant(4)), rule_);
   proto::OuterRule closing;
   closing.set_rate(1);
+  closing.set_arithmetic(proto::OuterRule::FORMAT_3);
   closing.set_carry(rule_.look_ahead());
   model_.Apply(Shards(3, Constant(8)), closing);
   EXPECT_THAT(model_.layout()->shard(0).Of(model_.weights()), Each(4 + 0.25F * 4 + 8));
-  EXPECT_THAT(model_.layout()->shard(2).Of(model_.weights()), Each(1 + 4 + 8));
+  EXPECT_THAT(model_.layout()->shard(2).Of(model_.weights()), Each(8));
 }
 
 TEST(SliceMixer, ChosenSlicesAddUpToTheirPiecesWhateverIsAbandoned) {
@@ -170,6 +187,24 @@ TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {
   EXPECT_EQ(mixer.Mix(kStep, 0, kValues, {1.2}, {good, bad}, shares).bad_piece, 1);
   const Blob left = mixer.Mix({2, 1}, 0, kValues, kLossless, {}, {}).slice;
   EXPECT_THAT(Decode(*left, kValues), Each(testing::FloatNear(0, 1e-6)));
+}
+
+TEST(SliceMixer, ABufferBecomesTheMeanOfItsWritersWhateverTheirSharesAddUpTo) {
+  const auto piece = [](Floats values, Floats changes) {
+    values.resize(kBlockValues);
+    changes.resize(kBlockValues);
+    ToWrites(changes, values);
+    return MakeBlob(Encode(kLossless, values));
+  };
+  const Shards pieces{piece({0.1F, 2, 9, 0, 9}, {1, 1, 0, 1, 0}),
+                      piece({0.1F, 6, 3, 0, 9}, {1, 1, 1, 1, 0})};
+  const Blob slice = SliceMixer::MixWrites(kBlockValues, pieces, std::vector{1.2F, 0.4F}).slice;
+  Floats values(kBlockValues, 1);
+  ApplyWrites(Decode(*slice, kBlockValues), values);
+  EXPECT_THAT(std::span(values).first(5), testing::ElementsAre(0.1F, FloatEq(3), 3, 0, 1));
+  EXPECT_EQ(SliceMixer::MixWrites(kBlockValues, {pieces[0], Constant(1)}, std::vector{1.F, 1.F})
+                .bad_piece,
+            1);
 }
 
 TEST(SliceMixer, NamesAPieceThatDoesNotDecode) {

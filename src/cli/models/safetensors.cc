@@ -87,9 +87,7 @@ Status WriteValues(const Slot& slot, File& file, std::uint64_t offset, Digester&
     const std::span<const float> piece = values.first(std::min(values.size(), kPieceValues));
     stored.resize(slot.BytesOf(piece.size()));
     if (slot.tensor->buffer) {
-      std::vector<float> terms(piece.begin(), piece.end());
-      MendVariances(*slot.tensor, terms);
-      FromTerms(terms, slot.dtype, stored.data());
+      FromTerms(piece, slot.dtype, stored.data());
     } else {
       Narrow(piece, slot.dtype, stored.data());
     }

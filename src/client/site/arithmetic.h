@@ -11,15 +11,17 @@
 #include <optional>
 #include <vector>
 
+#include "base/floats.h"
 #include "base/layout.h"
 #include "client/site/coded_vector.h"
 
 namespace headwater {
 
-// The sum of `models`, less the sum of `updates`.
+// For parameters, the sum of `models`, less the sum of `updates`.
 struct Changes {
   std::vector<std::shared_ptr<CodedVector>> models;
   std::vector<std::shared_ptr<const CodedVector>> updates;
+  std::shared_ptr<const Floats> buffers;  // Those of P, after the last of `models`.
 };
 
 class Arithmetic {
@@ -35,13 +37,16 @@ class Arithmetic {
   virtual void ReplaceModel(CodedVector& model) = 0;
   // copy = P, with zeros for the values that aren't held here.
   virtual void CopyModel(CodedVector& copy) = 0;
-  // update = Q(x - P + known), with zeros likewise. `hurry` if the loop waits for it.
+  // With zeros likewise.
+  [[nodiscard]] virtual Floats BuffersOfModel() const = 0;
+  // update = Q(x - P + known), with zeros likewise. For buffers it has the loop's writes, as in
+  // numeric/buffer_writes.h. `hurry` if the loop waits for it.
   virtual void Seal(const Changes& known, bool hurry, CodedVector& update) = 0;
 
   // The rest run on the training thread. This one comes before each Seal, and takes what the loop
   // may write to while that runs.
   virtual void BeginSeal(Codec codec) = 0;
-  // x += changes, which have a model.
+  // x += changes, which have a model. Buffers are rebased onto it.
   virtual void Merge(const Changes& changes) = 0;
   // x = P.
   virtual void Reset() = 0;

@@ -24,15 +24,13 @@ void BufferCopy::TakeChanges() {
   for (std::size_t index = 0; index < buffer_.count; ++index) {
     const std::size_t at = index * type.bytes;
     if (std::memcmp(now + at, &seen_[at], type.bytes) == 0) continue;
-    AddChange(buffer_.spec.dtype, &seen_[at], now + at,
-              terms().subspan(index * type.terms, type.terms));
+    Rewrite(buffer_.spec.dtype, now + at, terms().subspan(index * type.terms, type.terms));
   }
   std::memcpy(seen_.data(), now, seen_.size());
 }
 
 void BufferCopy::WriteBack() {
   const TypeFacts& type = FactsOf(buffer_.spec.dtype);
-  MendVariances(buffer_.spec, terms_);
   for (std::size_t index = 0; index < buffer_.count; ++index) {
     const std::span<const float> value = terms().subspan(index * type.terms, type.terms);
     std::byte* seen = &seen_[index * type.bytes];

@@ -16,7 +16,7 @@ class BufferCopy {
   // As in numeric/buffer_values.h. They stay where they are when this object moves.
   [[nodiscard]] std::span<float> terms() { return terms_; }
 
-  // Adds what the loop has changed to the terms.
+  // Takes the values that the loop has changed into the terms.
   void TakeChanges();
   // Overwrites the buffer.
   void WriteBack();

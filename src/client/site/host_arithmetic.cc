@@ -26,6 +26,7 @@ void AddChanges(const Changes& changes, std::size_t run, std::span<float> sum) {
 HostArithmetic::HostArithmetic(LocalTensors tensors)
     : tensors_(std::move(tensors)), model_(tensors_.values()) {
   tensors_.Read(tensors_.here(), tensors_.here().Of(model_));
+  buffer_changes_.Reset(ReadBuffers());
 }
 
 std::optional<Digest> HostArithmetic::DigestOfModel(const Layout& layout) const {
@@ -69,13 +70,40 @@ void HostArithmetic::CopyModel(CodedVector& copy) {
   });
 }
 
+Floats HostArithmetic::BuffersOfModel() const {
+  const std::span<const float> held = tensors_.buffers().Of(model_);
+  Floats buffers(held.begin(), held.end());
+  for (std::size_t index = 0; waiting_ && index < waiting_->runs(); ++index) {
+    const std::span<float> values = BuffersIn(waiting_->range(index), buffers);
+    if (!values.empty()) AddDecoded(waiting_->run(index), 1, values);
+  }
+  tensors_.ZeroOthers(tensors_.buffers(), buffers);
+  return buffers;
+}
+
+Floats HostArithmetic::ReadBuffers() const {
+  Floats buffers(tensors_.buffers().count);
+  tensors_.Read(tensors_.buffers(), buffers);
+  return buffers;
+}
+
+std::span<float> HostArithmetic::BuffersIn(const Range& run, Floats& buffers) const {
+  const std::uint64_t first = tensors_.buffers().first;
+  return run.first < first ? std::span<float>() : Range{run.first - first, run.count}.Of(buffers);
+}
+
 void HostArithmetic::Seal(const Changes& known, bool hurry, CodedVector& update) {
+  Floats writes = ReadBuffers();
+  buffer_changes_.Seal(writes);
   loop_waits_ = hurry;
   const std::shared_ptr<const CodedVector> difference = std::exchange(waiting_, nullptr);
   ForEach(update.runs(), hurry, [&](std::size_t index) {
     const Range range = update.range(index);
     if (difference) AddDecoded(difference->run(index), 1, range.Of(model_));
     if (range.first < tensors_.here().first) return;
+    if (const std::span<float> own = BuffersIn(range, writes); !own.empty()) {
+      return EncodeRun(index, own, update);
+    }
     const TileScratch work(range.count);
     tensors_.ReadMinus(range, range.Of(model_), *work);
     AddChanges(known, index, *work);
@@ -91,7 +119,7 @@ void HostArithmetic::Merge(const Changes& changes) {
   const CodedVector& any = *changes.models.front();
   ForEach(any.runs(), /*hurry=*/true, [&](std::size_t index) {
     const Range range = any.range(index);
-    if (range.first < tensors_.here().first) return;
+    if (range.first < tensors_.here().first || range.first >= tensors_.buffers().first) return;
     if (const std::span<float> weights = tensors_.InPlace(range); !weights.empty()) {
       AddChanges(changes, index, weights);
       return;
@@ -100,6 +128,9 @@ void HostArithmetic::Merge(const Changes& changes) {
     AddChanges(changes, index, *change);
     tensors_.Add(range, *change);
   });
+  Floats buffers = ReadBuffers();
+  buffer_changes_.Merge(*changes.buffers, changes.updates.size(), buffers);
+  tensors_.Write(tensors_.buffers(), buffers);
   tensors_.CopyBuffersOut();
 }
 
@@ -112,6 +143,7 @@ void HostArithmetic::Reset() {
     const Range range{first, std::min(kRunValues, model_.size() - first)};
     tensors_.Write(range, range.Of(model_));
   });
+  buffer_changes_.Reset(ReadBuffers());
   tensors_.CopyBuffersOut();
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/floats.h"
 #include "client/site/arithmetic.h"
+#include "client/site/buffer_changes.h"
 #include "client/site/local_tensors.h"
 
 namespace headwater {
@@ -20,6 +21,7 @@ class HostArithmetic : public Arithmetic {
   void AddToModel(const std::shared_ptr<const CodedVector>& difference) override;
   void ReplaceModel(CodedVector& model) override;
   void CopyModel(CodedVector& copy) override;
+  [[nodiscard]] Floats BuffersOfModel() const override;
   void Seal(const Changes& known, bool hurry, CodedVector& update) override;
   void BeginSeal(Codec codec) override;
   void Merge(const Changes& changes) override;
@@ -39,10 +41,14 @@ class HostArithmetic : public Arithmetic {
   static constexpr std::uint64_t kNowhere = Layout::kMaxValues;
 
   void AddWaiting();
+  [[nodiscard]] Floats ReadBuffers() const;
+  // The part of `buffers`, which are all of them, that a run has. Empty for a run of parameters.
+  [[nodiscard]] std::span<float> BuffersIn(const Range& run, Floats& buffers) const;
 
   LocalTensors tensors_;
   Floats model_;  // P, less `waiting_`.
   std::shared_ptr<const CodedVector> waiting_;
+  BufferChanges buffer_changes_;
   bool loop_waits_ = true;  // For the last Seal.
   std::atomic<std::uint64_t> not_finite_at_ = kNowhere;
 };

@@ -72,6 +72,7 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
   HW_TRY(CheckApart(tensors));
   LocalTensors local;
   local.values_ = packing.values();
+  local.first_buffer_ = packing.parameter_values();
   if (parameters == Parameters::kElsewhere) local.first_here_ = packing.parameter_values();
   for (std::size_t index = 0; index < tensors.size(); ++index) {
     const Tensor& tensor = tensors[index];

@@ -31,6 +31,9 @@ class LocalTensors {
   // The values that are in this memory. For the others, only ZeroOthers may be called.
   [[nodiscard]] Range here() const { return {first_here_, values_ - first_here_}; }
 
+  // They come last, and are always here.
+  [[nodiscard]] Range buffers() const { return {first_buffer_, values_ - first_buffer_}; }
+
   // A forward pass writes to buffers, so the calls below work on a private copy of them.
   void CopyBuffersIn();
   void CopyBuffersOut();
@@ -66,6 +69,7 @@ class LocalTensors {
 
   std::uint64_t values_ = 0;
   std::uint64_t first_here_ = 0;
+  std::uint64_t first_buffer_ = 0;
   std::vector<Part> parts_;          // In order.
   std::vector<Floats> remainders_;   // One for each tensor of a narrow type.
   std::vector<BufferCopy> buffers_;  // A buffer's parts are the terms of one of these.

@@ -99,8 +99,10 @@ std::string Weights::NameWhatWasNotFinite() const {
 }
 
 void Weights::Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled) {
+  auto buffers = std::make_shared<const Floats>(arithmetic_->BuffersOfModel());
   Changes changes = TakeUnmerged();
   changes.models.push_back(std::move(change));
+  changes.buffers = std::move(buffers);
   for (; !unsettled_.empty() && unsettled_.front().update <= settled; unsettled_.pop_front()) {
     changes.updates.push_back(std::move(unsettled_.front().codes));
   }

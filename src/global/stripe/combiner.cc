@@ -105,8 +105,9 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   context_.jobs.Run(
       Queue::kCombine,
       [this, step = task.step.name, shard, layout, range = layout->shard(shard),
-       codec = WanCodec(*layout, shard, CodecOf(task.cut)), pieces = std::move(pieces),
+       codec = CodecOf(task.cut), pieces = std::move(pieces),
        shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
+        if (layout->holds_buffers(shard)) return SliceMixer::MixWrites(range.count, pieces, shares);
         return mixer_.Mix(step, shard, range.count, codec, pieces, shares,
                           {layout->seams(), range.first});
       },

@@ -20,7 +20,7 @@ std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
                  [&](const Tile& /*tile*/, std::span<float> progress,
                      std::span<float> /*regional*/) { Scale(seal.discount_of_rest(), progress); });
   }
-  predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.pieces);
+  predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.changes);
   delta.alignment = predictor_.Alignment();
   return delta;
 }

@@ -7,6 +7,7 @@
 #include "base/digest.h"
 #include "base/parallel.h"
 #include "base/try.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -50,12 +51,13 @@ void ApplyStep(std::span<const float> step, const proto::OuterRule& rule, std::s
 
 void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights) {
-  if (buffers) {
+  if (buffers && rule.arithmetic() == proto::OuterRule::FORMAT_2) {
     slice.AddDecoded(tile, 1, weights);
     return;
   }
   const TileScratch step(weights.size());
   slice.AddDecoded(tile, 1, *step);
+  if (buffers) return ApplyWrites(*step, weights);
   ApplyStep(*step, rule, momentum, weights);
 }
 

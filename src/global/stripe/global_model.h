@@ -43,7 +43,7 @@ std::vector<TiledRun> Tiled(const Layout& layout, const Shards& shards);
 // The outer step on some parameters. One with no momentum leaves M at zero.
 void ApplyStep(std::span<const float> step, const proto::OuterRule& rule, std::span<float> momentum,
                std::span<float> weights);
-// The same on one tile of a shard. Buffers take the slice as it is, with no momentum.
+// The same on one tile of a shard. Buffers take the slice's writes, with no momentum.
 void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "global/leader/update_rule.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/cosine.h"
 #include "numeric/kernels.h"
 
@@ -12,8 +13,8 @@ namespace headwater {
 Predictor::Predictor(const ClusterConfig& config, const GlobalModel& model)
     : config_(config), model_(model) {}
 
-void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& pieces) {
-  in_flight_.push_back({sequence, base, Tiled(*model_.layout(), pieces)});
+void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& changes) {
+  in_flight_.push_back({sequence, base, Tiled(*model_.layout(), changes)});
 }
 
 void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version) {
@@ -88,7 +89,7 @@ void Predictor::Revise(
     }
     const Basis before = std::exchange(shown_[shard], basis);
     if (before == basis && !all) continue;
-    if (!all && !layout.holds_buffers(shard)) {
+    if (!all) {
       const double versions =
           static_cast<double>(basis.version) - static_cast<double>(before.version);
       holds[shard] = static_cast<float>(std::pow(hold, std::max(1.0, versions)));
@@ -134,20 +135,31 @@ const proto::OuterRule& Predictor::Foresee(const Tile& tile, std::span<float> we
   return previews.empty() ? rule_ : previews.back()->step.rule;
 }
 
-// The guess is G + look-ahead * M + beta * (A + the deltas in flight).
+void Predictor::AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
+                           std::span<float> sum) const {
+  AddScaled(progress, share, sum);
+  for (const InFlight& delta : in_flight_) {
+    if (delta.sequence <= shown_[tile.shard].settled_sequence) continue;
+    delta.pieces[tile.shard].AddDecoded(tile.index, share, sum);
+  }
+}
+
+// The guess is G + look-ahead * M + beta * (A + the deltas in flight). Buffers are rebased onto G.
 void Predictor::Predict(const Tile& tile, float hold, std::span<const float> progress,
                         std::span<float> regional) const {
-  const bool buffers = model_.layout()->holds_buffers(tile.shard);
   const TileScratch gap(regional);
   const TileScratch momentum(tile.values.count);
   const proto::OuterRule& rule = Foresee(tile, regional, *momentum);
-  AddScaled(*momentum, rule.look_ahead(), regional);
-  const float own_share = buffers ? 1 : config_.own_share;
-  AddScaled(progress, own_share, regional);
-  for (const InFlight& delta : in_flight_) {
-    if (delta.sequence <= shown_[tile.shard].settled_sequence) continue;
-    delta.pieces[tile.shard].AddDecoded(tile.index, own_share, regional);
+  if (model_.layout()->holds_buffers(tile.shard)) {
+    const TileScratch change(tile.values.count);
+    AddOwnWork(tile, progress, 1, *change);
+    for (std::size_t at = 0; at < regional.size(); ++at) {
+      regional[at] = Rebased((*gap)[at], regional[at], (*change)[at]);
+    }
+    return;
   }
+  AddScaled(*momentum, rule.look_ahead(), regional);
+  AddOwnWork(tile, progress, config_.own_share, regional);
   if (hold == 0) return;
   Subtract(*gap, regional, *gap);
   AddScaled(*gap, hold, regional);

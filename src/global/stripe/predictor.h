@@ -41,7 +41,8 @@ class Predictor {
  public:
   Predictor(const ClusterConfig& config, const GlobalModel& model);
 
-  void AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& pieces);
+  // `changes` are as in SealedDelta.
+  void AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& changes);
   // `coming` replaces the steps after `chosen_version`.
   void Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version);
   void AddSlice(const ArrivedSlice& slice);
@@ -81,6 +82,9 @@ class Predictor {
   // Gives G and M as the previews leave them, and returns the rule of the last step in them.
   const proto::OuterRule& Foresee(const Tile& tile, std::span<float> weights,
                                   std::span<float> momentum) const;
+  // sum += share * (A + the deltas in flight).
+  void AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
+                  std::span<float> sum) const;
   void Predict(const Tile& tile, float hold, std::span<const float> progress,
                std::span<float> regional) const;
 

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/parallel.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -40,6 +41,19 @@ SliceMixer::Mixed SliceMixer::Mix(const Digest& step, std::uint32_t shard, std::
   }
   change.slice = MakeBlob(JoinTiles(coded));
   return {.slice = (changes_[step][shard] = std::move(change)).slice};
+}
+
+SliceMixer::Mixed SliceMixer::MixWrites(std::uint64_t values, const Shards& pieces,
+                                        std::span<const float> shares) {
+  Floats means(values);
+  Floats writers(values);
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    Floats writes(values);
+    if (!AddIfValid(*pieces[index], 1, writes)) return {.bad_piece = index};
+    WriteMeans{means, writers}.Add(writes, shares[index]);
+  }
+  ToWrites(writers, means);
+  return {.slice = MakeBlob(Encode(kLossless, means))};
 }
 
 void SliceMixer::Settle(const Digest& step, bool chosen) {

@@ -24,6 +24,8 @@ class SliceMixer {
 
   Mixed Mix(const Digest& step, std::uint32_t shard, std::uint64_t values, Codec codec,
             const Shards& pieces, std::span<const float> shares, Seams seams = {});
+  // For a shard of buffers: the mean of each value's writers. It is exact, so it has no E.
+  static Mixed MixWrites(std::uint64_t values, const Shards& pieces, std::span<const float> shares);
   // Forgets the step's change to E, after undoing it unless the step was `chosen`.
   void Settle(const Digest& step, bool chosen);
   // Gives up a shard's E, encoded for its next owner. Null, and E stays, if it is zero or an

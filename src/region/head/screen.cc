@@ -18,12 +18,26 @@ constexpr double kTimesUsual = 100;
 constexpr double kHarmlessShareOfWeights = 0.1;
 // These hold with no peers and no history too: in the first round, or when all sites are broken.
 constexpr double kTimesWeights = 1000;
-constexpr double kLargestBufferChange = 1e9;
+// For all of the values that an update writes to buffers.
+constexpr double kLargestBuffers = 1e14;
 constexpr std::size_t kHistory = 32;
 
 // Sites that made more steps have larger updates.
 double PerStep(const UpdateSize& update) {
   return update.parameters / static_cast<double>(std::max<std::uint64_t>(1, update.steps));
+}
+
+// A counter, as of tokens or nanoseconds, may have any value of its type.
+double BeyondCounters(double length, const Layout& layout) {
+  if (length <= kLargestBuffers) return length;
+  double counters = 0;
+  for (std::size_t index = 0; index < layout.tensors().size(); ++index) {
+    const TensorSpec& tensor = layout.tensors()[index];
+    if (tensor.buffer && (tensor.dtype == DType::kInt64 || tensor.dtype == DType::kExactInt64)) {
+      counters += static_cast<double>(layout.tensor(index).count);
+    }
+  }
+  return std::max(0.0, length - 0x1p64 * std::sqrt(counters));
 }
 
 }  // namespace
@@ -34,8 +48,7 @@ UpdateSize SizeOf(const SiteUpdate& update) {
   };
   const Layout& layout = *update.layout;
   return {update.squares.finite, root_mean(update.squares.parameters, layout.parameter_values()),
-          root_mean(update.squares.buffers, layout.values() - layout.parameter_values()),
-          update.steps};
+          BeyondCounters(std::sqrt(update.squares.buffers), layout), update.steps};
 }
 
 std::string ScreenWeights(const UpdateSize& weights) {
@@ -80,8 +93,8 @@ std::string Screen::CheckAlone(const UpdateSize& update) const {
     return fmt::format("it is huge: {:.3g} a step, beside weights of {:.3g}", PerStep(update),
                        weights_);
   }
-  if (update.buffers > kLargestBufferChange) {
-    return fmt::format("it is huge: it changes buffers by {:.3g}", update.buffers);
+  if (update.buffers > kLargestBuffers) {
+    return fmt::format("it is huge: it sets buffers to values of {:.3g}", update.buffers);
   }
   return {};
 }

@@ -15,7 +15,7 @@ namespace headwater::regional {
 struct UpdateSize {
   bool finite = true;
   double parameters = 0;
-  double buffers = 0;
+  double buffers = 0;  // But this is the length of all its writes.
   std::uint64_t steps = 1;
 };
 

@@ -23,10 +23,53 @@ RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uin
       codec_(codec),
       runs_(RunsOf(layout, {range_})),
       published_(range_.count),
-      steps_(layout, range_, rule) {}
+      steps_(layout, {range_.first, shared_.layout().parameter_values()}, rule),
+      written_(range_.count - shared_.layout().parameter_values()),
+      writers_(written_.size()) {}
+
+void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
+  steps_.Gather(updates);
+  GatherWrites(updates, [](const Range& /*run*/, const WriteMeans& /*means*/) {});
+}
+
+void RegionalVectors::GatherWrites(
+    std::span<const WeightedUpdate> updates,
+    const std::function<void(const Range&, const WriteMeans&)>& use) {
+  const std::uint64_t first = range_.end() - written_.size();
+  const std::span runs(std::ranges::lower_bound(runs_, first, {}, &Range::first), runs_.end());
+  const auto gather = [&](std::size_t index) {
+    const Range own{runs[index].first - first, runs[index].count};
+    const WriteMeans means{own.Of(written_), own.Of(writers_)};
+    const TileScratch writes(own.count);
+    for (const WeightedUpdate& update : updates) {
+      Decode(update, runs[index], *writes);
+      means.Add(*writes, update.weight);
+    }
+    use(runs[index], means);
+  };
+  ParallelFor(ThreadsForPass(written_.size() * updates.size()), runs.size(), gather,
+              Urgency::kUrgent);
+}
+
+// Sites wrote onto P. What R has had from other regions since then must stay, or they would never
+// be told of it.
+void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
+  const Range local = Local(run);
+  const SharedVectors::Locks locks = shared_.Lock(local);
+  const std::span<float> regional = local.Of(shared_.regional());
+  const std::span<float> progress = local.Of(shared_.progress());
+  for (std::size_t at = 0; at < run.count; ++at) {
+    if (std::exchange(means.weights[at], 0) == 0) continue;
+    const float mean = means.values[at];
+    const float value = Rebased(mean, regional[at], mean - published_[local.first + at]);
+    progress[at] += value - std::exchange(regional[at], value);
+  }
+}
 
 EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
                                    float gain) {
+  Scale(gathered_weight, writers_);
+  GatherWrites(updates, std::bind_front(&RegionalVectors::FoldWrites, this));
   steps_.Make(updates, gathered_weight, gain,
               [&](const Range& values, const RoundSteps::Step& step) {
                 const Range local = Local(values);

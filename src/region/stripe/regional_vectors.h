@@ -8,6 +8,7 @@
 
 #include "base/floats.h"
 #include "base/ids.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/codec.h"
 #include "region/stripe/round_steps.h"
 #include "region/stripe/shared_vectors.h"
@@ -23,9 +24,10 @@ class RegionalVectors {
                   const std::optional<PanelRule>& rule);
 
   // Adds to a sum that the next Fold takes in, so that the updates' memory can be freed.
-  void Gather(std::span<const WeightedUpdate> updates) { steps_.Gather(updates); }
+  void Gather(std::span<const WeightedUpdate> updates);
 
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
+  // For buffers, s takes R to the mean of the round's writes.
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight, float gain);
   // P = R.
   void PublishExactly();
@@ -45,6 +47,10 @@ class RegionalVectors {
   // Gets a run, scratch space of its length, and room for its codes.
   using RunWork = std::function<void(const Range&, std::span<float>, std::span<std::byte>)>;
 
+  // Adds to the means, and then calls `use` on each run of buffers, on several threads.
+  void GatherWrites(std::span<const WeightedUpdate> updates,
+                    const std::function<void(const Range&, const WriteMeans&)>& use);
+  void FoldWrites(const Range& run, const WriteMeans& means);
   [[nodiscard]] Codec CodecOf(Codec codec, const Range& run) const;
   [[nodiscard]] EncodedModel EncodeRuns(std::span<const Range> runs, Codec codec,
                                         const RunWork& work) const;
@@ -57,7 +63,9 @@ class RegionalVectors {
   Codec codec_;
   std::vector<Range> runs_;
   Floats published_;
-  RoundSteps steps_;
+  RoundSteps steps_;  // Of the parameters.
+  Floats written_;    // These two are the WriteMeans of the buffers.
+  Floats writers_;
 };
 
 }  // namespace headwater::regional

@@ -212,7 +212,7 @@ void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_we
   Scale(gathered_weight, totals.decay);
   totals.any_plain = totals.any_plain && gathered_weight != 0;
   Count(updates, totals);
-  if (totals.weight <= 0 && !totals.any_plain) return;
+  if (stripe_.count == 0 || (totals.weight <= 0 && !totals.any_plain)) return;
 
   const auto make_band = [&](std::size_t index) {
     take(bands_[index].values, [&](std::span<const float> regional) {

@@ -1,4 +1,4 @@
-// Turns the updates of a round into its step, for one stripe.
+// Turns the updates of a round into its step, for one stripe's parameters.
 #pragma once
 
 #include <functional>

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
 
@@ -22,13 +23,17 @@ SealedDelta SharedVectors::Seal(const SealOrder& order) {
               [&](std::size_t index) { SealIfDue(index, order); });
   SealedDelta delta;
   std::vector<Bytes> shard;
+  std::vector<Bytes> writes;
   for (std::size_t index = 0; index < tiles_.size(); ++index) {
     State& state = states_[index];
     HW_CHECK(state.sealed_sequence == order.sequence && !state.piece.empty());
     shard.push_back(std::exchange(state.piece, {}));
+    if (!state.writes.empty()) writes.push_back(std::exchange(state.writes, {}));
     delta.squares += state.squares;
     if (tiles_[index].values.end() == layout_.shard(tiles_[index].shard).end()) {
-      delta.pieces.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
+      delta.changes.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
+      delta.pieces.push_back(writes.empty() ? delta.changes.back()
+                                            : MakeBlob(JoinTiles(std::exchange(writes, {}))));
     }
   }
   return delta;
@@ -81,7 +86,13 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   HW_CHECK(state.piece.empty());
   const Tile& tile = tiles_[index];
   const std::span<float> values = tile.values.Of(progress_);
-  state.squares = layout_.holds_buffers(tile.shard) ? 0 : SumOfSquares(values);
+  if (layout_.holds_buffers(tile.shard)) {
+    const TileScratch writes(tile.values.Of(regional_));
+    ToWrites(values, *writes);
+    state.writes = Encode(kLossless, *writes);
+  } else {
+    state.squares = SumOfSquares(values);
+  }
   state.piece = EncodeTensors(WanCodec(layout_, tile.shard, order.codec), values,
                               {layout_.seams(), tile.values.first});
   state.sealed_sequence = order.sequence;

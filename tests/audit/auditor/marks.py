@@ -8,8 +8,6 @@ from record import region_of
 # `receipt` is None if the site never got one, and then the update may or may not have arrived.
 Update = namedtuple("Update", "life cells tokens poisoned receipt t seen")
 EXACT = 1e-5
-# What 8 bits round off a mark of 1 travels with a later update, at that one's share.
-ROUNDED = 0.005
 CALM_S = 8
 
 
@@ -52,7 +50,8 @@ def check(record, count):
     yield from check_answers(record, updates, count)
     yield from check_leaves(record, updates, count)
     for reader in record.readers:
-        yield from check_values(record, updates, reader, count)
+        for kind in ["writes", "changes"] if record.plan["lossless"] else ["writes"]:
+            yield from check_values(record, updates, reader, kind, count)
 
 
 def lost_with_its_hub(record, receipts):
@@ -156,9 +155,9 @@ def check_leaves(record, updates, count):
                 yield f"{life.file}: Leave said durable, but the last update has {update.receipt}"
 
 
-def check_values(record, updates, reader, count):
-    """Replays what one reader read. A cell is judged when it changes, and when it should."""
-    tolerance = EXACT if record.plan["lossless"] else ROUNDED
+def check_values(record, updates, reader, kind, count):
+    """Replays what one reader read: the weights' changes, or the writes to buffers. A cell is
+    judged when it changes, and when it should."""
     owner = {cell: update for update in updates for cell in update.cells}
     due = defaultdict(list)
     for update in updates:
@@ -168,10 +167,10 @@ def check_values(record, updates, reader, count):
     for line in reader.events["values"]:
         version = line["version"]
         low, high = sorted((previous, version))
-        before = {cell: values[cell] for cell, _, _ in line["changes"]}
-        for cell, least, most in line["changes"]:
+        before = {cell: values[cell] for cell, _, _ in line[kind]}
+        for cell, least, most in line[kind]:
             values[cell] = max(least, most, key=abs)
-            if most - least > tolerance:
+            if most - least > EXACT:
                 yield f"r{reader.region}, version {version}: cell {cell} is torn, {least} to {most}"
         changing = (cell for at in range(low, high + 1) for cell in due[at])
         restored = any(low < at <= high for at in record.restores)
@@ -182,8 +181,10 @@ def check_values(record, updates, reader, count):
             count["marks judged"] += 1
             update = owner.get(cell)
             old = 0 if restored else before.get(cell, values[cell])
-            least, most = allowed(record, update, low, version, old, values, tolerance)
-            if not least - tolerance <= values[cell] <= most + tolerance:
+            least, most = allowed(record, update, low, version, old, values)
+            if kind == "writes":  # Its one writer's value counts whole, at any share.
+                least, most = (float(bound > EXACT) for bound in (least, most))
+            if not least - EXACT <= values[cell] <= most + EXACT:
                 receipt = update and (update.life.file, update.receipt)
                 yield (
                     f"r{reader.region}, version {version}: cell {cell} is {values[cell]}, "
@@ -192,7 +193,7 @@ def check_values(record, updates, reader, count):
         previous = version
 
 
-def allowed(record, update, since, version, old, values, tolerance):
+def allowed(record, update, since, version, old, values):
     """The least and the most that a cell of `update`, which was `old` at `since`, may now hold."""
     if not update or update.poisoned:
         return 0, 0
@@ -204,7 +205,7 @@ def allowed(record, update, since, version, old, values, tolerance):
         if update.receipt["share"]:
             return (share * update.receipt["share"],) * 2
         most = share
-    elif old > tolerance and version > since:
+    elif old > EXACT and version > since:
         return old, old
     else:
         most = max(
@@ -219,4 +220,4 @@ def allowed(record, update, since, version, old, values, tolerance):
         )
     # Its share is unknown, but it is whole: all its marks are alike.
     marks = [values[cell] for cell in update.cells]
-    return max(*marks, 2 * tolerance if update.receipt else 0), min(most, *marks)
+    return max(*marks, 2 * EXACT if update.receipt else 0), min(most, *marks)

@@ -58,11 +58,11 @@ def test_small_variances_are_exported_as_the_sites_have_them(any_run):
     assert 40 < weights["num_batches_tracked"] < 160
 
 
-def test_an_export_has_no_negative_variance_even_if_a_version_does(run):
+def test_a_buffer_keeps_its_sign_whatever_its_name(run):
     loop = Climber(run, holding(running_var=torch.ones(4)))
     loop.model.running_var -= 1.25
     loop.climb(1)
-    assert loop.finish()["running_var"].tolist() == [0.25] * 4
+    assert loop.finish()["running_var"].tolist() == [-0.25] * 4
 
 
 def test_positions_stay_the_loops_own_and_counters_reach_the_export(any_run):
