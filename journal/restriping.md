@@ -18,4 +18,4 @@ makes it refuse, since agreement could still choose a step that no new disk hold
 History was built at the same time, and records each kept checkpoint's digests part by part. After a restripe they were of the old parts, so every hub
 set all of its kept checkpoints aside as damaged, and the run stalled if the newest version was one of them. The test had passed whenever the
 run stopped before that version was recorded as stored. A kept version whose parts aren't the run's stripes now counts as not yet stored, so
-the hubs report the new parts and the ledger records them. The test pins a version before the change and restores it afterwards.
+the hubs report the new parts and the ledger records them. A hub that lacks one meanwhile fetches it by name. The test pins a version before the change and restores it afterwards.

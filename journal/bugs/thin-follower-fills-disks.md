@@ -12,4 +12,5 @@ given up for a newer one.
 A hub that turns to a newer checkpoint drops the partial payloads before it. `plan` now counts three more checkpoints, 24 bytes a value, for
 leases.
 
-**Test.** `Keeping.AHubThatCanNeverCatchUpFillsNoDisk`.
+**Test.** The two of `ThinHubTest`. Whole hubs in the simulator hardly showed it: a hub that follows by a sketch asks for a lease only
+every two minutes, so it takes many versions a second to fill a disk.

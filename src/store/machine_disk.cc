@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/try.h"
 #include "store/records.h"
 
@@ -25,8 +27,10 @@ struct ClaimRecord {
   std::optional<Claim> claim;
 };
 
+std::string StripeFolderName(StripeId stripe) { return fmt::format("stripe-{}", stripe); }
+
 Path StoreFolder(const Path& data_dir, MachineId machine, StripeId stripe) {
-  return HomeOf(stripe) == machine ? data_dir : data_dir / fmt::format("stripe-{}", stripe);
+  return HomeOf(stripe) == machine ? data_dir : data_dir / StripeFolderName(stripe);
 }
 
 // Empty if there is none, or if it is damaged.
@@ -47,26 +51,52 @@ Result<std::optional<ClaimRecord>> ReadClaim(FileSystem& files, const Path& data
   return std::optional(record);
 }
 
+// Whether there is a claim's file that fails a check, or has lost its end.
+Result<bool> ClaimIsDamaged(FileSystem& files, const Path& data_dir) {
+  auto reader = RecordReader::Open(files, data_dir / kClaimFile, kClaimKind);
+  HW_TRY(reader);
+  const bool whole = reader->Rest().contains(kClaimTag);
+  return reader->exists() && (!whole || reader->TakeDamage());
+}
+
+// Each store names its own stripe, so they are found without the claim.
+Result<std::vector<Path>> StoreFolders(FileSystem& files, const Path& data_dir) {
+  std::vector<Path> folders{data_dir};
+  const auto names = files.List(data_dir);
+  if (!names.ok() && names.error().code != ErrorCode::kNotFound) return names.error();
+  for (StripeId stripe = 0; names.ok() && stripe < kMaxStripes; ++stripe) {
+    if (std::ranges::count(*names, StripeFolderName(stripe)) > 0)
+      folders.push_back(data_dir / StripeFolderName(stripe));
+  }
+  return folders;
+}
+
 }  // namespace
 
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem& files) {
   const auto record = ReadClaim(files, data_dir);
   HW_TRY(record);
-  std::vector<Path> folders{data_dir};
-  for (StripeId stripe = 0; *record && stripe < (*record)->owner.stripes; ++stripe) {
-    if (stripe == (*record)->owner.stripe) continue;
-    folders.push_back(StoreFolder(data_dir, (*record)->owner.stripe, stripe));
-  }
+  const auto damaged = ClaimIsDamaged(files, data_dir);
+  HW_TRY(damaged);
+  const auto folders = StoreFolders(files, data_dir);
+  HW_TRY(folders);
   std::vector<FoundStore> stores;
-  for (const Path& folder : folders) {
+  for (const Path& folder : *folders) {
     auto disk = Store::Inspect(folder, files);
-    if (*record && !disk.ok() && disk.error().code == ErrorCode::kNotFound) continue;
+    const bool is_machine = *record || *damaged || folders->size() > 1;
+    if (is_machine && !disk.ok() && disk.error().code == ErrorCode::kNotFound) continue;
     HW_TRY(disk);
-    const std::optional<Claim> claim = *record ? (*record)->claim : Claim{disk->owner.stripe};
+    std::optional<Claim> claim = *record ? (*record)->claim : std::nullopt;
+    if (!*record && !*damaged && folder == data_dir) claim = Claim{disk->owner.stripe};
     const bool held = claim && claim->stripe == disk->owner.stripe;
     stores.push_back(
         {folder, held ? std::optional(claim->incarnation) : std::nullopt, *std::move(disk)});
   }
+  if (!*damaged) return stores;
+  const std::string damage = fmt::format("{} is damaged", (data_dir / kClaimFile).string());
+  if (stores.empty()) return Error{ErrorCode::kCorrupt, damage};
+  stores.front().disk.damage.push_back(damage);
+  stores.front().damaged_claim = true;
   return stores;
 }
 

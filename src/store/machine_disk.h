@@ -18,6 +18,7 @@ struct FoundStore {
   Path folder;
   std::optional<std::uint64_t> incarnation;  // Empty if the machine no longer holds that stripe.
   StoppedDisk disk;
+  bool damaged_claim = false;  // Its machine's. Which stripe that holds may then be unknown.
 };
 
 // Writes nothing. Gives none for a spare that never held a stripe.

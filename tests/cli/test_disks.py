@@ -5,7 +5,7 @@ import shutil
 
 import numpy as np
 import pytest
-from command import REGIONS, eventually, objects, output, refusal
+from command import REGIONS, call, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from headwater_lab.running.rot import flip, rot
 from hubs import Hubs
@@ -60,13 +60,13 @@ def test_rot_on_every_replica_is_repaired_at_a_start_and_by_the_scrub(hubs):
     assert "every check passed" in output("verify", disk(hubs, "east"))
 
 
-def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(tmp_path):
+@pytest.mark.parametrize("history", [0, 10])
+def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(tmp_path, history):
     def export(region):
         output("export", hubs.folder, tmp_path / f"{region}.model", "--region", region)
         return load_file(tmp_path / f"{region}.model")
 
-    # With history, a kept checkpoint's own digest could give the swap away first.
-    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4\nhistory = 0", stripes=2) as hubs:
+    with Hubs(tmp_path, f"beat = 0.1\ncheckpoint_every = 4\nhistory = {history}", 2) as hubs:
         hubs.serve_all()
         hubs.site("site", "north", values=32_768)  # Equal stripes, so that no size tells.
         hubs.advance("west", 10)
@@ -83,9 +83,13 @@ def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(
             hubs.serve("west", stripe)
         eventually(lambda: "serving from version" in hubs.log("west"))
         before, _, after = hubs.log("west").partition("serving from version")
-        assert "rebuilding it" in before
+        # With history, a kept checkpoint's own digest may give the swap away first.
+        assert "rebuilding it" in before or (history and "doesn't match the ledger" in before)
         assert "rebuilding it" not in after
         np.testing.assert_equal(export("west"), right)
+        for kept in objects("history", hubs.folder, "--region", "north")[0]["kept"]:
+            read = ("export", hubs.folder, tmp_path / "x", "--version", kept["version"])
+            assert kept["digest"] in eventually(lambda r=read: call(*r, "--region=west").stdout)
 
 
 def test_a_disk_and_a_site_from_before_format_again_are_refused(hubs):

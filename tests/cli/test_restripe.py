@@ -6,6 +6,7 @@ import shutil
 import pytest
 from command import REGIONS, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
+from headwater_lab.running.rot import flip
 from hubs import Hubs
 
 VALUES = 200_000
@@ -21,11 +22,58 @@ def set_stripes(hubs, stripes):
     text = re.sub("^run = .*", run, (draft / "cluster.toml").read_text(), flags=re.MULTILINE)
     for folder in (hubs.folder, *(hubs.root / region for region in REGIONS)):
         (folder / "cluster.toml").write_text(text)
-    hubs.stripes = stripes
+    hubs.stripes, hubs.spares = stripes, 0
 
 
 def disks(hubs, region):
     return sorted((hubs.root / region / "data").glob(f"{region}*"))
+
+
+def restripe(hubs, region, folders=None):
+    home = hubs.root / region
+    return ("restripe", home, *(folders or disks(hubs, region)), "--out", home / "new")
+
+
+def take_new_disks(hubs, region):
+    shutil.rmtree(hubs.root / region / "data")
+    (hubs.root / region / "new").rename(hubs.root / region / "data")
+
+
+def stop_all(hubs):
+    running = [process for process in hubs.processes.values() if process.poll() is None]
+    for process in running:
+        process.terminate()
+    assert not any(process.wait(120) for process in running)
+
+
+def holds_history(hubs, region):
+    return any(
+        all(one["stored"] and one["here"] for one in found["kept"])
+        for found in objects("history", hubs.folder, "--region", region)
+    )
+
+
+def digest_of(hubs, version, region):
+    said = output("export", hubs.folder, hubs.root / "x", "--version", version, "--region", region)
+    return said.split("(")[1].split(")")[0]
+
+
+def train_and_pin(hubs):
+    """Leaves a drained run whose pin has long lost its steps."""
+    hubs.serve_all()
+    hubs.site("oslo", "north", values=VALUES)
+    hubs.advance("north", 3)
+    output("pin", hubs.folder, 3)
+    hubs.advance("north", 9)
+    hubs.stop("oslo")
+    output("drain", hubs.folder)
+    eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
+    return digest_of(hubs, 3, "north")
+
+
+def checkpoint_name(hubs, version):
+    [entry] = objects("ledger", hubs.folder, "--version", version)
+    return f"payloads/{entry['digest']}.sealed"
 
 
 @pytest.mark.parametrize(("before", "after"), [(1, 3), (3, 2)])
@@ -38,25 +86,19 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         output("drain", hubs.folder)
         ledger = objects("ledger", hubs.folder)
         hubs.stop("oslo")
-        for process in hubs.processes.values():
-            process.terminate()
-        assert not any(process.wait(120) for process in hubs.processes.values())
+        stop_all(hubs)
         [old] = objects("verify", *disks(hubs, "north"))
 
-        def restripe(region, folders):
-            return ("restripe", tmp_path / region, *folders, "--out", tmp_path / region / "new")
-
-        assert "first set the new number" in refusal(*restripe("north", disks(hubs, "north")))
+        assert "first set the new number" in refusal(*restripe(hubs, "north"))
         set_stripes(hubs, after)
         assert "restripe" in refusal("serve", tmp_path / "north", "--region=north")
         if before > 1:
-            assert "holds stripe 2" in refusal(*restripe("north", disks(hubs, "north")[:2]))
+            assert "holds stripe 2" in refusal(*restripe(hubs, "north", disks(hubs, "north")[:2]))
         for region in REGIONS:
-            command = restripe(region, disks(hubs, region))
+            command = restripe(hubs, region)
             assert old["digest"] in output(*command)
             assert "exists" in refusal(*command)
-            shutil.rmtree(tmp_path / region / "data")
-            (tmp_path / region / "new").rename(tmp_path / region / "data")
+            take_new_disks(hubs, region)
         [new] = objects("verify", *disks(hubs, "north"))
         assert (new["ok"], new["stripes"], new["digest"]) == (True, after, old["digest"])
 
@@ -67,3 +109,58 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         for region in REGIONS:
             hubs.advance(region, 4)
         output("restore", hubs.folder, 3)
+
+
+SETTINGS = "beat = 0.1\ncheckpoint_every = 3\nhistory = 1"
+
+
+def test_a_run_that_ends_with_a_restore_goes_on_though_one_hub_missed_it(tmp_path):
+    with Hubs(tmp_path, SETTINGS) as hubs:
+        digest = train_and_pin(hubs)
+        hubs.stop("west")
+        undo = int(output("restore", hubs.folder, 3).split()[-1].rstrip("."))
+        eventually(lambda: holds_history(hubs, "north") and holds_history(hubs, "east"))
+        stop_all(hubs)
+        set_stripes(hubs, 2)
+        for region in REGIONS:
+            output(*restripe(hubs, region))
+            take_new_disks(hubs, region)
+
+        hubs.serve_all()
+        for region in REGIONS:
+            eventually(lambda r=region: hubs.status(r).get("version") == undo + 1)
+            assert digest_of(hubs, undo + 1, region) == digest_of(hubs, 3, region) == digest
+        hubs.site("bergen", "north", values=VALUES)
+        hubs.advance("west")
+        output("restore", hubs.folder, undo)
+        assert "damage" not in output("status", hubs.folder)
+
+
+def test_disks_without_a_sound_pin_are_refused_unless_a_replaced_machine_has_it(tmp_path):
+    with Hubs(tmp_path, SETTINGS) as hubs:
+        digest, name = train_and_pin(hubs), checkpoint_name(hubs, 3)
+        stop_all(hubs)
+        set_stripes(hubs, 2)
+        [disk] = disks(hubs, "north")
+        replaced = shutil.copytree(disk, tmp_path / "replaced")
+        flip(disk / name, 100_000)
+        assert "version 3 is damaged" in refusal(*restripe(hubs, "north"))
+        (disk / name).unlink()
+        assert "lack version 3, which is pinned" in refusal(*restripe(hubs, "north"))
+        [found] = objects("verify", disk)
+        assert found["problems"] == ["it lacks version 3, which is pinned"]
+        assert not (tmp_path / "north/new").exists()
+
+        output(*restripe(hubs, "north", [disk, replaced]))
+        take_new_disks(hubs, "north")
+        assert "every check passed" in output("verify", *disks(hubs, "north"))
+        output(*restripe(hubs, "east"))
+        take_new_disks(hubs, "east")
+        output(*restripe(hubs, "west"))
+        take_new_disks(hubs, "west")
+        # The ledger has no digest for the new parts until a majority holds them.
+        for disk in (*disks(hubs, "east"), *disks(hubs, "west")):
+            (disk / name).unlink()
+        hubs.serve_all()
+        eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
+        assert digest_of(hubs, 3, "west") == digest

@@ -53,23 +53,5 @@ TEST(Keeping, DisksThatAreReplacedOneByOneAsEachHubLacksNothingLoseNoPin) {
   }
 }
 
-TEST(Keeping, AHubThatCanNeverCatchUpFillsNoDisk) {
-  ScriptedRun run({.regions = 4, .values = 1 << 16, .marks = 512, .history = 0});
-  ASSERT_TRUE(run.Advance(4));
-  const double usual_bytes_per_s = run.world().region(3).bytes_per_s;
-  run.world().region(3).bytes_per_s /= 1000;
-  std::array<std::size_t, 4> most{};
-  run.Watch([&](RegionId region) {
-    most.at(region) = std::max(most.at(region), run.world().machine(region).disk.stripes[0].size());
-  });
-  ASSERT_TRUE(run.Advance(120));
-  // A step is half of a checkpoint here, so there is a checkpoint for every four.
-  for (const std::size_t payloads : most) EXPECT_LE(payloads, 18);
-
-  run.world().region(3).bytes_per_s = usual_bytes_per_s;
-  const VersionNumber widened_at = run.version();
-  EXPECT_TRUE(run.Until([&] { return run.head(3).served().value().number > widened_at; }));
-}
-
 }  // namespace
 }  // namespace headwater::sim

@@ -50,6 +50,29 @@ TEST_F(MachineDiskTest, AnotherStripeStartsEmptyAndLeavesTheOldOneWhole) {
   EXPECT_THAT(CheckPayloads((*machine.OpenStore(1))->payloads()), ElementsAre(4));
 }
 
+TEST_F(MachineDiskTest, AnInspectionNamesADamagedClaimAndStillFindsTheSparesStripe) {
+  MachineDisk spare = *Open(2);
+  ASSERT_TRUE(spare.Record(Claim{1, 3}).ok());
+  (*spare.OpenStore(1))->journal().SaveAcceptor("", true);
+  const auto damage = [this] {
+    const auto stores = InspectMachine(kData, disk_);
+    EXPECT_TRUE(stores.ok() && stores->size() == 1 && stores->front().disk.owner.stripe == 1);
+    return stores.ok() && !stores->empty() ? stores->front().disk.damage
+                                           : std::vector<std::string>();
+  };
+  EXPECT_THAT(damage(), testing::IsEmpty());
+  const Path file = kData / kClaimFile;
+  const Bytes sound = *ReadFile(disk_, file);
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    Bytes flipped = sound;
+    flipped[at] ^= std::byte{1};
+    for (const ByteView bytes : {ByteView(flipped), ByteView(sound).first(at)}) {
+      ASSERT_TRUE(ReplaceFile(disk_, file, bytes).ok());
+      ASSERT_THAT(damage(), ElementsAre(HasSubstr("claim.hw is damaged"))) << at;
+    }
+  }
+}
+
 TEST_F(MachineDiskTest, AReplacedMachineIsRefusedOnceItsSparesAreUnlisted) {
   ASSERT_TRUE(Open(0)->Record(std::nullopt).ok());
   config_.regions[0].machines.pop_back();

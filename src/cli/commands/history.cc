@@ -124,8 +124,13 @@ void PrintText(const proto::History& history) {
                entry.time_s() == 0 ? "" : DateOf(WallTime(std::chrono::seconds(entry.time_s()))),
                std::llround(entry.progress().steps()), entry.progress().tokens(), state);
   }
-  fmt::print("Versions {} to {} are recent: each can be exported or pinned for now.\n",
-             history.first_recent(), history.applied());
+  if (history.first_recent() <= history.applied()) {
+    fmt::print("Versions {} to {} are recent: each can be exported or pinned for now.\n",
+               history.first_recent(), history.applied());
+  } else {
+    fmt::print("This hub is behind, at version {}; `--region` asks another for the recent ones.\n",
+               history.applied());
+  }
   if (const Restore restore = FromProto(history.progress()).restore; restore.version != 0) {
     fmt::print("Version {} restored version {}.\n", restore.version, restore.from);
   }

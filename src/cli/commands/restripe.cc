@@ -3,15 +3,17 @@
 // Shards, checkpoints and versions' digests don't depend on the number of stripes, so new disks
 // need only the same ledger and the same shards, dealt otherwise. Steps do depend on it, by the
 // digests of their parts in the ledger. So they are left behind, and the newest version becomes a
-// checkpoint.
+// checkpoint, unless it is a restore: then it has one.
 #include "base/convert.h"
 #include "base/digest.h"
 #include "base/try.h"
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
+#include "cli/disks/checkpoints.h"
 #include "cli/disks/rebuild.h"
 #include "cli/disks/stripe_replay.h"
 #include "cli/output.h"
+#include "global/leader/history.h"
 #include "proto/agreement.pb.h"
 #include "store/machine_disk.h"
 
@@ -29,22 +31,33 @@ Error Refused(std::string message) { return {ErrorCode::kRefused, std::move(mess
 // A stopped hub's ledger, and the store of each stripe.
 struct OldHub {
   std::vector<FoundStore> stripes;
+  std::vector<FoundStore> replaced;  // A spare may have yet to fetch what these hold.
   Ledger ledger;
 
   [[nodiscard]] const StoppedDisk& head() const { return stripes.front().disk; }
 };
 
 // Of several machines that hold one stripe, the one with the highest incarnation took it last.
-Result<std::vector<FoundStore>> FindStripes(const std::vector<std::string>& folders) {
+Status FindStripes(const std::vector<std::string>& folders, OldHub& hub) {
   auto stores = InspectHub(folders);
   HW_TRY(stores);
   std::ranges::sort(*stores, std::greater(), &FoundStore::incarnation);
   const std::uint32_t count = stores->front().disk.owner.stripes;
   std::map<StripeId, FoundStore> holders;
   for (FoundStore& store : *stores) {
-    if (store.incarnation) holders.try_emplace(store.disk.owner.stripe, std::move(store));
+    if (store.damaged_claim) {
+      return Error{ErrorCode::kCorrupt,
+                   fmt::format("{}, so it is unknown which disks are current; serve the run with "
+                               "the old cluster file, and `headwater drain` it again",
+                               store.disk.damage.back())};
+    }
+    if (const StripeId stripe = store.disk.owner.stripe;
+        store.incarnation && !holders.contains(stripe)) {
+      holders.emplace(stripe, std::move(store));
+    } else {
+      hub.replaced.push_back(std::move(store));
+    }
   }
-  std::vector<FoundStore> stripes;
   for (StripeId stripe = 0; stripe < count; ++stripe) {
     if (!holders.contains(stripe)) {
       return Refused(
@@ -52,9 +65,9 @@ Result<std::vector<FoundStore>> FindStripes(const std::vector<std::string>& fold
                       "the hub's machines",
                       stripe, count));
     }
-    stripes.push_back(std::move(holders.at(stripe)));
+    hub.stripes.push_back(std::move(holders.at(stripe)));
   }
-  return stripes;
+  return {};
 }
 
 Status ReadLedger(OldHub& hub) {
@@ -82,6 +95,37 @@ Status ReadLedger(OldHub& hub) {
                     vote.version()));
   }
   return {};
+}
+
+// The checkpoints before the newest version. A kept one may be left out only if the disks never
+// held it, and no operator has asked for it.
+Result<Checkpoints> FindCheckpoints(const OldHub& hub) {
+  std::vector<const StoppedDisk*> disks;
+  for (const auto* stores : {&hub.stripes, &hub.replaced}) {
+    for (const FoundStore& store : *stores) disks.push_back(&store.disk);
+  }
+  Checkpoints found = ListCheckpoints(disks, hub.ledger);
+  const LedgerTip& tip = hub.ledger.tip();
+  found.whole.erase(tip.versions - 1);
+  constexpr const char* kRemedy =
+      "serve the run with the old cluster file, until `headwater history --region` shows that this "
+      "hub has fetched it";
+  for (const auto& [version, kept] : *tip.kept) {
+    if (version + 1 == tip.versions || found.whole.contains(version)) continue;
+    if (found.damaged.contains(version)) {
+      return Refused(fmt::format(
+          "kept version {} is damaged on these disks; {}. If no hub can mend it, delete the files "
+          "whose names begin with {}",
+          version, kRemedy, CheckpointName(hub.ledger, version).Hex()));
+    }
+    if (tip.Protects(kept)) {
+      return Refused(fmt::format("these disks lack {}; {}. If no hub has it, {}", NameKept(kept),
+                                 kRemedy, HowToRelease(kept)));
+    }
+    fmt::print(stderr, "these disks lack kept version {}; the hub will fetch it from another\n",
+               version);
+  }
+  return found;
 }
 
 // The stores of a hub's new stripes.
@@ -121,11 +165,10 @@ class NewHub {
     return Error{ErrorCode::kIo, stores_.front()->journal().trouble()};
   }
 
-  [[nodiscard]] Digest NameOf(std::uint64_t version) const {
-    return DigestOf(ledger_.at(ledger_.IndexOf(version)));
-  }
-
  private:
+  [[nodiscard]] Digest NameOf(std::uint64_t version) const {
+    return CheckpointName(ledger_, version);
+  }
   [[nodiscard]] Range ShardsOf(StripeId stripe) const {
     return ledger_.layout()->StripeShards(stripe, static_cast<std::uint32_t>(stores_.size()));
   }
@@ -134,9 +177,17 @@ class NewHub {
   std::vector<std::unique_ptr<Store>> stores_;
 };
 
+Status CheckDigest(const Ledger& ledger, const Version& version) {
+  if (ledger.Attested(version.number).value_or(version.digest) == version.digest) return {};
+  return Error{
+      ErrorCode::kCorrupt,
+      fmt::format("these disks give another version {} than the ledger names", version.number)};
+}
+
 // One old stripe's vectors are in memory at a time.
 Result<Version> CopyNewest(const OldHub& old, NewHub& hub) {
   const std::uint64_t newest = old.ledger.version().value();
+  const bool is_restore = old.ledger.tip().restored_at == newest;
   std::vector<Digest> digests;
   for (const FoundStore& store : old.stripes) {
     const StripeReplay replay(store.disk, old.ledger);
@@ -150,50 +201,36 @@ Result<Version> CopyNewest(const OldHub& old, NewHub& hub) {
     HW_TRY(replay.Run([&](const GlobalModel& model) {
       if (model.version().value().number != newest) return;
       for (std::uint32_t shard = 0; written.ok() && shard < model.layout()->shards(); ++shard) {
-        written = hub.Put(newest, digests.size(), *model.CopyShard(shard, Vectors::kBoth));
+        if (!is_restore)
+          written = hub.Put(newest, digests.size(), *model.CopyShard(shard, Vectors::kBoth));
         digests.push_back(model.shard_digests()[shard]);
       }
     }));
     HW_TRY(written);
   }
   const Version version{newest, DigestOfParts(digests)};
-  if (old.ledger.Attested(newest).value_or(version.digest) != version.digest) {
-    return Error{ErrorCode::kCorrupt,
-                 fmt::format("these disks give another version {} than the ledger names", newest)};
-  }
-  HW_TRY(hub.Seal(newest));
+  HW_TRY(CheckDigest(old.ledger, version));
+  if (!is_restore) HW_TRY(hub.Seal(newest));
   return version;
 }
 
-// Those that every stripe has, which the run's history is made of.
-Status CopyCheckpoints(const OldHub& old, NewHub& hub) {
-  std::map<std::uint64_t, std::vector<PayloadId>> parts;  // By version, for each stripe.
-  for (const FoundStore& store : old.stripes) {
-    for (const StoredPayload& stored : store.disk.payloads->List()) {
-      const PayloadId& id = stored.id;
-      if (stored.sealed && id.kind == PayloadKind::kCheckpoint &&
-          id.version < old.ledger.version() && id.name == hub.NameOf(id.version)) {
-        parts[id.version].push_back(id);
-      }
+Status CopyCheckpoint(const Ledger& ledger, std::uint64_t version, const CheckpointParts& parts,
+                      NewHub& hub) {
+  std::vector<Digest> digests;
+  for (const auto& [stripe, part] : parts) {
+    for (std::uint32_t shard = 0; shard < part.id.shards; ++shard) {
+      const Result<Bytes> bytes = part.disk->payloads->Get(part.id.name, shard);
+      HW_TRY(bytes);
+      HW_TRY(hub.Put(version, digests.size(), *bytes));
+      digests.push_back(DigestOf(ByteView(*bytes).first(bytes->size() / 2)));
     }
   }
-  for (const auto& [version, ids] : parts) {
-    if (ids.size() < old.stripes.size()) continue;
-    std::uint64_t next = 0;
-    for (StripeId stripe = 0; stripe < ids.size(); ++stripe) {
-      for (std::uint32_t shard = 0; shard < ids[stripe].shards; ++shard) {
-        const Result<Bytes> bytes = old.stripes[stripe].disk.payloads->Get(ids[stripe].name, shard);
-        HW_TRY(bytes);
-        HW_TRY(hub.Put(version, next++, *bytes));
-      }
-    }
-    HW_TRY(hub.Seal(version));
-  }
-  return {};
+  HW_TRY(CheckDigest(ledger, {version, DigestOfParts(digests)}));
+  return hub.Seal(version);
 }
 
 Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const OldHub& old,
-                           const Path& folder) {
+                           const Checkpoints& checkpoints, const Path& folder) {
   DiskOwner owner = old.head().owner;
   owner.stripes = cluster.config.stripes;
   for (const FoundStore& store : old.stripes) {
@@ -205,7 +242,8 @@ Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const 
   }
   auto version = CopyNewest(old, hub);
   HW_TRY(version);
-  HW_TRY(CopyCheckpoints(old, hub));
+  for (const auto& [number, parts] : checkpoints.whole)
+    HW_TRY(CopyCheckpoint(old.ledger, number, parts, hub));
   HW_TRY(hub.WriteJournal(old.head().contents));
   return version;
 }
@@ -213,9 +251,8 @@ Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const 
 Status RunRestripe(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
-  auto stripes = FindStripes(arguments.disks);
-  HW_TRY(stripes);
-  OldHub old{*std::move(stripes)};
+  OldHub old;
+  HW_TRY(FindStripes(arguments.disks, old));
   const DiskOwner& owner = old.head().owner;
   const std::uint32_t wanted = cluster->config.stripes;
   if (owner.run != cluster->config.run) {
@@ -232,6 +269,8 @@ Status RunRestripe(const Arguments& arguments) {
   HW_TRY(region);
   HW_TRY(ReadLedger(old));
   HW_TRY(old.ledger.layout()->FitsStripes(wanted));
+  const auto checkpoints = FindCheckpoints(old);
+  HW_TRY(checkpoints);
   const Path out = arguments.out;
   for (MachineId machine = 0; machine < wanted; ++machine) {
     const Path disk = out / cluster->MachineName(*region, machine);
@@ -242,7 +281,7 @@ Status RunRestripe(const Arguments& arguments) {
   const Path partial = out / fmt::format(".{}.partial", owner.region);
   std::error_code ignored;
   std::filesystem::remove_all(partial, ignored);
-  const auto version = WriteDisks(*cluster, *region, old, partial);
+  const auto version = WriteDisks(*cluster, *region, old, *checkpoints, partial);
   for (MachineId machine = 0; version.ok() && machine < wanted; ++machine) {
     const std::string name = cluster->MachineName(*region, machine);
     HW_TRY(FileSystem::Real().Rename(partial / name, out / name));

@@ -7,6 +7,7 @@
 #include "base/try.h"
 #include "cli/disks/stripe_replay.h"
 #include "client/reader/public_forms.h"
+#include "global/leader/history.h"
 #include "ledger/parts.h"
 #include "proto/agreement.pb.h"
 
@@ -32,13 +33,22 @@ class Rebuilder {
       ReadVote(head->contents.acceptor);
       ListParts();
     }
+    std::map<std::uint64_t, std::set<StripeId>> kept_by;
     for (const StoppedDisk* disk : disks) {
       const StripeReplay replay(*disk, ledger_);
+      for (const auto& [version, kept] : *kept_) {
+        if (replay.Rebuilds(version)) kept_by[version].insert(disk->owner.stripe);
+      }
       StripeReplay& best = replays_.try_emplace(disk->owner.stripe, replay).first->second;
       if (replay.versions().end() > best.versions().end()) best = replay;
     }
     for (StripeId stripe = 0; stripe < stripes_; ++stripe) {
       if (!replays_.contains(stripe)) result_.missing.push_back(stripe);
+    }
+    for (const auto& [version, kept] : *kept_) {
+      if (!kept.has_payload() || kept_by[version].size() == replays_.size()) continue;
+      result_.lacks_kept.push_back(version);
+      if (ledger_.tip().Protects(kept)) result_.problems.push_back("it lacks " + NameKept(kept));
     }
   }
 
@@ -87,6 +97,7 @@ class Rebuilder {
     }
     result_.ledger_size = ledger_.size();
     result_.chosen_version = ledger_.version();
+    kept_ = ledger_.tip().kept;
   }
 
   // A vote on an entry that has been decided since no longer follows the ledger.
@@ -127,6 +138,7 @@ class Rebuilder {
 
   const std::uint32_t stripes_;
   Ledger ledger_;  // With the undecided manifest at its end, if there is one.
+  std::shared_ptr<const KeptVersions> kept_ = ledger_.tip().kept;  // Without that manifest.
   std::map<StripeId, StripeReplay> replays_;
   std::map<std::uint64_t, std::vector<Digest>> shard_digests_;  // By version.
   Floats weights_;

@@ -26,6 +26,9 @@ struct Rebuilt {
   std::optional<Model> model;  // If asked for: the last of `versions` that is chosen.
   // For recent versions, the digest that the ledger gives each stripe's part of the step.
   std::map<std::uint64_t, std::vector<Digest>> parts;
+  // Kept versions that they don't give, as when a hub has yet to fetch them. It is a problem if an
+  // operator has asked for one.
+  std::vector<std::uint64_t> lacks_kept;
   std::vector<std::string> problems;
 };
 

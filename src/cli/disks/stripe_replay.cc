@@ -4,6 +4,7 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "cli/disks/checkpoints.h"
 #include "ledger/parts.h"
 
 namespace headwater {
@@ -32,10 +33,20 @@ StripeReplay::StripeReplay(const StoppedDisk& disk, const Ledger& ledger)
   while (steps_.contains(versions_.end())) ++versions_.count;
 }
 
+bool StripeReplay::Rebuilds(std::uint64_t version) const {
+  while (!bases_.contains(version) && steps_.contains(version)) --version;
+  return bases_.contains(version);
+}
+
 // Skips the steps of abandoned cuts, and whatever lies beyond the ledger.
 void StripeReplay::Index(const PayloadId& id, const SealedPayload& sealed) {
   if (ledger_->version() < id.version) return;
   if (id.kind == PayloadKind::kCheckpoint) {
+    if (DiffersFromLedger(*ledger_, disk_->owner, id.version, sealed)) {
+      problems_.push_back(
+          fmt::format("the checkpoint of version {} is not the one in the ledger", id.version));
+      return;
+    }
     bases_.emplace(id.version, id);
     // Each restore since has it as its checkpoint too.
     for (Restore restore = ledger_->progress().restore; restore.version != 0;

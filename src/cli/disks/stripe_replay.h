@@ -19,7 +19,9 @@ class StripeReplay {
 
   // The versions that Run makes. There are none if the store has no checkpoint or version 0.
   [[nodiscard]] const Range& versions() const { return versions_; }
-  // Steps that differ from their manifests.
+  // Whether the store rebuilds that one, which may be older.
+  [[nodiscard]] bool Rebuilds(std::uint64_t version) const;
+  // Payloads that differ from their manifests.
   [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
 
   // Shows the stripe's model at each version in turn. Fails at a payload that doesn't fit.

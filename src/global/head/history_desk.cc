@@ -100,7 +100,7 @@ Status HistoryDesk::CheckPin(VersionNumber version, bool held) const {
   }
   if (held || version >= reports_.rebuilds_from()) return {};
   if (reports_.rebuilds_from() == UINT64_MAX)
-    return Error{ErrorCode::kUnavailable, "the hub is fetching the newest version"};
+    return Error{ErrorCode::kUnavailable, "this hub is behind; `--region` asks another"};
   return Refusal("version {} is gone; `headwater history` lists those that are left", version);
 }
 
@@ -109,17 +109,15 @@ Status HistoryDesk::CheckNotLost(VersionNumber version) const {
   const std::string cause = fmt::format("version {} is damaged or missing on this hub", version);
   if (std::ranges::count(context_.config.regions, false, &RegionConfig::removed) == 1)
     return Refusal("{}, and the run has no other", cause);
-  return Error{ErrorCode::kUnavailable, cause + ", until it is fetched from another"};
+  return Error{ErrorCode::kUnavailable, cause + "; `--region` asks another"};
 }
 
 std::string HistoryDesk::Lacking() const {
   const LedgerTip& tip = context_.ledger.tip();
   for (const auto& [version, kept] : *tip.kept) {
     if (!tip.Protects(kept) || !reports_.LostKept(version)) continue;
-    return fmt::format(
-        "it has yet to fetch version {}, which {}, so replace no other disk. If no hub has it, {}",
-        version, kept.pinned() ? "is pinned" : "undoes the last restore",
-        kept.pinned() ? "unpin it" : "the next restore releases it");
+    return fmt::format("it has yet to fetch {}, so replace no other disk. If no hub has it, {}",
+                       NameKept(kept), HowToRelease(kept));
   }
   return "";
 }

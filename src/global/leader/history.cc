@@ -1,5 +1,7 @@
 #include "global/leader/history.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -27,6 +29,15 @@ bool IsStored(const proto::Kept& kept, std::uint32_t stripes) {
 
 std::size_t CountPins(const KeptVersions& kept) {
   return std::ranges::count_if(kept, [](const auto& each) { return each.second.pinned(); });
+}
+
+std::string NameKept(const proto::Kept& kept) {
+  return fmt::format("version {}, which {}", kept.version(),
+                     kept.pinned() ? "is pinned" : "undoes the last restore");
+}
+
+std::string_view HowToRelease(const proto::Kept& kept) {
+  return kept.pinned() ? "unpin it" : "the next restore releases it";
 }
 
 bool Granted(const proto::Wish& wish, const LedgerTip& tip) {

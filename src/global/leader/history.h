@@ -6,6 +6,8 @@
 
 #include <optional>
 #include <span>
+#include <string>
+#include <string_view>
 
 #include "global/leader/hub_roster.h"
 #include "ledger/ledger.h"
@@ -18,6 +20,9 @@ inline constexpr std::size_t kMaxPins = 32;
 // ledger's digests are of the old parts, until the hubs have reported the new ones.
 bool IsStored(const proto::Kept& kept, std::uint32_t stripes);
 std::size_t CountPins(const KeptVersions& kept);
+// For messages about a version that LedgerTip::Protects.
+std::string NameKept(const proto::Kept& kept);
+std::string_view HowToRelease(const proto::Kept& kept);
 // Whether the wish needs nothing more of the ledger. Any later restore settles a wish for one.
 bool Granted(const proto::Wish& wish, const LedgerTip& tip);
 // Of these ascending versions, the one whose loss leaves the smallest gap for its age.
