@@ -7,6 +7,6 @@ from the dead machine's disk, where 17 was there.
 
 **Cause.** A damaged claim was read as none, and only a claim led to the `stripe-N` folders.
 
-**Fix.** The folders are listed directly, and the damage is reported. `restripe` refuses it, since it can't tell which disk is current.
+**Fix.** The folders are looked for without it, and the damage is reported. `restripe` refuses it, since it can't tell which disk is current.
 
 **Test.** `MachineDiskTest.AnInspectionNamesADamagedClaimAndStillFindsTheSparesStripe`.

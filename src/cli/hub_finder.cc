@@ -118,15 +118,21 @@ std::optional<HubFinder::Hub> HubFinder::FindServing() {
   const auto serving = having([](const proto::HubSummary& hub) { return hub.recovered(); });
   const auto led =
       having([](const proto::HubSummary& hub) { return hub.recovered() && hub.has_leader(); });
+  // One that a thin link has left behind may lack every kept version.
+  const auto current = having([](const proto::HubSummary& hub) {
+    return hub.recovered() && hub.has_leader() &&
+           hub.applied().number() + kUsualLag >= hub.chosen_version();
+  });
   const auto any = having([](const proto::HubSummary&) { return true; });
   const auto all = [](RegionId) { return true; };
   Persist([&] {
     Probe(all, any, timeout_);
-    if (any() != nullptr) Probe(all, led, kGrace);
+    if (any() != nullptr) Probe(all, current, kGrace);
     return serving() != nullptr;
   });
-  if (const Line* line = led() != nullptr ? led() : serving())
-    return Hub{line->region, line->address, *line->tls, led() != nullptr};
+  for (const Line* line : {current(), led(), serving()}) {
+    if (line != nullptr) return Hub{line->region, line->address, *line->tls, led() != nullptr};
+  }
   return std::nullopt;
 }
 

@@ -14,8 +14,6 @@ using proto::HubSummary;
 using proto::Picture;
 using Region = Picture::Region;
 
-// A hub further behind than this gets no live slices.
-constexpr std::uint64_t kUsualLag = 2;
 // A link's pace starts at about 90% of its budget.
 constexpr double kThinShare = 0.5;
 

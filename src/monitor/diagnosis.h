@@ -9,6 +9,9 @@
 
 namespace headwater {
 
+// A hub further behind than this gets no live slices.
+inline constexpr std::uint64_t kUsualLag = 2;
+
 struct Note {
   std::string region;  // Empty if it concerns the whole run.
   std::string text;

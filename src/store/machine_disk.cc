@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "base/try.h"
 #include "store/records.h"
 
@@ -59,18 +57,6 @@ Result<bool> ClaimIsDamaged(FileSystem& files, const Path& data_dir) {
   return reader->exists() && (!whole || reader->TakeDamage());
 }
 
-// Each store names its own stripe, so they are found without the claim.
-Result<std::vector<Path>> StoreFolders(FileSystem& files, const Path& data_dir) {
-  std::vector<Path> folders{data_dir};
-  const auto names = files.List(data_dir);
-  if (!names.ok() && names.error().code != ErrorCode::kNotFound) return names.error();
-  for (StripeId stripe = 0; names.ok() && stripe < kMaxStripes; ++stripe) {
-    if (std::ranges::count(*names, StripeFolderName(stripe)) > 0)
-      folders.push_back(data_dir / StripeFolderName(stripe));
-  }
-  return folders;
-}
-
 }  // namespace
 
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem& files) {
@@ -78,16 +64,19 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
   HW_TRY(record);
   const auto damaged = ClaimIsDamaged(files, data_dir);
   HW_TRY(damaged);
-  const auto folders = StoreFolders(files, data_dir);
-  HW_TRY(folders);
+  // Each store names its own stripe, so they are found even if the claim is damaged.
+  const bool has_claim = *record || *damaged;
+  std::vector<Path> folders{data_dir};
+  for (StripeId stripe = 0; has_claim && stripe < kMaxStripes; ++stripe) {
+    folders.push_back(data_dir / StripeFolderName(stripe));
+  }
   std::vector<FoundStore> stores;
-  for (const Path& folder : *folders) {
+  for (const Path& folder : folders) {
     auto disk = Store::Inspect(folder, files);
-    const bool is_machine = *record || *damaged || folders->size() > 1;
-    if (is_machine && !disk.ok() && disk.error().code == ErrorCode::kNotFound) continue;
+    if (has_claim && !disk.ok() && disk.error().code == ErrorCode::kNotFound) continue;
     HW_TRY(disk);
     std::optional<Claim> claim = *record ? (*record)->claim : std::nullopt;
-    if (!*record && !*damaged && folder == data_dir) claim = Claim{disk->owner.stripe};
+    if (!has_claim) claim = Claim{disk->owner.stripe};
     const bool held = claim && claim->stripe == disk->owner.stripe;
     stores.push_back(
         {folder, held ? std::optional(claim->incarnation) : std::nullopt, *std::move(disk)});

@@ -62,13 +62,16 @@ def train_and_pin(hubs):
     """Leaves a drained run whose pin has long lost its steps."""
     hubs.serve_all()
     hubs.site("oslo", "north", values=VALUES)
-    hubs.advance("north", 3)
-    output("pin", hubs.folder, 3)
+    hubs.advance("north", 1)
+    output("drain", hubs.folder)
+    pinned = hubs.status("north")["version"]
+    output("pin", hubs.folder, pinned)
+    output("resume", hubs.folder)
     hubs.advance("north", 9)
     hubs.stop("oslo")
     output("drain", hubs.folder)
     eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
-    return digest_of(hubs, 3, "north")
+    return pinned, digest_of(hubs, pinned, "north")
 
 
 def checkpoint_name(hubs, version):
@@ -83,7 +86,10 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         hubs.site("oslo", "north", values=VALUES)
         hubs.advance("north", 4)
         output("pin", hubs.folder, 3)
+        stolen = hubs.issue("stolen", "north")
+        output("revoke", hubs.folder, "--region=north", "--site=stolen")
         output("drain", hubs.folder)
+        eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
         ledger = objects("ledger", hubs.folder)
         hubs.stop("oslo")
         stop_all(hubs)
@@ -99,6 +105,10 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
             assert old["digest"] in output(*command)
             assert "exists" in refusal(*command)
             take_new_disks(hubs, region)
+            # As on a new machine, which has only what the operator gives it.
+            for file in (tmp_path / region).rglob("*revoked*"):
+                if "data" not in file.parts:
+                    file.unlink()
         [new] = objects("verify", *disks(hubs, "north"))
         assert (new["ok"], new["stripes"], new["digest"]) == (True, after, old["digest"])
 
@@ -109,6 +119,8 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         for region in REGIONS:
             hubs.advance(region, 4)
         output("restore", hubs.folder, 3)
+        assert hubs.site("stolen", "north", stolen, VALUES).wait(120) == 1
+        assert "was revoked" in hubs.log("stolen")
 
 
 SETTINGS = "beat = 0.1\ncheckpoint_every = 3\nhistory = 1"
@@ -116,9 +128,9 @@ SETTINGS = "beat = 0.1\ncheckpoint_every = 3\nhistory = 1"
 
 def test_a_run_that_ends_with_a_restore_goes_on_though_one_hub_missed_it(tmp_path):
     with Hubs(tmp_path, SETTINGS) as hubs:
-        digest = train_and_pin(hubs)
+        pinned, digest = train_and_pin(hubs)
         hubs.stop("west")
-        undo = int(output("restore", hubs.folder, 3).split()[-1].rstrip("."))
+        undo = int(output("restore", hubs.folder, pinned).split()[-1].rstrip("."))
         eventually(lambda: holds_history(hubs, "north") and holds_history(hubs, "east"))
         stop_all(hubs)
         set_stripes(hubs, 2)
@@ -129,7 +141,7 @@ def test_a_run_that_ends_with_a_restore_goes_on_though_one_hub_missed_it(tmp_pat
         hubs.serve_all()
         for region in REGIONS:
             eventually(lambda r=region: hubs.status(r).get("version") == undo + 1)
-            assert digest_of(hubs, undo + 1, region) == digest_of(hubs, 3, region) == digest
+            assert digest_of(hubs, undo + 1, region) == digest_of(hubs, pinned, region) == digest
         hubs.site("bergen", "north", values=VALUES)
         hubs.advance("west")
         output("restore", hubs.folder, undo)
@@ -138,17 +150,18 @@ def test_a_run_that_ends_with_a_restore_goes_on_though_one_hub_missed_it(tmp_pat
 
 def test_disks_without_a_sound_pin_are_refused_unless_a_replaced_machine_has_it(tmp_path):
     with Hubs(tmp_path, SETTINGS) as hubs:
-        digest, name = train_and_pin(hubs), checkpoint_name(hubs, 3)
+        pinned, digest = train_and_pin(hubs)
+        name = checkpoint_name(hubs, pinned)
         stop_all(hubs)
         set_stripes(hubs, 2)
         [disk] = disks(hubs, "north")
         replaced = shutil.copytree(disk, tmp_path / "replaced")
         flip(disk / name, 100_000)
-        assert "version 3 is damaged" in refusal(*restripe(hubs, "north"))
+        assert f"version {pinned} is damaged" in refusal(*restripe(hubs, "north"))
         (disk / name).unlink()
-        assert "lack version 3, which is pinned" in refusal(*restripe(hubs, "north"))
+        assert f"lack version {pinned}, which is pinned" in refusal(*restripe(hubs, "north"))
         [found] = objects("verify", disk)
-        assert found["problems"] == ["it lacks version 3, which is pinned"]
+        assert found["problems"] == [f"it lacks version {pinned}, which is pinned"]
         assert not (tmp_path / "north/new").exists()
 
         output(*restripe(hubs, "north", [disk, replaced]))
@@ -163,4 +176,4 @@ def test_disks_without_a_sound_pin_are_refused_unless_a_replaced_machine_has_it(
             (disk / name).unlink()
         hubs.serve_all()
         eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
-        assert digest_of(hubs, 3, "west") == digest
+        assert digest_of(hubs, pinned, "west") == digest

@@ -10,6 +10,7 @@
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/disks/checkpoints.h"
+#include "cli/disks/kept_text.h"
 #include "cli/disks/rebuild.h"
 #include "cli/disks/stripe_replay.h"
 #include "cli/output.h"
@@ -30,6 +31,7 @@ Error Refused(std::string message) { return {ErrorCode::kRefused, std::move(mess
 
 // A stopped hub's ledger, and the store of each stripe.
 struct OldHub {
+  std::vector<std::string> folders;
   std::vector<FoundStore> stripes;
   std::vector<FoundStore> replaced;  // A spare may have yet to fetch what these hold.
   Ledger ledger;
@@ -38,8 +40,8 @@ struct OldHub {
 };
 
 // Of several machines that hold one stripe, the one with the highest incarnation took it last.
-Status FindStripes(const std::vector<std::string>& folders, OldHub& hub) {
-  auto stores = InspectHub(folders);
+Status FindStripes(OldHub& hub) {
+  auto stores = InspectHub(hub.folders);
   HW_TRY(stores);
   std::ranges::sort(*stores, std::greater(), &FoundStore::incarnation);
   const std::uint32_t count = stores->front().disk.owner.stripes;
@@ -238,7 +240,9 @@ Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const 
   }
   NewHub hub(old.ledger);
   for (owner.stripe = 0; owner.stripe < owner.stripes; ++owner.stripe) {
-    HW_TRY(hub.Add(folder / cluster.MachineName(region, owner.stripe), folder / "runtime", owner));
+    const Path disk = folder / cluster.MachineName(region, owner.stripe);
+    HW_TRY(hub.Add(disk, folder / "runtime", owner));
+    HW_TRY(CarryKeptTexts(old.folders, disk));
   }
   auto version = CopyNewest(old, hub);
   HW_TRY(version);
@@ -251,8 +255,8 @@ Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const 
 Status RunRestripe(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
-  OldHub old;
-  HW_TRY(FindStripes(arguments.disks, old));
+  OldHub old{arguments.disks};
+  HW_TRY(FindStripes(old));
   const DiskOwner& owner = old.head().owner;
   const std::uint32_t wanted = cluster->config.stripes;
   if (owner.run != cluster->config.run) {

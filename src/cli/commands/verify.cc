@@ -48,6 +48,7 @@ Json AsJson(const DiskOwner& owner, const std::vector<FoundStore>& stores, const
                {"stripes", owner.stripes},
                {"missing_stripes",
                 std::vector<std::uint32_t>(rebuilt.missing.begin(), rebuilt.missing.end())},
+               {"lacks_kept", rebuilt.lacks_kept},
                {"disks", Json::array()},
                {"parts", Json::object()}};
   for (const FoundStore& store : stores) json["disks"].push_back(AsJson(store));
@@ -80,6 +81,10 @@ void PrintText(const DiskOwner& owner, const Rebuilt& rebuilt) {
                                         rebuilt.versions.back().number < rebuilt.chosen_version)) {
     fmt::print("it lacks the bytes of version {}, as a hub does while it catches up\n",
                *rebuilt.chosen_version);
+  }
+  if (!rebuilt.lacks_kept.empty()) {
+    fmt::print("of the kept versions it lacks {}, as a hub does until it has fetched them\n",
+               fmt::join(rebuilt.lacks_kept, ", "));
   }
   for (const std::string& problem : rebuilt.problems) fmt::print("damage: {}\n", problem);
   if (rebuilt.problems.empty()) fmt::print("every check passed\n");
