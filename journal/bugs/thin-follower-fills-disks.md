@@ -8,9 +8,10 @@ versions stopped. With the replicas mended, the thin hub's own folder still grew
 **Cause.** A lease kept up to 64 checkpoint intervals of steps, whatever their size. And nothing dropped a partial checkpoint that a hub had
 given up for a newer one.
 
-**Fix.** A lease is ignored once its steps outweigh one checkpoint, or 1 MiB for a tiny model: a link that can ever catch up needs no more.
-A hub that turns to a newer checkpoint drops the partial payloads before it. `plan` now counts three more checkpoints, 24 bytes a value, for
-leases.
+**Fix.** A lease keeps steps only until they outweigh one checkpoint, or 1 MiB for a tiny model: a link that can ever catch up needs no
+more. After that it keeps just its checkpoint, and only the two oldest such leases do. Ending the whole lease, as the first fix did, would
+never let a thin hub finish even one checkpoint. A hub that turns to a newer checkpoint drops the partial payloads before it. `plan` now
+counts four more checkpoints, 32 bytes a value, for leases.
 
-**Test.** The two of `ThinHubTest`. Whole hubs in the simulator hardly showed it: a hub that follows by a sketch asks for a lease only
+**Test.** Those of `ThinHubTest`. Whole hubs in the simulator hardly showed it: a hub that follows by a sketch asks for a lease only
 every two minutes, so it takes many versions a second to fill a disk.

@@ -127,7 +127,8 @@ std::optional<HubFinder::Hub> HubFinder::FindServing() {
   const auto all = [](RegionId) { return true; };
   Persist([&] {
     Probe(all, any, timeout_);
-    if (any() != nullptr) Probe(all, current, kGrace);
+    if (any() != nullptr) Probe(all, led, kGrace);
+    if (led() != nullptr) Probe(all, current, timeout_);
     return serving() != nullptr;
   });
   for (const Line* line : {current(), led(), serving()}) {

@@ -119,12 +119,12 @@ double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizin
 }
 
 // Two checkpoints stay, with the steps since the older one, while a third is written. Hubs that
-// catch up may lease two older ones, and steps of the size of one. The kept versions come on top,
+// catch up may lease three older ones, and steps of the size of one. The kept versions come on top,
 // and so would pins.
 double DiskBytesPerValue(const ClusterConfig& config, double bits) {
   const double step = BytesPerValue(bits);
   const auto worth = StepsWorthACheckpoint(kSampleValues, std::llround(step * kSampleValues));
-  return (6 + config.history) * kCheckpointBytes +
+  return (7 + config.history) * kCheckpointBytes +
          2 * step * static_cast<double>(std::min(config.checkpoint_every, worth));
 }
 

@@ -124,3 +124,22 @@ def test_a_restore_can_be_undone_and_no_old_work_follows_it(hubs):
     for name in names:
         hubs.stop(name)
     assert digest in output("verify", *(hubs.root / "north" / "data" / name for name in names))
+
+
+def test_history_is_asked_of_a_hub_that_is_not_left_behind(tmp_path):
+    with Hubs(tmp_path, "beat = 0.1") as hubs:
+        hubs.serve_all()
+        hubs.site("site", "east", values=1_000_000)
+        hubs.advance("north")
+        output("budget", hubs.folder, "--region=north", "--mbit-s=0.3")
+        hubs.give(*REGIONS)
+        eventually(lambda: (hubs.status("north").get("lag") or 0) > 20)
+        hubs.stop("site")
+
+        version = hubs.status("east")["version"]
+        assert "is behind" in refusal("pin", hubs.folder, version, "--region=north", "--wait-s=1")
+        output("pin", hubs.folder, version, "--wait-s=60")
+        for _ in range(10):
+            assert history(hubs)["recent"][1] >= version
+        export(hubs, version)
+        output("restore", hubs.folder, version, "--wait-s=60")

@@ -59,7 +59,7 @@ class ThinHubTest : public testing::Test {
   Chain chain_{context_, archive_};
 };
 
-TEST_F(ThinHubTest, ALeaseHoldsOnlyUntilItsStepsOutweighACheckpoint) {
+TEST_F(ThinHubTest, ALeaseKeepsStepsOnlyUntilTheyOutweighACheckpoint) {
   constexpr std::uint64_t kLeased = 2;
   for (std::uint64_t version = 0; version < 20; ++version) {
     AddVersion(/*held=*/true);
@@ -67,9 +67,31 @@ TEST_F(ThinHubTest, ALeaseHoldsOnlyUntilItsStepsOutweighACheckpoint) {
     chain_.Truncate(version, {});
     // The hub itself needs the last two checkpoints.
     if (version < kLeased) continue;
-    EXPECT_EQ(chain_.Rebuilds(kLeased), version <= kLeased + 2) << version;
+    EXPECT_EQ(chain_.HoldsStep(kLeased), version <= kLeased + 2) << version;
   }
-  EXPECT_EQ(archive_.entries().size(), 4);
+  EXPECT_EQ(archive_.entries().size(), 5);
+}
+
+TEST_F(ThinHubTest, ALeasedCheckpointStaysOnOfferHoweverManyAreNewer) {
+  constexpr std::uint64_t kLeased = 2;
+  for (std::uint64_t version = 0; version < 20; ++version) {
+    AddVersion(/*held=*/true);
+    const proto::Inventory inventory = chain_.Lease(kPeer, kLeased);
+    if (version >= 10) chain_.Truncate(version, {});
+    if (version < kLeased) continue;
+    const auto& offers = inventory.checkpoints();
+    EXPECT_EQ(std::ranges::count(offers, kLeased, &proto::CheckpointRef::version), 1) << version;
+    EXPECT_EQ(offers.rbegin()->version(), version);
+  }
+}
+
+TEST_F(ThinHubTest, ManySlowPeersKeepOnlyTwoOldCheckpoints) {
+  for (std::uint64_t version = 0; version < 20; ++version) {
+    AddVersion(/*held=*/true);
+    for (RegionId peer = 1; peer < 8; ++peer) chain_.Lease(peer, peer);
+    chain_.Truncate(version, {});
+  }
+  EXPECT_EQ(chain_.Checkpoints(), (std::vector<std::uint64_t>{1, 2, 18, 19}));
 }
 
 TEST_F(ThinHubTest, ACheckpointThatIsGivenUpForANewerOneIsDropped) {

@@ -128,8 +128,7 @@ void PrintText(const proto::History& history) {
     fmt::print("Versions {} to {} are recent: each can be exported or pinned for now.\n",
                history.first_recent(), history.applied());
   } else {
-    fmt::print("This hub is behind, at version {}; `--region` asks another for the recent ones.\n",
-               history.applied());
+    fmt::print("This hub is catching up, and has no recent versions; `--region` asks another.\n");
   }
   if (const Restore restore = FromProto(history.progress()).restore; restore.version != 0) {
     fmt::print("Version {} restored version {}.\n", restore.version, restore.from);

@@ -98,9 +98,10 @@ Status HistoryDesk::CheckPin(VersionNumber version, bool held) const {
     return Refusal("version {} only restores version {}; name that one", version,
                    maker->restore().from());
   }
-  if (held || version >= reports_.rebuilds_from()) return {};
-  if (reports_.rebuilds_from() == UINT64_MAX)
+  if (held) return {};
+  if (reports_.rebuilds_from() == UINT64_MAX || !reports_.Reach(version))
     return Error{ErrorCode::kUnavailable, "this hub is behind; `--region` asks another"};
+  if (version >= reports_.rebuilds_from()) return {};
   return Refusal("version {} is gone; `headwater history` lists those that are left", version);
 }
 

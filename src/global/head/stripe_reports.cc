@@ -45,8 +45,14 @@ bool StripeReports::Rebuild(VersionNumber version) const {
   });
 }
 
+bool StripeReports::Reach(VersionNumber version) const {
+  return All([version](const Report& report) {
+    return std::max(report.rebuilds_version(), report.applied()) >= version;
+  });
+}
+
 VersionNumber StripeReports::rebuilds_from() const {
-  if (!All(&Report::has_rebuilds_version)) return UINT64_MAX;
+  if (!All(&Report::has_rebuilds_from)) return UINT64_MAX;
   return std::ranges::max_element(reports_, {}, &Report::rebuilds_from)->rebuilds_from();
 }
 

@@ -21,6 +21,8 @@ class StripeReports {
   // Whether every stripe has fsynced its part, by a report that answers `course` or a later one.
   [[nodiscard]] bool Hold(const proto::PayloadRef& payload, std::uint64_t course) const;
   [[nodiscard]] bool Rebuild(VersionNumber version) const;
+  // Whether every stripe has applied it or a later one, or could.
+  [[nodiscard]] bool Reach(VersionNumber version) const;
   // The first of the recent versions that every stripe rebuilds.
   [[nodiscard]] VersionNumber rebuilds_from() const;
   [[nodiscard]] bool LackKept(VersionNumber version) const;

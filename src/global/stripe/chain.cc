@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kLeaseLasts = std::chrono::seconds(15);
 // A tiny model makes many versions within a round trip, so its leases may take this much.
 constexpr std::uint64_t kLeastBytesToLease = 1 << 20;
+// For peers whose steps are no longer kept. The oldest have had the most time to fetch theirs.
+constexpr std::size_t kMostOldCheckpointsLeased = 2;
 constexpr int kMostCheckpointsOffered = 4;
 
 }  // namespace
@@ -106,7 +108,8 @@ std::optional<std::uint64_t> Chain::NextToKeep() const {
   return std::nullopt;
 }
 
-void Chain::DescribeHistory(proto::StripeReport& report) const {
+void Chain::DescribeHistory(std::optional<std::uint64_t> applied,
+                            proto::StripeReport& report) const {
   for (const proto::Kept& kept : context_.book.kept()) {
     const std::optional<proto::PayloadRef> part = archive_.Sealed(NameOf(kept));
     if (!part) {
@@ -117,10 +120,10 @@ void Chain::DescribeHistory(proto::StripeReport& report) const {
     }
   }
   for (const WantedPayload& lost : LostHistory()) report.add_lost_kept(lost.id.version);
-  if (!report.has_rebuilds_version()) return;
+  if (!report.has_rebuilds_version() && !(applied && Rebuilds(*applied))) return;
   // A checkpoint, and all the steps from it on.
   const std::vector<std::uint64_t> checkpoints = Checkpoints();
-  std::uint64_t first = report.rebuilds_version();
+  std::uint64_t first = report.has_rebuilds_version() ? report.rebuilds_version() : *applied;
   for (std::uint64_t version = first + 1; version-- > 0;) {
     const bool has_step = HoldsStep(version);
     if (std::ranges::binary_search(checkpoints, version) || (version == 0 && has_step))
@@ -140,8 +143,11 @@ proto::Inventory Chain::Lease(RegionId peer, std::uint64_t from_version) {
     const auto payload = archive_.Sealed(context_.book.Checkpoint(version).name);
     end = version + 1;
     if (!payload || context_.book.at(version).restores != 0) continue;
-    if (inventory.checkpoints_size() == kMostCheckpointsOffered)
-      inventory.mutable_checkpoints()->DeleteSubrange(0, 1);
+    // The peer would give up the one that it is fetching, if that were left out.
+    if (inventory.checkpoints_size() == kMostCheckpointsOffered) {
+      const int oldest = inventory.checkpoints(0).version() == from_version ? 1 : 0;
+      inventory.mutable_checkpoints()->DeleteSubrange(oldest, 1);
+    }
     proto::CheckpointRef& checkpoint = *inventory.add_checkpoints();
     checkpoint.set_version(version);
     *checkpoint.mutable_payload() = *payload;
@@ -173,11 +179,18 @@ void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed) {
   const std::uint64_t floor = own.size() < 2 ? 0 : own[own.size() - 2];
   std::uint64_t first_step = floor;
   std::set<std::uint64_t> leased;
+  std::set<std::uint64_t> old;
   for (const auto& [peer, lease] : leases_) {
-    if (context_.now() >= lease.until || lease.from_version < OldestToLease(floor)) continue;
-    leased.insert(lease.from_version);
-    first_step = std::min(first_step, lease.from_version);
+    if (context_.now() >= lease.until) continue;
+    if (lease.from_version >= OldestToLease(floor)) {
+      leased.insert(lease.from_version);
+      first_step = std::min(first_step, lease.from_version);
+    } else if (std::ranges::binary_search(own, lease.from_version)) {
+      old.insert(lease.from_version);
+    }
   }
+  while (old.size() > kMostOldCheckpointsLeased) old.erase(std::prev(old.end()));
+  leased.merge(old);
   for (const proto::Kept& kept : context_.book.kept()) {
     needed.push_back(NameOf(kept));
     if (!archive_.Sealed(NameOf(kept))) ListSources(kept.version(), needed);

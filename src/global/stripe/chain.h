@@ -31,7 +31,7 @@ class Chain {
   [[nodiscard]] std::vector<WantedPayload> LostHistory() const;
   // A kept version that it lacks, and can make.
   [[nodiscard]] std::optional<std::uint64_t> NextToKeep() const;
-  void DescribeHistory(proto::StripeReport& report) const;
+  void DescribeHistory(std::optional<std::uint64_t> applied, proto::StripeReport& report) const;
 
   // Keeps what the peer is about to fetch, for a while, and says what there is.
   proto::Inventory Lease(RegionId peer, std::uint64_t from_version);
@@ -47,7 +47,7 @@ class Chain {
 
   // The first step that follows the newest checkpoint up to `version`.
   [[nodiscard]] std::uint64_t FirstStepFor(std::uint64_t version) const;
-  // The oldest version that peers may lease, if this hub needs nothing before `floor`.
+  // The oldest step that peers may lease, if this hub needs nothing before `floor`.
   [[nodiscard]] std::uint64_t OldestToLease(std::uint64_t floor) const;
   [[nodiscard]] const Digest& NameOf(const proto::Kept& kept) const;
 

@@ -168,7 +168,7 @@ void Stripe::Report() {
   }
   const std::optional<std::uint64_t> newest = book_.version();
   if (newest && chain_.Rebuilds(*newest)) report.set_rebuilds_version(*newest);
-  chain_.DescribeHistory(report);
+  chain_.DescribeHistory(applier_.applied(), report);
   errands_.Describe(report);
   report.set_regions(context_.regions());
   report.set_disk_failing(archive_.failing());
