@@ -10,4 +10,6 @@ that number was then admitted.
 **Fix.** The leader stops cutting, and has the newest version attested, before it proposes the restore. That is one more ledger entry, and a
 restore of a training run takes that much longer.
 
-**Test.** `Wishes.TheVersionBeforeEachRestoreHasItsDigest`.
+At first the leader waited to compute that digest itself, and one on a thin link then never restored. It now takes the majority's.
+
+**Test.** `Wishes.TheVersionBeforeEachRestoreHasItsDigest` and `Wishes.ALeaderThatIsFarBehindStillRestores`.

@@ -133,5 +133,20 @@ TEST(Wishes, TheVersionBeforeEachRestoreHasItsDigest) {
   }
 }
 
+TEST(Wishes, ALeaderThatIsFarBehindStillRestores) {
+  ScriptedRun run({.marks = 512});
+  ASSERT_TRUE(run.Advance(4));
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, 3).ok());
+  const RegionId leader = run.head(0).agreement().leader().value();
+  const RegionId other = (leader + 1) % 3;
+  run.world().region(leader).bytes_per_s /= 1000;
+  ASSERT_TRUE(run.Advance(20));
+  ASSERT_EQ(run.head(other).agreement().leader(), leader);
+  ASSERT_LT(run.head(leader).applied().value().number + 10, run.version());
+  ASSERT_TRUE(run.Wish(other, Wish::RESTORE, 3).ok());
+  EXPECT_TRUE(run.ledger().Attested(run.ledger().tip().restored_at - 1));
+  EXPECT_TRUE(run.Advance(3));
+}
+
 }  // namespace
 }  // namespace headwater::sim

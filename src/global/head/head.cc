@@ -149,7 +149,14 @@ std::optional<Digest> Head::AgreedDigest(VersionNumber version) const {
 // Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
 // that has loaded a checkpoint may be waiting for them.
 void Head::Attest(std::optional<proto::Manifest>& proposal) {
-  const std::vector<Version> versions = lockstep_.Matched(context_.ledger.tip().attested);
+  const LedgerTip& tip = context_.ledger.tip();
+  std::vector<Version> versions = lockstep_.Matched(tip.attested);
+  // A restore must not wait for a leader that is behind to compute it too.
+  if (const std::optional<Version>& agreed = coordinator_.value().agreed();
+      coordinator_->awaits_digest() && !current_ && agreed && agreed->number >= tip.attested &&
+      agreed->number < tip.versions && versions.empty()) {
+    versions.push_back(*agreed);
+  }
   if (versions.empty()) {
     attest_since_ = context_.now();
     return;
