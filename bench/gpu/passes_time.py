@@ -29,7 +29,8 @@ def measure(values: int, dtype: torch.dtype) -> dict[str, object]:
     model = torch.randn(count, BLOCK_VALUES, device=device)
     kept = (model + 0.01 * torch.randn_like(model)).to(dtype)
     remainder = None if dtype == torch.float32 else torch.zeros_like(model)
-    state = passes.State(model, kept, remainder, None, torch.zeros_like(kept[:, :1]).bool())
+    zeros = torch.zeros_like(model[:, :1])
+    state = passes.State(model, kept, remainder, None, zeros.bool(), zeros)
     earlier, update, difference = (Blocks.random(count, bits, device) for bits in (5, 5, 4))
     found: dict[str, object] = {"dtype": str(dtype)}
     found["copy"] = ms_a_billion(values, torch.empty_like(kept).copy_, kept)

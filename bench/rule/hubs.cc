@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/panels.h"
+#include "numeric/kernels.h"
 #include "numeric/panel_rule.h"
 #include "study/update_rule.h"
 
@@ -48,13 +49,16 @@ void MakeRegionsStep(Hubs& hubs, std::size_t region, const float* updates, float
     std::ranges::fill(step, 0.0F);
     Floats squares(step.size(), 0.0F);
     Floats magnitudes = squares;
-    const RoundSums sums{step, squares, magnitudes, 1, decay};
+    const RoundSums sums{step, squares, magnitudes, 1};
+    const std::span<const float> regional = panel.values.Of(hubs.rule.regional(region));
     for (std::size_t site = 0; site < hubs.sites; ++site) {
       const float* update = updates + site * hubs.values + panel.values.first;
-      AddToSums({update, step.size()}, weight, sums);
+      Floats work(update, update + step.size());
+      AddScaled(regional, decay, work);
+      AddToSums(work, weight, sums);
     }
-    MakeStep(hubs.settings.panel, panel, panel.values.Of(hubs.rule.regional(region)),
-             hubs.rule.gain(), sums);
+    MakeStep(hubs.settings.panel, panel, sums);
+    AddScaled(regional, -decay / hubs.rule.gain(), step);
   }
 }
 

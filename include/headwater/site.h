@@ -139,7 +139,8 @@ class Site {
   // Call before Step if the optimizer step had decoupled weight decay, as AdamW's has. `shares`
   // has, for each of SiteOptions::tensors, the share of its values that the decay took: the
   // learning rate times the weight decay. Hubs then keep the decay from being amplified with the
-  // rest of the step.
+  // rest of the step. A share that the tensor's type could round away, below 2^-8 in bf16 and 2^-11
+  // in fp16, is not taken: what is left of it counts as work.
   virtual Status ReportDecay(std::span<const float> shares) = 0;
 
   // For an optimizer that divides the gradient by its size, as Adam does: the share of that size

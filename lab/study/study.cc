@@ -131,6 +131,7 @@ class Study {
     const int early = TrainUntil(std::min(end, start + settings_.reply_steps), site);
     AddScaled(correction, 1, site.values);
     site.fresh_steps = early + TrainUntil(end, site);
+    Scale(static_cast<float>(1 / (1 - site.decay)), site.values);  // The hub applies it.
     if (!lossy()) return;
     Subtract(site.values, regional, site.unsent);
     LeaveCodingError(settings_.lan_bits, site.unsent);
@@ -143,7 +144,7 @@ class Study {
       network.Forward(site.values, corpus_.TrainingBatch(site.data, site.random));
       const double rate = schedule_.RateAt(site.steps - left);
       network.Backward(site.values, site.optimizer.Step(rate, site.values));
-      site.decay += rate * kWeightDecay;
+      site.decay += rate * kWeightDecay * (1 - site.decay);
     }
     return site.fresh_steps;
   }
@@ -170,6 +171,7 @@ class Study {
     update.resize(values.count);
     std::ranges::fill(step, 0.0F);
     RoundSums sums{step, squares, magnitudes};
+    float decay = 0;
     for (const Site* site : working) {
       const float weight = static_cast<float>(site->fresh_steps) / total_steps;
       const float scale = squared_steps / total_steps / static_cast<float>(site->fresh_steps);
@@ -178,12 +180,11 @@ class Study {
       Scale(scale, update);
       AddToSums(update, weight, sums);
       sums.weight += weight;
-      sums.decay += weight * scale * static_cast<float>(site->decay);
+      decay += weight * scale * static_cast<float>(site->decay);
     }
     const RuleSettings& rule = settings_.rule;
-    if (rule.whitens && rule.hub.whitens()) {
-      MakeStep(rule.panel, panel, values.Of(regional), gain, sums);
-    }
+    if (rule.whitens && rule.hub.whitens()) MakeStep(rule.panel, panel, sums);
+    AddScaled(values.Of(regional), -decay / gain, step);
   }
 
   void StoreGradient(int now, const Floats& weights, Site& site) const {

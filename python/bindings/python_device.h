@@ -59,13 +59,13 @@ class PythonDevice final : public Device {
     return staging;
   }
 
-  void Seal(const Staging& update) override {
-    Call([&] { weights_.attr("seal")(update.id); });
+  void Seal(const Staging& update, std::span<const float> growth) override {
+    Call([&] { weights_.attr("seal")(update.id, View(growth)); });
   }
 
   void Merge(const std::vector<std::size_t>& staged, std::span<const float> lossless,
-             std::size_t settled) override {
-    Call([&] { weights_.attr("merge")(staged, View(lossless), settled); });
+             std::size_t settled, std::span<const float> growth) override {
+    Call([&] { weights_.attr("merge")(staged, View(lossless), settled, View(growth)); });
   }
 
   void Reset(std::span<const float> model) override {

@@ -100,14 +100,11 @@ void AddToSumsKernel(In update, float weight, const RoundSums& sums) {
 // What a thread knows of its panel between Take and Finish.
 struct Taken {
   // It is k / n if k of n sites moved the row alike, and about 2 / pi of that if by noise.
-  [[nodiscard]] double Movers(std::size_t row) const {
-    return magnitudes.Of(row) / squares.Of(row);
-  }
+  [[nodiscard]] double Movers(std::size_t row) const { return magnitudes.Of(row) / sizes.Of(row); }
 
-  Strips x;         // The mean without its decay.
-  RowSums means;    // Its squares.
-  RowSums sizes;    // One update's squares without its decay: the variance plus the mean's squares.
-  RowSums squares;  // With the decay.
+  Strips x;            // The mean.
+  RowSums means;       // Its squares.
+  RowSums sizes;       // One update's squares.
   RowSums magnitudes;  // The squares of the mean magnitudes.
   RowSums whites;      // The squares of x, once it is whitened.
 };
@@ -125,59 +122,38 @@ HWY_INLINE auto IsIdle(Tag d, hn::Vec<Tag> sum) {
   return hn::RebindMask(d, hn::Eq(hn::BitCast(bits, sum), hn::BitCast(bits, hn::Set(d, -0.0F))));
 }
 
-// Values outside matrices stay as they are, but for their decay.
-void TakePlain(In weights, float on_weights, const RoundSums& sums) {
-  ForEachVector(weights.size(), [&](auto d, std::size_t at) HWY_ATTR {
-    const auto term = hn::Mul(hn::Set(d, on_weights), hn::LoadU(d, &weights[at]));
-    const auto idle = hn::Eq(hn::LoadU(d, &sums.squares[at]), hn::Zero(d));
-    const auto value = hn::Add(hn::LoadU(d, &sums.values[at]), hn::IfThenZeroElse(idle, term));
-    hn::StoreU(value, d, &sums.values[at]);
-  });
-}
-
 void TakeKernel(const PanelStep& step, const RoundSums& sums) {
   const Panel& panel = step.panel;
   const Range part{step.taken, sums.values.size()};
-  if (panel.rows == 0) {
-    if (sums.decay != 0) TakePlain(part.Of(step.weights), sums.decay * (1 - 1 / step.gain), sums);
-    return;
-  }
   Taken& rows = OwnTaken();
   if (part.first == 0) {
     rows.x.Reshape(panel.rows, panel.columns());
-    for (RowSums* each : {&rows.means, &rows.sizes, &rows.squares, &rows.magnitudes}) {
+    for (RowSums* each : {&rows.means, &rows.sizes, &rows.magnitudes}) {
       each->Reset(panel.rows);
     }
   }
   ForEachSegment(panel, part, rows.x, [&](const Segment& segment) HWY_ATTR {
     float* to = rows.x.at(segment.row, segment.column);
     float* values = &step.step[segment.offset];
-    const float* weights = &step.weights[segment.offset];
     const float* square_sums = &sums.squares[segment.offset - part.first];
     const float* magnitudes = &sums.magnitudes[segment.offset - part.first];
     const std::array totals{rows.means.row(segment.row), rows.sizes.row(segment.row),
-                            rows.squares.row(segment.row), rows.magnitudes.row(segment.row)};
-    Prefetch(weights + kPrefetchValues, kSide * sizeof(float));
-    ForEachVector(segment.count,
-                  [=, decay = sums.decay, weight = sums.weight](auto d, std::size_t at) HWY_ATTR {
-                    const auto sum = hn::LoadU(d, values + at);
-                    const auto squares = hn::LoadU(d, square_sums + at);
-                    const auto magnitude = hn::LoadU(d, magnitudes + at);
-                    // Squares that are too small for fp32 leave a sum that isn't zero.
-                    const auto idle = hn::Eq(squares, hn::Zero(d));
-                    const auto mean = hn::IfThenZeroElse(
-                        idle, hn::MulAdd(hn::Set(d, decay), hn::LoadU(d, weights + at), sum));
-                    const auto scaled = hn::Mul(hn::Set(d, weight), squares);
-                    const auto variance = hn::Max(hn::NegMulAdd(sum, sum, scaled), hn::Zero(d));
-                    const auto marked = hn::And(idle, hn::Eq(sum, hn::Zero(d)));
-                    hn::StoreU(hn::IfThenElse(marked, hn::Set(d, -0.0F), hn::Add(sum, hn::Zero(d))),
-                               d, values + at);
-                    hn::StoreU(mean, d, to + at);
-                    AddTo(d, totals[0] + at, hn::Mul(mean, mean));
-                    AddTo(d, totals[1] + at, hn::MulAdd(mean, mean, variance));
-                    AddTo(d, totals[2] + at, scaled);
-                    AddTo(d, totals[3] + at, hn::Mul(magnitude, magnitude));
-                  });
+                            rows.magnitudes.row(segment.row)};
+    ForEachVector(segment.count, [=, weight = sums.weight](auto d, std::size_t at) HWY_ATTR {
+      const auto sum = hn::LoadU(d, values + at);
+      const auto squares = hn::LoadU(d, square_sums + at);
+      const auto magnitude = hn::LoadU(d, magnitudes + at);
+      // Squares that are too small for fp32 leave a sum that isn't zero.
+      const auto idle = hn::Eq(squares, hn::Zero(d));
+      const auto mean = hn::IfThenZeroElse(idle, sum);
+      const auto marked = hn::And(idle, hn::Eq(sum, hn::Zero(d)));
+      hn::StoreU(hn::IfThenElse(marked, hn::Set(d, -0.0F), hn::Add(sum, hn::Zero(d))), d,
+                 values + at);
+      hn::StoreU(mean, d, to + at);
+      AddTo(d, totals[0] + at, hn::Mul(mean, mean));
+      AddTo(d, totals[1] + at, hn::Mul(hn::Set(d, weight), squares));
+      AddTo(d, totals[2] + at, hn::Mul(magnitude, magnitude));
+    });
   });
 }
 
@@ -194,7 +170,7 @@ void SumSquaresOfRows(const Strips& x, RowSums& sizes) {
   }
 }
 
-// A row's step is `plain` times its sum and `white` times its whitened mean, and its decay.
+// A row's step is `plain` times its sum and `white` times its whitened mean.
 struct Mix {
   float plain = 1;
   float white = 0;
@@ -228,20 +204,15 @@ std::vector<Mix> WhitenAndMix(const PanelRule& rule, std::size_t rows, Taken& si
 void FinishKernel(const PanelStep& step, const PanelRule& rule) {
   Taken& taken = OwnTaken();
   const std::vector<Mix> mixes = WhitenAndMix(rule, step.panel.rows, taken);
-  const float decay_kept = step.decay / step.gain;
   ForEachSegment(step.panel, {0, step.step.size()}, taken.x, [&](const Segment& segment) HWY_ATTR {
     const float* white = taken.x.at(segment.row, segment.column);
     float* values = &step.step[segment.offset];
-    const float* weights = &step.weights[segment.offset];
     Prefetch(values + kPrefetchValues, kSide * sizeof(float));
-    Prefetch(weights + kPrefetchValues, kSide * sizeof(float));
     const Mix mix = mixes[segment.row];
-    const float on_weights = step.decay * mix.plain - decay_kept;
     ForEachVector(segment.count, [=](auto d, std::size_t at) HWY_ATTR {
       const auto sum = hn::LoadU(d, values + at);
       auto value = hn::Mul(hn::Set(d, mix.plain), sum);
       value = hn::MulAdd(hn::Set(d, mix.white), hn::LoadU(d, white + at), value);
-      value = hn::MulAdd(hn::Set(d, on_weights), hn::LoadU(d, weights + at), value);
       hn::StoreU(hn::IfThenZeroElse(IsIdle(d, sum), value), d, values + at);
     });
   });
@@ -264,9 +235,8 @@ void AddToSums(std::span<const float> update, float weight, const RoundSums& sum
 
 void PanelStep::Take(const RoundSums& sums) {
   HW_CHECK(sums.values.data() == step.data() + taken && taken + sums.values.size() <= step.size());
-  HWY_DYNAMIC_DISPATCH(TakeKernel)(*this, sums);
+  if (panel.rows > 0) HWY_DYNAMIC_DISPATCH(TakeKernel)(*this, sums);
   taken += sums.values.size();
-  decay = sums.decay;
 }
 
 void PanelStep::Finish(const PanelRule& rule) const {
@@ -274,9 +244,8 @@ void PanelStep::Finish(const PanelRule& rule) const {
   if (panel.rows > 0) HWY_DYNAMIC_DISPATCH(FinishKernel)(*this, rule);
 }
 
-void MakeStep(const PanelRule& rule, const Panel& panel, std::span<const float> weights, float gain,
-              const RoundSums& sums) {
-  PanelStep step{panel, weights, gain, sums.values};
+void MakeStep(const PanelRule& rule, const Panel& panel, const RoundSums& sums) {
+  PanelStep step{panel, sums.values};
   step.Take(sums);
   step.Finish(rule);
 }

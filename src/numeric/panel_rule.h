@@ -24,14 +24,13 @@ struct PanelRule {
 // The sums over a round's updates d, each with its weight w, for the values of one panel.
 struct RoundSums {
   [[nodiscard]] RoundSums Of(const Range& part) const {
-    return {part.Of(values), part.Of(squares), part.Of(magnitudes), weight, decay};
+    return {part.Of(values), part.Of(squares), part.Of(magnitudes), weight};
   }
 
   std::span<float> values;      // Of w d.
   std::span<float> squares;     // Of w d^2.
   std::span<float> magnitudes;  // Of w |d|.
   float weight = 0;             // Of w.
-  float decay = 0;              // Of w times the share of each value that the update's decay took.
 };
 
 // Adds one update to the three vectors of `sums`.
@@ -46,17 +45,12 @@ struct PanelStep {
   void Finish(const PanelRule& rule) const;
 
   Panel panel;
-  std::span<const float> weights;  // The regional model.
-  // What the global tier will multiply the step by in the end, so it holds that much less decay.
-  float gain = 1;
   std::span<float> step;
 
   std::size_t taken = 0;
-  float decay = 0;
 };
 
 // A PanelStep that takes all its sums at once.
-void MakeStep(const PanelRule& rule, const Panel& panel, std::span<const float> weights, float gain,
-              const RoundSums& sums);
+void MakeStep(const PanelRule& rule, const Panel& panel, const RoundSums& sums);
 
 }  // namespace headwater

@@ -66,7 +66,6 @@ struct WeightedUpdate {
   float weight = 0;
   // As in proto::RegionPass::Weighted.
   bool plain = false;
-  std::vector<float> decay;
 };
 
 // An update as its sender numbers it.

@@ -170,6 +170,51 @@ TEST(Weights, ChangesBelowOneStepOfANarrowTypeAddUpAndRoundingIsNotSent) {
   }
 }
 
+TEST(Weights, ReportedDecayIsInNoUpdateHoweverSealsAndMergesAlternate) {
+  const std::vector<float> first = Noise(2 * kRunValues, 1, 1);
+  std::vector<float> decayed = first;
+  std::vector<float> plain = Noise(100, 1, 2);
+  Rank rank({Whole("decayed", decayed), Whole("plain", plain)});
+  std::mt19937 random(1);
+  for (int step = 0; step < 100; ++step) {
+    Scale(1 - 1e-3F, decayed);
+    EXPECT_THAT(rank.weights.ReportDecay(std::vector{1e-3F, 0.0F}),
+                testing::ElementsAre(FloatNear(1e-3F, 3e-5F), 0));
+    if (random() % 2 == 0) {
+      rank.weights.TakeDifference(rank.Model({}), rank.updates);
+      rank.weights.Merge();
+      ASSERT_THAT(decayed, Pointwise(FloatNear(1e-5F), first));
+    }
+    if (random() % 2 == 0) {
+      ASSERT_THAT(rank.Seal(kEightBits), Each(FloatNear(0, 1e-5F)));
+    }
+  }
+}
+
+TEST(Weights, DecayThatANarrowTypeRoundsAwayIsNotGivenBack) {
+  std::vector<std::uint16_t> x(128);
+  Narrow(std::vector<float>(128, 1), DType::kBFloat16, x.data());
+  Rank rank({Whole("w", x, DType::kBFloat16)});
+  EXPECT_THAT(rank.weights.ReportDecay(std::vector{1e-3F}), Each(0));
+  EXPECT_THAT(rank.Seal(), Each(0));
+  Narrow(std::vector<float>(128, 1 - 0x1p-6F), DType::kBFloat16, x.data());
+  EXPECT_THAT(rank.weights.ReportDecay(std::vector{0x1p-6F}), Each(0x1p-6F));
+  EXPECT_THAT(rank.Seal(), Each(FloatNear(0, 1e-6F)));
+}
+
+TEST(Weights, AMergeAfterALongOutageGivesOnlyALittleDecayBack) {
+  std::vector<float> x(128, 1);
+  Rank rank({Whole("w", x)});
+  float left_to_hub = 0;
+  for (int step = 0; step < 1000; ++step) {
+    left_to_hub += rank.weights.ReportDecay(std::vector{0.01F})[0];
+  }
+  rank.weights.TakeDifference(rank.Model({}), 0);
+  rank.weights.Merge();
+  EXPECT_LT(left_to_hub, 0.1);
+  EXPECT_THAT(x, Each(FloatNear(1 / (1 - left_to_hub), 1e-6F)));
+}
+
 TEST(Weights, IntegersKeepTheirFractionsAndTheirLowBits) {
   constexpr std::int64_t kLarge = (std::int64_t{1} << 40) + 1;
   std::vector<std::int64_t> x{0, kLarge};

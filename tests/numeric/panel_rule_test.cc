@@ -28,22 +28,19 @@ std::span<float> ValuesOf(Matrix& matrix) { return {matrix.data(), matrix.data()
 
 struct Round {
   std::vector<Matrix> updates;
-  Matrix weights = Matrix::Zero(updates[0].rows(), updates[0].cols());
-  float decay = 0;
-  float gain = 1;
   std::uint64_t tile = 1;
   bool is_matrix = true;
 
   Matrix Step() {
-    Matrix values = Matrix::Zero(weights.rows(), weights.cols());
+    Matrix values = Matrix::Zero(updates[0].rows(), updates[0].cols());
     Matrix squares = values;
     Matrix magnitudes = values;
-    const RoundSums sums{ValuesOf(values), ValuesOf(squares), ValuesOf(magnitudes), 1, decay};
+    const RoundSums sums{ValuesOf(values), ValuesOf(squares), ValuesOf(magnitudes), 1};
     const float weight = 1.0F / static_cast<float>(updates.size());
     for (Matrix& update : updates) AddToSums(ValuesOf(update), weight, sums);
     const Panel panel{
         0, {0, ValuesOf(values).size()}, is_matrix ? std::uint64_t(values.rows()) : 0, tile};
-    MakeStep({}, panel, ValuesOf(weights), gain, sums);
+    MakeStep({}, panel, sums);
     return values;
   }
 };
@@ -113,12 +110,12 @@ TEST(WhiteningTest, KeepsATallPanelOfRankOneAsItIs) {
 }
 
 TEST(PanelRuleTest, TurnsDownStrongDirectionsAndGivesEachRowTheSizeOfOneSitesUpdate) {
-  Round round{.updates = {}, .weights = Matrix::Zero(48, 200)};
+  Round round;
   const Matrix signal = Lopsided(48, 200);
   for (unsigned site = 0; site < 16; ++site)
     round.updates.emplace_back(signal + 8 * Noise(48, 200, 10 + site));
-  Matrix mean = round.weights;
-  Matrix squares = round.weights;
+  Matrix mean = Matrix::Zero(48, 200);
+  Matrix squares = mean;
   for (const Matrix& update : round.updates) {
     mean += update / 16;
     squares += update.cwiseAbs2() / 16;
@@ -162,20 +159,8 @@ TEST(PanelRuleTest, LeavesAloneEachValueThatNoSiteMoved) {
   update.row(7).setZero();
   update.col(9).setZero();
   update(3, 4) = 0;
-  const Matrix step =
-      Round{.updates = {update, 2 * update}, .weights = Noise(40, 50, 5), .decay = 0.01F, .gain = 3}
-          .Step();
+  const Matrix step = Round{.updates = {update, 2 * update}}.Step();
   EXPECT_TRUE(((step.array() == 0) == (update.array() == 0)).all());
-}
-
-TEST(PanelRuleTest, PassesWeightDecayOnSoThatTheGainRestoresIt) {
-  const Matrix weights = 100 * Noise(40, 50, 5);
-  const Matrix work = Lopsided(40, 50);
-  for (const bool is_matrix : {true, false}) {
-    const Matrix without = Round{.updates = {work}, .is_matrix = is_matrix}.Step();
-    const Matrix with = Round{{work - 0.01F * weights}, weights, 0.01F, 4, 1, is_matrix}.Step();
-    EXPECT_TRUE((4 * (with - without)).isApprox(-0.01F * weights, 0.2F)) << is_matrix;
-  }
 }
 
 TEST(PanelRuleTest, TreatsTilesAsTheMatrixThatTheyMakeUp) {

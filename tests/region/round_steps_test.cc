@@ -13,8 +13,6 @@ namespace {
 
 class RoundStepsTest : public testing::Test {
  protected:
-  static constexpr float kGain = 2;
-
   Floats Noise() {
     std::normal_distribution<float> normal;
     Floats values(layout_.values());
@@ -23,7 +21,7 @@ class RoundStepsTest : public testing::Test {
   }
 
   WeightedUpdate Coded(Floats values, float weight) const {
-    WeightedUpdate update{.parts = {{}}, .weight = weight, .decay = {0.01F, 0, 0.02F}};
+    WeightedUpdate update{.parts = {{}}, .weight = weight};
     for (const Range& run : RunsOf(layout_)) {
       Bytes body = Encode(kLossless, run.Of(values));
       update.parts[0].chunks.push_back({{{run, {0, body.size()}}}, std::move(body)});
@@ -50,9 +48,10 @@ class RoundStepsTest : public testing::Test {
     return part;
   }
 
-  Floats Step(const std::vector<WeightedUpdate>& updates, float gathered_weight = 0) {
+  Floats Step(const std::vector<WeightedUpdate>& updates, float gathered_weight = 0,
+              const std::vector<float>& decay = {}) {
     Floats step(layout_.values());
-    steps_.Make(updates, gathered_weight, kGain, [&](const Range& range, const auto& make) {
+    steps_.Make(updates, gathered_weight, decay, [&](const Range& range, const auto& make) {
       std::ranges::copy(make(range.Of(regional_)), range.Of(step).begin());
     });
     return step;
@@ -70,7 +69,7 @@ class RoundStepsTest : public testing::Test {
   RoundSteps steps_{layout_, {0, layout_.values()}, PanelRule()};
 };
 
-TEST_F(RoundStepsTest, AppliesTheRuleToEachPanelWithItsTensorsDecay) {
+TEST_F(RoundStepsTest, AppliesTheRuleToEachPanel) {
   const Floats first = Noise();
   const Floats second = Noise();
   std::vector updates{Coded(first, 0.25F), Coded(second, 0.75F)};
@@ -82,11 +81,25 @@ TEST_F(RoundStepsTest, AppliesTheRuleToEachPanelWithItsTensorsDecay) {
   AddToSums(second, 0.75F, {expected, squares, magnitudes});
   for (const Panel& panel : PanelsOf(layout_, {0, layout_.values()})) {
     const Range& range = panel.values;
-    MakeStep({}, panel, range.Of(regional_), kGain,
-             {range.Of(expected), range.Of(squares), range.Of(magnitudes), 1,
-              updates[0].decay[panel.tensor]});
+    MakeStep({}, panel, {range.Of(expected), range.Of(squares), range.Of(magnitudes), 1});
   }
   EXPECT_LT(Distance(Step(updates), expected), 1e-3);
+}
+
+TEST_F(RoundStepsTest, AddsEachTensorsDecayAfterWhiteningAndToValuesThatNoUpdateMoved) {
+  const std::vector decay{0.01F, 0.0F, 0.02F};
+  for (const bool plain : {false, true}) {
+    Floats work = Noise();
+    std::fill_n(work.begin(), 1000, 0.0F);
+    std::vector updates{Coded(work, 1)};
+    updates[0].plain = plain;
+    Floats expected = Step(updates);
+    for (std::size_t tensor = 0; tensor < decay.size(); ++tensor) {
+      const Range range = layout_.tensor(tensor);
+      AddScaled(range.Of(regional_), -decay[tensor], range.Of(expected));
+    }
+    EXPECT_EQ(Step(updates, 0, decay), expected);
+  }
 }
 
 // Sites cut the vector among their ranks at different places, and panels begin inside blocks.

@@ -77,7 +77,7 @@ class DeviceWeights:
         self._arrivals: dict[int, Codes] = {}  # For a staging, its place on the device.
         self._updates: list[Codes] = []  # Those that the weights still hold.
         self._sent: Staging | None = None  # Of the last one, until the host has coded its part.
-        self._held_merges: list[tuple[Codes, list[Codes]]] | None = None
+        self._held_merges: list[tuple[Codes, list[Codes], torch.Tensor]] | None = None
         self._fused: dict[object, Fused] = {}
 
     def pull(self, is_suspect: torch.Tensor | None = None) -> None:
@@ -102,8 +102,8 @@ class DeviceWeights:
             return
         if was_load:
             self._packed.swap()
-        for difference, settled in merges:
-            self._merge(difference, settled)
+        for merge in merges:
+            self._merge(*merge)
 
     def push(self) -> None:
         self._packed.push()
@@ -140,6 +140,7 @@ class DeviceWeights:
         spans = (range(first, first + count, BLOCK_VALUES) for first, count in near_seams)
         rows = [first // BLOCK_VALUES for span in spans for first in span]
         self._near_seams = torch.tensor(rows, dtype=torch.int64, device=self._device)
+        self._find_tensors(places)
         self.pull()
         kept, host = self._packed.state.kept[:blocks], _rows(weights)
         for chunk in _slices(blocks, PLAIN_CHUNK_BLOCKS):
@@ -169,24 +170,25 @@ class DeviceWeights:
         return len(self._stagings) - 1, *(each.numpy() for each in shared)
 
     @_whole
-    def seal(self, staged: int) -> None:
+    def seal(self, staged: int, growth: Floats) -> None:
         self._finish_update()
         staging = self._sent = self._stagings[staged]
         update = self._codes(staging.host.blocks.bits, self._device)
+        state = self._with_growth(self._on_device(growth))
         if len(self._near_seams):
-            state = rows_of(self._packed.state, self._near_seams)
             passes.seal(state, [each.near_seams for each in self._updates], update.near_seams)
         self._pass(passes.seal, [each.blocks for each in self._updates], update.blocks)
         self._updates.append(update)
         self._bus.send(update, staging.host, staging.done)
 
     @_whole
-    def merge(self, staged: list[int], lossless: Floats, settled: int) -> None:
+    def merge(self, staged: list[int], lossless: Floats, settled: int, growth: Floats) -> None:
         self._finish_update()
         updates, self._updates = self._updates[:settled], self._updates[settled:]
+        shares = self._on_device(growth)
         if len(lossless):
-            self._merge_lossless(_rows(lossless), updates)
-            updates = []
+            self._merge_lossless(_rows(lossless), updates, shares)
+            updates, shares = [], self._no_growth
         for index in staged:
             host, done = self._stagings[index]
             if index not in self._arrivals:
@@ -194,9 +196,9 @@ class DeviceWeights:
                 self._bus.copy(host, self._arrivals[index])
             else:
                 self._bus.fetch(host, self._arrivals[index])
-            self._merge(self._arrivals[index], updates)
+            self._merge(self._arrivals[index], updates, shares)
             self._bus.signal(done)
-            updates = []
+            updates, shares = [], self._no_growth
 
     @_whole
     def reset(self, model: Floats) -> None:
@@ -213,26 +215,51 @@ class DeviceWeights:
             self._bus.copy(self._sent.host.near_seams, self._updates[-1].near_seams)
             self._sent = None
 
-    def _merge(self, difference: Codes, settled: list[Codes]) -> None:
+    def _find_tensors(self, places: list[Parts]) -> None:
+        """Which tensor each row has, and each value near a seam. Other ranks' values are zero."""
+        starts = sorted((parts[0][0], index) for index, parts in enumerate(places) if parts)
+        firsts, indexes = torch.tensor([(0, 0), *starts], device=self._device).T.contiguous()
+        offsets = torch.arange(BLOCK_VALUES, device=self._device)
+        rows = torch.arange(self._blocks, device=self._device)
+        self._row_tensors, self._seam_tensors = (
+            indexes[torch.bucketize(BLOCK_VALUES * each[:, None] + within, firsts, right=True) - 1]
+            for each, within in ((rows, offsets[-1:]), (self._near_seams, offsets))
+        )
+        self._no_growth = torch.zeros(len(places), dtype=torch.float32, device=self._device)
+
+    def _on_device(self, growth: Floats) -> torch.Tensor:
+        if not len(growth):
+            return self._no_growth
+        return torch.from_numpy(growth.copy()).to(self._device, non_blocking=True)
+
+    def _with_growth(self, growth: torch.Tensor) -> passes.State:
+        """Gives the state each tensor's growth, and returns a copy of its rows near seams."""
+        self._packed.state.growth.copy_(growth[self._row_tensors])
+        state: passes.State = rows_of(self._packed.state, self._near_seams)
+        return state._replace(growth=growth[self._seam_tensors])
+
+    def _merge(self, difference: Codes, settled: list[Codes], growth: torch.Tensor) -> None:
         if self._held_merges is not None:
-            self._held_merges.append((difference, settled))
-        state = rows_of(self._packed.state, self._near_seams)
+            self._held_merges.append((difference, settled, growth))
+        state = self._with_growth(growth)
         self._pass(passes.merge, [each.blocks for each in settled], difference.blocks)
         if len(self._near_seams):
             passes.merge(state, [each.near_seams for each in settled], difference.near_seams)
             for whole, part in zip(self._packed.state[:3], state, strict=False):
-                if whole is not None:
+                if whole is not None and part is not None:
                     whole.index_copy_(0, self._near_seams, part)
         self._packed.zero_others()
 
-    def _merge_lossless(self, change: torch.Tensor, settled: list[Codes]) -> None:
+    def _merge_lossless(
+        self, change: torch.Tensor, settled: list[Codes], growth: torch.Tensor
+    ) -> None:
         """It comes after a pause of the loop or of the hub, or in a run that codes nothing."""
         difference = self._codes(LOSSLESS, self._device)
         values = difference.blocks.planes.view(torch.float32)
         values[: len(change)].copy_(change)
         values[len(change) :].zero_()
         difference.near_seams.planes.view(torch.float32).copy_(values[self._near_seams])
-        self._merge(difference, settled)
+        self._merge(difference, settled, growth)
 
     def _pass(self, plain: Pass, updates: list[Blocks], codes: Blocks) -> None:
         arguments = self._packed.state, updates, codes

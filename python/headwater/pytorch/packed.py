@@ -78,6 +78,7 @@ class Packed:
             remainder=None if dtypes == {torch.float32} else filled(0, torch.float32),
             types=types if len(dtypes) > 1 else None,
             is_held=torch.zeros(blocks, 1, dtype=torch.bool, device=device),
+            growth=torch.zeros(blocks, 1, dtype=torch.float32, device=device),
         )
         self._spare = torch.zeros_like(self.state.kept)
         self._addresses: list[int] | None = None

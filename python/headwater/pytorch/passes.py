@@ -25,10 +25,11 @@ class State(NamedTuple):
     remainder: torch.Tensor | None  # What a narrow type couldn't hold.
     types: torch.Tensor | None  # If they are mixed: an index into NARROW_TYPES, or past it.
     is_held: torch.Tensor  # One flag a row. A seal then finds no work, and a merge changes nothing.
+    growth: torch.Tensor  # For each row or each value, as in src/client/site/decay.h.
 
 
 def seal(state: State, unsettled: list[Blocks], update: Blocks) -> None:
-    work = state.kept.float() - state.model
+    work = state.kept.float() - state.model + state.growth * state.kept.float()
     if state.remainder is not None:
         work = work + state.remainder
     for earlier in unsettled:
@@ -39,6 +40,7 @@ def seal(state: State, unsettled: list[Blocks], update: Blocks) -> None:
 def merge(state: State, settled: list[Blocks], difference: Blocks) -> None:
     change = decode(difference)
     _set(state, state.model, state.model + change)
+    change = change + state.growth * state.kept.float()
     for update in settled:
         change = change - decode(update)
     if state.remainder is not None:

@@ -44,10 +44,10 @@ class Arithmetic {
   virtual void Seal(const Changes& known, bool hurry, CodedVector& update) = 0;
 
   // The rest run on the training thread. This one comes before each Seal, and takes what the loop
-  // may write to while that runs.
-  virtual void BeginSeal(Codec codec) = 0;
-  // x += changes, which have a model. Buffers are rebased onto it.
-  virtual void Merge(const Changes& changes) = 0;
+  // may write to while that runs. That Seal takes x with its `growth`, as in client/site/decay.h.
+  virtual void BeginSeal(Codec codec, std::span<const float> growth) = 0;
+  // x += growth x + changes, which have a model. Buffers are rebased onto it.
+  virtual void Merge(const Changes& changes, std::span<const float> growth) = 0;
   // x = P.
   virtual void Reset() = 0;
 

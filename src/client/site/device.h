@@ -43,12 +43,12 @@ class Device {
   virtual std::optional<Staging> Allocate(int bits) = 0;
 
   // Codes the work not sent yet. By the next call, `near_seams` has become what its codes stand
-  // for.
-  virtual void Seal(const Staging& update) = 0;
+  // for. `growth` is as in Arithmetic, here and below.
+  virtual void Seal(const Staging& update, std::span<const float> growth) = 0;
   // Adds the differences to P and to x, and takes the oldest `settled` updates from x. `lossless`
   // is one more difference, or empty.
   virtual void Merge(const std::vector<std::size_t>& staged, std::span<const float> lossless,
-                     std::size_t settled) = 0;
+                     std::size_t settled, std::span<const float> growth) = 0;
   // x = P = model, and no update is held.
   virtual void Reset(std::span<const float> model) = 0;
 

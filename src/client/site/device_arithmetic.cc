@@ -151,14 +151,14 @@ class DeviceArithmetic final : public HostArithmetic {
     if (room && !Stage(*difference, *room)) DoneOf(arrivals_.Take(*difference).value()) = 1;
   }
 
-  void BeginSeal(Codec codec) override {
-    HostArithmetic::BeginSeal(codec);
+  void BeginSeal(Codec codec, std::span<const float> growth) override {
+    HostArithmetic::BeginSeal(codec, growth);
     if (!update_ || update_->bits != codec.bits) {
       update_ = device_.Allocate(static_cast<int>(codec.bits));
     }
     if (!update_) return;
     DoneOf(*update_) = 0;
-    device_.Seal(*update_);
+    device_.Seal(*update_, growth);
   }
 
   void Seal(const Changes& known, bool hurry, CodedVector& update) override {
@@ -175,8 +175,8 @@ class DeviceArithmetic final : public HostArithmetic {
     });
   }
 
-  void Merge(const Changes& changes) override {
-    HostArithmetic::Merge(changes);
+  void Merge(const Changes& changes, std::span<const float> growth) override {
+    HostArithmetic::Merge(changes, growth);
     std::vector<std::size_t> staged;
     Floats lossless;
     for (const auto& difference : changes.models) {
@@ -189,7 +189,7 @@ class DeviceArithmetic final : public HostArithmetic {
         AddDecoded(difference->run(index), 1, difference->range(index).Of(lossless));
       });
     }
-    device_.Merge(staged, lossless, changes.updates.size());
+    device_.Merge(staged, lossless, changes.updates.size(), growth);
   }
 
   void Reset() override {

@@ -106,25 +106,31 @@ void HostArithmetic::Seal(const Changes& known, bool hurry, CodedVector& update)
     }
     const TileScratch work(range.count);
     tensors_.ReadMinus(range, range.Of(model_), *work);
+    tensors_.AddShares(range, growth_, *work);
     AddChanges(known, index, *work);
     if (!known.models.empty()) tensors_.ZeroOthers(range, *work);
     EncodeRun(index, *work, update);
   });
 }
 
-void HostArithmetic::BeginSeal(Codec /*codec*/) { tensors_.CopyBuffersIn(); }
+void HostArithmetic::BeginSeal(Codec /*codec*/, std::span<const float> growth) {
+  tensors_.CopyBuffersIn();
+  growth_.assign(growth.begin(), growth.end());
+}
 
-void HostArithmetic::Merge(const Changes& changes) {
+void HostArithmetic::Merge(const Changes& changes, std::span<const float> growth) {
   tensors_.CopyBuffersIn();
   const CodedVector& any = *changes.models.front();
   ForEach(any.runs(), /*hurry=*/true, [&](std::size_t index) {
     const Range range = any.range(index);
     if (range.first < tensors_.here().first || range.first >= tensors_.buffers().first) return;
     if (const std::span<float> weights = tensors_.InPlace(range); !weights.empty()) {
+      tensors_.AddShares(range, growth, weights);
       AddChanges(changes, index, weights);
       return;
     }
     const TileScratch change(range.count);
+    tensors_.AddShares(range, growth, *change);
     AddChanges(changes, index, *change);
     tensors_.Add(range, *change);
   });

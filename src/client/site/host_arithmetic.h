@@ -23,8 +23,8 @@ class HostArithmetic : public Arithmetic {
   void CopyModel(CodedVector& copy) override;
   [[nodiscard]] Floats BuffersOfModel() const override;
   void Seal(const Changes& known, bool hurry, CodedVector& update) override;
-  void BeginSeal(Codec codec) override;
-  void Merge(const Changes& changes) override;
+  void BeginSeal(Codec codec, std::span<const float> growth) override;
+  void Merge(const Changes& changes, std::span<const float> growth) override;
   void Reset() override;
   [[nodiscard]] std::optional<std::uint64_t> not_finite_at() const override;
 
@@ -49,7 +49,8 @@ class HostArithmetic : public Arithmetic {
   Floats model_;  // P, less `waiting_`.
   std::shared_ptr<const CodedVector> waiting_;
   BufferChanges buffer_changes_;
-  bool loop_waits_ = true;  // For the last Seal.
+  std::vector<float> growth_;  // For the next Seal.
+  bool loop_waits_ = true;     // For the last Seal.
   std::atomic<std::uint64_t> not_finite_at_ = kNowhere;
 };
 

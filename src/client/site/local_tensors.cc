@@ -10,6 +10,7 @@
 #include "base/dtypes.h"
 #include "base/try.h"
 #include "numeric/kernels.h"
+#include "numeric/tiles.h"
 
 namespace headwater {
 namespace {
@@ -87,6 +88,7 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
     } else if (is_here && all.dtype != DType::kFloat32) {
       all.remainder = local.remainders_.emplace_back(tensor.count);
     }
+    all.tensor = index;
     std::uint64_t done = 0;
     packing.place(index).ForEach([&](const Range& range) {
       local.parts_.push_back(all.Cut({done, range.count}, range));
@@ -101,7 +103,8 @@ LocalTensors::Part LocalTensors::Part::Cut(Range own, Range place) const {
   return {.range = place,
           .dtype = dtype,
           .data = data == nullptr ? data : data + own.first * FactsOf(dtype).bytes,
-          .remainder = remainder.empty() ? remainder : own.Of(remainder)};
+          .remainder = remainder.empty() ? remainder : own.Of(remainder),
+          .tensor = tensor};
 }
 
 void LocalTensors::CopyBuffersIn() {
@@ -152,6 +155,21 @@ void LocalTensors::ReadMinus(Range run, std::span<const float> base,
     Widen(overlap.dtype, overlap.data, out);
     Subtract(out, overlap.range.Of(base), out);
     AddScaled(overlap.remainder, 1, out);
+  });
+}
+
+void LocalTensors::AddShares(Range run, std::span<const float> shares, std::span<float> sum) const {
+  if (shares.empty()) return;
+  ForEachOverlap(run, [&](const Part& overlap) {
+    const float share = shares[overlap.tensor];
+    if (share == 0) return;
+    const std::span<float> out = overlap.range.Of(sum);
+    if (overlap.dtype == DType::kFloat32) {
+      return AddScaled(AsFloats(overlap.data, out.size()), share, out);
+    }
+    const TileScratch values(out.size());
+    Widen(overlap.dtype, overlap.data, *values);
+    AddScaled(*values, share, out);
   });
 }
 

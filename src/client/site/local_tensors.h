@@ -44,6 +44,8 @@ class LocalTensors {
   // These two leave alone the elements of `values` that aren't held here.
   void Read(Range run, std::span<float> values) const;
   void ReadMinus(Range run, std::span<const float> base, std::span<float> values) const;
+  // sum += each tensor's values times its share, if there are any. `sum` may be InPlace(run).
+  void AddShares(Range run, std::span<const float> shares, std::span<float> sum) const;
   // Zeroes the elements that aren't held here.
   void ZeroOthers(Range run, std::span<float> values) const;
 
@@ -57,6 +59,7 @@ class LocalTensors {
     DType dtype = DType::kFloat32;
     std::byte* data = nullptr;
     std::span<float> remainder;  // Empty for fp32.
+    std::size_t tensor = 0;
 
     // Its values `own`, as a part that lies at `place`.
     [[nodiscard]] Part Cut(Range own, Range place) const;

@@ -19,6 +19,7 @@ class Packing {
   // Refuses a part that lies outside its tensor.
   static Result<Packing> Of(const Layout& layout, const std::vector<Tensor>& tensors);
 
+  [[nodiscard]] std::size_t tensors() const { return indexes_.size(); }
   [[nodiscard]] std::size_t index_in_layout(std::size_t tensor) const { return indexes_[tensor]; }
   // Of the whole vector. All that follows is of the packed one.
   [[nodiscard]] const Share& held() const { return held_; }

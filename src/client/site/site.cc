@@ -156,9 +156,10 @@ class TrainingSite final : public Site {
                                "tensors: the learning rate times the optimizer's weight decay",
                                tensors_)};
     }
+    const std::vector<float> left = weights_->ReportDecay(shares);
     work_.decay.resize(tensors_);
     for (std::size_t index = 0; index < tensors_; ++index)
-      work_.decay[in_layout_[index]] += shares[index];
+      work_.decay[in_layout_[index]] += left[index];
     return {};
   }
 

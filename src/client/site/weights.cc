@@ -22,7 +22,11 @@ Weights::Weights(Layout layout, Packing packing, std::unique_ptr<Arithmetic> ari
       packing_(std::move(packing)),
       updates_(layout_.parameter_values(), packing_.seams()),
       models_(layout_.parameter_values(), packing_.seams()),
-      arithmetic_(std::move(arithmetic)) {}
+      arithmetic_(std::move(arithmetic)) {
+  for (std::size_t index = 0; index < packing_.tensors(); ++index) {
+    decay_.AddTensor(layout_.tensors()[packing_.index_in_layout(index)]);
+  }
+}
 
 Status Weights::Divide(std::uint32_t stripes) {
   if (stripes_ == stripes) return {};
@@ -81,13 +85,16 @@ std::shared_ptr<const CodedVector> Weights::CopyOfModel() {
 
 void Weights::Merge() {
   const Changes changes = TakeUnmerged();
-  if (!changes.models.empty()) arithmetic_->Merge(changes);
+  if (changes.models.empty()) return;
+  arithmetic_->Merge(changes, decay_.Growth());
+  decay_.Clear();
 }
 
 void Weights::Reset() {
   const std::scoped_lock lock(model_mutex_);
   TakeUnmerged();
   unsettled_.clear();
+  decay_.Clear();
   arithmetic_->Reset();
 }
 

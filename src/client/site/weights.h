@@ -1,7 +1,8 @@
 // The site's side of the update rule: which codes each pass over the weights gets.
 //
 // With x the loop's weights and P the last regional model,
-//   x = P - (changes that aren't merged yet) + (unsettled updates) + (work not sent yet).
+//   x = P - (changes that aren't merged yet) + (unsettled updates) + (work not sent yet)
+//         - (weight decay since the last merge).
 // Arithmetic holds x and P. The other terms stay in the codes that they travel in.
 #pragma once
 
@@ -14,6 +15,7 @@
 #include "base/ids.h"
 #include "client/site/arithmetic.h"
 #include "client/site/coded_vector.h"
+#include "client/site/decay.h"
 #include "client/site/packing.h"
 
 namespace headwater {
@@ -53,7 +55,9 @@ class Weights {
   // x = P, which drops all work that P doesn't hold.
   void Reset();
   // Comes before a Seal.
-  void BeginSeal(Codec codec) { arithmetic_->BeginSeal(codec); }
+  void BeginSeal(Codec codec) { arithmetic_->BeginSeal(codec, decay_.Growth()); }
+  // As Decay::Report, in the order in which the site lists its tensors.
+  std::vector<float> ReportDecay(std::span<const float> shares) { return decay_.Report(shares); }
   // Only before the background thread starts.
   [[nodiscard]] std::optional<Digest> DigestOfModel() const {
     return arithmetic_->DigestOfModel(layout_);
@@ -76,6 +80,7 @@ class Weights {
   CodedVectorPool updates_;
   CodedVectorPool models_;
   std::unique_ptr<Arithmetic> arithmetic_;
+  Decay decay_;  // Only for the training thread.
 
   std::mutex model_mutex_;  // Held through each pass over P. Comes before unmerged_mutex_.
   std::deque<Unsettled> unsettled_;

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/convert.h"
 #include "base/digest.h"
+#include "numeric/kernels.h"
 
 namespace headwater::regional {
 
@@ -18,7 +19,6 @@ using Move = RegionalTier::Move;
 void AddUpdate(Pass& pass, const SiteUpdate& update, float weight, bool plain = false) {
   Pass::Weighted& weighted = *pass.add_updates();
   weighted.set_update(update.id);
-  weighted.mutable_decay()->Add(update.decay.begin(), update.decay.end());
   weighted.set_weight(weight);
   weighted.set_plain(plain);
 }
@@ -78,6 +78,9 @@ Pass RegionalModel::Fold(std::span<const SiteUpdate> updates, double seconds, In
   for (Pass::Weighted& update : *pass.mutable_updates()) {
     update.set_weight(static_cast<float>(update.weight() * round.scale));
   }
+  for (const float share : std::exchange(decay_, {})) {
+    pass.add_decay(static_cast<float>(std::min(1.0, share * round.scale)));
+  }
   if (has_gathered) pass.set_gathered_weight(static_cast<float>(round.scale));
   coming_.value().outcomes = std::move(round.outcomes);
   return pass;
@@ -127,6 +130,9 @@ void RegionalModel::Enter(std::span<const SiteUpdate> updates, Instant now, Pass
   for (std::size_t index = 0; index < updates.size(); ++index) {
     if (const auto& weight = weights[index]) {
       AddUpdate(pass, updates[index], weight->weight, weight->plain);
+      const std::vector<float>& decay = updates[index].decay;
+      decay_.resize(std::max(decay_.size(), decay.size()));
+      AddScaled(decay, weight->weight, std::span(decay_).first(decay.size()));
     } else {
       pass.add_refused(updates[index].id);
     }
@@ -136,6 +142,7 @@ void RegionalModel::Enter(std::span<const SiteUpdate> updates, Instant now, Pass
 void RegionalModel::Reset(const std::shared_ptr<const Layout>& layout) {
   layout_ = layout;
   delta_.Reset(layout);
+  decay_.clear();
 }
 
 void RegionalModel::Hold(const Version& version, const Progress& progress) {

@@ -96,6 +96,7 @@ class RegionalModel {
   Progress progress_;
   RegionalLabel label_;  // Of P.
   OpenDelta delta_;
+  std::vector<float> decay_;  // Of the round so far, as in RegionPass but before its scale.
 };
 
 }  // namespace headwater::regional

@@ -67,10 +67,10 @@ void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
 }
 
 EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
-                                   float gain) {
+                                   std::span<const float> decay) {
   Scale(gathered_weight, writers_);
   GatherWrites(updates, std::bind_front(&RegionalVectors::FoldWrites, this));
-  steps_.Make(updates, gathered_weight, gain,
+  steps_.Make(updates, gathered_weight, decay,
               [&](const Range& values, const RoundSteps::Step& step) {
                 const Range local = Local(values);
                 const SharedVectors::Locks locks = shared_.Lock(local);

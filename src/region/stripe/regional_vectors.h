@@ -28,7 +28,8 @@ class RegionalVectors {
 
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
   // For buffers, s takes R to the mean of the round's writes.
-  EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight, float gain);
+  EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
+                    std::span<const float> decay);
   // P = R.
   void PublishExactly();
   // R = `model`.

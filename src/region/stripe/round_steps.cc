@@ -159,7 +159,7 @@ RoundSteps::Sums RoundSteps::Vectors::Of(const Range& part) {
 
 RoundSteps::RoundSteps(const Layout& layout, const Range& stripe,
                        const std::optional<PanelRule>& rule)
-    : stripe_(stripe), tensors_(layout.tensors().size()), rule_(rule), bands_{{{stripe.first, 0}}} {
+    : stripe_(stripe), rule_(rule), bands_{{{stripe.first, 0}}} {
   for (const Panel& panel : PanelsOf(layout, stripe)) {
     if (bands_.back().values.count >= kLeastBandValues) {
       bands_.push_back({{bands_.back().values.end(), 0}});
@@ -204,27 +204,32 @@ void RoundSteps::Gather(std::span<const WeightedUpdate> updates) {
       Urgency::kUrgent);
 }
 
-void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_weight, float gain,
-                      const Taker& take) {
+void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_weight,
+                      std::span<const float> decay, const Taker& take) {
   if (!gathered_totals_) gathered_weight = 0;
   Totals totals = std::exchange(gathered_totals_, std::nullopt).value_or(Totals());
   totals.weight *= gathered_weight;
-  Scale(gathered_weight, totals.decay);
   totals.any_plain = totals.any_plain && gathered_weight != 0;
   Count(updates, totals);
   if (stripe_.count == 0 || (totals.weight <= 0 && !totals.any_plain)) return;
 
   const auto make_band = [&](std::size_t index) {
     take(bands_[index].values, [&](std::span<const float> regional) {
-      return MakeBand(bands_[index], {updates, gathered_weight, gain, totals}, regional);
+      const Band& band = bands_[index];
+      const std::span<float> step = MakeBand(band, {updates, gathered_weight, totals});
+      for (const Panel& panel : band.panels) {
+        if (panel.tensor >= decay.size() || decay[panel.tensor] == 0) continue;
+        const Range own = From(band.values.first, panel.values);
+        AddScaled(own.Of(regional), -decay[panel.tensor], own.Of(step));
+      }
+      return step;
     });
   };
   ParallelFor(ThreadsForPass(stripe_.count), bands_.size(), make_band, Urgency::kUrgent);
 }
 
 // Piece by piece, so that the sums stay in the nearest caches until their panel has taken them.
-std::span<const float> RoundSteps::MakeBand(const Band& band, const Round& round,
-                                            std::span<const float> regional) {
+std::span<float> RoundSteps::MakeBand(const Band& band, const Round& round) {
   thread_local Vectors room;
   const bool reshapes = round.totals.weight > 0;
   const Range blocks = BlocksOf(band.values);
@@ -246,12 +251,8 @@ std::span<const float> RoundSteps::MakeBand(const Band& band, const Round& round
     Sum(runs, piece, sums);
     for (; reshapes && panel != band.panels.end() && panel->values.first < piece.end(); ++panel) {
       const Range& all = panel->values;
-      if (!step) {
-        step = {*panel, From(band.values.first, all).Of(regional), round.gain,
-                From(blocks.first, all).Of(values)};
-      }
+      if (!step) step = {*panel, From(blocks.first, all).Of(values)};
       const std::uint64_t next = all.first + step->taken;
-      sums.reshaped.decay = round.totals.decay[panel->tensor];
       step->Take(sums.reshaped.Of({next - piece.first, std::min(all.end(), piece.end()) - next}));
       if (all.end() > piece.end()) break;
       std::exchange(step, std::nullopt)->Finish(rule_.value());
@@ -264,16 +265,12 @@ std::span<const float> RoundSteps::MakeBand(const Band& band, const Round& round
 }
 
 void RoundSteps::Count(std::span<const WeightedUpdate> updates, Totals& totals) const {
-  totals.decay.resize(tensors_);
   for (const WeightedUpdate& update : updates) {
     if (IsPlain(update)) {
       totals.any_plain = true;
       continue;
     }
     totals.weight += update.weight;
-    if (update.decay.size() == tensors_) {
-      AddScaled(update.decay, update.weight, totals.decay);
-    }
   }
 }
 

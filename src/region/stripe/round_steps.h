@@ -31,9 +31,10 @@ class RoundSteps {
   void Gather(std::span<const WeightedUpdate> updates);
 
   // Hands each band of the step to `take`, on several threads. The weights of what was gathered are
-  // multiplied by `gathered_weight`. `gain` is as in MakeStep.
-  void Make(std::span<const WeightedUpdate> updates, float gathered_weight, float gain,
-            const Taker& take);
+  // multiplied by `gathered_weight`. The step also takes the share `decay` off each tensor
+  // of R, as far as there are shares.
+  void Make(std::span<const WeightedUpdate> updates, float gathered_weight,
+            std::span<const float> decay, const Taker& take);
 
  private:
   // Consecutive panels, with any padding around them.
@@ -57,25 +58,21 @@ class RoundSteps {
   };
   struct Totals {
     float weight = 0;
-    std::vector<float> decay;  // Of each tensor.
     bool any_plain = false;
   };
   struct Round {
     std::span<const WeightedUpdate> updates;
     float gathered_weight;
-    float gain;
     const Totals& totals;
   };
 
-  std::span<const float> MakeBand(const Band& band, const Round& round,
-                                  std::span<const float> regional);
+  std::span<float> MakeBand(const Band& band, const Round& round);
   [[nodiscard]] bool IsPlain(const WeightedUpdate& update) const { return !rule_ || update.plain; }
   void Count(std::span<const WeightedUpdate> updates, Totals& totals) const;
   // `piece` is whole blocks of one run, and comes after those that `runs` has given.
   void Sum(RunFinder& runs, const Range& piece, const Sums& sums) const;
 
   Range stripe_;
-  std::size_t tensors_;
   std::optional<PanelRule> rule_;
   std::vector<Band> bands_;
   // Only a region with more sites than credit gathers.

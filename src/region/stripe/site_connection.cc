@@ -13,8 +13,9 @@ namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kMostQueuedMessages = 4096;
-// Only a hello is large. A chunk of single blocks needs a third of this.
-constexpr std::size_t kLargestLaterHeader = std::size_t{128} << 10;
+// Only a hello is larger than an offer, which has each tensor's weight decay.
+constexpr std::size_t kLargestLaterHeader = std::size_t{512} << 10;
+static_assert(kLargestLaterHeader > (Layout::kMaxTensors + 10'000) * sizeof(float));
 // Lossless values, and the few bytes that each run adds.
 constexpr std::size_t kMostChunkBytes = kChunkValues * (sizeof(float) + 1);
 // In units of T. A peer whose heartbeats go on while its transfer doesn't would hold credit for

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/convert.h"
+#include "numeric/kernels.h"
 
 namespace headwater::regional {
 
@@ -30,8 +31,11 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   if (pass.kind() == Pass::GATHER) {
     vectors.Gather(work.updates);
   } else if (pass.kind() == Pass::FOLD) {
+    // The global tier will multiply the step by the gain in the end.
+    std::vector<float> decay(pass.decay().begin(), pass.decay().end());
+    Scale(1 / gain_, decay);
     done.model =
-        std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight(), gain_));
+        std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight(), decay));
   } else if (pass.kind() == Pass::COPY) {
     done.model = std::make_shared<EncodedModel>(
         vectors.EncodePublished(pass.portion(), std::max(1U, pass.portions())));

@@ -1,0 +1,50 @@
+"""AdamW's weight decay acts as it does alone, in each type and on each kind of device."""
+
+import pytest
+import torch
+from local_run import step_until
+from loops import Climber
+from torch import nn
+
+SIZES = {"plain": 300, "decayed": 40_000, "short": 50, "also_plain": 77}
+
+
+def decay_alone(run, device, dtype, share, **options):
+    """Returns the export, and the weights of the same steps made alone."""
+
+    def make():
+        model = nn.ParameterDict(
+            [(name, torch.linspace(1, 2, size).to(device, dtype)) for name, size in SIZES.items()]
+        )
+        groups = [
+            {"params": [each], "weight_decay": 0 if "plain" in name else share}
+            for name, each in model.items()
+        ]
+        return model, torch.optim.AdamW(groups, lr=1, **options)
+
+    (model, optimizer), (alone, own_optimizer) = make(), make()
+    loop, steps = Climber(run, model, optimizer), []
+
+    def step():
+        for each in (*model.values(), *alone.values()):
+            each.grad = torch.zeros_like(each)
+        optimizer.step()
+        own_optimizer.step()
+        steps.append(None)
+
+    step_until(lambda: len(steps) >= 100 and loop.site.version.number >= 5, step)
+    return loop.finish(), alone.cpu().state_dict()
+
+
+def test_each_tensor_gets_its_own_decay_once(run, device):
+    export, alone = decay_alone(run, device, torch.float32, 1e-4)
+    lost = 1 - alone["decayed"][0].item()
+    for name, expected in alone.items():
+        assert (export[name] / expected - 1).abs().max() <= 0.05 * lost, name
+
+
+@pytest.mark.parametrize("fused", [False, True])
+def test_decay_that_bf16_rounds_away_leaves_the_weights_as_they_are(any_run, fused):
+    export, alone = decay_alone(any_run, "cpu", torch.bfloat16, 1e-3, fused=fused)
+    for name, expected in alone.items():
+        assert torch.equal(export[name], expected), name

@@ -1,0 +1,57 @@
+"""Weight decay acts once, under the default rule and codecs."""
+
+import time
+
+import numpy as np
+import pytest
+from headwater import ArraySite
+from local_run import PATIENCE_S, REGIONS, LocalRun, step_until
+
+DECAY, STEPS = 2e-4, 300
+IDLE = np.arange(256) % 8 == 0
+
+
+def times_that_decay_acts(folder, reported):
+    """In the columns of a matrix that get no gradient, beside others that get noise."""
+    random = np.random.default_rng(0)
+    first = 0.06 * random.standard_normal((64, 256), np.float32)
+    with LocalRun(folder, hub="") as run:
+        models = [first.copy() for _ in range(4)]
+        sites = [
+            run.join(ArraySite, {"w": weights}, region=region)
+            for weights, region in zip(models, 2 * REGIONS, strict=True)
+        ]
+        for _ in range(STEPS):
+            for site, weights in zip(sites, models, strict=True):
+                weights *= np.float32(1 - DECAY)
+                weights += 1e-3 * random.standard_normal(first.shape, np.float32) * ~IDLE
+                site.step(1, decay=reported)
+            time.sleep(0.02)
+        for site in sites:
+            site.leave(PATIENCE_S)
+        before, after = first[:, IDLE], run.exported()["w"].reshape(first.shape)[:, IDLE]
+        steps = sites[-1].progress.steps
+    left = np.vdot(after, before) / np.vdot(before, before)
+    drift = np.linalg.norm(after - left * before) / np.linalg.norm(before)
+    return np.log(left) / np.log(1 - DECAY) / steps, drift
+
+
+def test_reported_decay_acts_once_on_values_without_gradient(tmp_path):
+    times, drift = times_that_decay_acts(tmp_path / "run", DECAY)
+    assert 0.5 < times < 1.3
+    assert drift < 0.001
+
+
+@pytest.mark.xfail(reason="decay that a site doesn't report is amplified as work", strict=True)
+def test_unreported_decay_acts_once(tmp_path):
+    assert times_that_decay_acts(tmp_path / "run", 0)[0] < 1.3
+
+
+def test_a_site_with_very_many_tensors_may_report_decay(run):
+    weights = np.ones((40_000, 1), np.float32)
+    site = run.join(ArraySite, {str(index): row for index, row in enumerate(weights)})
+    weights *= np.float32(0.99)
+    site.step(1, decay=0.01)
+    step_until(lambda: site.receipts, lambda: site.step(0))
+    site.leave(PATIENCE_S)
+    assert np.concatenate([*run.exported().values()]) == pytest.approx(0.99)
