@@ -41,4 +41,17 @@ inline std::uint32_t CountFp32(const std::vector<TensorSpec>& tensors) {
   }));
 }
 
+// The same, with those that a site holds in another type: only fp32 is then sure to hold its work.
+// So it is over CountFp32 just if the run's types would round that work.
+inline std::uint32_t CountNeedingFp32(const std::vector<TensorSpec>& run,
+                                      const std::vector<DType>& sites) {
+  std::uint32_t count = 0;
+  for (std::size_t index = 0; index < std::min(run.size(), sites.size()); ++index) {
+    const TensorSpec& tensor = run[index];
+    if (tensor.buffer || !tensor.fingerprint.empty()) continue;
+    count += tensor.dtype == DType::kFloat32 || tensor.dtype != sites[index] ? 1 : 0;
+  }
+  return count;
+}
+
 }  // namespace headwater

@@ -76,6 +76,8 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
                       .unanswered = hello.unanswered(),
                       .incarnation = hello.incarnation(),
                       .launch = hello.launch()};
+  for (const TensorSpec& tensor : applicant.layout->tensors())
+    applicant.types.push_back(tensor.dtype);
   applicant.fp32_tensors = CountFp32(applicant.layout->tensors());
   if (hello.awaits_size() + hello.unanswered().first_updates_size() > kMostAwaited) {
     return Refuse("a site may await the verdicts on at most {} deltas", kMostAwaited);

@@ -28,7 +28,8 @@ struct Applicant {
   std::uint32_t ranks = 1;
   std::uint64_t session = 0;
   std::shared_ptr<const Layout> layout;
-  std::uint32_t fp32_tensors = 0;  // Of its own layout, which the run's may replace.
+  std::vector<DType> types;        // Of its own layout, which the run's may replace.
+  std::uint32_t fp32_tensors = 0;  // As CountNeedingFp32, once the run's layout is known.
   Share holds;
   std::optional<Version> newest_seen;  // No older than held's version.
   std::optional<RegionalLabel> held;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/try.h"
+
 namespace headwater::regional {
 namespace {
 
@@ -17,6 +19,20 @@ void Admission::Published(std::shared_ptr<const Layout> layout, const Version& v
   version_ = version.number;
   recent_digests_[version.number] = version.digest;
   if (recent_digests_.size() > kRecentDigests) recent_digests_.erase(recent_digests_.begin());
+}
+
+void Admission::ForgetResumed(std::shared_ptr<const Layout> run_layout) {
+  run_layout_ = std::move(run_layout);
+  recent_digests_.clear();
+}
+
+bool Admission::Fits(const Applicant& rank) const {
+  return layout_ && (layout_ == rank.layout || layout_->Matches(rank.layout->tensors()).ok());
+}
+
+bool Admission::Contradicts(const Version& seen) const {
+  const auto known = recent_digests_.find(seen.number);
+  return known != recent_digests_.end() && known->second != seen.digest;
 }
 
 void Admission::NoteClaim(const SiteEntry& site) {
@@ -39,14 +55,11 @@ void Admission::Vouch(const Version& version, bool ours) {
 }
 
 Status Admission::CheckRun(const SiteEntry& site) const {
-  if (layout_ && layout_ != site.first().layout) {
-    if (Status status = layout_->Matches(site.first().layout->tensors()); !status.ok()) {
-      return status;
-    }
+  if (run_layout_ && !(recovered_ && Fits(site.first()))) {
+    HW_TRY(run_layout_->Matches(site.first().layout->tensors()));
   }
   const std::optional<Version> seen = site.newest_seen();
   if (!seen) return {};
-  const auto known = recent_digests_.find(seen->number);
   const auto vouched = vouched_.find({seen->number, seen->digest});
   if (vouched != vouched_.end() && !vouched->second) {
     return Error{
@@ -56,11 +69,12 @@ Status Admission::CheckRun(const SiteEntry& site) const {
                     "disks put back from a backup, start the site again without its old checkpoint",
                     seen->number, seen->digest.Hex())};
   }
-  if (known == recent_digests_.end() || known->second == seen->digest) return {};
-  return Error{ErrorCode::kRefused,
-               fmt::format("this site is from another run: it has seen version {} as {}, and here "
-                           "that version is {}; start it without its old checkpoint",
-                           seen->number, seen->digest.Hex(), known->second.Hex())};
+  if (!recovered_ || !Contradicts(*seen)) return {};
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("this site is from another run: it has seen version {} as {}, and here "
+                  "that version is {}; start it without its old checkpoint",
+                  seen->number, seen->digest.Hex(), recent_digests_.at(seen->number).Hex())};
 }
 
 Admission::Decision Admission::Decide(const SiteEntry& site) const {
@@ -69,8 +83,10 @@ Admission::Decision Admission::Decide(const SiteEntry& site) const {
   if (Status status = CheckRun(site); !status.ok()) return {kRefuse, status.error().message};
   if (!site.attached()) return {kWait, "its connections to the hub's other stripes"};
   if (!layout_) return {kWait, "the hub's first model"};
-  if (!recovered_ && !site.held()) return {kWait, "the hub's recovery"};
   const std::optional<Version> seen = site.newest_seen();
+  if (!recovered_ && (!site.held() || !Fits(site.first()) || (seen && Contradicts(*seen)))) {
+    return {kWait, "the hub's recovery"};
+  }
   if (seen && (seen->number > version_ || (recovered_ && !recent_digests_.contains(seen->number) &&
                                            !vouched_.contains({seen->number, seen->digest})))) {
     return {kWait, fmt::format("version {}, which it has seen before", seen->number)};
@@ -88,6 +104,7 @@ std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, I
   for (const auto& [id, site] : roster.sites()) {
     if (site.admitted || !site.complete() || !site.attached()) continue;
     if (!site.newest_seen() && !fresh) fresh = Request{id, std::nullopt};
+    if (layout_ && !Fits(site.first())) continue;
     const std::optional<RegionalLabel> held = site.held();
     if (held && (!newest || age(*held) > age(*newest->label))) newest = Request{id, held};
   }

@@ -31,7 +31,7 @@ class Admission {
   // Sites can get this model now.
   void Published(std::shared_ptr<const Layout> layout, const Version& version);
   // The region is about to take its first version from the hub. Earlier ones came from sites.
-  void ForgetResumed() { recent_digests_.clear(); }
+  void ForgetResumed(std::shared_ptr<const Layout> run_layout);
   void Recovered() { recovered_ = true; }
   void WantFirstWeights(bool wanted) { first_weights_wanted_ = wanted; }
 
@@ -47,14 +47,23 @@ class Admission {
   // The site to ask for its weights now, if any. Call it only while no other is being asked.
   std::optional<Request> ChooseDonor(const Roster& roster, Instant now);
 
+  // Of the region's model, which may have come from a site, even from one of another run.
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
+  // As the ledger has it. Null until the hub has given a version. No other is a ground for refusal.
+  [[nodiscard]] const std::shared_ptr<const Layout>& run_layout() const { return run_layout_; }
+  // Whether the region has a model, with these tensors.
+  [[nodiscard]] bool Fits(const Applicant& rank) const;
 
  private:
+  // Whether the region has another version of that number.
+  [[nodiscard]] bool Contradicts(const Version& seen) const;
+
   Duration resume_window_;
   std::optional<Instant> first_return_;
   bool first_weights_wanted_ = false;
   bool recovered_ = false;
   std::shared_ptr<const Layout> layout_;  // Null until there is a model.
+  std::shared_ptr<const Layout> run_layout_;
   std::uint64_t version_ = 0;
   std::map<std::uint64_t, Digest> recent_digests_;
   using Claim = std::pair<std::uint64_t, Digest>;

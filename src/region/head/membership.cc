@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/convert.h"
+#include "base/dtypes.h"
 #include "base/try.h"
 #include "region/head/screen.h"
 
@@ -50,6 +51,17 @@ void Membership::Seeded(proto::RegionPass::Kind pass) {
   }
   seeding_ = false;
   review_due_ = true;
+}
+
+void Membership::OnRunLayout(const std::shared_ptr<const Layout>& layout) {
+  Revise().ForgetResumed(layout);
+  for (const auto& [connection, place] : roster_.places()) CountFp32(place.rank->hello);
+}
+
+void Membership::CountFp32(Applicant& rank) const {
+  if (const auto& run = admission_.run_layout()) {
+    rank.fp32_tensors = CountNeedingFp32(run->tensors(), rank.types);
+  }
 }
 
 void Membership::SetDrained(bool drained) {
@@ -100,20 +112,21 @@ void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant n
 }
 
 Status Membership::CheckModel(Applicant& applicant) const {
-  // A herd then costs the memory of one layout.
-  if (const auto& layout = admission_.layout()) {
-    HW_TRY(layout->Matches(applicant.layout->tensors()));
-    applicant.layout = layout;
-  }
+  const auto& run = admission_.run_layout();
+  if (run) HW_TRY(run->Matches(applicant.layout->tensors()));
+  CountFp32(applicant);
+  // A herd then costs the memory of one layout. A site that may give version 0 keeps its own.
+  if ((run || applicant.held) && admission_.Fits(applicant)) applicant.layout = admission_.layout();
   return applicant.layout->FitsStripes(stripes_.size());
 }
 
 bool Membership::Differs(const Applicant& applicant) const {
-  return admission_.layout() && !admission_.layout()->Matches(applicant.layout->tensors()).ok();
+  const auto& run = admission_.run_layout();
+  return run && !run->Matches(applicant.layout->tensors()).ok();
 }
 
 bool Membership::IsReordered(const Applicant& applicant) const {
-  return Differs(applicant) && admission_.layout()->MatchesInAnyOrder(*applicant.layout);
+  return Differs(applicant) && admission_.run_layout()->MatchesInAnyOrder(*applicant.layout);
 }
 
 void Membership::OnAttached(ConnectionId connection) {
@@ -209,7 +222,8 @@ void Membership::Review() {
 void Membership::Admit(SiteEntry& site) {
   site.admitted = true;
   std::vector<TensorSpec> constants;
-  std::ranges::copy_if(admission_.layout()->tensors(), std::back_inserter(constants),
+  const Layout& run = admission_.run_layout() ? *admission_.run_layout() : *admission_.layout();
+  std::ranges::copy_if(run.tensors(), std::back_inserter(constants),
                        [](const TensorSpec& tensor) { return !tensor.fingerprint.empty(); });
   proto::ToSite message;
   *message.mutable_constants() = ToProto(constants);
@@ -278,7 +292,7 @@ void Membership::SendRefusal(ConnectionId connection, const std::string& reason,
   message.mutable_refusal()->set_reason(reason);
   message.mutable_refusal()->set_name_in_use(ground == Ground::kNameInUse);
   if (ground == Ground::kOtherModel) {
-    *message.mutable_refusal()->mutable_model() = ToProto(admission_.layout()->tensors());
+    *message.mutable_refusal()->mutable_model() = ToProto(admission_.run_layout()->tensors());
   }
   message.mutable_refusal()->set_silence_s(ToSeconds(silence_));
   driver_.Send(connection, std::move(message));

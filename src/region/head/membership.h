@@ -46,6 +46,8 @@ class Membership {
 
   void WantFirstWeights() { admission_.WantFirstWeights(!has_first_weights_); }
   void Seeded(proto::RegionPass::Kind pass);
+  // Just before the region takes its first version from the hub.
+  void OnRunLayout(const std::shared_ptr<const Layout>& layout);
   void SetDrained(bool drained);
   void SetAdrift(bool adrift);
   // For good.
@@ -76,6 +78,7 @@ class Membership {
   };
 
   Status CheckModel(Applicant& applicant) const;
+  void CountFp32(Applicant& rank) const;
   void Welcome(ConnectionId connection, const Applicant& hello);
   void Review();
   void Admit(SiteEntry& site);

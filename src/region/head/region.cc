@@ -125,7 +125,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
                        const Progress& progress) {
   HW_CHECK(held() || model_.MoveOnto(*layout, version) == RegionalTier::Move::kOn);
   passes_.SetSealing(std::nullopt);  // The stripes do one of these at a time.
-  if (!model_.adopted()) membership_.Revise().ForgetResumed();
+  if (!model_.adopted()) membership_.OnRunLayout(layout);
   const bool was_starting = model_.must_start();
   model_.Adopted(layout, version, progress);
   if (was_starting) return;
