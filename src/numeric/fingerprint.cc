@@ -40,7 +40,12 @@ void AddRow(std::span<const float> row, std::span<const Waves> across, const Wav
 
 }  // namespace
 
-double PrecisionOf(DType dtype) { return kPrecisions.at(static_cast<std::size_t>(dtype)); }
+double PrecisionOf(DType dtype) {
+  if (dtype == DType::kFloat64) return 0x1p-52;
+  if (dtype == DType::kFloat8E4M3) return 0x1p-3;
+  if (dtype == DType::kFloat8E5M2) return 0x1p-2;
+  return dtype <= DType::kFloat16 ? kPrecisions.at(static_cast<std::size_t>(dtype)) : 0;
+}
 
 bool IsOfFloats(const std::vector<double>& fingerprint) {
   return fingerprint.size() == 5 && std::ranges::count(kPrecisions, fingerprint[0]) == 1;

@@ -11,9 +11,9 @@
 
 namespace headwater {
 
-// The gap above 1 in a type of weights.
+// The gap above 1 in a type of floats, or zero for integers.
 double PrecisionOf(DType dtype);
-// Whether it was taken of such a type.
+// Whether it was taken of fp32, bf16 or fp16.
 bool IsOfFloats(const std::vector<double>& fingerprint);
 
 // A row is all that has one index of the first dimension.

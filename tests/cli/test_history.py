@@ -1,13 +1,11 @@
 """Kept versions, and going back to one."""
 
-import json
 import shutil
 import signal
 
 import pytest
 from command import REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
-from safetensors.numpy import load_file
 
 
 @pytest.fixture(params=[1, 2], ids=["one-stripe", "two-stripes"])
@@ -36,20 +34,6 @@ def pin_newest(hubs):
     output("pin", hubs.folder, version)
     output("resume", hubs.folder)
     return version
-
-
-def test_an_export_in_parts_has_the_tensors_of_a_whole_one(hubs):
-    version, folder = pin_newest(hubs), hubs.root / "parts"
-    export(hubs, version)
-    for part in (1, 2, 3):
-        output("export", hubs.folder, folder, "--version", version, "--parts=3", "--part", part)
-    files = json.loads((folder / "model.safetensors.index.json").read_text())["weight_map"]
-    assert len(set(files.values())) == 3
-    whole = load_file(hubs.root / "model")
-    assert files.keys() == whole.keys()
-    for name, file in files.items():
-        assert (load_file(folder / file)[name] == whole[name]).all()
-    assert "needs --version" in refusal("export", hubs.folder, folder, "--parts=3")
 
 
 def test_history_thins_out_and_a_pin_outlasts_it_and_a_lost_disk(hubs):

@@ -1,8 +1,6 @@
 // `headwater export`.
 #include <fmt/format.h>
 
-#include <functional>
-#include <map>
 #include <thread>
 
 #include "base/try.h"
@@ -22,8 +20,6 @@ struct Arguments : ReaderArguments {
   double shard_gb = 5;
   bool sharded = false;
   std::optional<std::uint64_t> version;
-  std::uint32_t part = 1;
-  std::uint32_t parts = 1;
 };
 
 constexpr Duration kRetry = std::chrono::milliseconds(100);
@@ -91,67 +87,46 @@ Result<Source> FindSource(const ClusterFolder& cluster, const Arguments& argumen
   });
 }
 
-Result<std::optional<DType>> TypeNamed(const std::string& name) {
-  const std::map<std::string, std::optional<DType>> types{{"", std::nullopt},
-                                                          {"fp32", DType::kFloat32},
-                                                          {"bf16", DType::kBFloat16},
-                                                          {"fp16", DType::kFloat16}};
-  if (const auto found = types.find(name); found != types.end()) return found->second;
-  return Error{ErrorCode::kInvalid, "--dtype must be fp32, bf16 or fp16"};
-}
-
 // Without them, `from_pretrained` would make a model's frozen tensors up.
-Status AddFrozen(const ClusterFolder& cluster, Model& model) {
+Result<FrozenTensors> FindFrozen(const ClusterFolder& cluster, const Model& model) {
   const Path file = cluster.dir / kFirstWeightsFile;
-  const auto frozen = [](const TensorSpec& tensor) { return !tensor.fingerprint.empty(); };
   if (cluster.config.first_weights.empty() || !Exists(file) ||
-      std::ranges::none_of(model.tensors, frozen)) {
-    return {};
+      std::ranges::none_of(model.tensors, IsFrozen)) {
+    return FrozenTensors();
   }
   const Result<FirstModel> first = FirstModel::Open(file);
   HW_TRY(first);
   HW_TRY(first->Is(cluster.config.first_weights));
-  return first->AddFrozen(model);
+  return FrozenTensors::From(file, model.tensors);
 }
 
 Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptions& options,
              const Arguments& arguments) {
   const Path out = arguments.out;
-  if (std::error_code error; !arguments.sharded && arguments.parts == 1 && out.has_filename() &&
-                             !std::filesystem::is_directory(out, error)) {
+  if (std::error_code error;
+      !arguments.sharded && out.has_filename() && !std::filesystem::is_directory(out, error)) {
     return WriteSafetensors(model, options, out);
   }
   const Path folder = out.has_filename() ? out : out.parent_path();
-  HW_TRY(arguments.parts > 1
-             ? WriteModelPart(model, options, folder, arguments.part - 1, arguments.parts)
-             : WriteModelFolder(model, options, folder,
-                                static_cast<std::uint64_t>(arguments.shard_gb * 1e9)));
-  return CopyCompanionFiles(cluster.dir / kModelFilesFolder, folder);
-}
-
-std::vector<bool> InPart(const Arguments& arguments, const std::vector<TensorSpec>& tensors) {
-  std::vector<bool> wanted;
-  for (const std::uint32_t file : DealTensors(tensors, arguments.parts)) {
-    wanted.push_back(file + 1 == arguments.part);
+  // Otherwise they are an earlier run's.
+  if (!cluster.config.first_weights.empty()) {
+    HW_TRY(CopyCompanionFiles(cluster.dir / kModelFilesFolder, folder));
   }
-  return wanted;
+  return WriteModelFolder(model, options, folder,
+                          static_cast<std::uint64_t>(arguments.shard_gb * 1e9));
 }
 
 Status RunExport(const Arguments& arguments) {
-  if (arguments.part > arguments.parts || (arguments.parts > 1 && !arguments.version)) {
-    return Error{ErrorCode::kInvalid,
-                 "--part must be at most --parts, which needs --version so that all are of one"};
-  }
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
-  const auto dtype = TypeNamed(arguments.dtype);
+  const auto dtype = WeightTypeNamed(arguments.dtype);
   HW_TRY(dtype);
   const auto source = FindSource(*cluster, arguments);
   HW_TRY(source);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);
-  auto model = Persist(FromSeconds(arguments.timeout_s), [&] {
-    return (*reader)->ReadTensors(arguments.version, std::bind_front(InPart, arguments));
+  const auto model = Persist(FromSeconds(arguments.timeout_s), [&] {
+    return arguments.version ? (*reader)->ReadVersion(*arguments.version) : (*reader)->ReadNewest();
   });
   if (arguments.version && !model.ok() && model.error().code == ErrorCode::kNotFound) {
     return Error{ErrorCode::kNotFound,
@@ -164,10 +139,18 @@ Status RunExport(const Arguments& arguments) {
                  fmt::format("the hub gave version {}, and {} is acknowledged; try again",
                              model->version.number, source->at_least)};
   }
-  HW_TRY(AddFrozen(*cluster, *model));
-  HW_TRY(Write(*cluster, *model, {cluster->config.run, *dtype, arguments.repeat_tied}, arguments));
+  Result<FrozenTensors> frozen = FindFrozen(*cluster, *model);
+  HW_TRY(frozen);
+  const ExportOptions options{cluster->config.run, *dtype, arguments.repeat_tied,
+                              *std::move(frozen)};
+  HW_TRY(Write(*cluster, *model, options, arguments));
   fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
              arguments.out);
+  options.frozen.WarnOfMissing(model->tensors,
+                               cluster->config.first_weights.empty()
+                                   ? "Load it with strict=False into a model that has them"
+                                   : fmt::format("To include them, copy the run's {} to {}",
+                                                 kFirstWeightsFile, cluster->dir.string()));
   return {};
 }
 
@@ -193,11 +176,6 @@ void AddExport(CommandLine& line) {
               "Write a tied tensor under each name, for a strict load_state_dict");
   command.Add("--version", &arguments.version, "A kept or recent version, in place of the newest")
       .ShowAs("N");
-  command
-      .Add("--parts", &arguments.parts,
-           "For a model too large for this machine: a folder of this many files")
-      .Between(1, 99'999);
-  command.Add("--part", &arguments.part, "The one of them to write now, from 1").Between(1, 99'999);
   command.Add("--allow-old", &arguments.allow_old,
               "Take what a hub has, also if it is behind or cut off");
 }

@@ -103,7 +103,8 @@ Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& f
       text.empty() ? ReadClusterText(cluster.dir / kClusterFile) : text;
   HW_TRY(before);
   HW_TRY(MakeFolders(FileSystem::Real(), cluster.dir));
-  const Result<Digest> digest = model->SaveAs(cluster.dir / kFirstWeightsFile);
+  const Result<Digest> digest =
+      model->SaveAs(cluster.dir / kFirstWeightsFile, cluster.config.first_weights);
   HW_TRY(digest);
   // An earlier --from may have left another model's.
   std::error_code ignored;

@@ -93,6 +93,10 @@ using SharedFirstModel = std::shared_ptr<const FirstModel>;
 Result<SharedFirstModel> FindFirstModel(const ClusterFolder& cluster) {
   const Path file = cluster.dir / kFirstWeightsFile;
   if (!Exists(file)) return SharedFirstModel();
+  if (cluster.config.first_weights.empty()) {
+    spdlog::warn("{} is not used, as the cluster file has no first_weights", file.string());
+    return SharedFirstModel();
+  }
   Result<FirstModel> model = FirstModel::Open(file);
   HW_TRY(model);
   return std::make_shared<const FirstModel>(*std::move(model));
@@ -100,7 +104,7 @@ Result<SharedFirstModel> FindFirstModel(const ClusterFolder& cluster) {
 
 Result<GivenStart> StartFrom(const SharedFirstModel& model, const ClusterConfig& config,
                              StripeId stripe) {
-  if (!config.first_weights.empty()) HW_TRY(model->Is(config.first_weights));
+  HW_TRY(model->Is(config.first_weights));
   if (!model->is_export()) {
     return GivenStart{.fill = [model, stripe, stripes = config.stripes](const FirstWeights& site) {
       return model->Fill(site, stripe, stripes);
@@ -243,6 +247,13 @@ Status RunFormat(const MachineArguments& arguments) {
                     "only if every hub's disk is gone and the run starts over",
                     cluster->config.stripes == 1 ? "" : fmt::format("stripe {} of ", *machine),
                     arguments.region)};
+  }
+  if (const Path file = cluster->dir / kFirstWeightsFile;
+      cluster->config.first_weights.empty() && Exists(file)) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("the cluster file has no first_weights, so {} must be an earlier "
+                             "run's. Move it away, or start from it with `headwater init --from`",
+                             file.string())};
   }
   const Path data = cluster->data(*self, *machine, arguments.data);
   HW_TRY(MakeFolders(FileSystem::Real(), mark.parent_path()));

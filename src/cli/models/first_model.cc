@@ -7,6 +7,8 @@
 #include "base/dtypes.h"
 #include "base/limits.h"
 #include "base/try.h"
+#include "cli/models/frozen_tensors.h"
+#include "cli/models/naming.h"
 #include "cli/models/safetensors.h"
 #include "cli/output.h"
 #include "numeric/fingerprint.h"
@@ -80,53 +82,18 @@ Result<Layout> LayoutOfExport(const SavedModel& checkpoint, const std::string& l
   return Invalid(fmt::format("its header is malformed: {}", Printable(error.what())));
 }
 
-// Publishers save a base model with or without the module that a task's model wraps it in, such as
-// GPT-2's "transformer". So the names may differ by one first component, the same for all tensors.
-struct Naming {
-  std::string dropped;
-  std::string added;
-
-  [[nodiscard]] const Entry* Find(const SavedModel& checkpoint, const TensorSpec& tensor) const {
-    const auto find = [&](const std::string& name) {
-      return checkpoint.Find(added + name.substr(name.starts_with(dropped) ? dropped.size() : 0));
-    };
-    const Entry* found = find(tensor.name);
-    for (const std::string& alias : tensor.aliases) found = found != nullptr ? found : find(alias);
-    return found;
+Status CheckOneExport(const SavedModel& checkpoint) {
+  for (const char* key : {kRunName, kVersionDigest, kTensorList}) {
+    const SavedModel::Part* first = nullptr;
+    for (const SavedModel::Part& part : checkpoint.parts()) {
+      if (!part.metadata.contains(key)) continue;
+      if (first == nullptr) first = &part;
+      if (part.metadata.at(key) == first->metadata.at(key)) continue;
+      return Invalid(fmt::format("its shards {:?} and {:?} are of different exports; export again",
+                                 first->path.filename().string(), part.path.filename().string()));
+    }
   }
-};
-
-std::string FirstComponent(const std::string& name) { return name.substr(0, name.find('.') + 1); }
-
-// Requires entry.holds_weights().
-Result<std::vector<double>> FingerprintOf(const SavedModel& checkpoint, const Entry& entry) {
-  const std::uint64_t count = entry.values();
-  std::vector<float> row(entry.shape.empty() || count == 0 ? count : count / entry.shape[0]);
-  Fingerprinter taker(row.size(), PrecisionOf(entry.dtype.value_or(DType::kFloat32)));
-  for (std::uint64_t first = 0; first < count; first += row.size()) {
-    HW_TRY(checkpoint.Read(entry, {}, first, row));
-    taker.Add(row);
-  }
-  return taker.fingerprint();
-}
-
-bool IsParameter(const TensorSpec& tensor) { return !tensor.buffer && tensor.fingerprint.empty(); }
-
-// The one that finds the most parameters. Names as they are win a tie.
-Naming NamingOf(const SavedModel& checkpoint, const std::vector<TensorSpec>& tensors) {
-  const std::string& first = tensors.front().name;
-  std::vector<Naming> wrapped;
-  for (const auto& [name, entry] : checkpoint.entries()) {
-    if (name == FirstComponent(name) + first) wrapped.push_back({"", FirstComponent(name)});
-  }
-  std::vector<Naming> namings{{}, {FirstComponent(first), ""}};
-  // A file with several such modules doesn't say which one is meant.
-  if (wrapped.size() == 1) namings.push_back(wrapped[0]);
-  return std::ranges::max(namings, {}, [&](const Naming& naming) {
-    return std::ranges::count_if(tensors, [&](const TensorSpec& tensor) {
-      return IsParameter(tensor) && naming.Find(checkpoint, tensor) != nullptr;
-    });
-  });
+  return {};
 }
 
 Status CheckSource(const TensorSpec& tensor, const Entry* entry) {
@@ -135,7 +102,9 @@ Status CheckSource(const TensorSpec& tensor, const Entry* entry) {
     if (tensor.buffer) return {};
     return Error{ErrorCode::kRefused,
                  fmt::format("{} has no tensor {:?}. Build the same model here. To add tensors, "
-                             "save the model with them, and start a new run from that",
+                             "or if `from_pretrained` renames them, save the model with "
+                             "`save_pretrained(FOLDER, save_original_format=False)`, and start a "
+                             "new run from that",
                              kFile, tensor.name)};
   }
   const std::string_view type = FactsOf(tensor.dtype).name;
@@ -152,6 +121,9 @@ Status CheckSource(const TensorSpec& tensor, const Entry* entry) {
 Result<FirstModel> FirstModel::Open(const Path& path) {
   Result<SavedModel> checkpoint = SavedModel::Open(path);
   if (!checkpoint.ok()) return CannotStart(path, checkpoint.error());
+  if (const Status one = CheckOneExport(*checkpoint); !one.ok()) {
+    return CannotStart(path, one.error());
+  }
   const Metadata& metadata = checkpoint->parts()[0].metadata;
   if (!metadata.contains(kTensorList)) return FirstModel(path, *std::move(checkpoint), nullptr);
   Result<Layout> layout = LayoutOfExport(*checkpoint, metadata.at(kTensorList));
@@ -212,16 +184,22 @@ Status FirstModel::CheckValues() const {
   return CheckSize(squares, count);
 }
 
-Result<Digest> FirstModel::SaveAs(const Path& path) const {
+Result<Digest> FirstModel::SaveAs(const Path& path, const std::string& named) const {
   Metadata metadata = saved_.parts()[0].metadata;
   if (saved_.parts().size() > 1) {
     metadata.erase(kChecksum);
     metadata.erase(kVersionDigest);
   }
-  HW_TRY(saved_.SaveAs(path, metadata));
-  const Result<SavedModel> saved = SavedModel::Open(path);
-  HW_TRY(saved);
-  return DigestOfRange(*saved->parts()[0].file, {0, saved->parts()[0].data.end()});
+  Digest saved;
+  HW_TRY(saved_.SaveAs(path, metadata, [&](const Digest& digest) -> Status {
+    saved = digest;
+    if (named.empty() || named == digest.Hex()) return {};
+    return Error{ErrorCode::kRefused,
+                 "--from comes too late, as this run starts from another model; start a new run in "
+                 "another folder. If no hub has got the cluster file yet, you may instead delete "
+                 "its first_weights"};
+  }));
+  return saved;
 }
 
 Status FirstModel::Is(const std::string& digest) const {
@@ -236,7 +214,7 @@ Status FirstModel::Is(const std::string& digest) const {
 }
 
 Result<FirstModel::Sources> FirstModel::SourcesOf(const std::vector<TensorSpec>& tensors) const {
-  const Naming naming = NamingOf(saved_, tensors);
+  const Naming naming = Naming::Of(saved_, tensors);
   Sources sources;
   for (const TensorSpec& tensor : tensors) {
     const Entry* entry = naming.Find(saved_, tensor);
@@ -275,40 +253,35 @@ Result<FirstWeights> FirstModel::ReadInto(Floats weights, std::shared_ptr<const 
 Result<FirstWeights> FirstModel::Read(StripeId stripe, std::uint32_t stripes) const {
   HW_TRY(layout_->FitsStripes(stripes));
   const Range own = layout_->StripeValues(stripe, stripes);
-  return ReadInto(Floats(own.count, 0.0F), layout_, own);
+  auto layout = WithOwnFingerprints(layout_, stripe);
+  HW_TRY(layout);
+  return ReadInto(Floats(own.count, 0.0F), *std::move(layout), own);
 }
 
 Result<FirstWeights> FirstModel::Fill(const FirstWeights& site, StripeId stripe,
                                       std::uint32_t stripes) const {
-  std::vector<TensorSpec> tensors = site.layout->tensors();
+  auto layout = WithOwnFingerprints(site.layout, stripe);
+  HW_TRY(layout);
+  return ReadInto(*site.weights, *std::move(layout), site.layout->StripeValues(stripe, stripes));
+}
+
+// Even those of an export may be of other values, as `--dtype` rounds them.
+Result<std::shared_ptr<const Layout>> FirstModel::WithOwnFingerprints(
+    std::shared_ptr<const Layout> layout, StripeId stripe) const {
+  if (stripe != 0) return layout;  // A run takes its list of tensors from stripe 0.
+  std::vector<TensorSpec> tensors = layout->tensors();
   const Result<Sources> sources = SourcesOf(tensors);
   HW_TRY(sources);
-  // A run takes its list of tensors from stripe 0.
-  for (std::size_t index = 0; stripe == 0 && index < tensors.size(); ++index) {
-    if (tensors[index].fingerprint.empty() || (*sources)[index] == nullptr) continue;
-    auto fingerprint = FingerprintOf(saved_, *(*sources)[index]);
+  for (std::size_t index = 0; index < tensors.size(); ++index) {
+    const Entry* entry = (*sources)[index];
+    if (tensors[index].fingerprint.empty() || entry == nullptr) continue;
+    auto fingerprint = FingerprintOf(saved_, *entry, entry->dtype.value_or(DType::kFloat32));
     HW_TRY(fingerprint);
     tensors[index].fingerprint = *std::move(fingerprint);
   }
-  Result<Layout> layout = Layout::Of(std::move(tensors));
-  HW_TRY(layout);
-  return ReadInto(*site.weights, std::make_shared<const Layout>(*std::move(layout)),
-                  site.layout->StripeValues(stripe, stripes));
-}
-
-Status FirstModel::AddFrozen(Model& model) const {
-  const Result<Sources> sources = SourcesOf(model.tensors);
-  HW_TRY(sources);
-  for (std::size_t index = 0; index < sources->size(); ++index) {
-    TensorSpec& tensor = model.tensors[index];
-    const Entry* entry = (*sources)[index];
-    if (tensor.fingerprint.empty() || entry == nullptr) continue;
-    tensor.shape = entry->shape;
-    tensor.dtype = entry->dtype.value_or(tensor.dtype);
-    model.values[index].resize(entry->values());
-    HW_TRY(saved_.Read(*entry, tensor, 0, model.values[index]));
-  }
-  return {};
+  Result<Layout> own = Layout::Of(std::move(tensors));
+  HW_TRY(own);
+  return std::make_shared<const Layout>(*std::move(own));
 }
 
 }  // namespace headwater

@@ -7,7 +7,6 @@
 
 #include "base/ids.h"
 #include "cli/models/saved_model.h"
-#include "headwater/reader.h"
 #include "region/regional_tier.h"
 
 namespace headwater {
@@ -19,8 +18,9 @@ class FirstModel {
 
   // Whether a run of that many stripes can start from it, and an export is as it was written.
   [[nodiscard]] Status Check(std::uint32_t stripes) const;
-  // As one file. Returns that file's digest.
-  [[nodiscard]] Result<Digest> SaveAs(const Path& path) const;
+  // As one file. Returns that file's digest. If `named` is another digest, in hex, it fails and
+  // leaves `path` alone.
+  [[nodiscard]] Result<Digest> SaveAs(const Path& path, const std::string& named) const;
   // Fails unless it is the one file with that digest, in hex.
   [[nodiscard]] Status Is(const std::string& digest) const;
   // Cheap, and the same for copies of one file.
@@ -35,8 +35,6 @@ class FirstModel {
   // A stripe of a site's weights, with the file's values and fingerprints in place of the site's.
   [[nodiscard]] Result<FirstWeights> Fill(const FirstWeights& site, StripeId stripe,
                                           std::uint32_t stripes) const;
-  // Hubs hold no values of frozen tensors. This gives `model` those that the file has.
-  Status AddFrozen(Model& model) const;
 
  private:
   // For each tensor of a model. Null where the file lacks a buffer or a frozen tensor.
@@ -48,6 +46,8 @@ class FirstModel {
   [[nodiscard]] Result<Sources> SourcesOf(const std::vector<TensorSpec>& tensors) const;
   [[nodiscard]] Result<FirstWeights> ReadInto(Floats weights, std::shared_ptr<const Layout> layout,
                                               Range stripe) const;
+  [[nodiscard]] Result<std::shared_ptr<const Layout>> WithOwnFingerprints(
+      std::shared_ptr<const Layout> layout, StripeId stripe) const;
   [[nodiscard]] Status CheckExport(std::uint32_t stripes) const;
   [[nodiscard]] Status CheckValues() const;
 

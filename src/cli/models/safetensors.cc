@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
-#include <numeric>
 #include <set>
 
 #include "base/digest.h"
@@ -35,7 +35,7 @@ Header MetadataOf(const Model& model, const std::string& run) {
     if (!tensor.fingerprint.empty()) tensors.back()["fingerprint"] = tensor.fingerprint;
   }
   return {{"format", "pt"},
-          {"headwater.run", run},
+          {kRunName, run},
           {"headwater.version", std::to_string(model.version.number)},
           {kVersionDigest, model.version.digest.Hex()},
           {kChecksum, Digest().Hex()},
@@ -46,54 +46,88 @@ Header MetadataOf(const Model& model, const std::string& run) {
 struct Slot {
   std::string name;
   const TensorSpec* tensor = nullptr;
-  std::span<const float> values;
   DType dtype = DType::kFloat32;
+  std::span<const float> values;
+  // Of a frozen tensor, in place of `values`.
+  const SavedModel* file = nullptr;
+  const SavedModel::Entry* entry = nullptr;
 
-  [[nodiscard]] std::uint64_t BytesOf(std::uint64_t count) const {
-    return count / FactsOf(dtype).terms * FactsOf(dtype).bytes;
+  [[nodiscard]] const std::vector<std::uint64_t>& shape() const {
+    return entry == nullptr ? tensor->shape : entry->shape;
   }
-  [[nodiscard]] std::uint64_t bytes() const { return BytesOf(values.size()); }
+  // The slot holds this many values of its type.
+  [[nodiscard]] std::uint64_t count() const {
+    return entry == nullptr ? values.size() / FactsOf(dtype).terms : entry->values();
+  }
+  [[nodiscard]] std::uint64_t bytes() const { return count() * FactsOf(dtype).bytes; }
 };
 
-Result<std::vector<Slot>> SlotsOf(const Model& model, const ExportOptions& options) {
+bool Overflows(std::span<const float> values, DType dtype) {
   constexpr float kHalfOverflows = 65520;
+  return dtype == DType::kFloat16 && std::ranges::any_of(values, [](float value) {
+           return std::isfinite(value) && std::abs(value) >= kHalfOverflows;
+         });
+}
+
+Result<std::vector<Slot>> SlotsOf(const Model& model, const ExportOptions& options) {
   std::vector<Slot> slots;
   std::set<std::string> taken{kMetadataKey};
   for (std::size_t index = 0; index < model.tensors.size(); ++index) {
     const TensorSpec& tensor = model.tensors[index];
-    const std::vector<float>& values = model.values[index];
-    if (!tensor.fingerprint.empty() && values.empty()) continue;
-    const bool converts = !tensor.buffer && IsWeightType(tensor.dtype);
-    const DType dtype = converts ? options.dtype.value_or(tensor.dtype) : tensor.dtype;
-    if (dtype == DType::kFloat16 && tensor.dtype != dtype &&
-        std::ranges::any_of(values, [](float each) { return std::abs(each) >= kHalfOverflows; })) {
-      return Invalid(fmt::format("tensor {:?} has values too large for fp16", tensor.name));
+    Slot slot{.tensor = &tensor, .dtype = tensor.dtype, .values = model.values[index]};
+    if (!tensor.fingerprint.empty()) {
+      slot.entry = options.frozen.Find(tensor);
+      if (slot.entry == nullptr) continue;
+      slot.file = &options.frozen.file();
+      slot.dtype = slot.entry->dtype.value_or(slot.dtype);
     }
+    if (!tensor.buffer && IsWeightType(slot.dtype)) slot.dtype = options.dtype.value_or(slot.dtype);
+    // No option chooses a buffer's type, so a refusal would be for good.
+    if (tensor.buffer && Overflows(slot.values, slot.dtype)) slot.dtype = DType::kFloat32;
     std::vector names{tensor.name};
     if (options.repeat_tied) std::ranges::copy(tensor.aliases, std::back_inserter(names));
     for (const std::string& name : names) {
       if (!taken.insert(name).second) {
         return Invalid(fmt::format("the name {:?} would be in the file twice", name));
       }
-      slots.push_back({name, &tensor, values, dtype});
+      slots.emplace_back(slot).name = name;
     }
   }
   return slots;
 }
 
+// Fills `stored` with the slot's values `range`.
+Status Encode(const Slot& slot, Range range, Bytes& stored) {
+  const auto [type, width, terms] = FactsOf(slot.dtype);
+  stored.resize(range.count * width);
+  if (slot.entry != nullptr && slot.entry->dtype == slot.dtype) {
+    return slot.file->ReadBytes(*slot.entry, range.first * width, stored);
+  }
+  std::vector<float> piece(range.count * terms);
+  if (slot.entry != nullptr) {
+    HW_TRY(slot.file->Read(*slot.entry, {}, range.first, piece));
+  } else {
+    std::ranges::copy(slot.values.subspan(range.first * terms, piece.size()), piece.begin());
+  }
+  if (Overflows(piece, slot.dtype)) {
+    return Invalid(
+        fmt::format("tensor {:?} has values too large for fp16; pass --dtype fp32", slot.name));
+  }
+  if (slot.tensor->buffer) {
+    FromTerms(piece, slot.dtype, stored.data());
+  } else {
+    Narrow(piece, slot.dtype, stored.data());
+  }
+  return {};
+}
+
 Status WriteValues(const Slot& slot, File& file, std::uint64_t offset, Digester& checksum) {
-  std::span<const float> values = slot.values;
-  for (Bytes stored; !values.empty(); offset += stored.size()) {
-    const std::span<const float> piece = values.first(std::min(values.size(), kPieceValues));
-    stored.resize(slot.BytesOf(piece.size()));
-    if (slot.tensor->buffer) {
-      FromTerms(piece, slot.dtype, stored.data());
-    } else {
-      Narrow(piece, slot.dtype, stored.data());
-    }
+  Bytes stored;
+  for (std::uint64_t first = 0; first < slot.count(); first += kPieceValues) {
+    HW_TRY(Encode(slot, {first, std::min(kPieceValues, slot.count() - first)}, stored));
     HW_TRY(file.Write(offset, stored));
     checksum.Add(stored);
-    values = values.subspan(piece.size());
+    offset += stored.size();
   }
   return {};
 }
@@ -105,7 +139,7 @@ Status WriteSlots(std::vector<Slot> slots, const Header& metadata, const Path& p
   Header header = {{kMetadataKey, metadata}};
   for (std::uint64_t offset = 0; const Slot& slot : slots) {
     header[slot.name] = {{"dtype", FactsOf(slot.dtype).name},
-                         {"shape", slot.tensor->shape},
+                         {"shape", slot.shape()},
                          {"data_offsets", {offset, offset + slot.bytes()}}};
     offset += slot.bytes();
   }
@@ -122,28 +156,52 @@ Status WriteSlots(std::vector<Slot> slots, const Header& metadata, const Path& p
   });
 }
 
-std::uint64_t CountOf(const TensorSpec& tensor) {
-  return std::accumulate(tensor.shape.begin(), tensor.shape.end(), std::uint64_t{1},
-                         std::multiplies());
+// No two exports have the same, so one that is cut short leaves the old index with the old shards.
+std::vector<std::string> NewShardNames(const Model& model, std::size_t shards) {
+  const std::uint64_t nonce = RandomNonce();
+  std::vector<std::string> names;
+  names.reserve(shards);
+  for (std::size_t shard = 1; shard <= shards; ++shard) {
+    names.push_back(fmt::format("{}{}-{:016x}-{:05}-of-{:05}.safetensors", kShardPrefix,
+                                model.version.number, nonce, shard, shards));
+  }
+  return names;
 }
 
-std::string ShardName(const Model& model, std::size_t index, std::size_t shards) {
-  return fmt::format("{}{}-{:05}-of-{:05}.safetensors", kShardPrefix, model.version.number,
-                     index + 1, shards);
+// Those that it wrote are gone if it fails, as they may be what filled the disk.
+Status WriteShards(const std::vector<std::vector<Slot>>& shards,
+                   const std::vector<std::string>& names, const Header& metadata,
+                   const Path& folder) {
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    Status written = WriteSlots(shards[shard], metadata, folder / names[shard]);
+    if (written.ok()) continue;
+    for (const std::string& name : names) std::ignore = FileSystem::Real().Remove(folder / name);
+    return written;
+  }
+  return {};
 }
 
-Status WriteIndex(const Model& model, const std::vector<std::vector<Slot>>& shards,
-                  const Path& folder) {
+Status WriteIndex(const std::vector<std::vector<Slot>>& shards,
+                  const std::vector<std::string>& names, const Path& folder) {
   Header index;
   std::uint64_t bytes = 0;
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
     for (const Slot& slot : shards[shard]) {
-      index["weight_map"][slot.name] = ShardName(model, shard, shards.size());
-      bytes += CountOf(*slot.tensor) * FactsOf(slot.dtype).bytes;
+      index["weight_map"][slot.name] = names[shard];
+      bytes += slot.bytes();
     }
   }
   index["metadata"]["total_size"] = bytes;
   return PublishFile(folder / kIndexFile, Readers::kAsBefore, AsBytes(index.dump(2)));
+}
+
+// An export to a folder deletes the weights that it didn't write, so it must be alone there.
+Result<std::unique_ptr<File>> LockFolder(const Path& folder, bool shared) {
+  auto lock = FileSystem::Real().Lock(folder, shared);
+  if (lock.ok() || lock.error().code != ErrorCode::kRefused) return lock;
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("another export is writing to {}; try again when it has ended", folder.string())};
 }
 
 std::vector<std::vector<Slot>> ShardsOf(const std::vector<Slot>& slots, std::uint64_t most_bytes) {
@@ -162,14 +220,28 @@ std::vector<std::vector<Slot>> ShardsOf(const std::vector<Slot>& slots, std::uin
 
 }  // namespace
 
+Result<std::optional<DType>> WeightTypeNamed(const std::string& name) {
+  const std::map<std::string, std::optional<DType>> types{{"", std::nullopt},
+                                                          {"fp32", DType::kFloat32},
+                                                          {"bf16", DType::kBFloat16},
+                                                          {"fp16", DType::kFloat16}};
+  if (const auto found = types.find(name); found != types.end()) return found->second;
+  return Invalid("--dtype must be fp32, bf16 or fp16");
+}
+
 Status WriteSafetensors(const Model& model, const ExportOptions& options, const Path& path) {
   const auto slots = SlotsOf(model, options);
   HW_TRY(slots);
+  Result<std::unique_ptr<File>> lock = std::unique_ptr<File>();
+  if (path.filename() == kModelFile) {
+    lock = LockFolder(path.has_parent_path() ? path.parent_path() : ".", /*shared=*/true);
+  }
+  HW_TRY(lock);
   return WriteSlots(*slots, MetadataOf(model, options.run), path);
 }
 
-// Shards have their version in their names, so an export that is cut short leaves the old index
-// with the old shards.
+// Loaders prefer kModelFile to an index, so the one step is that file's coming or going, or else
+// the index's replacement.
 Status WriteModelFolder(const Model& model, const ExportOptions& options, const Path& folder,
                         std::uint64_t shard_bytes) {
   const auto slots = SlotsOf(model, options);
@@ -178,52 +250,26 @@ Status WriteModelFolder(const Model& model, const ExportOptions& options, const 
   const Header metadata = MetadataOf(model, options.run);
   FileSystem& files = FileSystem::Real();
   HW_TRY(MakeFolders(files, folder));
-  std::set<std::string> written;
-  for (const std::vector<Slot>& shard : shards) {
-    const std::string name =
-        shards.size() == 1 ? kModelFile : ShardName(model, written.size(), shards.size());
-    HW_TRY(WriteSlots(shard, metadata, folder / name));
-    written.insert(name);
+  const auto lock = LockFolder(folder, /*shared=*/false);
+  HW_TRY(lock);
+  std::vector<std::string> written;
+  if (shards.size() == 1) {
+    HW_TRY(WriteSlots(shards[0], metadata, folder / kModelFile));
+    HW_TRY(files.Remove(folder / kIndexFile));
+  } else {
+    written = NewShardNames(model, shards.size());
+    HW_TRY(WriteShards(shards, written, metadata, folder));
+    HW_TRY(WriteIndex(shards, written, folder));
+    HW_TRY(files.Remove(folder / kModelFile));
   }
-  if (shards.size() > 1) HW_TRY(WriteIndex(model, shards, folder));
-  HW_TRY(files.Remove(folder / (shards.size() > 1 ? kModelFile : kIndexFile)));
   const auto names = files.List(folder);
   HW_TRY(names);
   for (const std::string& name : *names) {
     const bool is_shard = name.starts_with(kShardPrefix) && name.ends_with(".safetensors") &&
                           name.find("-of-") != std::string::npos;
-    if (is_shard && !written.contains(name)) HW_TRY(files.Remove(folder / name));
+    if (is_shard && std::ranges::count(written, name) == 0) HW_TRY(files.Remove(folder / name));
   }
   return files.SyncFolder(folder);
-}
-
-// Frozen tensors count as empty, since a hub doesn't know their shapes.
-std::vector<std::uint32_t> DealTensors(const std::vector<TensorSpec>& tensors,
-                                       std::uint32_t files) {
-  std::vector<std::uint64_t> firsts{0};
-  for (const TensorSpec& tensor : tensors) {
-    firsts.push_back(firsts.back() + (tensor.fingerprint.empty() ? CountOf(tensor) : 0));
-  }
-  std::vector<std::uint32_t> dealt;
-  for (std::size_t index = 0; index < tensors.size(); ++index) {
-    const std::uint64_t middle = std::midpoint(firsts[index], firsts[index + 1]);
-    dealt.push_back(static_cast<std::uint32_t>(middle * files / (firsts.back() + 1)));
-  }
-  return dealt;
-}
-
-Status WriteModelPart(const Model& model, const ExportOptions& options, const Path& folder,
-                      std::uint32_t file, std::uint32_t files) {
-  const auto slots = SlotsOf(model, options);
-  HW_TRY(slots);
-  const std::vector<std::uint32_t> dealt = DealTensors(model.tensors, files);
-  std::vector<std::vector<Slot>> shards(files);
-  for (const Slot& slot : *slots) shards[dealt[slot.tensor - model.tensors.data()]].push_back(slot);
-  HW_TRY(MakeFolders(FileSystem::Real(), folder));
-  HW_TRY(WriteSlots(shards[file], MetadataOf(model, options.run),
-                    folder / ShardName(model, file, files)));
-  HW_TRY(WriteIndex(model, shards, folder));
-  return FileSystem::Real().Remove(folder / kModelFile);
 }
 
 Status CopyCompanionFiles(const Path& from, const Path& to) {

@@ -4,12 +4,14 @@
 #include <optional>
 #include <string>
 
+#include "cli/models/frozen_tensors.h"
 #include "headwater/reader.h"
 #include "store/file_system.h"
 
 namespace headwater {
 
 // Keys of an export's metadata.
+inline constexpr const char* kRunName = "headwater.run";
 inline constexpr const char* kTensorList = "headwater.tensors";
 inline constexpr const char* kVersionDigest = "headwater.digest";
 inline constexpr const char* kChecksum = "headwater.checksum";
@@ -20,22 +22,21 @@ struct ExportOptions {
   // Writes a tied tensor under each of its names, which a strict load_state_dict needs and
   // safetensors' load_model refuses.
   bool repeat_tied = false;
+  FrozenTensors frozen;
 };
 
-// A frozen tensor is written only if `model` has its values. The file appears whole or not at all.
+// Of the option --dtype. Nothing if `name` is empty.
+Result<std::optional<DType>> WeightTypeNamed(const std::string& name);
+
+// A frozen tensor is written only if `options` has its values. The file appears whole or not at
+// all.
 Status WriteSafetensors(const Model& model, const ExportOptions& options, const Path& path);
 
 // The weights of a folder for `from_pretrained`: one file, or shards of at most `shard_bytes` with
-// their index. No tensor is split. They replace an earlier export's in one step.
+// their index. No tensor is split. They replace an earlier export's in one step. It fails while
+// another export writes there.
 Status WriteModelFolder(const Model& model, const ExportOptions& options, const Path& folder,
                         std::uint64_t shard_bytes);
-
-// For each tensor, which of `files` about equal files holds it, from 0.
-std::vector<std::uint32_t> DealTensors(const std::vector<TensorSpec>& tensors, std::uint32_t files);
-
-// The index of such a folder, and one of its files. `model` needs only that file's values.
-Status WriteModelPart(const Model& model, const ExportOptions& options, const Path& folder,
-                      std::uint32_t file, std::uint32_t files);
 
 // Copies the files that `save_pretrained` writes beside the weights, such as the configuration and
 // the tokenizer, unless `to` has them. Does nothing if there is no folder `from`.

@@ -160,7 +160,7 @@ Status SavedModel::Read(const Entry& entry, const TensorSpec& tensor, std::uint6
     const std::size_t count = std::min(values.size(), kPieceValues);
     piece.resize((skipped % terms + count + terms - 1) / terms * terms);
     stored.resize(piece.size() / terms * width);
-    HW_TRY(parts_[entry.file].file->Read(entry.bytes.first + skipped / terms * width, stored));
+    HW_TRY(ReadBytes(entry, skipped / terms * width, stored));
     if (tensor.buffer) {
       ToTerms(dtype, stored.data(), piece);
     } else {
@@ -173,7 +173,13 @@ Status SavedModel::Read(const Entry& entry, const TensorSpec& tensor, std::uint6
   return {};
 }
 
-Status SavedModel::SaveAs(const Path& path, const Metadata& metadata) const {
+Status SavedModel::ReadBytes(const Entry& entry, std::uint64_t skipped,
+                             std::span<std::byte> bytes) const {
+  return parts_[entry.file].file->Read(entry.bytes.first + skipped, bytes);
+}
+
+Status SavedModel::SaveAs(const Path& path, const Metadata& metadata,
+                          const std::function<Status(const Digest&)>& accept) const {
   std::string start;
   std::vector<std::pair<File*, Range>> copies;
   if (parts_.size() == 1 && parts_[0].metadata == metadata) {
@@ -194,12 +200,14 @@ Status SavedModel::SaveAs(const Path& path, const Metadata& metadata) const {
   }
   return PublishFile(path, Readers::kAsBefore, [&](File& out) -> Status {
     std::uint64_t end = 0;
+    Digester digester;
     const auto append = [&](ByteView bytes) {
+      digester.Add(bytes);
       return out.Write(std::exchange(end, end + bytes.size()), bytes);
     };
     HW_TRY(append(AsBytes(start)));
     for (const auto& [file, range] : copies) HW_TRY(ForEachPiece(*file, range, append));
-    return {};
+    return accept(digester.Finish());
   });
 }
 

@@ -1,6 +1,7 @@
 // Reads tensors that were saved as safetensors, by whichever program.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -59,8 +60,11 @@ class SavedModel {
   // entry must have the tensor's type, or both must be weight types.
   Status Read(const Entry& entry, const TensorSpec& tensor, std::uint64_t skipped,
               std::span<float> values) const;
+  Status ReadBytes(const Entry& entry, std::uint64_t skipped, std::span<std::byte> bytes) const;
   // Writes it all as one file with this metadata. One that is so already is copied byte for byte.
-  Status SaveAs(const Path& path, const Metadata& metadata) const;
+  // `path` is replaced only if `accept` passes the new file's digest.
+  Status SaveAs(const Path& path, const Metadata& metadata,
+                const std::function<Status(const Digest&)>& accept) const;
 
  private:
   SavedModel() = default;

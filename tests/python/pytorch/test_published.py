@@ -10,7 +10,15 @@ from local_run import PATIENCE_S, LocalRun
 from loops import RATE, Climber, make_model
 from safetensors.torch import load_file, load_model, save_file
 from torch import nn
-from transformers import GPT2Config, GPT2LMHeadModel, GPT2Model, Trainer, TrainingArguments
+from transformers import (
+    GPT2Config,
+    GPT2LMHeadModel,
+    GPT2Model,
+    GPTNeoXConfig,
+    GPTNeoXForCausalLM,
+    Trainer,
+    TrainingArguments,
+)
 
 CONFIG = {"vocab_size": 64, "n_positions": 16, "n_embd": 32, "n_layer": 2, "n_head": 2}
 
@@ -77,6 +85,23 @@ def test_a_base_model_is_found_with_or_without_its_prefix(tmp_path, kinds):
     with LocalRun(tmp_path / "run", start_from=tmp_path / "in", regions=["north"]) as run:
         join(run, model)
     assert_near(model.base_model, published.base_model)
+
+
+def test_a_model_whose_tensors_are_renamed_starts_as_the_refusal_says(tmp_path):
+    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
+    published = GPTNeoXForCausalLM(GPTNeoXConfig(vocab_size=32, num_hidden_layers=1, **sizes))
+    published.save_pretrained(tmp_path / "published")
+    model = GPTNeoXForCausalLM.from_pretrained(tmp_path / "published")
+    with (
+        LocalRun(tmp_path / "run", start_from=tmp_path / "published", regions=["north"]) as run,
+        pytest.raises(headwater.RefusedError, match="save_original_format=False"),
+    ):
+        join(run, model)
+    model.save_pretrained(tmp_path / "in", save_original_format=False)
+    with LocalRun(tmp_path / "next", start_from=tmp_path / "in", regions=["north"]) as run:
+        join(run, model)
+        run.export(to=f"{tmp_path}/out/")
+    assert_same(GPTNeoXForCausalLM.from_pretrained(tmp_path / "out"), published)
 
 
 def net(width=8):

@@ -1,0 +1,27 @@
+// Finds a model's tensors in a file that another program saved.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/models/saved_model.h"
+
+namespace headwater {
+
+// Publishers save a base model with or without the module that a task's model wraps it in, such as
+// GPT-2's "transformer". So the names may differ by one first component, the same for all tensors.
+struct Naming {
+  // The one that finds the most parameters. Names as they are win a tie.
+  static Naming Of(const SavedModel& saved, const std::vector<TensorSpec>& tensors);
+
+  [[nodiscard]] const SavedModel::Entry* Find(const SavedModel& saved,
+                                              const std::string& name) const;
+  // Under the first of its names that the file has.
+  [[nodiscard]] const SavedModel::Entry* Find(const SavedModel& saved,
+                                              const TensorSpec& tensor) const;
+
+  std::string dropped;
+  std::string added;
+};
+
+}  // namespace headwater

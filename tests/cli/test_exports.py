@@ -1,0 +1,121 @@
+"""An export is one whole version, and nothing of another run gets into it or into a new run."""
+
+import fcntl
+import json
+import os
+import resource
+import shutil
+import subprocess
+from contextlib import contextmanager
+
+import numpy as np
+from command import BIN, eventually, output, refusal
+from hubs import Hubs
+from safetensors.numpy import load_file, save_file
+
+FIRST = "first-weights.safetensors"
+INDEX = "model.safetensors.index.json"
+SHARDED = "--shard-gb=0.000001"
+
+
+def described(path, value, dtype=np.float32):
+    """A file that gives version 0 with no site. Its last tensor is by far the largest."""
+    tensors = {name: np.full(size, value, dtype) for name, size in {"a": 300, "b": 30_000}.items()}
+    listed = [{"name": name, "buffer": False, "aliases": []} for name in tensors]
+    save_file(tensors, path, {"headwater.tensors": json.dumps(listed)})
+    return path
+
+
+@contextmanager
+def run_of(root, value):
+    root.mkdir()
+    options = ["--run=same", "--from", described(root / "given", value)]
+    with Hubs(root, options=options, regions=["north"]) as hubs:
+        shutil.copy(hubs.folder / FIRST, hubs.home("north"))
+        hubs.serve_all()
+        eventually(lambda: hubs.status("north").get("version") == 0)
+        yield hubs
+
+
+def shards_of(folder):
+    return json.loads((folder / INDEX).read_text())["weight_map"]
+
+
+def values_in(folder):
+    return {name: load_file(folder / file)[name][0] for name, file in shards_of(folder).items()}
+
+
+def test_an_export_that_fails_half_way_leaves_the_earlier_one_of_that_number(tmp_path):
+    out = tmp_path / "out"
+    with run_of(tmp_path / "one", 1) as hubs:
+        output("export", hubs.folder, out, SHARDED)
+    before = sorted(out.iterdir())
+    with run_of(tmp_path / "two", 2) as hubs:
+        heedless = ["sh", "-c", 'trap "" XFSZ; exec "$@"', "-"]
+        failed = subprocess.run(
+            [*heedless, BIN / "headwater", "export", hubs.folder, out, SHARDED],
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (50_000, 50_000)),
+            capture_output=True,
+            text=True,
+        )
+        assert failed.returncode == 1
+        assert "too large" in failed.stderr
+        assert values_in(out) == {"a": 1, "b": 1}
+        assert sorted(out.iterdir()) == before
+
+        kept = shutil.copy(out / shards_of(out)["b"], tmp_path / "kept")
+        output("export", hubs.folder, out, SHARDED)
+    assert values_in(out) == {"a": 2, "b": 2}
+    assert len(list(out.iterdir())) == len(before)
+
+    output("init", tmp_path / "whole", "--region=north", "--from", out)
+    shutil.copy(kept, out / shards_of(out)["b"])
+    assert "different exports" in refusal("init", tmp_path / "mix", "--region=north", "--from", out)
+
+
+def test_an_export_leaves_a_folder_alone_while_another_writes_there(tmp_path):
+    out = tmp_path / "out"
+    with run_of(tmp_path / "run", 1) as hubs:
+        output("export", hubs.folder, out, SHARDED)
+        under_way = out / "model-v1-00001-of-00002.safetensors"
+        under_way.touch()
+        other = os.open(out, os.O_RDONLY)
+        fcntl.flock(other, fcntl.LOCK_EX)
+        for words in ([out, SHARDED], [out], [out / "model.safetensors"]):
+            assert "another export is writing" in refusal("export", hubs.folder, *words)
+        assert under_way.exists()
+        assert values_in(out) == {"a": 1, "b": 1}
+        output("export", hubs.folder, out / "beside.safetensors")
+        os.close(other)
+        output("export", hubs.folder, out)
+    assert {file.name for file in out.iterdir()} == {"model.safetensors", "beside.safetensors"}
+
+
+def test_a_second_from_replaces_nothing(tmp_path):
+    run, first = tmp_path / "run", described(tmp_path / "first", 1)
+    output("init", run, "--region=north", "--from", first)
+    before = [(run / name).read_bytes() for name in (FIRST, "cluster.toml")]
+    assert "too late" in refusal("init", run, "--from", described(tmp_path / "other", 7))
+    assert [(run / name).read_bytes() for name in (FIRST, "cluster.toml")] == before
+    (run / FIRST).unlink()
+    output("init", run, "--from", first)
+    assert [(run / name).read_bytes() for name in (FIRST, "cluster.toml")] == before
+
+
+def test_first_weights_that_the_cluster_file_does_not_name_start_no_run(tmp_path):
+    output("init", tmp_path / "early", "--region=north")
+    described(tmp_path / "early" / FIRST, 7)
+    assert FIRST in refusal("format", tmp_path / "early", "--region=north")
+
+    with Hubs(tmp_path, regions=["north"]) as hubs:
+        described(hubs.home("north") / FIRST, 7)
+        (hubs.folder / "model-files").mkdir()
+        (hubs.folder / "model-files/config.json").write_text("{}")
+        hubs.serve_all()
+        eventually(lambda: hubs.status("north").get("voting"))
+        site = hubs.site("oslo", "north")
+        eventually(lambda: site.poll() is not None or hubs.status("north").get("version"))
+        output("export", hubs.folder, f"{tmp_path}/out/")
+    assert [file.name for file in (tmp_path / "out").iterdir()] == ["model.safetensors"]
+    assert "a" not in load_file(tmp_path / "out/model.safetensors")
+    assert f"{FIRST} is not used" in hubs.log("north")

@@ -1,0 +1,118 @@
+"""An export has the run's frozen tensors, or names them."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+import torch
+from local_run import HEADWATER, PATIENCE_S, LocalRun
+from loops import RATE, Climber
+from safetensors.torch import load_file, load_model, save_file, save_model
+from torch import nn
+from transformers import GPTNeoXConfig, GPTNeoXForCausalLM
+
+
+def join(run, model):
+    trained = [each for each in model.parameters() if each.requires_grad]
+    return Climber(run, model, torch.optim.SGD(trained, RATE))
+
+
+def started_from(file):
+    return LocalRun(file.with_suffix(".run"), start_from=file, regions=["north"])
+
+
+def call(*words):
+    return subprocess.run([HEADWATER, *words], capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def left_out(*words):
+    done = call(*words)
+    assert done.returncode == 0, done.stderr
+    return set(re.findall(r'"(.*?)"', done.stderr))
+
+
+def assert_same(found, expected):
+    assert found.keys() == expected.keys()
+    for name, tensor in expected.items():
+        assert (found[name].dtype, found[name].shape) == (tensor.dtype, tensor.shape)
+        assert torch.equal(found[name].double(), tensor.double())
+
+
+def half_frozen():
+    return nn.Sequential(nn.Linear(8, 8).requires_grad_(False), nn.Linear(8, 8))
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_frozen_tensor_that_the_loader_renames_is_exported(tmp_path, dtype):
+    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
+    published = GPTNeoXForCausalLM(GPTNeoXConfig(vocab_size=32, num_hidden_layers=1, **sizes))
+    published.save_pretrained(tmp_path / "in")
+    model = GPTNeoXForCausalLM.from_pretrained(tmp_path / "in", dtype=dtype)
+    model.get_output_embeddings().requires_grad_(False)
+    with started_from(tmp_path / "in") as run:
+        join(run, model)
+        run.export(to=f"{tmp_path}/out/", options=["--dtype=fp32"])
+    loaded = GPTNeoXForCausalLM.from_pretrained(tmp_path / "out", dtype=torch.float32)
+    assert_same(loaded.state_dict(), published.state_dict())
+
+
+def test_a_quantized_base_is_exported_bit_for_bit(tmp_path):
+    types = [torch.int8, torch.uint8, torch.int16, torch.int32, torch.int64, torch.bool]
+    types += [torch.float64, torch.float8_e4m3fn, torch.float8_e5m2]
+    model = nn.ParameterDict({"w": torch.ones(8)})
+    for index, dtype in enumerate(types):
+        # Every pattern of 8 bits that is a finite number.
+        values = torch.arange(256, dtype=torch.uint8).view(16, 16)
+        is_fp8 = dtype.is_floating_point and dtype.itemsize == 1
+        values = values.view(dtype).float().nan_to_num(0, 0, 0) if is_fp8 else values.long() - 100
+        model[f"base{index}"] = nn.Parameter(values.to(dtype), requires_grad=False)
+    save_model(model, tmp_path / "in")
+    with started_from(tmp_path / "in") as run:
+        join(run, model)
+        assert_same(load_file(run.export(options=["--dtype=fp32"])), load_file(tmp_path / "in"))
+
+
+def test_an_export_names_each_frozen_tensor_that_it_lacks(tmp_path):
+    model, out = half_frozen(), tmp_path / "out"
+    model.packed = nn.Parameter(torch.ones(4, dtype=torch.int8), requires_grad=False)
+    tensors = model.state_dict() | {"packed": torch.zeros(4, dtype=torch.int8)}
+    tensors["other"] = tensors.pop("0.bias") * 1.000_01
+    save_file(tensors, tmp_path / "in")
+    with started_from(tmp_path / "in") as run:
+        join(run, model)
+        assert left_out("export", run.folder, out) == {"0.bias", "packed"}
+        assert load_file(out).keys() == {"0.weight", "1.weight", "1.bias"}
+        (run.folder / "first-weights.safetensors").unlink()
+        assert left_out("export", run.folder, out) == {"0.weight", "0.bias", "packed"}
+
+
+def test_an_export_refuses_first_weights_that_came_after_the_run_began(tmp_path):
+    model, copy, out = half_frozen(), tmp_path / "operator", tmp_path / "out"
+    save_model(model, tmp_path / "own")
+    save_model(half_frozen(), tmp_path / "other")
+    with LocalRun(tmp_path / "run", regions=["north"]) as run:
+        join(run, model)
+        for name, status in {"other": 1, "own": 0}.items():
+            shutil.copytree(run.folder / "credentials", copy / name / "credentials")
+            shutil.copy(run.folder / "cluster.toml", copy / name)
+            assert call("init", copy / name, "--from", tmp_path / name).returncode == 0
+            done = call("export", copy / name, out)
+            assert (done.returncode, out.exists()) == (status, status == 0)
+            assert ("is not this run's model" in done.stderr) == bool(status)
+    assert_same(load_file(out), load_file(tmp_path / "own"))
+
+
+@pytest.mark.parametrize("dtype", ["bf16", "fp16"])
+def test_a_run_from_a_narrow_export_admits_a_site_that_loads_it(tmp_path, dtype):
+    model = half_frozen()
+    save_model(model, tmp_path / "in")
+    with started_from(tmp_path / "in") as run:
+        join(run, model)
+        narrow = run.export(to=tmp_path / "narrow", options=["--dtype", dtype])
+    model = half_frozen()
+    load_model(model, narrow)
+    with started_from(narrow) as run:
+        loop = join(run, model)
+        loop.climb(2)
+        assert torch.equal(loop.finish()["0.weight"], load_file(narrow)["0.weight"])
