@@ -9,3 +9,6 @@
 **Fix.** Blanks around a line, and a byte-order mark, are dropped.
 
 **Test.** `TrustTest.AListReadsTheSameAsAnEditorMaySaveIt`.
+
+A site also ignored a copy that was damaged or unreadable. It now dials no hub until that is put right, and names the file:
+`TrustTest.ASiteWhoseCopyOfTheListIsDamagedDialsNobodyAndSaysWhy`.

@@ -17,3 +17,5 @@ For a hub, that command first waits a second, for files that were installed just
 
 **Test.** `test_a_striped_hub_renews_its_credential_without_a_restart` in `tests/cli/test_revocations.py`,
 `TrustTest.AConnectionGoesByTheCredentialThatWasRenewedOnIt` and `TrustTest.AProofNeedsThisRunsAuthorityAndThisConnectionsChallenge`.
+
+**Cost.** About 600 bytes on each connection at a renewal. The mesh doesn't set room aside for them.

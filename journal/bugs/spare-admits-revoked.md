@@ -12,5 +12,8 @@ every 20 s, from a list that was fixed at its start, and waited as long after ea
 their addresses from the cluster file in force, go on at once after a failure, and hold sites at their start until they have asked, for up to 2 s. The
 cost: `revoke` fails while a spare is down.
 
-**Test.** `test_a_spare_has_every_revocation_that_was_confirmed` and `test_a_hub_that_was_down_asks_for_revocations_before_it_admits_a_site`, in
+**Test.** `test_a_spare_has_every_revocation_that_was_confirmed` and `test_a_hub_that_was_down_gets_the_revocations_when_it_returns`, in
 `tests/cli/test_revocations.py`.
+The second passed before too, by a race. `TrustTest.SitesWaitWhileTheyAreHeldAndTheOperatorDoesNot` shows the hold.
+
+A machine that has failed to reach the other regions asks again as soon as one connects, and doesn't wait out its 20 s.

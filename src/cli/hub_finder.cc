@@ -52,9 +52,9 @@ HubFinder::HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& 
   }
 }
 
-std::optional<proto::Picture> HubFinder::Look(proto::Look::Sites sites) {
+std::optional<proto::Picture> HubFinder::Look(proto::Look::Sites sites, bool once) {
   sites_ = sites;
-  Persist([this] { return (source_ = Survey()) != nullptr; });
+  Persist([&] { return (source_ = Survey()) != nullptr || once; });
   if (source_ == nullptr) return std::nullopt;
   proto::Picture picture = source_->picture.value();
   FillGaps(picture);

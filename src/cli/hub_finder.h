@@ -28,8 +28,8 @@ class HubFinder {
   HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions, Duration timeout);
 
   // The picture of the first hub to answer, with its gaps filled by hubs that can be dialed.
-  // Nothing if none answers.
-  std::optional<proto::Picture> Look(proto::Look::Sites sites);
+  // Nothing if none answers. With `once`, it doesn't ask again those that turn it away.
+  std::optional<proto::Picture> Look(proto::Look::Sites sites, bool once);
   // A hub that has recovered, and if possible one that hears a leader.
   std::optional<Hub> FindServing();
   // A hub whose model has reached that version. It waits for about a second.

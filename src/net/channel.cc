@@ -250,6 +250,10 @@ asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view proto
   const auto failure = [&address](const Error& cause) {
     return Error{cause.code, "can't connect to " + address + ": " + cause.message};
   };
+  // That list is all that keeps a site from a revoked hub.
+  if (const Status list = tls.CheckListBeside(); !list.ok() && !MayOperate(tls.identity())) {
+    co_return failure({ErrorCode::kUnavailable, list.error().message + "; copy that file again"});
+  }
   const Instant deadline = Clock::now() + timeout;
   auto socket = co_await ConnectTcp(Names::System(), *to, deadline);
   if (!socket.ok()) co_return failure(socket.error());

@@ -38,6 +38,10 @@ std::string_view Trimmed(std::string_view line) {
   return line.substr(0, line.find_last_not_of(kBlanks) + 1);
 }
 
+bool IsOfAnotherRole(std::string_view line) {
+  return RoleNamed(line.substr(0, line.find(' '))).value_or(Role::kHub) != Role::kHub;
+}
+
 // Removes the last word from `text`.
 std::string_view PopWord(std::string_view& text) {
   const std::size_t space = text.rfind(' ');
@@ -71,7 +75,7 @@ Status Revocations::Merge(std::string_view text, EVP_PKEY& authority, bool only_
     const std::size_t end = std::min(text.find('\n'), text.size());
     const std::string_view line = Trimmed(text.substr(0, end));
     text.remove_prefix(std::min(end + 1, text.size()));
-    if (line.empty() || line.starts_with('#') || (only_hubs && !line.starts_with("hub "))) continue;
+    if (line.empty() || line.starts_with('#') || (only_hubs && IsOfAnotherRole(line))) continue;
     const Status taken = Take(line, authority);
     if (taken.ok() || bad_lines++ > 0) continue;
     first_failure =

@@ -35,10 +35,11 @@ struct Credential {
 using Stamp = std::array<std::int64_t, 4>;
 
 constexpr Stamp kNoFile{};
+constexpr Stamp kUnreadable{-1};
 
 Stamp StampOf(const std::filesystem::path& file) {
   struct stat facts {};
-  if (::stat(file.c_str(), &facts) != 0) return kNoFile;
+  if (::stat(file.c_str(), &facts) != 0) return errno == ENOENT ? kNoFile : kUnreadable;
   return {static_cast<std::int64_t>(facts.st_ino), facts.st_size, facts.st_ctim.tv_sec,
           facts.st_ctim.tv_nsec};
 }
@@ -144,6 +145,8 @@ struct TlsContext::State {
   std::set<std::string> removed_regions;
   std::atomic<std::uint64_t> other_changes = 0;  // Removals and renewals.
   std::string ignored;
+  Status list_beside;
+  std::uint64_t other_hubs_met = 0;
   std::string doubt;
   std::atomic<Instant> sites_held_until;
   std::list<Identity> peers;
@@ -185,7 +188,13 @@ Status TlsContext::Refresh() const {
   Status status = credential.ok() ? revocations : credential;
   const std::scoped_lock lock(state_->mutex);
   state_->ignored = status.ok() ? "" : status.error().message;
+  state_->list_beside = revocations;
   return status;
+}
+
+Status TlsContext::CheckListBeside() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->list_beside;
 }
 
 Status TlsContext::RefreshCredential() const {
@@ -319,6 +328,18 @@ std::shared_ptr<const Identity> TlsContext::Meet(Identity peer) const {
             const std::scoped_lock erasing(state->mutex);
             state->peers.erase(at);
           }};
+}
+
+void TlsContext::NoteLink(const Identity& peer) const {
+  const std::scoped_lock lock(state_->mutex);
+  if (peer.role == Role::kHub && peer.region != state_->credential.identity.region) {
+    ++state_->other_hubs_met;
+  }
+}
+
+std::uint64_t TlsContext::other_hubs_met() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->other_hubs_met;
 }
 
 Result<std::string> TlsContext::Prove(std::string_view challenge) const {

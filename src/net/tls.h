@@ -46,6 +46,9 @@ class TlsContext {
   // changes nothing. Each Dial does this by itself.
   Status Refresh() const;
 
+  // What Refresh last found wrong with that list.
+  Status CheckListBeside() const;
+
   // Without this call only revoked hubs are known, which is all that a dialer needs. `save` gets
   // the whole list whenever it has grown.
   void KeepAllRevocations(Save save) const;
@@ -76,6 +79,10 @@ class TlsContext {
   Status JudgeMember(const Identity& peer) const;
   // Counts `peer` in health() while the result lives.
   [[nodiscard]] std::shared_ptr<const Identity> Meet(Identity peer) const;
+
+  // Counts the connections with hubs of other regions, but for swaps of revocations.
+  void NoteLink(const Identity& peer) const;
+  [[nodiscard]] std::uint64_t other_hubs_met() const;
 
   // The present credential's certificate, and its signature of `challenge`.
   [[nodiscard]] Result<std::string> Prove(std::string_view challenge) const;

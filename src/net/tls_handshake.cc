@@ -176,6 +176,7 @@ void TlsChannel::Establish() {
   established_ = true;
   deadline_.cancel();
   peer_credential_ = tls_.Meet(*peer_);
+  if (protocol() == kProtocol) tls_.NoteLink(*peer_);
   SSL_set_read_ahead(ssl_.get(), 1);  // Only now, so that a stranger can't fill the buffer.
   SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
 }

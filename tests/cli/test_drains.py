@@ -1,5 +1,6 @@
 """A drain ends when the operator says so, and a drain or a stop confirms only what is so."""
 
+import contextlib
 import subprocess
 
 import pytest
@@ -98,13 +99,6 @@ def test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged(tmp_pa
         assert found["verdict"] != "pending"
 
 
-@pytest.fixture
-def slow_run(tmp_path):
-    """Versions have come every 6 s, and the next one would take minutes."""
-    with Hubs(tmp_path, "beat = 6\nwan_bits = 32", regions=["north", "east"]) as hubs:
-        yield hubs
-
-
 def set_budgets(hubs, mbit_s):
     for region in hubs.regions:
         output("budget", hubs.folder, "--region", region, "--mbit-s", mbit_s)
@@ -113,31 +107,35 @@ def set_budgets(hubs, mbit_s):
         eventually(lambda region=region: hubs.status(region).get("budget_mbit_s") == mbit_s)
 
 
-def slow_down(hubs, *options):
-    north = hubs.start(
-        *("north", BIN / "headwater", "serve", hubs.home("north"), "--region=north", *options),
-        *("--runtime", hubs.root / "north.run"),
-    )
-    hubs.serve("east")
-    hubs.site("oslo", "north", values=4_000_000)
-    eventually(lambda: (hubs.status("north").get("cluster", {}).get("period_s") or 0) > 5)
-    set_budgets(hubs, 0.5)
-    north.terminate()
-    return north
+@contextlib.contextmanager
+def stopping_slowly(root, beat_s, *options):
+    """North is asked to stop. Versions have come by that beat, and the next would take minutes."""
+    with Hubs(root, f"beat = {beat_s}\nwan_bits = 32", regions=["north", "east"]) as hubs:
+        north = hubs.start(
+            *("north", BIN / "headwater", "serve", hubs.home("north"), "--region=north", *options),
+            *("--runtime", hubs.root / "north.run"),
+        )
+        hubs.serve("east")
+        hubs.site("oslo", "north", values=4_000_000)
+        eventually(lambda: (hubs.status("north").get("version") or 0) >= 2)
+        set_budgets(hubs, 0.5)
+        north.terminate()
+        yield hubs, north
 
 
-def test_a_stop_waits_for_as_long_as_versions_take(slow_run):
-    north = slow_down(slow_run)
-    with pytest.raises(subprocess.TimeoutExpired):
-        north.wait(61)
-    set_budgets(slow_run, 1000)
-    assert north.wait(120) == 0
-    slow_run.serve("north")
-    last = [each["delta"] for each in slow_run.events("oslo", "receipt") if each["delta"]][-1]
-    found = eventually(lambda: objects("ledger", slow_run.folder, "--delta", last))
-    assert found[0]["verdict"] == "applied"
+def test_a_stop_waits_for_as_long_as_versions_take(tmp_path):
+    with stopping_slowly(tmp_path, 12) as (hubs, north):
+        with pytest.raises(subprocess.TimeoutExpired):
+            north.wait(61)
+        set_budgets(hubs, 1000)
+        assert north.wait(120) == 0
+        hubs.serve("north")
+        last = [each["delta"] for each in hubs.events("oslo", "receipt") if each["delta"]][-1]
+        found = eventually(lambda: objects("ledger", hubs.folder, "--delta", last))
+        assert found[0]["verdict"] == "applied"
 
 
-def test_a_stop_that_runs_out_of_time_fails(slow_run):
-    assert slow_down(slow_run, "--stop-s=1").wait(120) == 1
-    assert "may be lost" in slow_run.log("north")
+def test_a_stop_that_runs_out_of_time_fails(tmp_path):
+    with stopping_slowly(tmp_path, 1, "--stop-s=1") as (hubs, north):
+        assert north.wait(120) == 1
+        assert "may be lost" in hubs.log("north")

@@ -45,8 +45,8 @@ def test_a_hub_that_is_cut_off_does_not_pass_for_current(tmp_path):
         hubs.serve_all()
         hubs.site("oslo", "north")
         hubs.advance("west")
-        assert not call("members", hubs.folder, "--region=west").stderr
-        assert "no version 99999" in refusal("ledger", hubs.folder, "--version=99999")
+        eventually(lambda: not call("members", hubs.folder, "--region=west").stderr)
+        eventually(lambda: "no version 99999" in refusal("ledger", hubs.folder, "--version=99999"))
         hubs.kill("north", "east")
         hubs.start("follow", BIN / "headwater", "ledger", hubs.folder, "--follow", "--json")
         hubs.logs("follow", '"index"')

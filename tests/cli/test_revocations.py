@@ -57,7 +57,7 @@ def test_a_spare_has_every_revocation_that_was_confirmed(tmp_path):
         hubs.advance("north")
 
 
-def test_a_hub_that_was_down_asks_for_revocations_before_it_admits_a_site(tmp_path):
+def test_a_hub_that_was_down_gets_the_revocations_when_it_returns(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
         hubs.serve_all()
         hubs.site("oslo", "east")

@@ -211,6 +211,27 @@ TEST_F(TrustTest, AListReadsTheSameAsAnEditorMaySaveIt) {
   }
 }
 
+TEST_F(TrustTest, ASiteWhoseCopyOfTheListIsDamagedDialsNobodyAndSaysWhy) {
+  const TlsContext site = *TlsContext::Load(Put("site.pem", Pem(kSite)));
+  const std::string line = Revocation({"run", Role::kHub, "lima"});
+  for (const std::string& damaged : {line.substr(0, 60), line.substr(1)}) {
+    Put(kRevokedFile, damaged);
+    const Error refusal = Dial(site).error();
+    EXPECT_EQ(refusal.code, ErrorCode::kUnavailable);
+    EXPECT_THAT(refusal.message, HasSubstr("revoked: line 1"));
+  }
+  Put(kRevokedFile, line);
+  EXPECT_TRUE(Dial(site).ok());
+}
+
+TEST_F(TrustTest, SitesWaitWhileTheyAreHeldAndTheOperatorDoesNot) {
+  hub_.HoldSitesUntil(Instant::max());
+  EXPECT_EQ(Dial(Issue(kSite)).error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(Dial(Operator()).ok());
+  hub_.HoldSitesUntil(Clock::now());
+  EXPECT_TRUE(Dial(Issue(kSite)).ok());
+}
+
 TEST_F(TrustTest, ARevocationVoidsWhatWasIssuedWithoutKnowingOfItWhateverItsDate) {
   Identity site = kSite;
   site.issued_at = WallNow() + 10min;

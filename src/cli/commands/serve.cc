@@ -206,7 +206,7 @@ void GiveBackLargeBuffers() {
   ::mallopt(M_TRIM_THRESHOLD, 16 << 20);  // NOLINT(concurrency-mt-unsafe)
 }
 
-// It takes about two versions, however long those are.
+// It takes two or three versions, however long those are.
 Status Leave(Hub& hub, const Signals& signals, const MachineArguments& arguments) {
   constexpr const char* kUnfinished =
       "stopping without waiting; work that is not yet in a version may be lost";
@@ -307,7 +307,10 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
     spdlog::info("stopping");
     // A stop that was asked for ends a drain, and a failure doesn't.
     if (!failed) DrainMark::Remove(runtime);
-    if (const Status left = Leave(**hub, stop, arguments); !left.ok()) note(left.error());
+    const Status left = Leave(**hub, stop, arguments);
+    // A failure would have the service start a removed hub again.
+    if (!left.ok() && removed()) spdlog::warn("{}", left.error().message);
+    if (!left.ok() && !removed()) note(left.error());
     ::alarm(kStopLimitS);
   }
   if (removed()) {

@@ -57,7 +57,8 @@ Status RunStatus(const Arguments& arguments) {
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
     auto picture = finder.Look(one              ? proto::Look::OWN_SITES
                                : arguments.json ? proto::Look::ALL_SITES
-                                                : proto::Look::TROUBLED_SITES);
+                                                : proto::Look::TROUBLED_SITES,
+                               /*once=*/arguments.follow);
     if (picture) NoteUncopied(cluster->config, *picture);
     fmt::print("{}{}", redraw ? "\x1b[H\x1b[2J" : "",
                !picture         ? Silence(*cluster, *regions, finder, arguments.json)

@@ -21,29 +21,32 @@ constexpr Duration kWarningGap = 24h;
 constexpr Duration kLongestHold = 2s;
 // After a failure it tries this many more machines without a pause.
 constexpr std::size_t kEagerTries = 8;
-// The pause after those, until its first swap. Each is twice the one before.
-constexpr Duration kFirstRetry = 500ms;
 
-// Those of other regions first, if asked, since its own may have been away with it. Spares don't
-// answer there, so they come last.
-std::vector<std::string> AddressesFor(const ClusterConfig& config, const std::string& own_region,
-                                      bool others_first) {
-  std::array<std::vector<std::string>, 3> ranks;
+struct Machine {
+  std::string address;
+  bool of_other_region = false;
+};
+
+// A few at random. If `away`, those of other regions come first, since its own may have been away
+// with it. Spares don't answer there, so they come last.
+std::vector<Machine> MachinesToAsk(const ClusterConfig& config, const std::string& own_region,
+                                   bool away) {
+  std::array<std::vector<Machine>, 3> ranks;
   for (const RegionConfig& region : config.regions) {
     const bool own = region.name == own_region;
     if (region.removed || (own && region.machines.size() == 1)) continue;
     for (std::size_t id = 0; id < region.machines.size(); ++id) {
-      const std::size_t rank = id >= config.stripes ? 2 : static_cast<int>(own && others_first);
-      ranks.at(rank).push_back(region.machines[id].hub_address);
+      const std::size_t rank = id >= config.stripes ? 2 : static_cast<int>(own && away);
+      ranks.at(rank).push_back({region.machines[id].hub_address, !own});
     }
   }
-  std::vector<std::string> addresses;
-  for (std::vector<std::string>& rank : ranks) {
+  std::vector<Machine> machines;
+  for (std::vector<Machine>& rank : ranks) {
     std::ranges::shuffle(rank, std::mt19937_64(RandomNonce()));
-    addresses.insert(addresses.end(), rank.begin(), rank.end());
+    machines.insert(machines.end(), rank.begin(), rank.end());
   }
-  addresses.resize(std::min(addresses.size(), kEagerTries));
-  return addresses;
+  machines.resize(std::min(machines.size(), kEagerTries));
+  return machines;
 }
 
 // A second copy that can't be made is done without, as where DIR is read-only. One that is out of
@@ -125,20 +128,28 @@ void CredentialKeeper::Keep() {
   noted_ = config;
 }
 
+// A machine counts as away from its start, and from a failure, until another region has answered.
+// It then asks as soon as one connects.
 asio::awaitable<void> CredentialKeeper::Spread() {
   asio::steady_timer pause(io_);
-  for (Duration gap = kFirstRetry;; gap = std::min(2 * gap, kSwapGap)) {
-    const std::vector<std::string> addresses =
-        AddressesFor(*live_->get(), tls_.identity().region, /*others_first=*/gap < kSwapGap);
-    for (const std::string& address : addresses) {
-      const Status swapped = co_await SwapRevocations(tls_, address, kDialTimeout);
-      if (!swapped.ok()) continue;
-      gap = kSwapGap;
-      break;
+  bool away = true;
+  for (;;) {
+    const std::uint64_t met = tls_.other_hubs_met();
+    const std::vector<Machine> machines =
+        MachinesToAsk(*live_->get(), tls_.identity().region, away);
+    for (const Machine& machine : machines) {
+      const Status swapped = co_await SwapRevocations(tls_, machine.address, kDialTimeout);
+      if (machine.of_other_region) away = !swapped.ok();
+      if (swapped.ok()) break;
     }
     tls_.HoldSitesUntil(Clock::now());
-    pause.expires_after(gap);
-    co_await pause.async_wait(asio::use_awaitable);
+    const Instant due = Clock::now() + kSwapGap;
+    bool is_back = false;
+    while (!is_back && Clock::now() < due) {
+      pause.expires_after(kLookGap);
+      co_await pause.async_wait(asio::use_awaitable);
+      is_back = away && tls_.other_hubs_met() != met;
+    }
   }
 }
 
