@@ -144,6 +144,20 @@ def test_an_optimizer_with_its_own_weights_is_stopped_before_it_sends(any_run, d
     assert torch.equal(loop.finish()["w"], first_weights().to(dtype))
 
 
+@pytest.mark.xfail(reason="any copy of the weights is taken for a master", strict=True)
+def test_an_optimizer_may_keep_its_first_weights_to_measure_from(run):
+    class Measuring(optim.SGD):
+        """As Prodigy does, to pick its rate."""
+
+        def step(self):
+            [weights] = self.param_groups[0]["params"]
+            self.state[weights].setdefault("first", weights.detach().clone())
+            super().step()
+
+    model = make_model()
+    Climber(run, model, Measuring(model.parameters(), RATE)).climb(10)
+
+
 def test_an_optimizer_may_keep_the_weights_for_the_length_of_a_step(run):
     class Careful(optim.SGD):
         def step(self):
