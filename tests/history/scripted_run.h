@@ -19,6 +19,7 @@ class ScriptedRun {
     std::uint32_t history = 2;
     bool striped = false;
     std::uint64_t seed = 1;
+    bool spares = false;  // The hubs have some, which never start.
   };
   static constexpr std::uint64_t kCheckpointEvery = 8;
 

@@ -34,6 +34,7 @@ class WholeHub : public WanProcess {
   [[nodiscard]] std::string waiting_for() const override { return head().waiting_for(); }
   [[nodiscard]] bool informed() const override;
   SimRegion& region() { return *region_; }
+  Stripe& stripe(StripeId stripe) { return *members_[stripe].stripe; }
   Head& head() { return *head_; }
   [[nodiscard]] const Head& head() const { return *head_; }
 

@@ -27,7 +27,7 @@ constexpr std::uint64_t kMostVersionsBehind = 2;
 Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPorts& ports)
     : config_(config),
       nonce_(options.nonce),
-      replaceable_replica_(options.machine && config.regions[options.self].replica),
+      has_spares_(options.machine.has_value()),
       self_(options.self),
       agreement_({options.self, static_cast<std::uint32_t>(config.regions.size()),
                   config.replicas(), options.nonce, options.machine},
@@ -306,7 +306,10 @@ proto::Report Head::MakeReport() {
   contributor_.Describe(report);
   history_.Describe(report);
   // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
-  if (replaceable_replica_ && !agreement_.voting()) report.clear_wants_incarnation();
+  if (has_spares_ && config_.regions[self_].replica && !agreement_.voting()) report.clear_wants_incarnation();
+  // Until the hub is whole, a machine that returns wins its stripe back. That ends this
+  // incarnation, and would drop the work that had receipts.
+  if (has_spares_ && context_.ledger.version() && !serving()) report.clear_wants_incarnation();
   return report;
 }
 

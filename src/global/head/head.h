@@ -127,7 +127,7 @@ class Head : private AgreementHost {
 
   ClusterConfig config_;
   std::uint64_t nonce_;
-  bool replaceable_replica_;
+  bool has_spares_;
   RegionId self_;
   Books books_;  // Only while the ledger is loaded.
   Agreement agreement_;

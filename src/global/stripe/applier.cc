@@ -57,16 +57,19 @@ std::optional<PayloadId> Applier::NextMove(std::uint64_t limit) const {
 
 void Applier::Move(const PayloadId& payload) {
   busy_ = true;
+  const auto intact = std::make_shared<bool>(true);
   context_.jobs.Run(
       Queue::kModel,
-      [this, payload, layout = context_.book.layout(),
+      [this, payload, intact, layout = context_.book.layout(),
        rule = context_.book.Rule(payload.version)]() -> Result<std::vector<Digest>> {
-        HW_TRY(Take(payload, layout, rule));
+        *intact = !IsStep(payload) || model_.Intact();
+        if (*intact) HW_TRY(Take(payload, layout, rule));
         return model_.shard_digests();
       },
-      [this, payload](Result<std::vector<Digest>> digests) {
+      [this, payload, intact](Result<std::vector<Digest>> digests) {
         busy_ = false;
         context_.wake();
+        if (!*intact) return Reload();
         if (digests.ok()) {
           held_ = {payload.version, *std::move(digests)};
           // The ledger has the digest of a restore's payload, as it has a step's.
@@ -111,6 +114,16 @@ Status Applier::Take(const PayloadId& payload, std::shared_ptr<const Layout> lay
   HW_TRY(step);
   model_.Apply(*step, rule);
   return {};
+}
+
+// The checkpoints are sound, since each copy for them was checked.
+void Applier::Reload() {
+  context_.log.error(
+      "the model has changed in this machine's memory since version {}; rebuilding it from the "
+      "disk. Check the memory",
+      held_.value().version);
+  checkpointer_.Forget();
+  held_.reset();
 }
 
 void Applier::Distrust(std::uint64_t trusted_through) {

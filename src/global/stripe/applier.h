@@ -34,6 +34,7 @@ class Applier {
   // For a job.
   Status Take(const PayloadId& payload, std::shared_ptr<const Layout> layout,
               const proto::OuterRule& rule);
+  void Reload();
   void Distrust(std::uint64_t trusted_through);
 
   const StripeContext& context_;

@@ -61,12 +61,28 @@ void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule&
   ApplyStep(*step, rule, momentum, weights);
 }
 
-void GlobalModel::Become(std::uint64_t version) {
-  shard_digests_.resize(layout_->shards());
+std::vector<Digest> GlobalModel::ShardDigests(const Floats& values) const {
+  std::vector<Digest> digests(layout_->shards());
   ParallelFor(ThreadsForPass(layout_->values()), layout_->shards(), [&](std::uint32_t shard) {
-    shard_digests_[shard] = DigestOf(std::as_bytes(layout_->shard(shard).Of(weights_)));
+    digests[shard] = DigestOf(std::as_bytes(layout_->shard(shard).Of(values)));
   });
+  return digests;
+}
+
+void GlobalModel::Become(std::uint64_t version) {
+  shard_digests_ = ShardDigests(weights_);
+  momentum_digests_ = ShardDigests(momentum_);
   version_ = {version, DigestOfParts(shard_digests_)};
+}
+
+bool GlobalModel::Intact() const {
+  return ShardDigests(weights_) == shard_digests_ && ShardDigests(momentum_) == momentum_digests_;
+}
+
+bool GlobalModel::Intact(std::uint32_t shard, ByteView copy) const {
+  const std::size_t half = ShardBytes(layout_->shard(shard).count, Vectors::kWeights);
+  return DigestOf(copy.first(half)) == shard_digests_[shard] &&
+         (copy.size() == half || DigestOf(copy.subspan(half)) == momentum_digests_[shard]);
 }
 
 Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,

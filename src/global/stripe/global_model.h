@@ -58,6 +58,11 @@ class GlobalModel {
   // Makes the next version. `step` must be the payload of a manifest.
   void Apply(const Shards& step, const proto::OuterRule& rule);
 
+  // Whether memory still holds what the last Load or Apply left there.
+  [[nodiscard]] bool Intact() const;
+  // The same for one shard's copy, which CopyShard has just made.
+  [[nodiscard]] bool Intact(std::uint32_t shard, ByteView copy) const;
+
   [[nodiscard]] Blob CopyShard(std::uint32_t shard, Vectors vectors) const;
   [[nodiscard]] Shards Checkpoint() const;
 
@@ -70,10 +75,12 @@ class GlobalModel {
  private:
   // The weights are now those of `version`.
   void Become(std::uint64_t version);
+  [[nodiscard]] std::vector<Digest> ShardDigests(const Floats& values) const;
 
   std::shared_ptr<const Layout> layout_;
   std::optional<Version> version_;
   std::vector<Digest> shard_digests_;
+  std::vector<Digest> momentum_digests_;
   Floats weights_;
   Floats momentum_;
 };

@@ -83,6 +83,7 @@ void VersionSource::Read(const std::shared_ptr<const Recipe>& recipe, std::uint3
         if (!model_.version() || model_.version()->number != version) return copies;
         for (auto shard = static_cast<std::uint32_t>(shards.first); shard < shards.end(); ++shard) {
           copies.push_back(model_.CopyShard(shard, vectors));
+          if (!model_.Intact(shard, *copies.back())) return Shards();
         }
         return copies;
       },
