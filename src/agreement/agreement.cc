@@ -10,6 +10,8 @@
 #include "agreement/ledger_sync.h"
 #include "agreement/proposer.h"
 #include "agreement/recovery.h"
+#include "agreement/timing.h"
+#include "base/awake_clock.h"
 #include "base/check.h"
 #include "base/convert.h"
 
@@ -58,8 +60,16 @@ class Agreement::Roles {
         sync(acceptor),
         kinship(acceptor),
         scrub(acceptor, journal, contents.damage, now),
-        replaceable(config.machine.has_value()) {
+        replaceable(config.machine.has_value()),
+        began_(now),
+        clock_(now) {
     CheckRecovered();
+  }
+
+  // The roles' time. A hub hears nothing while it waits for its own disk, and that is no silence.
+  Instant Awake(Instant now) {
+    clock_.Advance(now);
+    return began_ + clock_.now();
   }
 
   void Deliver(RegionId from, const Message& message, Instant now) {
@@ -81,11 +91,14 @@ class Agreement::Roles {
     recovery.Advance(now);
     follower.Advance(now);
     if (proposer && (follower.ballot() > proposer->ballot() || !proposer->Advance(now))) {
+      if (!proposer->HearsMajority(now)) patience_ = std::min(2 * patience_, paxos::kMostPatience);
       proposer.reset();
     }
+    if (proposer) proposed_at_ = now;
+    if (now - proposed_at_ >= paxos::kPatienceLasts) patience_ = 1;
     if (!proposer && acceptor.voter()) {
       if (const std::optional<Ballot> won = campaign.Advance(now)) {
-        if (!proposer.emplace(acceptor, *won, now).Advance(now)) proposer.reset();
+        if (!proposer.emplace(acceptor, *won, patience_, now).Advance(now)) proposer.reset();
       }
     }
     campaign.ForgetHandover();
@@ -158,6 +171,11 @@ class Agreement::Roles {
     if (!acceptor.replica()) acceptor.Edit().set_recovered(true);
     acceptor.Save();
   }
+
+  const Instant began_;
+  AwakeClock clock_;
+  int patience_ = 1;
+  Instant proposed_at_;
 };
 
 Agreement::Agreement(const AgreementConfig& config, const JournalContents& contents,
@@ -168,11 +186,12 @@ Agreement::~Agreement() = default;
 
 void Agreement::OnMessage(RegionId from, const proto::AgreementMessage& message, Instant now) {
   if (!WellFormed(roles_->acceptor, from, message)) return;
+  now = roles_->Awake(now);
   roles_->Deliver(from, message, now);
   roles_->Advance(now);
 }
 
-void Agreement::OnTick(Instant now) { roles_->Advance(now); }
+void Agreement::OnTick(Instant now) { roles_->Advance(roles_->Awake(now)); }
 
 void Agreement::Grow(std::uint32_t regions) { roles_->acceptor.Grow(regions); }
 
@@ -180,6 +199,7 @@ void Agreement::Propose(proto::Manifest manifest, Instant now) {
   HW_CHECK(roles_->proposer.has_value());
   manifest.set_index(ledger().size() + 1);
   *manifest.mutable_parent() = ToProto(ledger().head());
+  now = roles_->Awake(now);
   roles_->proposer->Propose(std::move(manifest), now);
   roles_->Advance(now);
 }
@@ -206,7 +226,7 @@ Status Agreement::Vouch(Instant now) {
                  std::string("the hub takes no word for its disk, as ") + cause};
   }
   roles_->recovery.Vouch();
-  roles_->Advance(now);
+  OnTick(now);
   return {};
 }
 
@@ -217,6 +237,16 @@ const Ledger& Agreement::ledger() const { return roles_->acceptor.ledger(); }
 bool Agreement::recovered() const { return roles_->recovered; }
 
 bool Agreement::displaced() const { return roles_->recovery.displaced(); }
+
+std::map<RegionId, MachineId> Agreement::heads() const {
+  const paxos::Acceptor& acceptor = roles_->acceptor;
+  std::map<RegionId, MachineId> heads;
+  for (paxos::VoterId voter_id = 0; voter_id < acceptor.quorum().size(); ++voter_id) {
+    heads[acceptor.quorum().replicas()[voter_id]] =
+        paxos::MachineOfEpoch(acceptor.newest_epoch(voter_id));
+  }
+  return heads;
+}
 
 bool Agreement::voting() const { return recovered() && roles_->acceptor.voter(); }
 

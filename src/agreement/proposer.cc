@@ -9,9 +9,10 @@
 
 namespace headwater::paxos {
 
-Proposer::Proposer(Acceptor& acceptor, Ballot ballot, Instant now)
+Proposer::Proposer(Acceptor& acceptor, Ballot ballot, int patience, Instant now)
     : acceptor_(acceptor),
       ballot_(ballot),
+      patience_(patience),
       waiting_since_(now),
       pulse_at_(now),
       peers_(kMaxRegions) {
@@ -61,7 +62,8 @@ bool Proposer::Advance(Instant now) {
     TryToChoose();
     if (!Close()) return false;
   }
-  if (!HearsMajority(now) || (!can_propose() && now >= waiting_since_ + kStall)) return false;
+  if (!HearsMajority(now) || (!can_propose() && now >= waiting_since_ + patience_ * kStall))
+    return false;
   if (now >= pulse_at_) {
     pulse_at_ = now + kHeartbeat;
     if (stage_ <= Stage::kCatchingUp) AskForPromises();
@@ -198,9 +200,9 @@ bool Proposer::MajorityClaims(Claim Peer::*claim, std::uint64_t number) const {
 }
 
 bool Proposer::HearsMajority(Instant now) const {
-  if (!elected()) return now < waiting_since_ + kMajoritySilence;
+  if (!elected()) return now < waiting_since_ + patience_ * kMajoritySilence;
   const auto heard = std::ranges::count_if(peers_, [&](const Peer& peer) {
-    return peer.heard_at && now < *peer.heard_at + kMajoritySilence;
+    return peer.heard_at && now < *peer.heard_at + patience_ * kMajoritySilence;
   });
   return heard + 1 >= acceptor_.quorum().majority();
 }

@@ -12,7 +12,8 @@ namespace headwater::paxos {
 
 class Proposer {
  public:
-  Proposer(Acceptor& acceptor, Ballot ballot, Instant now);
+  // It waits `patience` times as long as usual.
+  Proposer(Acceptor& acceptor, Ballot ballot, int patience, Instant now);
 
   void OnPromise(VoterId from, const Message& message, Instant now);
   void OnAck(RegionId from, const Message& message, Instant now);
@@ -23,6 +24,7 @@ class Proposer {
   // Returns false once the ballot is of no more use.
   [[nodiscard]] bool Advance(Instant now);
 
+  [[nodiscard]] bool HearsMajority(Instant now) const;
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] bool elected() const { return stage_ != Stage::kPreparing; }
   [[nodiscard]] bool leading() const { return stage_ == Stage::kLeading; }
@@ -61,10 +63,10 @@ class Proposer {
   void NoteRound(Peer& peer, std::uint64_t round) const;
   [[nodiscard]] bool Confirms(const Peer& peer) const;
   [[nodiscard]] bool MajorityClaims(Claim Peer::*claim, std::uint64_t number) const;
-  [[nodiscard]] bool HearsMajority(Instant now) const;
 
   Acceptor& acceptor_;
   Ballot ballot_;
+  int patience_;
   Stage stage_ = Stage::kPreparing;
   Instant waiting_since_;  // For the current stage, or the open manifest.
   Instant pulse_at_;

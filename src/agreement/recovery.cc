@@ -25,13 +25,21 @@ std::string MoreReplicas(std::size_t count) {
 
 }  // namespace
 
+MachineId MachineOfEpoch(std::uint64_t epoch) {
+  return static_cast<std::uint32_t>(epoch < kMachines ? 0 : epoch % kMachines);
+}
+
 Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId> machine)
     : acceptor_(acceptor),
       machine_(machine),
       process_(acceptor.Random()),
       intact_(acceptor.voter()) {
   if (!acceptor.replica() || intact_) return;
-  Begin(trust == DiskTrust::kFormatted ? Stage::kIntroducing : Stage::kLearning);
+  // A process may have ended in the middle of the first start.
+  const proto::AcceptorRecord& record = acceptor.record();
+  const bool formatted = trust == DiskTrust::kFormatted ||
+                         (trust == DiskTrust::kCurrent && record.epoch() == 0 && !record.blank());
+  Begin(formatted ? Stage::kIntroducing : Stage::kLearning);
 }
 
 void Recovery::Begin(Stage stage) {
@@ -231,7 +239,7 @@ std::vector<Report> Recovery::reports() const {
 // Earlier releases let the head of one of two replicas move. Such a head may go on.
 bool Recovery::MayBeHead() const {
   return !machine_ || *machine_ == 0 || HeadsMayMove(acceptor_.quorum().size()) ||
-         acceptor_.newest_tenure(acceptor_.voter_id()) % kMachines == *machine_;
+         MachineOfEpoch(acceptor_.newest_tenure(acceptor_.voter_id())) == *machine_;
 }
 
 DiskCount Recovery::Count(std::span<const Report> reports) const {

@@ -25,6 +25,11 @@ inline constexpr Duration kInheritanceWait = std::chrono::seconds(1);
 // A leader whose manifest is open for this long starts a new ballot, as the payload may be lost.
 inline constexpr Duration kStall = std::chrono::seconds(10);
 
+// Slow disks hold up promises and votes. So each ballot that ends for lack of answers doubles
+// kMajoritySilence and kStall for the hub's next, up to this factor, until it has long had none.
+inline constexpr int kMostPatience = 8;
+inline constexpr Duration kPatienceLasts = std::chrono::seconds(60);
+
 inline constexpr Duration kRecoveryPoll = std::chrono::milliseconds(500);
 inline constexpr Duration kFetchTimeout = std::chrono::seconds(1);
 

@@ -120,12 +120,14 @@ double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizin
 
 // Two checkpoints stay, with the steps since the older one, while a third is written. Hubs that
 // catch up may lease three older ones, and steps of the size of one. The kept versions come on top,
-// and so would pins.
+// and so would pins. Steps leave room for one more, and payloads a 32nd of the disk for the
+// journal.
 double DiskBytesPerValue(const ClusterConfig& config, double bits) {
   const double step = BytesPerValue(bits);
   const auto worth = StepsWorthACheckpoint(kSampleValues, std::llround(step * kSampleValues));
-  return (7 + config.history) * kCheckpointBytes +
-         2 * step * static_cast<double>(std::min(config.checkpoint_every, worth));
+  const double payloads = (8 + config.history) * kCheckpointBytes +
+                          2 * step * static_cast<double>(std::min(config.checkpoint_every, worth));
+  return payloads * 32 / 31;
 }
 
 // A site is called once the last fold is done, and seals within a step. Its upload and the next

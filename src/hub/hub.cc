@@ -168,6 +168,10 @@ class Machine final : public Hub {
 
   Status Step() {
     ShowConfig();
+    if (peers_->outlived()) {
+      return Error{ErrorCode::kRefused,
+                   fmt::format("{} {}", options_.data_dir.string(), kOfAnEarlierStart)};
+    }
     const std::optional<Peers::Stint> stint = peers_->stint();
     HW_TRY(Follow(stint));
     // Only now, since a stripe that still ran would write the counter that this removes.
@@ -183,14 +187,16 @@ class Machine final : public Hub {
     Status advanced = std::visit([this](auto& stage) { return Advance(stage); }, stage_);
     if (advanced.ok()) return {};
     // Ending the process shows a mistake at once, and lets a spare take over.
-    if (!has_served_ || peers_->HearsWillingSpare()) {
+    const bool may_pass = files_->TakeFailedTransfer() && advanced.error().code == ErrorCode::kIo;
+    if (!(has_served_ || may_pass) || peers_->HearsWillingSpare()) {
       if (Replaceable() && files_->trouble_since(Clock::now()) && peers_->HearsWillingSpare()) {
         GiveUp();
       }
       return advanced;
     }
     Enter(Resting{Clock::now() + kRetryAfter});
-    WaitFor("it can't start again: " + advanced.error().message);
+    WaitFor((has_served_ ? "it can't start again: " : "it can't start yet: ") +
+            advanced.error().message);
     return {};
   }
 
@@ -302,8 +308,10 @@ class Machine final : public Hub {
 
   // An older claim on the disk is safe: after a restart it only loses, or is fenced again.
   void Record(const std::optional<Claim>& claim) {
-    if (!options_.has_spares() || claim == disk_.claim() || Clock::now() < record_at_) return;
-    if (const Status recorded = disk_.Record(claim); !recorded.ok()) {
+    const std::uint64_t start = peers_->start();
+    const bool recorded_already = claim == disk_.claim() && start == disk_.start();
+    if (!options_.has_spares() || recorded_already || Clock::now() < record_at_) return;
+    if (const Status recorded = disk_.Record(claim, start); !recorded.ok()) {
       spdlog::error("can't record which stripe this machine holds: {}", recorded.error().message);
       record_at_ = Clock::now() + kRetryAfter;
     }
@@ -371,7 +379,7 @@ Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
   const bool gave_up = std::filesystem::remove(options.runtime_dir / kGaveUpFile, ignored);
   if (gave_up) spdlog::warn("its disk failed, so it leaves a spare some time to take its stripe");
   auto peers = Peers::Start(options.config, options.self, options.machine, options.tls,
-                            disk->claim(), gave_up);
+                            disk->claim(), disk->start(), gave_up);
   HW_TRY(peers);
   auto machine = std::make_unique<Machine>(std::move(options), std::move(files), *std::move(disk),
                                            *std::move(peers));

@@ -10,9 +10,10 @@ using Frame = proto::PeerFrame;
 
 class RunningWorker final : public StripeHost {
  public:
-  RunningWorker(const Assignment& assignment, std::unique_ptr<Store> store,
-                std::shared_ptr<PeerLink> link)
-      : StripeHost(assignment, std::move(store), nullptr), link_(std::move(link)) {}
+  RunningWorker(const Assignment& assignment, std::unique_ptr<Store> store, Peers::Offer head)
+      : StripeHost(assignment, std::move(store), nullptr),
+        head_(head.head),
+        link_(std::move(head.link)) {}
 
   ~RunningWorker() override {
     link_->End({ErrorCode::kCancelled, "the worker stops"});
@@ -20,9 +21,9 @@ class RunningWorker final : public StripeHost {
     Stop();
   }
 
-  Status Start(MachineId head) {
+  Status Start() {
     const HubOptions& options = assignment().options;
-    HW_TRY(Open({options.machines()[head].site_address}));
+    HW_TRY(Open({options.machines()[head_].site_address}));
     sites().Serve();
     Frame ready;
     ready.mutable_ready()->set_first_weights(options.first_weights.name);
@@ -75,7 +76,7 @@ class RunningWorker final : public StripeHost {
         return Relay(std::move(*frame.mutable_global_orders()),
                      [this](const auto& orders) { global().OnOrders(orders); });
       case Frame::kStamp:
-        HW_TRY(Witness(assignment().options.runtime_dir, frame.stamp()));
+        HW_TRY(Witness(assignment().options.runtime_dir, head_, frame.stamp()));
         link_->Send(frame);
         return {};
       case Frame::kIncarnation:
@@ -86,6 +87,7 @@ class RunningWorker final : public StripeHost {
     }
   }
 
+  const MachineId head_;
   const std::shared_ptr<PeerLink> link_;
   std::atomic<bool> ordered_ = false;
 };
@@ -94,8 +96,8 @@ class RunningWorker final : public StripeHost {
 
 Result<std::unique_ptr<StripeHost>> StartWorker(const Assignment& assignment,
                                                 std::unique_ptr<Store> store, Peers::Offer head) {
-  auto worker = std::make_unique<RunningWorker>(assignment, std::move(store), std::move(head.link));
-  HW_TRY(worker->Start(head.head));
+  auto worker = std::make_unique<RunningWorker>(assignment, std::move(store), std::move(head));
+  HW_TRY(worker->Start());
   return std::unique_ptr<StripeHost>(std::move(worker));
 }
 

@@ -68,6 +68,7 @@ class SocketMesh final : public Mesh {
 
   void Cancel(std::uint64_t group) override { Submit(group); }
   void SetShare(double share) override { Submit(Sessions::Share{share}); }
+  void SetHeads(const Sessions::Heads& heads) override { Submit(heads); }
 
   [[nodiscard]] LinkState link() const override {
     return {bytes_per_s_, live_backlog_bytes_, cut_off_};

@@ -89,6 +89,8 @@ void Sessions::Submit(std::vector<Request> requests) {
         traffic_.Cancel(*group);
       } else if (const Share* share = std::get_if<Share>(&request)) {
         traffic_.SetShare(share->of_budget);
+      } else if (Heads* heads = std::get_if<Heads>(&request)) {
+        heads_ = std::move(*heads);
       } else {
         Reconfigure(*std::get<std::shared_ptr<const ClusterConfig>>(request));
       }
@@ -254,6 +256,23 @@ asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
   if (greeted.ok() && !greeter_.dismissed(greeted->peer)) Handle([&] { OnAccepted(*greeted); });
 }
 
+// A region has one session. A spare that can't hear its head calls as the head too, and the two
+// would take it from each other until the spare has recovered, which needs a majority of the
+// others.
+bool Sessions::KeepsOut(RegionId peer, MachineId machine) const {
+  const Peer& state = peers_[peer];
+  const auto head = heads_.find(peer);
+  if (head == heads_.end() || head->second == machine) return false;
+  if (state.connections.inbound() == 0 || state.in_machine != head->second) return false;
+  const MeshReport report = traffic_.report();
+  const auto others = std::ranges::count_if(heads_, [&](const auto& replica) {
+    const RegionId region = replica.first;
+    return region != peer && (region == self_ || peers_[region].connections.outbound() > 0 ||
+                              std::ranges::count(report.relayed, region) > 0);
+  });
+  return std::cmp_less_equal(others, heads_.size() / 2);
+}
+
 void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>& greeted) {
   Peer& state = peers_[peer];
   if (!greeted.ok()) {
@@ -262,6 +281,7 @@ void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>
       state.finder->Avoid(machine, now_);
     return;
   }
+  if (KeepsOut(peer, machine)) return;
   const bool opens = state.connections.outbound() == 0;
   if (opens) {
     state.finder->Prefer(machine);
@@ -295,11 +315,13 @@ void Sessions::OnAccepted(const Greeted& greeted) {
   const RegionId peer = greeted.peer;
   const wire::Hello& hello = greeted.hello;
   Peer& state = peers_[peer];
+  if (KeepsOut(peer, hello.machine())) return;
   if (hello.boot() != state.in_boot || hello.session() > state.in_session) {
     CloseInbound(peer);
     if (hello.boot() != state.out_boot) CloseOutbound(peer, "it restarted");
     if (state.connections.outbound() == 0) state.finder->Prefer(hello.machine());
     state.in_boot = hello.boot();
+    state.in_machine = hello.machine();
     state.in_session = hello.session();
     traffic_.OpenInbound(peer, hello.session());
   } else if (hello.session() < state.in_session || state.connections.inbound() == 0 ||

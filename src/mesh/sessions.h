@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -21,8 +22,10 @@ class Sessions final : private Carrier {
   struct Share {
     double of_budget = 0;
   };
-  // An item to send, a group to cancel, a new share or a new cluster file.
-  using Request = std::variant<Item, std::uint64_t, Share, std::shared_ptr<const ClusterConfig>>;
+  using Heads = std::map<RegionId, MachineId>;  // As in Wan::SetHeads.
+  // An item to send, a group to cancel, a new share, new heads or a new cluster file.
+  using Request =
+      std::variant<Item, std::uint64_t, Share, Heads, std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
     std::function<void(Item)> on_item;
@@ -52,6 +55,7 @@ class Sessions final : private Carrier {
     std::uint64_t out_boot = 0;
     std::uint32_t in_session = 0;
     std::uint64_t in_boot = 0;
+    MachineId in_machine = 0;
   };
 
   [[nodiscard]] bool HasRoom(RegionId peer, Path path) const override;
@@ -75,6 +79,7 @@ class Sessions final : private Carrier {
   void DialMissing(RegionId peer);
   asio::awaitable<void> Dial(RegionId peer, MachineId machine, std::shared_ptr<Finder> finder);
   asio::awaitable<void> Greet(std::shared_ptr<Channel> channel);
+  [[nodiscard]] bool KeepsOut(RegionId peer, MachineId machine) const;
   void OnDialled(RegionId peer, MachineId machine, const Result<Greeted>& greeted);
   void OnAccepted(const Greeted& greeted);
   void CloseOutbound(RegionId peer, const std::string& cause);
@@ -88,6 +93,7 @@ class Sessions final : private Carrier {
   Greeter greeter_;
   Traffic traffic_;
   std::deque<Peer> peers_;
+  Heads heads_;
   asio::steady_timer timer_;
   Instant now_;
   Instant wake_at_ = Instant::max();

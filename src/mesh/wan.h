@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "base/bytes.h"
@@ -50,6 +51,9 @@ class Wan {
   virtual void Cancel(std::uint64_t group) = 0;
   // Of the region's budget, each way. It starts as an equal share among the hub's stripes.
   virtual void SetShare(double /*share*/) {}
+  // At stripe 0: the machine that agreement counts as each replica. While too few replicas are in
+  // reach for a takeover, no other machine takes that one's connections.
+  virtual void SetHeads(const std::map<RegionId, MachineId>& /*heads*/) {}
 
   [[nodiscard]] virtual LinkState link() const = 0;
 };

@@ -33,11 +33,12 @@ JournalContents ContentsOf(JournalScan scan, DiskTrust trust) {
           .damage = std::move(scan.damage)};
 }
 
-DiskJournal::DiskJournal(FileSystem& files, Path folder, DiskOwner owner, Path counter)
+DiskJournal::DiskJournal(FileSystem& files, Path folder, DiskOwner owner, const Path& runtime_dir)
     : files_(files),
       folder_(std::move(folder)),
       owner_(std::move(owner)),
-      counter_(std::move(counter)),
+      counter_(runtime_dir / kCounterFile),
+      shown_(runtime_dir / kShownFile),
       ledger_(files, folder_, owner_) {}
 
 Status DiskJournal::Format() {
@@ -47,15 +48,17 @@ Status DiskJournal::Format() {
 }
 
 Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
-  const std::optional<std::uint64_t> counter = ReadCounter(files_, counter_);
-  const DiskTrust trust = TrustOf(scan.head, counter);
+  const std::optional<Counter> counter = ReadCounter(files_, counter_);
+  const DiskTrust trust =
+      TrustOf(scan.head, counter ? std::optional(counter->value) : std::nullopt);
   head_ = scan.head;
   if (trust != DiskTrust::kNone) acceptor_ = scan.acceptor;
 
   // A counter that doesn't match goes, or a later swap of disks could make it match.
-  counting_ = trust == DiskTrust::kCurrent;
-  if (!counting_) HW_TRY(files_.Remove(counter_));
-  if (counting_) head_.stamp = counter.value_or(0);
+  if (trust != DiskTrust::kCurrent) {
+    for (const Path& path : {counter_, shown_}) HW_TRY(files_.Remove(path));
+  }
+  counting_ = trust == DiskTrust::kCurrent || trust == DiskTrust::kFormatted;
 
   // Entries that the head doesn't count may be pages that a failed fsync left in the cache, so they
   // are written again. A ledger that has lost entries stays as it is until one is to be added.
@@ -64,13 +67,18 @@ Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
       (!ledger_.appendable() && ledger_.size() == head_.entries && scan.ledger.salvaged.empty())) {
     HW_TRY(ledger_.Rewrite({}));
   }
+  // The head is always written again, since its rename may not be durable. It keeps its stamp if it
+  // can, since the other machines that may have to vouch for it can't be told a new one yet.
+  const bool grown = ledger_.size() > head_.entries;
   head_.entries = std::max(head_.entries, ledger_.size());
-  // The head is always written again, since its rename may not be durable. A disk that may be old
-  // keeps its stamp, since other machines may yet vouch for it.
-  if (trust != DiskTrust::kMaybeOld) Restamp();
+  if (trust != DiskTrust::kMaybeOld && (trust != DiskTrust::kCurrent || grown)) Restamp();
   HW_TRY(WriteHead());
   JournalContents contents = ContentsOf(std::move(scan), trust);
   contents.read_back = std::bind_front(&LedgerFile::Read, &ledger_);
+  if (const std::optional<Counter> shown = ReadCounter(files_, shown_)) {
+    if (const auto digest = ValueOf<Digest>(shown->detail))
+      contents.shown = {shown->value, *digest};
+  }
   return contents;
 }
 
@@ -88,6 +96,10 @@ void DiskJournal::SaveAcceptor(const std::string& record, bool recovered) {
     head_.standing = DiskStanding::kInUse;
   }
   Commit();
+}
+
+void DiskJournal::NoteShown(const Version& version) {
+  Persist([&] { return WriteCounter(files_, shown_, version.number, ViewOf(version.digest)); });
 }
 
 std::string DiskJournal::trouble() const {
@@ -128,9 +140,7 @@ void DiskJournal::Restamp() { head_.previous_stamp = std::exchange(head_.stamp, 
 
 Status DiskJournal::WriteHead() {
   HW_TRY(ReplaceFile(files_, folder_ / kAcceptorFile, AcceptorFile(owner_, head_, acceptor_)));
-  if (!counting_ || WriteCounter(files_, counter_, head_.stamp).ok()) return {};
-  // No counter costs the next start a quorum. An old one would vouch for an old disk.
-  return files_.Remove(counter_);
+  return counting_ ? WriteCounter(files_, counter_, head_.stamp) : Status();
 }
 
 void DiskJournal::Persist(const std::function<Status()>& write) {

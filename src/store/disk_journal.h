@@ -24,7 +24,7 @@ struct WriteAbandoned : std::exception {};
 // after all three. For one thread at a time.
 class DiskJournal final : public Journal {
  public:
-  DiskJournal(FileSystem& files, Path folder, DiskOwner owner, Path counter);
+  DiskJournal(FileSystem& files, Path folder, DiskOwner owner, const Path& runtime_dir);
 
   // Makes the folder a new run's.
   Status Format();
@@ -33,6 +33,7 @@ class DiskJournal final : public Journal {
 
   void AppendManifests(std::span<const std::string> manifests) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
+  void NoteShown(const Version& version) override;
   JournalDamage Scrub() override;
   void Mend(const LedgerEntries& entries) override;
 
@@ -60,6 +61,7 @@ class DiskJournal final : public Journal {
   Path folder_;
   DiskOwner owner_;
   Path counter_;
+  Path shown_;
 
   DiskHead head_;
   std::string acceptor_;

@@ -104,9 +104,7 @@ Status CheckPlace(const Path& folder, const DiskOwner& found, const DiskOwner& w
         "credentials. Move that folder away, or give this hub another with --data",
         found.run);
   } else if (found.origin.restarts < wanted.origin.restarts) {
-    cause =
-        "is from before `headwater format --again` started the run over. Move that folder away, or "
-        "give this hub another with --data";
+    cause = kOfAnEarlierStart;
   } else if (found.stripes != wanted.stripes) {
     cause = fmt::format(
         "is from a run with stripes = {}, and the cluster file now has {}, so put the file back, "

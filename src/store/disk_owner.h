@@ -10,6 +10,11 @@
 
 namespace headwater {
 
+inline constexpr std::string_view kOfAnEarlierStart =
+    "is from before `headwater format --again` started the run over. Move that folder away, or "
+    "give "
+    "this hub another with --data";
+
 // Tells apart runs that have one name.
 struct DiskOrigin {
   Digest authority;            // Of the key that `init` made. Zero until the disk is first served.

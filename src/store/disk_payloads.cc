@@ -176,8 +176,18 @@ Status DiskPayloads::LoadFile(const Path& path, bool only_marked) {
     return named_sealed ? MoveAside(path) : files_.Remove(path);
   }
   if (!named_sealed && access_ == Access::kReadWrite) return Rewrite(path, *payload);
+  NoteSize(*payload);
   payloads_[payload->id.name] = payload;
   return {};
+}
+
+// Version 0 has the weights, and a checkpoint the momentum too.
+void DiskPayloads::NoteSize(const Payload& payload) {
+  if (!payload.sealed) return;
+  if (payload.id.version == 0) checkpoint_bytes_ = 2 * payload.sealed->bytes;
+  if (payload.id.version > 0 && payload.id.kind == PayloadKind::kCheckpoint) {
+    checkpoint_bytes_ = payload.sealed->bytes;
+  }
 }
 
 // The first that was set aside under a name is the one that this disk had. Later ones were fetched.
@@ -241,8 +251,15 @@ Result<ShardPlace> DiskPayloads::Write(Payload& payload, const RecordHeader& hea
                                        ByteView bytes) {
   if (!payload.writer) HW_TRY(Create(payload));
   const std::uint64_t offset = payload.end + sizeof(header);
-  HW_TRY(payload.writer->Write(payload.end, ViewOf(header)));
-  HW_TRY(payload.writer->Write(offset, bytes));
+  Status written = payload.writer->Write(payload.end, ViewOf(header));
+  if (written.ok()) written = payload.writer->Write(offset, bytes);
+  // Only a checkpoint frees steps, so they leave room for one.
+  const bool step = payload.id.kind == PayloadKind::kStep;
+  if (written.ok()) written = payload.writer->CheckRoom(step ? checkpoint_bytes_.load() : 0);
+  if (!written.ok()) {
+    std::ignore = payload.writer->Truncate(payload.end);
+    return written.error();
+  }
   payload.end = offset + bytes.size();
   return Place{offset, bytes.size(), header.digest};
 }
@@ -261,6 +278,11 @@ Status DiskPayloads::Create(Payload& payload) {
   Bytes start = Preamble(PayloadFileKind(path));
   std::ranges::copy(Label(payload), std::back_inserter(start));
   auto file = files_.Open(path, OpenMode::kCreate);
+  if (!file.ok() && file.error().code == ErrorCode::kNotFound) {
+    // Never its parents: they would be missing because the disk is no longer mounted.
+    HW_TRY(files_.MakeFolder(folder_));
+    HW_TRY(files_.SyncFolder(folder_.parent_path()));
+  }
   HW_TRY(file);
   HW_TRY((*file)->Write(0, start));
   payload.writer = *std::move(file);
@@ -285,6 +307,7 @@ Result<SealedPayload> DiskPayloads::Seal(const Digest& name) {
   const std::lock_guard lock(payload->mutex);
   payload->sealed = summary;
   payload->damaged = payload->unread = false;
+  NoteSize(*payload);
   return *summary;
 }
 

@@ -1,6 +1,7 @@
 // The PayloadStore on a folder: one file for each payload.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -55,6 +56,7 @@ class DiskPayloads final : public PayloadStore {
 
   Result<FoundFile> ReadFile(const Path& path);
   Status LoadFile(const Path& path, bool only_marked);
+  void NoteSize(const Payload& payload);
   Status MoveAside(const Path& path);
   Status RemoveAll(std::initializer_list<std::string_view> extensions);
   // Calls `with_files` when no other call can change the payload, and then forgets the payload.
@@ -73,6 +75,7 @@ class DiskPayloads final : public PayloadStore {
   const Digest mark_;
   const Access access_;
   std::vector<std::string> damage_;
+  std::atomic<std::uint64_t> checkpoint_bytes_ = 0;  // Zero until a payload has shown it.
 
   std::mutex mutex_;  // Guards the map, and is never held across a call to the disk.
   std::map<Digest, std::shared_ptr<Payload>> payloads_;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <thread>
@@ -56,6 +57,14 @@ class RealFile final : public File {
     return Check(::ftruncate(descriptor_, static_cast<off_t>(size)), "truncate", path_);
   }
   Status Sync() override { return Check(::fsync(descriptor_), "fsync", path_); }
+  Status CheckRoom(std::uint64_t bytes) override {
+    struct statvfs disk {};
+    HW_TRY(Check(::fstatvfs(descriptor_, &disk), "examine", path_));
+    // A tmpfs without a limit has no blocks.
+    const std::uint64_t wanted = bytes + JournalReserve(disk.f_blocks * disk.f_frsize);
+    if (disk.f_blocks == 0 || disk.f_bavail * disk.f_frsize >= wanted) return {};
+    return Failure(fmt::format("keep {} bytes free beside", wanted), path_, ENOSPC);
+  }
   void Uncache() override { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
  private:

@@ -1,6 +1,7 @@
 // The store's only way to the operating system, so that tests can put a failing disk behind it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -16,6 +17,12 @@ namespace headwater {
 
 using Path = std::filesystem::path;
 
+// What payloads leave free on a disk of this size. Without room for its journal, a hub could never
+// learn that some of them may go.
+constexpr std::uint64_t JournalReserve(std::uint64_t disk_bytes) {
+  return std::min(disk_bytes / 32, std::uint64_t{256} << 20U);
+}
+
 // Reads and writes move all the bytes asked for, or fail.
 class File {
  public:
@@ -27,6 +34,8 @@ class File {
   virtual Status Truncate(std::uint64_t size) = 0;
   // After a failure, a later success says nothing about earlier writes: write them again.
   virtual Status Sync() = 0;
+  // Fails as a full disk does, unless its disk has `bytes` free besides the journal's reserve.
+  virtual Status CheckRoom(std::uint64_t bytes) = 0;
   // Makes the next reads of fsynced bytes come from the disk itself.
   virtual void Uncache() {}
 };

@@ -105,18 +105,19 @@ Bytes AcceptorFile(const DiskOwner& owner, const DiskHead& head, const std::stri
   return out;
 }
 
-std::optional<std::uint64_t> ReadCounter(FileSystem& files, const Path& path) {
+std::optional<Counter> ReadCounter(FileSystem& files, const Path& path) {
   auto reader = RecordReader::Open(files, path, kCounterKind);
   if (!reader.ok()) return std::nullopt;
   const std::optional<Record> record = reader->Next();
   if (!record || TextOf(record->body) != BootId()) return std::nullopt;
-  return record->header.tag;
+  return Counter{record->header.tag, reader->Next().value_or(Record()).body};
 }
 
-Status WriteCounter(FileSystem& files, const Path& path, std::uint64_t stamp) {
+Status WriteCounter(FileSystem& files, const Path& path, std::uint64_t value, ByteView detail) {
   Bytes out = Preamble(kCounterKind);
-  AppendRecord(kCounterKind, stamp, AsBytes(BootId()), out);
-  return ReplaceFile(files, path, out);
+  AppendRecord(kCounterKind, value, AsBytes(BootId()), out);
+  if (!detail.empty()) AppendRecord(kCounterKind, 0, detail, out);
+  return ReplaceFile(files, path, out).ok() ? Status() : files.Remove(path);
 }
 
 }  // namespace headwater

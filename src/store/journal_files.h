@@ -12,7 +12,9 @@ namespace headwater {
 
 inline constexpr std::string_view kAcceptorFile = "acceptor.hw";
 inline constexpr std::string_view kCounterFile = "counter.hw";
-// At a worker: a counter with the stamp of its head's journal.
+// A counter with the newest version that the hub has shown, and its digest.
+inline constexpr std::string_view kShownFile = "shown.hw";
+// At a worker: a counter with the stamp of its head's journal, and that head's machine.
 inline constexpr std::string_view kWitnessFile = "witness.hw";
 
 enum class DiskStanding : std::uint64_t {
@@ -51,8 +53,14 @@ Result<std::optional<DiskOwner>> ReadOwner(FileSystem& files, const Path& folder
 Bytes AcceptorFile(const DiskOwner& owner, const DiskHead& head, const std::string& acceptor,
                    std::uint32_t version = kFormatVersion);
 
-// The stamp in the counter, if one was written since this machine booted.
-std::optional<std::uint64_t> ReadCounter(FileSystem& files, const Path& path);
-Status WriteCounter(FileSystem& files, const Path& path, std::uint64_t stamp);
+struct Counter {
+  std::uint64_t value = 0;
+  Bytes detail;  // A second record, which some of these files have.
+};
+
+// Empty unless it was written since this machine booted.
+std::optional<Counter> ReadCounter(FileSystem& files, const Path& path);
+// If that fails, the file is removed, since an old value would vouch for an old state.
+Status WriteCounter(FileSystem& files, const Path& path, std::uint64_t value, ByteView detail = {});
 
 }  // namespace headwater

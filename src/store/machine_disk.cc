@@ -10,6 +10,7 @@ namespace {
 
 const FileKind kClaimKind{"HWCLAIMS"};
 constexpr std::uint64_t kClaimTag = 1;
+constexpr std::uint64_t kStartTag = 2;
 
 struct StoredClaim {
   std::uint64_t stripe = 0;
@@ -23,6 +24,7 @@ std::optional<StripeId> StripeOf(const std::optional<Claim>& claim) {
 struct ClaimRecord {
   DiskOwner owner;  // Its stripe is the machine's place in the cluster file.
   std::optional<Claim> claim;
+  std::uint64_t start = 0;
 };
 
 std::string StripeFolderName(StripeId stripe) { return fmt::format("stripe-{}", stripe); }
@@ -41,7 +43,8 @@ Result<std::optional<ClaimRecord>> ReadClaim(FileSystem& files, const Path& data
     HW_TRY(reader->unread());
     return std::optional<ClaimRecord>();
   }
-  ClaimRecord record{.owner = *owner};
+  ClaimRecord record{.owner = *owner,
+                     .start = ValueOf<std::uint64_t>(records, kStartTag).value_or(0)};
   if (const auto stored = ValueOf<StoredClaim>(records, kClaimTag);
       stored && stored->stripe < owner->stripes) {
     record.claim = Claim{static_cast<StripeId>(stored->stripe), stored->incarnation};
@@ -101,7 +104,11 @@ Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId regi
   if (*record) HW_TRY(CheckPlace(disk.data_dir_, (*record)->owner, disk.owner_));
   if (*home) HW_TRY(CheckPlace(disk.data_dir_, **home, disk.owner_));
 
-  if (machine < config.stripes) disk.claim_ = Claim{.stripe = machine.value()};
+  if (*record) disk.start_ = (*record)->start;
+  if (machine < config.stripes) {
+    disk.claim_ = Claim{.stripe = machine.value()};
+    disk.start_ = origin.restarts + 1;
+  }
   if (config.regions[region].machines.size() > config.stripes) {
     if (*record) disk.claim_ = (*record)->claim;
   } else if (*record && StripeOf((*record)->claim) != StripeId(machine.value())) {
@@ -113,17 +120,19 @@ Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId regi
   return disk;
 }
 
-Status MachineDisk::Record(const std::optional<Claim>& claim) {
+Status MachineDisk::Record(const std::optional<Claim>& claim, std::uint64_t start) {
   if (StripeOf(claim) != StripeOf(claim_)) {
     HW_TRY(files_->Remove(runtime_dir_ / kCounterFile));
     HW_TRY(files_->Remove(runtime_dir_ / kWitnessFile));
   }
   Bytes out = FileStart(kClaimKind, owner_);
   const StoredClaim stored{StripeOf(claim).value_or(0), claim.value_or(Claim()).incarnation};
+  AppendRecord(kClaimKind, kStartTag, ViewOf(start), out);
   AppendRecord(kClaimKind, kClaimTag, claim ? ViewOf(stored) : ByteView(), out);
   HW_TRY(MakeFolders(*files_, data_dir_));
   HW_TRY(ReplaceFile(*files_, data_dir_ / kClaimFile, out));
   claim_ = claim;
+  start_ = start;
   return {};
 }
 

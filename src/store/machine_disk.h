@@ -36,10 +36,13 @@ class MachineDisk {
 
   // With no record, a machine has its home stripe and incarnation 0.
   [[nodiscard]] const std::optional<Claim>& claim() const { return claim_; }
+  // Which start of the run this disk is from, as `format --again` counts them, from 1. A spare is
+  // never formatted, so it has what it heard when it last recorded a claim, or zero.
+  [[nodiscard]] std::uint64_t start() const { return start_; }
   // Requires that no store is open, unless only the incarnation changes. Another machine may hold a
   // stripe between two stints, so the counter never again vouches for a journal from before a
   // change.
-  Status Record(const std::optional<Claim>& claim);
+  Status Record(const std::optional<Claim>& claim, std::uint64_t start = 0);
 
   Result<std::unique_ptr<Store>> OpenStore(StripeId stripe);
 
@@ -55,6 +58,7 @@ class MachineDisk {
   Path data_dir_;
   Path runtime_dir_;
   std::optional<Claim> claim_;
+  std::uint64_t start_ = 0;
 };
 
 }  // namespace headwater

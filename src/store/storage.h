@@ -38,6 +38,9 @@ class Journal {
   // advances the counter that proves it current after a restart on the same boot.
   virtual void SaveAcceptor(const std::string& record, bool recovered) = 0;
 
+  // Call before a version is shown to anyone. It lasts as long as the disk is proven current.
+  virtual void NoteShown(const Version& version) = 0;
+
   // Checks the next few records on the disk. Calls go round the whole journal.
   virtual JournalDamage Scrub() = 0;
   // Puts good copies in the place of damaged entries.
@@ -66,6 +69,7 @@ struct JournalContents {
   std::uint64_t fsynced_entries = 0;
   LedgerEntries salvaged;
   std::vector<std::string> damage;  // A sentence for each file that failed its checks.
+  std::optional<Version> shown;     // The last that was noted, if the disk is current.
 };
 
 enum class PayloadKind : std::uint8_t {
@@ -108,7 +112,8 @@ class PayloadStore {
   // What was found at the start. Each listed shard passed its checksum, and each sealed payload
   // was fsynced again.
   virtual std::vector<StoredPayload> List() = 0;
-  // Adds a shard, not yet durably. Does nothing if it is there already.
+  // Adds a shard, not yet durably. Does nothing if it is there already. kNotFound says that the
+  // payloads' folder was deleted, and has been made again.
   virtual Status Put(const PayloadId& id, std::uint32_t shard, ByteView bytes) = 0;
   // Makes a payload that has all its shards durable. After a failure, Recheck it.
   virtual Result<SealedPayload> Seal(const Digest& name) = 0;

@@ -52,7 +52,7 @@ Result<ClaimedFolder> ClaimFolder(FileSystem& files, const Path& folder, const D
 Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir,
              const DiskOwner& owner, const Path& runtime_dir)
     : lock_(std::move(lock)),
-      journal_(files, data_dir, owner, runtime_dir / kCounterFile),
+      journal_(files, data_dir, owner, runtime_dir),
       payloads_(files, data_dir / kPayloadFolder, owner.Mark(), DiskPayloads::Access::kReadWrite) {}
 
 Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& files) {

@@ -29,20 +29,30 @@ class WatchedFiles::WatchedFile final : public File {
     return watch_.Watch(folder_, [&] { return file_->Size(); });
   }
   Status Read(std::uint64_t offset, std::span<std::byte> out) override {
-    return watch_.Watch(folder_, [&] { return file_->Read(offset, out); });
+    return Transfer([&] { return file_->Read(offset, out); });
   }
   Status Write(std::uint64_t offset, ByteView bytes) override {
-    return watch_.Watch(folder_, [&] { return file_->Write(offset, bytes); });
+    return Transfer([&] { return file_->Write(offset, bytes); });
   }
   Status Truncate(std::uint64_t size) override {
     return watch_.Watch(folder_, [&] { return file_->Truncate(size); });
   }
   Status Sync() override {
-    return watch_.Watch(folder_, [&] { return file_->Sync(); });
+    return Transfer([&] { return file_->Sync(); });
+  }
+  Status CheckRoom(std::uint64_t bytes) override {
+    return watch_.Watch(folder_, [&] { return file_->CheckRoom(bytes); });
   }
   void Uncache() override { file_->Uncache(); }
 
  private:
+  template <typename Call>
+  Status Transfer(const Call& call) {
+    Status status = watch_.Watch(folder_, call);
+    if (!status.ok()) watch_.transfer_failed_ = true;
+    return status;
+  }
+
   WatchedFiles& watch_;
   Path folder_;
   std::unique_ptr<File> file_;

@@ -1,6 +1,7 @@
 // Tells whether a disk hangs or keeps failing, without touching that disk.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -22,6 +23,10 @@ class WatchedFiles final : public FileSystem {
   // folder where nothing has become durable since.
   [[nodiscard]] std::optional<Instant> trouble_since(Instant now) const;
 
+  // Whether an open file has refused a read or write since this was last asked. That is the disk's
+  // doing, where a file that can't be opened may be a mistake.
+  bool TakeFailedTransfer() { return transfer_failed_.exchange(false); }
+
   Result<std::unique_ptr<File>> Open(const Path& path, OpenMode mode) override;
   Status Rename(const Path& from, const Path& to) override;
   Status Remove(const Path& path) override;
@@ -42,6 +47,7 @@ class WatchedFiles final : public FileSystem {
   auto Watch(const Path& folder, const Call& call);
 
   FileSystem& files_;
+  std::atomic<bool> transfer_failed_ = false;
   mutable std::mutex mutex_;
   std::multiset<Instant> calls_;  // When each that is under way began.
   std::map<Path, Failures> failing_;

@@ -320,6 +320,16 @@ TEST(Recovery, AMinorityMayMakeItsFirstStartLate) {
   EXPECT_THAT(cluster.Names(0), ElementsAre(7));
 }
 
+TEST(Recovery, AFirstStartGoesOnAfterARestartOfTheProcess) {
+  ScriptedCluster cluster(5, 5);
+  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kFormatted);
+  cluster.Run(3);
+  cluster.Start(1, DiskTrust::kCurrent);
+  cluster.Start(2, DiskTrust::kFormatted);
+  cluster.Run(10);
+  for (const RegionId region : {0, 1, 2}) EXPECT_TRUE(cluster[region].voting());
+}
+
 TEST(Recovery, WaitsForTheBytesBehindTheLedger) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();

@@ -1,6 +1,7 @@
 // A cluster of Agreements that a test steers by hand, and a transcript of what they do.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -27,11 +28,14 @@ class ScriptedCluster {
     void AppendManifests(std::span<const std::string> manifests) override {
       disk.manifests.insert(disk.manifests.end(), manifests.begin(), manifests.end());
       Note("fsyncs its ledger");
+      Wait(3);
     }
     void SaveAcceptor(const std::string& record, bool /*recovered*/) override {
       disk.acceptor = record;
       Note("fsyncs its record");
+      Wait(2);
     }
+    void NoteShown(const Version& /*version*/) override {}
     JournalDamage Scrub() override {
       return {.entries = std::exchange(rotten, {}), .regained = std::exchange(regained, {})};
     }
@@ -51,10 +55,13 @@ class ScriptedCluster {
     std::vector<std::uint64_t> rotten;     // The entries that the next scrub finds.
     std::vector<std::string> regained;     // And those that it can read again.
     LedgerEntries mended;
+    Duration fsync{};  // How long one takes. The hub does nothing else meanwhile.
+    Instant busy_until;
     bool holds_base = true;
     std::set<std::uint64_t> lacks;  // The manifests whose payloads it can't get.
 
    private:
+    void Wait(int fsyncs) { busy_until = std::max(busy_until, cluster_.now_) + fsyncs * fsync; }
     void Note(const std::string& text) {
       cluster_.transcript_ += std::to_string(self_) + " " + text + "\n";
     }
@@ -117,14 +124,18 @@ class ScriptedCluster {
   void Run(double seconds) {
     for (const Instant end = now_ + FromSeconds(seconds); now_ < end;) {
       now_ += kTick;
-      while (!in_flight_.empty() && in_flight_.front().due <= now_) {
-        const Letter letter = std::move(in_flight_.front());
-        in_flight_.pop_front();
+      const auto readable = [this](const Letter& letter) {
+        return std::max(letter.due, hub(letter.to).busy_until) <= now_;
+      };
+      for (auto next = std::ranges::find_if(in_flight_, readable); next != in_flight_.end();
+           next = std::ranges::find_if(in_flight_, readable)) {
+        const Letter letter = std::move(*next);
+        in_flight_.erase(next);
         Agreement* receiver = hub(letter.to).agreement.get();
         if (receiver != nullptr) receiver->OnMessage(letter.from, letter.message, now_);
       }
       for (Hub& each : hubs_) {
-        if (each.agreement) each.agreement->OnTick(now_);
+        if (each.agreement && each.busy_until <= now_) each.agreement->OnTick(now_);
       }
     }
   }
@@ -146,7 +157,7 @@ class ScriptedCluster {
 
   void Post(RegionId from, RegionId to, const Message& message) {
     if (loses && loses(from, to, message)) return;
-    in_flight_.push_back({now_ + delay, from, to, message});
+    in_flight_.push_back({std::max(now_, hub(from).busy_until) + delay, from, to, message});
     const bool vote =
         message.ack().voted() && message.ack().offered_index() > message.ledger_size();
     if (message.has_heartbeat() || (message.has_ack() && !vote)) return;

@@ -22,5 +22,51 @@ TEST(Restarts, WithSparesAHubGivesNoReceiptsUntilItHasFetchedItsStripes) {
   EXPECT_EQ(early, 0);
 }
 
+void CutOff(ScriptedRun& run, RegionId region) {
+  for (RegionId peer = 0; peer < 3; ++peer) {
+    run.world().link(region, peer).cut_until = Instant::max();
+    run.world().link(peer, region).cut_until = Instant::max();
+  }
+}
+
+void ExpectToServeAgain(ScriptedRun& run, RegionId region) {
+  run.Pass(5);
+  const Version served = run.head(region).served().value();
+  run.Kill(region);
+  run.Start(region);
+  run.Watch([&](RegionId /*region*/) {
+    EXPECT_GE(run.head(region).served().value_or(served).number, served.number);
+  });
+  ASSERT_TRUE(run.Until([&] { return run.head(region).serving(); }));
+  EXPECT_EQ(run.head(region).served(), served);
+}
+
+TEST(Restarts, ACutOffHubServesAgainAtEveryDistanceFromItsCheckpoint) {
+  for (std::uint64_t beyond = 0; beyond < 3; ++beyond) {
+    SCOPED_TRACE(beyond);
+    ScriptedRun run({});
+    bool cut = false;
+    run.Watch([&](RegionId /*region*/) {
+      if (cut || !run.world().machine(2).process || !run.head(2).serving()) return;
+      cut = run.head(2).served()->number == ScriptedRun::kCheckpointEvery + beyond;
+      if (cut) CutOff(run, 2);
+    });
+    ASSERT_TRUE(run.Until([&] { return cut; }));
+    ExpectToServeAgain(run, 2);
+  }
+}
+
+TEST(Restarts, ACutOffHubThatLacksTheNewestStepServesAgain) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(3));
+  run.world().region(2).bytes_per_s /= 1000;
+  ASSERT_TRUE(run.Until([&] {
+    return run.head(2).agreement().ledger().version() > run.head(2).served().value().number + 2;
+  }));
+  CutOff(run, 2);
+  ExpectToServeAgain(run, 2);
+  EXPECT_LT(run.head(2).served().value().number, run.head(2).agreement().ledger().version());
+}
+
 }  // namespace
 }  // namespace headwater::sim

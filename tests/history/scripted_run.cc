@@ -37,7 +37,10 @@ bool Shows(const proto::History& history, const proto::Wish& wish) {
 
 ScriptedRun::ScriptedRun(const Options& options)
     : world_(options.seed,
-             {.striped = options.striped, .spares = options.spares, .regions = options.regions, .replicas = options.replicas},
+             {.striped = options.striped,
+              .spares = options.spares,
+              .regions = options.regions,
+              .replicas = options.replicas},
              /*trace=*/false),
       configs_(options.regions, ConfigOf(options, world_)),
       layout_(

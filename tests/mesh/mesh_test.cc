@@ -213,6 +213,24 @@ TEST_F(MeshTest, FindsItsStripeOnAnyMachine) {
   }
 }
 
+TEST_F(MeshTest, ASpareThatCannotTakeOverLeavesTheHeadItsSession) {
+  Stripe();
+  Start(0, config_);
+  meshes_[0]->SetHeads({{0, 0}, {1, 0}, {2, 0}});
+  Start(1, config_);
+  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+  std::unique_ptr<Mesh> head = std::move(meshes_[1]);
+  Start(1, config_, {.stripe = 0, .machine = 2});
+  EXPECT_FALSE(Reaches(1, 0, 20));
+
+  // With the third replica it could recover.
+  Start(2, config_);
+  EXPECT_TRUE(Reaches(1, 0));
+  meshes_[2].reset();
+  head.reset();
+  EXPECT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+}
+
 TEST_F(MeshTest, AnotherStripeGetsNothingAndIsNoError) {
   Stripe();
   Start(0, config_, {.stripe = 1, .machine = 1});

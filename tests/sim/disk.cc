@@ -17,6 +17,7 @@ StoredPayload Disk::Payload::Check() {
 
 JournalContents Disk::Contents() const {
   JournalContents contents = journal;
+  if (contents.trust != DiskTrust::kCurrent) contents.shown.reset();
   if (flipped_entries.empty()) return contents;
   contents.fsynced_entries = journal.manifests.size();
   contents.manifests.resize(*flipped_entries.begin() - 1);
@@ -28,12 +29,13 @@ JournalContents Disk::Contents() const {
 
 void Disk::SaveAcceptor(const std::string& record, bool recovered) {
   if (recovered) journal.trust = DiskTrust::kCurrent;
-  if (journal.trust == DiskTrust::kFormatted) journal.trust = DiskTrust::kMaybeOld;
+  if (journal.trust == DiskTrust::kFormatted) journal.trust = DiskTrust::kCurrent;
   if (journal.trust != DiskTrust::kNone) journal.acceptor = record;
 }
 
 void Disk::LosePower(StripeId stripe) {
   if (stripe == 0 && journal.trust == DiskTrust::kCurrent) journal.trust = DiskTrust::kMaybeOld;
+  if (stripe == 0) journal.shown.reset();
   std::erase_if(stripes.at(stripe), [](const auto& entry) { return !entry.second.sealed; });
 }
 

@@ -179,6 +179,11 @@ void SimJournal::AppendManifests(std::span<const std::string> manifests) {
   Mend(entries);
 }
 
+void SimJournal::NoteShown(const Version& version) {
+  world_.Effect(host_);
+  world_.machine(host_).disk.journal.shown = version;
+}
+
 JournalDamage SimJournal::Scrub() {
   const std::set<std::uint64_t>& flipped = world_.machine(host_).disk.flipped_entries;
   return {.entries = {flipped.begin(), flipped.upper_bound(size_)}};

@@ -183,6 +183,7 @@ class SimJournal : public Journal {
 
   void AppendManifests(std::span<const std::string> manifests) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
+  void NoteShown(const Version& version) override;
   JournalDamage Scrub() override;
   void Mend(const LedgerEntries& entries) override;
 

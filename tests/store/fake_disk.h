@@ -33,6 +33,8 @@ class FakeDisk final : public FileSystem {
   // Crash.
   std::function<bool(std::string_view call)> fails = [](std::string_view) { return false; };
 
+  std::uint64_t capacity = std::uint64_t{1} << 40U;  // Of all files together.
+
   // Asked before each read, with the name that the file was opened by. True makes it fail.
   using ReadFails = std::function<bool(const Path&, std::uint64_t offset, std::uint64_t bytes)>;
   ReadFails read_fails;
@@ -122,6 +124,11 @@ class FakeDisk final : public FileSystem {
     }
     // Part of the bytes land even if the call fails or the process ends in it.
     Status Write(std::uint64_t offset, ByteView bytes) override {
+      if (const std::uint64_t end = inode_->cache.size() + disk_.Room();
+          offset + bytes.size() > end) {
+        if (offset < end) Land(offset, bytes.first(end - offset));
+        return Failure();
+      }
       Land(offset, bytes.first(disk_.random_() % (bytes.size() + 1)));
       if (disk_.fails("write")) return Failure();
       Land(offset, bytes);
@@ -137,6 +144,9 @@ class FakeDisk final : public FileSystem {
       if (!failed) disk_.WriteBack(*inode_, /*all=*/true);
       inode_->dirty.assign(inode_->cache.size(), false);
       return failed ? Failure() : Status();
+    }
+    Status CheckRoom(std::uint64_t bytes) override {
+      return disk_.Room() >= bytes + JournalReserve(disk_.capacity) ? Status() : Failure();
     }
 
    private:
@@ -163,6 +173,11 @@ class FakeDisk final : public FileSystem {
   }
   static std::shared_ptr<Inode> MakeInode(const Bytes& bytes) {
     return std::make_shared<Inode>(Inode{bytes, std::vector<bool>(bytes.size()), bytes});
+  }
+  [[nodiscard]] std::uint64_t Room() const {
+    std::uint64_t used = 0;
+    for (const auto& [path, inode] : names_) used += inode->cache.size();
+    return capacity - std::min(capacity, used);
   }
   bool Coin() { return random_() % 2 == 0; }
 

@@ -24,7 +24,8 @@ TEST_F(StoreTest, ADiskIsFormattedUntilItsAcceptorIsSaved) {
   EXPECT_EQ(Reboot().trust, DiskTrust::kFormatted);
   EXPECT_EQ(Restart().trust, DiskTrust::kFormatted);
   store_->journal().SaveAcceptor("early", false);
-  EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
+  EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
+  EXPECT_EQ(Reboot().trust, DiskTrust::kMaybeOld);
   EXPECT_THAT(Store::Format(kData, kOwner, disk_).error().message, HasSubstr("already holds"));
 }
 
@@ -55,6 +56,30 @@ TEST_F(StoreTest, AWitnessHoldsOnlyTheStampOfTheCurrentDisk) {
   EXPECT_FALSE(store_->journal().HasStamp(witnessed));
   store_->journal().SetWitness(witness);
   EXPECT_EQ(witnessed, 0);
+}
+
+TEST_F(StoreTest, AWitnessThatMissedAWriteStillVouchesAfterStartsWithoutIt) {
+  Populate();
+  std::uint64_t witnessed = 0;
+  store_->journal().SetWitness([&](std::uint64_t stamp) { witnessed = stamp; });
+  store_->journal().SetWitness([](std::uint64_t /*stamp*/) {});
+  store_->journal().SaveAcceptor("next", true);
+  for (int start = 0; start < 3; ++start) EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
+  Reboot();
+  EXPECT_TRUE(store_->journal().HasStamp(witnessed));
+}
+
+TEST_F(StoreTest, TheShownVersionLastsOnlyWhileTheDiskIsProvenCurrent) {
+  Populate();
+  const auto old = disk_.Copy(kData);
+  const Version shown{7, {1, 2}};
+  store_->journal().SaveAcceptor("next", true);
+  store_->journal().NoteShown(shown);
+  EXPECT_EQ(Restart().shown, shown);
+  disk_.Restore(kData, old);
+  EXPECT_EQ(Restart().shown, std::nullopt);
+  store_->journal().SaveAcceptor("recovered", true);
+  EXPECT_EQ(Restart().shown, std::nullopt);
 }
 
 TEST_F(StoreTest, ACopyFromBeforeAnAppendIsNotCurrent) {

@@ -120,5 +120,38 @@ TEST_F(DiskTroubleTest, AFetchedCheckpointWithTheWrongDigestIsFetchedFromAnother
   EXPECT_EQ(asked_, (std::vector<RegionId>{1, 2}));
 }
 
+TEST_F(DiskTroubleTest, ADeletedFolderIsMadeAgainAndItsPayloadsCountAsLost) {
+  std::filesystem::remove_all(root_ / "data" / "payloads");
+  const Shards payload = FirstPayload(layout_, Floats(layout_.values(), 1));
+  const PayloadId next{{3, 3}, PayloadKind::kStep, 1, layout_.shards()};
+  archive_.AddAll(next, payload);
+  RunJobs();
+  EXPECT_FALSE(chain_.Rebuilds(0));
+
+  for (const PayloadId& id : {first_, next}) archive_.AddAll(id, payload);
+  RunJobs();
+  EXPECT_TRUE(chain_.Rebuilds(0));
+  EXPECT_TRUE(archive_.Sealed(next.name));
+}
+
+// A folder opens as a file does, and every read of it fails.
+TEST_F(DiskTroubleTest, APayloadThatCouldNotBeReadIsTriedAgain) {
+  const Path file = root_ / "data" / "payloads" / (first_.name.Hex() + ".sealed");
+  std::filesystem::rename(file, root_ / "kept");
+  std::filesystem::create_directories(file / "so that it has a size");
+  archive_.Recheck(first_.name);
+  RunJobs();
+  ASSERT_FALSE(chain_.Rebuilds(0));
+
+  std::filesystem::remove_all(file);
+  std::filesystem::rename(root_ / "kept", file);
+  now_ += std::chrono::minutes(1);
+  for (int pass = 0; pass < 2; ++pass) {
+    archive_.Advance();
+    RunJobs();
+  }
+  EXPECT_TRUE(chain_.Rebuilds(0));
+}
+
 }  // namespace
 }  // namespace headwater

@@ -34,12 +34,15 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
                  options.journal, ports.journal, *this, ports.now()),
       context_{config_, options.self, agreement_.ledger(), ports.log, ports.now},
       wan_(ports.wan),
+      journal_(ports.journal),
       region_(ports.region),
       unix_time_s_(ports.unix_time_s),
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
-      lockstep_(config.stripes),
+      // A disk doesn't know what a spare has shown in its place.
+      shown_(has_spares_ ? std::nullopt : options.journal.shown),
+      lockstep_(config.stripes, shown_),
       contributor_(context_, nonce_, region_, orders_, reports_, std::move(books_)),
       applied_at_(context_.now()),
       pacer_(config.regions[options.self].replica) {}
@@ -107,6 +110,7 @@ void Head::Leave() {
 void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
+    if (auto heads = agreement_.heads(); heads != heads_) wan_.SetHeads(heads_ = std::move(heads));
     LogDamage();
     SeekFirstWeights();
     MoveModel();
@@ -129,8 +133,10 @@ void Head::MoveModel() {
   ServeIfCaughtUp();
   if (claims_.Advance()) contributor_.OnStranger();
   const bool on_offer = serves_applied() && lockstep_.level();
-  if (contributor_.Advance(leaders_version().has_value(), on_offer ? served_ : std::nullopt))
-    return;
+  const bool adopting =
+      contributor_.Advance(leaders_version().has_value(), on_offer ? served_ : std::nullopt);
+  NoteShown(sketched());
+  if (adopting) return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
     context_.log.error("version {} is {} here but {} on a majority; rebuilding it", wrong->number,
                        wrong->digest.Hex(), AgreedDigest(wrong->number).value_or(Digest()).Hex());
@@ -230,12 +236,19 @@ void Head::OnApplied() {
 void Head::ServeIfCaughtUp() {
   if (lockstep_.wrong()) served_.reset();
   if (!agreement_.recovered() || !lockstep_.sound()) return;
-  if (!must_reach_) must_reach_ = context_.ledger.version();
+  if (!must_reach_) must_reach_ = shown_ ? shown_->number : context_.ledger.version();
   if (applied()->number < must_reach_) return;
   if (!served_) context_.log.info("serving from version {}", applied()->number);
+  NoteShown(applied());
   served_ = applied();
   // A model that is being rebuilt is not shown until it is back where it was.
   must_reach_ = applied()->number;
+}
+
+void Head::NoteShown(const std::optional<Version>& version) {
+  if (!version || (shown_ && version->number <= shown_->number)) return;
+  journal_.NoteShown(*version);
+  shown_ = version;
 }
 
 std::optional<VersionNumber> Head::leaders_version() const {
@@ -306,7 +319,8 @@ proto::Report Head::MakeReport() {
   contributor_.Describe(report);
   history_.Describe(report);
   // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
-  if (has_spares_ && config_.regions[self_].replica && !agreement_.voting()) report.clear_wants_incarnation();
+  if (has_spares_ && config_.regions[self_].replica && !agreement_.voting())
+    report.clear_wants_incarnation();
   // Until the hub is whole, a machine that returns wins its stripe back. That ends this
   // incarnation, and would drop the work that had receipts.
   if (has_spares_ && context_.ledger.version() && !serving()) report.clear_wants_incarnation();

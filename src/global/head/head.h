@@ -112,6 +112,7 @@ class Head : private AgreementHost {
   void OnAgenda(const proto::Agenda& agenda);
   void OnApplied();
   void ServeIfCaughtUp();
+  void NoteShown(const std::optional<Version>& version);
   [[nodiscard]] bool serves_applied() const { return served_ && served_ == applied(); }
   void Advance();
   void SeekFirstWeights();
@@ -133,6 +134,7 @@ class Head : private AgreementHost {
   Agreement agreement_;
   HeadContext context_;
   Wan& wan_;
+  Journal& journal_;
   RegionalTier& region_;
   std::function<std::uint64_t()> unix_time_s_;
   StripeOrders orders_;
@@ -140,6 +142,7 @@ class Head : private AgreementHost {
   BudgetDealer dealer_{config_.stripes};
   NeededPayloads needed_;
   HistoryDesk history_{context_, reports_};
+  std::optional<Version> shown_;  // The newest, also by earlier processes if the disk says.
   Lockstep lockstep_;
   Contributor contributor_;
   SiteClaims claims_{agreement_, lockstep_, region_};
@@ -151,7 +154,7 @@ class Head : private AgreementHost {
   proto::Agenda agenda_;
   Instant seek_at_;
 
-  std::optional<VersionNumber> must_reach_;  // The ledger's version when the hub recovered.
+  std::optional<VersionNumber> must_reach_;  // `shown_`, or else the ledger's when it recovered.
   std::optional<Version> served_;
   bool current_ = false;
   Instant applied_at_;
@@ -159,6 +162,7 @@ class Head : private AgreementHost {
   Instant attest_since_;
   std::uint64_t logged_damage_ = 0;
 
+  std::map<RegionId, MachineId> heads_;  // As the WAN was last told.
   std::optional<RegionId> leader_;
   ReportPacer pacer_;
 };

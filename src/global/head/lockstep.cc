@@ -32,6 +32,7 @@ bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
   }
   HW_CHECK(!applied_ || applied_->number <= target_);
   applied_ = {report.applied(), DigestOfParts(digests)};
+  if (applied_ == shown_) reproduced_ = applied_->number;
   const VersionNumber loaded = std::ranges::max_element(stripes_, {}, &Position::loaded)->loaded;
   // A later match says nothing about the versions before a load.
   if (std::exchange(loaded_, loaded) != loaded) recent_digests_.clear();
@@ -70,8 +71,8 @@ void Lockstep::Compare(const Truth& truth) {
 
 // A digest is of the weights alone. Wrong momentum shows in the version after the checkpoint.
 bool Lockstep::sound() const {
-  return applied_ && !wrong_ &&
-         (loaded_ == 0 || matched_ > loaded_ || matched_ == applied_->number);
+  const std::optional<VersionNumber> right = std::max(matched_, reproduced_);
+  return applied_ && !wrong_ && (loaded_ == 0 || right > loaded_ || right == applied_->number);
 }
 
 std::optional<Digest> Lockstep::DigestOf(VersionNumber version) const {
@@ -99,6 +100,8 @@ std::optional<Version> Lockstep::RebuildIfWrong() {
   target_.reset();
   applied_.reset();
   matched_.reset();
+  shown_.reset();
+  reproduced_.reset();
   recent_digests_.clear();
   return std::exchange(wrong_, std::nullopt);
 }

@@ -14,7 +14,9 @@ namespace headwater {
 
 class Lockstep {
  public:
-  explicit Lockstep(std::uint32_t stripes) : stripes_(stripes) {}
+  // `shown` is a version that an earlier process of this hub knew to be right.
+  explicit Lockstep(std::uint32_t stripes, std::optional<Version> shown = std::nullopt)
+      : stripes_(stripes), shown_(shown) {}
 
   // Returns whether `applied` has moved.
   bool Take(StripeId stripe, const proto::StripeReport& report);
@@ -32,7 +34,8 @@ class Lockstep {
   // Whether they still hold it. They stay on it until the next Advance or RebuildIfWrong.
   [[nodiscard]] bool level() const { return applied_ && applied_->number == target_; }
   // Whether `applied` is known to be right. The ledger has the digest of every step but of no
-  // checkpoint, so a model that was loaded from one is in doubt until it matches a majority's.
+  // checkpoint, so a model that was loaded from one is in doubt until it matches a majority's, or
+  // `shown`.
   [[nodiscard]] bool sound() const;
   // Whether a version has differed from a majority's, until RebuildIfWrong.
   [[nodiscard]] bool wrong() const { return wrong_.has_value(); }
@@ -50,6 +53,8 @@ class Lockstep {
   };
 
   std::vector<Position> stripes_;
+  std::optional<Version> shown_;
+  std::optional<VersionNumber> reproduced_;  // `shown_`, once the stripes have given its digest.
   std::optional<VersionNumber> target_;
   std::optional<Version> applied_;
 

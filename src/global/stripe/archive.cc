@@ -132,6 +132,7 @@ void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source s
         queued_bytes_ -= bytes->size();
         if (!status.ok()) {
           Fail(name, generation, status.error());
+          if (status.error().code == ErrorCode::kNotFound) RecheckAll();
         } else if (source != Source::kVouched) {
           on_slice_(name, shard, bytes);
         }
@@ -197,6 +198,12 @@ void Archive::Recheck(const Digest& name) {
   if (entry.busy) return;
   Note(NameOf(entry.id) + " is damaged");
   Reload(entry);
+}
+
+void Archive::RecheckAll() {
+  std::vector<Digest> names;
+  for (const auto& [name, entry] : entries_) names.push_back(name);
+  for (const Digest& name : names) Recheck(name);
 }
 
 // Meanwhile it counts as having every shard, so that none is fetched or added.

@@ -85,6 +85,7 @@ class Archive {
   [[nodiscard]] bool backlogged() const;
   void Enter(StoredPayload found);
   void Note(const std::string& damage);
+  void RecheckAll();
   void Reload(Entry& entry);
   void Seal(Entry& entry);
   Entry* Current(const Digest& name, std::uint64_t generation);

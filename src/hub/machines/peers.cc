@@ -35,9 +35,10 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
           {"the regions that vote", voters}};
 }
 
-Frame FrameOf(const Stance& stance, const proto::MachineFiles& files) {
+Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFiles& files) {
   Frame frame;
   *frame.mutable_stance()->mutable_files() = files;
+  frame.mutable_stance()->set_start(start);
   frame.mutable_stance()->set_willing(stance.willing);
   frame.mutable_stance()->set_cut_off(stance.cut_off);
   if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
@@ -58,7 +59,7 @@ Stance StanceIn(const Frame::Stance& told) {
 }  // namespace
 
 Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
-             std::optional<Claim> claim, bool stands_back)
+             std::optional<Claim> claim, std::uint64_t start, bool stands_back)
     : config_(std::move(config)),
       region_(region),
       self_(self),
@@ -69,6 +70,8 @@ Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext t
                const std::scoped_lock lock(mutex_);
                placement_.OnScouted(stripe, reached);
              }),
+      own_start_(start),
+      newest_start_(self < config_.stripes ? start : 0),
       placement_(
           {self, static_cast<std::uint32_t>(listed().size()), config_.stripes, config_.takeover,
            stands_back,
@@ -77,8 +80,9 @@ Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext t
 
 Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config, RegionId region,
                                             MachineId self, const TlsContext& tls,
-                                            std::optional<Claim> claim, bool stands_back) {
-  std::unique_ptr<Peers> peers(new Peers(config, region, self, tls, claim, stands_back));
+                                            std::optional<Claim> claim, std::uint64_t start,
+                                            bool stands_back) {
+  std::unique_ptr<Peers> peers(new Peers(config, region, self, tls, claim, start, stands_back));
   if (peers->listed().size() == 1) return peers;
   Peers& own = *peers;
   const MachineConfig& machine = own.listed()[self];
@@ -115,6 +119,7 @@ void Peers::Tick() {
   }
   if (const std::optional<StripeId> stripe = placement_.StripeToScout()) scout_.Search(*stripe);
   const std::optional<Claim> claim = placement_.stance().claim;
+  if (claim && own_start_ == 0) own_start_ = newest_start_;
   if (offer_ && (!claim || offer_->link->ended())) DropOffer();
   Announce();
 
@@ -148,7 +153,7 @@ void Peers::Follow(MachineId machine, Followed& followed) {
       followed.link->End({ErrorCode::kInvalid, "it sent something other than a stance"});
       break;
     }
-    placement_.OnHeard(machine, StanceIn(frame->stance()));
+    Hear(machine, frame->stance());
     followed.files = frame->stance().files();
     if (!std::exchange(followed.complaint, "").empty())
       spdlog::info("machine {} is heard", machine);
@@ -165,6 +170,16 @@ void Peers::Follow(MachineId machine, Followed& followed) {
   if (std::exchange(followed.complaint, ended->message) != ended->message) {
     spdlog::warn("machine {} is not heard: {}", machine, ended->message);
   }
+}
+
+// Incarnations begin again with each start, so a spare's claim from an earlier one would win.
+void Peers::Hear(MachineId machine, const Frame::Stance& stance) {
+  if (machine < config_.stripes) {
+    newest_start_ = std::max(newest_start_, stance.start());
+  } else if (stance.start() != 0 && stance.start() < newest_start_) {
+    return placement_.OnLost(machine);
+  }
+  placement_.OnHeard(machine, StanceIn(stance));
 }
 
 std::string Peers::Mismatch(const Frame::Hello& hello) const {
@@ -200,7 +215,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     link->Receive([](const Frame& /*frame*/) {
       return Error{ErrorCode::kInvalid, "a follower has nothing to say"};
     });
-    link->Send(FrameOf(placement_.stance(), files_));
+    link->Send(FrameOf(placement_.stance(), own_start_, files_));
     if (const auto before = std::exchange(followers_[hello.from()], link)) before->End(Dropped());
     return;
   }
@@ -236,7 +251,7 @@ void Peers::Announce() {
   const Stance stance = placement_.stance();
   if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
   announce_at_ = Clock::now() + PeerLink::kHeartbeat - kTick;
-  for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, files_));
+  for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, own_start_, files_));
 }
 
 std::shared_ptr<PeerLink> Peers::Dial(MachineId machine, std::optional<StripeId> stripe) {
@@ -274,6 +289,16 @@ std::optional<Peers::Stint> Peers::stint() const {
   const std::scoped_lock lock(mutex_);
   if (!placement_.settled()) return std::nullopt;
   return Stint{placement_.stint(), placement_.stance().claim};
+}
+
+std::uint64_t Peers::start() const {
+  const std::scoped_lock lock(mutex_);
+  return own_start_;
+}
+
+bool Peers::outlived() const {
+  const std::scoped_lock lock(mutex_);
+  return self_ >= config_.stripes && own_start_ != 0 && own_start_ < newest_start_;
 }
 
 void Peers::RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation) {

@@ -29,11 +29,17 @@ class Peers {
   // Listens on the machine's peer_address, if its region has other machines.
   static Result<std::unique_ptr<Peers>> Start(const ClusterConfig& config, RegionId region,
                                               MachineId self, const TlsContext& tls,
-                                              std::optional<Claim> claim, bool stands_back);
+                                              std::optional<Claim> claim, std::uint64_t start,
+                                              bool stands_back);
   ~Peers();
 
   // Empty while the machine listens for a better claim than the one on its disk.
   [[nodiscard]] std::optional<Stint> stint() const;
+  // As MachineDisk::start. A spare that has none takes, with its first stripe, that of the machines
+  // with a home stripe.
+  [[nodiscard]] std::uint64_t start() const;
+  // Whether this is a spare, and those machines are of a later start.
+  [[nodiscard]] bool outlived() const;
   // These two do nothing once that stint is over.
   void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation);
   void Supersede(std::uint64_t serial);
@@ -74,7 +80,7 @@ class Peers {
   };
 
   Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
-        std::optional<Claim> claim, bool stands_back);
+        std::optional<Claim> claim, std::uint64_t start, bool stands_back);
 
   // Reads without `mutex_`. A stranger may become a worker's link, whose receiver calls this class
   // under the link's own lock.
@@ -83,6 +89,7 @@ class Peers {
   // These require `mutex_`.
   void Tick();
   void Follow(MachineId machine, Followed& followed);
+  void Hear(MachineId machine, const proto::PeerFrame::Stance& stance);
   void Greet(const std::shared_ptr<PeerLink>& link, const proto::PeerFrame::Hello& hello);
   void Announce();
   void Refuse(PeerLink& link, const std::string& cause);
@@ -109,6 +116,9 @@ class Peers {
   std::thread thread_;
 
   mutable std::mutex mutex_;
+  std::uint64_t own_start_;
+  std::uint64_t newest_start_ =
+      0;  // Among the machines with a home stripe, as far as it has heard.
   Placement placement_;
   std::map<MachineId, Followed> followed_;
   std::map<MachineId, std::shared_ptr<PeerLink>> followers_;

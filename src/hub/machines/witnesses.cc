@@ -10,14 +10,18 @@ constexpr Duration kLookAtLinks = std::chrono::milliseconds(20);
 }  // namespace
 
 std::uint64_t WitnessedStamp(const Path& runtime_dir) {
-  return ReadCounter(FileSystem::Real(), runtime_dir / kWitnessFile).value_or(0);
+  return ReadCounter(FileSystem::Real(), runtime_dir / kWitnessFile).value_or(Counter()).value;
 }
 
-// No stamp costs the head a quorum. An old one would vouch for an old disk.
-Status Witness(const Path& runtime_dir, std::uint64_t stamp) {
+// A head that doesn't trust its own disk says nothing about another machine's. Until it has taken
+// the replica over, that other head is only like one that was paused.
+Status Witness(const Path& runtime_dir, MachineId head, std::uint64_t stamp) {
   FileSystem& memory = FileSystem::Real();
-  if (stamp != 0 && WriteCounter(memory, runtime_dir / kWitnessFile, stamp).ok()) return {};
-  return memory.Remove(runtime_dir / kWitnessFile);
+  const Path path = runtime_dir / kWitnessFile;
+  const std::uint64_t machine = head.value();
+  if (stamp != 0) return WriteCounter(memory, path, stamp, ViewOf(machine));
+  const auto held = ValueOf<std::uint64_t>(ReadCounter(memory, path).value_or(Counter()).detail);
+  return held.value_or(machine) == machine ? memory.Remove(path) : Status();
 }
 
 // Each write reached all of the other machines but as many as there are spares. So among one more

@@ -15,7 +15,7 @@ namespace headwater {
 
 // At a worker. Zero is no stamp.
 std::uint64_t WitnessedStamp(const Path& runtime_dir);
-Status Witness(const Path& runtime_dir, std::uint64_t stamp);
+Status Witness(const Path& runtime_dir, MachineId head, std::uint64_t stamp);
 
 // At the head.
 class Witnesses {
