@@ -61,6 +61,15 @@ TEST(Recovery, AnOperatorsWordLetsARebootedReplicaVoteInABareMajority) {
   EXPECT_THAT(cluster.Names(0), ElementsAre(7, 8));
 }
 
+// One machine can't tell its own disk from an old copy.
+TEST(Recovery, KnownBugARebootedReplicaInABareMajorityVotesWithNoOperator) {
+  ScriptedCluster cluster(3, 3);
+  ChooseWithoutTheThird(cluster);
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Run(60);
+  EXPECT_TRUE(cluster[1].voting());
+}
+
 TEST(Recovery, NoWordIsTakenForADiskThatIsKnownToBeEmptyOrOld) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();

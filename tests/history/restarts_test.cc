@@ -68,5 +68,22 @@ TEST(Restarts, ACutOffHubThatLacksTheNewestStepServesAgain) {
   EXPECT_LT(run.head(2).served().value().number, run.head(2).agreement().ledger().version());
 }
 
+// Its disk can't know what a spare has shown in its place.
+TEST(Restarts, KnownBugACutOffHubWithSparesServesAgain) {
+  ScriptedRun run({.spares = true});
+  ASSERT_TRUE(run.Advance(3));
+  CutOff(run, 2);
+  ExpectToServeAgain(run, 2);
+}
+
+TEST(Stops, KnownBugAHubWhoseMajorityNeedsAVeryThinLinkStopsWithinAMinute) {
+  ScriptedRun run({.regions = 2, .replicas = 2});
+  ASSERT_TRUE(run.Advance(3));
+  run.world().region(1).bytes_per_s /= 500;
+  run.Pass(5);
+  Process& hub = *run.world().machine(0).process;
+  EXPECT_TRUE(run.Until([&] { return hub.Leave() && hub.finished(); }, 60));
+}
+
 }  // namespace
 }  // namespace headwater::sim

@@ -330,5 +330,24 @@ TEST(Placement, WhereTheHeadMayNotMoveASpareTakesOnlyAWorkersStripe) {
   EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, 1));
 }
 
+TEST(Placement, KnownBugHeadsThatCannotHearEachOtherSettleForGood) {
+  Region region(1, 1);
+  region[1].side = 1;
+  region.Run(50s);
+  const std::uint64_t before = region.grants();
+  region.Run(2h);
+  EXPECT_EQ(region.grants(), before);
+}
+
+TEST(Placement, KnownBugASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
+  Region region(2, 1);
+  Placement& placement = region[1].placement.value();
+  for (Duration began{}; began < 1h && !placement.ShouldGiveUp(); began += 30s) {
+    placement.OnDisk(Instant(began));
+    region.Run(30s);
+  }
+  EXPECT_TRUE(placement.ShouldGiveUp());
+}
+
 }  // namespace
 }  // namespace headwater
