@@ -21,6 +21,7 @@ constexpr std::size_t kMaxKeyDots = 10'000;
 constexpr std::size_t kMaxReplicas = 8;
 constexpr std::size_t kMaxNameBytes = 63;
 constexpr std::size_t kMaxAddressBytes = 260;
+constexpr int kLeastKbitSForEachPeer = 30;
 
 bool IsAddress(const std::string& text) {
   static const std::regex kAddress(R"(([A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4}))");
@@ -188,6 +189,20 @@ RegionConfig ReadRegion(const toml::table& table, std::uint32_t stripes, Mistake
   return region;
 }
 
+// Heartbeats, reports and their replies have fixed rates, and never wait for the budget.
+void CheckBudgets(const toml::array& tables, const ClusterConfig& config, Mistake& mistake) {
+  const auto others = std::ranges::count(config.regions, false, &RegionConfig::removed) - 1;
+  const double least = static_cast<double>(others * config.stripes * kLeastKbitSForEachPeer) / 1000;
+  for (RegionId id = 0; id < config.regions.size(); ++id) {
+    const RegionConfig& region = config.regions[id];
+    if (region.removed || region.budget_mbit_s >= least) continue;
+    mistake.Note(tables[id].source(),
+                 fmt::format("the budget_mbit_s of '{}' must be at least {}: hubs' own messages "
+                             "need {} kbit/s for each stripe and each other region",
+                             region.name, least, kLeastKbitSForEachPeer));
+  }
+}
+
 void ReadRegions(const Section& top, Mistake& mistake, ClusterConfig& config) {
   const toml::node* node = top.Find("region");
   if (node == nullptr || !node->is_array_of_tables() || node->as_array()->size() > kMaxRegions) {
@@ -198,6 +213,7 @@ void ReadRegions(const Section& top, Mistake& mistake, ClusterConfig& config) {
   for (const toml::node& table : *node->as_array()) {
     config.regions.push_back(ReadRegion(*table.as_table(), config.stripes, mistake, taken));
   }
+  CheckBudgets(*node->as_array(), config, mistake);
   if (const std::size_t count = config.replicas().size(); count == 0 || count > kMaxReplicas) {
     mistake.Note(node->source(),
                  fmt::format("{0} regions are replicas, and 1 to {1} must be; the first {1} are by "

@@ -1,6 +1,7 @@
 #include "mesh/handshake_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace headwater {
 namespace {
@@ -26,9 +27,13 @@ constexpr Duration kAsksAgain = 50ms;
 void HandshakeBudget::Reconfigure(const std::vector<double>& budgets) {
   peers_.resize(budgets.size());
   const auto others = static_cast<double>(std::max<std::size_t>(budgets.size() - 1, 1));
-  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
-    peers_[peer].unasked_bytes_per_s =
-        kUnaskedShare * std::min(budgets[self_], budgets[peer]) / others;
+  for (RegionId id = 0; id < peers_.size(); ++id) {
+    Peer& peer = peers_[id];
+    const double rate = kUnaskedShare * std::min(budgets[self_], budgets[id]) / others;
+    // A wider budget pays for the last dials sooner.
+    const double scale = std::min(1.0, std::exchange(peer.unasked_bytes_per_s, rate) / rate);
+    peer.dials_paid_at =
+        peer.dialled_at + FromSeconds(scale * ToSeconds(peer.dials_paid_at - peer.dialled_at));
   }
 }
 
@@ -46,6 +51,7 @@ std::size_t HandshakeBudget::DialsAllowed(RegionId peer, Instant now) const {
 void HandshakeBudget::OnDial(RegionId peer, Instant now) {
   Instant& paid_at = peers_[peer].dials_paid_at;
   paid_at = std::max(paid_at, now) + TimeFor(peer, kDialBytes);
+  peers_[peer].dialled_at = now;
   egress_.Spend(kSynBytes);
 }
 

@@ -39,6 +39,7 @@ class HandshakeBudget {
  private:
   struct Peer {
     double unasked_bytes_per_s = 0;
+    Instant dialled_at;
     Instant dials_paid_at;
   };
 

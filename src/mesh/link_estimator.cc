@@ -23,6 +23,9 @@ constexpr double kMinDrainShare = 0.6;
 constexpr int kLateProbes = 4;
 constexpr Duration kSuspiciousSpan = 150ms;
 constexpr Duration kSuspiciousProbeGap = 70ms;
+constexpr Duration kDoubtfulSpan = 400ms;
+// Time for a few probes to come back, and less than a session's patience.
+constexpr Duration kSwampedSpan = 1300ms;
 constexpr Duration kCalmProbeGap = 500ms;
 // A link that is far too thin has a long queue. A short one may be a busy CPU's doing.
 constexpr Duration kLongQueue = 50ms;
@@ -54,7 +57,9 @@ void DelayFloor::Add(Instant now, Duration delay) {
 }
 
 LinkEstimator::LinkEstimator(double budget_bytes_per_s, std::size_t peers, Instant now)
-    : budget_(budget_bytes_per_s), peers_(peers), capacity_(budget_bytes_per_s), now_(now) {}
+    : budget_(budget_bytes_per_s), peers_(peers), capacity_(budget_bytes_per_s), now_(now) {
+  for (Way& way : ways_) way.doubt = {now};
+}
 
 void LinkEstimator::Reconfigure(double budget_bytes_per_s, std::size_t peers) {
   capacity_ = capacity_ < budget_ ? std::min(capacity_, budget_bytes_per_s) : budget_bytes_per_s;
@@ -75,6 +80,8 @@ void LinkEstimator::OnDelivered(Instant now, Crossed out, Crossed in) {
   while (deliveries_.size() > 1 && deliveries_.front().from < now - kDeliverySpan) {
     deliveries_.pop_front();
   }
+  CheckSwamped(now, Direction::kOut, out.bulk_bytes);
+  CheckSwamped(now, Direction::kIn, in.bulk_bytes);
   if (now < drain_until_ || capacity_ >= budget_) return;
   const bool full = used_share() > kFullShare;
   const double step_s = ToSeconds(elapsed) * (full ? 1 : kIdleClock);
@@ -95,6 +102,7 @@ void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Dur
   if (delay < kLateDelay) way.decline.reset();
   if (delay < late || now < drain_until_) {
     run.reset();
+    way.doubt = {now};
     return;
   }
   if (!run || now - run->last > kMaxLateGap) run = LateRun{now, now};
@@ -108,6 +116,22 @@ void LinkEstimator::OnDelay(Instant now, Direction direction, RegionId peer, Dur
   Judge(now, direction, run->least_delay);
 }
 
+void LinkEstimator::OnProbe(RegionId peer) {
+  for (Way& way : ways_) way.doubt.probed.insert(peer);
+}
+
+void LinkEstimator::CheckSwamped(Instant now, Direction direction, double bulk_bytes) {
+  Way& way = ways_[static_cast<std::size_t>(direction)];
+  if (now - way.bulk_at > kDeliverySpan || now < drain_until_) way.doubt = {now};
+  if (bulk_bytes > 0) way.bulk_at = now;
+  if (now - way.doubt.since < kSwampedSpan || !busy(direction) ||
+      way.doubt.probed.size() < std::min<std::size_t>(peers_, 2)) {
+    return;
+  }
+  for (Way& each : ways_) each.decline.reset();
+  Fall(now, delivered_bytes_per_s(direction), kSwampedSpan);
+}
+
 void LinkEstimator::Judge(Instant now, Direction direction, Duration delay) {
   Way& way = ways_[static_cast<std::size_t>(direction)];
   const double delivered = delivered_bytes_per_s(direction);
@@ -115,10 +139,11 @@ void LinkEstimator::Judge(Instant now, Direction direction, Duration delay) {
   double& most_delivered = way.decline->most_delivered_bytes_per_s;
   most_delivered = std::max(most_delivered, delivered);
   if (busy(direction) && delivered >= kQueueingShare * most_delivered) {
-    return Fall(now, delivered, delay);
+    const double fall = delay >= kLongQueue ? kLongQueueFall : kShortQueueFall;
+    return Fall(now, std::max(fall * capacity_, delivered), delay);
   }
   capacity_ = std::clamp(way.decline->capacity_before, capacity_, budget_);
-  way = {.route = way.route + delay};
+  way = {.doubt = {now}, .bulk_at = way.bulk_at, .route = way.route + delay};
 }
 
 // Whether bulk data came in every part of the last span.
@@ -132,10 +157,8 @@ bool LinkEstimator::busy(Direction direction) const {
   return std::ranges::min(parts) >= std::max(kLeastBusyBytes, kEvenShare * std::ranges::max(parts));
 }
 
-void LinkEstimator::Fall(Instant now, double delivered_bytes_per_s, Duration delay) {
-  const double fall = delay >= kLongQueue ? kLongQueueFall : kShortQueueFall;
-  const double lowest = std::max(fall * capacity_, kMinBudgetShare * budget_);
-  capacity_ = std::min(capacity_, std::max(lowest, delivered_bytes_per_s));
+void LinkEstimator::Fall(Instant now, double bytes_per_s, Duration delay) {
+  capacity_ = std::min(capacity_, std::max(kMinBudgetShare * budget_, bytes_per_s));
   drain_share_ = std::max(kMinDrainShare, 1 - ToSeconds(delay) / ToSeconds(kDrain));
   drain_until_ = now + kDrain;
   calm_s_ = 0;
@@ -148,6 +171,7 @@ double LinkEstimator::pace_bytes_per_s(Instant now) const {
 
 std::optional<Duration> LinkEstimator::probe_gap(Instant now) const {
   for (const Way& way : ways_) {
+    if (way.bulk_at - way.doubt.since >= kDoubtfulSpan) return kSuspiciousProbeGap;
     const std::optional<LateRun>& run = way.late;
     if (run && run->last - run->since >= kSuspiciousSpan && now - run->last <= kMaxLateGap) {
       return kSuspiciousProbeGap;

@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -41,6 +42,9 @@ struct Crossed {
 //
 // A longer route delays every frame too. But a queue stands only while the link is busy, and
 // delivers all that it can. A delay that outlasts that is the route's, and lowers nothing.
+//
+// A link that has fallen to a small part of the estimate loses the probes too. It shows as data
+// that goes on trickling through, while nothing comes in time from any of several peers.
 class LinkEstimator {
  public:
   LinkEstimator(double budget_bytes_per_s, std::size_t peers, Instant now);
@@ -55,6 +59,8 @@ class LinkEstimator {
   // A frame to or from `peer` took `delay` longer than the floor of its path. Only a probe counts
   // against the link, since other frames may have waited in their own socket.
   void OnDelay(Instant now, Direction direction, RegionId peer, Duration delay, bool probe);
+  // A probe was sent.
+  void OnProbe(RegionId peer);
 
   // In the worse direction.
   [[nodiscard]] double capacity_bytes_per_s() const { return capacity_; }
@@ -83,17 +89,25 @@ class LinkEstimator {
     double capacity_before = 0;
     double most_delivered_bytes_per_s = 0;
   };
+  // The time since a frame came in time, or the link carried no bulk data.
+  struct Doubt {
+    Instant since;
+    std::set<RegionId> probed;
+  };
   struct Way {
+    Doubt doubt;
+    Instant bulk_at;
     std::optional<LateRun> late;
     std::optional<Decline> decline;
     Duration route{};  // What every path has gained, until their floors show it.
   };
 
+  void CheckSwamped(Instant now, Direction direction, double bulk_bytes);
   void Judge(Instant now, Direction direction, Duration delay);
   [[nodiscard]] bool busy(Direction direction) const;
   [[nodiscard]] double delivered_bytes_per_s(Direction direction) const;
   [[nodiscard]] double used_share() const;
-  void Fall(Instant now, double delivered_bytes_per_s, Duration delay);
+  void Fall(Instant now, double bytes_per_s, Duration delay);
 
   double budget_;
   std::size_t peers_;

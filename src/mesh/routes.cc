@@ -21,6 +21,9 @@ std::vector<RegionId> Routes::Relays(RegionId target) const {
       relays.push_back(peer);
     }
   }
+  double widest = 0;
+  for (const RegionId peer : relays) widest = std::max(widest, neighbours_[peer].bytes_per_s);
+  std::erase_if(relays, [&](RegionId peer) { return neighbours_[peer].bytes_per_s < widest / 2; });
   std::ranges::sort(relays, {}, [&](RegionId peer) { return round_trip(peer); });
   return relays;
 }

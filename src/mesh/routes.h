@@ -26,14 +26,18 @@ class Routes {
     neighbours_[peer].cuts = std::move(cuts);
     neighbours_[peer].regions = regions;
   }
+  // What the link of `peer` takes in, as it last said.
+  void SetWidth(RegionId peer, double bytes_per_s) { neighbours_[peer].bytes_per_s = bytes_per_s; }
 
   [[nodiscard]] bool direct(RegionId peer) const { return round_trip(peer).has_value(); }
   [[nodiscard]] std::optional<Duration> round_trip(RegionId peer) const {
     return neighbours_[peer].round_trip;
   }
+  [[nodiscard]] double width(RegionId peer) const { return neighbours_[peer].bytes_per_s; }
   // The peers that this hub can't reach directly.
   [[nodiscard]] std::set<RegionId> Cuts() const;
-  // The neighbours that reach `target`, nearest first.
+  // The neighbours that reach `target`, nearest first. A step needs every parcel, so those with a
+  // far thinner link than the widest are left out.
   [[nodiscard]] std::vector<RegionId> Relays(RegionId target) const;
 
  private:
@@ -41,6 +45,7 @@ class Routes {
     std::optional<Duration> round_trip;
     std::set<RegionId> cuts;
     std::size_t regions = 0;  // How many it knows. None until it has said.
+    double bytes_per_s = 0;
   };
 
   RegionId self_;

@@ -63,6 +63,7 @@ Traffic::Traffic(const ClusterConfig& config, RegionId self, Carrier& carrier, I
 void Traffic::Reconfigure(const ClusterConfig& config) {
   HW_CHECK(config.regions.size() >= peers_.size());
   peers_.resize(config.regions.size());
+  routes_.Grow(peers_.size());
   std::vector<double> budgets;
   for (RegionId id = 0; id < peers_.size(); ++id) {
     Peer& peer = peers_[id];
@@ -70,7 +71,7 @@ void Traffic::Reconfigure(const ClusterConfig& config) {
     if (peer.out) {
       peer.out->RetellCuts();
     } else {
-      peer.ingress_bytes_per_s = peer.budget_bytes_per_s;
+      routes_.SetWidth(id, peer.budget_bytes_per_s);
     }
   }
   max_queue_bytes_ = MaxQueueBytes(config);
@@ -80,7 +81,6 @@ void Traffic::Reconfigure(const ClusterConfig& config) {
   const auto members = std::ranges::count(config.regions, false, &RegionConfig::removed);
   estimator_.Reconfigure(lent_ * budget_bytes_per_s(), static_cast<std::size_t>(members) - 1);
   granter_.Grow(peers_.size());
-  routes_.Grow(peers_.size());
   outbox_.Reconfigure(peers_.size(), max_queue_bytes_);
 }
 
@@ -217,7 +217,7 @@ MeshReport Traffic::report() const {
 }
 
 std::uint64_t Traffic::chunk_bytes(RegionId peer) const {
-  return ChunkBytes(std::min(estimator_.capacity_bytes_per_s(), peers_[peer].ingress_bytes_per_s),
+  return ChunkBytes(std::min(estimator_.capacity_bytes_per_s(), routes_.width(peer)),
                     peers_.size() - 1);
 }
 
@@ -269,7 +269,7 @@ void Traffic::UpdateAsks() {
     const auto& out = peers_[peer].out;
     demands.push_back({.backlog_bytes = outbox_.backlog_bytes(peer),
                        .recent_bytes_per_s = out ? out->recent_bytes_per_s() : 0,
-                       .peer_bytes_per_s = peers_[peer].ingress_bytes_per_s,
+                       .peer_bytes_per_s = routes_.width(peer),
                        .round_trip = out ? out->round_trip() : Duration()});
   }
   const auto asks = CreditToAsk(demands, estimator_.capacity_bytes_per_s());
@@ -306,6 +306,7 @@ void Traffic::Probe() {
     probed_ = (probed_ + 1) % peers_.size();
     if (peers_[probed_].out) {
       SendPing(probed_, Path::kControl);
+      estimator_.OnProbe(probed_);
       return;
     }
   }
@@ -362,8 +363,8 @@ void Traffic::OnFeedback(RegionId peer, const wire::Feedback& feedback, bool pro
     estimator_.OnDelay(now_, Direction::kOut, peer, feedback.delay_ms() * 1ms - lag_, probe);
   }
   if (!out->OnGrant(feedback.granted_bytes())) return;
-  peers_[peer].ingress_bytes_per_s =
-      1000 * static_cast<double>(std::max<std::uint64_t>(1, feedback.ingress_kbyte_s()));
+  routes_.SetWidth(
+      peer, 1000 * static_cast<double>(std::max<std::uint64_t>(1, feedback.ingress_kbyte_s())));
 }
 
 Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {

@@ -102,7 +102,6 @@ class Traffic {
  private:
   struct Peer {
     double budget_bytes_per_s = 0;
-    double ingress_bytes_per_s = 0;  // As it last said.
     std::optional<OutboundSession> out;
     std::optional<InboundSession> in;
   };

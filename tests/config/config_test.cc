@@ -69,6 +69,16 @@ TEST(Config, ReadsEveryKey) {
   EXPECT_THAT(config->replicas(), testing::ElementsAre(0));
 }
 
+TEST(Config, RefusesABudgetThatHubsOwnMessagesWouldOverspend) {
+  const auto with_budget = [](int others, const std::string& mbit_s) {
+    std::string thin = Region(99);
+    return Refusal(Regions(others) + thin.replace(thin.find("7.7"), 3, mbit_s));
+  };
+  EXPECT_THAT(with_budget(7, "0.2"), HasSubstr("budget_mbit_s of 'r99' must be at least 0.21:"));
+  EXPECT_EQ(with_budget(7, "0.21"), "accepted");
+  EXPECT_EQ(with_budget(0, "0.001"), "accepted");
+}
+
 TEST(Config, TheFirstEightRegionsVoteByDefault) {
   EXPECT_THAT(Parse(Regions(32))->replicas(), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
   EXPECT_THAT(Refusal(Regions(8) + Region(9, "replica = true")), HasSubstr("9 regions are repl"));

@@ -80,5 +80,15 @@ TEST_F(HandshakeBudgetTest, RoomIsKeptOnlyWhilePeersLackConnections) {
   EXPECT_GT(Fill(kBudgetSpan), 0.95 * kThin * 5);
 }
 
+TEST_F(HandshakeBudgetTest, ABudgetThatIsPutRightDialsAtOnce) {
+  handshakes_.Reconfigure(std::vector<double>(kRegions, 125));
+  handshakes_.OnDial(0, now_);
+  Fill(3s);
+  EXPECT_EQ(handshakes_.DialsAllowed(0, now_), 0);
+  handshakes_.Reconfigure(std::vector<double>(kRegions, 1000 * kThin));
+  Tick();
+  EXPECT_GT(handshakes_.DialsAllowed(0, now_), 0);
+}
+
 }  // namespace
 }  // namespace headwater

@@ -33,6 +33,20 @@ class LinkEstimatorTest : public ::testing::Test {
     return delivered_bytes / ToSeconds(duration) / link_bytes_per_s;
   }
 
+  // A fiftieth of the budget trickles in, all of it late. Only `sound_peer` answers probes.
+  void Trickle(Duration duration, std::optional<RegionId> sound_peer = std::nullopt) {
+    constexpr Duration kStep = 40ms;
+    constexpr double kBytes = kBudget / 50 * 0.04;
+    for (const Instant end = now_ + duration; now_ < end;) {
+      estimator_.OnDelivered(now_ += kStep, {}, {kBytes, kBytes});
+      estimator_.OnDelay(now_, Direction::kIn, 0, 2s, false);
+      if (!estimator_.probe_gap(now_)) continue;
+      peer_ = (peer_ + 1) % 7;
+      estimator_.OnProbe(peer_);
+      if (peer_ == sound_peer) estimator_.OnDelay(now_, Direction::kIn, peer_, {}, true);
+    }
+  }
+
   Instant now_{1h};
   LinkEstimator estimator_{kBudget, 7, now_};
   double queue_bytes_ = 0;
@@ -79,6 +93,23 @@ TEST_F(LinkEstimatorTest, ASlowPeerLowersNothing) {
   Run(5s, kBudget, 500ms);
   EXPECT_EQ(estimator_.pace_bytes_per_s(now_), kBudget);
   EXPECT_GT(Run(5s, kBudget, 500ms, 1), 0.999);  // Not even when it alone is heard.
+}
+
+TEST_F(LinkEstimatorTest, FollowsALinkThatFallsSoFarThatItLosesTheProbes) {
+  Trickle(20s, /*sound_peer=*/3);
+  EXPECT_EQ(estimator_.capacity_bytes_per_s(), kBudget);
+  Trickle(2s);
+  EXPECT_NEAR(estimator_.capacity_bytes_per_s(), kBudget / 50, kBudget / 500);
+}
+
+TEST_F(LinkEstimatorTest, ALinkThatIsCutLowersNothing) {
+  Run(5s, kBudget);
+  for (RegionId poll = 0; poll < 200; ++poll) {
+    estimator_.OnDelivered(now_ += 40ms, {}, {});
+    estimator_.OnProbe(poll % 7);
+  }
+  Run(1s, kBudget);
+  EXPECT_EQ(estimator_.capacity_bytes_per_s(), kBudget);
 }
 
 TEST_F(LinkEstimatorTest, LateChunksAloneOnlyCallForProbes) {

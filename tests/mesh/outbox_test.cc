@@ -166,5 +166,20 @@ TEST_F(OutboxTest, AFullQueueRefusesOnlyItsOwnTraffic) {
   EXPECT_TRUE(Add(1, "m", 0, wire::SMALL_MESSAGE));
 }
 
+TEST_F(OutboxTest, AThinRelayIsUsedOnlyIfThereIsNoWiderOne) {
+  routes_.SetCuts(2, {}, 4);
+  routes_.SetCuts(3, {}, 4);
+  routes_.SetWidth(2, 40e3);
+  routes_.SetWidth(3, 2500e3);
+  SetDirect(1, false);
+  Add(1, "m", 0, wire::SMALL_MESSAGE);
+  Add(1, "a");
+  Add(1, "b");
+  EXPECT_THAT(Drain(), ElementsAre("m>3", "a>3", "b>3"));
+  routes_.SetCuts(3, {1}, 4);
+  Add(1, "c");
+  EXPECT_THAT(Drain(), ElementsAre("c>2"));
+}
+
 }  // namespace
 }  // namespace headwater

@@ -9,6 +9,7 @@ from headwater_lab.scenarios.scenario_file import parse_scenario
 # Large clusters are rare, since each takes several cores.
 REGIONS = {0: 6, 12: 2, 20: 1, 32: 1}
 USUAL_MBIT_S = 10.0
+LEAST_KBIT_S_A_PEER = 30  # For each stripe. The cluster file takes no thinner budget.
 USUAL_STEP_MS = 160
 LOOPS_UNTIL_S = 45
 
@@ -20,8 +21,9 @@ def make_uneven(source: Table) -> Table:
     for index in range(len(regions), count):
         regions.append({"name": f"r{index}", "sites": 1, "replica": False})
         source["model"]["values"] += VALUES_PER_SITE * source["hub"].get("stripes", 1)
+    least_mbit_s = LEAST_KBIT_S_A_PEER * (len(regions) - 1) * source["hub"].get("stripes", 1) / 1000
     for region in regions:
-        mbit_s = USUAL_MBIT_S / dice.choices([1, 2, 5, 10], [9, 1, 1, 1])[0]
+        mbit_s = max(least_mbit_s, USUAL_MBIT_S / dice.choices([1, 2, 5, 10], [9, 1, 1, 1])[0])
         region |= {"budget_mbit_s": mbit_s, "mbit_s": mbit_s * dice.choice([1, 1, 10])}
         region["step_ms"] = USUAL_STEP_MS * dice.choices([1, 4, 25], [8, 1, 1])[0]
     cluster = parse_scenario(source)

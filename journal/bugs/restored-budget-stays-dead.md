@@ -1,0 +1,13 @@
+# A budget that was put right stayed dead for minutes
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** After 3 s at 0.001 Mbit/s, hubs with 1,000 Mbit/s made no version for 90 s.
+
+**Cause.** A dial was paid for in time, at the rate of that moment, and a new budget left that debt as it was.
+
+**Fix.** A wider budget shortens the debt in proportion. [The least budget](thin-budgets-are-overspent.md) now also keeps a dial's debt to
+about 1.5 s.
+
+**Test.** `HandshakeBudgetTest.ABudgetThatIsPutRightDialsAtOnce`. The finder's script sets a budget that is now refused, so a copy was run
+with the least that is taken.
