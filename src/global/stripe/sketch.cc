@@ -16,6 +16,12 @@ using namespace std::chrono_literals;
 constexpr Duration kAskAgain = 3s;
 // Versions have stopped, or the sources don't answer. Either may be for want of this hub's steps.
 constexpr Duration kLongestQuiet = 10s;
+// A hub that can catch up needs the rest of its link for that. The leader picks the frames' bits
+// for less than this, but it goes by the size of deltas, and a frame is dense where they are
+// sparse.
+constexpr double kMostShare = 0.25;
+// A sketch that starts from zeros needs 2 to 5.
+constexpr int kMostUrgentRefinements = 8;
 
 }  // namespace
 
@@ -30,6 +36,10 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
   }
   own.stage = Stage::kDecoding;
   heard_at_ = context_.now();
+  if (!urgent()) {
+    paid_at_ += FromSeconds(static_cast<double>(bytes->size()) /
+                            (kMostShare * context_.wan.link().bytes_per_s));
+  }
   context_.jobs.Run(
       Queue::kModel,
       [values = values_, layout = context_.book.layout(), shard, anew = frame.after() == 0,
@@ -49,7 +59,10 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
 
 void Sketch::Advance(const proto::Agenda& agenda) {
   const bool wanted = agenda.sketch_bits() > 0 && !agenda.owners().empty();
-  if (!std::exchange(wanted_, wanted)) heard_at_ = context_.now();
+  if (!std::exchange(wanted_, wanted)) {
+    heard_at_ = context_.now();
+    refinements_ = 0;
+  }
   if (!wanted) return;
   left_behind_ = agenda.left_behind();
   if (!values_) {
@@ -58,8 +71,12 @@ void Sketch::Advance(const proto::Agenda& agenda) {
   }
   if (std::ranges::all_of(shards_, [](const Shard& each) { return each.stage == Stage::kIdle; })) {
     BeginPass(agenda.sketch_bits());
-    Ask(agenda);
-  } else if (context_.now() > std::max(heard_at_, asked_at_) + kAskAgain) {
+  }
+  if (pass_is_asked_) {
+    if (context_.now() > std::max(heard_at_, asked_at_) + kAskAgain) Ask(agenda);
+  } else if (urgent() || context_.now() >= paid_at_) {
+    pass_is_asked_ = true;
+    paid_at_ = context_.now();
     Ask(agenda);
   }
 }
@@ -79,6 +96,8 @@ bool Sketch::IsClose() const {
 // It also ends the pass before.
 void Sketch::BeginPass(double bits) {
   refining_ = !IsClose();
+  if (refining_ && refinements_ <= kMostUrgentRefinements) ++refinements_;
+  pass_is_asked_ = false;
   for (Shard& shard : shards_) {
     if (!refining_ || !(Excess(shard) <= 0)) shard.stage = Stage::kAsked;
   }
@@ -123,8 +142,12 @@ void Sketch::OnExact(std::uint64_t version) {
   newest_.reset();
 }
 
+bool Sketch::urgent() const {
+  return left_behind_ || (refining_ && refinements_ <= kMostUrgentRefinements);
+}
+
 bool Sketch::needs_the_link() const {
-  return wanted_ && (left_behind_ || refining_) && context_.now() - heard_at_ < kLongestQuiet;
+  return wanted_ && urgent() && context_.now() - heard_at_ < kLongestQuiet;
 }
 
 }  // namespace headwater

@@ -46,6 +46,8 @@ class Sketch {
   // The square of its error, less that of the error that is allowed.
   [[nodiscard]] double Excess(const Shard& shard) const;
   [[nodiscard]] bool IsClose() const;
+  // Whether it may take all of the link. Otherwise its passes are paced.
+  [[nodiscard]] bool urgent() const;
   void BeginPass(double bits);
   void Ask(const proto::Agenda& agenda);
 
@@ -57,7 +59,10 @@ class Sketch {
   bool wanted_ = false;
   bool left_behind_ = false;
   bool refining_ = false;  // This pass is only over the shards that are far off.
+  int refinements_ = 0;    // Such passes, since the sketch was first wanted.
   proto::WantSketch pass_;
+  bool pass_is_asked_ = false;
+  Instant paid_at_;  // When the frames so far have taken no more than their share of the link.
   Instant heard_at_;
   Instant asked_at_;
 };

@@ -1,0 +1,92 @@
+// How much of its hub's link a sketch takes, from a source that answers at once.
+#include "global/stripe/sketch.h"
+
+#include <gtest/gtest.h>
+
+#include "base/convert.h"
+#include "numeric/codec.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kLinkBytesPerS = 100'000;
+
+class SketchTest : public testing::Test, Wan, Jobs {
+ protected:
+  SketchTest() {
+    proto::StripeOrders orders;
+    *orders.mutable_model() = ToProto(std::vector<TensorSpec>{{.name = "w", .shape = {20'000}}});
+    book_.Take(orders);
+    agenda_.mutable_owners()->Resize(static_cast<int>(book_.layout()->shards()), 1);
+    agenda_.set_sketch_bits(1);
+  }
+
+  // Returns the share of the link that frames took. They leave each shard off by `error` versions.
+  double Run(Duration duration, float error) {
+    double bytes = 0;
+    for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) {
+      sketch_.Advance(agenda_);
+      const proto::WantSketch want = std::exchange(want_, {});
+      for (int index = 0; index < want.shards_size(); ++index) {
+        proto::SketchFrame frame;
+        frame.set_after(want.held(index));
+        frame.set_name(want.held(index) + 1);
+        frame.set_version(frame.name());
+        frame.set_error(error);
+        frame.set_pace(1);
+        std::vector<float> values(book_.layout()->shard(want.shards(index)).count, 1);
+        const Blob body = MakeBlob(Encode(kLossless, values));
+        bytes += static_cast<double>(body->size());
+        now_ += FromSeconds(static_cast<double>(body->size()) / kLinkBytesPerS);
+        sketch_.OnFrame(1, frame, want.shards(index), body);
+      }
+    }
+    return bytes / ToSeconds(duration) / kLinkBytesPerS;
+  }
+
+  void Send(RegionId /*to*/, std::string bytes) override {
+    proto::HubMessage message;
+    message.ParseFromString(bytes);
+    want_ = message.want_sketch();
+  }
+  void Send(RegionId /*to*/, Parcel /*parcel*/) override {}
+  void Cancel(std::uint64_t /*group*/) override {}
+  [[nodiscard]] LinkState link() const override { return {kLinkBytesPerS}; }
+  void Post(Queue /*queue*/, std::function<void()> job, std::function<void()> done) override {
+    job();
+    done();
+  }
+
+  Instant now_{1h};
+  ClusterConfig config_{.regions = {{"behind"}, {"source"}}};
+  StepBook book_{0, 1};
+  spdlog::logger log_{"test"};
+  StripeContext context_{config_, 0, book_, *this, *this, log_, [this] { return now_; }, [] {}};
+  Sketch sketch_{context_};
+  proto::Agenda agenda_;
+  proto::WantSketch want_;
+};
+
+TEST_F(SketchTest, LeavesMostOfTheLinkToAHubThatCanCatchUp) {
+  EXPECT_NEAR(Run(100s, 1), 0.25, 0.05);
+  EXPECT_GT(sketch_.newest().value().version, 20);
+  EXPECT_FALSE(sketch_.needs_the_link());
+}
+
+TEST_F(SketchTest, OneThatNeverComesCloseTakesTheLinkOnlyAtFirst) {
+  EXPECT_GT(Run(3s, 100), 0.9);
+  EXPECT_TRUE(sketch_.needs_the_link());
+  Run(10s, 100);
+  EXPECT_LT(Run(100s, 100), 0.3);
+  EXPECT_FALSE(sketch_.needs_the_link());
+}
+
+TEST_F(SketchTest, TakesAllTheLinkOfAHubThatIsLeftBehind) {
+  agenda_.set_left_behind(true);
+  EXPECT_GT(Run(100s, 1), 0.9);
+}
+
+}  // namespace
+}  // namespace headwater
