@@ -10,8 +10,8 @@ namespace headwater {
 namespace {
 
 constexpr Duration kWishLasts = std::chrono::seconds(2);
-// A pin may still be granted after its command has gone.
-constexpr Duration kKeepForPin = std::chrono::seconds(60);
+// A pin may still be granted after its command has gone, and a long read must outlast a hiccup.
+constexpr Duration kErrandLasts = std::chrono::seconds(60);
 
 template <typename... Parts>
 Error Refusal(fmt::format_string<Parts...> text, Parts&&... parts) {
@@ -127,9 +127,8 @@ std::string HistoryDesk::Lacking() const {
 void HistoryDesk::Describe(proto::Course& course) {
   std::erase_if(pending_, [this](const auto& each) {
     const Pending& pending = each.second;
-    const Duration lasts = pending.wish.kind() == proto::Wish::PIN ? kKeepForPin : kWishLasts;
     return Granted(pending.wish, context_.ledger.tip()) ||
-           context_.now() - pending.asked_at >= lasts;
+           context_.now() - pending.asked_at >= kErrandLasts;
   });
   for (const auto& [key, pending] : pending_) {
     if (pending.errand) *course.add_errands() = *pending.errand;
