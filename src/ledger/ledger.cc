@@ -210,6 +210,12 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
   HW_CHECK(Advance(tip_, manifest, digest).ok());
   if (index == 1) origin_ = digest;
   health_.Take(manifest);
+  if (manifest.rule().outage() > 0) {
+    last_outage_ = {manifest.version(), manifest.rule().outage()};
+    for (const proto::Judgement& judgement : manifest.judgements()) {
+      if (judgement.applied()) last_outage_.regions.insert(judgement.delta().region());
+    }
+  }
   for (const proto::Version& version : manifest.attested()) {
     attested_.resize(version.number());
     attested_.push_back(FromProto(version.digest()));

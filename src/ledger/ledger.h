@@ -18,6 +18,7 @@
 #include "ledger/run_health.h"
 #include "proto/manifest.pb.h"
 #include "store/storage.h"
+#include "work/outage.h"
 
 namespace headwater {
 
@@ -107,6 +108,7 @@ class Ledger {
   }
   [[nodiscard]] proto::RunHealth health() const { return health_.Report(*tip_.kept); }
 
+  [[nodiscard]] const Outage& last_outage() const { return last_outage_; }
   [[nodiscard]] RegionStanding standing(RegionId region) const;
   [[nodiscard]] Verdict Lookup(const DeltaId& delta) const;
   // The index of the manifest that judged `delta`. Zero if none did.
@@ -135,6 +137,7 @@ class Ledger {
   LedgerTip tip_;
   Digest origin_;
   RunHealth health_;
+  Outage last_outage_;
   std::deque<Digest> attested_;  // By version. Zero where there is none.
   ManifestSource source_;
   std::deque<Entry> recent_;

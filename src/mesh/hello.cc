@@ -47,6 +47,7 @@ wire::Hello HelloFor(const ClusterConfig& config) {
   hello.set_regions_digest(DigestOf(AsBytes(names)).low);
   hello.set_replicas_digest(DigestOf(AsBytes(replicas)).low);
   hello.set_max_staleness(config.max_staleness);
+  hello.set_own_rule(!config.whitens());
   hello.set_last_stripe(config.stripes - 1);
   if (!config.first_weights.empty()) {
     hello.set_first_weights(
@@ -69,6 +70,10 @@ std::string Conflict(const ClusterConfig& config, const wire::Hello& theirs) {
   if (theirs.max_staleness() != ours.max_staleness()) {
     return fmt::format("its max_staleness is {}, and ours is {}", theirs.max_staleness(),
                        ours.max_staleness());
+  }
+  if (theirs.own_rule() != ours.own_rule()) {
+    return fmt::format("only one of us sets outer_rate or outer_momentum: {}",
+                       theirs.own_rule() ? "it does" : "we do");
   }
   if (theirs.last_stripe() != ours.last_stripe()) {
     return fmt::format("its stripes is {}, and ours is {}", theirs.last_stripe() + 1ULL,

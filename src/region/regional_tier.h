@@ -25,9 +25,11 @@ struct ClosedDelta {
   std::uint64_t sequence = 0;  // From 1, with no gaps.
   std::uint64_t base = 0;      // The oldest version that its work was trained from or rebased onto.
   std::uint64_t tokens = 0;
-  double seconds = 0;  // The time that its rounds cover.
-  double steps = 0;    // Optimizer steps of a typical site in that time.
+  double seconds = 0;        // The time that its rounds cover.
+  double steps = 0;          // Optimizer steps of a typical site in that time.
+  double counted_steps = 0;  // The same, less what the region has cut back.
   Stride stride;
+  double weights = 0;  // The root mean square of the region's parameters.
   proto::Tally tally;
   // As in proto::DeltaHeader: by the version that updates were trained from, their assumed age.
   std::map<std::uint64_t, std::uint64_t> rebased;
@@ -90,12 +92,14 @@ class RegionalTier {
   virtual void Vouch(const Version& /*version*/, bool /*ours*/) {}
 
   virtual void SetIntake(Intake intake) = 0;
-  // Whether intake is limited or no site is left, and all that was taken has been folded. Ask
+  // Whether intake is limited or no site trains, and all that was taken has been folded. Ask
   // before OpenBase.
   [[nodiscard]] virtual bool at_rest() const = 0;
 
   // The base of the delta that is accumulating. Empty if no update has been folded into it.
   [[nodiscard]] virtual std::optional<std::uint64_t> OpenBase() const = 0;
+  // Its ClosedDelta::counted_steps so far.
+  [[nodiscard]] virtual double OpenSteps() const = 0;
 
   // Once held(), no stripe is in a pass that the region ordered, all have made the same ones, and
   // no other begins until Release. That is what makes a delta the same updates on every stripe.

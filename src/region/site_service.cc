@@ -91,6 +91,11 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return region_.model().open_base();
   }
 
+  [[nodiscard]] double OpenSteps() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.model().open_steps();
+  }
+
   void SetIntake(Intake intake) override {
     Tell([&](Instant now) { region_.SetIntake(intake, now); });
   }

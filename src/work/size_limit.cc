@@ -16,6 +16,10 @@ constexpr double kTimesExpected = 5;
 constexpr double kTimesPeers = 10;
 // The first pieces of work of a warm-up each grow severalfold.
 constexpr std::uint64_t kNewFor = 4;
+// Members that start within this many pieces of each other have no seniority.
+constexpr std::uint64_t kYoungFor = 32;
+// About what a step of Adam changes in pretraining, as a share of the weights.
+constexpr double kLikelyStep = 0.005;
 // How fast the past follows, for each piece of work. A short burst must not become the past.
 constexpr double kRise = 1.25;
 constexpr double kRiseWhileLimited = 1.05;
@@ -40,6 +44,23 @@ StepSize UsualSize(std::span<const StepSize> members) {
   return {LowerMedian(std::move(if_agreeing)), LowerMedian(std::move(if_noise))};
 }
 
+StepSize SizeLimit::BesideOnePeer(double size, double steps, const StepSize& usual,
+                                  const SizeLimit& peer, double weights) {
+  const double ratio = (passed_ < kNewFor ? size : past_.For(steps)) / usual.For(steps);
+  lead_ = std::max({1.0, kFall * lead_, peer.passed_ < kYoungFor ? ratio : std::min(ratio, lead_)});
+  const double between = std::sqrt(size / steps * usual.if_agreeing);
+  if (between > kLikelyStep * std::max(weights, kLeastWeights)) return usual;
+  return {lead_ * usual.if_agreeing, lead_ * usual.if_noise};
+}
+
+void SizeLimit::Recall(double size, double steps, double limit) {
+  const StepSize now = StepSize::Of(size * limit, steps);
+  past_ = {std::max(now.if_agreeing, kFall * past_.if_agreeing),
+           std::max(now.if_noise, kFall * past_.if_noise)};
+  passed_ = kNewFor;
+  limited_steps_ = limit < 1 ? steps : 0;
+}
+
 double SizeLimit::Judge(double size, double steps, const StepSize& usual) {
   if (size == 0 || usual.if_noise == 0) return 1;
   const bool is_new = passed_ < kNewFor;
@@ -53,6 +74,8 @@ double SizeLimit::Judge(double size, double steps, const StepSize& usual) {
   limited_steps_ = passes ? 0 : steps;
 
   const auto follow = [&](double before, double now, double of_peers) {
+    // Work that is far out is no evidence, or the past would stay while the peers shrink.
+    if (!passes && now > kTimesPeers * of_peers) now = of_peers;
     if (passes && is_new) return std::max(now, kFall * before);
     const double risen = std::max(before * (passes ? kRise : kRiseWhileLimited), of_peers);
     const double most = std::max(before, std::min(risen, of_peers * kTimesPeers / kTimesExpected));

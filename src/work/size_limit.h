@@ -21,17 +21,28 @@ struct StepSize {
 // change that all make in one round limits nobody.
 StepSize UsualSize(std::span<const StepSize> members);
 
+// What the size of a model's weights is taken to be, at least. It may begin as zeros.
+inline constexpr double kLeastWeights = 0.02;
+
 // One member's.
 class SizeLimit {
  public:
+  // Of two members that differ from the start, either may be wrong. Returns what to Judge this work
+  // by: the `usual` size, times the lead that this member had when they met. That is unless their
+  // steps are so large beside the `weights` that the smaller is the more likely to be right.
+  StepSize BesideOnePeer(double size, double steps, const StepSize& usual, const SizeLimit& peer,
+                         double weights);
   // What to multiply this work by: 1, unless it is far larger than both its peers' and its own
   // recent work. Then it is cut to the larger of those. `usual` counts this work too.
   double Judge(double size, double steps, const StepSize& usual);
+  // Takes earlier work, which another process judged and multiplied by `limit`, as its past.
+  void Recall(double size, double steps, double limit);
   // Whether the last work was cut.
   [[nodiscard]] bool was_limited() const { return limited_steps_ > 0; }
 
  private:
   StepSize past_;
+  double lead_ = 1;
   std::uint64_t passed_ = 0;
   double limited_steps_ = 0;  // Of the last work, if it was cut.
 };

@@ -13,8 +13,17 @@ constexpr std::uint64_t kPatience = 2;
 constexpr double kLongestWaitS = 86'400;
 // A member that has stopped keeps its past for this many rounds, which covers a restart.
 constexpr std::uint64_t kRoundsRemembered = 1000;
+// The first rounds after a failover may lack most members, whose earlier sizes stand in for them.
+constexpr std::uint64_t kRoundsRecalled = 16;
 
 }  // namespace
+
+void Weigher::Recall(const std::string& member, double size, double steps, double limit) {
+  Member& known = members_[member];
+  known.size = StepSize::Of(size, steps);
+  known.recalled = true;
+  known.limit.Recall(size, steps, limit);
+}
 
 std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Expected& expected,
                                    Instant now) {
@@ -32,6 +41,7 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
     member.due_by = now + FromSeconds(std::min(kLongestWaitS, kPatience * took_s));
     member.round = round_;
     member.working = true;
+    member.recalled = false;
   }
   DropIdle(expected, now);
   const std::vector<Stride> strides = OfWorking(&Member::stride);
@@ -41,14 +51,32 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
     if (strides.size() < 3) member->size = {};
   }
   const Say say(strides, noise_);
-  const StepSize usual = UsualSize(OfWorking(&Member::size));
+  const std::vector<const Member*> witnesses = Witnesses(expected);
+  std::vector<StepSize> sizes;
+  for (const Member* witness : witnesses) sizes.push_back(witness->size);
+  const StepSize usual = UsualSize(sizes);
   std::vector<Weight> weights;
   for (const Contribution& one : work) {
     const Stride stride = InCommonUnit(one);
-    weights.push_back({say.Claim(stride), say.Cap(stride),
-                       members_.at(one.member).limit.Judge(one.size, one.steps, usual)});
+    Member& member = members_.at(one.member);
+    StepSize measure = usual;
+    if (witnesses.size() == (member.size.if_noise > 0 ? 2 : 1) && one.size > 0) {
+      const Member* peer = witnesses.front() == &member ? witnesses.back() : witnesses.front();
+      measure = member.limit.BesideOnePeer(one.size, one.steps, usual, peer->limit, one.weights);
+    }
+    weights.push_back(
+        {say.Claim(stride), say.Cap(stride), member.limit.Judge(one.size, one.steps, measure)});
   }
   return weights;
+}
+
+std::vector<const Weigher::Member*> Weigher::Witnesses(const Expected& expected) const {
+  std::vector<const Member*> witnesses;
+  for (const auto& [name, member] : members_) {
+    const bool is_awaited = member.recalled && round_ < kRoundsRecalled && expected(name);
+    if ((member.working || is_awaited) && member.size.if_noise > 0) witnesses.push_back(&member);
+  }
+  return witnesses;
 }
 
 std::vector<bool> Weigher::FindSuspects(std::span<const Contribution> work,
@@ -60,6 +88,14 @@ std::vector<bool> Weigher::FindSuspects(std::span<const Contribution> work,
                        !member->second.limit.was_limited());
   }
   return suspects;
+}
+
+std::vector<std::string> Weigher::Working() const {
+  std::vector<std::string> names;
+  for (const auto& [name, member] : members_) {
+    if (member.working) names.push_back(name);
+  }
+  return names;
 }
 
 std::optional<Say> Weigher::Close(const Expected& expected, Instant now) {

@@ -23,6 +23,7 @@ struct Contribution {
   double steps = 1;            // Positive.
   double size = 0;             // The root mean square of its changes to the parameters.
   Unit unit = Unit::kUnknown;  // Of the stride's tokens.
+  double weights = 0;          // The root mean square of the parameters themselves.
 };
 
 // The work is multiplied by all three, and by the scale of its round.
@@ -37,12 +38,16 @@ class Weigher {
   // Whether a member that delivered nothing in this round is still expected to.
   using Expected = std::function<bool(const std::string&)>;
 
+  // Before the first round, in order: work that an earlier Weigher had, and its Weight::limit.
+  void Recall(const std::string& member, double size, double steps, double limit);
   // Adds work to the open round.
   std::vector<Weight> Enter(std::span<const Contribution> work, const Expected& expected,
                             Instant now);
   // Which of it would be limited now, although its member's last work wasn't.
   [[nodiscard]] std::vector<bool> FindSuspects(std::span<const Contribution> work,
                                                const Expected& expected, Instant now) const;
+  // The members that have been delivering work.
+  [[nodiscard]] std::vector<std::string> Working() const;
   // Ends the round. Returns its scale, which leaves room for the members that work but delivered
   // nothing in it. Empty if there is no member.
   std::optional<Say> Close(const Expected& expected, Instant now);
@@ -55,9 +60,12 @@ class Weigher {
     Instant due_by;
     std::uint64_t round = 0;  // Of its last work.
     bool working = false;
+    bool recalled = false;  // It has only a size and a limit.
     SizeLimit limit;
   };
 
+  // Those whose sizes count.
+  [[nodiscard]] std::vector<const Member*> Witnesses(const Expected& expected) const;
   Stride InCommonUnit(const Contribution& work);
   void ForgetOtherUnits();
   void DropIdle(const Expected& expected, Instant now);

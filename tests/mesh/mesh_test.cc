@@ -177,6 +177,7 @@ TEST_F(MeshTest, RefusesAConflictingClusterFile) {
   ASSERT_TRUE(Reaches(0, 1));
   std::map<std::string, ClusterConfig> conflicts;
   (conflicts["its max_staleness is"] = config_).max_staleness += 1;
+  (conflicts["sets outer_rate or outer_momentum"] = config_).outer_momentum = 0;
   ClusterConfig& striped = conflicts["its stripes is"] = config_;
   striped.stripes = 2;
   for (RegionConfig& region : striped.regions) region.machines.push_back({ReserveAddress()});

@@ -77,4 +77,17 @@ def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_pa
             run.export()
             assert not versions(run)[-1]["closing"]
             sites[1].leave(PATIENCE_S)
-            step_until(lambda: versions(run)[-1]["closing"])
+            run.export()
+            assert versions(run)[-1]["closing"]
+
+
+def test_a_site_that_only_follows_the_run_does_not_keep_it_from_closing(tmp_path):
+    with LocalRun(tmp_path / "run", hub="", regions=["north"]) as run:
+        weights = np.zeros(SHAPE[0] * SHAPE[1], np.float32)
+        run.join(ArraySite, {"w": weights.copy()}).step(0)
+        site = run.join(ArraySite, {"w": weights})
+        weights += noise(1).ravel()
+        site.step(1)
+        step_until(lambda: site.progress.tokens, lambda: site.step(0))
+        site.leave(PATIENCE_S)
+        assert np.linalg.norm(exported(run) - noise(1)) < 0.15 * np.linalg.norm(noise(1))

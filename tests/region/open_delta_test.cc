@@ -28,6 +28,13 @@ class OpenDeltaTest : public testing::Test {
             .squares = {.parameters = size * size * kValues}};
   }
 
+  SiteUpdate LongUpdateOf(const std::string& site) {
+    SiteUpdate update = UpdateOf(site, 50, 0.5);
+    update.steps = 1000;
+    update.tokens = 50'000;
+    return update;
+  }
+
   std::vector<UpdateOutcome> Round(const std::vector<SiteUpdate>& updates, std::uint64_t version) {
     plain_.clear();
     for (const auto& weight : delta_.Enter(updates, version, {})) {
@@ -81,11 +88,30 @@ TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
 
 TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
   EXPECT_EQ(Round({UpdateOf("sound", 0, 1e-5), UpdateOf("bad", 0)}, 0)[1].share, 0.5F);
+  delta_.SetWeights(0.1);
   const auto outcomes = Round({UpdateOf("sound", 0), UpdateOf("bad", 0, 20e-3)}, 0);
   EXPECT_EQ(outcomes[0].share, 0.5F);
   EXPECT_FLOAT_EQ(outcomes[1].share, 0.025F);
   EXPECT_FLOAT_EQ(outcomes[1].cutback.limit(), 0.05F);
   EXPECT_EQ(plain_, (std::vector{false, true}));
+}
+
+TEST_F(OpenDeltaTest, SitesThatReturnOneByOneAddTheProgressOfAnOutageOnce) {
+  double total = 0;
+  for (const char* site : {"first", "second", "third"}) {
+    total += Round({LongUpdateOf(site)}, 50)[0].share;
+    EXPECT_EQ(plain_, std::vector{true});
+  }
+  EXPECT_NEAR(total, 1, 0.02);
+  EXPECT_NEAR(delta_.Close(50).counted_steps, 1000, 20);
+}
+
+TEST_F(OpenDeltaTest, SitesThatAreKnownToReturnWaitForEachOtherAndCountInFull) {
+  Round({UpdateOf("first", 50), UpdateOf("second", 50)}, 50);
+  const std::vector both{LongUpdateOf("first"), LongUpdateOf("second")};
+  EXPECT_EQ(delta_.FindSuspects(std::span(both).first(1), {}), std::vector{true});
+  EXPECT_EQ(delta_.FindSuspects(both, {}), (std::vector{false, false}));
+  for (const SiteUpdate& update : both) EXPECT_FLOAT_EQ(Round({update}, 50)[0].share, 0.5F);
 }
 
 TEST_F(OpenDeltaTest, AWhitenedRegionCountsAsOneLargerBatch) {

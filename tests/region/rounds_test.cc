@@ -179,6 +179,20 @@ TEST(Rounds, AreNotCutShortWhileTransfersTakeTheTime) {
   EXPECT_EQ(region.closes.size(), closes);
 }
 
+TEST(Rounds, AreAtRestOnceNoSiteTrainsThoughAllStay) {
+  Clockwork region({100ms, 100ms}, 10ms);
+  region.sites[0].paused = true;
+  for (int tick = 0; tick < 300; ++tick) {
+    region.RunFor(70ms);
+    ASSERT_FALSE(region.rounds.at_rest(region.now));
+  }
+  region.sites[1].paused = true;
+  region.RunFor(5s);
+  EXPECT_FALSE(region.rounds.at_rest(region.now));
+  region.RunFor(6s);
+  EXPECT_TRUE(region.rounds.at_rest(region.now));
+}
+
 TEST(Rounds, ComeToRestWhateverTheyAreDoingAndTakeNothingMore) {
   for (Duration offset = 0ms; offset < 400ms; offset += 30ms) {
     Clockwork region({100ms, 100ms, 100ms, 4s}, 30ms, 2);

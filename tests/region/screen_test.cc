@@ -56,5 +56,15 @@ TEST(Screen, LetsAWarmUpStartFromAlmostNothing) {
   }
 }
 
+TEST(Screen, LetsOneOrTwoSitesRestartTheirLearningRate) {
+  for (const double weights : {0.0, kWeights}) {
+    for (const std::size_t sites : {1, 2}) {
+      Screen screen(weights);
+      for (int round = 0; round < 50; ++round) Passes(screen, {sites, Sized(4 * 1e-5)});
+      EXPECT_THAT(Passes(screen, {sites, Sized(4 * 2e-3)}), testing::Each(true));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace headwater::regional

@@ -15,7 +15,7 @@ void MarkingRegion::Train() {
   if (!open_) open_ = {.sequence = closed() + 1, .base = version_};
   open_->tokens += 1000 + world().random().Below(1000);
   open_->seconds += ToSeconds(sites_->round);
-  open_->steps += 4;
+  open_->counted_steps = open_->steps += 4;
   open_->stride.step_s = ToSeconds(sites_->round) / 4;
   for (Vectors& vectors : stripes_) {
     const std::uint64_t first = layout_->StripeValues(vectors.stripe, world().stripes()).first;

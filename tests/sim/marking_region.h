@@ -34,6 +34,7 @@ class MarkingRegion : public SimRegion {
     NoteJudged(judgement);
   }
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
+  [[nodiscard]] double OpenSteps() const override { return open_ ? open_->steps : 0; }
   void SetIntake(Intake intake) override { resting_ = intake != Intake::kAll; }
   [[nodiscard]] bool at_rest() const override { return resting_ && folds_under_way_ == 0; }
   void Hold() override { hold_ = true; }

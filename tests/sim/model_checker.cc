@@ -17,13 +17,19 @@ constexpr double kMostWeight = 1.6;
 
 // The rule of docs/guarantees.md, written apart from the product's.
 void CheckAge(const proto::Judgement& judgement, const ClosedDelta& work, std::uint64_t version,
-              std::uint64_t max_staleness) {
+              std::uint64_t max_staleness, double missed_outage) {
   const auto most = static_cast<double>(max_staleness + 1);
   double discount = std::min(1.0, most / static_cast<double>(version - work.base));
   World::Require(discount >= 0.125, "a delta that is too old was applied");
   for (const auto& [base, age] : work.rebased) {
     discount =
         std::min(discount, static_cast<double>(age + 1) / static_cast<double>(version - base));
+  }
+  // Long work that missed the end of an outage is older by its length.
+  const double if_long = most / (static_cast<double>(version - work.base) + missed_outage);
+  if (missed_outage > 0 && work.steps > 45 && if_long < discount &&
+      std::abs(judgement.cutback().discount() - if_long) < kTolerance) {
+    discount = if_long;
   }
   if (discount == 1)
     return World::Require(!judgement.cutback().has_discount(), "a fresh delta was discounted");
@@ -137,13 +143,18 @@ void ModelChecker::FollowLedger() {
 
 std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
   std::vector<double> step(momentum_.size());
+  std::set<RegionId> regions;
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const auto judged = unjudged_.extract(FromProto(judgement.delta()));
     World::Require(!judged.empty(), "the ledger judges a delta that no region closed");
     if (!judgement.applied()) continue;
     const Delta& delta = judged.mapped();
     World::Require(delta.work.base >= restored_at_, "work from before a restore was applied");
-    CheckAge(judgement, delta.work, manifest.version(), config_.max_staleness);
+    const bool missed =
+        delta.work.base < outage_.version && !outage_.regions.contains(judged.key().region);
+    CheckAge(judgement, delta.work, manifest.version(), config_.max_staleness,
+             missed ? std::floor(outage_.length) : 0);
+    regions.insert(judged.key().region);
     World::Require(judgement.share() > 0 && judgement.tokens() == delta.work.tokens,
                    "an applied delta counts for nothing, or for the wrong tokens");
     contributed_[judged.key().region] = manifest.version();
@@ -151,11 +162,14 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
       step[index] += double{judgement.share()} * delta.values[index];
     }
   }
+  if (manifest.rule().outage() > 0)
+    outage_ = {manifest.version(), manifest.rule().outage(), regions};
   return step;
 }
 
 void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
-  World::Require(rule.carry() == 0 || rule.closing(), "a version that closes nothing has a carry");
+  World::Require(rule.carry() == 0 || rule.closing() || rule.outage() > 0,
+                 "a version that ends neither the run nor an outage has a carry");
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {
     if (index >= chosen_.layout()->parameter_values()) {

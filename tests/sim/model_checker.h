@@ -50,6 +50,7 @@ class ModelChecker {
   std::vector<double> momentum_;
   std::vector<std::vector<double>> momenta_;  // Of each version.
   std::uint64_t restored_at_ = 0;
+  Outage outage_;  // The last.
   std::map<std::uint64_t, Digest> digests_;
   std::vector<std::uint64_t> adopted_;
   std::vector<std::uint64_t> contributed_;

@@ -37,6 +37,7 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   void SetIntake(Intake intake) override { region_.SetIntake(intake, world().now()); }
   [[nodiscard]] bool at_rest() const override { return region_.at_rest(world().now()); }
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
+  [[nodiscard]] double OpenSteps() const override { return region_.model().open_steps(); }
   void Hold() override { region_.Hold(); }
   [[nodiscard]] bool held() const override { return region_.held(); }
   void Release() override { region_.Release(); }

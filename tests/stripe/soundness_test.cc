@@ -38,5 +38,10 @@ TEST(Soundness, AWeightThatBeganBeyondTheLimitHoldsNothingUp) {
   EXPECT_FALSE(Passes(-1e9, -1e3));
 }
 
+TEST(Soundness, ASoundModelWithLargeWeightsTrainsOn) {
+  EXPECT_TRUE(Passes(6e5, 10));
+  EXPECT_TRUE(Passes(4.99999e5, 10));
+}
+
 }  // namespace
 }  // namespace headwater

@@ -182,6 +182,54 @@ TEST(SizeLimit, AChangeByAllCostsOnlyTheWorkThatComesBeforeMostHaveMadeIt) {
   }
 }
 
+TEST(SizeLimit, AMemberThatIsFarOutStaysLimitedWhileAllShrink) {
+  const auto settling = [](int tick) { return 0.2 + std::pow(0.9, tick); };
+  std::vector<Trainer> all(3, {.size = settling});
+  all.back().size = [&](int tick) { return 20 * settling(tick); };
+  Train(all, 200);
+  EXPECT_EQ(all.back().limited, 100);
+  EXPECT_EQ(all.front().limited, 0);
+}
+
+// Beside weights of 0.02. It has a warm-up, a decay and a warm restart.
+double SoundRate(int tick) {
+  return 1e-4 * std::min(1.0, tick / 100.0) * std::pow(1.01, -(tick % 400));
+}
+
+TEST(SizeLimit, OfTwoMembersTheOneWithTooLowARateDoesNotSilenceTheOther) {
+  for (const int late : {-200, -10, 0, 10}) {
+    std::vector<Trainer> all{
+        {.size = SoundRate, .joins_at = std::max(0, late)},
+        {.size = [](int tick) { return SoundRate(tick) / 100; }, .joins_at = std::max(0, -late)}};
+    Train(all);
+    EXPECT_THAT(all, Each(testing::Field(&Trainer::limited, 0))) << late;
+  }
+}
+
+TEST(SizeLimit, ABurstIsStillCutBesideAPeerWithTooLowARate) {
+  std::vector<Trainer> all{
+      {.size = [](int tick) { return tick > 200 && tick <= 210 ? 3e-3 : 1e-4; }},
+      {.size = [](int) { return 1e-6; }}};
+  Train(all, 400);
+  EXPECT_EQ(all.front().limited, 5);
+}
+
+TEST(SizeLimit, OfTwoMembersTheOneWithTooHighARateIsLimitedIfItIsLateOrUnlikely) {
+  for (const auto& [rate, late] : {std::pair(1e-4, 0), std::pair(1e-6, 200)}) {
+    std::vector<Trainer> all{{.size = [rate = rate](int) { return rate; }},
+                             {.size = [rate = rate](int) { return 30 * rate; }, .joins_at = late}};
+    Train(all);
+    EXPECT_EQ(all.back().limited, (2000 - late) / 2 - (late == 0 ? 1 : 0)) << late;
+  }
+}
+
+TEST(SizeLimit, KnownBugASoundMemberIsNotLimitedWhenItJoinsOneWithTooLowARateLater) {
+  std::vector<Trainer> all{{.size = [](int) { return 1e-4; }, .joins_at = 200},
+                           {.size = [](int) { return 1e-6; }}};
+  Train(all);
+  EXPECT_LT(all.front().limited, 10);
+}
+
 TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {
   EXPECT_THAT((std::vector{Discount(0, 4), Discount(4, 4), Discount(9, 4), Discount(19, 4)}),
               ElementsAre(1, 1, DoubleNear(0.5, 1e-9), DoubleNear(0.25, 1e-9)));

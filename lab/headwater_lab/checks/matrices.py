@@ -27,6 +27,8 @@ PLAIN, WHITE, AGREED, MOVERS, PEAK = 0.6, 3.4, 3.0, 0.5, 0.3
 COLUMNS = 256
 # Chance alone passes this many standard deviations once in 500 million deltas.
 DEVIATIONS = 6
+# An update of more steps than both is not whitened, as in src/region/head/open_delta.cc.
+FAR_STEPS, FAR_ROUNDS = 128, 16
 # Rounding, also of the hubs' products, changes a delta's size by less than this share.
 EXACT, LOSSY = 0.02, 0.1
 MOST_ENLARGED = 1.4  # The entropy codec lifts a level by at most 0.4 steps.
@@ -68,6 +70,7 @@ class Replay:
         self._record, self._weights = record, Weights(record, version)
         self._rows = len(record.matrices) // record.scenario.stripes // COLUMNS
         self._whitens = not record.scenario.hub.keys() & {"outer_rate", "outer_momentum"}
+        self._far_steps = max(FAR_STEPS, FAR_ROUNDS * record.scenario.hub.get("round_steps", 2))
         self._codecs = codecs_near(record)
         self._in_doubt = _deltas_in_doubt(record)
         self._uncorrected = _never_corrected(record)
@@ -83,7 +86,8 @@ class Replay:
             if not (update.steps and receipt["share"]):
                 continue
             work = np.sum([pattern(step["pattern"], self._rows) for step in update.steps], axis=0)
-            if self._whitens and receipt["discount"] == receipt["limit"] == 1:
+            is_far = len(update.steps) > self._far_steps
+            if self._whitens and not is_far and receipt["discount"] == receipt["limit"] == 1:
                 rounds[receipt["round"]].append((receipt["share"], work))
             else:
                 total += receipt["share"] * work

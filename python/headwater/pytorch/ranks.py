@@ -31,14 +31,12 @@ class Vote(NamedTuple):
 class Ranks:
     """Every rank of the site makes the same calls in the same order."""
 
-    def __init__(self, group: dist.ProcessGroup | None, device: torch.device | str = "cpu") -> None:
-        """`device` is one that the group's backend serves."""
+    def __init__(self, group: dist.ProcessGroup | None) -> None:
         if group is None and dist.is_available() and dist.is_initialized():
             group = dist.group.WORLD
         self.rank, self.count = (group.rank(), group.size()) if group else (0, 1)
         self._group = group if self.count > 1 else None
         self._members = dist.get_process_group_ranks(self._group) if self._group else []
-        self._device = device
         # Plans are agreed on the CPU, so that no rank has to wait for its device.
         self._control = self._group and self._new_group(tuple(range(self.count)), "gloo")
         self.apart = False  # Some rank has run out of batches.
@@ -108,18 +106,10 @@ class Ranks:
 
     def _new_group(self, ranks: Members, backend: str) -> Group:
         members = [self._members[rank] for rank in ranks]
-        if is_local := self.count < dist.get_world_size():
-            self._level_group_counts()
+        # Such a group is found only by ranks that have made equally many groups before.
+        is_local = self.count < dist.get_world_size()
         group: Group = dist.new_group(members, backend=backend, use_local_synchronization=is_local)
         return group
-
-    def _level_group_counts(self) -> None:
-        """Torch names a group of some ranks by how many groups each of them is in already."""
-        own = len(dist.distributed_c10d._world.pg_names)
-        most = torch.tensor([own], device=self._device)
-        dist.all_reduce(most, dist.ReduceOp.MAX, self._group)
-        for _ in range(own, int(most)):
-            dist.new_group([dist.get_rank()], backend="gloo", use_local_synchronization=True)
 
     def _maxima(self, *numbers: int) -> list[int] | None:
         if not self._control:

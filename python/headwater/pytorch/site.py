@@ -452,7 +452,7 @@ def join(
     token_count(tokens_per_step)
     checked_unit(unit)
     settings = find_settings(hub, credentials, name, state)
-    ranks = Ranks(group, inventory.shared[0].value.device)
+    ranks = Ranks(group)
     settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
     site = TorchSite(inventory, optimizers, ranks, settings)
     site.tokens_per_step, site.unit = tokens_per_step, unit

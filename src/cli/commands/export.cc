@@ -37,6 +37,22 @@ auto Persist(Duration timeout, const Attempt& attempt) {
   }
 }
 
+// The leader calls for the closing version a moment after the last site has left. Until then, only
+// further versions show that the run goes on.
+Result<std::optional<std::uint64_t>> AskSettled(HubChannel& hub, Duration timeout) {
+  constexpr Duration kNewsOfLeaving = std::chrono::milliseconds(500);
+  const Instant settled_at = Clock::now() + kNewsOfLeaving;
+  auto answer = AskAcknowledged(hub, timeout);
+  if (!answer.ok() || !*answer) return answer;
+  const std::uint64_t first = **answer;
+  for (bool last = false; !last && answer.ok() && *answer < first + 2;) {
+    std::this_thread::sleep_for(kRetry);
+    last = Clock::now() >= settled_at;
+    answer = AskAcknowledged(hub, timeout);
+  }
+  return answer;
+}
+
 // A version at least as new as any that was acknowledged before this call.
 Result<std::uint64_t> NewestAcknowledged(const ClusterFolder& cluster, const Arguments& arguments) {
   const Duration timeout = FromSeconds(arguments.timeout_s);
@@ -47,7 +63,7 @@ Result<std::uint64_t> NewestAcknowledged(const ClusterFolder& cluster, const Arg
     const auto address = AddressBook::Parse(found->address);
     HW_TRY(address);
     HubChannel hub(found->tls, *address, timeout);
-    auto answer = AskAcknowledged(hub, timeout);
+    auto answer = AskSettled(hub, timeout);
     if (answer.ok() || answer.error().code != ErrorCode::kUnavailable) return answer;
     return Error{ErrorCode::kUnavailable,
                  fmt::format("can't tell which version is the newest: {}. {}",

@@ -77,6 +77,17 @@ void Exchange::OnReset(std::uint64_t refused_update) {
   Update([&](Session& session) { session.OnReset(refused_update); });
 }
 
+void Exchange::SetPace(double step_s) {
+  if (step_s_.exchange(step_s) > 0) return;
+  // Until the hub has a pace, it takes this site for one that only follows the run.
+  link_.Post([this] {
+    if (!welcomed_) return;
+    proto::FromSite frame;
+    *frame.mutable_heartbeat() = Heartbeat();
+    link_.Send(std::move(frame));
+  });
+}
+
 void Exchange::AnnounceLeaving() {
   link_.Post([this] {
     if (!std::exchange(leaving_, true) && welcomed_) SayLeaving();

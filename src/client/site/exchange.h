@@ -46,7 +46,7 @@ class Exchange final : private HubLink::Handler {
   void OnPlan();
   // Reads the weights on the worker. They must not change until the result is ready.
   std::future<void> Seal(const Work& work, bool hurry);
-  void set_step_s(double step_s) { step_s_ = step_s; }
+  void SetPace(double step_s);
   void OnReset(std::uint64_t refused_update);
   void AnnounceLeaving();
   void OnLastWorkSealed();

@@ -122,11 +122,15 @@ std::uint64_t Session::BeginSeal(const Work& work) {
   proto::Offer& offer = newest_offer_.emplace();
   offer.set_update(++updates_);
   offer.set_tokens(work.tokens);
-  offer.set_steps(work.steps);
+  offer.set_steps(work.steps - work.empty_steps);
   offer.set_last_reset(last_reset_);
   offer.set_steps_before(std::exchange(steps_before_, steps_before_ + work.steps));
   offer.set_base_version(work.base_version);
-  offer.mutable_decay()->Add(work.decay.begin(), work.decay.end());
+  // Empty steps may have reported some too.
+  for (const float share : work.decay) {
+    offer.add_decay(work.empty_steps > 0 ? std::min(share, static_cast<float>(offer.steps()))
+                                         : share);
+  }
   offer.set_noise(work.noise);
   offer.set_unit(static_cast<std::uint32_t>(work.unit));
   if (work.losses > 0) {

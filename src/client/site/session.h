@@ -18,6 +18,7 @@ namespace headwater {
 struct Work {
   std::uint64_t first_step = 1;
   std::uint64_t steps = 0;
+  std::uint64_t empty_steps = 0;  // Those of them that had no tokens.
   std::uint64_t tokens = 0;
   std::uint64_t base_version = 0;
   float noise = 0;

@@ -14,6 +14,7 @@
 #include "client/site/device_arithmetic.h"
 #include "client/site/exchange.h"
 #include "client/site/host_arithmetic.h"
+#include "client/site/pace.h"
 #include "work/health.h"
 
 namespace headwater {
@@ -28,8 +29,6 @@ constexpr Duration kDismissalWithin = std::chrono::seconds(3);
 constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
 // A rank that has taken the run's order may be refused once more, with one that hasn't yet.
 constexpr int kMostTries = 4;
-// How much of the step time that the hub is told comes from the newest step.
-constexpr double kStepTimeWeight = 0.25;
 constexpr std::string_view kWhyReset =
     "the site had to take the regional model again, as after a refused update, a restore or "
     "another rank's restart";
@@ -130,9 +129,11 @@ class TrainingSite final : public Site {
     if (std::optional<Error> refusal = Refusal()) return *refusal;
     if (tokens > 0) HW_TRY(CheckUnit(unit_, progress().unit));
     const Stopwatch stopwatch(inside_);
-    TimeStep(stopwatch.started);
+    const Duration took = stopwatch.started - std::exchange(stepped_at_, stopwatch.started);
+    if (tokens > 0) exchange_->SetPace(pace_.Add(ToSeconds(took)));
     FinishSeal();
     ++work_.steps;
+    work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
     if (plan.refused_update != 0) {
       exchange_->OnReset(plan.refused_update);
@@ -144,6 +145,7 @@ class TrainingSite final : public Site {
       merged_version_ = AppliedVersion();
       weights_->Merge();
     }
+    if (work_.tokens == 0) work_.base_version = merged_version_;
     if (plan.seal && work_.tokens > 0) Seal(overlap_);
     return {};
   }
@@ -235,16 +237,6 @@ class TrainingSite final : public Site {
 
   [[nodiscard]] std::uint64_t AppliedVersion() const {
     return exchange_->With([](const View& view) { return view.applied_version; });
-  }
-
-  void TimeStep(Instant now) {
-    const double took_s = ToSeconds(now - std::exchange(stepped_at_, now));
-    // The first step includes start-up, such as compiling.
-    if (std::exchange(first_step_, false)) return;
-    // The caps keep one long pause, such as an evaluation, from passing for the pace.
-    const double mean_s = std::lerp(step_s_, std::min(took_s, 4 * step_s_), kStepTimeWeight);
-    step_s_ = step_s_ == 0 ? took_s : std::min(mean_s, 4 * took_s);
-    exchange_->set_step_s(step_s_);
   }
 
   void StartNewWork() {
@@ -342,8 +334,7 @@ class TrainingSite final : public Site {
 
   Instant joined_at_;
   Instant stepped_at_;
-  double step_s_ = 0;
-  bool first_step_ = true;
+  Pace pace_;
   std::atomic<Duration::rep> inside_ = 0;
 };
 

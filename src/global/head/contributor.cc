@@ -84,6 +84,7 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   incarnation_ = standing.incarnation;
   region_.SetBooks(std::exchange(books_, {}));
   region_.Grant(incarnation_);
+  InheritClosing();
   const std::uint64_t promised = region_.promised();
   if (promised != 0 && promised < incarnation_) start_anew_ = proto::Judgement::STALE;
 }
@@ -93,6 +94,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact) 
   if (std::exchange(standing_, standing) != standing)
     region_.SetStanding(standing.first, has_leader);
   const std::optional<Version> on_offer = Offer(exact);
+  TellOutlook();
   if (task_) {
     const std::optional<proto::TaskResult> result = reports_.TakeResult();
     if (!result) return task_->adopting || AdoptionIsDue(on_offer);
@@ -116,6 +118,10 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact) 
     region_.Release();
   }
   return task_ && task_->adopting;
+}
+
+void Contributor::TellOutlook() {
+  orders_.SetOutlook(long_work_.Outlook(region_.OpenSteps(), region_.OpenBase()));
 }
 
 // The newer of the hub's own version and its sketch, but none before the region's. A sketch goes by
@@ -176,6 +182,7 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
     // The new model holds none of the old one's work, sent or held back.
     if (!unjudged_.empty()) settled_sequence_ = unjudged_.back().id().sequence();
     last_share_.reset();
+    InheritClosing();
   }
 
   // Rounds go on while R moves by one version. Work that began before a longer move could be too
@@ -186,6 +193,8 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
            .cause = std::exchange(start_anew_, std::nullopt).value_or(proto::Judgement::STALE),
            .holds_rounds = discard || move == RegionalTier::Move::kAnew || !shown_ ||
                            version.number != *shown_ + 1};
+  long_work_.OnAdopt(version.number, settled_sequence_);
+  TellOutlook();
   proto::Task task;
   task.mutable_adopt()->set_settled_sequence(settled_sequence_);
   if (from_sketch) task.mutable_adopt()->set_sketched(version.number);
@@ -244,13 +253,21 @@ double Contributor::DiscountOfRest(VersionNumber base) const {
 
 void Contributor::Seal() {
   HW_CHECK(!task_ && adopted_);
-  const double bits = open_base_ ? agenda_.bits() : std::max(agenda_.bits(), kClosingBits);
+  const VersionNumber parent = agenda_.next_version() - 1;
+  // What the codec leaves of an outage's work would be as large as many versions.
+  const bool in_full =
+      !open_base_ ||
+      long_work_.Of(long_work_.Open(region_.OpenSteps(), *open_base_), parent).ends_outage;
+  const double bits = in_full ? std::max(agenda_.bits(), kClosingBits) : agenda_.bits();
   const ClosedDelta work = region_.Close(Codec{.bits = bits, .least_error = agenda_.least_error()});
-  const double of_rest = DiscountOfRest(work.base);
+  const LongWork::Work sealed = long_work_.OnSeal(work);
+  const double of_rest =
+      std::min(DiscountOfRest(work.base), long_work_.Of(sealed, parent).discount);
   task_ = {.closed = work,
            .holds_rounds = of_rest < 1,
            .aimed_version = agenda_.next_version(),
            .bits = bits,
+           .length = sealed.length,
            .closing_share = open_base_ ? std::nullopt : last_share_};
   proto::Task task;
   proto::Task::Seal& seal = *task.mutable_seal();
@@ -293,6 +310,7 @@ void Contributor::Finish(const Task& task, const proto::TaskResult& result) {
   header.set_alignment(static_cast<float>(result.alignment()));
   header.set_bytes(result.bytes());
   header.set_bits(task.bits);
+  header.set_length(static_cast<float>(task.length));
   if (task.closing_share) header.set_closing_share(*task.closing_share);
   context_.log.debug(
       "sealed {} for version {}: base {}, {:.1f} steps, {} bytes, drift {:.3g}, alignment {:.2f}",
@@ -323,6 +341,7 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
   header.set_step_seconds(static_cast<float>(work.stride.step_s));
   header.set_batch(static_cast<float>(work.stride.batch));
   header.set_noise(static_cast<float>(work.stride.noise));
+  header.set_weights(static_cast<float>(work.weights));
   *header.mutable_tally() = work.tally;
   for (const auto& [trained_from, age] : work.rebased) {
     proto::DeltaHeader::Rebased& rebased = *header.add_rebased();
@@ -339,6 +358,21 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
 void Contributor::SetIntake(Intake intake) {
   intake_ = intake;
   region_.SetIntake(intake);
+  InheritClosing();
+}
+
+// A drain also closes a run whose last work was applied under an earlier process of this hub.
+void Contributor::InheritClosing() {
+  const Ledger& ledger = context_.ledger;
+  if (intake_ != Intake::kLeavingSites || incarnation_ == 0 || !ledger.version()) return;
+  const proto::Manifest newest = ledger.at(ledger.IndexOf(*ledger.version()));
+  for (const proto::Judgement& judgement : newest.judgements()) {
+    const DeltaId id = FromProto(judgement.delta());
+    if (id.region == context_.self && id.incarnation < incarnation_ && judgement.applied() &&
+        !newest.rule().closing()) {
+      last_share_ = judgement.share();
+    }
+  }
 }
 
 bool Contributor::more_to_seal() const {

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "global/head/long_work.h"
 #include "global/head/stripe_orders.h"
 #include "global/head/stripe_reports.h"
 #include "region/regional_tier.h"
@@ -60,10 +61,13 @@ class Contributor {
     Instant began;
     VersionNumber aimed_version = 0;
     double bits = 0;
+    double length = 0;
     std::optional<float> closing_share;
   };
 
   void AwaitGrant(const proto::Manifest& manifest);
+  void InheritClosing();
+  void TellOutlook();
   [[nodiscard]] bool more_to_seal() const;
   [[nodiscard]] bool TooOldNow(VersionNumber base) const;
   [[nodiscard]] std::optional<Version> Offer(const std::optional<Version>& exact) const;
@@ -94,6 +98,7 @@ class Contributor {
   std::map<std::uint64_t, std::uint64_t> settled_by_;
   std::uint64_t settled_sequence_ = 0;
   std::optional<float> last_share_;  // Of its last delta, until a closing one has followed.
+  LongWork long_work_{context_};
 
   std::optional<Instant> holding_since_;
   std::optional<Task> task_;

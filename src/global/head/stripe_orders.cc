@@ -47,9 +47,12 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& shares) {
   const bool new_course = serial_ == 0 || bytes != course_;
   if (new_course) course.set_serial(++serial_);
   course_ = std::move(bytes);
+  const std::string outlook = outlook_.SerializeAsString();
+  const bool new_outlook = std::exchange(outlook_sent_, outlook) != outlook;
   for (StripeId stripe = 0; stripe < stripes; ++stripe) {
     if (agenda_) *batch[stripe].mutable_agenda() = AgendaOf(*agenda_, stripe, stripes);
     if (new_course) *batch[stripe].mutable_course() = CourseOf(course, stripe, stripes);
+    if (new_outlook) *batch[stripe].mutable_outlook() = outlook_;
     if (task_) *batch[stripe].mutable_task() = *task_;
     const proto::BudgetShare& share = shares.order(stripe);
     if (std::exchange(shares_sent_[stripe], share.serial()) != share.serial()) {

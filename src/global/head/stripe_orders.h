@@ -22,6 +22,8 @@ class StripeOrders {
   // Both go with the next Flush. The agenda must be valid for the ledger's layout.
   void SetAgenda(const proto::Agenda& agenda) { agenda_ = agenda; }
   void SetTask(proto::Task task) { task_ = std::move(task); }
+  // It goes only if it has changed.
+  void SetOutlook(proto::Outlook outlook) { outlook_ = std::move(outlook); }
   // `course` is the whole hub's: its parts are whole payloads, and it has no serial.
   void Flush(proto::Course course, const BudgetDealer& shares);
 
@@ -40,6 +42,8 @@ class StripeOrders {
   Send send_;
   std::optional<proto::Agenda> agenda_;
   std::optional<proto::Task> task_;
+  proto::Outlook outlook_;
+  std::string outlook_sent_;
   std::uint64_t versions_sent_ = 0;
   std::uint64_t manifests_sent_ = 0;
   std::vector<std::uint64_t> shares_sent_;                                   // Their serials.

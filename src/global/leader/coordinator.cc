@@ -18,6 +18,9 @@ namespace {
 constexpr std::size_t kMostOpenCuts = 2;
 constexpr Duration kResendAgenda = std::chrono::seconds(1);
 
+// Whether the step has more bits than the links usually allow.
+bool IsFine(const proto::OuterRule& rule) { return rule.closing() || rule.outage() > 0; }
+
 }  // namespace
 
 Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ballot ballot,
@@ -30,6 +33,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ball
       policy_(config, std::move(former_plan), now),
       sent_(kMaxRegions) {
   if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
+  sharer_.Recall(ledger);
 }
 
 void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant now) {
@@ -172,7 +176,7 @@ void Coordinator::WatchCuts(Instant now) {
   }
   if (cuts_.empty() || cuts_.front().cut().proposed()) return;
   const proto::Cut& cut = cuts_.front().cut();
-  const double slower = cut.rule().closing() ? cut.bits() / policy_.terms().step_bits : 1;
+  const double slower = IsFine(cut.rule()) ? cut.bits() / policy_.terms().step_bits : 1;
   if (const auto laggard = cuts_.front().FindLaggard(roster_, slower * policy_.version_s(), now)) {
     policy_.OnHeldUp(*laggard, now);
     AbandonCutsThatNeed(*laggard, "holds it up");
@@ -207,8 +211,37 @@ void Coordinator::ListLateDeltas() {
 
 void Coordinator::CutIfDue(Instant now) {
   if (cuts_.size() == kMostOpenCuts) return;
-  const std::vector<RegionId> regions = policy_.Due(Facts(), now);
+  const std::vector<RegionId> ready = policy_.Due(Facts(), now);
+  Reunion::Due due;
+  for (const RegionId region : ready) {
+    const bool of_outage = ProspectOf(*NextDelta(region), next_version() - 1).ends_outage;
+    (of_outage ? due.of_outage : due.others).push_back(region);
+  }
+  due.some_are_missing = std::ranges::any_of(roster_.live_regions(), [&](RegionId region) {
+    return Works(region) && std::ranges::count(ready, region) == 0;
+  });
+  const std::vector<RegionId> regions = reunion_.Pick(due, policy_.version_s(), now);
   if (!regions.empty()) Cut(regions, now);
+}
+
+bool Coordinator::Works(RegionId region) const {
+  return roster_.live(region) && roster_.report(region).working();
+}
+
+Outage Coordinator::LastOutage() const {
+  Outage last = ledger_.last_outage();
+  for (const OpenCut& open : cuts_) {
+    if (!(open.cut().rule().outage() > 0)) continue;
+    last = {open.cut().version(), open.cut().rule().outage()};
+    for (const proto::DeltaId& delta : open.cut().deltas()) last.regions.insert(delta.region());
+  }
+  return last;
+}
+
+Prospect Coordinator::ProspectOf(const proto::DeltaHeader& delta, VersionNumber parent) const {
+  if (delta.length() == 0) return {};
+  return headwater::ProspectOf(delta.id().region(), delta.length(), delta.base(), parent,
+                               LastOutage(), config_.max_staleness);
 }
 
 void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
@@ -222,14 +255,16 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
     HW_CHECK(delta != nullptr);
     deltas.push_back(*delta);
   }
+  sharer_.HoldSuspects(deltas, std::bind_front(&Coordinator::Works, this), now);
   Weigh(deltas, cut, now);
   HW_CHECK(cuts_.size() < kMostOpenCuts && cut.shares_size() == cut.deltas_size());
-  cut.set_bits(std::max(terms.step_bits, cut.rule().closing() ? kClosingBits : 0));
+  cut.set_bits(std::max(terms.step_bits, IsFine(cut.rule()) ? kClosingBits : 0));
   cut.set_least_error(terms.least_error);
   cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
   OpenCut& made = cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
   for (const RegionId region : regions) {
-    if (terms.hubs[region].role != HubRole::kPrompt) made.MarkHeld(region);
+    if (made.HasDeltaOf(region) && terms.hubs[region].role != HubRole::kPrompt)
+      made.MarkHeld(region);
   }
   ++revision_;
   policy_.OnCut(Facts(), now);
@@ -244,17 +279,25 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   const VersionNumber version = ledger_.version().value();
   const Progress progress = ledger_.progress();
   const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_};
+  const auto last_rule = [&] {
+    return cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
+  };
   if (work.empty()) {
-    const proto::OuterRule last =
-        cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
-    *cut.mutable_rule() = ClosingRule(config_, last, run);
+    *cut.mutable_rule() = ClosingRule(config_, last_rule(), run);
   } else {
-    const auto working = [this](RegionId region) {
-      return roster_.live(region) && roster_.report(region).working();
-    };
-    const std::vector<float> shares = sharer_.Deal(work, cut.version() - 1, working, now);
+    const auto working = std::bind_front(&Coordinator::Works, this);
+    std::vector<float> shares = sharer_.Deal(work, cut.version() - 1, working, now, LastOutage());
+    if (ProspectOf(work.front(), cut.version() - 1).ends_outage) {
+      // The rest of a region's work, from sites that came back later, gets no more than its share.
+      const auto is_rest = [last = LastOutage()](const proto::DeltaHeader& delta) {
+        return delta.base() < last.version;
+      };
+      if (std::ranges::none_of(work, is_rest)) MakeMean(work, shares);
+      *cut.mutable_rule() = OutageRule(last_rule(), work, shares);
+    } else {
+      *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(work, shares), run);
+    }
     cut.mutable_shares()->Add(shares.begin(), shares.end());
-    *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(work, shares), run);
   }
   SetArithmetic(cut.version(), *cut.mutable_rule());
   for (proto::DeltaHeader& delta : closing) {

@@ -19,6 +19,7 @@
 #include "global/leader/hub_roster.h"
 #include "global/leader/leavers.h"
 #include "global/leader/open_cut.h"
+#include "global/leader/reunion.h"
 #include "global/leader/shares.h"
 #include "ledger/ledger.h"
 
@@ -62,6 +63,9 @@ class Coordinator {
   [[nodiscard]] const proto::DeltaHeader* NextDelta(RegionId region) const;
   [[nodiscard]] bool AllOwnersHold(const proto::DeltaId& delta) const;
   [[nodiscard]] RunFacts Facts() const;
+  [[nodiscard]] bool Works(RegionId region) const;
+  [[nodiscard]] Outage LastOutage() const;
+  [[nodiscard]] Prospect ProspectOf(const proto::DeltaHeader& delta, VersionNumber parent) const;
 
   void RetireChosenCuts(Instant now);
   void AbandonCutsThatNeed(RegionId region, const std::string& why);
@@ -90,6 +94,7 @@ class Coordinator {
   Historian historian_{config_, ledger_, roster_};
   RestoreStage restore_ = RestoreStage::kNone;  // Meanwhile no cut can know its version.
   CutPolicy policy_;
+  Reunion reunion_;
   Sharer sharer_{config_.max_staleness};
 
   std::deque<OpenCut> cuts_;  // For the next versions, in order.

@@ -25,7 +25,8 @@ bool WellFormed(RegionId region, const proto::Report& report) {
          std::ranges::all_of(report.deltas(), [region](const proto::DeltaHeader& delta) {
            return delta.id().region() == region && Sensible(delta.seconds()) &&
                   Sensible(delta.steps()) && Sensible(delta.drift()) &&
-                  std::isfinite(delta.alignment()) && Sensible(delta.closing_share());
+                  std::isfinite(delta.alignment()) && Sensible(delta.closing_share()) &&
+                  Sensible(delta.weights()) && Sensible(delta.length()) && delta.length() < 1e9;
          });
 }
 

@@ -36,6 +36,10 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
     proto::Judgement& judgement = AddJudgement(delta, manifest);
     judgement.set_applied(true);
     judgement.set_share(share);
+    if (!delta.has_closing_share()) {
+      judgement.set_size(delta.drift());
+      judgement.set_steps(delta.steps());
+    }
     if (IsCutBack(delta.cutback())) *judgement.mutable_cutback() = delta.cutback();
     if (delta.cutback().has_discount()) {
       judgement.set_trained_from(delta.base());
@@ -48,8 +52,11 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
   }
   manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
   *manifest.mutable_rule() = cut.cut().rule();
+  // An outage says nothing of the usual version.
   *manifest.mutable_drift() =
-      FollowDrift(drift, LowerMedian(drifts), LowerMedian(steps), LowerMedian(alignments));
+      manifest.rule().outage() > 0
+          ? drift
+          : FollowDrift(drift, LowerMedian(drifts), LowerMedian(steps), LowerMedian(alignments));
   return manifest;
 }
 

@@ -15,6 +15,9 @@ namespace {
 constexpr double kNearPace = 1.15;
 // A slower region would follow the run too many versions late.
 constexpr double kSlowestPace = 0.2;
+constexpr VersionNumber kVersionsRecalled = 32;
+// With more, the delta would be discounted for its age.
+constexpr int kMostCutsMissed = 2;
 
 double Positive(float value) { return std::isnormal(value) && value > 0 ? value : 1; }
 
@@ -27,7 +30,20 @@ Contribution ContributionOf(const proto::DeltaHeader& delta) {
           // However few steps it has, a delta also holds what the codec left of the one before.
           .steps = std::max(1.0, steps),
           .size = delta.drift() > 0 ? Positive(delta.drift()) : 0,
-          .unit = UnitNumbered(delta.tally().counts())};
+          .unit = UnitNumbered(delta.tally().counts()),
+          .weights = delta.weights() > 0 ? delta.weights() : 0};
+}
+
+std::vector<Contribution> ContributionsOf(std::span<const proto::DeltaHeader> deltas) {
+  std::vector<Contribution> work;
+  for (const proto::DeltaHeader& delta : deltas) work.push_back(ContributionOf(delta));
+  return work;
+}
+
+Weigher::Expected ByName(const std::function<bool(RegionId)>& working) {
+  return [&working](const std::string& region) {
+    return working(static_cast<RegionId>(std::stoul(region)));
+  };
 }
 
 }  // namespace
@@ -42,26 +58,64 @@ double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent,
   return discount;
 }
 
+void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> shares) {
+  double total = 0;
+  for (std::size_t index = 0; index < deltas.size(); ++index) {
+    const Cutback cutback = FromProto(deltas[index].cutback());
+    total += shares[index] / (cutback.discount * cutback.limit);
+  }
+  for (float& share : shares) share = static_cast<float>(share / total);
+}
+
+void Sharer::Recall(const Ledger& ledger) {
+  const VersionNumber newest = ledger.version().value_or(0);
+  for (VersionNumber version = newest - std::min(newest, kVersionsRecalled); version < newest;) {
+    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(++version));
+    if (!manifest.ok()) continue;
+    for (const proto::Judgement& judgement : manifest->judgements()) {
+      if (!(judgement.size() > 0)) continue;
+      weigher_.Recall(std::to_string(judgement.delta().region()), judgement.size(),
+                      std::max(1.0F, judgement.steps()), FromProto(judgement.cutback()).limit);
+    }
+  }
+}
+
 std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas, VersionNumber parent,
-                                const std::function<bool(RegionId)>& working, Instant now) {
+                                const std::function<bool(RegionId)>& working, Instant now,
+                                const Outage& last_outage) {
   HW_CHECK(!deltas.empty());
-  std::vector<Contribution> work;
-  for (const proto::DeltaHeader& delta : deltas) work.push_back(ContributionOf(delta));
-  const auto expected = [&](const std::string& region) {
-    return working(static_cast<RegionId>(std::stoul(region)));
-  };
+  const std::vector<Contribution> work = ContributionsOf(deltas);
+  const Weigher::Expected expected = ByName(working);
   const std::vector<Weight> weights = weigher_.Enter(work, expected, now);
   const Say say = weigher_.Close(expected, now).value();
   std::vector<float> shares;
   for (proto::DeltaHeader& delta : deltas) {
     HW_CHECK(!TooOld(delta.base(), parent, max_staleness_));
     const auto& [claim, cap, limit] = weights[shares.size()];
+    cuts_missed_.erase(delta.id().region());
     paces_[delta.id().region()] = say.together().step_s / work[shares.size()].stride.step_s;
-    const double discount = DiscountOf(delta, parent, max_staleness_);
+    const Prospect prospect = ProspectOf(delta.id().region(), delta.length(), delta.base(), parent,
+                                         last_outage, max_staleness_);
+    const double discount = std::min(DiscountOf(delta, parent, max_staleness_), prospect.discount);
     *delta.mutable_cutback() = MakeCutback(discount, cap, limit);
     shares.push_back(static_cast<float>(say.scale() * claim * cap * limit * discount));
   }
   return shares;
+}
+
+void Sharer::HoldSuspects(std::vector<proto::DeltaHeader>& deltas,
+                          const std::function<bool(RegionId)>& working, Instant now) {
+  if (std::ranges::any_of(deltas, &proto::DeltaHeader::has_closing_share)) return;
+  const std::vector<bool> suspects =
+      weigher_.FindSuspects(ContributionsOf(deltas), ByName(working), now);
+  std::vector<proto::DeltaHeader> passed;
+  for (std::size_t index = 0; index < deltas.size(); ++index) {
+    const proto::DeltaHeader& delta = deltas[index];
+    const bool waits = suspects[index] && delta.length() == 0 &&
+                       cuts_missed_[delta.id().region()]++ < kMostCutsMissed;
+    if (!waits) passed.push_back(delta);
+  }
+  if (!passed.empty()) deltas = std::move(passed);
 }
 
 std::optional<float> Sharer::PaceOf(RegionId region) const {

@@ -1,5 +1,4 @@
-// What each delta of a cut is multiplied by. A pure state machine, which a new leader starts
-// afresh.
+// What each delta of a cut is multiplied by. A pure state machine.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +11,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "headwater/types.h"
+#include "ledger/ledger.h"
 #include "proto/global.pb.h"
 #include "work/weigher.h"
 
@@ -22,14 +22,27 @@ namespace headwater {
 double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent,
                   std::uint64_t max_staleness);
 
+// Scales the shares that Deal gave to sum to 1 before their discounts and limits, so that they
+// leave no room for other regions.
+void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> shares);
+
 class Sharer {
  public:
   explicit Sharer(std::uint64_t max_staleness) : max_staleness_(max_staleness) {}
 
+  // A new leader goes on from the sizes and limits of the last versions.
+  void Recall(const Ledger& ledger);
   // Returns the deltas' shares in the step that follows version `parent`, and sets their cutbacks.
   // The shares leave room for each region that is `working` and has no delta in this cut.
   std::vector<float> Deal(std::span<proto::DeltaHeader> deltas, VersionNumber parent,
-                          const std::function<bool(RegionId)>& working, Instant now);
+                          const std::function<bool(RegionId)>& working, Instant now,
+                          const Outage& last_outage = {});
+
+  // Leaves out the deltas that Deal would limit, unlike their regions' last, so that a change which
+  // all make can reach the others' deltas first. Each waits for two cuts at most, and only if
+  // another delta is left.
+  void HoldSuspects(std::vector<proto::DeltaHeader>& deltas,
+                    const std::function<bool(RegionId)>& working, Instant now);
 
   // The region's steps a second over those of the run, if that is far from 1. As in Agenda.pace.
   [[nodiscard]] std::optional<float> PaceOf(RegionId region) const;
@@ -38,6 +51,7 @@ class Sharer {
   std::uint64_t max_staleness_;
   Weigher weigher_;
   std::map<RegionId, double> paces_;
+  std::map<RegionId, int> cuts_missed_;  // By its suspect delta.
 };
 
 // The rule as a region of this pace follows it. A region's sites drift towards their own data until

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "global/leader/beat.h"
+#include "work/cutback.h"
 
 namespace headwater {
 namespace {
@@ -24,6 +25,8 @@ constexpr double kSpentVigor = 0.7;
 // Up to these lengths, a run is better closed on its prediction than on G.
 constexpr double kShortRunSteps = 200;
 constexpr double kShortDecayingRunSteps = 800;
+// No more than the usual gain.
+constexpr double kMostOutageRate = 2;
 
 // How many regions of equal size would average out as much noise.
 double EffectiveRegions(std::span<const float> shares) {
@@ -127,11 +130,31 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
   const bool mean_is_better =
       run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps);
   proto::OuterRule rule = last;
+  rule.clear_carry();
+  rule.clear_outage();
   if (!mean_is_better && config.whitens()) {
     rule = RuleOf(1, 0, 0);
     rule.set_carry(last.look_ahead());
   }
   rule.set_closing(true);
+  return rule;
+}
+
+proto::OuterRule OutageRule(const proto::OuterRule& last,
+                            std::span<const proto::DeltaHeader> deltas,
+                            std::span<const float> shares) {
+  double total = 0;
+  double undiscounted = 0;
+  float length = 0;
+  for (std::size_t index = 0; index < deltas.size(); ++index) {
+    total += shares[index];
+    undiscounted += shares[index] / FromProto(deltas[index].cutback()).discount;
+    length = std::max(length, deltas[index].length());
+  }
+  // The few versions around an outage age its work, but have made up for none of it.
+  proto::OuterRule rule = RuleOf(std::min(kMostOutageRate, undiscounted / total), 0, 0);
+  rule.set_carry(last.look_ahead());
+  rule.set_outage(length);
   return rule;
 }
 

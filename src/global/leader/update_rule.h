@@ -47,11 +47,18 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
                              const RunSoFar& run);
 
+// For the version that ends an outage: it goes from the prediction of the `last` rule to the mean
+// of the regions' models, and leaves no momentum.
+proto::OuterRule OutageRule(const proto::OuterRule& last,
+                            std::span<const proto::DeltaHeader> deltas,
+                            std::span<const float> shares);
+
 // Sets how a rule that is made now is applied to `version`.
 void SetArithmetic(std::uint64_t version, proto::OuterRule& rule);
 
-// The bits a value of a closing version and its deltas. What they leave is in no export. Each block
-// has its own scale, so it is under a 250th of the block's largest value.
+// The bits a value of a closing version and its deltas, and of those that end an outage. What they
+// leave is in no export. Each block has its own scale, so it is under a 250th of the block's
+// largest value.
 inline constexpr double kClosingBits = 8;
 
 }  // namespace headwater

@@ -31,7 +31,9 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
   rule_ = rule;
   if (adopt.anew()) region_.Reset(whole_layout);
   if (adopt.anew() || adopt.discard()) predictor_.Forget();
-  if (rule.rate() > 0) region_.SetGain(rule.rate() / (1 - rule.momentum()));
+  // The default rule has no momentum only in single versions, whose gain says nothing of the next.
+  if (rule.rate() > 0 && (rule.momentum() > 0 || !config_.whitens()))
+    region_.SetGain(rule.rate() / (1 - rule.momentum()));
   predictor_.Follow(step, rule, adopt.settled_sequence(), sketch);
   if (adopt.discard()) {
     // The delta will be refused, so no part of it may reach a later one.

@@ -23,6 +23,7 @@ class DeltaMaker {
   void Adopt(const proto::Task::Adopt& adopt, const std::shared_ptr<const Layout>& whole_layout,
              const Digest& step, const proto::OuterRule& rule,
              const std::optional<Sketched>& sketch);
+  void SetOutlook(const proto::Outlook& outlook) { predictor_.SetOutlook(outlook); }
   // Brings R up to date with the steps that are on their way. Requires an Adopt.
   void Preview(const std::vector<ComingStep>& coming, std::uint64_t chosen_version,
                const std::vector<ArrivedSlice>& slices);

@@ -53,9 +53,9 @@ void Predictor::Follow(const Digest& step, const proto::OuterRule& rule,
   basis_ = {step, version, settled_sequence};
   rule_ = rule;
   previews_.erase(previews_.begin(), previews_.upper_bound(version));
-  while (!in_flight_.empty() &&
-         (in_flight_.front().sequence <= settled_sequence ||
-          TooStale(in_flight_.front().base, version, config_.max_staleness))) {
+  while (!in_flight_.empty() && (in_flight_.front().sequence <= settled_sequence ||
+                                 (!outlook_.outage() && TooStale(in_flight_.front().base, version,
+                                                                 config_.max_staleness)))) {
     basis_.settled_sequence = std::max(basis_.settled_sequence, in_flight_.front().sequence);
     in_flight_.pop_front();
   }
@@ -65,6 +65,8 @@ std::vector<const Predictor::Preview*> Predictor::PreviewsOf(std::uint32_t shard
   std::vector<const Preview*> previews;
   for (const auto& [version, preview] : previews_) {
     if (sketch_ || version != version_ + previews.size() + 1 || !preview.slices[shard]) break;
+    // What is then left of the region's own work comes with the adoption.
+    if (preview.step.rule.outage() > 0) break;
     previews.push_back(&preview);
   }
   return previews;
@@ -159,7 +161,8 @@ void Predictor::Predict(const Tile& tile, float hold, std::span<const float> pro
     return;
   }
   AddScaled(*momentum, rule.look_ahead(), regional);
-  AddOwnWork(tile, progress, config_.own_share, regional);
+  const float discount = outlook_.has_discount() ? outlook_.discount() : 1;
+  AddOwnWork(tile, progress, outlook_.outage() ? 1 : discount * config_.own_share, regional);
   if (hold == 0) return;
   Subtract(*gap, regional, *gap);
   AddScaled(*gap, hold, regional);

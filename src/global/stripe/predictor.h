@@ -19,6 +19,7 @@
 #include "config/config.h"
 #include "global/stripe/global_model.h"
 #include "global/stripe/sketch.h"
+#include "proto/stripe.pb.h"
 #include "region/regional_tier.h"
 
 namespace headwater {
@@ -52,6 +53,7 @@ class Predictor {
               const std::optional<Sketched>& sketch = std::nullopt);
   // The cosine between the newest delta and M, from a sample of the parameters.
   [[nodiscard]] double Alignment() const;
+  void SetOutlook(const proto::Outlook& outlook) { outlook_ = outlook; }
   // Makes the next Revise write all of R, with no hold.
   void Forget() { shown_.clear(); }
 
@@ -94,6 +96,7 @@ class Predictor {
   std::shared_ptr<const Floats> sketch_;
   Basis basis_;
   proto::OuterRule rule_;
+  proto::Outlook outlook_;
   std::deque<InFlight> in_flight_;
   std::map<std::uint64_t, Preview> previews_;  // By version.
   std::vector<Basis> shown_;                   // For each shard.

@@ -29,6 +29,10 @@ void RegionWork::OnVerdicts() {
   scatter_.Follow(agenda_);
 }
 
+void RegionWork::OnOutlook(const proto::Outlook& outlook) {
+  context_.jobs.Run(Queue::kModel, [this, outlook] { maker_.SetOutlook(outlook); });
+}
+
 void RegionWork::OnTask(const proto::Task& task) {
   if (task.has_seal()) Seal(task.seal());
   if (task.has_adopt()) Adopt(task.adopt());

@@ -19,6 +19,7 @@ class RegionWork {
 
   void OnAgenda(const proto::Agenda& agenda);
   void OnVerdicts();
+  void OnOutlook(const proto::Outlook& outlook);
   void OnTask(const proto::Task& task);
   void OnWant(RegionId from, const proto::WantPieces& want) { scatter_.OnWant(from, want); }
   void OnSlice(ArrivedSlice slice);

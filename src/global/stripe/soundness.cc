@@ -12,6 +12,8 @@ namespace {
 constexpr double kLimit = kLargestWeight / 2;
 // At this pace no run lasts long enough to go from kLimit to the real one.
 constexpr double kHarmless = 1;
+// What a weight that is past kLimit may still grow by. No run lasts long enough to overflow by it.
+constexpr double kGrowthPastLimit = kLargestWeight / 1000;
 
 }  // namespace
 
@@ -35,7 +37,7 @@ bool IsSound(const SealedDelta& delta, const GlobalModel& model, const proto::Ou
       const double rest = model.weights()[range.first + at] +
                           gain * momentum * momentum * model.momentum()[range.first + at];
       // A weight may have begun beyond the limit, as a mask does.
-      if (std::abs(rest + reach * values[at]) > std::max(kLimit, std::abs(rest) + kHarmless))
+      if (std::abs(rest + reach * values[at]) > std::max(kLimit, std::abs(rest) + kGrowthPastLimit))
         return false;
     }
   }

@@ -46,6 +46,7 @@ void Stripe::OnOrders(const proto::StripeOrders& orders) {
     context_.wan.SetShare(orders.share().share());
     share_serial_ = orders.share().serial();
   }
+  if (orders.has_outlook()) region_work_.OnOutlook(orders.outlook());
   region_work_.OnTask(orders.task());
 }
 

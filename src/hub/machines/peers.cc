@@ -31,6 +31,7 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
           {"lan_bits", fmt::to_string(config.lan_bits)},
           {"model_bits", fmt::to_string(config.model_bits)},
           {"own_share", fmt::to_string(config.own_share)},
+          {"outer_rate or outer_momentum", config.whitens() ? "unset" : "set"},
           {"checkpoint_every", fmt::to_string(config.checkpoint_every)},
           {"the regions that vote", voters}};
 }

@@ -9,23 +9,17 @@
 #include "base/check.h"
 #include "base/panels.h"
 #include "work/cutback.h"
-#include "work/lateness.h"
+#include "work/outage.h"
 
 namespace headwater::regional {
 namespace {
 
 constexpr const char* kReplaced = "the region's model was replaced";
-
-// Work that claims no tokens counts for almost nothing, but a round of it alone is not lost.
-Contribution ContributionOf(const SiteUpdate& update) {
-  const auto steps = static_cast<double>(std::max<std::uint64_t>(1, update.steps));
-  const double batch = static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / steps;
-  return {update.site,
-          {batch, update.step_s, batch, update.noise},
-          steps,
-          SizeOf(update).parameters,
-          update.unit};
-}
+constexpr double kShortestOutageS = 2;
+constexpr double kLongRounds = 16;
+constexpr double kFarSteps = 128;
+// What a site did in an outage counts for this many steps, if the outage ended without it.
+constexpr double kLateSteps = 16;
 
 Vitals VitalsOf(const SiteUpdate& update) {
   const double size = update.squares.finite ? SizeOf(update).parameters : 0;
@@ -54,7 +48,17 @@ float OpenDelta::Entry::factor() const {
 OpenDelta::OpenDelta(const ClusterConfig& config, Weigher::Expected seated)
     : max_staleness_(config.max_staleness),
       whitens_(config.whitens()),
+      long_steps_(std::max(kLongSteps, kLongRounds * config.round_steps)),
       seated_(std::move(seated)) {}
+
+// Work that claims no tokens counts for almost nothing, but a round of it alone is not lost.
+Contribution OpenDelta::ContributionOf(const SiteUpdate& update) const {
+  const auto steps = static_cast<double>(std::max<std::uint64_t>(1, update.steps));
+  const double batch = static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / steps;
+  return {update.site, {batch, update.step_s, batch, update.noise},
+          steps,       SizeOf(update).parameters,
+          update.unit, weights_};
+}
 
 void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   layout_ = layout;
@@ -71,6 +75,7 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     std::span<const SiteUpdate> updates, std::uint64_t version, Instant now) {
   std::vector<UpdateSize> sizes;
   for (const SiteUpdate& update : updates) sizes.push_back(SizeOf(update));
+  screen_.SetWeights(weights_);
   std::vector<std::string> refusals = screen_.Judge(sizes);
 
   std::vector<Contribution> sound;
@@ -89,7 +94,11 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     weighted.emplace_back();
     if (!entry.refusal.empty()) continue;
     entry.weight = *weight++;
-    weighted.back() = {entry.factor(), entry.discount < 1 || entry.weight.limit < 1};
+    MindOutage(entry, now);
+    // After so many steps the update is no noisy direction, but a place, which whitening would
+    // miss.
+    const bool far = static_cast<double>(entry.update.steps) > std::max(kFarSteps, long_steps_);
+    weighted.back() = {entry.factor(), far || entry.discount < 1 || entry.weight.limit < 1};
   }
   return weighted;
 }
@@ -105,8 +114,24 @@ std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, I
   const std::vector<bool> found = weigher_.FindSuspects(sound, seated_, now);
   auto next = found.begin();
   std::vector<bool> suspects;
-  for (const SiteUpdate& update : updates) suspects.push_back(is_sound(update) && *next++);
+  for (const SiteUpdate& update : updates) {
+    suspects.push_back(is_sound(update) && (*next++ || AwaitsPeers(update, updates)));
+  }
   return suspects;
+}
+
+// Alone, a long update would move the model by only its share of an outage's progress, and its site
+// would fall back to that.
+bool OpenDelta::AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all) const {
+  if (!IsLong(update) || last_was_long_.contains(update.site)) return false;
+  std::set<std::string> back = last_was_long_;
+  for (const SiteUpdate& each : all) {
+    if (!IsLong(each)) return true;
+    back.insert(each.site);
+  }
+  return std::ranges::any_of(weigher_.Working(), [&](const std::string& site) {
+    return seated_(site) && !back.contains(site);
+  });
 }
 
 // The leader discounts a whole delta by its oldest work. So an update that would make the delta
@@ -126,10 +151,32 @@ void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
         "it is stale: it was trained from version {}, the region holds {}, and takes no work that "
         "is over {} versions behind",
         base, version, OldestAge(max_staleness_) - max_staleness_);
-  } else if (age > max_staleness_) {
+  } else if (age > (IsLong(entry.update) ? 2 * max_staleness_ : max_staleness_)) {
+    // Only the leader knows if a long update ends an outage, and can make up for its discount.
     entry.discount = Discount(age, max_staleness_);
     entry.age = age;
   }
+}
+
+// As in work/outage.h, for sites that were without their hub. Those that return first may have had
+// all of the weight, and a later one must not add the same progress again.
+void OpenDelta::MindOutage(Entry& entry, Instant now) const {
+  const auto steps = static_cast<double>(entry.update.steps);
+  if (!IsLong(entry.update) || !Rejoins(entry.update, now)) return;
+  const double share = entry.factor() * Weigher(weigher_).Close(seated_, now).value().scale();
+  const double fits = std::min(1.0, (1 - reunion_.value().share) / share);
+  entry.discount *= std::max(fits, std::min(1.0, kLateSteps / (steps * entry.discount)));
+}
+
+bool OpenDelta::IsLong(const SiteUpdate& update) const {
+  const auto steps = static_cast<double>(update.steps);
+  return whitens_ && steps > long_steps_ && steps * update.step_s > kShortestOutageS;
+}
+
+// Whether most of its steps were made before the reunion began.
+bool OpenDelta::Rejoins(const SiteUpdate& update, Instant now) const {
+  return reunion_ &&
+         4 * ToSeconds(now - reunion_->began) < static_cast<double>(update.steps) * update.step_s;
 }
 
 OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Instant now) {
@@ -139,6 +186,12 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   unclaimed_s_ = say ? unclaimed_s_ + seconds : 0;
   Round round{.scale = say ? say->scale() : 0};
   for (Entry& entry : std::exchange(round_, {})) {
+    last_was_long_.erase(entry.update.site);
+    if (entry.refusal.empty() && IsLong(entry.update)) {
+      last_was_long_.insert(entry.update.site);
+      if (!Rejoins(entry.update, now)) reunion_ = {now};
+      reunion_.value().share += entry.factor() * round.scale;
+    }
     round.outcomes.push_back(entry.refusal.empty()
                                  ? Take(entry, round.scale, version)
                                  : Refuse(entry.update, std::move(entry.refusal)));
@@ -172,6 +225,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   vitals_.try_emplace(update.site, Vitals{update.site}).first->second.Add(VitalsOf(update));
   // The leader weighs a delta by its tokens a step. Counting the cutbacks here would undo them.
   open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
+  open.counted_steps += entry.factor() * scale * ContributionOf(update).steps;
   tally_.Add(LaunchOf(update), update.sources.at(0).update, update.tokens, update.steps);
   tally_.AddRefused(LaunchOf(update), update.sources.at(0).update, update.lost_tokens);
   return {.site = update.site,
@@ -199,6 +253,7 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
 ClosedDelta OpenDelta::Close(std::uint64_t version) {
   Open(version);
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
+  closed.weights = weights_;
   closed.tally = tally_.Close();
   closed.tally.set_counts(static_cast<std::uint32_t>(std::exchange(unit_, Unit::kUnknown)));
   closed.tally.set_fp32_tensors(std::exchange(fp32_tensors_, 0));

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -23,7 +24,7 @@ class OpenDelta {
  public:
   struct Weighted {
     float weight = 0;    // Before the round's scale.
-    bool plain = false;  // It is cut back, and whitening would undo that.
+    bool plain = false;  // It is not whitened, as that would undo a cutback.
   };
   struct Round {
     double scale = 0;
@@ -38,12 +39,13 @@ class OpenDelta {
   void SetRestore(const Restore& restore) { restore_ = restore; }
   // So is work that was promised to an earlier incarnation.
   void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
-  void SetWeights(double size) { screen_.SetWeights(size); }
+  void SetWeights(double size) { weights_ = size; }
 
   // Adds updates to the open round. Those without a weight are refused.
   std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
                                              std::uint64_t version, Instant now);
-  // Those that Enter would limit, unlike their sites' last.
+  // Those that Enter would limit, unlike their sites' last, or that end an outage before their
+  // peers'.
   [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates,
                                                Instant now) const;
   // Takes the open round into the delta.
@@ -58,6 +60,7 @@ class OpenDelta {
   [[nodiscard]] bool round_has_work() const;
   // Empty until it holds an update.
   [[nodiscard]] std::optional<std::uint64_t> base() const;
+  [[nodiscard]] double counted_steps() const { return open_ ? open_->counted_steps : 0; }
 
  private:
   // An update of the open round.
@@ -71,20 +74,35 @@ class OpenDelta {
     [[nodiscard]] float factor() const;
   };
 
+  // Sites that come back with long updates.
+  struct Reunion {
+    Instant began;
+    double share = 0;  // That they have had.
+  };
+
+  [[nodiscard]] bool IsLong(const SiteUpdate& update) const;
+  [[nodiscard]] bool Rejoins(const SiteUpdate& update, Instant now) const;
+  [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all) const;
+  [[nodiscard]] Contribution ContributionOf(const SiteUpdate& update) const;
   void Age(Entry& entry, std::uint64_t version) const;
+  void MindOutage(Entry& entry, Instant now) const;
   ClosedDelta& Open(std::uint64_t version);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
 
   std::uint64_t max_staleness_;
   bool whitens_;
+  double long_steps_;
   Weigher::Expected seated_;
   std::shared_ptr<const Layout> layout_;
   double whitened_share_ = 0;  // Of the parameters.
+  double weights_ = 0;         // Their root mean square.
   Restore restore_;
   std::uint64_t incarnation_ = 0;
   Screen screen_;
   Weigher weigher_;
   std::vector<Entry> round_;
+  std::set<std::string> last_was_long_;  // Sites.
+  std::optional<Reunion> reunion_;       // The last.
 
   std::uint64_t sequence_ = 1;
   std::optional<ClosedDelta> open_;

@@ -70,6 +70,7 @@ class RegionalModel {
     return delta_.FindSuspects(updates, now);
   }
 
+  [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }
   // How far the newest P is behind R.
   [[nodiscard]] std::uint64_t versions_unpublished() const {
     return version_.number - label_.version.number;

@@ -51,8 +51,15 @@ bool Rounds::at_rest(Instant now) const {
     const bool on_its_way = seat.stage == Stage::kCalled || seat.stage == Stage::kQueued;
     return seat.stage == Stage::kUploading || (on_its_way && may_upload(seat, now));
   };
-  return (intake_ != Intake::kAll || seats_.empty()) && !has_work_ && !folding_work_ &&
-         held_.empty() && std::ranges::none_of(seats_, busy);
+  // A site that only follows the run has no pace, or has left its last call unanswered.
+  const auto trains = [&](const auto& entry) {
+    const Seat& seat = entry.second;
+    if (seat.stage == Stage::kCalled) return seat.step && now < seat.hung_at;
+    return seat.step || seat.stage != Stage::kIdle;
+  };
+  return !has_work_ && !folding_work_ && held_.empty() &&
+         (intake_ == Intake::kAll ? std::ranges::none_of(seats_, trains)
+                                  : std::ranges::none_of(seats_, busy));
 }
 
 bool Rounds::may_call(const Seat& seat) const {

@@ -8,14 +8,13 @@
 
 #include "base/limits.h"
 #include "base/median.h"
+#include "work/size_limit.h"
 
 namespace headwater::regional {
 namespace {
 
 // Learning rates of honest sites differ by far less than this.
 constexpr double kTimesUsual = 100;
-// An update this small beside the weights always passes, as after a warm-up from nearly zero.
-constexpr double kHarmlessShareOfWeights = 0.1;
 // These hold with no peers and no history too: in the first round, or when all sites are broken.
 constexpr double kTimesWeights = 1000;
 // For all of the values that an update writes to buffers.
@@ -70,8 +69,9 @@ std::vector<std::string> Screen::Judge(std::span<const UpdateSize> updates) {
   for (std::size_t index = 0; index < updates.size(); ++index) {
     if (!refusals[index].empty()) continue;
     const double size = PerStep(updates[index]);
-    if (usual > 0 && size > kTimesUsual * usual &&
-        updates[index].parameters > kHarmlessShareOfWeights * weights_) {
+    // A refusal is for ever, as refused work never becomes the usual. So it is only for steps that
+    // no schedule has: those larger than the weights. Smaller ones are left to the SizeLimit.
+    if (usual > 0 && size > std::max({kTimesUsual * usual, weights_, kLeastWeights})) {
       refusals[index] = fmt::format(
           "it is huge: {:.3g} a step, {:.3g} times what is usual in the region; check the "
           "learning rate",

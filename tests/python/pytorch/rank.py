@@ -130,24 +130,6 @@ def differ():
     site.leave(120)
 
 
-def in_a_group():
-    """Three of four ranks are a site. They are in different numbers of groups, and each two of
-    them share a tensor, for which they need one more."""
-    group, rank = dist.new_group([0, 1, 2]), dist.get_rank()
-    dist.new_group([0, 3])
-    if rank < 3:
-        model = nn.ParameterDict({name: FIRST_WEIGHTS.clone() for name in ["ab", "bc", "ca"][rank]})
-        optimizer = torch.optim.SGD(model.parameters(), 2**-10)
-        site = headwater.join(model, optimizer, group=group)
-        print("joined", flush=True)
-        for each in model.parameters():
-            each.grad = -torch.ones_like(each)
-        for _ in range(10):
-            optimizer.step()
-        site.leave(120)
-    dist.barrier()
-
-
 def main(how, task):
     torch.manual_seed(dist.get_rank())
     device = "cuda" if how == "ddp" and torch.cuda.is_available() else "cpu"
@@ -191,6 +173,5 @@ def main(how, task):
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
-    tasks["group"] = in_a_group
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -37,7 +37,7 @@ def test_frozen_weights_may_be_loaded_after_joining_or_be_of_another_type(any_ru
 
 
 def test_other_unsaved_constants_are_refused_at_joining_unless_they_are_local(any_run):
-    adapter(any_run, base_of(0)).finish()  # While a site stays, there is no closing version.
+    adapter(any_run, base_of(0))
     with pytest.raises(headwater.RefusedError, match="unsaved buffer 'rope' differs"):
         adapter(any_run, base_of(0), rope=500_000.0)
     with pytest.raises(headwater.RefusedError, match="'base' is only in the run's"):

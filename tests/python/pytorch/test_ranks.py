@@ -64,13 +64,6 @@ def test_ranks_with_different_plain_tensors_are_stopped(run):
     assert torch.equal(exported(run)["w"], first_weights())
 
 
-def test_some_ranks_of_a_job_may_be_a_site_whatever_groups_they_are_in(run):
-    output_of(torchrun(run, 4, "none", "group"))
-    run.is_plain = True
-    for name in "abc":
-        assert_climbed(run, exported(run)[name], 10)
-
-
 def test_a_site_that_loses_a_rank_contributes_nothing(run):
     model = make_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.0)

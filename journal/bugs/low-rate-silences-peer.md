@@ -1,0 +1,19 @@
+# A site with too low a rate got its only peer limited for good
+
+**Found by** an independent test of the model in the hubs. Beside a site with a hundredth of the rate, a sound site was cut to 0.02, and the export held 0.013 of its steps.
+
+**Cause.** Of two members the smaller set the size, and a member had no past until it had passed.
+
+**Fix.** Sizes alone can't say which of two is wrong. If both are within their first 32 pieces of work, the larger keeps the lead that it has then, and is measured
+by its peer's size times that. The lead can later only fall. It doesn't count while the geometric mean of their steps is over 0.005 of the weights, about a step of Adam in pretraining:
+the larger is then the likelier to be wrong. The export now holds 0.54 of the sound site's steps.
+
+Measuring each by its own past, the first idea, would fail at the next warm-up or warm restart, and would admit any rate that is too high from the start.
+
+**Test.** `SizeLimit.OfTwoMembersTheOneWithTooLowARateDoesNotSilenceTheOther`, and the two after it. `OpenDeltaTest.AFarLargerUpdateIsLimitedOutsideTheWhitening` now
+has weights of 0.1, beside which its bad update is unlikely.
+
+**Cost.** Of two members that start together with small steps, as in fine-tuning, one with too high a rate is no longer limited. `status` still names a size that stands out.
+
+**Open.** A sound member that joins its only, mistaken peer later is still limited, since it looks just like a mistaken one that joins a sound run:
+`SizeLimit.KnownBugASoundMemberIsNotLimitedWhenItJoinsOneWithTooLowARateLater`.

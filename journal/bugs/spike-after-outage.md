@@ -1,0 +1,33 @@
+# An outage ended in a loss spike
+
+**Found by** an independent test of the model in the hubs. The links between three regions failed for 1,500 steps. After the heal the loss rose 3 to 25 times.
+
+**Cause.** Age counts versions, and none had passed. Each region had come most of the way to the same place, and the version took that with a gain of about 2.
+Four more causes showed once that was mended:
+
+- The deltas landed in different versions, and each added the same progress again. So did sites that returned to a restarted hub one by one.
+- The prediction took back 0.3 of work that no version held. In a region that was cut off alone, it added 0.7 of that work to a version that had made the same progress.
+- The codec's error on such a delta is as large as many versions.
+- Whitening turned a site's long update away from the place that it had reached.
+
+**Fix.** `src/work/outage.h` has the rule, and [the design](../../docs/internals/design.md#the-update-rule) its constants. One version takes the mean of the regions' models.
+What misses it is as old as the outage was long. A region holds a long update for its peers', and gives them all one site's weight together.
+A user's own `outer_rate` or `outer_momentum` holds for every version, so all this is off there.
+
+Real hubs, three sites, SGD on a linear model with a least loss of 0.0100, an outage of 500 steps in 1,300. One run each, on a busy machine.
+
+| Fault | The largest rise of a site's loss, before | Now | Final loss before | Now |
+|---|---|---|---|---|
+| All links cut | 4.6 times | 1.0 | 0.0108 | 0.0100 |
+| The same at 1.2 bits | 9.5 | 1.1 | 0.0181 | 0.0102 |
+| Two hubs killed | 3.8 | 1.3 | 0.0106 | 0.0100 |
+| The same, and one comes 5 s late | 11.5 | 1.5 | 0.0131 | 0.0100 |
+| One region cut off for 25 versions | 9.3 | 1.2 | 0.0101 | 0.0102 |
+| The only hub killed | 59 | 1.7 | 0.0951 | 0.0101 |
+
+**Test.** `tests/python/test_outages.py`, the last three tests of `Weighing`, and `OpenDeltaTest.SitesThat*`. The simulator's checker now allows a carry in the version that ends an outage,
+and that one further discount. The lab's replay leaves an update of over 128 steps unwhitened.
+
+**Cost.** The first version after an outage waits up to 2 s for more regions, and has 8 bits a value: 7 periods on a link that allows 1.2. A region or site that misses it keeps
+little of what it did meanwhile. In virtual time, an earlier form of this fix left two language models level (1.927 to 1.932, 1.860 to 1.857), and raised the loss of regions that learn
+disjoint words from 0.010 to 0.056, since a mean dilutes those.

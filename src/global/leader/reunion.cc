@@ -1,0 +1,28 @@
+#include "global/leader/reunion.h"
+
+namespace headwater {
+namespace {
+
+// Deltas that were sealed before the outage come first, and a region has at most two.
+constexpr int kMostCutsBefore = 2;
+constexpr double kPatienceS = 2;
+
+}  // namespace
+
+std::vector<RegionId> Reunion::Pick(const Due& due, double version_s, Instant now) {
+  if (due.of_outage.empty()) {
+    if (!due.others.empty()) *this = {};
+    return due.others;
+  }
+  if (!since_) since_ = now;
+  if (!due.others.empty() && cuts_ < kMostCutsBefore) {
+    ++cuts_;
+    since_ = now;
+    return due.others;
+  }
+  if (due.some_are_missing && ToSeconds(now - *since_) < kPatienceS + version_s) return {};
+  *this = {};
+  return due.of_outage;
+}
+
+}  // namespace headwater

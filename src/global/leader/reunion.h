@@ -1,0 +1,30 @@
+// Gathers what regions did in an outage into one cut, which holds nothing else. A pure state
+// machine.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace headwater {
+
+class Reunion {
+ public:
+  // The regions whose deltas are due.
+  struct Due {
+    std::vector<RegionId> of_outage;
+    std::vector<RegionId> others;
+    bool some_are_missing = false;  // Other regions work, and have no delta yet.
+  };
+
+  // Those to cut now. `version_s` is what a version usually takes.
+  std::vector<RegionId> Pick(const Due& due, double version_s, Instant now);
+
+ private:
+  std::optional<Instant> since_;
+  int cuts_ = 0;  // Of other deltas, since then.
+};
+
+}  // namespace headwater

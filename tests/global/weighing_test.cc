@@ -1,0 +1,188 @@
+// What a leader makes of regions' deltas: after a failover, a change by all, or an outage.
+#include <gmock/gmock.h>
+
+#include "base/convert.h"
+#include "global/leader/coordinator.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::FloatNear;
+
+// Three regions, whose hubs store each cut at once. A usual delta has four steps and a size of 1.
+class Weighing : public testing::Test {
+ protected:
+  static constexpr RegionId kRegions = 3;
+
+  Weighing() {
+    proto::Manifest first;
+    first.mutable_payload();
+    *first.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {128}}});
+    for (RegionId region = 0; region < kRegions; ++region) {
+      config_.regions.push_back({.name = std::to_string(region), .replica = true});
+      proto::Grant& grant = *first.add_grants();
+      grant.set_region(region);
+      grant.set_incarnation(1);
+      grant.set_nonce(1);
+    }
+    Append(first);
+    Elect();
+    for (int version = 0; version < 40; ++version) Usual();
+  }
+
+  void Elect() { leader_.emplace(config_, ledger_, ++ballot_, SlicePlan(), now_); }
+
+  void Seal(RegionId region, float size = 1, float steps = 4, std::uint64_t age = 0) {
+    proto::DeltaHeader& delta = sealed_[region].emplace_back();
+    *delta.mutable_id() = ToProto(DeltaId{region, 1, ++sequences_[region]});
+    delta.set_base(version() - age);
+    delta.set_aimed_version(version() + 1);
+    delta.set_tokens(static_cast<std::uint64_t>(100 * steps));
+    delta.set_steps(steps);
+    delta.set_seconds(steps / 4);
+    delta.set_step_seconds(0.25);
+    delta.set_drift(size);
+    delta.set_length(static_cast<float>(LengthOf(steps, 4)));
+  }
+
+  proto::Manifest Usual() {
+    for (RegionId region = 0; region < kRegions; ++region) Seal(region);
+    return Next();
+  }
+
+  // The next version.
+  proto::Manifest Next() {
+    for (int tick = 0; tick < 1000; ++tick) {
+      now_ += 100ms;
+      for (RegionId region = 0; region < kRegions; ++region) Report(region);
+      Coordinator::Effects effects = leader_->Advance(true, now_);
+      if (!effects.agendas.empty()) agenda_ = effects.agendas.back().second;
+      if (!effects.proposal) continue;
+      Append(*effects.proposal);
+      for (const proto::Judgement& judgement : effects.proposal->judgements()) {
+        sealed_[judgement.delta().region()].pop_front();
+      }
+      if (effects.proposal->has_payload()) return *effects.proposal;
+    }
+    ADD_FAILURE() << "no version was made";
+    return {};
+  }
+
+  static std::vector<float> SharesOf(const proto::Manifest& manifest) {
+    std::vector<float> shares(kRegions);
+    for (const proto::Judgement& judgement : manifest.judgements()) {
+      shares[judgement.delta().region()] = judgement.share();
+    }
+    return shares;
+  }
+
+  [[nodiscard]] VersionNumber version() const { return ledger_.version().value(); }
+
+  proto::Agenda agenda_;
+
+ private:
+  void Append(proto::Manifest manifest) {
+    manifest.set_index(ledger_.size() + 1);
+    *manifest.mutable_parent() = ToProto(ledger_.head());
+    ledger_.Append(manifest);
+  }
+
+  void Report(RegionId region) {
+    proto::Report report;
+    report.set_nonce(1);
+    report.set_serial(++serial_);
+    report.set_ballot(ballot_);
+    report.set_voting(true);
+    report.set_current(true);
+    report.set_working(true);
+    report.set_bytes_per_s(1e6);
+    report.set_uptime_s(static_cast<float>(ToSeconds(now_.time_since_epoch())));
+    report.mutable_applied()->set_number(version());
+    report.mutable_deltas()->Add(sealed_[region].begin(), sealed_[region].end());
+    for (const proto::Cut& cut : agenda_.cuts()) {
+      proto::CutProgress& progress = *report.add_cuts();
+      progress.set_serial(cut.serial());
+      progress.mutable_stored();
+    }
+    leader_->OnReport(region, report, now_);
+  }
+
+  ClusterConfig config_;
+  Ledger ledger_;
+  Instant now_{1h};
+  std::uint64_t ballot_ = 0;
+  std::uint64_t serial_ = 0;
+  std::optional<Coordinator> leader_;
+  std::map<RegionId, std::deque<proto::DeltaHeader>> sealed_;
+  std::map<RegionId, std::uint64_t> sequences_;
+};
+
+const auto kThird = FloatNear(1.0F / 3, 1e-4);
+
+TEST_F(Weighing, ALimitOutlastsAFailover) {
+  Seal(2, 50);
+  for (int version = 0; version < 3; ++version) {
+    Seal(0);
+    Seal(1);
+    EXPECT_LT(SharesOf(Next())[2], 0.01);
+  }
+  Elect();
+  Seal(2, 50);
+  EXPECT_THAT(SharesOf(Next()), ElementsAre(0, 0, FloatNear(0.02, 1e-4)));
+  EXPECT_THAT(SharesOf(Usual()), testing::Each(kThird));
+}
+
+TEST_F(Weighing, AChangeThatOneRegionMakesTwoVersionsEarlyLimitsNobody) {
+  Seal(2, 30);
+  for (int version = 0; version < 2; ++version) {
+    Seal(0);
+    Seal(1);
+    EXPECT_THAT(SharesOf(Next()), ElementsAre(kThird, kThird, 0));
+  }
+  Seal(0, 30);
+  Seal(1, 30);
+  EXPECT_THAT(SharesOf(Next()), testing::Each(kThird));
+}
+
+TEST_F(Weighing, AnOutageEndsInTheMeanOfTheRegionsModelsAndLeavesNoMomentum) {
+  const proto::Manifest before = Usual();
+  Seal(1);  // It was on its way when the outage began.
+  for (RegionId region = 0; region < kRegions; ++region) Seal(region, 100, 1000, 1);
+  EXPECT_EQ(Next().judgements_size(), 1);
+  const proto::Manifest mean = Next();
+  EXPECT_THAT(SharesOf(mean), testing::Each(kThird));
+  EXPECT_FLOAT_EQ(mean.rule().rate(), 1);
+  EXPECT_EQ(mean.rule().momentum(), 0);
+  EXPECT_GT(mean.rule().carry(), 0);
+  EXPECT_EQ(agenda_.cuts(0).bits(), 8);
+
+  const proto::Manifest after = Usual();
+  EXPECT_EQ(after.rule().carry(), 0);
+  EXPECT_NEAR(after.drift().version_steps(), 4, 1e-3);
+  EXPECT_LT(after.drift().peak(), 1.1 * before.drift().peak());
+}
+
+TEST_F(Weighing, ARegionThatMissesTheEndOfAnOutageDoesNotAddItsProgressAgain) {
+  Seal(0, 100, 1000);
+  Seal(1, 100, 1000);
+  EXPECT_THAT(SharesOf(Next()), ElementsAre(0.5F, 0.5F, 0));
+  Elect();
+  Seal(0, 1, 4, 1);
+  Seal(1, 1, 4, 1);
+  Seal(2, 100, 1000, 1);
+  EXPECT_THAT(SharesOf(Next()), ElementsAre(kThird, kThird, FloatNear(5.0F / 252 / 3, 1e-4)));
+}
+
+TEST_F(Weighing, ARegionThatWasCutOffAloneIsOnlyDiscounted) {
+  Seal(0);
+  Seal(1);
+  Seal(2, 10, 120, 29);
+  const proto::Manifest manifest = Next();
+  EXPECT_THAT(SharesOf(manifest), ElementsAre(kThird, kThird, FloatNear(5.0F / 30 / 3, 1e-4)));
+  EXPECT_GT(manifest.rule().momentum(), 0);
+}
+
+}  // namespace
+}  // namespace headwater

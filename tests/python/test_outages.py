@@ -1,0 +1,43 @@
+"""What versions make of the steps that sites took while there were none."""
+
+import time
+
+import numpy as np
+import pytest
+from headwater import ArraySite
+from local_run import PATIENCE_S, LocalRun, step_until
+
+STEP = 1e-3 * np.outer(*(np.linspace(1, 2, side, dtype=np.float32) for side in (32, 64)))
+
+
+@pytest.mark.parametrize("regions", [["north", "south"], ["north"] * 3], ids=["regions", "sites"])
+def test_the_progress_that_all_made_in_an_outage_counts_once(tmp_path, regions):
+    with LocalRun(tmp_path / "run", hub="", regions=sorted(set(regions))) as run:
+        models = [np.zeros_like(STEP) for _ in regions]
+        sites = [
+            run.join(ArraySite, {"w": weights}, region=region)
+            for weights, region in zip(models, regions, strict=True)
+        ]
+
+        def train():
+            for site, weights in zip(sites, models, strict=True):
+                weights += STEP
+                site.step(1)
+
+        step_until(lambda: sites[0].version.number >= 10, train)
+        run.stop()
+        start = np.mean(models, axis=0)
+        for _ in range(1500):
+            train()
+            time.sleep(0.002)
+        progress = np.mean(models, axis=0) - start
+        run.start()
+        step_until(
+            lambda: sites[0].progress.tokens >= 1500 * len(sites),
+            lambda: [site.step(0) for site in sites],
+        )
+        for site in sites:
+            site.leave(PATIENCE_S)
+        data = run.export().read_bytes()
+        exported = np.frombuffer(data[-STEP.nbytes :], np.float32).reshape(STEP.shape)
+        assert np.linalg.norm(exported - start - progress) < 0.15 * np.linalg.norm(progress)
