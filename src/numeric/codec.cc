@@ -18,6 +18,7 @@
 #include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
 #include "numeric/quiet_stretches.h"
+#include "numeric/swept_frame.h"
 #include "numeric/tiles.h"
 
 namespace headwater {
@@ -28,6 +29,7 @@ static_assert(std::endian::native == std::endian::little, "encoded runs are litt
 // A run starts with its format in one byte: the bits a value, for the fixed widths.
 constexpr std::size_t kHeaderBytes = 1;
 constexpr int kEntropyFormat = 1;
+constexpr int kSweptFormat = 6;
 constexpr int kLeveled = 64;  // Added to a format, if each tile begins with its QuietStretches.
 constexpr int kRawFormat = 32;
 constexpr std::size_t kRunValuesMax = std::size_t{1} << 48;  // Keeps sizes from overflowing.
@@ -41,8 +43,10 @@ int FormatOf(Codec codec) {
   if (codec.bits == 5) return kFiveBitsWithZero;
   if (IsBlockWidth(codec.bits) || codec.bits == kRawFormat) return static_cast<int>(codec.bits);
   HW_CHECK(codec.bits >= kEntropyBitsMin && codec.bits < 4);
-  return kEntropyFormat;
+  return codec.swept ? kSweptFormat : kEntropyFormat;
 }
+
+bool IsEntropy(int format) { return format == kEntropyFormat || format == kSweptFormat; }
 
 // Cuts a run into the fewest frames, of about equal length. Stops once visit(frame) is false.
 template <typename Visit>
@@ -68,16 +72,18 @@ std::size_t SumOverFrames(std::size_t count, const SizeOf& size_of) {
   return size;
 }
 
-std::optional<double> InspectFrames(ByteView body, std::size_t count) {
+std::optional<double> InspectFrames(int format, ByteView body, std::size_t count) {
+  const auto inspect = format == kSweptFormat ? entropy::InspectSwept : entropy::InspectFrame;
   double total = 0;
-  const bool valid = ForEachFrame(
-      count, [&](Range frame) { return entropy::InspectFrame(body, frame.count, total); });
+  const bool valid =
+      ForEachFrame(count, [&](Range frame) { return inspect(body, frame.count, total); });
   return valid && body.empty() ? std::optional(total) : std::nullopt;
 }
 
-bool AddFrames(ByteView body, float weight, std::span<float> sum) {
-  const bool valid = ForEachFrame(
-      sum.size(), [&](Range frame) { return entropy::AddFrame(body, weight, frame.Of(sum)); });
+bool AddFrames(int format, ByteView body, float weight, std::span<float> sum) {
+  const auto add = format == kSweptFormat ? entropy::AddSwept : entropy::AddFrame;
+  const bool valid =
+      ForEachFrame(sum.size(), [&](Range frame) { return add(body, weight, frame.Of(sum)); });
   return valid && body.empty();
 }
 
@@ -122,6 +128,7 @@ std::optional<std::size_t> TileBytes(int format, ByteView rest, std::size_t coun
   format &= ~kLeveled;
   if (format == kRawFormat) return list + count * sizeof(float);
   if (format == kEntropyFormat) return list + entropy::FrameBytes(rest.subspan(list));
+  if (format == kSweptFormat) return list + entropy::SweptBytes(rest.subspan(list), count);
   if (IsBlockFormat(format)) return list + BlockBodyBytes(format, count);
   return std::nullopt;
 }
@@ -153,7 +160,7 @@ bool Restore(const QuietStretches& quiet, CodedTile tile, std::size_t count, con
 
 std::optional<double> InspectPlain(int format, ByteView body, std::size_t count) {
   if (format == kRawFormat) return InspectRaw(body, count);
-  if (format == kEntropyFormat) return InspectFrames(body, count);
+  if (IsEntropy(format)) return InspectFrames(format, body, count);
   if (IsBlockFormat(format)) return InspectBlocks(format, body, count);
   return std::nullopt;
 }
@@ -188,6 +195,7 @@ std::size_t MaxTileBytes(Codec codec, std::size_t count) {
   const int format = FormatOf(codec);
   const std::size_t list = codec.leveled ? QuietStretches::MaxBytes(count) : 0;
   if (format == kEntropyFormat) return list + entropy::MaxFrameBytes(codec.bits, count);
+  if (format == kSweptFormat) return list + entropy::MaxSweptBytes(codec.bits, count);
   return list + (format == kRawFormat ? count * sizeof(float) : BlockBodyBytes(format, count));
 }
 
@@ -198,15 +206,16 @@ std::size_t EncodeTile(Codec codec, std::span<float> values, Seams seams, bool p
   QuietStretches quiet;
   std::size_t size = 0;
   if (codec.leveled) {
-    quiet = QuietStretches::Find(
-        values, seams, format == kEntropyFormat ? std::optional(codec.bits) : std::nullopt);
+    quiet = QuietStretches::Find(values, seams,
+                                 IsEntropy(format) ? std::optional(codec.bits) : std::nullopt);
     size = quiet.Write(padded ? QuietStretches::MaxBytes(values.size()) : 0, out);
   }
   quiet.Amplify(values);
-  if (format == kEntropyFormat) {
+  if (IsEntropy(format)) {
     // A stretch's error is scaled up again next time, so it fades only if no level overshoots.
     const bool least_error = codec.least_error || !quiet.empty();
-    size += entropy::EncodeFrame(codec.bits, least_error, values, out + size);
+    const auto encode = format == kSweptFormat ? entropy::EncodeSwept : entropy::EncodeFrame;
+    size += encode(codec.bits, least_error, values, out + size);
   } else if (format == kRawFormat) {
     EncodeRaw(values, out + std::exchange(size, size + values.size_bytes()));
   } else {
@@ -286,13 +295,14 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
 void AddDecoded(CodedTile tile, float weight, std::span<float> sum) {
   const int format = std::to_integer<int>(tile.format);
   const ByteView body = tile.body;
-  if (IsLeveled(format) || format == kEntropyFormat) {
+  if (IsLeveled(format) || IsEntropy(format)) {
     const auto add = [weight](CodedTile plain, std::span<float> part) {
       AddDecoded(plain, weight, part);
       return true;
     };
     // If it fails, Encode was given values that aren't finite.
-    if (!(IsLeveled(format) ? AddLeveled(tile, weight, sum, add) : AddFrames(body, weight, sum))) {
+    if (!(IsLeveled(format) ? AddLeveled(tile, weight, sum, add)
+                            : AddFrames(format, body, weight, sum))) {
       std::ranges::fill(sum, std::numeric_limits<float>::quiet_NaN());
     }
     return;
@@ -319,7 +329,7 @@ bool AddIfValid(CodedTile tile, float weight, std::span<float> sum) {
       return AddIfValid(plain, weight, part);
     });
   }
-  if (format == kEntropyFormat) return AddFrames(tile.body, weight, sum);
+  if (IsEntropy(format)) return AddFrames(format, tile.body, weight, sum);
   if (!InspectBody(format, tile.body, sum.size())) return false;
   AddDecoded(tile, weight, sum);
   return true;

@@ -31,6 +31,8 @@ struct Codec {
   // Only for the entropy codec: decodes with the least error, and so to less than the values' full
   // size. Training then needs 5% more steps, unless noise is what limits it (journal/ringing.md).
   bool least_error = false;
+  // Only for the entropy codec: sends rare small changes too, as numeric/swept_frame.h describes.
+  bool swept = false;
 };
 
 // Where tensors begin in a vector, ascending, and where in it a run begins.
@@ -49,10 +51,10 @@ inline Codec LanCodec(Codec codec, bool buffers) {
   return buffers ? kLossless : Codec{codec.bits, true, /*leveled=*/codec.bits != kLossless.bits};
 }
 
-// The codec that a message orders.
+// The codec that a message orders for a delta or a step.
 template <typename Order>
 Codec CodecOf(const Order& order) {
-  return {.bits = order.bits(), .least_error = order.least_error()};
+  return {.bits = order.bits(), .least_error = order.least_error(), .swept = true};
 }
 
 // The codec of one shard between hubs. Running statistics must stay exact: a rounding error could

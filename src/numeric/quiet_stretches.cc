@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/digest.h"
 #include "numeric/dead_zone.h"
 #include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
@@ -18,8 +19,7 @@ constexpr double kLargestOverUsual = 3;
 constexpr int kLeastShift = 3;
 constexpr int kMostShift = 24;
 
-// In a full run the list then takes 0.03 bits a value. The quietest stretches go first, so the
-// others' turn comes.
+// In a full run the list then takes 0.03 bits a value.
 std::size_t MostStretches(std::size_t count) { return 4 + count / 2048; }
 
 float Largest(std::span<const float> values) {
@@ -68,7 +68,12 @@ QuietStretches QuietStretches::Find(std::span<const float> values, Seams seams,
                                 static_cast<std::uint8_t>(std::min<double>(shift, kMostShift))});
   }
   if (const std::size_t most = MostStretches(values.size()); found.stretches_.size() > most) {
-    std::ranges::stable_sort(found.stretches_, std::greater(), &Stretch::shift);
+    // They take turns, by chance. A stretch makes its neighbours' step coarser, so under any order
+    // of merit the same ones would wait for ever.
+    const std::size_t first =
+        DigestOf(std::as_bytes(std::span(&squares, 1))).low % found.stretches_.size();
+    const auto begin = found.stretches_.begin();
+    std::rotate(begin, begin + static_cast<std::ptrdiff_t>(first), found.stretches_.end());
     found.stretches_.resize(most);
   }
   return found;

@@ -163,7 +163,6 @@ TEST(SliceMixer, WhatAStarvedStepHeldBackFollowsItsShard) {
   const Blob piece = MakeBlob(Encode(kLossless, values));
   AddDecoded(*former.Mix(kStep, 0, kValues, {0.3}, {piece}, std::vector{1.0F}).slice, -1, owed);
   EXPECT_GT(SumOfSquares(owed), whole / 2);
-  EXPECT_EQ(former.Release(0), nullptr) << "the step may yet be taken back";
   former.Settle(kStep, /*chosen=*/true);
   const Blob released = former.Release(0);
   ASSERT_NE(released, nullptr);

@@ -1,8 +1,9 @@
-// A shard gets another owner just after a step that had too few bits for its work.
+// A shard gets another owner just after a step whose codec held some of its work back.
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <filesystem>
+#include <numeric>
 
 #include "base/convert.h"
 #include "base/digest.h"
@@ -111,13 +112,18 @@ class HandoverTest : public testing::Test {
     Step(1, bits);
   }
 
-  // Returns the share of the held back squares that no version gets.
-  double DeliverAndFlush() {
-    for (const Parcel& parcel : hubs_[0].sent) {
+  void Deliver(const std::vector<Parcel>& parcels, RegionId from) {
+    for (const Parcel& parcel : parcels) {
       proto::ParcelHeader header;
       EXPECT_TRUE(header.ParseFromString(parcel.header));
-      hubs_[1].combiner.OnPiece(0, FromProto(header.delta()), header.shard(), parcel.body);
+      hubs_[1 - from].combiner.OnPiece(from, FromProto(header.delta()), header.shard(),
+                                       parcel.body);
     }
+  }
+
+  // Returns the share of the held back squares that no version gets.
+  double DeliverAndFlush() {
+    Deliver(hubs_[0].sent, 0);
     Step(1, kLossless.bits);
     return SumOfSquares(owed_) / held_back_;
   }
@@ -142,9 +148,43 @@ TEST_F(HandoverTest, AResidualThatArrivesTwiceCountsOnce) {
   EXPECT_LT(DeliverAndFlush(), 0.02);
 }
 
-TEST_F(HandoverTest, NothingIsSentAtTheUsualBits) {
+TEST_F(HandoverTest, ASmallDeltaThatASliceLeftOutWholeIsNotLostAtTheUsualBits) {
+  const std::vector<float> small = Gaussian(kValues, 2);
+  std::vector<float> large = Gaussian(kValues, 1);
+  owed_ = Decode(Encode({0.9}, large), kValues);
+  AddScaled(small, 0.03F, owed_);
+  const auto small_owed = [&] {
+    return std::inner_product(owed_.begin(), owed_.end(), small.begin(), 0.0) / (0.03 * kValues);
+  };
   MixAndMove(1.2);
+  EXPECT_GT(small_owed(), 0.5);
+  DeliverAndFlush();
+  EXPECT_NEAR(small_owed(), 0, 0.02);
+}
+
+TEST_F(HandoverTest, NothingIsSentAfterLosslessSteps) {
+  MixAndMove(kLossless.bits);
   EXPECT_TRUE(hubs_[0].sent.empty());
+}
+
+TEST_F(HandoverTest, AResidualWhoseShardHasMovedBackIsPassedOn) {
+  MixAndMove(0.4);
+  const std::vector<Parcel> late = std::exchange(hubs_[0].sent, {});
+  Step(0, 0.4);
+  Deliver(late, 0);
+  Announce();
+  Deliver(hubs_[1].sent, 1);
+  Step(0, kLossless.bits);
+  EXPECT_LT(SumOfSquares(owed_) / held_back_, 0.04);
+}
+
+// A crash leaves nobody to hand the residual over, and no disk has it.
+TEST_F(HandoverTest, KnownBugWhatACrashedOwnerHeldBackReachesALaterVersion) {
+  Step(0, 1.2, owed_);
+  held_back_ = SumOfSquares(owed_);
+  Step(1, 1.2);
+  hubs_[0].sent.clear();
+  EXPECT_LT(DeliverAndFlush(), 0.02);
 }
 
 TEST_F(HandoverTest, NothingFollowsARestore) {
@@ -154,9 +194,15 @@ TEST_F(HandoverTest, NothingFollowsARestore) {
   EXPECT_DOUBLE_EQ(DeliverAndFlush(), 1);
 }
 
+TEST_F(HandoverTest, AStaleResidualIsDiscounted) {
+  MixAndMove(0.4);
+  while (agenda_.chosen_version() < 2 * (kMaxStaleness + 1)) Step(1, 0.4);
+  EXPECT_NEAR(DeliverAndFlush(), 0.25, 0.02);
+}
+
 TEST_F(HandoverTest, NothingComesLaterThanStaleWorkMay) {
   MixAndMove(0.4);
-  for (std::uint64_t late = 0; late < kMaxStaleness; ++late) Step(1, 0.4);
+  while (agenda_.chosen_version() <= 8 * (kMaxStaleness + 1)) Step(1, 0.4);
   EXPECT_DOUBLE_EQ(DeliverAndFlush(), 1);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/convert.h"
 #include "global/leader/open_cut.h"
+#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -12,10 +13,6 @@ constexpr Duration kQuietBeforeRepair = std::chrono::milliseconds(1500);
 constexpr std::ptrdiff_t kMostDeltasOfRegion = 4;
 // A hub that is further behind than this fetches what it lacks, so that no queue grows for it.
 constexpr std::uint64_t kVersionsBroadcast = 2;
-// With fewer bits than this, a residual holds whole blocks of work, and follows its shard to the
-// next owner. With more it is rounding noise, and not worth its bytes
-// (journal/thirteen-billion.md).
-constexpr double kStarvedBits = 1;
 // No hub is granted this incarnation. Its piece is a residual, and the sequence is the last version
 // that its sender mixed.
 constexpr std::uint64_t kResidualIncarnation = 0;
@@ -29,6 +26,7 @@ void Combiner::OnAgenda(const proto::Agenda& agenda) {
   // What the codec held back of the steps before a restore must not follow it.
   if (agenda.restored_at() != agenda_.restored_at()) {
     context_.jobs.Run(Queue::kCombine, [this] { mixer_ = SliceMixer(); });
+    residuals_.clear();
   }
   agenda_ = agenda;
   for (auto& [name, task] : tasks_) task.open = false;
@@ -68,7 +66,7 @@ void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard,
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   if (delta.region != from || !layout || shard >= layout->shards()) return;
   if (delta.incarnation == kResidualIncarnation) {
-    return Inherit(delta.sequence, shard, std::move(bytes));
+    return Inherit(from, delta.sequence, shard, std::move(bytes));
   }
   if (context_.book.Judged(delta)) return;
   flows_[from].pieces_at = context_.now();
@@ -101,6 +99,7 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
     if (!pieces.back()) return;
   }
   task.mixed[shard] = true;
+  residuals_[shard] = task.step.version;
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   context_.jobs.Run(
       Queue::kCombine,
@@ -141,57 +140,66 @@ void Combiner::RetireTasks() {
       context_.wan.Cancel(SliceGroup(task.step.name));
     } else {
       broadcasts_[task.step.version] = SliceGroup(task.step.name);
-      HandOver(task.cut);
     }
-    context_.jobs.Run(Queue::kCombine, [this, step = task.step.name, lost,
-                                        owners = std::vector<RegionId>(task.cut.owners().begin(),
-                                                                       task.cut.owners().end()),
-                                        last = tasks_.size() == 1] {
-      mixer_.Settle(step, !lost);
-      if (last && !lost) mixer_.KeepOnly(owners, context_.self);
-    });
+    context_.jobs.Run(Queue::kCombine,
+                      [this, step = task.step.name, lost] { mixer_.Settle(step, !lost); });
     return true;
   });
+  HandOver();
 }
 
-// Sends the residuals of the shards that this hub owned until the `chosen` cut to their new owners.
-void Combiner::HandOver(const proto::Cut& chosen) {
-  const proto::Cut former = std::exchange(last_chosen_, chosen);
-  if (former.version() + 1 != chosen.version() || former.bits() >= kStarvedBits) return;
-  for (int index = 0; index < former.owners_size(); ++index) {
-    const RegionId heir = chosen.owners(index);
-    if (former.owners(index) != context_.self || heir == context_.self) continue;
-    const auto shard = static_cast<std::uint32_t>(index);
+// A residual is more than noise. A slice can be just the largest piece, coded again, which leaves
+// all of a small region's delta behind. So it follows its shard to the next owner.
+void Combiner::HandOver() {
+  std::erase_if(residuals_, [this](const auto& entry) {
+    const std::uint32_t shard = entry.first;
+    const auto index = static_cast<int>(shard);
+    const RegionId heir =
+        index < agenda_.owners_size() ? RegionId(agenda_.owners(index)) : context_.self;
+    const auto is_mixed_here = [&](const auto& task) {
+      return task.second.cut.owners(index) == context_.self;
+    };
+    if (heir == context_.self || heir >= context_.regions() ||
+        std::ranges::any_of(tasks_, is_mixed_here)) {
+      return false;
+    }
     context_.jobs.Run(
         Queue::kCombine,
         [this, shard, layout = context_.book.layout()] {
           return mixer_.Release(shard, {layout->seams(), layout->shard(shard).first});
         },
-        [this, shard, heir, version = former.version()](Blob residual) {
-          if (!residual || heir >= context_.regions()) return;
+        [this, shard, heir, version = entry.second](Blob residual) {
+          if (!residual ||
+              TooOld(version, agenda_.chosen_version(), context_.config.max_staleness)) {
+            return;
+          }
           proto::ParcelHeader header;
           *header.mutable_delta() = ToProto(DeltaId{context_.self, kResidualIncarnation, version});
           header.set_shard(shard);
+          const std::uint64_t order = ParcelOrder(agenda_.next_version(), shard, /*piece=*/true);
           context_.wan.Send(heir, Parcel{.header = header.SerializeAsString(),
                                          .body = std::move(residual),
-                                         .order = ParcelOrder(version + 2, shard, /*piece=*/true)});
+                                         .order = order});
         });
-  }
+    return true;
+  });
 }
 
-// What is left of a version must not follow a restore, or come later than stale work may.
-void Combiner::Inherit(std::uint64_t version, std::uint32_t shard, Blob bytes) {
-  const auto index = static_cast<int>(shard);
-  if (index >= agenda_.owners_size() || agenda_.owners(index) != context_.self ||
-      version < agenda_.restored_at() ||
-      version + context_.config.max_staleness < agenda_.chosen_version()) {
-    return;
-  }
-  if (std::exchange(inherited_[shard], version) == version) return;  // It came twice.
+// What is left of a version must not follow a restore, and ages as any work does. If the shard has
+// moved again, it is passed on.
+void Combiner::Inherit(RegionId from, std::uint64_t version, std::uint32_t shard, Blob bytes) {
+  const std::uint64_t parent = agenda_.chosen_version();
+  const std::uint64_t max_staleness = context_.config.max_staleness;
+  if (version <= agenda_.restored_at() || TooOld(version, parent, max_staleness)) return;
+  if (std::exchange(inherited_[{from, shard}], version) == version) return;  // It came twice.
   context_.log.debug("shard {} comes with what was held back of version {}", shard, version);
-  context_.jobs.Run(Queue::kCombine,
-                    [this, shard, values = context_.book.layout()->shard(shard).count,
-                     bytes = std::move(bytes)] { mixer_.Inherit(shard, values, *bytes); });
+  residuals_[shard] = std::max(residuals_[shard], version);
+  context_.jobs.Run(
+      Queue::kCombine,
+      [this, shard, values = context_.book.layout()->shard(shard).count, bytes = std::move(bytes),
+       discount = static_cast<float>(Discount(AgeOf(version, parent), max_staleness))] {
+        mixer_.Inherit(shard, values, *bytes, discount);
+      });
 }
 
 void Combiner::Advance(const std::vector<Digest>& needed) {

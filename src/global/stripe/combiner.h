@@ -52,16 +52,18 @@ class Combiner {
   void MixIfReady(Task& task, std::uint32_t shard);
   void OnMixed(const Digest& step, std::uint32_t shard, const SliceMixer::Mixed& mixed);
   void RetireTasks();
-  void HandOver(const proto::Cut& chosen);
-  void Inherit(std::uint64_t version, std::uint32_t shard, Blob bytes);
+  void HandOver();
+  void Inherit(RegionId from, std::uint64_t version, std::uint32_t shard, Blob bytes);
   void Repair();
 
   const StripeContext& context_;
   Archive& archive_;
   SliceMixer mixer_;  // Only for jobs on Queue::kCombine.
   proto::Agenda agenda_;
-  proto::Cut last_chosen_;
-  std::map<std::uint32_t, std::uint64_t> inherited_;  // By shard, its last residual's version.
+  // The shards that may have a residual here, each with the last version that it is the rest of.
+  std::map<std::uint32_t, std::uint64_t> residuals_;
+  // That version of the last one that came, by its sender and its shard.
+  std::map<std::pair<RegionId, std::uint32_t>, std::uint64_t> inherited_;
   std::map<Digest, Task> tasks_;
   std::map<DeltaId, std::map<std::uint32_t, Blob>> pieces_;
   std::map<std::uint64_t, std::uint64_t> broadcasts_;  // Chosen versions' groups of parcels.

@@ -82,30 +82,22 @@ void SliceMixer::TakeOutPieces(const Change& change, std::size_t tile, std::span
 
 Blob SliceMixer::Release(std::uint32_t shard, Seams seams) {
   constexpr Codec kCodec{4};  // The fewest bits at which no block waits and a zero stays one.
-  const auto changed = [shard](const auto& step) { return step.second.contains(shard); };
-  const auto found = residuals_.find(shard);
-  if (found == residuals_.end() || std::ranges::any_of(changes_, changed) ||
-      SumOfSquares(found->second) == 0) {
-    return nullptr;
-  }
+  auto residual = residuals_.extract(shard);
+  if (!residual || SumOfSquares(residual.mapped()) == 0) return nullptr;
   std::vector<Bytes> coded;
-  for (const Range tile : CutIntoTiles(found->second.size())) {
+  for (const Range tile : CutIntoTiles(residual.mapped().size())) {
     coded.push_back(
-        EncodeTensors(kCodec, tile.Of(found->second), {seams.at, seams.first + tile.first}));
+        EncodeTensors(kCodec, tile.Of(residual.mapped()), {seams.at, seams.first + tile.first}));
   }
-  residuals_.erase(found);
   return MakeBlob(JoinTiles(coded));
 }
 
-void SliceMixer::Inherit(std::uint32_t shard, std::uint64_t values, ByteView released) {
+void SliceMixer::Inherit(std::uint32_t shard, std::uint64_t values, ByteView released,
+                         float weight) {
   if (!Inspect(released, values).ok()) return;
   Floats& residual = residuals_[shard];
   residual.resize(values);
-  AddDecoded(released, 1, residual);
-}
-
-void SliceMixer::KeepOnly(std::span<const RegionId> owners, RegionId self) {
-  std::erase_if(residuals_, [&](const auto& entry) { return owners[entry.first] != self; });
+  AddDecoded(released, weight, residual);
 }
 
 }  // namespace headwater

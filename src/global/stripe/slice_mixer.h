@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/floats.h"
-#include "base/ids.h"
 #include "global/stripe/global_model.h"
 
 namespace headwater {
@@ -28,13 +27,11 @@ class SliceMixer {
   static Mixed MixWrites(std::uint64_t values, const Shards& pieces, std::span<const float> shares);
   // Forgets the step's change to E, after undoing it unless the step was `chosen`.
   void Settle(const Digest& step, bool chosen);
-  // Gives up a shard's E, encoded for its next owner. Null, and E stays, if it is zero or an
-  // unsettled step has changed it.
+  // Gives up a shard's E, encoded for its next owner. Null if it is zero. No step that changed it
+  // may be unsettled.
   Blob Release(std::uint32_t shard, Seams seams = {});
-  // Adds what the former owner released to E, unless it doesn't decode.
-  void Inherit(std::uint32_t shard, std::uint64_t values, ByteView released);
-  // Drops E for shards that have another owner now.
-  void KeepOnly(std::span<const RegionId> owners, RegionId self);
+  // Adds `weight` times what the former owner released to E, unless it doesn't decode.
+  void Inherit(std::uint32_t shard, std::uint64_t values, ByteView released, float weight = 1);
 
  private:
   // What one shard's E was changed by.
