@@ -6,11 +6,14 @@ import os
 import resource
 import shutil
 import subprocess
+import time
 from contextlib import contextmanager
 
 import numpy as np
-from command import BIN, eventually, output, refusal
+import pytest
+from command import BIN, call, eventually, output, refusal
 from hubs import Hubs
+from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 FIRST = "first-weights.safetensors"
@@ -119,3 +122,46 @@ def test_first_weights_that_the_cluster_file_does_not_name_start_no_run(tmp_path
     assert [file.name for file in (tmp_path / "out").iterdir()] == ["model.safetensors"]
     assert "a" not in load_file(tmp_path / "out/model.safetensors")
     assert f"{FIRST} is not used" in hubs.log("north")
+
+
+@pytest.mark.parametrize("again", [False, True], ids=["other-init", "format-again"])
+def test_verify_refuses_a_disk_of_an_earlier_run_of_that_name(tmp_path, again):
+    def train(hubs):
+        hubs.serve_all()
+        hubs.site("oslo", "north", hubs.folder / "credentials/site-north.pem")
+        hubs.advance("north")
+        hubs.kill(*hubs.processes)
+        return hubs.home("north") / "data/north"
+
+    def new_run(name):
+        (tmp_path / name).mkdir()
+        return Hubs(tmp_path / name, "beat = 0.1", options=["--run=same"], regions=["north"])
+
+    with new_run("earlier") as earlier:
+        old = train(earlier).rename(tmp_path / "old")
+    if again:
+        output("format", earlier.home("north"), "--region=north", "--again")
+    with earlier if again else new_run("later") as later:
+        disk = train(later)
+    out = tmp_path / "out"
+    assert "different runs" in refusal("verify", disk, old, "--export", out)
+    assert not out.exists()
+    output("verify", disk, shutil.copytree(disk, tmp_path / "copy"), "--export", out)
+    with safe_open(out, "np") as model:
+        assert int(model.metadata()["headwater.version"]) >= 3
+
+
+@pytest.mark.xfail(reason="readers are outside the WAN budget", strict=True)
+def test_an_export_from_another_regions_hub_keeps_to_its_budget(tmp_path):
+    given = tmp_path / "given"
+    listed = json.dumps([{"name": "w", "buffer": False, "aliases": []}])
+    save_file({"w": np.ones(4_000_000, np.float32)}, given, {"headwater.tensors": listed})
+    with Hubs(tmp_path, options=["--budget-mbit-s=1", "--from", given]) as hubs:
+        for region in ("east", "west"):
+            shutil.copy(hubs.folder / FIRST, hubs.home(region))
+        hubs.serve_all("east", "west")
+        eventually(lambda: hubs.status("east").get("version") == 0)
+        began = time.monotonic()
+        done = call("export", hubs.home("north"), tmp_path / "out")
+        # The model's 128 Mbit may cross to north only at 1 Mbit/s, or not at all.
+        assert done.returncode == 1 or time.monotonic() - began > 100

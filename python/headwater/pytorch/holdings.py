@@ -11,6 +11,7 @@ from torch import nn
 from torch.distributed.tensor import DTensor
 
 from headwater.errors import HeadwaterError
+from headwater.pytorch.aliases import aliases_of
 from headwater.pytorch.places import Piece, piece_of
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import plain
@@ -62,7 +63,8 @@ class Holding:
 
 def deal(ranks: Ranks, tensors: list[ModelTensor]) -> list[Holding]:
     """Gives every value to exactly one rank. All get a holding for each of the site's tensors."""
-    own = {tensor.run_name: _holding_of(tensor) for tensor in tensors}
+    aliases = aliases_of(ranks, tensors)
+    own = {tensor.run_name: _holding_of(tensor, aliases[tensor.run_name]) for tensor in tensors}
     specs: dict[str, Spec] = {}
     holders: dict[str, dict[Piece, list[int]]] = defaultdict(lambda: defaultdict(list))
     for rank, theirs in enumerate(ranks.gather([(h.spec, h.piece) for h in own.values()])):
@@ -120,9 +122,9 @@ def _local(tensor: torch.Tensor) -> torch.Tensor:
     return (plain(tensor) if isinstance(tensor, DTensor) else tensor).data
 
 
-def _holding_of(tensor: ModelTensor) -> Holding:
+def _holding_of(tensor: ModelTensor, aliases: list[str]) -> Holding:
     piece = piece_of(tensor.name, tensor.parameter, tensor.place)
-    facts = tensor.role, tensor.value.dtype, tensor.kind, tensor.aliases
+    facts = tensor.role, tensor.value.dtype, tensor.kind, aliases
     return Holding(Spec(tensor.run_name, piece.shape, *facts), tensor, piece)
 
 

@@ -137,8 +137,8 @@ class Inventory:
                     "modules as in the whole model, or pass it in local="
                 )
             self._by_name[each.name] = self._by_object[each.found] = first
-            if each.name not in (first.name, *first.aliases):
-                first.aliases.append(each.name)
+            if each.name != first.name:
+                first.aliases.append(each.run_name)
                 first.role = min(first.role, each.role, key=lambda role: role.value)
         self.tensors = list(by_memory.values())
         self._parameters = self.having(Role.PARAMETER)

@@ -14,6 +14,8 @@ struct Arguments {
   std::vector<std::string> disks;
   bool json = false;
   std::string out;
+  std::string dtype;
+  std::string frozen_from;
 };
 
 // What a store holds, so that stripes which lie on separate machines can be checked together.
@@ -90,7 +92,22 @@ void PrintText(const DiskOwner& owner, const Rebuilt& rebuilt) {
   if (rebuilt.problems.empty()) fmt::print("every check passed\n");
 }
 
+Status Export(const Model& model, ExportOptions options, const Arguments& arguments) {
+  if (!arguments.frozen_from.empty()) {
+    Result<FrozenTensors> frozen = FrozenTensors::From(arguments.frozen_from, model.tensors);
+    HW_TRY(frozen);
+    options.frozen = *std::move(frozen);
+  }
+  HW_TRY(WriteSafetensors(model, options, arguments.out));
+  fmt::print(stderr, "wrote version {} to {}\n", model.version.number, arguments.out);
+  options.frozen.WarnOfMissing(model.tensors,
+                               "To include them, pass --frozen-from with the run's first weights");
+  return {};
+}
+
 Status RunVerify(const Arguments& arguments) {
+  const auto dtype = WeightTypeNamed(arguments.dtype);
+  HW_TRY(dtype);
   const auto stores = InspectHub(arguments.disks);
   if (!stores.ok() && arguments.json) {
     fmt::print("{}\n", OneLine(AsJson({}, {}, {.problems = {stores.error().message}})));
@@ -109,8 +126,7 @@ Status RunVerify(const Arguments& arguments) {
     PrintText(owner, rebuilt);
   }
   if (rebuilt.model) {
-    HW_TRY(WriteSafetensors(*rebuilt.model, {owner.run}, arguments.out));
-    fmt::print(stderr, "wrote version {} to {}\n", rebuilt.model->version.number, arguments.out);
+    HW_TRY(Export(*rebuilt.model, {owner.run, *dtype}, arguments));
   } else if (!arguments.out.empty()) {
     return Error{ErrorCode::kNotFound,
                  rebuilt.missing.empty()
@@ -131,7 +147,12 @@ void AddVerify(CommandLine& line) {
   command.Add("DATA_DIR", &arguments.disks, "The disks of one hub's machines, only read")
       .Required();
   command.Add("--json", &arguments.json, "One object");
-  command.Add("--export", &arguments.out, "Save the newest acknowledged version there");
+  command.Add("--export", &arguments.out, "Save the newest version that these disks rebuild");
+  command.Add("--dtype", &arguments.dtype, "As for `export`").ShowAs("fp32|bf16|fp16");
+  command
+      .Add("--frozen-from", &arguments.frozen_from,
+           "The run's first-weights.safetensors, for the export's frozen tensors")
+      .ShowAs("FILE");
 }
 
 }  // namespace headwater

@@ -145,6 +145,17 @@ class Rebuilder {
   Rebuilt result_;
 };
 
+// Runs of one name differ in their authority. Starts of one run have none to tell them by, since
+// each machine counts its own formats, but of two ledgers of a start, one begins with the other.
+bool AreOfOneRun(const StoppedDisk& left, const StoppedDisk& right) {
+  const Digest& ours = left.owner.origin.authority;
+  const Digest& theirs = right.owner.origin.authority;
+  if (ours != theirs && ours != Digest() && theirs != Digest()) return false;
+  const auto differ = std::ranges::mismatch(left.contents.manifests, right.contents.manifests);
+  return differ.in1 == left.contents.manifests.end() ||
+         differ.in2 == right.contents.manifests.end();
+}
+
 }  // namespace
 
 Rebuilt Rebuild(const std::vector<const StoppedDisk*>& disks, bool with_model) {
@@ -173,6 +184,15 @@ Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folde
     return Error{ErrorCode::kInvalid,
                  fmt::format("{} and {} are disks of different hubs; name one hub at a time",
                              stores.front().folder.string(), store.folder.string())};
+  }
+  for (auto store = stores.begin(); store != stores.end(); ++store) {
+    for (const FoundStore& other : std::span(stores.begin(), store)) {
+      if (AreOfOneRun(other.disk, store->disk)) continue;
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("{} and {} are disks of different runs, which were both named {:?}; "
+                               "leave out those of the earlier one",
+                               other.folder.string(), store->folder.string(), first.run)};
+    }
   }
   return stores;
 }

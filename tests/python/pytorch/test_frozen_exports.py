@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 import torch
-from local_run import HEADWATER, PATIENCE_S, LocalRun
+from local_run import HEADWATER, PATIENCE_S, LocalRun, output_of
 from loops import RATE, Climber
 from safetensors.torch import load_file, load_model, save_file, save_model
 from torch import nn
@@ -103,6 +103,21 @@ def test_an_export_refuses_first_weights_that_came_after_the_run_began(tmp_path)
     assert_same(load_file(out), load_file(tmp_path / "own"))
 
 
+def test_the_disks_and_the_first_weights_give_the_whole_model_unrounded(tmp_path):
+    model, out = half_frozen(), tmp_path / "out"
+    save_model(model, tmp_path / "in")
+    with started_from(tmp_path / "in") as run:
+        loop = join(run, model.bfloat16())
+        loop.climb(8)
+        loop.finish()
+        whole = load_file(run.export(options=["--dtype=fp32"]))
+    verify = ["verify", run.folder / "data/north", "--export", out]
+    assert left_out(*verify) == {"0.weight", "0.bias"}
+    first = run.folder / "first-weights.safetensors"
+    assert not left_out(*verify, "--dtype=fp32", "--frozen-from", first)
+    assert_same(load_file(out), whole)
+
+
 @pytest.mark.parametrize("dtype", ["bf16", "fp16"])
 def test_a_run_from_a_narrow_export_admits_a_site_that_loads_it(tmp_path, dtype):
     model = half_frozen()
@@ -116,3 +131,33 @@ def test_a_run_from_a_narrow_export_admits_a_site_that_loads_it(tmp_path, dtype)
         loop = join(run, model)
         loop.climb(2)
         assert torch.equal(loop.finish()["0.weight"], load_file(narrow)["0.weight"])
+
+
+STAGES = """
+import headwater, torch.distributed as dist
+from torch import nn
+
+dist.init_process_group("gloo")
+model = nn.ModuleDict({name: nn.Linear(4, 4, bias=False) for name in ("embed", "0", "1")})
+model["1"].weight = model["0"].weight
+places = {}
+if dist.get_rank() == 1:
+    model["head"] = model.pop("embed")
+    names = {"head": "embed", "0": "2", "1": "3"}
+    places = {f"{own}.weight": headwater.Place(name=f"{new}.weight") for own, new in names.items()}
+model["head" if places else "embed"].weight.data.fill_(1)
+headwater.join(model, places=places).leave()
+dist.barrier()
+dist.destroy_process_group()
+"""
+
+
+def test_a_run_that_stages_began_has_every_name_of_their_tied_tensors(run, tmp_path):
+    (tmp_path / "stages.py").write_text(STAGES)
+    launcher = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
+    output_of(run.python(*launcher, "--nproc-per-node=2", tmp_path / "stages.py"))
+    assert load_file(run.export()).keys() == {"embed.weight", "0.weight", "2.weight"}
+    found = load_file(run.export(options=["--repeat-tied"]))
+    for alias, name in {"head": "embed", "1": "0", "3": "2"}.items():
+        assert torch.equal(found.pop(f"{alias}.weight"), found.pop(f"{name}.weight"))
+    assert not found
