@@ -89,7 +89,8 @@ def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(
         np.testing.assert_equal(export("west"), right)
         for kept in objects("history", hubs.folder, "--region", "north")[0]["kept"]:
             read = ("export", hubs.folder, tmp_path / "x", "--version", kept["version"])
-            assert kept["digest"] in eventually(lambda r=read: call(*r, "--region=west").stdout)
+            right = output(*read, "--region=north")
+            assert eventually(lambda r=read: call(*r, "--region=west").stdout) == right
 
 
 def test_a_disk_and_a_site_from_before_format_again_are_refused(hubs):
