@@ -26,9 +26,18 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPoll = 20ms;
 constexpr Duration kRetryAfter = 1s;
+constexpr Duration kFailuresStallAfter = 5s;
 constexpr Duration kShowFilesEvery = 200ms;
 // In the runtime folder, from a process that gave its stripe up to the next one.
 constexpr std::string_view kGaveUpFile = "gave-up";
+
+// A disk that refuses only payloads holds up no thread, but its hub can vote for no version.
+void NoteFailingDisk(const std::string& failure, HubStatus& status) {
+  if (failure.empty() || status.stalled) return;
+  status.stalled = true;
+  status.voting = false;
+  status.waiting_for = "the hub waits for its disk: " + failure;
+}
 
 // A hub can't store a step, and so can't vote for it, without every stripe. If all are cut off, the
 // region is, and agreement says so.
@@ -101,6 +110,7 @@ class Machine final : public Hub {
     HubStatus status = host_ != nullptr ? host_->status() : MachineStatusOf(options_, *peers_);
     if (host_ == nullptr && waiting_for_ != kSpare) status.waiting_for = waiting_for_;
     status.credentials = credentials;
+    NoteFailingDisk(files_->LastingFailure(Clock::now(), kFailuresStallAfter), status);
     NoteCutOffStripes(status);
     status.host_troubles = {DescriptorShortage(), BackgroundLog::Trouble()};
     std::erase(status.host_troubles, "");

@@ -15,7 +15,8 @@ auto WatchedFiles::Watch(const Path& folder, const Call& call) {
   if (!result.ok() && result.error().code == ErrorCode::kIo) {
     const Instant now = Clock::now();
     Failures& failures = failing_.try_emplace(folder / "", Failures{now, now}).first->second;
-    failures = {now - failures.last < kFailureLasts ? failures.first : now, now};
+    failures = {now - failures.last < kFailureLasts ? failures.first : now, now,
+                result.error().message};
   }
   return result;
 }
@@ -67,6 +68,15 @@ std::optional<Instant> WatchedFiles::trouble_since(Instant now) const {
     since = std::min(since.value_or(failures.first), failures.first);
   }
   return since;
+}
+
+std::string WatchedFiles::LastingFailure(Instant now, Duration at_least) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [folder, failures] : failing_) {
+    if (now - failures.last < kFailureLasts && failures.last - failures.first >= at_least)
+      return failures.message;
+  }
+  return "";
 }
 
 Result<std::unique_ptr<File>> WatchedFiles::Open(const Path& path, OpenMode mode) {

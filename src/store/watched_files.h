@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "store/file_system.h"
 
@@ -23,6 +24,8 @@ class WatchedFiles final : public FileSystem {
   // folder where nothing has become durable since.
   [[nodiscard]] std::optional<Instant> trouble_since(Instant now) const;
 
+  // The last failure in a folder where they have gone on for `at_least`. Empty if there is none.
+  [[nodiscard]] std::string LastingFailure(Instant now, Duration at_least) const;
   // Whether an open file has refused a read or write since this was last asked. That is the disk's
   // doing, where a file that can't be opened may be a mistake.
   bool TakeFailedTransfer() { return transfer_failed_.exchange(false); }
@@ -41,6 +44,7 @@ class WatchedFiles final : public FileSystem {
   struct Failures {
     Instant first;
     Instant last;
+    std::string message;
   };
 
   template <typename Call>

@@ -27,6 +27,8 @@ TEST_F(FullDiskTest, PayloadsLeaveRoomForTheJournal) {
   while (Stores(PayloadKind::kCheckpoint, kCheckpointBytes)) {
   }
   EXPECT_GT(version_, 9);
+  while (Stores(PayloadKind::kCheckpoint, 1000)) {
+  }
   store_->journal().SaveAcceptor("next", true);
   store_->journal().AppendManifests(Manifests(1));
   EXPECT_EQ(Restart().acceptor, "next");

@@ -1,0 +1,28 @@
+"""A disk that takes the journal's small writes, and no step."""
+
+import resource
+
+from command import eventually
+from hubs import Hubs
+from test_watching import get
+
+# A write past a file's limit then gets an error.
+WITHOUT_SIGNAL = ("sh", "-c", "trap '' XFSZ; exec \"$@\"", "sh")
+
+
+def test_a_disk_that_refuses_only_payloads_is_unhealthy_until_it_takes_them(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2\nwan_bits = 32") as hubs:
+        hubs.serve_all("north", "east")
+        west = hubs.serve("west", under=WITHOUT_SIGNAL)
+        address = eventually(lambda: hubs.status("west").get("metrics_address"))
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.prlimit(west.pid, resource.RLIMIT_FSIZE, (400_000, limits[1]))
+        hubs.site("oslo", "north", values=200_000)
+        hubs.advance("north")
+        eventually(lambda: ".part: File too large" in get(address, "/healthz")[1])
+        assert get(address, "/healthz")[0] == 503
+        assert not hubs.status("west")["voting"]
+
+        resource.prlimit(west.pid, resource.RLIMIT_FSIZE, limits)
+        hubs.advance("west")
+        eventually(lambda: get(address, "/healthz")[0] == 200)
