@@ -95,7 +95,8 @@ enum class DType {
   kInt8,
   kUInt8,
   kBool,
-  kFloat8E4M3,  // These two must not change, since they are averaged as bytes.
+  kFloat8E4M3,  // These two must not change, since they are averaged as bytes. All sites
+                // must give such a buffer the same type.
   kFloat8E5M2,
 };
 

@@ -8,4 +8,4 @@
 
 **Fix.** For what an Offer says, the hub sends a Refusal with the reason, so the next `Step` or `Leave` fails. It cost nothing.
 
-**Test.** `Training.ASiteWhoseOfferIsNonsenseIsToldSoAndStopsDialing`.
+**Test.** `Wire.ASiteWhoseOfferIsNonsenseIsRefusedForGood`. The library no longer makes such an Offer of [its decay](many-tensors-with-decay.md).

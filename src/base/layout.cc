@@ -40,18 +40,25 @@ std::span<const TensorSpec> WithValues(const std::vector<TensorSpec>& tensors) {
   return {tensors.begin(), std::ranges::find_if_not(tensors, HasValues)};
 }
 
+// The vector holds such a tensor's bytes, which mean other numbers in any other type.
+bool IsBytes(const TensorSpec& tensor) {
+  return tensor.dtype == DType::kFloat8E4M3 || tensor.dtype == DType::kFloat8E5M2;
+}
+
 bool IsSameTensor(const TensorSpec& left, const TensorSpec& right) {
   return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer &&
-         CountValues(left) == CountValues(right);
+         CountValues(left) == CountValues(right) &&
+         (left.dtype == right.dtype || !(IsBytes(left) || IsBytes(right)));
 }
 
 std::string Describe(std::span<const TensorSpec> tensors, std::size_t index) {
   if (index >= tensors.size()) return "no such tensor";
   const TensorSpec& tensor = tensors[index];
   const TypeFacts& type = FactsOf(tensor.dtype);
-  return fmt::format("{} \"{}\" of shape [{}]{}", tensor.buffer ? "buffer" : "parameter",
-                     tensor.name, fmt::join(tensor.shape, ", "),
-                     type.terms > 1 ? fmt::format(", as exact {}", type.name) : "");
+  return fmt::format(
+      "{} \"{}\" of shape [{}]{}", tensor.buffer ? "buffer" : "parameter", tensor.name,
+      fmt::join(tensor.shape, ", "),
+      type.terms > 1 || IsBytes(tensor) ? fmt::format(", as exact {}", type.name) : "");
 }
 
 bool KindFits(const TensorSpec& tensor) {

@@ -269,6 +269,25 @@ TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
   ExpectItArrivesBitForBit<std::uint16_t>({0xFC00, 0x8000, 0x0001, 0x7BFF}, DType::kFloat16);
 }
 
+TEST(Weights, KnownBugACountOfTypeInt64ArrivesBitForBitPast24Bits) {
+  ExpectItArrivesBitForBit<std::int64_t>({(1 << 24) + 1}, DType::kInt64);
+}
+
+TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {
+  const auto model = [](DType dtype) {
+    return std::vector<TensorSpec>{{"scales", {8}, dtype, true}};
+  };
+  const auto matches = [&](DType run, DType site) {
+    return Layout::Of(model(run))->Matches(model(site));
+  };
+  EXPECT_TRUE(matches(DType::kFloat8E4M3, DType::kFloat8E4M3).ok());
+  EXPECT_TRUE(matches(DType::kBFloat16, DType::kFloat32).ok());
+  EXPECT_FALSE(matches(DType::kFloat8E4M3, DType::kFloat8E5M2).ok());
+  EXPECT_FALSE(matches(DType::kFloat32, DType::kFloat8E5M2).ok());
+  EXPECT_THAT(matches(DType::kFloat8E4M3, DType::kFloat32).error().message,
+              testing::HasSubstr("F8_E4M3"));
+}
+
 TEST(Weights, ABufferMayLeaveInfinityButIsNamedIfItGetsThere) {
   std::vector<float> weight{1};
   std::vector<float> least{INFINITY};

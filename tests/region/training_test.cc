@@ -210,7 +210,7 @@ TEST_P(Training, ALaterLaunchTakesOverFromWhatIsLeftOfAnEarlierOne) {
   EXPECT_TRUE(lingering.record().versions.empty());
 }
 
-TEST_P(Training, ASiteWhoseOfferIsNonsenseIsToldSoAndStopsDialing) {
+TEST_P(Training, DecayThatIsReportedTwiceInAStepMakesNoBadOffer) {
   TestHub hub = MakeHub();
   hub.Begin(0);
   TestSite site(hub, "site");
@@ -218,9 +218,8 @@ TEST_P(Training, ASiteWhoseOfferIsNonsenseIsToldSoAndStopsDialing) {
   const std::vector<float> all(site.values.size(), 1);
   ASSERT_TRUE(site.site->ReportDecay(all).ok() && site.site->ReportDecay(all).ok());
   site.Step(1, 10, {});
-  const Status left = site.site->Leave(0ms);
-  ASSERT_FALSE(left.ok());
-  EXPECT_THAT(left.error().message, HasSubstr("report it once a step"));
+  EXPECT_TRUE(site.site->Leave(0ms).ok());
+  EXPECT_TRUE(hub->OpenBase());
 }
 
 TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {

@@ -39,6 +39,23 @@ TEST(Wire, AResentUpdateCountsOnceAndAHalfSentOneNotAtAll) {
   EXPECT_THAT(delta, testing::Each(1));
 }
 
+TEST(Wire, ASiteWhoseOfferIsNonsenseIsRefusedForGood) {
+  TestHub hub;
+  hub.Begin(0);
+  ScriptedSite site(hub);
+  site.Greet("site", 1);
+  ASSERT_TRUE(site.Await(proto::ToSite::kCall));
+  proto::FromSite message;
+  message.mutable_offer()->set_update(1);
+  message.mutable_offer()->set_steps(1);
+  message.mutable_offer()->mutable_decay()->Resize(static_cast<int>(hub.layout->tensors().size()),
+                                                   2);
+  site.Send(message);
+  const proto::Refusal refusal = site.Await(proto::ToSite::kRefusal).value().refusal();
+  EXPECT_THAT(refusal.reason(), testing::HasSubstr("weight decay"));
+  EXPECT_FALSE(refusal.name_in_use());
+}
+
 TEST(Wire, AnotherSiteGivesTheFirstWeightsIfTheDonorDiesOrFallsSilentHalfway) {
   for (const bool dies : {true, false}) {
     TestHub hub(32, dies ? 1h : 3s);

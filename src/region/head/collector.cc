@@ -44,9 +44,7 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
   if (!offer.decay().empty() &&
       (std::cmp_not_equal(offer.decay_size(), rank.layout->tensors().size()) ||
        !std::ranges::all_of(offer.decay(), valid))) {
-    return BadOffer(
-        "its weight decay isn't a share from 0 to 1 for each tensor and step; report it once a "
-        "step");
+    return BadOffer("its weight decay isn't a share from 0 to 1 for each tensor and step");
   }
   Exchange& exchange = found->second;
   const bool is_new = offer.update() > mail_.book().last_taken(rank.session);
