@@ -25,6 +25,9 @@ Real hubs, three sites, SGD on a linear model with a least loss of 0.0100, an ou
 | One region cut off for 25 versions | 9.3 | 1.2 | 0.0101 | 0.0102 |
 | The only hub killed | 59 | 1.7 | 0.0951 | 0.0101 |
 
+**A mistake.** At first a delta was long by its steps alone. The first deltas of a region with far faster steps then passed for an outage, and were applied in full.
+It must now also have taken four times the usual period, and over 2 s.
+
 **Test.** `tests/python/test_outages.py`, the last three tests of `Weighing`, and `OpenDeltaTest.SitesThat*`. The simulator's checker now allows a carry in the version that ends an outage,
 and that one further discount. The lab's replay leaves an update of over 128 steps unwhitened.
 

@@ -20,6 +20,10 @@ constexpr double LengthOf(double steps, double usual_steps) {
   return usual_steps > 0 && steps > std::max(kLongSteps, 4 * usual_steps) ? steps / usual_steps : 0;
 }
 
+constexpr bool TookLong(double took_s, double usual_s = 0) {
+  return took_s > std::max(2.0, 4 * usual_s);
+}
+
 // The version that ended an outage.
 struct Outage {
   VersionNumber version = 0;

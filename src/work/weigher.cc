@@ -53,6 +53,7 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
   const Say say(strides, noise_);
   const std::vector<const Member*> witnesses = Witnesses(expected);
   std::vector<StepSize> sizes;
+  sizes.reserve(witnesses.size());
   for (const Member* witness : witnesses) sizes.push_back(witness->size);
   const StepSize usual = UsualSize(sizes);
   std::vector<Weight> weights;

@@ -25,6 +25,15 @@ TEST(Beat, StretchesAsDriftFallsButOnlySoFar) {
   EXPECT_LT(BeatS({.beat = BeatKind::kFastest}, 10, DriftAfter({1, 1e-6})), 10);
 }
 
+// Steps of one size that agree add up with their number, and drift is divided by its root.
+TEST(Beat, KnownBugDoesNotStretchAtAConstantRateAfterLongerVersions) {
+  proto::Drift drift;
+  for (const double steps : {16, 8}) {
+    for (int version = 0; version < 50; ++version) drift = FollowDrift(drift, steps, steps);
+  }
+  EXPECT_EQ(BeatS({}, 10, drift), 0);
+}
+
 TEST(Beat, IgnoresABriefPeak) {
   proto::Drift drift;
   for (int version = 0; version < 50; ++version) {

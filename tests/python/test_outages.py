@@ -1,11 +1,13 @@
 """What versions make of the steps that sites took while there were none."""
 
+import json
 import time
+from itertools import pairwise
 
 import numpy as np
 import pytest
 from headwater import ArraySite
-from local_run import PATIENCE_S, LocalRun, step_until
+from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 
 STEP = 1e-3 * np.outer(*(np.linspace(1, 2, side, dtype=np.float32) for side in (32, 64)))
 
@@ -24,12 +26,12 @@ def test_the_progress_that_all_made_in_an_outage_counts_once(tmp_path, regions):
                 weights += STEP
                 site.step(1)
 
-        step_until(lambda: sites[0].version.number >= 10, train)
+        step_until(lambda: sites[0].version.number >= 10, train, lambda: time.sleep(0.1))
         run.stop()
         start = np.mean(models, axis=0)
         for _ in range(1500):
             train()
-            time.sleep(0.002)
+            time.sleep(0.003)
         progress = np.mean(models, axis=0) - start
         run.start()
         step_until(
@@ -41,3 +43,23 @@ def test_the_progress_that_all_made_in_an_outage_counts_once(tmp_path, regions):
         data = run.export().read_bytes()
         exported = np.frombuffer(data[-STEP.nbytes :], np.float32).reshape(STEP.shape)
         assert np.linalg.norm(exported - start - progress) < 0.15 * np.linalg.norm(progress)
+
+
+def test_a_far_faster_region_that_joins_is_not_taken_for_the_end_of_an_outage(tmp_path):
+    with LocalRun(tmp_path / "run", hub="beat = 1") as run:
+        slow = run.join(ArraySite, {"w": np.zeros_like(STEP)})
+        step_until(lambda: slow.version.number >= 4, lambda: (slow.step(1000), time.sleep(0.2)))
+        fast = run.join(ArraySite, {"w": np.zeros_like(STEP)}, region="south")
+
+        def train():
+            slow.step(1000)
+            for _ in range(50):
+                fast.step(1)
+                time.sleep(0.004)
+
+        step_until(lambda: slow.version.number >= 9, train)
+        entries = map(json.loads, headwater_command("ledger", run.folder, "--json").splitlines())
+        made = [entry for entry in entries if entry["version"] and not entry["closing"]]
+        # A starved machine may have had a real one.
+        stalled = any(late["time_s"] - early["time_s"] > 3 for early, late in pairwise(made))
+        assert stalled or all(entry["outer_momentum"] > 0 for entry in made)

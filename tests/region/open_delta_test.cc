@@ -114,6 +114,17 @@ TEST_F(OpenDeltaTest, SitesThatAreKnownToReturnWaitForEachOtherAndCountInFull) {
   for (const SiteUpdate& update : both) EXPECT_FLOAT_EQ(Round({update}, 50)[0].share, 0.5F);
 }
 
+TEST_F(OpenDeltaTest, KnownBugTheRegionMakesNoMoreStepsThanSitesThatPauseInTurn) {
+  for (int round = 0; round < 100; ++round) {
+    std::vector updates{UpdateOf("one", 0), UpdateOf("two", 0)};
+    if (round < 50) updates.erase(updates.begin() + round / 25);
+    const Instant now(std::chrono::seconds(2 * round));
+    delta_.Enter(updates, 0, now);
+    delta_.EndRound(0, 2, now);
+  }
+  EXPECT_NEAR(delta_.Close(0).steps, 150, 10);
+}
+
 TEST_F(OpenDeltaTest, AWhitenedRegionCountsAsOneLargerBatch) {
   Round({UpdateOf("one", 0), UpdateOf("two", 0)}, 0);
   EXPECT_NEAR(delta_.Close(50).stride.batch, 100, 1e-6);

@@ -50,8 +50,8 @@ TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {
 }
 
 // Two regions of one site run SGD with a momentum of 0.9 from different errors. Each value has its
-// own curvature, which times the rate is up to 0.9. Returns the largest error that is left.
-float ErrorLeftWithMomentum(const RuleSettings& settings) {
+// own curvature, which times the rate is up to `stiffest`. Returns the largest error that is left.
+float ErrorLeftWithMomentum(const RuleSettings& settings, float stiffest = 0.9F) {
   constexpr int kSteps = 3000;
   const Floats zeros(kBlockValues, 0.0F);
   UpdateRule rule(settings, zeros, {0.5F, 0.5F}, 1);
@@ -61,7 +61,7 @@ float ErrorLeftWithMomentum(const RuleSettings& settings) {
   for (int now = 1; now <= kSteps; ++now) {
     for (std::size_t site = 0; site < 2; ++site) {
       for (std::size_t at = 0; at < kBlockValues; ++at) {
-        const float stiffness = 0.9F * static_cast<float>(at + 1) / kBlockValues;
+        const float stiffness = stiffest * static_cast<float>(at + 1) / kBlockValues;
         velocities[site][at] = 0.9F * velocities[site][at] - stiffness * sites[site][at];
         sites[site][at] += velocities[site][at];
         // A round closes after each even step, and its model comes one step later.
@@ -94,6 +94,11 @@ TEST(UpdateRuleTest, SitesWithMomentumSettleAtAnyPeriodAndDelayButRingWithoutThe
                              .preview_steps = 2,
                              .outer = {.pull_steps = 1, .most_pull = 1}};
   EXPECT_GT(ErrorLeftWithMomentum(no_hold), 100);
+}
+
+// One site alone bears 3.8.
+TEST(UpdateRuleTest, KnownBugSitesWithMomentumSettleAtTheRateThatOneBears) {
+  EXPECT_LT(ErrorLeftWithMomentum({.bits = 32}, 3), 0.01);
 }
 
 TEST(StudyTest, LearnsAndDoesNotDependOnTheThreads) {

@@ -70,7 +70,8 @@ class Replay:
         self._record, self._weights = record, Weights(record, version)
         self._rows = len(record.matrices) // record.scenario.stripes // COLUMNS
         self._whitens = not record.scenario.hub.keys() & {"outer_rate", "outer_momentum"}
-        self._far_steps = max(FAR_STEPS, FAR_ROUNDS * record.scenario.hub.get("round_steps", 2))
+        round_steps = int(record.scenario.hub.get("round_steps", 2))
+        self._far_steps = max(FAR_STEPS, FAR_ROUNDS * round_steps)
         self._codecs = codecs_near(record)
         self._in_doubt = _deltas_in_doubt(record)
         self._uncorrected = _never_corrected(record)

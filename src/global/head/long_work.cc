@@ -1,8 +1,30 @@
 #include "global/head/long_work.h"
 
 #include <algorithm>
+#include <vector>
+
+#include "base/median.h"
 
 namespace headwater {
+namespace {
+
+// In whole seconds, as the ledger has its times.
+double UsualPeriodS(const Ledger& ledger) {
+  constexpr VersionNumber kVersions = 8;
+  const VersionNumber newest = ledger.version().value();
+  std::vector<double> periods;
+  std::optional<double> before;
+  for (VersionNumber version = newest - std::min(newest, kVersions); version <= newest; ++version) {
+    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
+    if (!manifest.ok()) continue;
+    const auto time_s = static_cast<double>(manifest->time_s());
+    if (before) periods.push_back(time_s - *before);
+    before = time_s;
+  }
+  return LowerMedian(std::move(periods));
+}
+
+}  // namespace
 
 void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
   const Ledger& ledger = context_.ledger;
@@ -12,7 +34,10 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
 }
 
 LongWork::Work LongWork::OnSeal(const ClosedDelta& delta) {
-  const Work work{Length(delta.counted_steps), delta.base, delta.sequence};
+  Work work{Length(delta.counted_steps), delta.base, delta.sequence};
+  // A site that is far faster than the run also makes many steps, but in the usual time.
+  const double took_s = delta.counted_steps * delta.stride.step_s;
+  if (work.length > 0 && !TookLong(took_s, UsualPeriodS(context_.ledger))) work.length = 0;
   if (work.length > 0) sealed_ = work;
   // An outage must not become the usual, but a new pace must.
   own_steps_ = delta.counted_steps / std::max(1.0, work.length / 4);

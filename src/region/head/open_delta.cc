@@ -15,7 +15,6 @@ namespace headwater::regional {
 namespace {
 
 constexpr const char* kReplaced = "the region's model was replaced";
-constexpr double kShortestOutageS = 2;
 constexpr double kLongRounds = 16;
 constexpr double kFarSteps = 128;
 // What a site did in an outage counts for this many steps, if the outage ended without it.
@@ -170,7 +169,7 @@ void OpenDelta::MindOutage(Entry& entry, Instant now) const {
 
 bool OpenDelta::IsLong(const SiteUpdate& update) const {
   const auto steps = static_cast<double>(update.steps);
-  return whitens_ && steps > long_steps_ && steps * update.step_s > kShortestOutageS;
+  return whitens_ && steps > long_steps_ && TookLong(steps * update.step_s);
 }
 
 // Whether most of its steps were made before the reunion began.

@@ -1,11 +1,12 @@
 """Kinds of model and loop, each against running hubs. CUDA cases run where there is a device."""
 
+import json
 import time
 
 import headwater
 import pytest
 import torch
-from local_run import PATIENCE_S, LocalRun, step_until
+from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from loops import DEVICES
 from safetensors.torch import load_file, load_model
 from torch import nn
@@ -87,6 +88,24 @@ def test_autocast_with_skipped_steps(run, device):
     leader, _ = assert_a_follower_learns(run, lambda: nn.Linear(8, 8).to(device), train)
     assert any(skipped)
     assert all(receipt.delta for receipt in leader.site.receipts)
+
+
+@pytest.mark.parametrize(
+    "fused",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="it skips inside", strict=True))],
+)
+def test_a_step_that_the_scaler_skips_is_not_counted(run, fused):
+    model = nn.Linear(8, 8)
+    optimizer = torch.optim.AdamW(model.parameters(), fused=fused)
+    site = run.join(headwater.join, model, optimizer, tokens_per_step=10)
+    scaler = torch.amp.GradScaler("cpu")
+    for factor in (1, torch.inf, 1):
+        scaler.scale(factor * model(torch.ones(8)).sum()).backward()
+        scaler.step(optimizer)
+        scaler.update()
+        optimizer.zero_grad()
+    site.leave(PATIENCE_S)
+    assert json.loads(headwater_command("members", run.folder, "--json"))["applied_tokens"] == 20
 
 
 def test_gradient_accumulation_counts_optimizer_steps(tmp_path, device):

@@ -1,0 +1,10 @@
+# SGD with momentum diverges at rates that one site bears (open)
+
+**Found by** [the project's own analysis](../ringing.md). In rounds of two steps the limit is a quarter of one site's rate. A momentum of 0.99 isn't covered.
+
+**Cause.** A correction that comes a step late feeds the optimizer's own oscillation.
+
+**Tried,** in virtual time. Merging a tenth of each correction a step raised a bowl's stable rate from 3 to 8 times its default. A momentum of 0.99 converged with a tenth of the pull.
+They cost SGD on text 0.024 and 0.05 of loss, so they suit only the sites that need them. Those would have to report their momentum, and keep another vector.
+
+**Test.** `UpdateRuleTest.KnownBugSitesWithMomentumSettleAtTheRateThatOneBears`.

@@ -1,0 +1,88 @@
+// Open limits of the default rule, each against what one site or data-parallel training gives.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+
+#include "numeric/kernels.h"
+#include "study/update_rule.h"
+
+namespace headwater::lab {
+namespace {
+
+// A region's change of one value, in a round that ends at `now`.
+using Change = std::function<float(std::size_t region, int now, std::size_t at, float value)>;
+
+// The closing version of a run in rounds of one step, from zeros.
+Floats Export(const RuleSettings& settings, std::size_t regions, int steps, const Change& change) {
+  const Floats zeros(kBlockValues, 0.0F);
+  UpdateRule rule(settings, zeros, std::vector(regions, 1 / static_cast<float>(regions)), 1);
+  std::vector changes(regions, zeros);
+  for (int now = 1; now <= steps; ++now) {
+    for (std::size_t region = 0; region < regions; ++region) {
+      for (std::size_t at = 0; at < kBlockValues; ++at) {
+        changes[region][at] = change(region, now, at, rule.regional(region)[at]);
+      }
+    }
+    rule.CloseRound(now, changes);
+  }
+  rule.Close();
+  return rule.acknowledged();
+}
+
+float HeldOfTheLastSteps(int steps) {
+  const auto change = [steps](std::size_t, int now, std::size_t at, float) {
+    return at > 0 ? 1.0F : now > steps - 20 ? 0.05F : 0;
+  };
+  return Export({.bits = 32}, 1, steps, change)[0];
+}
+
+TEST(Limits, TheExportOfAShortRunHoldsItsLastSteps) { EXPECT_GT(HeldOfTheLastSteps(150), 0.9); }
+
+TEST(Limits, KnownBugTheExportOfALongRunHoldsItsLastSteps) {
+  EXPECT_GT(HeldOfTheLastSteps(1300), 0.9);
+}
+
+// With no noise. One site alone leaves under 1e-5.
+float ErrorLeftInABowl(double version_steps) {
+  const auto bottom = [](std::size_t at) { return std::sin(static_cast<float>(at)); };
+  const auto change = [&](std::size_t, int, std::size_t at, float value) {
+    return 0.05F * (bottom(at) - value);
+  };
+  const Floats weights =
+      Export({.version_steps = version_steps, .delay_steps = version_steps + 2.7}, 4, 1500, change);
+  float most = 0;
+  for (std::size_t at = 0; at < kBlockValues; ++at) {
+    most = std::max(most, std::abs(weights[at] - bottom(at)));
+  }
+  return most;
+}
+
+TEST(Limits, ShortVersionsReachTheBottomOfABowl) { EXPECT_LT(ErrorLeftInABowl(8), 0.005); }
+
+TEST(Limits, KnownBugLongVersionsReachTheBottomOfABowl) { EXPECT_LT(ErrorLeftInABowl(200), 0.005); }
+
+// Data-parallel Adam moves both as far.
+TEST(Limits, KnownBugAValueThatOneRegionTrainsMovesLikeOneThatAllTrain) {
+  const auto change = [](std::size_t region, int, std::size_t at, float) {
+    return at > 0 || region == 0 ? 1.0F : 0;
+  };
+  const Floats weights = Export({.bits = 32}, 4, 400, change);
+  EXPECT_GT(weights[0], 0.5 * weights[1]);
+}
+
+// One region's data pulls to 0. The other's pulls to 1, in three times as many steps.
+float SayOfTheFasterRegion(double version_steps) {
+  const auto change = [](std::size_t region, int now, std::size_t, float value) {
+    return region == 1 ? 0.01F * (1 - value) : now % 3 == 0 ? -0.01F * value : 0;
+  };
+  return Export({.bits = 32, .version_steps = version_steps, .delay_steps = version_steps}, 2,
+                10'000, change)[0];
+}
+
+TEST(Limits, KnownBugAFasterRegionHasItsSayInLongVersions) {
+  EXPECT_NEAR(SayOfTheFasterRegion(48), 0.75, 0.01);
+}
+
+}  // namespace
+}  // namespace headwater::lab
