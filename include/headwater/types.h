@@ -75,13 +75,6 @@ struct Progress {
   Unit unit = Unit::kUnknown;  // Of `tokens`. The first work in a version sets it.
 };
 
-// What the ledger has of one site: of all its launches under one name in one region.
-struct OwnWork {
-  std::uint64_t steps = 0;  // These two are in versions.
-  std::uint64_t tokens = 0;
-  std::uint64_t refused_tokens = 0;  // Trained on, but refused or lost with a hub.
-};
-
 enum class DType {
   kFloat32,
   kBFloat16,

@@ -6,7 +6,7 @@
 
 **Cause.** The hub sent the site's past at once, though the delta that held the update was still pending.
 
-**Fix.** The past now waits for the same condition as the site's own work: all that this hub has taken from that name is judged. That also covers a site that
+**Fix.** The past now waits until all that this hub has taken from that name is judged. That also covers a site that
 returns from another head. A hub says that it remembers a session only if it has had its Offer, so a forgotten one never sends an update twice.
 
 **Test.** `ReceiptBook.TellsASessionThatItForgotItsPastOnlyOnceItsUpdateIsJudged`.

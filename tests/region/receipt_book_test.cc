@@ -38,36 +38,6 @@ TEST(ReceiptBook, HoldsReceiptsButNotRefusalsBackUntilTheGrant) {
   EXPECT_TRUE(TakeReceipts(book).empty());
 }
 
-TEST(ReceiptBook, TellsARestartedSiteItsOwnWorkOnceItsLastUpdateIsJudged) {
-  ReceiptBook book(0);
-  Books books;
-  book.Grant(1);
-  book.Connect(kRank);
-  book.Taken({.site = kRank.name, .sources = {{kSession, 1}}});
-  book.Disconnect(kSession);
-  const Applicant again{.name = kRank.name, .session = kSession + 1};
-  book.Connect(again);
-  const auto told = [&] {
-    const std::vector<proto::ToSite> due = book.TakeDue(again, books);
-    const auto found = std::ranges::find_if(due, &proto::ToSite::has_own_work);
-    return found == due.end() ? "nothing" : found->own_work().ShortDebugString();
-  };
-  EXPECT_EQ(told(), "nothing");
-  book.Settle({.site = kRank.name, .sources = {{kSession, 1}}, .sequence = 1}, 1);
-  EXPECT_EQ(told(), "nothing");
-
-  TallyWriter tally;
-  tally.Add({kRank.name, kSession}, 1, 30, 3);
-  tally.AddRefused({kRank.name, kSession}, 1, 20);
-  proto::Judgement judgement;
-  *judgement.mutable_delta() = ToProto(DeltaId{0, 1, 1});
-  *judgement.mutable_tally() = tally.Close();
-  judgement.set_applied(true);
-  books.Take(judgement);
-  EXPECT_EQ(told(), "steps: 3 tokens: 30 refused_tokens: 20");
-  EXPECT_EQ(told(), "nothing");
-}
-
 TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {
   ReceiptBook book(0);
   book.Connect(kRank);

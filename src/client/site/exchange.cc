@@ -151,9 +151,6 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
     case proto::ToSite::kPast:
       Update([&](Session& session) { session.OnPast(frame.past()); });
       return {};
-    case proto::ToSite::kOwnWork:
-      Update([&](Session& session) { session.OnOwnWork(frame.own_work()); });
-      return {};
     case proto::ToSite::kCall:
       Update([&](Session& session) { session.OnCall(frame.call()); });
       OfferIfDue();

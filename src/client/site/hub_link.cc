@@ -88,7 +88,7 @@ asio::awaitable<void> HubLink::Probe(std::string address) {
   const Result<std::shared_ptr<Channel>> dialed =
       co_await Channel::Dial(tls_, address, kDialTimeout);
   if (!dialed.ok()) co_return;
-  const std::shared_ptr<Channel> channel = *dialed;
+  const std::shared_ptr<Channel>& channel = *dialed;
   asio::steady_timer limit(io_, kDialTimeout);
   limit.async_wait([channel](std::error_code /*cancelled*/) { channel->Close(); });
   proto::FromSite question;

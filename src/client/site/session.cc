@@ -175,10 +175,6 @@ Status Session::OnReceipt(const proto::Receipt& receipt) {
   return {};
 }
 
-void Session::OnOwnWork(const proto::OwnWork& work) {
-  if (!own_work_) own_work_ = {work.steps(), work.tokens(), work.refused_tokens()};
-}
-
 Fingerprints Session::constants() const {
   Fingerprints constants;
   for (TensorSpec& tensor : FromProto(hello_.model())) {

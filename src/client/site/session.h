@@ -69,7 +69,6 @@ class Session {
   Status OnReceipt(const proto::Receipt& receipt);
   void OnJudged(const proto::Judged& judged) { fates_.OnJudged(judged); }
   void OnPast(const proto::Past& past) { fates_.OnPast(past); }
-  void OnOwnWork(const proto::OwnWork& work);
   void OnRefusal(const proto::Refusal& refusal) { runs_model_ = refusal.model(); }
   // Each receipt and each fate comes once.
   std::vector<Fates::News> TakeNews() { return fates_.TakeNews(); }
@@ -101,8 +100,6 @@ class Session {
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] Fingerprints constants() const;
-  // The first that a hub has told.
-  [[nodiscard]] std::optional<OwnWork> own_work() const { return own_work_; }
   // Empty unless the hub has refused this site's model.
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
 
@@ -112,7 +109,6 @@ class Session {
   proto::Hello hello_;
   std::optional<Version> newest_;
   std::optional<proto::ModelLabel> held_;
-  std::optional<OwnWork> own_work_;
   proto::ModelSpec runs_model_;
 
   bool connected_ = false;

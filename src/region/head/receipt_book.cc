@@ -26,7 +26,7 @@ bool ReceiptBook::Connect(const Applicant& rank) {
   }
   session.awaits = {rank.awaits.begin(), rank.awaits.end()};
   std::erase_if(session.awaits, [this](const DeltaId& delta) { return delta.region != region_; });
-  session.knows_past = session.knows_own_work = false;
+  session.knows_past = session.has_heard_past = false;
   session.told_after.reset();
   NoteIncarnation(rank.incarnation);
   return !is_new;
@@ -105,17 +105,10 @@ void ReceiptBook::TellPast(const Applicant& rank, const Books& books,
   // A head that expects a later incarnation may yet get it, and hand in what it took.
   session.knows_past =
       incarnation_ >= rank.unanswered.incarnation() || open_until_ >= rank.unanswered.void_from();
-  const bool first = !std::exchange(session.knows_own_work, true);
-  if (!first && !session.knows_past) return;
+  if (std::exchange(session.has_heard_past, true) && !session.knows_past) return;
   proto::Past& past = *due.emplace_back().mutable_past() = books.PastOf(rank.name, rank.unanswered);
   past.set_complete(session.knows_past);
   past.set_incarnation(incarnation_);
-  if (!first) return;
-  const Account account = books.AccountOf(rank.name);
-  proto::OwnWork& work = *due.emplace_back().mutable_own_work();
-  work.set_steps(account.applied_steps);
-  work.set_tokens(account.applied_tokens);
-  work.set_refused_tokens(account.refused_tokens);
 }
 
 bool ReceiptBook::has_offered(std::uint64_t session) const {

@@ -71,9 +71,9 @@ class ReceiptBook {
     std::uint64_t taken = 0;
     std::deque<Entry> entries;
     std::set<DeltaId> awaits;
-    // It is told the site's past and own work once this delta is judged. Zero if no delta need be.
+    // It is told its past once this delta is judged. Zero if no delta need be.
     std::optional<std::uint64_t> told_after;
-    bool knows_own_work = false;
+    bool has_heard_past = false;
     bool knows_past = false;  // For good.
   };
   // The updates that this hub has taken from a site, in any launch.
