@@ -2,10 +2,12 @@
 
 import atexit
 import multiprocessing.util
+import os
 import sys
 import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from multiprocessing.process import BaseProcess
 from types import FrameType
 
@@ -46,6 +48,29 @@ class Ending:
         if isinstance(leaving := sys.exc_info()[1], SystemExit):
             return leaving.code not in (None, 0)
         return bool(self._worker.f_locals.get("exitcode") != 0)
+
+
+@contextmanager
+def cancelled_at_exit(cancel: Callable[[], None]) -> Iterator[None]:
+    """For a wait that a daemon thread may still be in, using OpenSSL, when its process ends."""
+    pid, is_over, is_exiting = os.getpid(), threading.Event(), threading.Event()
+
+    def at_exit() -> None:
+        if os.getpid() == pid:
+            is_exiting.set()
+            cancel()
+            is_over.wait()
+
+    atexit.register(at_exit)
+    try:
+        yield
+    finally:
+        atexit.unregister(at_exit)
+        if was_cancelled := is_exiting.is_set():
+            cancel()  # The wait may have succeeded meanwhile.
+        is_over.set()
+        if was_cancelled:
+            raise SystemExit  # It ends the thread without a word.
 
 
 def _worker_frame() -> FrameType | None:

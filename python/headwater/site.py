@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 from headwater import _native
 from headwater.batches import digest_of
 from headwater.clock import Clock, Lead, Reading, Schedule, lead_of
-from headwater.ending import Ending
+from headwater.ending import Ending, cancelled_at_exit
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import EventPump, Record, say
 from headwater.records import Progress, Receipt, Version
@@ -76,7 +76,9 @@ class Site:
         self._record.add("start", name=self.name, pid=self._pid, newest_seen=seen and seen[0])
         self._pump.start()
         try:
-            native.join(settings.hub, settings.credentials, self.name, rank, ranks, seen, overlap)
+            with cancelled_at_exit(native.close):
+                hub, credentials = settings.hub, settings.credentials
+                native.join(hub, credentials, self.name, rank, ranks, seen, overlap)
         except BaseException:
             self._final = Version(0, ""), Progress(0, 0)
             self._stop()

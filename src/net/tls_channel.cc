@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "net/other_protocol.h"
 
 namespace headwater {
 namespace {
@@ -50,6 +51,20 @@ const BIO_METHOD* AppendToBytes() {
 Error Oversized(std::size_t header_bytes, std::size_t body_bytes) {
   return {ErrorCode::kInvalid, "oversized frame: a header of " + std::to_string(header_bytes) +
                                    " bytes and a body of " + std::to_string(body_bytes)};
+}
+
+// Ours of the peer's, or the peer's of ours.
+bool IsCertificateFailure(int reason) {
+  constexpr std::array kReasons{SSL_R_CERTIFICATE_VERIFY_FAILED,
+                                SSL_R_SSLV3_ALERT_BAD_CERTIFICATE,
+                                SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED,
+                                SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED,
+                                SSL_R_SSLV3_ALERT_CERTIFICATE_UNKNOWN,
+                                SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE,
+                                SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED,
+                                SSL_R_TLSV1_ALERT_DECRYPT_ERROR,
+                                SSL_R_TLSV1_ALERT_UNKNOWN_CA};
+  return std::ranges::find(kReasons, reason) != kReasons.end();
 }
 
 // Keeps a rare large header from pinning its memory.
@@ -168,10 +183,14 @@ Error TlsChannel::Refusal() const {
     return {ErrorCode::kUnavailable,
             "what answers there is not a hub (" + TakeOpenSslError() + ")"};
   }
+  if (!version && SSL_is_server(ssl_.get()) == 0 &&
+      !IsCertificateFailure(ERR_GET_REASON(ERR_peek_last_error()))) {
+    return {ErrorCode::kUnavailable, "the TLS handshake was damaged (" + TakeOpenSslError() + ")"};
+  }
   return {ErrorCode::kRefused,
           "TLS handshake refused (" + TakeOpenSslError() + "): " +
-              (version ? "the two sides speak different protocol versions, and this one " +
-                             std::string(kProtocol) + "; use the same release"
+              (version ? std::string(kOtherProtocol) + ", and this one " + std::string(kProtocol) +
+                             "; use the same release"
                        : "both sides need credentials from the same run's authority")};
 }
 

@@ -48,6 +48,13 @@ class ScriptedHub {
     EXPECT_TRUE(Await(channel_->Write(frame, body)).ok());
   }
 
+  // It may fail.
+  void WriteHeartbeat() {
+    proto::ToSite frame;
+    frame.mutable_heartbeat();
+    std::ignore = Await(channel_->Write(frame, {}));
+  }
+
   // A Model, and then `value` for all of `runs`.
   void WritePart(const proto::Model& model, const std::vector<Range>& runs, float value) {
     proto::ToSite frame;

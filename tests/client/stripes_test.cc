@@ -53,8 +53,8 @@ class Stripes : public testing::TestWithParam<std::uint64_t> {
     welcome.set_hub_nonce(5);
     welcome.set_bits(32);
     welcome.set_model_bits(32);
-    welcome.set_heartbeat_s(1);
-    welcome.set_silence_s(600);
+    welcome.set_heartbeat_s(silence_s_ / 10);
+    welcome.set_silence_s(silence_s_);
     welcome.set_ticket(77);
     for (StripeId stripe = 0; stripe < stripes; ++stripe) {
       welcome.add_stripe_addresses(hubs_[stripe].address());
@@ -111,6 +111,7 @@ class Stripes : public testing::TestWithParam<std::uint64_t> {
   const std::string credential_ = testing::TempDir() + "site-" + std::to_string(RandomNonce());
   TestAuthority authority_;
   std::deque<ScriptedHub> hubs_;
+  double silence_s_ = 600;
   std::atomic<bool> interrupted_ = false;
   std::atomic<int> models_ = 0;
   std::future<Result<std::unique_ptr<Site>>> joining_;
@@ -171,6 +172,26 @@ TEST_P(Stripes, LosingOneStripeEndsAllConnectionsAndTakesNoPartOfTheModel) {
   ASSERT_TRUE(site_->Step(0).ok());
   EXPECT_EQ(x_.front(), 1);
   EXPECT_EQ(models_, 1);
+}
+
+TEST_P(Stripes, APartThatStallsEndsAllConnectionsThoughTheHeadIsHeard) {
+  silence_s_ = 1;
+  StartJoin(hubs_[0].address());
+  ASSERT_TRUE(hubs_[0].Accept().has_hello());
+  Welcome(hubs_[0]);
+  WritePart(0, 1, 0);
+  auto hung_up = std::async(std::launch::async, [this] {
+    Bytes body;
+    hubs_[1].Accept();
+    hubs_[2].Accept();
+    return hubs_[2].Read(body).kind_case() == proto::FromSite::KIND_NOT_SET;
+  });
+  for (const Instant deadline = Clock::now() + 60s;
+       hung_up.wait_for(50ms) != std::future_status::ready;) {
+    ASSERT_LT(Clock::now(), deadline);
+    hubs_[0].WriteHeartbeat();
+  }
+  EXPECT_TRUE(hung_up.get());
 }
 
 TEST_P(Stripes, APartOfAnotherRoundIsNeverMixedIn) {

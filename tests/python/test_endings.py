@@ -126,3 +126,27 @@ assert [each.verdict for each in site.receipts] == ["applied"], site.receipts
         os.close(reader)
         program += "os._exit(0)"  # Python itself fails if it can't flush.
     output_of(run.python("-c", program, stderr=stderr))
+
+
+WAITS_IN_A_THREAD = """
+import atexit, logging, sys, threading, numpy, headwater
+
+class Hears(logging.Handler):
+    def emit(self, record):
+        is_dialing.set()
+
+is_dialing = threading.Event()
+logging.getLogger("headwater").addHandler(Hears())
+weights = numpy.zeros(300, numpy.float32)
+thread = threading.Thread(target=headwater.ArraySite, args=[{"w": weights}], daemon=True)
+atexit.register(lambda: (thread.join(20), print("waits" if thread.is_alive() else "over")))
+thread.start()
+is_dialing.wait()
+"""
+
+
+def test_a_join_that_still_dials_is_ended_before_the_process_is(run):
+    run.stop()
+    process = run.python("-c", WAITS_IN_A_THREAD)
+    assert process.communicate(timeout=PATIENCE_S) == ("over\n", "")
+    assert process.returncode == 0

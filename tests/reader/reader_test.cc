@@ -5,6 +5,7 @@
 #include <random>
 
 #include "client/reader/blocking_channel.h"
+#include "net/relay.h"
 #include "proto/reader.pb.h"
 #include "reader/fake_hub.h"
 
@@ -30,6 +31,12 @@ TEST_F(ReaderTest, ReadsTheModelTensorByTensor) {
   EXPECT_THAT(model->values.at(0), testing::ElementsAre(150'023, 150'024, 150'025));
   EXPECT_EQ(model->values.at(1).size(), 150'000);
   EXPECT_EQ(model->values.at(1).back(), 150'006);
+}
+
+TEST_F(ReaderTest, WaitsForAFrameThatTakesLongerThanTheTimeoutToFlowIn) {
+  const Relay relay(head_.address(), 150ms);
+  const auto model = hub_.Open(2s, relay.address())->ReadNewest();
+  EXPECT_TRUE(model.ok()) << model.error().message;
 }
 
 TEST_F(ReaderTest, RefusesValuesThatFailTheirDigest) {

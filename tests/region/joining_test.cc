@@ -127,6 +127,13 @@ TEST_P(Joining, ACredentialHoldsForItsRegionAndName) {
   EXPECT_EQ(join("oslo", "anna"), "");
 }
 
+TEST_P(Joining, ANameThatIsNotUtf8FailsAtOnce) {
+  TestHub hub = MakeHub();
+  hub.Begin(0);
+  EXPECT_THAT(TestSite(hub, "z\xfcrich").Join().error().message, HasSubstr("valid UTF-8"));
+  EXPECT_TRUE(TestSite(hub, "z\xc3\xbcrich").Join().ok());
+}
+
 TEST_P(Joining, ASiteWaitsForTheVersionThatItHasSeen) {
   TestHub hub = MakeHub();
   hub.Begin(1);

@@ -110,6 +110,24 @@ TEST_F(SlowJoin, OutlastsTheKeptDifferences) {
   EXPECT_GT(round, 2 * ModelFeed::kDifferences);
 }
 
+TEST_F(SlowJoin, EndsEvenIfEachTransferOutlastsTheKeptDifferences) {
+  feed.Subscribe(1, {});
+  std::vector<std::uint32_t> portions;  // That each transfer is one of.
+  for (int turn = 0; turn < 100 && !feed.has_model(1); ++turn) {
+    const ModelFeed::Effects effects = feed.Advance();
+    if (effects.copy) feed.Copied(round);
+    for (const auto& [to, header] : effects.transfers) {
+      portions.push_back(header.portions());
+      for (std::size_t passed = 0; passed <= ModelFeed::kDifferences; ++passed) Publish();
+      feed.Sent(to);
+    }
+  }
+  EXPECT_THAT(portions, ElementsAre(kMostPortions, kMostPortions, 1));
+  feed.Unsubscribe(1);
+  feed.Subscribe(2, {});
+  EXPECT_EQ(Fetch(2, 100), kMostPortions);
+}
+
 TEST_F(SlowJoin, KeepsTheFeedBusyBetweenPortions) {
   feed.Subscribe(1, {});
   EXPECT_FALSE(feed.busy());

@@ -1,8 +1,17 @@
 #include "client/dial/hub_dialer.h"
 
+#include <openssl/crypto.h>
+
 #include "net/coroutines.h"
+#include "net/other_protocol.h"
 
 namespace headwater {
+namespace {
+
+// A program may exit while another of its threads dials, so OpenSSL must not be torn down then.
+[[maybe_unused]] const int kKeepsOpenSsl = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+
+}  // namespace
 
 asio::awaitable<HubDialer::Outcome> HubDialer::Next() {
   while (outcomes_.empty()) {
@@ -29,7 +38,8 @@ void HubDialer::Found(const std::string& address) {
 asio::awaitable<void> HubDialer::Dial(std::string address, std::uint64_t search) {
   Result<std::shared_ptr<Channel>> channel = co_await Channel::Dial(tls_, address, timeout_);
   if (search != searches_) co_return;
-  if (!channel.ok() && !book_.given(address)) {
+  if (!channel.ok() &&
+      (!book_.given(address) || (searches_ > 0 && IsOtherProtocol(channel.error())))) {
     channel = Error{ErrorCode::kUnavailable, channel.error().message};
   }
   outcomes_.push_back({std::move(address), std::move(channel)});

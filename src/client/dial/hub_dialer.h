@@ -19,7 +19,7 @@ class HubDialer {
   struct Outcome {
     std::string address;
     // Only an address that the user gave can refuse for good. Another run may have taken over one
-    // that was learnt.
+    // that was learnt. Once a hub has been found, a stranger's word on the protocol can't either.
     Result<std::shared_ptr<Channel>> channel;
   };
 

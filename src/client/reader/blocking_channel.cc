@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "net/arrivals.h"
+
 namespace headwater {
 namespace {
 
@@ -44,8 +46,11 @@ Status BlockingChannel::Finish(asio::awaitable<Status> operation) {
   });
   io_.restart();
   // Dials that lost their race may still be under way, so `io_` needn't run out of work.
-  const Instant deadline = Clock::now() + timeout_;
-  while (!finished && io_.run_one_until(deadline) > 0) {
+  for (Duration quiet{}; !finished && quiet < timeout_;) {
+    const Instant deadline = Clock::now() + (timeout_ - quiet);
+    while (!finished && io_.run_one_until(deadline) > 0) {
+    }
+    quiet = channel_ ? SinceDataArrived(channel_->socket().native_handle()) : timeout_;
   }
   timed_out_ = !finished && channel_;
   if (timed_out_) channel_->Close();

@@ -11,7 +11,7 @@ namespace headwater {
 // Runs its connection on the calling thread. Every failure closes it.
 class BlockingChannel {
  public:
-  // `timeout` bounds each Read and Write.
+  // `timeout` bounds each silence in a Read or a Write.
   explicit BlockingChannel(Duration timeout) : timeout_(timeout) {}
 
   // Takes the next outcome of a dialer that runs on io(), and says whose it is.

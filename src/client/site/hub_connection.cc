@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/try.h"
+#include "net/arrivals.h"
 #include "net/frame_loop.h"
 
 namespace headwater {
@@ -19,6 +20,8 @@ constexpr Duration kHeartbeatUntilWelcome = 250ms;
 constexpr Duration kRefusalWithin = 100ms;
 // The protocol has a few frames in flight at most, so more means that the hub has stopped reading.
 constexpr std::size_t kMaxQueuedFrames = 256;
+// In units of T. The head's heartbeats go on while a stripe's part of a model stands still.
+constexpr int kStallSilences = 6;
 constexpr double kMaxSilenceS = 86'400;
 constexpr const char* kUnanswered =
     "it hung up without an answer, as it does while it lacks a stripe. If that lasts, check "
@@ -36,6 +39,11 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
   Lane(std::shared_ptr<HubConnection> hub, std::size_t part)
       : FrameLoop(hub->over_.get_executor()), hub_(std::move(hub)), part_(part) {}
 
+  void Start(std::shared_ptr<Channel> channel) {
+    descriptor_ = channel->socket().native_handle();
+    FrameLoop::Start(std::move(channel));
+  }
+
   void Send(proto::FromSite frame) {
     Queue({std::move(frame)});
     Bound();
@@ -52,6 +60,10 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
     std::shared_ptr<Upload> upload;
     Range runs_left;
   };
+
+  Duration quiet_for() {
+    return closed() ? silent_for() : std::min(silent_for(), SinceDataArrived(descriptor_));
+  }
 
   void Bound() {
     if (queued() + uploads_.size() <= kMaxQueuedFrames) return;
@@ -88,9 +100,12 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
 
   // A firewall would forget a stripe's connection while the site pauses, as for an evaluation.
   void OnTick() override {
-    const auto silent = [this](const auto& lane) { return lane->silent_for() > hub_->silence_; };
+    const auto silent = [this](const auto& lane) { return lane->quiet_for() > hub_->silence_; };
+    if (part_ == 0 || !hub_->handler_.TakesModel(part_)) idle_at_ = awake();
     if (part_ == 0 && std::ranges::all_of(hub_->lanes_, silent)) {
       hub_->End({ErrorCode::kUnavailable, "the hub has gone silent"});
+    } else if (std::min(awake() - idle_at_, quiet_for()) > kStallSilences * hub_->silence_) {
+      Close({ErrorCode::kUnavailable, "its part of a model has stalled"});
     } else if (queued() <= (part_ == 0 ? 1 : 0)) {
       proto::FromSite frame;
       *frame.mutable_heartbeat() = part_ == 0 ? hub_->handler_.Heartbeat() : proto::Heartbeat();
@@ -103,6 +118,8 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
   const std::shared_ptr<HubConnection> hub_;
   const std::size_t part_;
   std::deque<UploadPart> uploads_;
+  int descriptor_ = -1;
+  Duration idle_at_{};  // When it last owed no part of a model.
 };
 
 HubConnection::HubConnection(TlsContext tls, std::shared_ptr<Channel> control, Handler& handler)

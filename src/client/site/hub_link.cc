@@ -1,5 +1,6 @@
 #include "client/site/hub_link.h"
 
+#include <fmt/format.h>
 #include <pthread.h>
 
 #include <csignal>
@@ -14,6 +15,21 @@ constexpr Duration kProbeEvery = std::chrono::seconds(1);
 
 bool IsForGood(const Error& error) {
   return error.code == ErrorCode::kRefused || error.code == ErrorCode::kInvalid;
+}
+
+// A hub hangs up on one that it can't read, which would pass for an outage.
+Status CheckHello(proto::Hello hello) {
+  proto::FromSite frame;
+  *frame.mutable_hello() = std::move(hello);
+  if (frame.ByteSizeLong() > kMaxHeaderBytes) {
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("the list of tensors and this rank's parts of them takes {} bytes, and a "
+                    "hub reads at most {}",
+                    frame.ByteSizeLong(), kMaxHeaderBytes)};
+  }
+  if (proto::FromSite().ParseFromString(frame.SerializeAsString())) return {};
+  return Error{ErrorCode::kInvalid, "the names of a site and of its tensors must be valid UTF-8"};
 }
 
 }  // namespace
@@ -54,6 +70,10 @@ void HubLink::WakeReaders() {
 }
 
 asio::awaitable<void> HubLink::DialForEver() {
+  if (const Status hello = CheckHello(handler_.Hello()); !hello.ok()) {
+    handler_.OnDisconnect(hello.error(), /*for_good=*/true);
+    co_return;
+  }
   asio::steady_timer pause(io_);
   for (;;) {
     HubDialer::Outcome dialed = co_await dialer_.Next();

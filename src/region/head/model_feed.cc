@@ -86,9 +86,12 @@ void ModelFeed::Sent(ConnectionId connection) {
     if (const auto portion = std::exchange(follower.sending_portion, std::nullopt)) {
       follower.portions.set(*portion);
     }
+    if (std::exchange(follower.sending_all, false)) follower.portions.set();
     follower.portions_round = round;
     if (follower.portions.count() < portions_) return;
     follower.portions.reset();
+  } else {
+    follower.failed_tries = 0;
   }
   follower.round = round;
 }
@@ -100,30 +103,42 @@ ModelFeed::Effects ModelFeed::Advance() {
     if (follower.fetches_whole()) joining.insert(follower.site);
   }
   Portions awaited;
+  bool all_awaited = false;
   for (auto& [connection, follower] : followers_) {
     if (follower.sending || follower.round == round()) continue;
     // Portions that fell too far behind are of no use.
     if (follower.portions_round != round() && DifferenceAfter(follower.portions_round) == nullptr) {
+      if (follower.portions.any()) ++follower.failed_tries;
       follower.portions.reset();
     }
     const bool has_place = joining.contains(follower.site) || joining.size() < kWholeTransfers;
     if (const std::optional<Choice> choice = Next(follower, has_place)) {
       effects.transfers.push_back({connection, Begin(follower, *choice)});
       if (follower.fetches_whole()) joining.insert(follower.site);
+    } else if (has_place && follower.failed_tries >= kTries) {
+      all_awaited = true;
     } else if (has_place) {
       awaited |= ~follower.portions;
     }
   }
-  if (awaited.any() && CanCopy()) {
-    DropCopy();
-    // Portions take turns, so that ranks which began at different times share them.
-    do {
-      portion_ = (portion_ + 1) % portions_;
-    } while (!awaited[portion_]);
-    effects.copy = copying_ = true;
-  }
+  all_awaited = all_awaited && std::ranges::none_of(followers_, [](const auto& entry) {
+                  return entry.second.sending_all;
+                });
+  effects.copy = (awaited.any() || all_awaited) && CanCopy();
+  if (effects.copy) BeginCopy(awaited, all_awaited);
   effects.forget = std::exchange(dropped_, {});
   return effects;
+}
+
+void ModelFeed::BeginCopy(Portions awaited, bool all_awaited) {
+  DropCopy();
+  copying_ = true;
+  copies_all_ = all_awaited;
+  if (copies_all_) return;
+  // Portions take turns, so that ranks which began at different times share them.
+  do {
+    portion_ = (portion_ + 1) % portions_;
+  } while (!awaited[portion_]);
 }
 
 proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
@@ -135,9 +150,10 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
     header.set_base_round(follower.earlier->held.round);
   }
   if (choice.kind == proto::Model::WHOLE) {
-    follower.sending_portion = portion_;
-    header.set_portion(portion_);
-    header.set_portions(portions_);
+    follower.sending_portion = portion();
+    follower.sending_all = copies_all_;
+    header.set_portion(portion());
+    header.set_portions(portions());
   }
   if (follower.members == model.members) {
     header.set_same_members(true);
@@ -196,7 +212,7 @@ std::optional<ModelFeed::Choice> ModelFeed::Next(const Follower& follower,
                                                  bool whole_allowed) const {
   const Published* copied = copy_ ? Find(*copy_) : nullptr;
   if (follower.portions.any()) {
-    if (copy_ == follower.portions_round && !follower.portions[portion_]) {
+    if (copy_ == follower.portions_round && !copies_all_ && !follower.portions[portion_]) {
       return Choice{proto::Model::WHOLE, copied};
     }
     const Published* next = DifferenceAfter(follower.portions_round);
@@ -213,7 +229,8 @@ std::optional<ModelFeed::Choice> ModelFeed::Next(const Follower& follower,
              allowed(&oldest) && Holds(follower, oldest)) {
     return Choice{proto::Model::OWN, &oldest};
   }
-  if (whole_allowed && allowed(copied)) return Choice{proto::Model::WHOLE, copied};
+  const bool suits = copies_all_ == (follower.failed_tries >= kTries);
+  if (whole_allowed && suits && allowed(copied)) return Choice{proto::Model::WHOLE, copied};
   return std::nullopt;
 }
 

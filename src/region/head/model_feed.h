@@ -16,11 +16,14 @@ namespace headwater::regional {
 
 // Keeps a few differences. A rank further behind gets P itself, a portion at a time, with the
 // differences that keep its earlier portions up to date. So a join needs no copy of all of P, and
-// may take any number of rounds. All ranks that lack a portion share one copy of it.
+// may take any number of rounds. All ranks that lack a portion share one copy of it. A rank whose
+// link can't keep up with the differences gets all of P at once, though only one copy is so large.
 class ModelFeed {
  public:
   static constexpr std::size_t kDifferences = 6;
   static constexpr std::size_t kCopies = 2;
+  // A rank has so many tries at portions.
+  static constexpr int kTries = 2;
   // Of sites, since one trains only when all its ranks have the model. The rest wait, so that the
   // first can train soon and those already training keep their share.
   static constexpr std::size_t kWholeTransfers = 16;
@@ -60,8 +63,8 @@ class ModelFeed {
   [[nodiscard]] bool has_model(ConnectionId connection) const;
   [[nodiscard]] std::uint64_t round() const { return recent_.empty() ? 0 : newest().label.round; }
   // That is being copied, or was last.
-  [[nodiscard]] std::uint32_t portion() const { return portion_; }
-  [[nodiscard]] std::uint32_t portions() const { return portions_; }
+  [[nodiscard]] std::uint32_t portion() const { return copies_all_ ? 0 : portion_; }
+  [[nodiscard]] std::uint32_t portions() const { return copies_all_ ? 1 : portions_; }
 
  private:
   using Members = std::shared_ptr<const std::vector<std::string>>;
@@ -81,6 +84,8 @@ class ModelFeed {
     std::uint64_t portions_round = 0;
     std::optional<std::uint64_t> sending;  // The round on its way.
     std::optional<std::uint32_t> sending_portion;
+    bool sending_all = false;  // As the only portion.
+    int failed_tries = 0;
     std::uint64_t least_version = 0;
     std::optional<Digest> own_weights;
     std::optional<Giver> earlier;  // Its model from an earlier hub.
@@ -95,6 +100,7 @@ class ModelFeed {
   [[nodiscard]] const Published& newest() const { return recent_.back(); }
   [[nodiscard]] const Published* Find(std::uint64_t round) const;
   [[nodiscard]] bool CanCopy() const;
+  void BeginCopy(Portions awaited, bool all_awaited);
   // Empty if it needs a copy that isn't there, or must wait its turn for one.
   [[nodiscard]] std::optional<Choice> Next(const Follower& follower, bool whole_allowed) const;
   [[nodiscard]] const Published* DifferenceAfter(std::uint64_t round) const;
@@ -110,6 +116,7 @@ class ModelFeed {
   std::optional<std::uint64_t> copy_;  // Its round.
   std::vector<proto::RegionOrder::Kept> dropped_;
   bool copying_ = false;
+  bool copies_all_ = false;
 };
 
 }  // namespace headwater::regional

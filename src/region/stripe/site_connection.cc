@@ -7,6 +7,7 @@
 
 #include "base/runs.h"
 #include "base/try.h"
+#include "net/arrivals.h"
 #include "region/applicant.h"
 
 namespace headwater::regional {
@@ -40,7 +41,8 @@ SiteConnection::SiteConnection(ConnectionId id, Channel& channel, Duration silen
 
 bool SiteConnection::has_unread() const {
   int bytes = 0;
-  return ::ioctl(descriptor_, FIONREAD, &bytes) == 0 && bytes > 0;
+  return (::ioctl(descriptor_, FIONREAD, &bytes) == 0 && bytes > 0) ||
+         SinceDataArrived(descriptor_) < silence_ / 2;  // A chunk is still on its way in.
 }
 
 template <typename Change>

@@ -1,0 +1,83 @@
+// Passes TCP on to a port of this machine, and lets a test slow it down or tamper with it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "net/coroutines.h"
+
+namespace headwater {
+
+class Relay {
+ public:
+  using Tamper = std::function<void(std::string& bytes)>;
+
+  // It pauses for `pause` after each kPieceBytes, either way.
+  explicit Relay(const std::string& target, Duration pause = {})
+      : target_(kHost, std::stoi(target.substr(target.rfind(':') + 1))), pause_(pause) {
+    asio::co_spawn(io_, Accept(), asio::detached);
+    thread_ = std::thread([this] { io_.run(); });
+  }
+  ~Relay() {
+    io_.stop();
+    thread_.join();
+  }
+
+  [[nodiscard]] std::string address() const { return "127.0.0.1:" + std::to_string(port_); }
+
+  // Ends all connections. `tamper` gets the target's first bytes on the next.
+  void Cut(Tamper tamper) {
+    asio::post(io_, [this, tamper = std::move(tamper)] {
+      tamper_ = tamper;
+      for (const Socket& socket : std::exchange(sockets_, {})) socket->close();
+    });
+  }
+
+ private:
+  using Socket = std::shared_ptr<asio::ip::tcp::socket>;
+  static constexpr std::size_t kPieceBytes = 4096;
+  static inline const asio::ip::address kHost = asio::ip::address_v4::loopback();
+
+  asio::awaitable<void> Accept() {
+    for (;;) {
+      const Socket caller = std::make_shared<Socket::element_type>(io_);
+      const Socket callee = std::make_shared<Socket::element_type>(io_);
+      co_await acceptor_.async_accept(*caller, asio::use_awaitable);
+      callee->connect(target_);
+      sockets_.push_back(caller);
+      sockets_.push_back(callee);
+      asio::co_spawn(io_, Move(caller, callee, nullptr), asio::detached);
+      asio::co_spawn(io_, Move(callee, caller, std::exchange(tamper_, nullptr)), asio::detached);
+    }
+  }
+
+  asio::awaitable<void> Move(Socket from, Socket to, Tamper tamper) {
+    asio::steady_timer timer(io_);
+    asio::error_code error;
+    auto token = asio::redirect_error(asio::use_awaitable, error);
+    while (!error) {
+      std::string bytes(kPieceBytes, '\0');
+      const std::size_t size = co_await from->async_read_some(asio::buffer(bytes), token);
+      if (error) break;
+      bytes.resize(size);
+      if (tamper) std::exchange(tamper, nullptr)(bytes);
+      co_await asio::async_write(*to, asio::buffer(bytes), token);
+      co_await Wait(timer, pause_);
+    }
+    to->close(error);
+  }
+
+  asio::io_context io_;
+  asio::ip::tcp::endpoint target_;
+  Duration pause_;
+  asio::ip::tcp::acceptor acceptor_{io_, {kHost, 0}};
+  std::uint16_t port_ = acceptor_.local_endpoint().port();
+  std::vector<Socket> sockets_;
+  Tamper tamper_;
+  std::thread thread_;
+};
+
+}  // namespace headwater

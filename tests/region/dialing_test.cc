@@ -1,0 +1,49 @@
+// A site whose way to its hub is in trouble.
+#include "net/relay.h"
+#include "region/test_hub.h"
+
+namespace headwater::regional {
+namespace {
+
+// Cuts a running site off, tampers with the answer to its next dial, and expects it to come back.
+void ExpectItOutlives(const Relay::Tamper& tamper) {
+  TestHub hub;
+  hub.Begin(0);
+  Relay relay(hub.address());
+  TestSite site(hub, "site");
+  site.options.hub.address = relay.address();
+  ASSERT_TRUE(site.Join().ok());
+  std::atomic<bool> tampered = false;
+  relay.Cut([&](std::string& bytes) {
+    tamper(bytes);
+    tampered = true;
+  });
+  ASSERT_TRUE(Eventually([&] { return tampered.load(); }));
+  site.Step(1, 10, {});
+  const Status left = site.site->Leave(0ms);
+  EXPECT_TRUE(left.ok()) << left.error().message;
+}
+
+TEST(Dialing, ARunningSiteOutlivesAnHttpsServersAnswer) {
+  // The alert no_application_protocol, as in RFC 7301.
+  ExpectItOutlives([](std::string& bytes) { bytes = {21, 3, 3, 0, 2, 2, 120}; });
+}
+
+TEST(Dialing, ARunningSiteOutlivesADamagedHandshake) {
+  ExpectItOutlives([](std::string& bytes) { bytes.at(600) ^= 1; });  // In the hub's certificate.
+}
+
+// The lossless chunks of 1 MiB take over 2.5 s each way.
+TEST(Dialing, ALinkIsNotSilentWhileOneFrameTakesLongerThanT) {
+  TestHub hub(32, 2s);
+  hub.Begin(0);
+  const Relay relay(hub.address(), 10ms);
+  TestSite site(hub, "site");
+  site.options.hub.address = relay.address();
+  ASSERT_TRUE(site.Join().ok());
+  site.Step(1, 10, {});
+  EXPECT_TRUE(site.site->Leave(0ms).ok());
+}
+
+}  // namespace
+}  // namespace headwater::regional
