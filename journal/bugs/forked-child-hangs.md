@@ -11,3 +11,5 @@
 **Test.** `test_a_forked_child_ends_and_leaves_its_parents_site_alone`.
 
 **Cost.** None.
+
+A C++ child that destroyed its `Site` hung in the same way. It now leaves the exchange alone, which `Leaving.IsLeftToTheParentByAForkedChildThatDestroysItsSite` shows.

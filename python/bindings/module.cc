@@ -11,6 +11,7 @@
 #include <algorithm>
 
 #include "base/dtypes.h"
+#include "client/site/peers.h"
 #include "edits.h"
 #include "event_queue.h"
 #include "gil.h"
@@ -192,6 +193,13 @@ void BindTraining(nb::class_<PythonSite>& site) {
     const std::shared_ptr<Site> site = self.site();
     const GilRelease release;
     site->BeforeUpdate();
+  });
+  site.def("is_awaited", [](PythonSite& self) { return IsAwaited(*self.site()); });
+  site.def("seal_if_awaited", [](PythonSite& self) {
+    static_cast<void>(self.WithDevice([site = self.site()] {
+      SealIfAwaited(*site);
+      return Status();
+    }));
   });
   site.def("leave", [](PythonSite& self, std::int64_t durable_within_ms) {
     static_cast<void>(self.WithDevice([site = self.site(), durable_within_ms] {

@@ -1,4 +1,6 @@
 // Leave answers for a site's last step.
+#include <sys/wait.h>
+
 #include "region/test_hub.h"
 
 namespace headwater::regional {
@@ -53,6 +55,20 @@ TEST_F(Leaving, AgainDoesNotTakeAReceiptForAVersion) {
   site_.Step(1, 10, {});
   EXPECT_TRUE(site_.site->Leave(0s).ok());
   EXPECT_FALSE(site_.site->Leave(60s).ok());
+  EXPECT_TRUE(site_.site->Leave(0s).ok());
+}
+
+TEST_F(Leaving, IsLeftToTheParentByAForkedChildThatDestroysItsSite) {
+  site_.Step(1, 10, {});
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::alarm(60);
+    site_.site.reset();
+    ::_exit(0);
+  }
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
   EXPECT_TRUE(site_.site->Leave(0s).ok());
 }
 

@@ -21,6 +21,7 @@ from headwater.pytorch.constants import Constants
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import deal, spread
 from headwater.pytorch.inputs import Inputs
+from headwater.pytorch.lingering import Lingering
 from headwater.pytorch.memory import Memory
 from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers
@@ -99,6 +100,8 @@ class TorchSite(Site):
             cleanup.callback(self._inputs.close)
             optimizers.listen(self)
             cleanup.callback(optimizers.close)
+            if ranks.count > 1:
+                cleanup.callback(Lingering(self._lock, self._is_awaited, self._hand_in_early).close)
             _sites[inventory] = self
             cleanup.callback(_sites.pop, inventory)
             self._cleanup = cleanup.pop_all()
@@ -362,6 +365,15 @@ class TorchSite(Site):
             self._native.step(self._held_tokens, ONLY_COUNT)
             self._held_tokens = 0
         self._memory.hand_over()
+
+    def _is_awaited(self) -> bool:
+        """Whether another rank has left, and waits for this one's part of steps that are whole."""
+        is_busy = self._is_leaving or self._is_mid_step or self._is_released
+        return not is_busy and self._native.is_awaited()
+
+    def _hand_in_early(self) -> None:
+        self._before_leaving()
+        self._native.seal_if_awaited()
 
     def _after_leaving(self) -> None:
         if self._stopped_by is None:

@@ -112,7 +112,7 @@ void Session::OnCall(const proto::Call& call) {
 
 // The peer sealed by a plan that this rank has carried out too, so this rank's part is gone.
 bool Session::OnPlan() {
-  if (!peer_offered_ || !called()) return false;
+  if (!awaited()) return false;
   declines_ = true;
   return true;
 }

@@ -84,6 +84,8 @@ class Session {
 
   // Whether the hub is waiting for a new update.
   [[nodiscard]] bool called() const { return called_ && !untaken_ && !declines_; }
+  // And a peer has offered its part already.
+  [[nodiscard]] bool awaited() const { return peer_offered_ && called(); }
   [[nodiscard]] bool wants_seal() const {
     return called() && updates_ - std::max(settled_, abandoned_) < kMaxUnsettled;
   }

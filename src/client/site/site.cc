@@ -15,6 +15,7 @@
 #include "client/site/exchange.h"
 #include "client/site/host_arithmetic.h"
 #include "client/site/pace.h"
+#include "client/site/peers.h"
 #include "work/health.h"
 
 namespace headwater {
@@ -79,8 +80,25 @@ class TrainingSite final : public Site {
     if (const auto digest = options.ranks == 1 ? weights_->DigestOfModel() : std::nullopt) {
       *hello.mutable_weights() = ToProto(*digest);
     }
-    exchange_.emplace(std::move(tls), std::move(addresses),
-                      Session(std::move(hello), options.newest_seen), *weights_, events_);
+    exchange_ = std::make_unique<Exchange>(std::move(tls), std::move(addresses),
+                                           Session(std::move(hello), options.newest_seen),
+                                           *weights_, events_);
+  }
+
+  // A forked child has none of the exchange's threads, and would wait for them for ever.
+  ~TrainingSite() override {
+    if (::getpid() != process_) std::ignore = exchange_.release();
+  }
+
+  [[nodiscard]] bool awaited() const {
+    return work_.tokens > 0 && exchange_->With([](const View& view) {
+      return view.session.awaited() && view.session.reset_due() == 0;
+    });
+  }
+
+  void SealIfAwaited() {
+    FinishSeal();
+    if (!left_ && awaited()) Seal(/*overlap=*/false);
   }
 
   Status TakeFirstModel() {
@@ -320,7 +338,8 @@ class TrainingSite final : public Site {
   const std::size_t tensors_;
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
-  std::optional<Exchange> exchange_;
+  std::unique_ptr<Exchange> exchange_;
+  const pid_t process_ = ::getpid();
   bool leaving_ = false;
   bool left_ = false;
 
@@ -414,6 +433,10 @@ Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
   HW_TRY(site);
   return std::unique_ptr<Site>(*std::move(site));
 }
+
+bool IsAwaited(const Site& site) { return dynamic_cast<const TrainingSite&>(site).awaited(); }
+
+void SealIfAwaited(Site& site) { dynamic_cast<TrainingSite&>(site).SealIfAwaited(); }
 
 Result<std::unique_ptr<Site>> JoinOnDevice(const SiteOptions& options, Device& device) {
   Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, &device);

@@ -79,6 +79,19 @@ def uneven():
     site.leave(120)
 
 
+def end_apart():
+    """Rank 0 stays busy until rank 1 has left. The last of the 8 steps is in no update by then."""
+    site, step = join_sum(nn.parallel.DistributedDataParallel(Sum()))
+    site._native = MagicMock(wraps=site._native)
+    site._native.plan.return_value = False, False, 0
+    for _ in range(8):
+        step()
+    if dist.get_rank() == 1:
+        site.leave()
+    dist.barrier()
+    site.leave(120 * (dist.get_rank() == 0))
+
+
 def restart():
     """Sharded, with frozen weights that are right only once the checkpoint is loaded."""
     for fill in (1.0, 0.0):
@@ -173,5 +186,6 @@ def main(how, task):
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
+    tasks["end-apart"] = end_apart
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -46,6 +46,13 @@ def test_ranks_may_run_out_of_batches_apart_and_load_a_checkpoint_alone(any_run)
     assert_climbed(any_run, exported(any_run)["w"], 70)
 
 
+def test_a_rank_that_is_busy_after_the_loop_hands_in_its_part_when_another_leaves(run):
+    output_of(torchrun(run, 2, "ddp", "end-apart"))
+    torch.testing.assert_close(
+        exported(run)["w"], first_weights() + 8 * 2**-10, rtol=0, atol=2**-12
+    )
+
+
 def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
     output_of(torchrun(any_run, 2, "fsdp", "restart"))
     assert_climbed(any_run, exported(any_run)["w"], 60)
