@@ -8,7 +8,7 @@ took the restore, and no version ever followed. It couldn't be undone.
 **Cause.** The request and the vote trusted a digest in memory. The file was first read after the manifest was chosen.
 
 **Fix.** The asked hub's stripes read the whole checkpoint back from the disk before the wish goes to the leader. Damage is mended from
-another hub first, and with no other hub the restore is refused. The command waits for one more read of 8 bytes a value, and versions don't.
-[The journal on history](../history.md) has the other options.
+another hub first, and with no other hub the restore is refused. The command waits for two more reads of 8 bytes a value, one for the
+checksums and one for the weights' digest, and versions don't. [The journal on history](../history.md) has the other options.
 
 **Test.** `Wishes.TheOnlyCopyOfAVersionIsNotRestoredIfItHasRotted` and `Wishes.ARottenVersionIsRepairedBeforeItIsRestored`.

@@ -49,23 +49,48 @@ TEST(Wishes, AnUnpinThatReachesTheLeaderLateUndoesNoLaterPin) {
   EXPECT_EQ(run.ledger().size(), entries);
 }
 
+// Gives two hubs new disks. `recent` is then a version that only hub 0 can rebuild.
+void LeaveOneHolder(ScriptedRun& run, VersionNumber& recent) {
+  ASSERT_TRUE(run.Advance(3 * kEvery + 2) && run.Drain());
+  for (const RegionId region : {1, 2}) {
+    run.ReplaceDisk(region);
+    run.head(region).Drain(true);
+    ASSERT_TRUE(run.Until([&] { return run.head(region).agreement().voting(); }) && run.Drain());
+  }
+  recent = run.head(0).history().List()->first_recent() + 1;
+  for (const RegionId region : {1, 2})
+    ASSERT_GT(run.head(region).history().List()->first_recent(), recent);
+}
+
 TEST(Wishes, AVersionThatOnlyOneHubCanRebuildIsPinnedAndRestored) {
   for (const bool striped : {false, true}) {
     ScriptedRun run({.striped = striped});
-    ASSERT_TRUE(run.Advance(3 * kEvery + 2) && run.Drain());
-    for (const RegionId region : {1, 2}) {
-      run.ReplaceDisk(region);
-      run.head(region).Drain(true);
-      ASSERT_TRUE(run.Until([&] { return run.head(region).agreement().voting(); }) && run.Drain());
-    }
-    const VersionNumber recent = run.head(0).history().List()->first_recent() + 1;
-    for (const RegionId region : {1, 2})
-      ASSERT_GT(run.head(region).history().List()->first_recent(), recent);
+    VersionNumber recent = 0;
+    ASSERT_NO_FATAL_FAILURE(LeaveOneHolder(run, recent));
     const Status pinned = run.Wish(0, Wish::PIN, recent);
     ASSERT_TRUE(pinned.ok()) << pinned.error().message;
     EXPECT_TRUE(run.Until([&] { return run.Holds(1, recent) && run.Holds(2, recent); }));
     EXPECT_TRUE(run.Wish(1, Wish::RESTORE, recent).ok());
   }
+}
+
+TEST(Wishes, AWrongCheckpointThatTheOthersHaveCopiedIsNotRestored) {
+  ScriptedRun run({.striped = true});
+  VersionNumber recent = 0;
+  ASSERT_NO_FATAL_FAILURE(LeaveOneHolder(run, recent));
+  run.Watch([&, name = run.CheckpointOf(recent)](RegionId /*region*/) {
+    Disk::Payloads& payloads = run.world().machine(0).disk.stripes.at(1);
+    if (!payloads.contains(name)) return;
+    Disk::Shard& shard = payloads.at(name).shards.front();
+    if (shard.bytes && !shard.forged)
+      shard = {.bytes = MakeBlob(Bytes(shard.bytes->size(), std::byte{})), .forged = true};
+  });
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, recent).ok());
+  const Status refused = run.Wish(1, Wish::RESTORE, recent);
+  ASSERT_FALSE(refused.ok());
+  EXPECT_THAT(refused.error().message, HasSubstr("other weights"));
+  run.Pass(5);
+  EXPECT_EQ(run.ledger().tip().restored_at, 0);
 }
 
 // Its steps are deleted with the next checkpoint, while the wish is on its way.

@@ -15,6 +15,7 @@
 #include "cli/disks/stripe_replay.h"
 #include "cli/output.h"
 #include "global/leader/history.h"
+#include "global/stripe/archive.h"
 #include "proto/agreement.pb.h"
 #include "store/machine_disk.h"
 
@@ -224,7 +225,7 @@ Status CopyCheckpoint(const Ledger& ledger, std::uint64_t version, const Checkpo
       const Result<Bytes> bytes = part.disk->payloads->Get(part.id.name, shard);
       HW_TRY(bytes);
       HW_TRY(hub.Put(version, digests.size(), *bytes));
-      digests.push_back(DigestOf(ByteView(*bytes).first(bytes->size() / 2)));
+      digests.push_back(DigestOfWeights(*bytes));
     }
   }
   HW_TRY(CheckDigest(ledger, {version, DigestOfParts(digests)}));

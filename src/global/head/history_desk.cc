@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "base/try.h"
 #include "global/leader/history.h"
 
@@ -52,8 +53,9 @@ Status HistoryDesk::Ask(const proto::Wish& wish) {
   if (Granted(wish, tip)) return {};
   const std::pair key(wish.kind(), VersionNumber(wish.version()));
   if (wish.kind() == proto::Wish::RESTORE) HW_TRY(CheckRestore(wish.version()));
-  if (wish.kind() == proto::Wish::PIN)
-    HW_TRY(CheckPin(wish.version(), pending_.contains(key) && Prepared(pending_.at(key))));
+  const Result<bool> prepared = pending_.contains(key) ? Prepared(pending_.at(key)) : false;
+  HW_TRY(prepared);
+  if (wish.kind() == proto::Wish::PIN) HW_TRY(CheckPin(wish.version(), *prepared));
   Pending& pending = pending_[key];
   pending.wish = wish;
   pending.wish.set_pins_at(tip.pins_at);
@@ -64,6 +66,18 @@ Status HistoryDesk::Ask(const proto::Wish& wish) {
   errand.set_version(wish.version());
   errand.set_read(wish.kind() == proto::Wish::RESTORE);
   return {};
+}
+
+// Hubs may have copied a checkpoint from the only one that could make it, so only the version's own
+// digest shows that it is right.
+Result<bool> HistoryDesk::Prepared(const Pending& pending) const {
+  if (!pending.errand) return true;
+  const std::optional<std::vector<Digest>> digests = reports_.Outcome(*pending.errand);
+  const std::optional<Digest> right = context_.ledger.Attested(pending.wish.version());
+  if (!digests || !pending.errand->read() || !right || *right == DigestOfParts(*digests))
+    return digests.has_value();
+  return Refusal("the checkpoint of version {} has other weights than the hubs computed for it",
+                 pending.wish.version());
 }
 
 Status HistoryDesk::CheckRestore(VersionNumber version) const {
@@ -139,7 +153,8 @@ void HistoryDesk::Describe(proto::Report& report) const {
   reports_.DescribeKept(report);
   report.set_history(context_.config.history);
   for (const auto& [key, pending] : pending_) {
-    if (context_.now() - pending.asked_at < kWishLasts && Prepared(pending) &&
+    const Result<bool> prepared = Prepared(pending);
+    if (context_.now() - pending.asked_at < kWishLasts && prepared.ok() && *prepared &&
         !Granted(pending.wish, context_.ledger.tip())) {
       *report.mutable_wish() = pending.wish;
     }

@@ -38,9 +38,8 @@ class HistoryDesk {
   // `held` says that the stripes keep the version for this wish.
   [[nodiscard]] Status CheckPin(VersionNumber version, bool held) const;
   [[nodiscard]] Status CheckNotLost(VersionNumber version) const;
-  [[nodiscard]] bool Prepared(const Pending& pending) const {
-    return !pending.errand || reports_.Did(*pending.errand);
-  }
+  // Whether its errand is done. Fails if that has found the wrong weights.
+  [[nodiscard]] Result<bool> Prepared(const Pending& pending) const;
 
   const HeadContext& context_;
   const StripeReports& reports_;

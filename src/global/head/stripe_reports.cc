@@ -68,10 +68,15 @@ bool StripeReports::LostKept(VersionNumber version) const {
   });
 }
 
-bool StripeReports::Did(const proto::Errand& errand) const {
-  return All([&errand](const Report& report) {
-    return std::ranges::count(report.errands_done(), errand.serial()) > 0;
-  });
+std::optional<std::vector<Digest>> StripeReports::Outcome(const proto::Errand& errand) const {
+  std::vector<Digest> digests;
+  for (const Report& report : reports_) {
+    const auto done =
+        std::ranges::find(report.errands_done(), errand.serial(), &proto::ErrandDone::serial);
+    if (done == report.errands_done().end()) return std::nullopt;
+    for (const proto::Digest& digest : done->shard_digests()) digests.push_back(FromProto(digest));
+  }
+  return digests;
 }
 
 void StripeReports::DescribeKept(proto::Report& report) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "headwater/types.h"
 #include "proto/stripe.pb.h"
 
 namespace headwater {
@@ -28,7 +29,8 @@ class StripeReports {
   [[nodiscard]] bool LackKept(VersionNumber version) const;
   // Whether one lacks it, and can get it only from another hub.
   [[nodiscard]] bool LostKept(VersionNumber version) const;
-  [[nodiscard]] bool Did(const proto::Errand& errand) const;
+  // Once all have done it, the digests of the shards that they read.
+  [[nodiscard]] std::optional<std::vector<Digest>> Outcome(const proto::Errand& errand) const;
   // Adds the kept versions that every stripe has stored, and that the ledger has no payload for.
   void DescribeKept(proto::Report& report) const;
   [[nodiscard]] bool disk_failing() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "base/digest.h"
 
 namespace headwater {
 namespace {
@@ -56,6 +57,8 @@ Parcel ShardParcel(const PayloadId& id, std::uint32_t shard, Blob body, bool fet
           .order = ParcelOrder(id.version, shard, /*piece=*/false),
           .group = fetched ? 0 : SliceGroup(id.name)};
 }
+
+Digest DigestOfWeights(ByteView shard) { return DigestOf(shard.first(shard.size() / 2)); }
 
 Result<Shards> ReadPayload(PayloadStore& store, const PayloadId& id) {
   Shards payload;

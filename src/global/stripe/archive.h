@@ -19,6 +19,9 @@ PayloadId FromProto(const proto::PayloadId& id);
 // The parcel that carries one shard of a payload.
 Parcel ShardParcel(const PayloadId& id, std::uint32_t shard, Blob body, bool fetched);
 
+// Of a checkpoint's shard, whose second half is momentum.
+Digest DigestOfWeights(ByteView shard);
+
 // Reads a whole payload. For a job.
 Result<Shards> ReadPayload(PayloadStore& store, const PayloadId& id);
 

@@ -94,8 +94,7 @@ void Checkpointer::Check(std::uint32_t first, const Shards& shards) {
       [writing = writing_, first, shards] {
         std::uint32_t shard = first;
         return writing->shard_digests.empty() || std::ranges::all_of(shards, [&](const Blob& both) {
-                 return DigestOf(ByteView(*both).first(both->size() / 2)) ==
-                        writing->shard_digests[shard++];
+                 return DigestOfWeights(*both) == writing->shard_digests[shard++];
                });
       },
       [this, writing = writing_, first, shards](bool same) {

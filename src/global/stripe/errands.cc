@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/convert.h"
+#include "base/try.h"
+
 namespace headwater {
 namespace {
 
@@ -29,32 +32,48 @@ void Errands::Read(State& state) {
   if (entry == nullptr || state.busy || context_.now() < state.read_at) return;
   if (state.generation != entry->generation)
     state = {.errand = state.errand, .generation = entry->generation};
-  if (state.all_read) return;
+  const auto shard = static_cast<std::uint32_t>(state.shard_digests.size());
+  if (shard == entry->id.shards) return;
   state.busy = true;
+  PayloadStore& store = archive_.store();
+  const std::uint64_t serial = state.errand.serial();
+  if (!state.scrubbed) {
+    return context_.jobs.Run(
+        Queue::kCheckpoints,
+        [&store, name = entry->id.name, from = state.from] { return store.Scrub(name, from); },
+        [this, serial](const Result<Scrubbed>& scrubbed) {
+          if (State* going = OnRead(serial, scrubbed.ok() ? Status() : scrubbed.error())) {
+            going->from = scrubbed->next;
+            going->scrubbed = scrubbed->next == 0;
+          }
+        });
+  }
   context_.jobs.Run(
       Queue::kCheckpoints,
-      [&store = archive_.store(), name = entry->id.name, from = state.from] {
-        return store.Scrub(name, from);
+      [&store, name = entry->id.name, shard]() -> Result<Digest> {
+        const Result<Bytes> both = store.Get(name, shard);
+        HW_TRY(both);
+        return DigestOfWeights(*both);
       },
-      [this, serial = state.errand.serial()](const Result<Scrubbed>& scrubbed) {
-        if (states_.contains(serial)) OnRead(states_.at(serial), scrubbed);
+      [this, serial](const Result<Digest>& digest) {
+        if (State* going = OnRead(serial, digest.ok() ? Status() : digest.error()))
+          going->shard_digests.push_back(*digest);
       });
 }
 
-void Errands::OnRead(State& state, const Result<Scrubbed>& scrubbed) {
+Errands::State* Errands::OnRead(std::uint64_t serial, const Status& read) {
+  if (!states_.contains(serial)) return nullptr;
+  State& state = states_.at(serial);
   state.busy = false;
   context_.wake();
-  if (scrubbed.ok()) {
-    state.from = scrubbed->next;
-    state.all_read = scrubbed->next == 0;
-    return;
-  }
+  if (read.ok()) return &state;
   state.read_at = context_.now() + kReadAgain;
   const Archive::Entry* entry = Checkpoint(state);
-  if (scrubbed.error().code != ErrorCode::kUnavailable && entry != nullptr &&
+  if (read.error().code != ErrorCode::kUnavailable && entry != nullptr &&
       entry->generation == state.generation) {
     archive_.Recheck(Digest(entry->id.name));
   }
+  return nullptr;
 }
 
 void Errands::ListInUse(std::vector<Digest>& names) const {
@@ -64,9 +83,12 @@ void Errands::ListInUse(std::vector<Digest>& names) const {
 void Errands::Describe(proto::StripeReport& report) const {
   for (const auto& [serial, state] : states_) {
     const Archive::Entry* entry = Checkpoint(state);
-    const bool read = state.all_read && entry != nullptr && entry->generation == state.generation;
-    if (state.errand.read() ? read : chain_.Rebuilds(state.errand.version()))
-      report.add_errands_done(serial);
+    const bool read = entry != nullptr && entry->generation == state.generation &&
+                      state.shard_digests.size() == entry->id.shards;
+    if (state.errand.read() ? !read : !chain_.Rebuilds(state.errand.version())) continue;
+    proto::ErrandDone& done = *report.add_errands_done();
+    done.set_serial(serial);
+    for (const Digest& digest : state.shard_digests) *done.add_shard_digests() = ToProto(digest);
   }
 }
 

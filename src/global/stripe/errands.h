@@ -25,7 +25,8 @@ class Errands {
     proto::Errand errand;
     std::uint64_t generation = 0;  // Of the archive's entry that is being read.
     std::uint64_t from = 0;
-    bool all_read = false;
+    bool scrubbed = false;
+    std::vector<Digest> shard_digests;  // Of the weights, which are read once it is scrubbed.
     bool busy = false;
     Instant read_at;
   };
@@ -33,7 +34,8 @@ class Errands {
   // Null unless the errand's checkpoint is sealed.
   [[nodiscard]] const Archive::Entry* Checkpoint(const State& state) const;
   void Read(State& state);
-  void OnRead(State& state, const Result<Scrubbed>& scrubbed);
+  // Null if the errand is over, or the read has failed.
+  State* OnRead(std::uint64_t serial, const Status& read);
 
   const StripeContext& context_;
   Archive& archive_;
