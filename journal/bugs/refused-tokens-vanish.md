@@ -8,6 +8,7 @@
 
 **Fix.** A refusal names the delta that books it. The site awaits that delta's verdict, and reports the tokens again if it was lost. It cost nothing.
 
-**Test.** `SessionTest.ReportsRefusedTokensAgainIfTheirBookingIsLost`.
+**Tests.** `SessionTest.ReportsRefusedTokensAgain...`.
 
-**What is left.** A head without an incarnation names the one that it expects. If it dies before any grant and its successor gets that number, those tokens are still missing.
+**What failed.** A head without an incarnation names the one that it expects. If it died and its successor got that number, the first fix still lost those tokens. The site now
+reports them again if it never saw that incarnation granted.

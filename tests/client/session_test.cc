@@ -210,7 +210,18 @@ TEST_F(SessionTest, AsksEachNewHubForTheVerdictsThatItAwaits) {
   EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 80);
 }
 
+TEST_F(SessionTest, ReportsRefusedTokensAgainIfTheirHubNeverHadItsIncarnation) {
+  Upload();
+  IsNews("first_update: 1 last_update: 1 refusal: 'NaN' booked_in { incarnation: 1 sequence: 1 }");
+  Connect("hub_nonce: 2");
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 1"});
+  session_.OnCall({});
+  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}));
+  EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 40);
+}
+
 TEST_F(SessionTest, ReportsRefusedTokensAgainIfTheirBookingIsLost) {
+  session_.OnPast(Text{"incarnation: 1"});
   Upload();
   IsNews("first_update: 1 last_update: 1 refusal: 'NaN' booked_in { incarnation: 1 sequence: 2 }");
   Upload();

@@ -106,6 +106,12 @@ void Fates::OnPast(const proto::Past& past) {
 }
 
 void Fates::Abandon() {
+  // The hub only expected that incarnation, and its successor may be granted it.
+  std::erase_if(refused_tokens_, [this](const auto& booked) {
+    const bool lost = booked.first.incarnation > incarnation_;
+    if (lost) lost_tokens_ += booked.second;
+    return lost;
+  });
   for (auto& [update, sent] : std::exchange(unanswered_, {})) {
     if (sent.credit) {
       orphans_[update] = std::move(sent);
