@@ -94,6 +94,18 @@ def test_revocations_outlast_starting_over(lone):
     lone.advance("north")
 
 
+def test_the_next_run_on_a_machine_is_not_bound_by_an_earlier_runs_revocations(lone, tmp_path):
+    revoke(lone)
+    lone.stop("north")
+    with Hubs(tmp_path / "next", "beat = 0.2", regions=["north"]) as hubs:
+        shutil.copy(
+            lone.home("north") / "formatted/north@revoked", hubs.home("north") / "formatted"
+        )
+        hubs.serve_all()
+        hubs.site("gone", "north")
+        hubs.advance("north")
+
+
 def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
     disk = lone.home("north") / "data/north"
     credential = revoke(lone)
@@ -168,6 +180,38 @@ def test_a_hub_refuses_to_start_with_a_file_that_forgets_a_region(lone):
     lone.give("north")
     lone.serve_all()
     lone.advance("north")
+
+
+def test_a_slip_that_the_other_hubs_refused_may_be_put_right(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        output("add-region", hubs.folder, "--region=lima", "--budget-mbit-s=100")
+        hubs.give(*hubs.regions)
+        file = hubs.home("west") / "cluster.toml"
+        file.write_text(file.read_text().replace('"lima"', '"limma"'))
+        hubs.serve_all()
+        hubs.logs("west", "held up")
+        assert "refused the hub of 'north'" in hubs.log("west")
+        hubs.stop("west")
+        hubs.give("west")
+        west = hubs.serve("west")
+        eventually(lambda: west.poll() is not None or hubs.status("west").get("voting"))
+        assert west.poll() is None, hubs.log("west")
+
+
+@pytest.mark.xfail(reason="a hub records any regions that it has served with", strict=True)
+def test_a_slip_that_no_other_hub_refused_may_be_put_right(lone):
+    lone.stop("north")
+    output("add-region", lone.folder, "--region=lima", "--budget-mbit-s=100")
+    lone.give("north")
+    file = lone.home("north") / "cluster.toml"
+    file.write_text(file.read_text().replace('"lima"', '"limma"'))
+    lone.serve_all()
+    eventually((lone.home("north") / "data/north/regions").exists)
+    lone.stop("north")
+    lone.give("north")
+    north = lone.serve("north")
+    eventually(lambda: north.poll() is not None or lone.status("north").get("voting"))
+    assert north.poll() is None, lone.log("north")
 
 
 def test_a_striped_hub_renews_its_credential_without_a_restart(tmp_path):

@@ -97,8 +97,10 @@ Status CheckKnownRegions(const Path& data_dir, const ClusterConfig& config) {
         ErrorCode::kRefused,
         fmt::format("{} is from a run whose [[region]] number {} is '{}'{}, and the cluster file "
                     "doesn't say so. Put its table back: new regions go last, and one that leaves "
-                    "keeps its place with removed = true",
-                    data_dir.string(), id + 1, name, removed ? ", which was removed" : "")};
+                    "keeps its place with removed = true. If it was the earlier cluster file that "
+                    "was wrong, delete {}",
+                    data_dir.string(), id + 1, name, removed ? ", which was removed" : "",
+                    (data_dir / kKnownRegionsFile).string())};
   }
   return {};
 }

@@ -74,6 +74,8 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
   for (const Path& file : {second_copy, first_copy}) {
     if (!Exists(file)) continue;
     const Status loaded = Load(file);
+    // A whole copy that another authority signed is left from an earlier run on this machine.
+    if (file == second_copy && !loaded.ok() && loaded.error().code == ErrorCode::kInvalid) continue;
     sound = sound || loaded.ok();
     if (!loaded.ok()) Warn(damage_ = loaded.error().message);
   }
@@ -122,6 +124,8 @@ asio::awaitable<void> CredentialKeeper::Watch() {
 void CredentialKeeper::Keep() {
   const std::shared_ptr<const ClusterConfig> config = live_->get();
   if (config == noted_) return;
+  // A file that the run hasn't accepted may be a slip, which the next start puts right.
+  if (!is_in_run_ && std::ranges::none_of(config->regions, &RegionConfig::removed)) return;
   if (const Status noted = NoteKnownRegions(data_dir_, *config); !noted.ok()) {
     return Warn(noted.error().message);
   }

@@ -1,6 +1,7 @@
 // Keeps a serving machine's credential, its revocations and the removed regions current.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <random>
 #include <string>
@@ -25,6 +26,9 @@ class CredentialKeeper {
 
   // Call once the data folder is known to be this machine's. Nothing is written before.
   void Start();
+  // The hub has heard a leader, so the run has accepted its cluster file.
+  void OnLeader() { is_in_run_ = true; }
+  [[nodiscard]] bool is_in_run() const { return is_in_run_; }
 
  private:
   // Fails if the file is there, and isn't sound.
@@ -41,6 +45,7 @@ class CredentialKeeper {
   Path data_dir_;
   std::string damage_;  // If no copy of the list was sound at the start.
   std::shared_ptr<const ClusterConfig> noted_;
+  std::atomic<bool> is_in_run_ = false;
   CredentialHealth last_;
   std::map<std::string, Instant> warned_;
   asio::io_context io_{1};
