@@ -46,6 +46,12 @@ struct Tensor {
 // frozen one.
 using Fingerprints = std::map<std::string, std::vector<double>>;
 
+// What an export needs to know of such a tensor.
+struct ConstantFacts {
+  std::vector<std::string> aliases;  // The other names of a tied one.
+  bool saved = true;                 // Whether a saved model has it.
+};
+
 // The hub's word on updates `first_update` to `last_update` of this Site, which count from 1.
 struct Receipt {
   std::uint64_t first_update = 0;
@@ -93,6 +99,7 @@ struct SiteOptions {
   std::vector<Tensor> tensors;
   // The run keeps those of its first site, for every site to compare with its own.
   Fingerprints constants;
+  std::map<std::string, ConstantFacts> constant_facts;  // For those that need any.
   // A site of several processes. Together, the ranks hold every value exactly once.
   std::uint32_t rank = 0;
   std::uint32_t ranks = 1;

@@ -114,6 +114,7 @@ struct TensorSpec {
   std::vector<std::string> aliases;  // The other names of a tied tensor.
   TensorKind kind = TensorKind::kByShape;
   // Not empty for one of SiteOptions::constants. Those come last in a model, and have no values.
+  // `buffer` marks one that a saved model doesn't have.
   std::vector<double> fingerprint;
 };
 

@@ -87,7 +87,11 @@ class PythonSite {
   // After the last Add.
   void SetDevice(nb::object weights) { device_.emplace(std::move(weights), tensors_.size()); }
 
-  void AddConstants(Fingerprints constants) { constants_ = std::move(constants); }
+  void AddConstant(const std::string& name, std::vector<double> fingerprint,
+                   std::vector<std::string> aliases, bool saved) {
+    constants_[name] = std::move(fingerprint);
+    constant_facts_[name] = {std::move(aliases), saved};
+  }
 
   void SetLaunch(std::uint64_t launch) { launch_ = launch; }
 
@@ -98,6 +102,7 @@ class PythonSite {
                         .name = name,
                         .tensors = tensors_,
                         .constants = constants_,
+                        .constant_facts = constant_facts_,
                         .rank = rank,
                         .ranks = ranks,
                         .launch = launch_,
@@ -147,6 +152,7 @@ class PythonSite {
   std::vector<Array> arrays_;  // Keeps the tensors' memory alive.
   std::vector<Tensor> tensors_;
   Fingerprints constants_;
+  std::map<std::string, ConstantFacts> constant_facts_;
   std::uint64_t launch_ = 0;
   EventQueue events_;
   std::optional<PythonDevice> device_;
@@ -235,7 +241,7 @@ NB_MODULE(_native, module) {
   site.def("add", &PythonSite::Add, nb::arg("name"), nb::arg("shape"), nb::arg("buffer"),
            nb::arg("aliases"), nb::arg("values").noconvert(), nb::arg("first"),
            nb::arg("type") = "F32", nb::arg("kind") = "by shape", nb::arg("piece") = PieceTuples());
-  site.def("add_constants", &PythonSite::AddConstants);
+  site.def("add_constant", &PythonSite::AddConstant);
   site.def("set_device", &PythonSite::SetDevice);
   site.def("set_launch", &PythonSite::SetLaunch);
   site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),

@@ -1,13 +1,15 @@
 """Checks that the tensors which stay at a site are the same as at the others."""
 
+import logging
 import math
 
 import numpy as np
 import torch
 from torch.distributed.tensor import DTensor
 
-from headwater._native import Fingerprinter
+from headwater._native import Fingerprinter, Site
 from headwater.errors import RefusedError
+from headwater.pytorch.aliases import aliases_of
 from headwater.pytorch.places import Piece, declared, piece_of
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.readings import Readings
@@ -83,9 +85,20 @@ class Constants:
         self._runs: dict[str, Fingerprint] = {}
         self._agreed_once = self._is_changed = False
 
+    def add_to(self, native: Site) -> None:
+        """Every rank must call it."""
+        frozen = aliases_of(self._ranks, self._frozen)
+        for name, taken in self.own.items():
+            native.add_constant(name, taken, frozen.get(name, []), name in frozen)
+
     def meet(self, runs: dict[str, Fingerprint]) -> None:
         """`runs` are those of the run's first site. A run from an earlier release has none."""
         self._runs = runs
+        if self._frozen and not runs:
+            logging.getLogger("headwater").warning(
+                "the run has no fingerprints, so this site's frozen weights can't be compared with "
+                "other sites'; make sure that all load the same"
+            )
         for name in sorted(runs.keys() ^ self.own.keys()) if runs else ():
             if not self._inventory.is_local(name):
                 raise RefusedError(

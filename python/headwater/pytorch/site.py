@@ -77,7 +77,7 @@ class TorchSite(Site):
             self._constants = Constants(inventory, ranks)
             native = _native.Site()
             self._memory.add_to(native)
-            native.add_constants(self._constants.own)
+            self._constants.add_to(native)
             native.set_launch(ranks.most(time.time_ns() // 1000))
             self._noise = NoiseGauge(self._edits.readings, native.report_noise)
             self._cleanup = ExitStack()

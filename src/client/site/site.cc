@@ -361,7 +361,12 @@ class TrainingSite final : public Site {
 Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<TensorSpec> specs,
                                            Device* device) {
   for (const auto& [name, fingerprint] : options.constants) {
-    if (!fingerprint.empty()) specs.push_back({.name = name, .fingerprint = fingerprint});
+    if (fingerprint.empty()) continue;
+    const ConstantFacts& facts = options.constant_facts[name];
+    specs.push_back({.name = name,
+                     .buffer = !facts.saved,
+                     .aliases = facts.aliases,
+                     .fingerprint = fingerprint});
   }
   const Result<Layout> layout = Layout::Of(std::move(specs));
   if (!layout.ok()) return layout.error();

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 
+import headwater
 import pytest
 import torch
 from local_run import HEADWATER, PATIENCE_S, LocalRun, output_of
@@ -43,6 +44,19 @@ def half_frozen():
     return nn.Sequential(nn.Linear(8, 8).requires_grad_(False), nn.Linear(8, 8))
 
 
+@pytest.mark.parametrize("saved_as", ["wte.weight", "head.weight"])
+def test_a_frozen_tied_tensor_is_exported_whichever_name_the_file_has(tmp_path, saved_as):
+    model = nn.ModuleDict({name: nn.Linear(8, 8, bias=False) for name in ("wte", "mlp", "head")})
+    model.head.weight = model.wte.weight.requires_grad_(False)
+    whole = model.state_dict()
+    save_file({name: whole[name] for name in (saved_as, "mlp.weight")}, tmp_path / "in")
+    with started_from(tmp_path / "in") as run:
+        expected = {name: tensor.clone() for name, tensor in whole.items()}
+        join(run, model)
+        assert load_file(run.export()).keys() == {"wte.weight", "mlp.weight"}
+        assert_same(load_file(run.export(options=["--repeat-tied"])), expected)
+
+
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_a_frozen_tensor_that_the_loader_renames_is_exported(tmp_path, dtype):
     sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
@@ -75,6 +89,7 @@ def test_a_quantized_base_is_exported_bit_for_bit(tmp_path):
 
 def test_an_export_names_each_frozen_tensor_that_it_lacks(tmp_path):
     model, out = half_frozen(), tmp_path / "out"
+    model.register_buffer("table", torch.ones(3), persistent=False)
     model.packed = nn.Parameter(torch.ones(4, dtype=torch.int8), requires_grad=False)
     tensors = model.state_dict() | {"packed": torch.zeros(4, dtype=torch.int8)}
     tensors["other"] = tensors.pop("0.bias") * 1.000_01
@@ -161,3 +176,16 @@ def test_a_run_that_stages_began_has_every_name_of_their_tied_tensors(run, tmp_p
     for alias, name in {"head": "embed", "1": "0", "3": "2"}.items():
         assert torch.equal(found.pop(f"{alias}.weight"), found.pop(f"{name}.weight"))
     assert not found
+
+
+@pytest.mark.xfail(
+    reason="only version 0 has fingerprints", raises=pytest.fail.Exception, strict=True
+)
+def test_a_run_that_began_without_fingerprints_refuses_other_frozen_weights(run, caplog):
+    """The first site stands for one of the first release, which sent none."""
+    first = half_frozen()
+    Climber(run, first, torch.optim.SGD(first[1].parameters(), RATE), local=["0"]).site.leave()
+    join(run, first).climb(2)
+    assert "can't be compared" in caplog.text
+    with pytest.raises(headwater.RefusedError, match="differs from the run's"):
+        join(run, half_frozen()).climb(2)
