@@ -165,3 +165,14 @@ def test_an_export_from_another_regions_hub_keeps_to_its_budget(tmp_path):
         done = call("export", hubs.home("north"), tmp_path / "out")
         # The model's 128 Mbit may cross to north only at 1 Mbit/s, or not at all.
         assert done.returncode == 1 or time.monotonic() - began > 100
+
+
+@pytest.mark.xfail(reason="an export replaces only the weights", strict=True)
+def test_an_export_into_another_runs_folder_brings_its_own_configuration(tmp_path):
+    out = tmp_path / "out"
+    for value in (1, 2):
+        with run_of(tmp_path / str(value), value) as hubs:
+            (hubs.folder / "model-files").mkdir()
+            (hubs.folder / "model-files/config.json").write_text(str(value))
+            output("export", hubs.folder, f"{out}/")
+    assert (out / "config.json").read_text() == "2"

@@ -7,7 +7,7 @@ namespace {
 using testing::HasSubstr;
 
 class Strangers : public WithStripes {
- protected:
+ public:
   // Afterwards the hub has no version, and its rounds rest on the site's.
   static void ResumeFrom(TestHub& hub, TestSite& site) {
     hub->Grant(1);
@@ -39,6 +39,16 @@ TEST_P(Strangers, TheFirstSiteOfANewStartMayHaveAnotherModel) {
   ASSERT_TRUE(first.layout) << hub.StatusOf("fresh").reason;
   EXPECT_EQ(first.layout->tensors().at(0).name, "other");
   EXPECT_EQ(first.weights->at(0), 9);
+}
+
+TEST(StrangersWork, KnownBugItIsInNoBooks) {
+  TestHub hub;
+  TestSite earlier(hub, "earlier");
+  Strangers::ResumeFrom(hub, earlier);
+  hub->Vouch(TestHub::VersionOf(6), false);
+  hub->Grant(2);
+  std::vector<float> delta;
+  EXPECT_EQ(hub.Seal(delta).tally.tokens_size(), 0);
 }
 
 TEST_P(Strangers, VersionZeroHasTheFingerprintsOfItsOwnSite) {
