@@ -200,6 +200,7 @@ def test_a_slip_that_the_other_hubs_refused_may_be_put_right(tmp_path):
 
 @pytest.mark.xfail(reason="a hub records any regions that it has served with", strict=True)
 def test_a_slip_that_no_other_hub_refused_may_be_put_right(lone):
+    eventually(lambda: lone.status("north").get("voting"))
     lone.stop("north")
     output("add-region", lone.folder, "--region=lima", "--budget-mbit-s=100")
     lone.give("north")
