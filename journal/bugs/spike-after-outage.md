@@ -25,6 +25,12 @@ Real hubs, three sites, SGD on a linear model with a least loss of 0.0100, an ou
 | One region cut off for 25 versions | 9.3 | 1.2 | 0.0101 | 0.0102 |
 | The only hub killed | 59 | 1.7 | 0.0951 | 0.0101 |
 
+A small network with Adam ends at 0.0194 with no fault, before and now (three runs each). With all links cut, its largest rise went from 7.4 times to 1.1, and its final loss from 0.0273 to 0.0212.
+With the only hub killed, that loss went from 0.0524 to 0.021.
+
+**Open.** With Adam, sites whose own hub was killed still see their loss rise 2 to 5 times for up to three steps. One site in five runs saw 25 times, where all saw 80 before. The cause wasn't traced.
+A likely one is that a site adds its own unsettled steps to a model that has the same progress from its peers, which `Rejoining.KnownBugASiteDoesNotDoubleTheProgressOfAnOutage` shows by itself.
+
 **A mistake.** At first a delta was long by its steps alone. The first deltas of a region with far faster steps then passed for an outage, and were applied in full.
 It must now also have taken four times the usual period, and over 2 s.
 
