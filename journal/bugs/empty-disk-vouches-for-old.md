@@ -12,7 +12,7 @@ model allowed only r bad disks of both kinds together.
 number of empty disks beside r old ones. The round that only records a tenure keeps the credit, since it counts its own disk as empty
 and adopts nothing. A first try without that hung 134 of 300 seeds with spares.
 
-**Tests.** `Recovery.AnEmptyDiskBesideAnOldOneWaitsRatherThanForgets` and `spec.fails_with_BLANK_VOUCHES`. Three tests of recovery pinned the old rule, and
+**Tests.** `Recovery.AnEmptyDiskBesideAnOldOneWaitsRatherThanForgets`, `test_after_a_power_cut_that_destroys_a_disk_the_survivors_need_a_word` and `spec.fails_with_BLANK_VOUCHES`. Three tests of recovery pinned the old rule, and
 now vouch before they expect the same result. The simulator has an operator, who vouches truthfully once a hub has asked for 10 s after the faults end.
 
 **Cost.** A power cut that also destroys one disk of three needs `vouch` at both survivors, and one of two at the other. A wrong `vouch` still loses versions.

@@ -60,3 +60,24 @@ def test_workers_vouch_for_the_current_disk_and_for_no_older_one(tmp_path):
         reboot(hubs, put_the_copy_back)
         eventually(lambda: asks_for_a_word(hubs))
         assert hubs.log(REBOOTS).count("other machines vouch") == 1
+
+
+def test_after_a_power_cut_that_destroys_a_disk_the_survivors_need_a_word(tmp_path):
+    with Hubs(tmp_path) as hubs:
+        hubs.serve_all()
+        hubs.site("site", STAYS)
+        hubs.advance(GOES)
+        acknowledged = hubs.status(GOES)["version"]
+        hubs.kill(*REGIONS)
+        for region in REGIONS:
+            shutil.rmtree(hubs.root / f"{region}.run")
+        shutil.rmtree(hubs.home(GOES) / "data")
+        hubs.serve_all()
+        for region in (STAYS, REBOOTS):
+            eventually(
+                lambda own=region: "waits for an operator" in hubs.status(own).get("waiting_for", "")
+            )
+        for region in (STAYS, REBOOTS):
+            eventually(lambda own=region: call("vouch", hubs.folder, "--region", own).returncode == 0)
+        hubs.advance(GOES)
+        assert hubs.status(GOES)["version"] > acknowledged
