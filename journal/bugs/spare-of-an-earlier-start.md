@@ -6,8 +6,11 @@
 
 **Cause.** A disk's start is counted by its machine's own formats, and spares are never formatted. Claims didn't say which start they were from.
 
-**Fix.** Each machine tells the others its start. A spare stores the one that it has heard with its first claim. If the formatted machines are of a later one,
-they ignore it, and it exits with the usual refusal.
+**Fix.** Machine 0 tells the others its start. A spare stores that with its first claim. If machine 0 is of a later one,
+the others ignore the spare, and it exits with the usual refusal.
+
+**A wrong first fix** took the highest start of any formatted machine. An independent test showed that a replaced machine counts fewer formats than
+its neighbours, so a serving spare that had heard only that one was refused once it heard another.
 
 **Not taken.** Counting stripe 0's marks in the cluster folder passes the finder's script, but separate machines don't share them.
 

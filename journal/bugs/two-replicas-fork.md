@@ -12,6 +12,9 @@ With the exemption gone and a fault that puts each spare across a partition from
 **Fix.** With two replicas, no spare takes a replica's stripe 0. `Recovery` announces only on machine 0, which is what makes it safe, and
 `Placement` doesn't try. A spare that an earlier release made the head may go on. Until its stripe is back on machine 0, that region still has two possible heads.
 
+An independent test found that the first fix stalled a stored run in which machine 0 held a worker's stripe, once the head's disk was replaced.
+Machine 0 now leaves that stripe to a spare when stripe 0 is vacant.
+
 **Not taken.** Letting one of the two regions keep its takeovers leaves the second fork above.
 
 **Tests.** `Recovery.WithTwoReplicas...`, `Placement.WhereTheHeadMayNotMove...`, `sim.spares.*`, `spec.two_replicas` and `spec.fails_with_ANY_HEAD`.

@@ -110,7 +110,7 @@ void ExplainNoLeader(const Picture& picture, Diagnosis& found) {
       found, "stalled", why,
       silent.empty()
           ? "Every replica answers. Wait while they recover, or mend what their notes name. If "
-            "their disks are lost, follow 'When a majority is gone' in deploy.md."
+            "their disks are lost, follow 'A majority is gone' in operate.md."
           : fmt::format("Start the hubs of {}. If they run, mend their "
                         "links to {}: the run may be going on without it.",
                         silent, NameOf(picture, picture.self())));

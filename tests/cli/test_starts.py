@@ -44,3 +44,20 @@ def test_a_spare_from_before_format_again_is_refused_and_fences_nobody(tmp_path)
         hubs.signal(0, signal.SIGKILL)
         hubs.logs(1, "holding stripe 0")
         hubs.advances()
+
+
+def test_a_spare_stays_when_a_worker_has_been_formatted_more_often_than_the_head(tmp_path):
+    with SufferingHub(tmp_path, 2, 1) as hubs:
+        shutil.rmtree(hubs.disk(1))
+        output("format", hubs.folder, "--region", "north", "--stripe", 1, "--again")
+        for region in REGIONS[1:]:
+            hubs.serve_all(region)
+        hubs.serve("north", 0)
+        spare = hubs.serve("north", 2)
+        hubs.site("oslo", "east")
+        hubs.logs(2, "holding stripe 1")
+        hubs.advances()
+        hubs.serve("north", 1)
+        hubs.logs(1, "it is a spare")
+        hubs.advances()
+        assert spare.poll() is None

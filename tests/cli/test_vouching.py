@@ -75,9 +75,13 @@ def test_after_a_power_cut_that_destroys_a_disk_the_survivors_need_a_word(tmp_pa
         hubs.serve_all()
         for region in (STAYS, REBOOTS):
             eventually(
-                lambda own=region: "waits for an operator" in hubs.status(own).get("waiting_for", "")
+                lambda own=region: (
+                    "waits for an operator" in hubs.status(own).get("waiting_for", "")
+                )
             )
         for region in (STAYS, REBOOTS):
-            eventually(lambda own=region: call("vouch", hubs.folder, "--region", own).returncode == 0)
+            eventually(
+                lambda own=region: call("vouch", hubs.folder, "--region", own).returncode == 0
+            )
         hubs.advance(GOES)
         assert hubs.status(GOES)["version"] > acknowledged

@@ -349,5 +349,20 @@ TEST(Placement, KnownBugASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
   EXPECT_TRUE(placement.ShouldGiveUp());
 }
 
+TEST(Placement, WhereTheHeadMayNotMoveMachine0LeavesAWorkersStripeForAVacantStripe0) {
+  Region region(2, 1, /*head_may_move=*/false);
+  for (MachineId machine = 0; machine < 3; ++machine) region.Kill(machine);
+  region[0].disk = Claim{1, 5};
+  region[1].disk.reset();
+  region[2].disk = Claim{0, 5};
+  for (MachineId machine = 0; machine < 3; ++machine) region.Start(machine);
+  region.Run(60s);
+  EXPECT_THAT(region.Stripes(), ElementsAre(1, kSpare, 0));
+  region.Wipe(2);
+  region.Start(2);
+  region.Run(20s);
+  EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, kSpare));
+}
+
 }  // namespace
 }  // namespace headwater

@@ -96,7 +96,9 @@ void Nemesis::Operate() {
   const std::vector<RegionId>& replicas = world_.quorum().replicas();
   const bool asked = std::ranges::any_of(
       replicas, [&](RegionId region) { return asks(region, "waits for an operator"); });
-  if (!asked) asked_since_ = world_.now();
+  // With no disk lost, damaged or replaced, waiting for an operator would be a bug.
+  const bool due = std::ranges::any_of(replicas, std::bind_front(&World::Impaired, &world_));
+  if (!asked || !due) asked_since_ = world_.now();
   if (world_.now() - asked_since_ < kOperatorsDelay) return;
   for (const RegionId region : replicas) {
     const HostId host = world_.region(region).holder;

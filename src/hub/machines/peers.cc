@@ -72,7 +72,7 @@ Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext t
                placement_.OnScouted(stripe, reached);
              }),
       own_start_(start),
-      newest_start_(self < config_.stripes ? start : 0),
+      newest_start_(self == 0 ? start : 0),
       placement_(
           {self, static_cast<std::uint32_t>(listed().size()), config_.stripes, config_.takeover,
            stands_back,
@@ -175,9 +175,10 @@ void Peers::Follow(MachineId machine, Followed& followed) {
 
 // Incarnations begin again with each start, so a spare's claim from an earlier one would win.
 void Peers::Hear(MachineId machine, const Frame::Stance& stance) {
-  if (machine < config_.stripes) {
+  // Each machine counts only its own formats, so two machines' numbers can't be compared.
+  if (machine == 0) {
     newest_start_ = std::max(newest_start_, stance.start());
-  } else if (stance.start() != 0 && stance.start() < newest_start_) {
+  } else if (machine >= config_.stripes && stance.start() != 0 && stance.start() < newest_start_) {
     return placement_.OnLost(machine);
   }
   placement_.OnHeard(machine, StanceIn(stance));

@@ -35,10 +35,9 @@ class Peers {
 
   // Empty while the machine listens for a better claim than the one on its disk.
   [[nodiscard]] std::optional<Stint> stint() const;
-  // As MachineDisk::start. A spare that has none takes, with its first stripe, that of the machines
-  // with a home stripe.
+  // As MachineDisk::start. A spare that has none takes, with its first stripe, that of machine 0.
   [[nodiscard]] std::uint64_t start() const;
-  // Whether this is a spare, and those machines are of a later start.
+  // Whether this is a spare, and machine 0 is of a later start.
   [[nodiscard]] bool outlived() const;
   // These two do nothing once that stint is over.
   void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation);
@@ -117,8 +116,7 @@ class Peers {
 
   mutable std::mutex mutex_;
   std::uint64_t own_start_;
-  std::uint64_t newest_start_ =
-      0;  // Among the machines with a home stripe, as far as it has heard.
+  std::uint64_t newest_start_ = 0;  // Of machine 0, as far as it has heard.
   Placement placement_;
   std::map<MachineId, Followed> followed_;
   std::map<MachineId, std::shared_ptr<PeerLink>> followers_;

@@ -83,6 +83,12 @@ void Placement::Advance(Instant now) {
   if (claim_) vacant_since_[claim_->stripe] = clock_.now();
   // A machine that is cut off would see every stripe as vacant, also just after it returns.
   if (!HearsEnoughStripes() && !HearsAll()) std::ranges::fill(vacant_since_, clock_.now());
+  // An earlier release may have left machine 0 with a worker's stripe, and no other can be the
+  // head.
+  if (!rules_.head_may_move && rules_.self == 0 && HearsWillingSpare() &&
+      clock_.now() - vacant_since_[0] >= rules_.takeover) {
+    return Become(Claim{.stripe = 0});
+  }
   if (!stance().willing) return;
   for (StripeId stripe = 0; stripe < rules_.stripes; ++stripe) {
     if (clock_.now() - vacant_since_[stripe] >= rules_.takeover && IsFirstSpare(stripe))
