@@ -121,7 +121,9 @@ def test_history_is_asked_of_a_hub_that_is_not_left_behind(tmp_path):
         hubs.stop("site")
 
         version = hubs.status("east")["version"]
-        assert "is behind" in refusal("pin", hubs.folder, version, "--region=north", "--wait-s=1")
+        # The hub is said to be behind, or to lack the version if that happens to be a kept one.
+        refused = refusal("pin", hubs.folder, version, "--region=north", "--wait-s=1")
+        assert "`--region` asks another" in refused
         output("pin", hubs.folder, version, "--wait-s=60")
         for _ in range(10):
             assert history(hubs)["recent"][1] >= version

@@ -94,6 +94,21 @@ TEST_F(ThinHubTest, ManySlowPeersKeepOnlyTwoOldCheckpoints) {
   EXPECT_EQ(chain_.Checkpoints(), (std::vector<std::uint64_t>{1, 2, 18, 19}));
 }
 
+TEST_F(ThinHubTest, ADamagedStepThatNoPeerStillHasGoesOnceACheckpointCoversIt) {
+  AddVersion(/*held=*/true);
+  AddVersion(/*held=*/true);
+  archive_.Drop(book_.at(0).checkpoint);
+  const Digest step = book_.at(0).name;
+  world_.machine(0).disk.stripes[0].at(step).shards[0].flipped = true;
+  archive_.Recheck(step);
+  chain_.Truncate(1, {});
+  EXPECT_EQ(chain_.Repairs().size(), 1);
+  while (book_.version() < 3 * config_.checkpoint_every) AddVersion(/*held=*/false);
+  chain_.Truncate(1, {});
+  EXPECT_EQ(archive_.damage().unrepaired(), "");
+  EXPECT_TRUE(chain_.Rebuilds(1));
+}
+
 TEST_F(ThinHubTest, ACheckpointThatIsGivenUpForANewerOneIsDropped) {
   CatchUp catch_up(context_, archive_, chain_);
   AddVersion(/*held=*/false);

@@ -199,12 +199,19 @@ void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed) {
     if (version >= first_step) needed.push_back(context_.book.at(version).name);
   }
 
+  // A hub that is left behind may never get its second checkpoint, and by then no peer has the
+  // steps before its first. So a damaged one of those would wait for ever.
+  const bool left_behind = applied + 2 * context_.config.checkpoint_every < newest;
+  const std::uint64_t first_to_mend = left_behind && !own.empty() ? own.back() + 1 : 0;
+
   std::vector<Digest> drop;
   for (const auto& [name, entry] : archive_.entries()) {
     const std::uint64_t version = entry.id.version;
     if (version > newest || std::ranges::count(needed, name) > 0) continue;
     const bool needless = entry.id.kind == PayloadKind::kStep
-                              ? version < first_step || name != context_.book.at(version).name
+                              ? version < first_step ||
+                                    (entry.damaged && version < first_to_mend) ||
+                                    name != context_.book.at(version).name
                               : (version < floor && !leased.contains(version)) ||
                                     (entry.missing > 0 && !entry.damaged && version <= applied);
     if (needless) drop.push_back(name);

@@ -5,6 +5,8 @@
 namespace headwater {
 namespace {
 
+constexpr std::uint64_t kStepsOnTheWay = 2;  // To a hub that keeps up.
+
 // Whether it is there, to be fetched now.
 bool Lists(const std::vector<WantedPayload>& wanted, const WantedPayload& payload) {
   return std::ranges::any_of(wanted, [&](const WantedPayload& each) {
@@ -150,9 +152,10 @@ void Stripe::Fetch() {
         {StepId(FromProto(each.part().name()), each.version(), each.restores(), each.shards()),
          each.part()});
   }
-  const bool busy = !wanted.empty();
+  // A hub that is behind wants nothing while slices trickle in, but it has no link to spare.
+  const bool busy = !wanted.empty() || applier_.next_step() + kStepsOnTheWay <= book_.version();
   for (WantedPayload& lost : chain_.LostHistory()) {
-    lost.later = busy;
+    lost.later = busy || lost.id.version >= applier_.next_step();
     if (!Lists(wanted, lost)) wanted.push_back(std::move(lost));
   }
   std::vector<WantedPayload> repairs = chain_.Repairs();
