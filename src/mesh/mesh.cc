@@ -1,6 +1,7 @@
 #include "mesh/mesh.h"
 
 #include <atomic>
+#include <bitset>
 #include <mutex>
 #include <thread>
 
@@ -9,6 +10,12 @@
 
 namespace headwater {
 namespace {
+
+std::uint64_t MaskOf(const std::vector<RegionId>& regions) {
+  std::bitset<kMaxRegions> mask;
+  for (const RegionId region : regions) mask.set(region);
+  return mask.to_ullong();
+}
 
 class SocketMesh final : public Mesh {
  public:
@@ -28,6 +35,7 @@ class SocketMesh final : public Mesh {
                          const std::scoped_lock lock(mutex_);
                          was_linked_ = was_linked_ || !report.isolated;
                          cut_off_ = was_linked_ && report.isolated;
+                         no_route_ = MaskOf(report.unreachable) & ~MaskOf(report.relayed);
                          report_ = std::move(report);
                        }}) {}
 
@@ -71,7 +79,7 @@ class SocketMesh final : public Mesh {
   void SetHeads(const Sessions::Heads& heads) override { Submit(heads); }
 
   [[nodiscard]] LinkState link() const override {
-    return {bytes_per_s_, live_backlog_bytes_, cut_off_};
+    return {bytes_per_s_, live_backlog_bytes_, cut_off_, no_route_};
   }
 
   void Reconfigure(const ClusterConfig& config) override {
@@ -114,6 +122,7 @@ class SocketMesh final : public Mesh {
   std::atomic<double> bytes_per_s_;
   std::atomic<std::uint64_t> live_backlog_bytes_;
   std::atomic<bool> cut_off_ = false;
+  std::atomic<std::uint64_t> no_route_ = 0;
   mutable std::mutex mutex_;
   bool was_linked_ = false;
   MeshReport report_;

@@ -241,5 +241,20 @@ TEST_F(CutPolicyTest, AHubKeepsItsRoomWhileItGainsAndElseGetsItNowAndThen) {
   }
 }
 
+TEST_F(CutPolicyTest, OnceACutIsHeldUpOnlyHubsThatReachAllOthersOwnShards) {
+  run_.hubs[2].no_route.set(3);
+  run_.hubs[3].no_route.set(kLast);
+  Pass(0s);
+  // Every hub that dies or starts is out of reach for a moment, and that is no reason to move.
+  EXPECT_THAT(policy_.terms().owners, Contains(3));
+  policy_.OnHeldUp(0, now_);
+  Pass(5min);
+  EXPECT_THAT(policy_.terms().owners, testing::Each(testing::AnyOf(0, 1)));
+  run_.hubs[3].live = false;
+  Pass(0s);
+  policy_.OnCut(run_, now_);
+  EXPECT_THAT(policy_.terms().owners, testing::IsSupersetOf({0, 1, 2, 4}));
+}
+
 }  // namespace
 }  // namespace headwater

@@ -58,6 +58,51 @@ TEST(Pace, AFifthOfALinkKeepsItsWorkFresh) {
   EXPECT_GT(run.Kept(kWeak, 70, 130), 0.4);
 }
 
+TEST(Pace, ALeaderOnAFifthOfALinkKeepsItsWorkAndVersionsGetTheirDigests) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  const RegionId thin = run.leader();
+  run.SetLink(thin, 0.2);
+  run.RunUntil(130);
+  ASSERT_EQ(run.leader(), thin);
+  EXPECT_GT(run.Kept(thin, 70, 130), 0.4);
+  for (std::uint64_t version = 1; version + 3 < run.ledger().version(); ++version) {
+    EXPECT_TRUE(run.ledger().Attested(version)) << version;
+  }
+}
+
+TEST(Pace, AHubThatRestartsOnAFifthOfALinkStartsFromASketch) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.2);
+  run.RunUntil(70);
+  const VersionNumber shown = run.head(kWeak).sketched().value().number;
+  run.Restart(kWeak, 1);
+  run.RunUntil(170);
+  ASSERT_TRUE(run.head(kWeak).sketched());
+  EXPECT_GT(run.head(kWeak).sketched()->number, shown);
+  EXPECT_GT(run.Kept(kWeak, 130, 170), 0.4);
+}
+
+TEST(Pace, AHubThatHasCaughtUpWithAnIdleRunGivesUpItsSketch) {
+  constexpr double kCutS = kSettledS + 15;
+  constexpr double kHealedS = kCutS + 70;
+  PacedRun run(5);
+  run.SetStep(kWeak, 1e6);  // It brings no work that would make another version.
+  run.RunUntil(kCutS);
+  run.CutOff(kWeak, kHealedS - kCutS);
+  run.RunUntil(kHealedS - 15);
+  for (RegionId region = 0; region < 5; ++region) run.Hang(region);
+  std::optional<Version> sketched;
+  for (int second = 0; second < 120; ++second) {
+    run.RunUntil(kHealedS + second);
+    if (run.head(kWeak).sketched()) sketched = run.head(kWeak).sketched();
+  }
+  EXPECT_EQ(sketched.value().number, run.ledger().version());
+  EXPECT_EQ(run.head(kWeak).applied().value().number, run.ledger().version());
+  EXPECT_FALSE(run.head(kWeak).sketched());
+}
+
 TEST(Pace, ARoundThatLastsSeveralVersionsSlowsNobody) {
   PacedRun run(5);
   run.SetStep(kWeak, 5);
@@ -108,6 +153,50 @@ TEST(Pace, ACrashLoopAtAnyTempoLeavesNoLongGap) {
           << every_s << " " << of_leader;
     }
   }
+}
+
+TEST(Pace, RegionsThatReachOnlyTheReplicasStopNobodyAndKeepTheirWork) {
+  constexpr RegionId kReplicas = 5;
+  constexpr RegionId kRegions = 11;
+  PacedRun run(kRegions);
+  run.RunUntil(45);
+  for (RegionId one = kReplicas; one < kRegions; ++one) {
+    for (RegionId other = kReplicas; other < one; ++other) run.Cut(one, other, 1000);
+  }
+  run.RunUntil(160);
+  // Five owners need about 6 s for a version, and a cut that is held up takes 5 s more.
+  EXPECT_LT(run.PeriodsIn(45, 75).longest_s, 20);
+  EXPECT_LT(run.PeriodsIn(75, 160).longest_s, 10);
+  EXPECT_GT(run.Kept(kRegions - 1, 75, 160), 0.9);
+}
+
+TEST(Pace, ThreeRegionsThatRejoinAtOnceHaveWorkAppliedWithinHalfAMinute) {
+  constexpr double kHealedS = kSettledS + 100;
+  PacedRun run(8);
+  run.RunUntil(kSettledS);
+  for (const RegionId region : {5, 6, 7}) run.CutOff(region, kHealedS - kSettledS);
+  run.RunUntil(kHealedS + 30);
+  for (const RegionId region : {5, 6, 7}) {
+    EXPECT_FALSE(run.AppliedIn(region, kHealedS, kHealedS + 30).empty()) << region;
+  }
+}
+
+TEST(Pace, KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.2);
+  run.RunUntil(80);
+  for (const RegionId region : {2, 3}) run.CutOff(region, 1000);
+  run.RunUntil(170);
+  EXPECT_LT(run.PeriodsIn(80, 170).longest_s, 60);
+}
+
+TEST(Pace, KnownBugALinkTooThinForASketchKeepsSomeOfItsWork) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.01);
+  run.RunUntil(220);
+  EXPECT_GT(run.Counted(kWeak, 140, 220), 0);
 }
 
 }  // namespace

@@ -83,11 +83,13 @@ void PacedRun::SetLink(RegionId region, double share_of_usual) {
   world_.region(region).bytes_per_s = share_of_usual * kUsualBytesPerS;
 }
 
+void PacedRun::Cut(RegionId one, RegionId other, double for_s) {
+  world_.link(one, other).cut_until = world_.link(other, one).cut_until =
+      world_.now() + FromSeconds(for_s);
+}
+
 void PacedRun::CutOff(RegionId region, double for_s) {
-  for (RegionId peer = 0; peer < world_.regions(); ++peer) {
-    world_.link(region, peer).cut_until = world_.link(peer, region).cut_until =
-        world_.now() + FromSeconds(for_s);
-  }
+  for (RegionId peer = 0; peer < world_.regions(); ++peer) Cut(region, peer, for_s);
 }
 
 void PacedRun::Restart(RegionId region, double after_s) {
@@ -96,6 +98,10 @@ void PacedRun::Restart(RegionId region, double after_s) {
 }
 
 RegionId PacedRun::leader() { return world_.machine(0).process->agreement().leader().value(); }
+
+Head& PacedRun::head(RegionId region) {
+  return static_cast<WholeHub&>(*world_.machine(region).process).head();
+}
 
 PacedRun::Periods PacedRun::PeriodsIn(double from_s, double to_s) const {
   std::vector<double> times;

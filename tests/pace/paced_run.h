@@ -6,6 +6,7 @@
 
 #include "base/layout.h"
 #include "config/config.h"
+#include "global/head/head.h"
 #include "sim/model_checker.h"
 #include "sim/world.h"
 
@@ -30,10 +31,15 @@ class PacedRun {
   void RunUntil(double at_s);
   void SetLink(RegionId region, double share_of_usual);
   void SetStep(RegionId region, double step_s) { step_s_[region] = step_s; }
+  void Cut(RegionId one, RegionId other, double for_s);
   void CutOff(RegionId region, double for_s);
+  // Its sites stay, and take no more steps.
+  void Hang(RegionId region) { world_.machine(region).hung_until = Instant::max(); }
   void Restart(RegionId region, double after_s);
 
   [[nodiscard]] RegionId leader();
+  [[nodiscard]] Head& head(RegionId region);
+  [[nodiscard]] const Ledger& ledger() const { return chosen_; }
   // Between versions, and up to `to_s` for the longest.
   [[nodiscard]] Periods PeriodsIn(double from_s, double to_s) const;
   [[nodiscard]] std::vector<Applied> AppliedIn(RegionId region, double from_s, double to_s) const;

@@ -2,6 +2,7 @@
 #include <deque>
 #include <limits>
 
+#include "region/scripted_site.h"
 #include "region/test_hub.h"
 
 namespace headwater::regional {
@@ -223,6 +224,25 @@ TEST_P(Joining, ARestartedHubResumesFromItsSitesAndAdmitsNewOnesOnceRecovered) {
   ASSERT_TRUE(train_until([&] { return low.Holds(8) && high.Holds(8); }));
   ASSERT_TRUE(fresh.FinishJoin().ok());
   EXPECT_EQ(low.record().receipts.at(receipts).delta, (DeltaId{0, 2, 1}));
+}
+
+TEST(Resuming, ASiteThatIsSlowToGiveItsModelDoesNotHoldUpAHubThatHasAVersion) {
+  TestHub hub;
+  ScriptedSite slow(hub);
+  slow.SendHello("slow", 1, TestHub::VersionOf(6));
+  ASSERT_TRUE(slow.Await(proto::ToSite::kAsk));
+  hub->Grant(2);
+  hub->Hold();
+  ASSERT_TRUE(Eventually([&] { return hub->held(); }));
+  hub.Adopt(7, 8);
+  TestSite fresh(hub, "fresh");
+  ASSERT_TRUE(fresh.Join().ok());
+  EXPECT_TRUE(fresh.Holds(8));
+
+  // Its gift comes too late to be of use, and it gets the hub's model.
+  hub->Vouch(TestHub::VersionOf(6), true);
+  slow.SendAll(4);
+  EXPECT_EQ(slow.Await(proto::ToSite::kModel).value().model().label().version().number(), 7);
 }
 
 TEST_P(Joining, ASiteJoinsWholeWhileRoundsGoOn) {

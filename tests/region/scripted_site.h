@@ -34,9 +34,15 @@ class ScriptedSite {
   }
   bool IsClosed() { return !Await(proto::ToSite::KIND_NOT_SET); }
 
-  void SendHello(const std::string& name, std::uint64_t session) {
+  // `held` is the version of a model that an earlier hub gave it.
+  void SendHello(const std::string& name, std::uint64_t session, std::optional<Version> held = {}) {
     proto::FromSite message;
     proto::Hello& hello = *message.mutable_hello();
+    if (held) {
+      *hello.mutable_newest_seen() = *hello.mutable_held()->mutable_version() = ToProto(*held);
+      hello.mutable_held()->set_hub_nonce(1);
+      hello.mutable_held()->set_round(1);
+    }
     hello.set_name(name);
     hello.set_ranks(1);
     hello.set_session(session);

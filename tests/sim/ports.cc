@@ -207,6 +207,11 @@ LinkState SimWan::link() const {
   for (const auto& [to, parcel] : queue_) {
     if (parcel.lane == Lane::kLive) state.live_backlog_bytes += parcel.body->size();
   }
+  World& world = place_.world;
+  for (RegionId to = 0; to < world.regions(); ++to) {
+    const bool cut = world.now() < world.link(place_.host, world.region(to).holder).cut_until;
+    if (cut && to != place_.region()) state.no_route |= std::uint64_t{1} << to.value();
+  }
   return state;
 }
 

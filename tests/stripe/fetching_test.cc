@@ -32,6 +32,7 @@ class Hub : PayloadStore, Wan, Jobs {
     hubs_[to].fetcher_.OnShard(context_.self, wanted.id, header.shard(), parcel.body);
     parcels_.pop_front();
   }
+  [[nodiscard]] std::size_t queued() const { return parcels_.size(); }
 
  private:
   void Send(RegionId to, std::string bytes) override {
@@ -110,6 +111,31 @@ TEST(FetchingTest, LaggardsShareWhatTheyGetFromALoneHolder) {
   RecordProperty("ticks", static_cast<int>(ticks));
   // The holder alone would need 7 * kShards.
   EXPECT_LT(ticks, 2 * kShards);
+}
+
+TEST(FetchingTest, AllPeersTogetherOweARepairLessThanASecondOfTheLink) {
+  Instant now = Instant() + std::chrono::hours(1);
+  std::deque<Hub> hubs;
+  for (RegionId region = 0; region < kHubs; ++region) hubs.emplace_back(region, hubs, now);
+  WantedPayload wanted{.id = {{1, 1}, PayloadKind::kStep, 1, kShards}, .repair = true};
+  for (RegionId holder = 1; holder < kHubs; ++holder) {
+    hubs[holder].archive.AddAll(wanted.id,
+                                Shards(kShards, MakeBlob(Bytes(kShardBytes, std::byte{1}))));
+    hubs[holder].Tick(wanted);
+  }
+  wanted.payload = hubs[1].archive.Sealed(wanted.id.name).value();
+
+  std::size_t most_queued = 0;
+  for (std::uint32_t tick = 0; tick < kShards; ++tick, now += kTick) {
+    std::size_t queued = 0;
+    for (Hub& hub : hubs) {
+      hub.Tick(wanted);
+      queued += hub.queued();
+    }
+    most_queued = std::max(most_queued, queued);
+  }
+  EXPECT_TRUE(hubs[0].archive.Holds(wanted.payload));
+  EXPECT_LT(most_queued, std::chrono::seconds(1) / kTick);
 }
 
 }  // namespace

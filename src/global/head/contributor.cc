@@ -89,28 +89,30 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   if (promised != 0 && promised < incarnation_) start_anew_ = proto::Judgement::STALE;
 }
 
-bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact) {
+bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
+                          std::optional<VersionNumber> oldest) {
   const std::pair standing(context_.ledger.standing(context_.self).incarnation, has_leader);
   if (std::exchange(standing_, standing) != standing)
     region_.SetStanding(standing.first, has_leader);
-  const std::optional<Version> on_offer = Offer(exact);
+  const std::optional<Version> on_offer = Offer(exact, oldest);
+  const auto adoption_is_due = [&] { return AdoptionIsDue(on_offer, on_offer != exact); };
   TellOutlook();
   if (task_) {
     const std::optional<proto::TaskResult> result = reports_.TakeResult();
-    if (!result) return task_->adopting || AdoptionIsDue(on_offer);
+    if (!result) return task_->adopting || adoption_is_due();
     Finish(*std::exchange(task_, std::nullopt), *result);
   }
   const auto seal_is_due = [&] { return has_leader && (SealIsDue() || ClosingIsDue()); };
   open_base_ = region_.OpenBase();
-  if (!holding_since_ && (AdoptionIsDue(on_offer) || seal_is_due())) {
+  if (!holding_since_ && (adoption_is_due() || seal_is_due())) {
     holding_since_ = context_.now();
     region_.Hold();
   }
   if (!holding_since_) return false;
-  if (!region_.held()) return AdoptionIsDue(on_offer);
+  if (!region_.held()) return adoption_is_due();
 
   open_base_ = region_.OpenBase();
-  if (AdoptionIsDue(on_offer)) Adopt(on_offer.value(), on_offer != exact);
+  if (adoption_is_due()) Adopt(on_offer.value(), on_offer != exact);
   if (!task_ && seal_is_due()) Seal();
   if (task_) task_->began = *holding_since_;
   if (!task_ || !task_->holds_rounds) {
@@ -126,12 +128,14 @@ void Contributor::TellOutlook() {
 
 // The newer of the hub's own version and its sketch, but none before the region's. A sketch goes by
 // the newest version up to its own whose digest is known.
-std::optional<Version> Contributor::Offer(const std::optional<Version>& exact) const {
-  if (!adopted_) return exact;
+std::optional<Version> Contributor::Offer(const std::optional<Version>& exact,
+                                          std::optional<VersionNumber> oldest) const {
+  if (!adopted_ && !oldest) return exact;
+  const std::uint64_t first = adopted_ ? adopted_->number + 1 : std::max(oldest->value(), 1UL);
   std::optional<Version> offer = sketched();
   for (std::uint64_t number =
            std::min(reports_.sketched().value_or(0), context_.ledger.tip().attested);
-       number > adopted_->number; --number) {
+       number >= first; --number) {
     if (const std::optional<Digest> digest = context_.ledger.Attested(number)) {
       offer = {number, *digest};
       break;
@@ -148,10 +152,12 @@ bool Contributor::TooOldNow(VersionNumber base) const {
 }
 
 // A hub that is far behind passes over versions on which no work could count. But it drops such
-// work as it goes, so that its sites soon hear that they train for nothing.
-bool Contributor::AdoptionIsDue(const std::optional<Version>& version) const {
+// work as it goes, so that its sites soon hear that they train for nothing. And no site can join
+// before the first.
+bool Contributor::AdoptionIsDue(const std::optional<Version>& version, bool from_sketch) const {
   if (!version || context_.now() < adopt_at_) return false;
-  if ((version != adopted_ || start_anew_) && !TooOldNow(version->number)) return true;
+  const bool is_new = version != adopted_ || start_anew_ || (on_sketch_ && !from_sketch);
+  if (!adopted_ || (is_new && !TooOldNow(version->number))) return true;
   return open_base_ && TooOldNow(*open_base_) && context_.now() >= drop_at_;
 }
 

@@ -26,8 +26,9 @@ class Contributor {
   void OnAgenda(const proto::Agenda& agenda);
   void OnChosen(const proto::Manifest& manifest);
   // `exact` is the version that all stripes hold, if the hub may show it. Returns whether they
-  // must stay on it.
-  bool Advance(bool has_leader, const std::optional<Version>& exact);
+  // must stay on it. `oldest` is the oldest version that it may show, once that is known.
+  bool Advance(bool has_leader, const std::optional<Version>& exact,
+               std::optional<VersionNumber> oldest);
 
   // A site of another history has come. The region may have resumed its rounds from that site.
   void OnStranger();
@@ -70,8 +71,9 @@ class Contributor {
   void TellOutlook();
   [[nodiscard]] bool more_to_seal() const;
   [[nodiscard]] bool TooOldNow(VersionNumber base) const;
-  [[nodiscard]] std::optional<Version> Offer(const std::optional<Version>& exact) const;
-  [[nodiscard]] bool AdoptionIsDue(const std::optional<Version>& version) const;
+  [[nodiscard]] std::optional<Version> Offer(const std::optional<Version>& exact,
+                                             std::optional<VersionNumber> oldest) const;
+  [[nodiscard]] bool AdoptionIsDue(const std::optional<Version>& version, bool from_sketch) const;
   void Adopt(const Version& version, bool from_sketch);
   [[nodiscard]] bool ClosingIsDue() const;
   [[nodiscard]] bool SealIsDue() const;

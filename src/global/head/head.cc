@@ -19,6 +19,8 @@ constexpr Duration kSeekEvery = 50ms;
 constexpr Duration kLogVersionEvery = 60s;
 constexpr Duration kAttestWhenIdle = 1s;
 constexpr Duration kAttestAtLast = 10s;
+// More versions than a leader falls behind before it is found to be far behind, with the defaults.
+constexpr std::size_t kAgreedKept = 64;
 // A hub further behind than this needs its link for catching up.
 constexpr std::uint64_t kMostVersionsBehind = 2;
 
@@ -61,8 +63,9 @@ void Head::OnMessage(RegionId from, const proto::HubMessage& message) {
       return;
     case proto::HubMessage::kReport:
       awake_ = true;
-      if (coordinator_) coordinator_->OnReport(from, message.report(), context_.now());
-      return;
+      if (!coordinator_) return;
+      coordinator_->OnReport(from, message.report(), context_.now());
+      return NoteAgreed();
     case proto::HubMessage::kAgenda:
       return OnAgenda(message.agenda());
     default:
@@ -133,8 +136,8 @@ void Head::MoveModel() {
   ServeIfCaughtUp();
   if (claims_.Advance()) contributor_.OnStranger();
   const bool on_offer = serves_applied() && lockstep_.level();
-  const bool adopting =
-      contributor_.Advance(leaders_version().has_value(), on_offer ? served_ : std::nullopt);
+  const bool adopting = contributor_.Advance(leaders_version().has_value(),
+                                             on_offer ? served_ : std::nullopt, must_reach_);
   NoteShown(sketched());
   if (adopting) return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
@@ -152,17 +155,33 @@ std::optional<Digest> Head::AgreedDigest(VersionNumber version) const {
   return agreed && agreed->number == version ? std::optional(agreed->digest) : std::nullopt;
 }
 
+// Reports pass over some versions, so a leader that keeps up goes by those that it has applied.
+std::vector<Version> Head::Attestable() const {
+  const std::uint64_t first = context_.ledger.tip().attested;
+  std::vector<Version> versions = lockstep_.Matched(first);
+  const bool far_behind = std::ranges::count(agenda_.far_behind(), self_) > 0;
+  // A restore must not wait for a leader that is behind to compute it too.
+  if (!far_behind && (current_ || !coordinator_.value().awaits_digest())) return versions;
+  for (const Version& version : agreed_) {
+    if (version.number >= (versions.empty() ? first : versions.back().number + 1) &&
+        version.number <= context_.ledger.version()) {
+      versions.push_back(version);
+    }
+  }
+  return versions;
+}
+
+void Head::NoteAgreed() {
+  const std::optional<Version>& agreed = coordinator_.value().agreed();
+  if (!agreed || (!agreed_.empty() && agreed->number <= agreed_.back().number)) return;
+  agreed_.push_back(*agreed);
+  if (agreed_.size() > kAgreedKept) agreed_.pop_front();
+}
+
 // Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
 // that has loaded a checkpoint may be waiting for them.
 void Head::Attest(std::optional<proto::Manifest>& proposal) {
-  const LedgerTip& tip = context_.ledger.tip();
-  std::vector<Version> versions = lockstep_.Matched(tip.attested);
-  // A restore must not wait for a leader that is behind to compute it too.
-  if (const std::optional<Version>& agreed = coordinator_.value().agreed();
-      coordinator_->awaits_digest() && !current_ && agreed && agreed->number >= tip.attested &&
-      agreed->number < tip.versions && versions.empty()) {
-    versions.push_back(*agreed);
-  }
+  const std::vector<Version> versions = Attestable();
   if (versions.empty()) {
     attest_since_ = context_.now();
     return;
@@ -216,7 +235,9 @@ void Head::OnAgenda(const proto::Agenda& agenda) {
     return;
   }
   agenda_ = agenda;
-  orders_.SetAgenda(agenda);
+  // With spares, work counts only once the hub serves, and a sketch would put that off.
+  if (has_spares_ && !serving()) agenda_.clear_sketch_bits();
+  orders_.SetAgenda(agenda_);
   contributor_.OnAgenda(agenda);
   awake_ = true;
 }

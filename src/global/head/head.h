@@ -2,6 +2,7 @@
 // thread of its own, so the simulator runs the same code as a hub.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -118,6 +119,8 @@ class Head : private AgreementHost {
   void SeekFirstWeights();
   void MoveModel();
   [[nodiscard]] std::optional<Digest> AgreedDigest(VersionNumber version) const;
+  [[nodiscard]] std::vector<Version> Attestable() const;
+  void NoteAgreed();
   void Attest(std::optional<proto::Manifest>& proposal);
   void LogDamage();
   void SendOrders();
@@ -160,6 +163,7 @@ class Head : private AgreementHost {
   Instant applied_at_;
   Instant log_version_at_;
   Instant attest_since_;
+  std::deque<Version> agreed_;  // The last that a majority reported to this hub as their leader.
   std::uint64_t logged_damage_ = 0;
 
   std::map<RegionId, MachineId> heads_;  // As the WAN was last told.

@@ -140,6 +140,7 @@ void StripeReports::Describe(proto::Report& report) const {
   // If all have lost their links, nobody else hears this.
   report.set_stripe_cut_off(std::ranges::any_of(reports_, &Report::cut_off) &&
                             !All(&Report::cut_off));
+  for (const Report& each : reports_) report.set_no_route(report.no_route() | each.no_route());
   report.set_regions(std::ranges::min_element(reports_, {}, &Report::regions)->regions());
   if (!All([&](const Report& each) { return each.ballot() == report.ballot(); })) return;
   for (const proto::CutProgress& cut : reports_.front().cuts()) {

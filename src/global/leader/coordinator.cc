@@ -176,7 +176,11 @@ void Coordinator::WatchCuts(Instant now) {
   }
   if (cuts_.empty() || cuts_.front().cut().proposed()) return;
   const proto::Cut& cut = cuts_.front().cut();
-  const double slower = IsFine(cut.rule()) ? cut.bits() / policy_.terms().step_bits : 1;
+  double slower = IsFine(cut.rule()) ? cut.bits() / policy_.terms().step_bits : 1;
+  // Deltas that were sealed before the links fell keep their bits.
+  for (const proto::DeltaHeader& delta : cuts_.front().deltas()) {
+    if (ValidWanBits(delta.bits())) slower = std::max(slower, delta.bits() / policy_.usual_bits());
+  }
   if (const auto laggard = cuts_.front().FindLaggard(roster_, slower * policy_.version_s(), now)) {
     policy_.OnHeldUp(*laggard, now);
     AbandonCutsThatNeed(*laggard, "holds it up");

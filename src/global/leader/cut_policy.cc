@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/median.h"
@@ -46,6 +47,21 @@ double Typical(const RunFacts& run, double HubFacts::*measure) {
     if (hub.live && hub.*measure > 0) values.push_back(hub.*measure);
   }
   return LowerMedian(std::move(values));
+}
+
+// For each live hub, how many others it can't both send to and hear from.
+std::vector<int> MissingRoutes(const RunFacts& run) {
+  std::vector<int> missing(run.hubs.size());
+  for (RegionId one = 0; one < run.hubs.size(); ++one) {
+    for (RegionId other = 0; other < one; ++other) {
+      const HubFacts& a = run.hubs[one];
+      const HubFacts& b = run.hubs[other];
+      if (!a.live || !b.live || !(a.no_route[other] || b.no_route[one])) continue;
+      ++missing[one];
+      ++missing[other];
+    }
+  }
+  return missing;
 }
 
 // Stripes have equal shares of a link but whole shards, so the fullest takes this much longer.
@@ -94,6 +110,7 @@ void CutPolicy::Review(const RunFacts& run, Instant now) {
   terms_.hubs.resize(run.hubs.size());
   keeps_up_.resize(run.hubs.size(), true);
   if (LiveHubs(run) == 0) return;
+  minds_routes_ = minds_routes_ && std::ranges::max(MissingRoutes(run)) > 0;
   AssignRoles(run, now);
   const bool replanned = Replan(run, kWorthMovingAnyTime);
   if (std::exchange(was_current_, current) == current && !replanned) return;
@@ -138,17 +155,19 @@ void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
   }
 }
 
-// The hubs that are fittest to own shards get their link's rate, and the others zero.
+// The hubs that are fittest to own shards get their link's rate, and the others zero. An owner
+// needs routes to all hubs above all, and the leader has those, or they wouldn't be live.
 std::vector<double> CutPolicy::OwnerRates(const RunFacts& run) const {
-  std::vector<int> fitness;
+  const std::vector<int> missing =
+      minds_routes_ ? MissingRoutes(run) : std::vector<int>(run.hubs.size());
+  std::vector<std::tuple<bool, int, int>> fitness;
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
     const bool prompt = terms_.hubs[region].role == HubRole::kPrompt;
-    fitness.push_back(!hub.live      ? 0
-                      : !hub.current ? 1
-                                     : 2 + (hub.leaving ? 0 : 2) + (prompt ? 1 : 0));
+    fitness.emplace_back(hub.live, -missing[region],
+                         hub.current ? 1 + (hub.leaving ? 0 : 2) + (prompt ? 1 : 0) : 0);
   }
-  const int best = std::ranges::max(fitness);
+  const auto best = std::ranges::max(fitness);
   std::vector<double> rates(run.hubs.size());
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     if (fitness[region] == best) rates[region] = run.hubs[region].bytes_per_s;
@@ -304,6 +323,7 @@ void CutPolicy::OnCut(const RunFacts& run, Instant now) {
 void CutPolicy::OnHeldUp(RegionId region, Instant now) {
   probations_[region].Extend(now);
   slack_ = std::min(2 * slack_, kMostSlack);
+  minds_routes_ = true;
 }
 
 bool CutPolicy::Shuns(RegionId region) const {

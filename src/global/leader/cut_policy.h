@@ -66,6 +66,8 @@ class CutPolicy {
   // What a version should take, from its cut until it is stored. It doubles each time that one
   // version is held up, as the estimates may be wrong and no hub to blame.
   [[nodiscard]] double version_s() const { return version_s_ * slack_; }
+  // The bits that this time is for.
+  [[nodiscard]] double usual_bits() const { return usual_.bits; }
 
  private:
   [[nodiscard]] std::vector<bool> Reliable(const RunFacts& run, Instant now) const;
@@ -85,6 +87,9 @@ class CutPolicy {
   UsualPace usual_;
   double version_s_ = 0;
   double slack_ = 1;
+  // From a cut that was held up until all live hubs reach each other. Routes that are missing for
+  // a moment, as when a hub dies or starts, move no shards.
+  bool minds_routes_ = false;
   VersionNumber applied_version_ = 0;  // The newest at any hub.
   double period_s_ = 0;                // The least time from one seal to the next.
   std::vector<double> tokens_;         // A second, of each region.

@@ -1,11 +1,13 @@
 // What the leader's CutPolicy decides by.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "base/ids.h"
+#include "config/config.h"
 #include "proto/manifest.pb.h"
 
 namespace headwater {
@@ -24,7 +26,8 @@ struct HubFacts {
   bool leaving = false;
   bool current = false;
   VersionNumber applied_version = 0;
-  double bytes_per_s = 1;  // Its link's, by its own estimate.
+  double bytes_per_s = 1;             // Its link's, by its own estimate.
+  std::bitset<kMaxRegions> no_route;  // Those that it reaches neither directly nor by a relay.
 
   // These three are zero until it has sealed a delta.
   double bytes_per_bit = 0;  // Of a delta.

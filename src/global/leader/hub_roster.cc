@@ -128,6 +128,7 @@ HubFacts HubRoster::facts(RegionId region) const {
           .current = said.current(),
           .applied_version = said.applied().number(),
           .bytes_per_s = std::max(1.0F, said.bytes_per_s()),
+          .no_route = said.no_route(),
           .bytes_per_bit = member.bytes_per_bit,
           .step_s = std::ranges::min(member.step_s),
           .tokens_per_s = std::ranges::max(member.tokens_per_s),

@@ -19,6 +19,8 @@ class Applier {
   // Adds the names of the payloads that are being read or written.
   void ListInUse(std::vector<Digest>& names);
 
+  // Whether the model is on its way from `applied` to another version.
+  [[nodiscard]] bool moving() const { return busy_; }
   [[nodiscard]] std::optional<std::uint64_t> applied() const {
     return held_ ? std::optional(held_->version) : std::nullopt;
   }

@@ -1,6 +1,7 @@
 #include "global/stripe/fetcher.h"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 #include "base/convert.h"
@@ -50,7 +51,8 @@ void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
   }
   // Those that failed most lately come last, or a few that can't help could take turns for ever.
   std::ranges::stable_sort(order, {}, [this](RegionId peer) { return peers_[peer].failed_at; });
-  for (const RegionId peer : order) Ask(peer, wanted);
+  double repairs_owed = RepairsOwed();
+  for (const RegionId peer : order) Ask(peer, wanted, repairs_owed);
 }
 
 std::optional<double> Fetcher::share_done() const {
@@ -104,12 +106,27 @@ bool Fetcher::Asked(const ShardName& shard) const {
   return std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.asked.contains(shard); });
 }
 
-void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
+double Fetcher::RepairsOwed() const {
+  std::uint64_t bytes = 0;
+  for (const Peer& peer : peers_) {
+    for (const auto& [shard, request] : peer.asked) {
+      if (wanted_.at(shard.first).repair) bytes += request.bytes;
+    }
+  }
+  return static_cast<double>(bytes);
+}
+
+void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted, double& repairs_owed) {
   Peer& peer = peers_[region];
   const double window = peer.window_bytes;
   auto owed = static_cast<double>(Owed(peer.asked));
   if (context_.now() < peer.rests_until || owed > kRefillBelow * window) return;
   const bool was_idle = peer.asked.empty();
+  // All peers share one window for repairs. What they owe is ahead of new versions on this link. A
+  // peer that lacks something is asked regardless, or a repair that nobody has would fill the
+  // window.
+  const double most_repairs = peer.lacks_until.empty() ? kWindowS * context_.wan.link().bytes_per_s
+                                                       : std::numeric_limits<double>::infinity();
   for (const WantedPayload& each : wanted) {
     if (owed > window) break;
     if (each.later) continue;
@@ -124,12 +141,14 @@ void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted) {
     const std::uint64_t shard_bytes = each.payload.bytes() / each.id.shards + 1;
     proto::HubMessage request;
     for (std::uint32_t turn = 0; turn < each.id.shards && owed <= window; ++turn) {
+      if (each.repair && repairs_owed > most_repairs) break;
       const std::uint32_t shard = (start + turn) % each.id.shards;
       const bool present =
           entry != nullptr && shard < entry->present.size() && entry->present[shard];
       if (present || Asked({each.id.name, shard})) continue;
       peer.asked[{each.id.name, shard}] = {shard_bytes, context_.now()};
       owed += static_cast<double>(shard_bytes);
+      if (each.repair) repairs_owed += static_cast<double>(shard_bytes);
       request.mutable_want_shards()->add_shards(shard);
     }
     if (!request.has_want_shards()) continue;

@@ -52,7 +52,8 @@ class Fetcher {
   void Expire(Peer& peer);
   void Resize(Peer& peer, const Request& answered) const;
   [[nodiscard]] bool Asked(const ShardName& shard) const;
-  void Ask(RegionId region, const std::vector<WantedPayload>& wanted);
+  [[nodiscard]] double RepairsOwed() const;
+  void Ask(RegionId region, const std::vector<WantedPayload>& wanted, double& repairs_owed);
   [[nodiscard]] Duration Patience(const Peer& peer) const;
 
   const StripeContext& context_;

@@ -85,7 +85,8 @@ void RegionWork::OnSlice(ArrivedSlice slice) {
 }
 
 void RegionWork::Advance() {
-  if (may_preview_) sketch_.Advance(agenda_);
+  // The predictor needs some version of the model, however old.
+  if (may_preview_ || applier_.applied()) sketch_.Advance(agenda_);
   if (!preview_due_ || context_.now() < preview_at_) return;
   preview_due_ = false;
   preview_at_ = context_.now() + kPreviewEvery;

@@ -111,7 +111,9 @@ void Stripe::Advance() {
   if (lacks_first_weights()) first_weights_.Seek();
   region_work_.Advance();
   applier_.Advance(course_);
-  sketch_source_.Advance(course_.has_sound_through() ? applier_.applied() : std::nullopt);
+  // A frame is coded after any move that has begun, and must go by the rule of what it finds.
+  const bool at_rest = course_.has_sound_through() && !applier_.moving();
+  sketch_source_.Advance(at_rest ? applier_.applied() : std::nullopt);
   errands_.Advance(course_);
   Tidy(needed);
   combiner_.Advance(needed);
@@ -181,6 +183,7 @@ void Stripe::Report() {
   const LinkState link = context_.wan.link();
   report.set_bytes_per_s(static_cast<float>(link.bytes_per_s));
   report.set_cut_off(link.cut_off);
+  report.set_no_route(link.no_route);
   report.set_backlog_s(
       static_cast<float>(static_cast<double>(link.live_backlog_bytes) / link.bytes_per_s));
 

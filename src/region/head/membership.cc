@@ -16,6 +16,9 @@ namespace {
 
 // Sites dial again every quarter of a second at most.
 constexpr Duration kResumeWindow = std::chrono::milliseconds(400);
+// A site that gives the model more slowly than this isn't waited for, once the hub has a version.
+constexpr Duration kGiftPatience = std::chrono::seconds(2);
+constexpr double kGiftBytesPerS = 1e9 / 8;
 
 }  // namespace
 
@@ -246,7 +249,9 @@ void Membership::AskDonor(Instant now) {
                request->label
                    ? fmt::format("its model, of version {}", request->label->version.number)
                    : "the run's first weights");
-  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false)});
+  const auto bytes = static_cast<double>(site.first().layout->values() * sizeof(float));
+  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false),
+                             now + kGiftPatience + FromSeconds(bytes / kGiftBytesPerS)});
   donation_->exchange.Begin(stripes_.NewUpdateId());
   givers_.clear();
   for (const auto& [index, rank] : site.ranks) {

@@ -63,8 +63,9 @@ class Membership {
   }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   // Whether a restarted hub's first model is on its way from a site.
-  [[nodiscard]] bool resuming() const {
-    return !admission_.layout() && (donation_ || seeding_) && !givers_.empty();
+  [[nodiscard]] bool resuming(Instant now) const {
+    const bool soon = seeding_ || (donation_ && now < donation_->due_at);
+    return !admission_.layout() && soon && !givers_.empty();
   }
   [[nodiscard]] bool asked(SiteId site) const {
     return donation_ && donation_->request.site == site;
@@ -75,6 +76,7 @@ class Membership {
   struct Donation {
     Admission::Request request;
     Exchange exchange;
+    Instant due_at;
   };
 
   Status CheckModel(Applicant& applicant) const;

@@ -41,7 +41,7 @@ Instant Region::Advance(Instant now) {
   if (in_touch() || !in_touch_at_) in_touch_at_ = now;
   membership_.SetAdrift(takeover_ && now - *in_touch_at_ > *takeover_);
   // Adopting a version first would waste the gift, and every site would fetch a whole model.
-  passes_.DeferHolds(membership_.resuming());
+  passes_.DeferHolds(membership_.resuming(now));
   FeedModels();
   SeatSites(now);
   RunRounds(now);
