@@ -36,3 +36,10 @@ def test_format_2_opens_whole():
     assert 8 in found["disks"][0]["checkpoints"]
     assert found["digests"]["13"] == "21ca4a375320f10c44d549e9a4a15421"
     assert found["digest"] == "13ab3714fa769498a35304ace4a6ee25"
+
+
+def test_format_2_keeps_its_arithmetic():
+    """It has buffers, and goes on after a closing version. Another hub's disk gave the digest."""
+    command = [HEADWATER, "verify", HERE / "stored" / "format-2-buffers", "--json"]
+    found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert (found["version"], found["digest"]) == (11, "cad6e1167375088a8289481f9c28a435")

@@ -56,6 +56,12 @@ TEST_F(OpenDeltaTest, ADeltaIsAsOldAsItsOldestWork) {
   EXPECT_EQ(delta_.Close(50).base, 47);
 }
 
+TEST_F(OpenDeltaTest, ADeltaWithNoUpdateIsAsOldAsWhatTheLastOneLeft) {
+  Round({UpdateOf("site", 50)}, 50);
+  delta_.Close(51);
+  EXPECT_EQ(delta_.Close(70).base, 51);
+}
+
 TEST_F(OpenDeltaTest, OldWorkIsDiscountedOutsideTheWhiteningAndAgesNobodyElses) {
   const auto outcomes = Round({UpdateOf("new", 50), UpdateOf("old", 42)}, 50);
   EXPECT_EQ(outcomes[0].share, 0.5F);

@@ -191,20 +191,25 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
     InheritClosing();
   }
 
+  // What the codec left of an idle region's last delta gets too old as well.
+  const bool drop_rest = !open_base_ && sealed_at_ &&
+                         TooOld(*sealed_at_, version.number, context_.config.max_staleness);
+  if (drop_rest) sealed_at_.reset();
+
   // Rounds go on while R moves by one version. Work that began before a longer move could be too
   // old at once.
   task_ = {.closed = discard ? std::optional(region_.Close(std::nullopt)) : std::nullopt,
            .adopting = version,
            .progress = *progress,
            .cause = std::exchange(start_anew_, std::nullopt).value_or(proto::Judgement::STALE),
-           .holds_rounds = discard || move == RegionalTier::Move::kAnew || !shown_ ||
+           .holds_rounds = discard || drop_rest || move == RegionalTier::Move::kAnew || !shown_ ||
                            version.number != *shown_ + 1};
   long_work_.OnAdopt(version.number, settled_sequence_);
   TellOutlook();
   proto::Task task;
   task.mutable_adopt()->set_settled_sequence(settled_sequence_);
   if (from_sketch) task.mutable_adopt()->set_sketched(version.number);
-  task.mutable_adopt()->set_discard(discard);
+  task.mutable_adopt()->set_discard(discard || drop_rest);
   task.mutable_adopt()->set_anew(move == RegionalTier::Move::kAnew);
   orders_.SetTask(std::move(task));
 }
@@ -259,6 +264,7 @@ double Contributor::DiscountOfRest(VersionNumber base) const {
 
 void Contributor::Seal() {
   HW_CHECK(!task_ && adopted_);
+  sealed_at_ = adopted_->number;
   const VersionNumber parent = agenda_.next_version() - 1;
   // What the codec leaves of an outage's work would be as large as many versions.
   const bool in_full =

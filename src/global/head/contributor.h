@@ -99,7 +99,8 @@ class Contributor {
   // For each version not yet adopted, the last sequence that it or an earlier entry judged.
   std::map<std::uint64_t, std::uint64_t> settled_by_;
   std::uint64_t settled_sequence_ = 0;
-  std::optional<float> last_share_;  // Of its last delta, until a closing one has followed.
+  std::optional<VersionNumber> sealed_at_;  // The region's version, when it last sealed.
+  std::optional<float> last_share_;         // Of its last delta, until a closing one has followed.
   LongWork long_work_{context_};
 
   std::optional<Instant> holding_since_;

@@ -66,6 +66,7 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   weigher_ = Weigher();
   for (Entry& entry : round_) entry.refusal = kReplaced;
   open_.reset();
+  closed_at_.reset();
   tally_.RefuseAll();
   vitals_.clear();
 }
@@ -250,7 +251,9 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
 }
 
 ClosedDelta OpenDelta::Close(std::uint64_t version) {
-  Open(version);
+  // With no update, it holds only what the codec left of the last one, unless that was dropped.
+  const std::uint64_t last = std::exchange(closed_at_, version).value_or(version);
+  if (!open_) Open(version).base = TooOld(last, version, max_staleness_) ? version : last;
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
   closed.weights = weights_;
   closed.tally = tally_.Close();

@@ -107,7 +107,8 @@ class OpenDelta {
   std::uint64_t sequence_ = 1;
   std::optional<ClosedDelta> open_;
   std::uint64_t began_at_ = 0;  // The region's version when the open delta took its first update.
-  double unclaimed_s_ = 0;      // The time of rounds that had no update, while sites were working.
+  std::optional<std::uint64_t> closed_at_;  // And when the last one was closed.
+  double unclaimed_s_ = 0;  // The time of rounds that had no update, while sites were working.
   TallyWriter tally_;
   Unit unit_ = Unit::kUnknown;            // Of the open delta's tokens.
   std::uint32_t fp32_tensors_ = 0;        // As in its tally.

@@ -170,3 +170,11 @@ def test_observers_that_take_their_size_in_the_first_pass_are_exported_at_that_s
     assert {key: weights[key].shape for key in own} == {key: own[key].shape for key in own}
     scale = "0.weight_fake_quant.scale"
     assert weights[scale].tolist() == pytest.approx(own[scale].tolist(), rel=0.05)
+
+
+@pytest.mark.xfail(reason="an integer buffer that jumps up and down stays at its site", strict=True)
+def test_a_position_that_goes_round_is_exported_as_its_only_site_left_it(run):
+    loop = Climber(run, holding(position=torch.tensor(0)))
+    loop.climb(11, after=lambda: loop.model.position.add_(8).remainder_(64))
+    loop.climb(1)
+    assert loop.finish()["position"] == loop.model.position == 24
