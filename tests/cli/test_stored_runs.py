@@ -43,3 +43,11 @@ def test_format_2_keeps_its_arithmetic():
     command = [HEADWATER, "verify", HERE / "stored" / "format-2-buffers", "--json"]
     found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
     assert (found["version"], found["digest"]) == (11, "cad6e1167375088a8289481f9c28a435")
+
+
+def test_format_3_opens_whole():
+    """It has buffers, and goes on after a closing version. Another hub's disk gave the digest."""
+    command = [HEADWATER, "verify", HERE / "stored" / "format-3", "--json"]
+    found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert (found["ledger_size"], found["version"]) == (16, 10)
+    assert found["digest"] == "1ceedaad26d7af3a7c0be0b7421d03e4"

@@ -1,6 +1,7 @@
 """What the codecs hold back of a member that stops."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -27,7 +28,12 @@ def test_what_an_idle_region_held_back_has_its_true_age_at_the_closing(tmp_path,
         late = run.join(ArraySite, models[1], region="south")
         models[0]["early"] += noise()
         early.step(1)
-        early.leave(PATIENCE_S)
+        # The run would close if the other site stood still meanwhile.
+        step_until(lambda: late.version.number >= 3, lambda: late.step(1))
+        with ThreadPoolExecutor() as pool:
+            leaving = pool.submit(early.leave, PATIENCE_S)
+            step_until(leaving.done, lambda: late.step(1))
+            leaving.result()
         left_at = max(entry["version"] or 0 for entry in entries(run))
         step_until(lambda: late.version.number >= left_at + versions, lambda: late.step(1))
         before = run.exported()["early"]
