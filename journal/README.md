@@ -5,6 +5,8 @@ the code at the time that it was written. [The manual](../README.md#manual) desc
 
 Some entries cite the design study, or a review. Those were earlier experiments, and are not in this repository.
 
+[Bugs](bugs/README.md) have a page each.
+
 ## The job and its measurement
 
 | Entry | Subject |
@@ -78,6 +80,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [agreement](agreement.md) | Why agreement is our own, and what checking it found |
 | [two-heads](two-heads.md) | Two live heads of one replica |
 | [vouching](vouching.md) | A rebooted replica in a bare majority |
+| [arithmetic-of-format-3](arithmetic-of-format-3.md) | Changing how versions are computed, while old ones still replay |
 | [storage](storage.md) | What a hub can know of its disk after a crash |
 | [disk-damage](disk-damage.md) | Scrubbing, and mending single records |
 | [one-history](one-history.md) | Refusing disks, checkpoints and sites of another history |

@@ -2,6 +2,7 @@
 #include <openssl/crypto.h>
 
 #include <cstdlib>
+#include <tuple>
 
 #include "net/credentials.h"
 
@@ -12,7 +13,7 @@ namespace {
 TEST(ExitDeathTest, LeavesOpenSslStanding) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto exit_after_use = [] {
-    TestAuthority().Issue(Role::kSite, "north");
+    std::ignore = TestAuthority().Issue(Role::kSite, "north");
     OPENSSL_atexit([] { std::_Exit(1); });
     std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   };
