@@ -199,6 +199,19 @@ TEST_F(CutPolicyTest, RoomThatIsWithheldAfterARelapseIsNotUsedUp) {
   EXPECT_LT(policy_.terms().step_bits, 1.2);
 }
 
+TEST_F(CutPolicyTest, HubsGetRoomAtOnceWhenMostHaveRelapsed) {
+  for (int crash = 0; crash < 5; ++crash) {
+    for (HubFacts& hub : std::span(run_.hubs).last(3)) {
+      hub.current = false;
+      hub.applied_version = 50;
+      ++hub.process;
+    }
+    Pass(1s);
+  }
+  policy_.OnCut(run_, now_);
+  EXPECT_LT(policy_.terms().step_bits, 1.2);
+}
+
 TEST_F(CutPolicyTest, AHubThatIsFarBehindGetsRoomButNotForEver) {
   last().current = false;
   last().applied_version = 50;

@@ -87,15 +87,14 @@ CutPolicy::CutPolicy(const ClusterConfig& config, SlicePlan former_owners, Insta
 
 void CutPolicy::Review(const RunFacts& run, Instant now) {
   std::vector<bool> current;
+  const std::vector<bool> due_room = DueRoom(run, now);
   while (rooms_.size() < run.hubs.size()) {
     rooms_.emplace_back(run.next_version, run.hubs[rooms_.size()].applied_version);
   }
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
     current.push_back(hub.live && hub.current);
-    if (hub.current || !hub.live || probations_[region].relapsed(now)) {
-      rooms_[region] = {run.next_version, hub.applied_version};
-    }
+    if (!due_room[region]) rooms_[region] = {run.next_version, hub.applied_version};
     rooms_[region].Follow(run.next_version, hub.applied_version);
     if (hub.applied_version > applied_version_) {
       applied_version_ = hub.applied_version;
@@ -134,6 +133,21 @@ std::vector<bool> CutPolicy::Reliable(const RunFacts& run, Instant now) const {
     reliable[region] = run.hubs[region].live && probations_[region].ends_at() <= limit;
   }
   return reliable;
+}
+
+// Room that is made for a hub that keeps failing would be wasted. But when most have just failed,
+// the few others would run ever further ahead, and must then serve them all.
+std::vector<bool> CutPolicy::DueRoom(const RunFacts& run, Instant now) const {
+  std::vector<bool> due(run.hubs.size());
+  std::uint32_t relapsed = 0;
+  for (RegionId region = 0; region < run.hubs.size(); ++region) {
+    if (run.hubs[region].live && probations_[region].relapsed(now)) ++relapsed;
+  }
+  for (RegionId region = 0; region < run.hubs.size(); ++region) {
+    due[region] = run.hubs[region].live && !run.hubs[region].current &&
+                  (!probations_[region].relapsed(now) || 2 * relapsed > LiveHubs(run));
+  }
+  return due;
 }
 
 void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
@@ -219,8 +233,8 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   }
   const double sources_s = FollowS(behind * bytes, sources_bytes_per_s);
 
-  // A region that has sealed nothing yet counts as a typical one. Room that is made for a hub that
-  // keeps failing would be wasted.
+  const std::vector<bool> due_room = DueRoom(run, now);
+  // A region that has sealed nothing yet counts as a typical one.
   const double typical_tokens = std::max(1.0, Typical(run, &HubFacts::tokens_per_s));
   std::vector<Follower> followers;
   std::vector<double> link_s(run.hubs.size());
@@ -230,8 +244,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
     if (!hub.live) continue;
     if (hubs > 1) link_s[region] = FollowS(bytes * Skew(run, config_.stripes), hub.bytes_per_s);
     tokens_[region] = hub.tokens_per_s > 0 ? hub.tokens_per_s : typical_tokens;
-    const bool gets_room = !hub.current && behind < hubs && !probations_[region].relapsed(now) &&
-                           rooms_[region].granted();
+    const bool gets_room = due_room[region] && behind < hubs && rooms_[region].granted();
     double pace = CatchUpPace(run, hub);
     // Each pass of a sketch has all the buffers.
     if (terms_.hubs[region].sketches) pace = pace / (1 - kSketchShare) + usual_.exact_share;

@@ -71,6 +71,7 @@ class CutPolicy {
 
  private:
   [[nodiscard]] std::vector<bool> Reliable(const RunFacts& run, Instant now) const;
+  [[nodiscard]] std::vector<bool> DueRoom(const RunFacts& run, Instant now) const;
   [[nodiscard]] std::vector<double> OwnerRates(const RunFacts& run) const;
   void AssignRoles(const RunFacts& run, Instant now);
   // Takes a new plan if it would cut a version's time to `worth_moving` of what it is.
