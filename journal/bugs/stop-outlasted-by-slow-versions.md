@@ -11,7 +11,7 @@
 time exits with 1. The package no longer sets a limit of its own. A hub without a leader still ends after 4 s with 0: that is how the last hubs of a
 run stop, and `/readyz` already holds up a rolling restart then.
 
-**Test.** `test_a_stop_waits_for_as_long_as_versions_take` and `test_a_stop_that_runs_out_of_time_fails`, in `tests/cli/test_drains.py`.
+**Test.** `StopLimit.WithNothingMovingItIsAMinuteAndFourVersions`, and `test_a_stop_that_runs_out_of_time_fails` in `tests/cli/test_drains.py`.
 
 **The finder's script** waits 120 s for the stop, which now took 137 s, for three versions. A copy that waits 400 s, and is otherwise the same, found none of 171 receipted
 updates lost.

@@ -1,10 +1,16 @@
-# Open: a stop over very thin links can take more than a minute
+# A stop over very thin links ran out of time, and lost unjudged work
 
 **Found by** a sweep of the simulator: `headwater-sim --uneven --seeds 710063`.
 
-**How it shows.** Twenty hubs are stopped at once, and need 73 s where `serve` allows 60. Work that is unjudged by then is refused.
+**How it showed.** Twenty hubs were stopped at once, and needed 73 s where `serve` allowed 60. Work that was unjudged by then was refused. With real
+processes, a hub whose budget had just fallen to 0.5 Mbit/s gave up after about a minute, while its last delta was on its way.
 
-**Cause.** A hub stops once a version has judged its last work. There the last versions were cut again three times, twice for a hub with 460 bytes a second.
-If a majority needs such a link, no rule can be quicker than the link. No fix was tried for the case where it doesn't.
+**Cause.** The limit was 60 s and four times the gap between the last two versions. That gap says nothing of a version that is slower than those before it.
 
-**Test.** `Stops.KnownBugAHubWhoseMajorityNeedsAVeryThinLinkStopsWithinAMinute`. The seed is not in the tests, since any change to the hubs' timing draws another run from it.
+**Fix.** No rule can be quicker than the link, so the stop now waits for it: its time runs only while the machine sends and receives no bulk data. Data stops
+counting once 8 S + 7 versions have passed, since the work is then too old for any. `--stop-s` and SIGINT end it as before.
+
+**Tests.** `test_a_stop_waits_for_as_long_as_its_data_moves`, `StopLimit.*` and `Stops.AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged`.
+
+**Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
+doesn't wait for another whose own link is far thinner.

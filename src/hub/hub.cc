@@ -127,9 +127,9 @@ class Machine final : public Hub {
     return stopping_;
   }
 
-  Duration version_gap() override {
+  Motion motion() override {
     const std::scoped_lock lock(mutex_);
-    return host_ != nullptr ? host_->version_gap() : Duration();
+    return host_ != nullptr ? host_->motion() : Motion();
   }
 
  private:

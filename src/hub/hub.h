@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "global/stripe/first_weights.h"
 #include "hub/live_config.h"
+#include "hub/stop_limit.h"
 #include "monitor/hub_status.h"
 #include "net/tls.h"
 #include "region/regional_tier.h"
@@ -57,8 +58,8 @@ class Hub {
   // Has the whole hub get its last delta judged, and give up its shards and the lead. Call it again
   // and again: it returns whether that is over. The process then does nothing more.
   virtual bool Leave() = 0;
-  // The time between the last two versions, or zero.
-  virtual Duration version_gap() = 0;
+  // All zero while it serves no stripe.
+  virtual Motion motion() = 0;
 };
 
 }  // namespace headwater

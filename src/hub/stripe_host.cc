@@ -176,10 +176,15 @@ void StripeHost::Tick() {
 }
 
 void StripeHost::TimeVersions() {
-  const std::optional<std::uint64_t> version = stripe_->book().version();
-  if (std::exchange(version_, version) == version) return;
+  const std::uint64_t version = stripe_->book().version().value_or(0);
+  if (version_.exchange(version) == version) return;
   const Instant now = Clock::now();
   version_gap_ = now - std::exchange(version_at_, now);
+}
+
+Motion StripeHost::motion() const {
+  const MeshReport report = mesh_->report();
+  return {version_, version_gap_, report.parcel_bytes_out + report.parcel_bytes_in};
 }
 
 void StripeHost::FollowConfig() {

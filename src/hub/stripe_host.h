@@ -27,7 +27,7 @@ class StripeHost : private Jobs, private StripeView {
   // These are for any thread, and wait for neither the disk nor the network.
   HubStatus status();
   [[nodiscard]] Mesh& mesh() { return *mesh_; }
-  [[nodiscard]] Duration version_gap() const { return version_gap_; }
+  [[nodiscard]] Motion motion() const;
   // Makes the hub finish its work, so that Poll then gives a cause.
   virtual void Leave() = 0;
 
@@ -107,7 +107,7 @@ class StripeHost : private Jobs, private StripeView {
   std::atomic<bool> woken_ = false;
   std::atomic<std::uint64_t> relayed_bytes_ = 0;  // That wait for the control thread.
   std::vector<std::string> addresses_;
-  std::optional<std::uint64_t> version_;
+  std::atomic<std::uint64_t> version_ = 0;
   Instant version_at_ = Clock::now();
   std::atomic<Duration> version_gap_{};
 

@@ -28,8 +28,9 @@ struct MeshReport {
   // Among those: all that control connections carried, and the bodies of large messages.
   std::uint64_t control_bytes_out = 0;
   std::uint64_t control_bytes_in = 0;
-  // The bodies of parcels among `wire_bytes_out`.
+  // The bodies of parcels among the wire's bytes. One that comes in counts once it is whole.
   std::uint64_t parcel_bytes_out = 0;
+  std::uint64_t parcel_bytes_in = 0;
   std::vector<RegionId> unreachable;  // The peers with no direct path.
   std::vector<RegionId> relayed;      // Those of them that another hub reaches.
   bool isolated = false;  // There are other regions, and it reaches none, or none reaches it.

@@ -401,6 +401,7 @@ Status Traffic::OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body) {
   if (!added.ok()) return added.error();
   std::optional<Item>& item = *added;
   if (item && item->priority == wire::LARGE_MESSAGE) report_.control_bytes_in += item->body->size();
+  if (item && !item->is_message()) report_.parcel_bytes_in += item->body->size();
   if (!item || std::max(item->origin, item->target) >= peers_.size()) return {};
   if (item->target == self_) {
     carrier_.Deliver(*std::move(item));

@@ -108,9 +108,9 @@ def set_budgets(hubs, mbit_s):
 
 
 @contextlib.contextmanager
-def stopping_slowly(root, beat_s, *options):
-    """North is asked to stop. Versions have come by that beat, and the next would take minutes."""
-    with Hubs(root, f"beat = {beat_s}\nwan_bits = 32", regions=["north", "east"]) as hubs:
+def stopping_slowly(root, *options):
+    """North is asked to stop. Versions have come every second, and the next would take minutes."""
+    with Hubs(root, "beat = 1\nwan_bits = 32", regions=["north", "east"]) as hubs:
         north = hubs.start(
             *("north", BIN / "headwater", "serve", hubs.home("north"), "--region=north", *options),
             *("--runtime", hubs.root / "north.run"),
@@ -123,10 +123,10 @@ def stopping_slowly(root, beat_s, *options):
         yield hubs, north
 
 
-def test_a_stop_waits_for_as_long_as_versions_take(tmp_path):
-    with stopping_slowly(tmp_path, 12) as (hubs, north):
+def test_a_stop_waits_for_as_long_as_its_data_moves(tmp_path):
+    with stopping_slowly(tmp_path) as (hubs, north):
         with pytest.raises(subprocess.TimeoutExpired):
-            north.wait(61)
+            north.wait(75)
         set_budgets(hubs, 1000)
         assert north.wait(120) == 0
         hubs.serve("north")
@@ -136,6 +136,6 @@ def test_a_stop_waits_for_as_long_as_versions_take(tmp_path):
 
 
 def test_a_stop_that_runs_out_of_time_fails(tmp_path):
-    with stopping_slowly(tmp_path, 1, "--stop-s=1") as (hubs, north):
+    with stopping_slowly(tmp_path, "--stop-s=1") as (hubs, north):
         assert north.wait(120) == 1
         assert "may be lost" in hubs.log("north")

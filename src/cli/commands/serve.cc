@@ -28,7 +28,6 @@
 namespace headwater {
 namespace {
 
-constexpr Duration kStopWait = std::chrono::seconds(60);
 // A hub whose disk hangs never finishes stopping. A kill at any moment is safe.
 constexpr unsigned kStopLimitS = 10;
 
@@ -206,23 +205,23 @@ void GiveBackLargeBuffers() {
   ::mallopt(M_TRIM_THRESHOLD, 16 << 20);  // NOLINT(concurrency-mt-unsafe)
 }
 
-// It takes two or three versions, however long those are.
-Status Leave(Hub& hub, const Signals& signals, const MachineArguments& arguments) {
+Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
+             const MachineArguments& arguments) {
   constexpr const char* kUnfinished =
       "stopping without waiting; work that is not yet in a version may be lost";
   const Instant began = Clock::now();
-  for (Duration gap{}; !hub.Leave();) {
+  for (StopLimit limit(config.max_staleness, hub.motion(), began); !hub.Leave();) {
     if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT) {
       spdlog::warn(kUnfinished);
       return {};
     }
-    gap = std::max(gap, hub.version_gap());
-    const Duration limit =
-        arguments.has_stop_s ? FromSeconds(arguments.stop_s) : kStopWait + 4 * gap;
-    if (Clock::now() < began + limit) continue;
+    const Instant now = Clock::now();
+    limit.Note(hub.motion(), now);
+    if (now < (arguments.has_stop_s ? began + FromSeconds(arguments.stop_s) : limit.end()))
+      continue;
     return Error{ErrorCode::kUnavailable,
-                 fmt::format("the stop isn't over after {:.0f} s, so it is {}", ToSeconds(limit),
-                             kUnfinished)};
+                 fmt::format("the stop isn't over after {:.0f} s, so it is {}",
+                             ToSeconds(now - began), kUnfinished)};
   }
   return {};
 }
@@ -308,7 +307,7 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
     spdlog::info("stopping");
     // A stop that was asked for ends a drain, and a failure doesn't.
     if (!failed) DrainMark::Remove(runtime);
-    const Status left = Leave(**hub, stop, arguments);
+    const Status left = Leave(**hub, cluster.config, stop, arguments);
     // A failure would have the service start a removed hub again.
     if (!left.ok() && removed()) spdlog::warn("{}", left.error().message);
     if (!left.ok() && !removed()) note(left.error());
@@ -370,7 +369,7 @@ void AddServe(CommandLine& line) {
               "A folder that a reboot empties. The default is under /dev/shm");
   command
       .Add("--stop-s", &arguments.stop_s,
-           "How long a stop may wait for the last delta. The default is 60 and four versions")
+           "How long a stop may wait for the last delta. By default, for as long as data moves")
       .Between(0, 86'400)
       .Notes(arguments.has_stop_s);
 }
