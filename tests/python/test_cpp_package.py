@@ -22,7 +22,9 @@ def test_a_program_may_have_protobuf_files_of_any_usual_name(tmp_path):
     """All of a process's files share one table of names."""
     (tmp_path / "proto").mkdir()
     (tmp_path / "proto/common.proto").write_text('syntax = "proto3"; message Own { int32 a = 1; }')
-    (tmp_path / "main.cc").write_text('#include "proto/common.pb.cc"\nint main() { return Own().a(); }')
+    (tmp_path / "main.cc").write_text(
+        '#include "proto/common.pb.cc"\nint main() { return Own().a(); }'
+    )
     library = ROOT / "build/src/package"
     links = ["-Wl,--no-as-needed", f"-L{library}", f"-Wl,-rpath,{library}", "-lheadwater"]
     for command in (

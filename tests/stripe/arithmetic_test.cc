@@ -115,6 +115,22 @@ TEST_F(PredictorTest, ACorrectionOfABufferThatOthersHaveMadeTooIsNotAddedToTheir
   EXPECT_THAT(Revised(2), Each(11));
 }
 
+TEST_F(PredictorTest, AnOldDeltaKeepsItsWritesToBuffersUntilItIsJudged) {
+  config_.max_staleness = 1;
+  std::ranges::fill(progress_, 0);
+  std::ranges::fill(regional_, 1 + 2);
+  for (std::uint64_t version = 1; version <= 3; ++version) {
+    model_.Apply(Shards(3, Constant(0)), rule_);
+    predictor_.Follow({2, version}, rule_, 0);
+    EXPECT_THAT(Revised(2), Each(1 + 2));
+  }
+  EXPECT_THAT(Revised(0), Each(1));
+
+  model_.Apply(Shards(3, Constant(0)), rule_);
+  predictor_.Follow({2, 4}, rule_, 1);
+  EXPECT_THAT(Revised(2), Each(1));
+}
+
 TEST_F(PredictorTest, AStoredStepOfFormat2IsAddedToBuffers) {
   rule_.clear_arithmetic();
   model_.Apply(Shards(3, Constant(4)), rule_);

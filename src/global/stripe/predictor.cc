@@ -50,14 +50,15 @@ void Predictor::Follow(const Digest& step, const proto::OuterRule& rule,
     Forget();
   }
   version_ = version;
-  basis_ = {step, version, settled_sequence};
+  const Basis before = std::exchange(basis_, {step, version, settled_sequence});
   rule_ = rule;
   previews_.erase(previews_.begin(), previews_.upper_bound(version));
-  while (!in_flight_.empty() && (in_flight_.front().sequence <= settled_sequence ||
-                                 (!outlook_.outage() && TooStale(in_flight_.front().base, version,
-                                                                 config_.max_staleness)))) {
-    basis_.settled_sequence = std::max(basis_.settled_sequence, in_flight_.front().sequence);
-    in_flight_.pop_front();
+  std::erase_if(in_flight_,
+                [&](const InFlight& delta) { return delta.sequence <= settled_sequence; });
+  for (const InFlight& delta : in_flight_) {
+    const bool stale = !outlook_.outage() && TooStale(delta.base, version, config_.max_staleness);
+    if (!stale && delta.sequence > before.stale_sequence) break;
+    basis_.stale_sequence = delta.sequence;
   }
 }
 
@@ -86,7 +87,8 @@ void Predictor::Revise(
     float hold = rule_.hold();
     for (const Preview* preview : PreviewsOf(shard)) {
       const ComingStep& step = preview->step;
-      basis = {step.name, step.version, std::max(basis.settled_sequence, step.own_sequence)};
+      basis = {step.name, step.version, std::max(basis.settled_sequence, step.own_sequence),
+               basis.stale_sequence};
       hold = step.rule.hold();
     }
     const Basis before = std::exchange(shown_[shard], basis);
@@ -140,8 +142,11 @@ const proto::OuterRule& Predictor::Foresee(const Tile& tile, std::span<float> we
 void Predictor::AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
                            std::span<float> sum) const {
   AddScaled(progress, share, sum);
+  const Basis& basis = shown_[tile.shard];
+  const bool is_discounted = !model_.layout()->holds_buffers(tile.shard);
   for (const InFlight& delta : in_flight_) {
-    if (delta.sequence <= shown_[tile.shard].settled_sequence) continue;
+    if (delta.sequence <= basis.settled_sequence) continue;
+    if (is_discounted && delta.sequence <= basis.stale_sequence) continue;
     delta.pieces[tile.shard].AddDecoded(tile.index, share, sum);
   }
 }

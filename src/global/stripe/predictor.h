@@ -77,6 +77,9 @@ class Predictor {
     Digest step;
     std::uint64_t version = 0;
     std::uint64_t settled_sequence = 0;
+    // R no longer counts on the parameters of deltas up to this, which will be discounted. Their
+    // writes to buffers arrive whole.
+    std::uint64_t stale_sequence = 0;
     friend bool operator==(const Basis&, const Basis&) = default;
   };
 
