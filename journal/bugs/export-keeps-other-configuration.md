@@ -1,11 +1,17 @@
-# An export into another run's folder keeps that run's configuration
+# An export into another run's folder kept that run's configuration
 
-**Open.** An independent test of the fixes gave it as a lead.
+**Found by** an independent test of the fixes, as a lead.
 
-**How it shows.** The weights are replaced, and `config.json` and the tokenizer stay the earlier model's.
+**How it showed.** The weights were replaced, and `config.json` and the tokenizer stayed the earlier model's.
 
-**Cause.** An export copies only the files that the folder lacks, so that a user's edits last. Nothing tells an edit from another run's file.
+**Cause.** An export copied only the files that the folder lacked, so that a user's edits last. Nothing told an edit from another run's file.
 
-**Not tried,** for lack of time. The earlier weights' `headwater.run` could tell that the folder is another run's, and the export could then refuse it.
+**Fix.** The weights' metadata records the digest of each file that the run brought. The next export leaves a file alone if it brings the same one, and otherwise
+replaces or removes the copy. It fails, before it writes, on a file that may be the only copy: one that was edited, or that came with weights that Headwater didn't write.
+Old files go just before the weights are switched, and new ones come after, so a crash never mixes two models.
 
-**Test.** `test_an_export_into_another_runs_folder_brings_its_own_configuration`, expected to fail.
+**Rejected.** The run's name can't tell: it defaults to the folder's. Moving all `.json` and `.txt` files aside would take the user's own too.
+
+**Test.** `test_an_export_into_another_runs_folder_brings_its_own_configuration` and `test_an_edited_configuration_stays_for_its_run_and_stops_another`.
+
+**Limits.** An earlier release's export has no record, and counts as this run's if it has the run's name. A folder without weights keeps its files.

@@ -151,7 +151,6 @@ def test_verify_refuses_a_disk_of_an_earlier_run_of_that_name(tmp_path, again):
         assert int(model.metadata()["headwater.version"]) >= 3
 
 
-@pytest.mark.xfail(reason="readers are outside the WAN budget", strict=True)
 def test_an_export_from_another_regions_hub_keeps_to_its_budget(tmp_path):
     given = tmp_path / "given"
     listed = json.dumps([{"name": "w", "buffer": False, "aliases": []}])
@@ -165,14 +164,52 @@ def test_an_export_from_another_regions_hub_keeps_to_its_budget(tmp_path):
         done = call("export", hubs.home("north"), tmp_path / "out")
         # The model's 128 Mbit may cross to north only at 1 Mbit/s, or not at all.
         assert done.returncode == 1 or time.monotonic() - began > 100
+        assert "With --region" in done.stderr
+        output("export", hubs.home("north"), tmp_path / "out", "--region=east")
 
 
-@pytest.mark.xfail(reason="an export replaces only the weights", strict=True)
-def test_an_export_into_another_runs_folder_brings_its_own_configuration(tmp_path):
+def bring(hubs, files):
+    (hubs.folder / "model-files").mkdir()
+    for name, text in files.items():
+        (hubs.folder / "model-files" / name).write_text(text)
+
+
+def texts_in(folder):
+    return {file.name: file.read_text() for file in folder.iterdir() if "model" not in file.name}
+
+
+@pytest.mark.parametrize("options", [[], [SHARDED]], ids=["whole", "sharded"])
+def test_an_export_into_another_runs_folder_brings_its_own_configuration(tmp_path, options):
     out = tmp_path / "out"
-    for value in (1, 2):
+    out.mkdir()
+    (out / "scores.json").write_text("the user's")
+    runs = [{"config.json": "1", "tokenizer.json": "1"}, {"config.json": "2", "vocab.txt": "2"}, {}]
+    for value, files in enumerate(runs):
         with run_of(tmp_path / str(value), value) as hubs:
-            (hubs.folder / "model-files").mkdir()
-            (hubs.folder / "model-files/config.json").write_text(str(value))
-            output("export", hubs.folder, f"{out}/")
-    assert (out / "config.json").read_text() == "2"
+            bring(hubs, files)
+            output("export", hubs.folder, out, *options)
+        assert texts_in(out) == files | {"scores.json": "the user's"}
+
+
+def test_an_edited_configuration_stays_for_its_run_and_stops_another(tmp_path):
+    out, config = tmp_path / "out", tmp_path / "out/config.json"
+    with run_of(tmp_path / "one", 1) as hubs:
+        bring(hubs, {"config.json": "1", "vocab.txt": "1"})
+        output("export", hubs.folder, out, SHARDED)
+        config.write_text("edited")
+        # A hub's folder has no such files.
+        for folder in (hubs.home("north"), hubs.folder):
+            output("export", folder, out, SHARDED)
+            assert texts_in(out) == {"config.json": "edited", "vocab.txt": "1"}
+    with run_of(tmp_path / "two", 2) as hubs:
+        bring(hubs, {"config.json": "2"})
+        assert str(config) in refusal("export", hubs.folder, out, SHARDED)
+        assert texts_in(out) == {"config.json": "edited", "vocab.txt": "1"}
+        assert values_in(out) == {"a": 1, "b": 1}
+
+        # As `save_pretrained` of another model leaves it.
+        described(out / "model.safetensors", 3)
+        assert str(config) in refusal("export", hubs.folder, out)
+        config.unlink()
+        output("export", hubs.folder, out)
+    assert config.read_text() == "2"

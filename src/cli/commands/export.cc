@@ -1,6 +1,7 @@
 // `headwater export`.
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "base/try.h"
@@ -124,20 +125,41 @@ Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptio
     return WriteSafetensors(model, options, out);
   }
   const Path folder = out.has_filename() ? out : out.parent_path();
-  // Otherwise they are an earlier run's.
-  if (!cluster.config.first_weights.empty()) {
-    HW_TRY(CopyCompanionFiles(cluster.dir / kModelFilesFolder, folder));
-  }
-  return WriteModelFolder(model, options, folder,
+  // Without first weights, they are an earlier run's.
+  Result<CompanionFiles> files = cluster.config.first_weights.empty()
+                                     ? CompanionFiles()
+                                     : ReadCompanionFiles(cluster.dir / kModelFilesFolder);
+  HW_TRY(files);
+  return WriteModelFolder(model, options, {cluster.config.first_weights, *std::move(files)}, folder,
                           static_cast<std::uint64_t>(arguments.shard_gb * 1e9));
 }
 
-Status RunExport(const Arguments& arguments) {
+// Where the credential says that this machine is. An operator's or a reader's doesn't say.
+std::string OwnRegion(const ClusterFolder& cluster) {
+  std::set<std::string> regions;
+  for (RegionId region = 0; region < cluster.config.regions.size(); ++region) {
+    const auto holder = ReadIdentity(cluster.BestCredential(region));
+    regions.insert(holder.ok() ? holder->region : "");
+  }
+  return regions.size() == 1 ? *regions.begin() : "";
+}
+
+Status RunExport(const Arguments& given) {
+  Arguments arguments = given;
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
+  // No budget holds a reader back, so a model crosses the WAN only if the user says so.
+  const std::string own = arguments.region.empty() ? OwnRegion(*cluster) : "";
+  if (!own.empty()) arguments.region = own;
   const auto dtype = WeightTypeNamed(arguments.dtype);
   HW_TRY(dtype);
   const auto source = FindSource(*cluster, arguments);
+  if (!source.ok() && !own.empty()) {
+    return Error{source.error().code,
+                 fmt::format("{}\nOnly {} was asked, which is this credential's region. With "
+                             "--region, another hub sends the model, outside its WAN budget",
+                             source.error().message, own)};
+  }
   HW_TRY(source);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);

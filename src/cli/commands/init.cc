@@ -106,10 +106,12 @@ Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& f
   const Result<Digest> digest =
       model->SaveAs(cluster.dir / kFirstWeightsFile, cluster.config.first_weights);
   HW_TRY(digest);
+  const Result<CompanionFiles> companions = ReadCompanionFiles(from);
+  HW_TRY(companions);
   // An earlier --from may have left another model's.
   std::error_code ignored;
   std::filesystem::remove_all(cluster.dir / kModelFilesFolder, ignored);
-  HW_TRY(CopyCompanionFiles(from, cluster.dir / kModelFilesFolder));
+  HW_TRY(AddCompanionFiles(*companions, cluster.dir / kModelFilesFolder));
   return WithTopKey(*before, "first_weights", fmt::format("{:?}", digest->Hex()));
 }
 

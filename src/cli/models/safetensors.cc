@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -132,7 +131,10 @@ Status WriteValues(const Slot& slot, File& file, std::uint64_t offset, Digester&
   return {};
 }
 
-Status WriteSlots(std::vector<Slot> slots, const Header& metadata, const Path& path) {
+// Calls `last` when only the rename is left.
+Status WriteSlots(
+    std::vector<Slot> slots, const Header& metadata, const Path& path,
+    const std::function<Status()>& last = [] { return Status(); }) {
   // Wider types come first, which keeps every tensor aligned with no gaps.
   std::ranges::stable_sort(slots, std::greater(),
                            [](const Slot& slot) { return FactsOf(slot.dtype).bytes; });
@@ -152,7 +154,9 @@ Status WriteSlots(std::vector<Slot> slots, const Header& metadata, const Path& p
       offset += slot.bytes();
     }
     header[kMetadataKey][kChecksum] = checksum.Finish().Hex();
-    return file.Write(0, AsBytes(*FramedHeader(header.dump())));
+    HW_TRY(file.Write(0, AsBytes(*FramedHeader(header.dump()))));
+    HW_TRY(file.Sync());
+    return last();
   });
 }
 
@@ -241,27 +245,41 @@ Status WriteSafetensors(const Model& model, const ExportOptions& options, const 
 }
 
 // Loaders prefer kModelFile to an index, so the one step is that file's coming or going, or else
-// the index's replacement.
-Status WriteModelFolder(const Model& model, const ExportOptions& options, const Path& folder,
+// the index's replacement. No moment has one model's weights beside another's configuration.
+Status WriteModelFolder(const Model& model, const ExportOptions& options,
+                        const Companions& companions, const Path& folder,
                         std::uint64_t shard_bytes) {
   const auto slots = SlotsOf(model, options);
   HW_TRY(slots);
   const std::vector<std::vector<Slot>> shards = ShardsOf(*slots, shard_bytes);
-  const Header metadata = MetadataOf(model, options.run);
   FileSystem& files = FileSystem::Real();
   HW_TRY(MakeFolders(files, folder));
   const auto lock = LockFolder(folder, /*shared=*/false);
   HW_TRY(lock);
+  const Result<Handover> handover = Handover::Of(folder, options.run, companions);
+  HW_TRY(handover);
+  Header metadata = MetadataOf(model, options.run);
+  metadata[kCompanionList] = handover->record;
+  const auto remove_stale = [&]() -> Status {
+    for (const std::string& name : handover->stale) {
+      HW_TRY(files.Remove(folder / name));
+      if (companions.files.contains(name)) continue;
+      fmt::print("removed {}, which came with the earlier export\n", (folder / name).string());
+    }
+    return files.SyncFolder(folder);
+  };
   std::vector<std::string> written;
   if (shards.size() == 1) {
-    HW_TRY(WriteSlots(shards[0], metadata, folder / kModelFile));
+    HW_TRY(WriteSlots(shards[0], metadata, folder / kModelFile, remove_stale));
     HW_TRY(files.Remove(folder / kIndexFile));
   } else {
     written = NewShardNames(model, shards.size());
     HW_TRY(WriteShards(shards, written, metadata, folder));
+    HW_TRY(remove_stale());
     HW_TRY(WriteIndex(shards, written, folder));
     HW_TRY(files.Remove(folder / kModelFile));
   }
+  HW_TRY(AddCompanionFiles(companions.files, folder));
   const auto names = files.List(folder);
   HW_TRY(names);
   for (const std::string& name : *names) {
@@ -270,27 +288,6 @@ Status WriteModelFolder(const Model& model, const ExportOptions& options, const 
     if (is_shard && std::ranges::count(written, name) == 0) HW_TRY(files.Remove(folder / name));
   }
   return files.SyncFolder(folder);
-}
-
-Status CopyCompanionFiles(const Path& from, const Path& to) {
-  constexpr std::array<std::string_view, 4> kEndings{".json", ".txt", ".model", ".jinja"};
-  std::error_code error;
-  if (!std::filesystem::is_directory(from, error)) return {};
-  FileSystem& files = FileSystem::Real();
-  const auto names = files.List(from);
-  HW_TRY(names);
-  for (const std::string& name : *names) {
-    if (std::ranges::count(kEndings, Path(name).extension().string()) == 0 ||
-        name.ends_with(".index.json") || !std::filesystem::is_regular_file(from / name, error) ||
-        std::filesystem::exists(to / name, error)) {
-      continue;
-    }
-    const Result<Bytes> bytes = ReadFile(files, from / name);
-    HW_TRY(bytes);
-    HW_TRY(MakeFolders(files, to));
-    HW_TRY(PublishFile(to / name, Readers::kAsBefore, *bytes));
-  }
-  return {};
 }
 
 }  // namespace headwater

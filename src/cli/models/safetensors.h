@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "cli/models/companion_files.h"
 #include "cli/models/frozen_tensors.h"
 #include "headwater/reader.h"
 #include "store/file_system.h"
@@ -15,6 +16,7 @@ inline constexpr const char* kRunName = "headwater.run";
 inline constexpr const char* kTensorList = "headwater.tensors";
 inline constexpr const char* kVersionDigest = "headwater.digest";
 inline constexpr const char* kChecksum = "headwater.checksum";
+inline constexpr const char* kCompanionList = "headwater.companions";
 
 struct ExportOptions {
   std::string run;
@@ -34,12 +36,9 @@ Status WriteSafetensors(const Model& model, const ExportOptions& options, const 
 
 // The weights of a folder for `from_pretrained`: one file, or shards of at most `shard_bytes` with
 // their index. No tensor is split. They replace an earlier export's in one step. It fails while
-// another export writes there.
-Status WriteModelFolder(const Model& model, const ExportOptions& options, const Path& folder,
+// another export writes there. The companions are written as Handover says.
+Status WriteModelFolder(const Model& model, const ExportOptions& options,
+                        const Companions& companions, const Path& folder,
                         std::uint64_t shard_bytes);
-
-// Copies the files that `save_pretrained` writes beside the weights, such as the configuration and
-// the tokenizer, unless `to` has them. Does nothing if there is no folder `from`.
-Status CopyCompanionFiles(const Path& from, const Path& to);
 
 }  // namespace headwater

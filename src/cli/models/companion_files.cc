@@ -1,0 +1,104 @@
+#include "cli/models/companion_files.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "base/digest.h"
+#include "base/try.h"
+#include "cli/cluster_folder.h"
+#include "cli/models/safetensors.h"
+#include "cli/models/saved_model.h"
+
+namespace headwater {
+namespace {
+
+using Digests = std::map<std::string, std::string>;  // By name.
+
+// What is known of the weights in a folder.
+struct Earlier {
+  bool is_own = true;  // They began as this run's did, or there are none.
+  Digests brought;
+};
+
+Earlier EarlierIn(const Path& folder, const std::string& run, const Companions& own) {
+  const Result<SavedModel> saved = SavedModel::Open(folder);
+  if (!saved.ok()) return {};
+  Metadata metadata = saved->parts()[0].metadata;
+  try {
+    const auto record = nlohmann::json::parse(metadata[kCompanionList]);
+    return {record.at("first_weights") == own.first_weights, record.at("files").get<Digests>()};
+  } catch (const nlohmann::json::exception&) {
+    return {metadata[kRunName] == run};
+  }
+}
+
+std::string DigestIn(const Digests& digests, const std::string& name) {
+  const auto found = digests.find(name);
+  return found == digests.end() ? "" : found->second;
+}
+
+bool IsCompanion(const std::string& name) {
+  constexpr std::array<std::string_view, 4> kEndings{".json", ".txt", ".model", ".jinja"};
+  return std::ranges::count(kEndings, Path(name).extension().string()) > 0 &&
+         !name.ends_with(".index.json");
+}
+
+}  // namespace
+
+Result<CompanionFiles> ReadCompanionFiles(const Path& folder) {
+  CompanionFiles files;
+  std::error_code error;
+  if (!std::filesystem::is_directory(folder, error)) return files;
+  const auto names = FileSystem::Real().List(folder);
+  HW_TRY(names);
+  for (const std::string& name : *names) {
+    if (!IsCompanion(name) || !std::filesystem::is_regular_file(folder / name, error)) continue;
+    Result<Bytes> bytes = ReadFile(FileSystem::Real(), folder / name);
+    HW_TRY(bytes);
+    files[name] = *std::move(bytes);
+  }
+  return files;
+}
+
+Status AddCompanionFiles(const CompanionFiles& files, const Path& folder) {
+  for (const auto& [name, bytes] : files) {
+    if (Exists(folder / name)) continue;
+    HW_TRY(MakeFolders(FileSystem::Real(), folder));
+    HW_TRY(PublishFile(folder / name, Readers::kAsBefore, bytes));
+  }
+  return {};
+}
+
+Result<Handover> Handover::Of(const Path& folder, const std::string& run, const Companions& own) {
+  const Earlier earlier = EarlierIn(folder, run, own);
+  Digests brings;
+  for (const auto& [name, bytes] : own.files) brings[name] = DigestOf(bytes).Hex();
+  // Not every copy of the run's folder has the files.
+  if (brings.empty() && earlier.is_own) brings = earlier.brought;
+  Handover handover{nlohmann::json{{"first_weights", own.first_weights}, {"files", brings}}.dump(
+      -1, ' ', false, nlohmann::json::error_handler_t::replace)};
+  const auto names = FileSystem::Real().List(folder);
+  HW_TRY(names);
+  for (const std::string& name : *names) {
+    const std::string before = DigestIn(earlier.brought, name);
+    const std::string now = DigestIn(brings, name);
+    if (before == now || (before.empty() && earlier.is_own)) continue;
+    const Result<Bytes> bytes = ReadFile(FileSystem::Real(), folder / name);
+    HW_TRY(bytes);
+    const std::string found = DigestOf(*bytes).Hex();
+    if (found == now) continue;
+    if (found != before) {
+      return Error{ErrorCode::kRefused,
+                   fmt::format("{} belongs to the other model in that folder, and may be its only "
+                               "copy; move it away, or export to another folder",
+                               (folder / name).string())};
+    }
+    handover.stale.push_back(name);
+  }
+  return handover;
+}
+
+}  // namespace headwater

@@ -1,0 +1,36 @@
+// The files that `save_pretrained` writes beside the weights, such as the configuration and the
+// tokenizer.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "store/file_system.h"
+
+namespace headwater {
+
+using CompanionFiles = std::map<std::string, Bytes>;
+
+// Empty if there is no such folder.
+Result<CompanionFiles> ReadCompanionFiles(const Path& folder);
+// Writes those that `folder` lacks.
+Status AddCompanionFiles(const CompanionFiles& files, const Path& folder);
+
+// What a run brings to an export's folder.
+struct Companions {
+  std::string first_weights;  // The cluster file's. It tells runs of one name apart.
+  CompanionFiles files;
+};
+
+// An export's metadata records the files that it brought. So the next one can tell the user's
+// edits, which stay, from another model's files, which go with its weights.
+struct Handover {
+  // Fails if a file of another model is in the way, and is no mere copy that an export made.
+  static Result<Handover> Of(const Path& folder, const std::string& run, const Companions& own);
+
+  std::string record;              // For the new weights' kCompanionList.
+  std::vector<std::string> stale;  // To delete just before they take the old ones' place.
+};
+
+}  // namespace headwater
