@@ -6,12 +6,11 @@
 
 **Cause.** It recorded the regions of whatever file it had, and took that record for the run's history.
 
-**Fix.** It records them once it has heard a leader, or if the file removes a region, since a removal must hold on spares too.
+**Fix.** It records a region once the ledger has given it an incarnation, or the file removes it, since a removal must hold on spares too. Until then the region has no books to lose.
 
-**Still open.** A slip is recorded if no other hub refuses it: at a lone replica, or if the hub connects in the second before the others read their new file. The finder's script
-does that, and still fails. The error now names the record to delete. Recording only removals would end this, but would let a dropped table give one region's books to another.
-Recording only the regions that the ledger has seen is untried.
+**What failed.** Recording them once the hub had heard a leader. A lone replica always hears one, and so does a hub that connects in the second before the others read their new file.
+Recording only removals would let a dropped table give one region's books to another.
 
-**Test.** `test_a_slip_that_the_other_hubs_refused_may_be_put_right`. `test_a_slip_that_no_other_hub_refused_may_be_put_right` is expected to fail.
+**Test.** `test_a_slip_that_the_other_hubs_refused_may_be_put_right`, `test_a_slip_that_no_other_hub_refused_may_be_put_right` and `test_a_hub_refuses_a_file_that_drops_a_region_with_books`.
 
-**Cost.** Workers and spares keep no record until a region is removed.
+**Cost.** Workers and spares record only removed regions.

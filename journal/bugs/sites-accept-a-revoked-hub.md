@@ -1,14 +1,19 @@
-# Sites accept a revoked hub (open)
+# Sites accepted a revoked hub
 
 **Found by** the project, which had stated it as a limit.
 
-**How it showed.** Whoever has a hub's stolen credential, and can answer at its address, is accepted by the sites after `revoke`, unless they were
-given a copy of the list. A hub that is cut off also admits a holder who was revoked meanwhile, and `revoke` then fails and names it. Credentials of
-the first release never expire.
+**How it showed.** Whoever had a hub's stolen credential, and could answer at its address, was accepted by the sites after `revoke`, unless they were
+given a copy of the list.
 
-**Cause.** Only hubs and the operator swap lists. A site has no file of its own to keep one in, and a new site would have nobody to ask but the thief.
+**Cause.** Only hubs and the operator swapped lists.
 
-**Fix.** None for sites. Sending them the list would protect only those that were connected, and only until they restart. A hub that was down now asks
-the others before it admits a site. One that is cut off can't know, and refusing its sites would break the promise that a cut-off region trains on.
+**Fix.** A hub sends the signed lines about hubs on every connection of a site or a reader, at its start and when they change. The site appends them to a file beside
+its credential, named for the run's authority so that the next run's credential ignores it. `issue` also puts them at the end of the credential, for a site that meets the thief first.
 
-**Test.** `test_a_site_refuses_a_hub_that_was_revoked_while_it_trained_there`, in `tests/cli/test_revocations.py`, is expected to fail.
+**Test.** `test_a_site_refuses_a_revoked_hub`.
+
+**What no fix can reach.** A site that has heard from neither its hub nor the operator since can't know. Nor can a hub that is cut off, which admits a holder who was revoked
+meanwhile; refusing its sites would break the promise that a cut-off region trains on. `revoke` fails and names that hub. Credentials of the first release were issued
+without an end, and giving them one would stop running jobs: `revoke --older` ends them.
+
+**Cost.** A site leaves its own hub while that has only a revoked credential, and trains alone until it has a new one.

@@ -218,6 +218,8 @@ class RunningHead final : private HubView, public StripeHost {
     const std::optional<std::uint64_t> newest = agreement.ledger().version();
     const std::optional<Version>& applied = head_->applied();
     const proto::Damage damage = head_->damage();
+    std::set<RegionId> in_ledger;
+    for (const auto& [id, standing] : agreement.ledger().tip().standings) in_ledger.insert(id);
     return {.self = assignment().options.self,
             .recovered = whole(),
             .voting = agreement.voting(),
@@ -239,7 +241,8 @@ class RunningHead final : private HubView, public StripeHost {
             .lacking = head_->history().Lacking(),
             .damage = {damage.found(), damage.newest(), damage.unrepaired()},
             .divergence = head_->divergence(),
-            .health = agreement.ledger().health()};
+            .health = agreement.ledger().health(),
+            .regions_in_ledger = std::move(in_ledger)};
   }
 
   proto::Picture Look(const proto::Look& look) override { return assignment().monitor.Look(look); }

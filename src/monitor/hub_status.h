@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,6 +66,7 @@ struct HubStatus {
   DiskDamage damage;
   Divergence divergence;
   proto::RunHealth health;
+  std::set<RegionId> regions_in_ledger;  // Those that have had an incarnation.
 
   [[nodiscard]] bool head() const { return machines.at(machine).stripe == 0; }
 };

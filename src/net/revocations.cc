@@ -124,4 +124,14 @@ std::string Revocations::Text() const {
   return text;
 }
 
+std::string Revocations::TextOfHubs() const {
+  const std::string role = fmt::format("{} ", NameOf(Role::kHub));
+  std::string text;
+  for (auto at = entries_.lower_bound(role); at != entries_.end() && at->first.starts_with(role);
+       ++at) {
+    text += at->second.line + '\n';
+  }
+  return text;
+}
+
 }  // namespace headwater

@@ -34,6 +34,7 @@ class Revocations {
   [[nodiscard]] bool Voids(const Identity& credential) const;
   // Equal for equal lists.
   [[nodiscard]] std::string Text() const;
+  [[nodiscard]] std::string TextOfHubs() const;
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
   // Grows with each line that is taken.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }

@@ -25,10 +25,13 @@ namespace {
 // Ours take under 2 KiB. OpenSSL would set aside 100 KiB for a stranger's.
 constexpr long kMaxCertificateBytes = 8L << 10;
 
+constexpr std::string_view kPemDashes = "-----";
+
 struct Credential {
   std::shared_ptr<SSL_CTX> context;
   std::shared_ptr<EVP_PKEY> authority;  // Its public key.
   Identity identity;
+  std::string revoked_hubs;  // As its issuer knew them. They follow the certificates.
 };
 
 // Changes whenever the file does.
@@ -105,7 +108,8 @@ Result<Credential> ParseCredential(const std::string& text) {
   if (!context || !Configure(context.get(), pem)) return unusable(TakeOpenSslError());
   return Credential{std::move(context),
                     {X509_get_pubkey(pem.certificates[1].get()), EVP_PKEY_free},
-                    *std::move(identity)};
+                    *std::move(identity),
+                    text.substr(text.rfind(kPemDashes) + kPemDashes.size())};
 }
 
 Error InFile(const std::filesystem::path& file, const Error& error) {
@@ -160,6 +164,10 @@ Result<TlsContext> TlsContext::Load(const std::filesystem::path& credential) {
   HW_TRY(read);
   loaded.state_->credential = *std::move(read);
   loaded.state_->file = std::filesystem::absolute(credential);  // The program may change folder.
+  std::ignore = loaded.AddRevocations(loaded.state_->credential.revoked_hubs);
+  const auto learnt = ReadText(loaded.LearntFile(), "revocations", Revocations::kMaxTextBytes);
+  // A line that a crash has torn comes again from the next hub.
+  if (learnt.ok()) std::ignore = loaded.AddRevocations(*learnt);
   return loaded;
 }
 
@@ -169,6 +177,7 @@ Result<TlsContext> TlsContext::FromPem(const std::string& credential_pem) {
   TlsContext loaded;
   loaded.state_ = std::make_shared<State>();
   loaded.state_->credential = *std::move(parsed);
+  std::ignore = loaded.AddRevocations(loaded.state_->credential.revoked_hubs);
   return loaded;
 }
 
@@ -208,6 +217,7 @@ Status TlsContext::RefreshCredential() const {
                                                     state_->credential.identity.Holder())});
   }
   state_->credential_stamp = stamp;
+  std::ignore = AddRevocations(next->revoked_hubs);
   const std::scoped_lock lock(state_->mutex);
   state_->credential = *std::move(next);
   ++state_->other_changes;
@@ -245,6 +255,25 @@ Status TlsContext::AddRevocations(std::string_view text) const {
     state_->saved_revision = state_->revision;
   }
   return status;
+}
+
+std::string TlsContext::revoked_hubs() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->revocations.TextOfHubs();
+}
+
+// The next run's credential may take this one's place.
+std::filesystem::path TlsContext::LearntFile() const {
+  return state_->file.parent_path() / fmt::format("revoked-hubs-{:016x}", authority().low);
+}
+
+// Other ranks and sites may share the file, so it is only ever appended to.
+void TlsContext::LearnRevokedHubs(std::string_view text) const {
+  const std::scoped_lock changing(state_->changing);
+  const std::uint64_t before = state_->revision;
+  std::ignore = AddRevocations(text);
+  if (state_->revision == before || state_->file.empty()) return;
+  std::ofstream(LearntFile(), std::ios::app) << '\n' + revoked_hubs();
 }
 
 void TlsContext::DoubtRevocations(std::string cause) const {

@@ -54,6 +54,10 @@ class TlsContext {
   void KeepAllRevocations(Save save) const;
   // Succeeds once all of them are in force and saved.
   Status AddRevocations(std::string_view text) const;
+  // The lines about hubs, which is all that a site needs.
+  [[nodiscard]] std::string revoked_hubs() const;
+  // Takes those from a hub. It keeps what is new beside the credential, if it may write there.
+  void LearnRevokedHubs(std::string_view text) const;
   // The list may lack lines. Until TrustRevocations it isn't saved or passed on, and no site or
   // reader is admitted. They are told `cause`.
   void DoubtRevocations(std::string cause) const;
@@ -103,6 +107,7 @@ class TlsContext {
 
   Status RefreshCredential() const;
   Status RefreshRevocations() const;
+  [[nodiscard]] std::filesystem::path LearntFile() const;
 
   std::shared_ptr<State> state_;
   std::string expected_region_;

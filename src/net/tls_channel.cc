@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "net/other_protocol.h"
+#include "net/revocations.h"
 
 namespace headwater {
 namespace {
@@ -26,8 +27,10 @@ struct Prefix {
   std::uint32_t header_bytes;
   std::uint32_t body_bytes;
 };
-// In place of a header's size. The body is then the proof of a renewed credential.
+// In place of a header's size. The body is then the proof of a renewed credential, or the list of
+// revoked hubs.
 constexpr std::uint32_t kProofMark = UINT32_MAX;
+constexpr std::uint32_t kRevokedMark = UINT32_MAX - 1;
 constexpr std::size_t kMaxProofBytes = std::size_t{8} << 10;
 static_assert(std::endian::native == std::endian::little);
 
@@ -109,18 +112,20 @@ asio::awaitable<Status> TlsChannel::ReadHeader(google::protobuf::MessageLite& he
   std::array<std::byte, sizeof(Prefix)> prefix_bytes{};
   Status status;
   Prefix prefix{};
-  for (bool is_proof = true; is_proof;) {
+  for (bool is_news = true; is_news;) {
     status = co_await Receive(prefix_bytes);
     prefix = std::bit_cast<Prefix>(prefix_bytes);
-    is_proof = prefix.header_bytes == kProofMark && prefix.body_bytes <= kMaxProofBytes;
-    if (status.ok() && is_proof) status = co_await HearProof(prefix.body_bytes);
+    const bool is_proof = prefix.header_bytes == kProofMark && prefix.body_bytes <= kMaxProofBytes;
+    is_news = is_proof || (prefix.header_bytes == kRevokedMark && peer_->role == Role::kHub &&
+                           prefix.body_bytes <= Revocations::kMaxTextBytes);
+    if (status.ok() && is_news) status = co_await HearNews(is_proof, prefix.body_bytes);
     if (!status.ok()) co_return status;
   }
   if (prefix.header_bytes > most_header_bytes_ || prefix.body_bytes > most_body_bytes_) {
     co_return Fail(Oversized(prefix.header_bytes, prefix.body_bytes));
   }
   CheckPeer();
-  OfferDueProof();
+  OfferDueNews();
   body_bytes_ = prefix.body_bytes;
   co_return co_await ReceiveHeader(header, prefix.header_bytes);
 }
@@ -219,7 +224,7 @@ asio::awaitable<Status> TlsChannel::Write(const google::protobuf::MessageLite& h
   }
   CheckPeer();
   writing_ = true;
-  EncryptDueProof();
+  EncryptDueNews();
 
   // The start of the body fills the header's record, so a small frame is one record.
   const std::size_t body_at = sizeof(Prefix) + header_bytes;
@@ -250,17 +255,22 @@ asio::awaitable<Status> TlsChannel::Write(const google::protobuf::MessageLite& h
   co_return status;
 }
 
-void TlsChannel::EncryptDueProof() {
-  const std::optional<std::string> proof = TakeDueProof();
-  if (!proof || failure_) return;
-  const Prefix prefix{kProofMark, static_cast<std::uint32_t>(proof->size())};
-  Encrypt(std::as_bytes(std::span(&prefix, 1)));
-  Encrypt(AsBytes(*proof));
+// The proof goes first, since the list may void the credential that it replaces.
+void TlsChannel::EncryptDueNews() {
+  const auto encrypt = [this](std::uint32_t mark, const std::optional<std::string>& news) {
+    if (!news || failure_) return;
+    const Prefix prefix{mark, static_cast<std::uint32_t>(news->size())};
+    Encrypt(std::as_bytes(std::span(&prefix, 1)));
+    Encrypt(AsBytes(*news));
+  };
+  const std::optional<std::string> revoked = TakeDueRevocations();
+  encrypt(kProofMark, TakeDueProof());
+  encrypt(kRevokedMark, revoked);
 }
 
-void TlsChannel::OfferDueProof() {
+void TlsChannel::OfferDueNews() {
   if (writing_) return;
-  EncryptDueProof();
+  EncryptDueNews();
   if (ciphertext_.empty() || failure_) return;
   // The rest goes with the next frame, either way.
   const ssize_t taken =

@@ -75,11 +75,14 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] std::string Challenge(bool of_listener) const;
   // The proof of this side's credential, if the peer knows only an earlier one.
   std::optional<std::string> TakeDueProof();
-  // Call only between frames.
-  void EncryptDueProof();
+  // The revoked hubs, if the peer is a site or a reader that this side hasn't told of them all.
+  std::optional<std::string> TakeDueRevocations();
+  // Sends either. Call only between frames.
+  void EncryptDueNews();
   // For a side that may never write. It doesn't wait.
-  void OfferDueProof();
-  asio::awaitable<Status> HearProof(std::size_t bytes);
+  void OfferDueNews();
+  asio::awaitable<Status> HearNews(bool is_proof, std::size_t bytes);
+  Status HearProof(const std::string& proof);
   asio::awaitable<Status> ReceiveHeader(google::protobuf::MessageLite& header, std::size_t bytes);
   asio::awaitable<Status> Receive(std::span<std::byte> into);
   // After an OpenSSL call returned `result`: success if it only lacks input, else its failure.
@@ -100,6 +103,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   Identity own_credential_;                          // Likewise.
   std::string peer_name_;                            // As given to GoesBy.
   std::optional<std::uint64_t> proved_revision_;
+  std::optional<std::uint64_t> told_revision_;
+  std::size_t told_hash_ = 0;  // Of the revoked hubs that the peer was last sent.
   Instant refresh_at_;
   std::uint64_t judged_revision_ = 0;
   Quota::Lease place_;

@@ -234,18 +234,34 @@ std::optional<std::string> TlsChannel::TakeDueProof() {
   return proof.ok() ? std::optional(*std::move(proof)) : std::nullopt;
 }
 
-asio::awaitable<Status> TlsChannel::HearProof(std::size_t bytes) {
-  std::string proof(bytes, '\0');
-  const Status received = co_await Receive(std::as_writable_bytes(std::span(proof)));
+std::optional<std::string> TlsChannel::TakeDueRevocations() {
+  if (failure_ || MayOperate(*peer_)) return std::nullopt;
+  const std::uint64_t revision = tls_.revision();
+  if (std::exchange(told_revision_, revision) == revision) return std::nullopt;
+  std::string list = tls_.revoked_hubs();
+  const std::size_t hash = std::hash<std::string>()(list);
+  if (list.empty() || std::exchange(told_hash_, hash) == hash) return std::nullopt;
+  return list;
+}
+
+asio::awaitable<Status> TlsChannel::HearNews(bool is_proof, std::size_t bytes) {
+  std::string news(bytes, '\0');
+  Status received = co_await Receive(std::as_writable_bytes(std::span(news)));
   if (!received.ok()) co_return received;
+  if (is_proof) co_return HearProof(news);
+  tls_.LearnRevokedHubs(news);
+  co_return Status();
+}
+
+Status TlsChannel::HearProof(const std::string& proof) {
   auto renewed = tls_.CheckProof(proof, Challenge(SSL_is_server(ssl_.get()) == 0));
-  if (!renewed.ok()) co_return Fail(renewed.error());
+  if (!renewed.ok()) return Fail(renewed.error());
   if (renewed->Holder() != peer_->Holder()) {
-    co_return Fail({ErrorCode::kInvalid, "its new credential is of " + renewed->Holder()});
+    return Fail({ErrorCode::kInvalid, "its new credential is of " + renewed->Holder()});
   }
   // A file that was put back by mistake takes nothing from the connection.
   if (tls_.Judge(*renewed).ok()) peer_credential_ = tls_.Meet(*std::move(renewed));
-  co_return Status();
+  return {};
 }
 
 }  // namespace headwater

@@ -182,6 +182,20 @@ def test_a_hub_refuses_to_start_with_a_file_that_forgets_a_region(lone):
     lone.advance("north")
 
 
+def test_a_hub_refuses_a_file_that_drops_a_region_with_books(lone):
+    file = lone.home("north") / "cluster.toml"
+    without = file.read_text()
+    output("add-region", lone.folder, "--region=south", "--budget-mbit-s=100")
+    lone.give("north", "south")
+    lone.serve("south")
+    lone.site("oslo", "south")
+    eventually((lone.home("north") / "data/north/regions").exists)
+    lone.kill(*lone.processes)
+    for slip in (without, file.read_text().replace("south", "lima")):
+        file.write_text(slip)
+        assert "is 'south'" in refusal("serve", file.parent, "--region=north")
+
+
 def test_a_slip_that_the_other_hubs_refused_may_be_put_right(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
         output("add-region", hubs.folder, "--region=lima", "--budget-mbit-s=100")
@@ -198,7 +212,6 @@ def test_a_slip_that_the_other_hubs_refused_may_be_put_right(tmp_path):
         assert west.poll() is None, hubs.log("west")
 
 
-@pytest.mark.xfail(reason="a hub records any regions that it has served with", strict=True)
 def test_a_slip_that_no_other_hub_refused_may_be_put_right(lone):
     eventually(lambda: lone.status("north").get("voting"))
     lone.stop("north")
@@ -207,7 +220,8 @@ def test_a_slip_that_no_other_hub_refused_may_be_put_right(lone):
     file = lone.home("north") / "cluster.toml"
     file.write_text(file.read_text().replace('"lima"', '"limma"'))
     lone.serve_all()
-    eventually((lone.home("north") / "data/north/regions").exists)
+    lone.site("oslo", "north")
+    lone.advance("north", 10)
     lone.stop("north")
     lone.give("north")
     north = lone.serve("north")
@@ -250,32 +264,50 @@ def test_credentials_fails_on_a_file_that_a_hub_would_refuse(lone, tmp_path):
     eventually(lambda: "it ignores" not in notes(lone, "north"))
 
 
-@pytest.mark.xfail(reason="sites are never sent the revocations", strict=True)
-def test_a_site_refuses_a_hub_that_was_revoked_while_it_trained_there(lone, tmp_path):
+@pytest.mark.parametrize("how", ["trained there", "joined later", "issued later"])
+def test_a_site_refuses_a_revoked_hub(lone, tmp_path, how):
+    def refuses():
+        return any("was revoked" in event["line"] for event in lone.events("oslo", "log"))
+
     stolen = shutil.copytree(
         lone.home("north"), tmp_path / "stolen", ignore=shutil.ignore_patterns("data", "formatted")
     )
     output("format", stolen, "--region=north")
     credential = lone.issue("oslo", "north")
-    lone.site("oslo", "north", credential)
-    lone.advance("north")
+    eventually(lambda: call("revoke", lone.folder).returncode == 0)
+    if how == "trained there":
+        lone.site("oslo", "north", credential)
+        lone.advance("north")
     output("issue", lone.folder, "--region=north", "--hub")
     lone.give("north")
     output("revoke", lone.folder, "--region=north", "--hub", "--older")
-    lone.advance("north")
-    lone.kill("north", "oslo")
-    lone.start(
-        "stolen",
-        BIN / "headwater",
-        "serve",
-        stolen,
-        "--region=north",
-        "--runtime",
-        tmp_path / "stolen.run",
-    )
+    if how == "joined later":
+        lone.site("oslo", "north", credential)
+    if how == "issued later":
+        lone.issue("oslo", "north")
+    else:
+        lone.advance("north")
+        assert not refuses()
+    lone.kill(*lone.processes)
+
+    runtime = ("--runtime", tmp_path / "stolen.run")
+    lone.start("stolen", BIN / "headwater", "serve", stolen, "--region=north", *runtime)
     models = len(lone.events("oslo", "model"))
     lone.site("oslo", "north", credential)
-    eventually(
-        lambda: "was revoked" in lone.log("oslo") or len(lone.events("oslo", "model")) > models
-    )
-    assert "was revoked" in lone.log("oslo")
+    eventually(lambda: refuses() or len(lone.events("oslo", "model")) > models)
+    assert refuses()
+
+
+def test_revoking_the_older_credentials_brings_no_void_one_back(lone, tmp_path):
+    lone.issue("gone", "north")
+    other = shutil.copytree(lone.folder, tmp_path / "other")
+    lone.issue("gone", "north")
+    output("issue", other, *GONE)
+    eventually(lambda: call("revoke", lone.folder).returncode == 0)
+    output("revoke", lone.folder, *GONE, "--older")
+    void = other / "credentials/sites/north/gone.pem"
+    assert_stays_out(lone, void)
+    assert "void itself" in refusal("revoke", other, *GONE, "--older")
+    assert_stays_out(lone, void)
+    lone.site("gone", "north", tmp_path / "gone.pem")
+    lone.advance("north")

@@ -97,7 +97,10 @@ WallTime NextMoment(const ClusterFolder& cluster, const Authority& authority,
 Status Issue(const ClusterFolder& cluster, const Authority& authority, Identity holder) {
   holder.issued_at = NextMoment(cluster, authority, holder);
   holder.issuer_knew = authority.tls.VoidBefore(holder);
-  return WriteNew(cluster.credential(holder), IssueCredential(authority.pem, holder));
+  auto credential = IssueCredential(authority.pem, holder);
+  // So that its holder refuses them from its first dial on.
+  if (credential.ok() && !MayOperate(holder)) *credential += authority.tls.revoked_hubs();
+  return WriteNew(cluster.credential(holder), credential);
 }
 
 int HoldersNamed(const Arguments& arguments) {
@@ -125,6 +128,18 @@ Result<Identity> HolderOf(const ClusterFolder& cluster, const Arguments& argumen
                   arguments.site};
 }
 
+// A revocation spares the credential of its very moment, so that one must not be void already.
+Result<WallTime> MomentToSpare(const ClusterFolder& cluster, const Authority& authority,
+                               const Identity& holder) {
+  const auto held = TlsContext::Load(cluster.credential(holder));
+  HW_TRY(held);
+  if (!authority.tls.IsRevoked(held->identity())) return held->identity().issued_at;
+  return Error{ErrorCode::kRefused,
+               fmt::format("nothing was revoked, as --older would spare {}, which is void itself. "
+                           "Renew it with `headwater issue`, and install it first",
+                           cluster.credential(holder).string())};
+}
+
 // Adds a line to the folder's list, and returns its date.
 Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
                         const Arguments& arguments) {
@@ -146,8 +161,8 @@ Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
             "with its region's shared credential, but only --shared voids that one",
             holder.Holder())};
   }
-  auto before =
-      arguments.older ? IssuedAt(cluster, holder) : NextMoment(cluster, *authority, holder);
+  auto before = arguments.older ? MomentToSpare(cluster, *authority, holder)
+                                : NextMoment(cluster, *authority, holder);
   HW_TRY(before);
   const auto line = SignRevocation(authority->pem, holder, *before);
   HW_TRY(line);
@@ -292,6 +307,8 @@ Status RunRevoke(const Arguments& arguments) {
   }
   const auto holder = HolderOf(*cluster, arguments);
   HW_TRY(holder);
+  // Another folder may have voided the one to spare.
+  if (arguments.older) HW_TRY(deliver());
   const auto before = Revoke(*cluster, *holder, arguments);
   HW_TRY(before);
   fmt::print("revoked {} of {}\n", arguments.older ? "the older credentials" : "every credential",

@@ -302,7 +302,7 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
     HW_TRY(hub);
     keeper.Start();
     while (stop.Wait(std::chrono::milliseconds(200)) == 0 && !removed()) {
-      if (!keeper.is_in_run() && (*hub)->status().leader) keeper.OnLeader();
+      if (keeper.awaits_regions()) keeper.OnRegions((*hub)->status().regions_in_ledger);
     }
     spdlog::info("stopping");
     // A stop that was asked for ends a drain, and a failure doesn't.

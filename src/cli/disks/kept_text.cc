@@ -106,15 +106,23 @@ Status CheckKnownRegions(const Path& data_dir, const ClusterConfig& config) {
 }
 
 // The store itself guards those that vote.
-Status NoteKnownRegions(const Path& data_dir, const ClusterConfig& config) {
+Result<bool> NoteKnownRegions(const Path& data_dir, const ClusterConfig& config,
+                              const std::set<RegionId>& in_ledger) {
+  const std::string known = ReadKeptText(data_dir / kKnownRegionsFile).value_or(KeptText()).text;
   std::string text;
+  bool all = true;
   for (RegionId id = 0; id < config.regions.size(); ++id) {
     const RegionConfig& region = config.regions[id];
     if (region.replica) continue;
-    text += fmt::format("{} {} {} {}\n", config.run, id, region.name,
-                        region.removed ? "removed" : "member");
+    const std::string which = fmt::format("{} {} {} ", config.run, id, region.name);
+    if (region.removed || in_ledger.contains(id) || known.find(which) != std::string::npos) {
+      text += which + (region.removed ? "removed\n" : "member\n");
+    } else {
+      all = false;
+    }
   }
-  return WriteKeptText(data_dir / kKnownRegionsFile, text);
+  HW_TRY(WriteKeptText(data_dir / kKnownRegionsFile, text));
+  return all;
 }
 
 }  // namespace headwater

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,9 @@ Status CarryKeptTexts(const std::vector<std::string>& old_data_dirs, const Path&
 // A region's place in the list is its number in the ledger, and only its table keeps a removed one
 // out. So this fails if `config` has dropped, moved or brought back one that the machine has known.
 Status CheckKnownRegions(const Path& data_dir, const ClusterConfig& config);
-Status NoteKnownRegions(const Path& data_dir, const ClusterConfig& config);
+// Adds the regions that are removed or `in_ledger`. Any other may be a slip, and has nothing to
+// lose yet. Returns whether the record now has them all.
+Result<bool> NoteKnownRegions(const Path& data_dir, const ClusterConfig& config,
+                              const std::set<RegionId>& in_ledger);
 
 }  // namespace headwater

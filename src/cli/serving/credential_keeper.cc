@@ -121,14 +121,19 @@ asio::awaitable<void> CredentialKeeper::Watch() {
   }
 }
 
+void CredentialKeeper::OnRegions(std::set<RegionId> in_ledger) {
+  asio::post(io_, [this, in_ledger = std::move(in_ledger)] {
+    if (std::exchange(in_ledger_, in_ledger) != in_ledger) noted_.reset();
+    Keep();
+  });
+}
+
 void CredentialKeeper::Keep() {
   const std::shared_ptr<const ClusterConfig> config = live_->get();
   if (config == noted_) return;
-  // A file that the run hasn't accepted may be a slip, which the next start puts right.
-  if (!is_in_run_ && std::ranges::none_of(config->regions, &RegionConfig::removed)) return;
-  if (const Status noted = NoteKnownRegions(data_dir_, *config); !noted.ok()) {
-    return Warn(noted.error().message);
-  }
+  const Result<bool> all = NoteKnownRegions(data_dir_, *config, in_ledger_);
+  if (!all.ok()) return Warn(all.error().message);
+  awaits_regions_ = !*all;
   noted_ = config;
 }
 

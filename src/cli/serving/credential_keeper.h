@@ -4,6 +4,7 @@
 #include <atomic>
 #include <map>
 #include <random>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -26,9 +27,9 @@ class CredentialKeeper {
 
   // Call once the data folder is known to be this machine's. Nothing is written before.
   void Start();
-  // The hub has heard a leader, so the run has accepted its cluster file.
-  void OnLeader() { is_in_run_ = true; }
-  [[nodiscard]] bool is_in_run() const { return is_in_run_; }
+  // The ledger has books of these, so their names are no slip.
+  void OnRegions(std::set<RegionId> in_ledger);
+  [[nodiscard]] bool awaits_regions() const { return awaits_regions_; }
 
  private:
   // Fails if the file is there, and isn't sound.
@@ -45,7 +46,8 @@ class CredentialKeeper {
   Path data_dir_;
   std::string damage_;  // If no copy of the list was sound at the start.
   std::shared_ptr<const ClusterConfig> noted_;
-  std::atomic<bool> is_in_run_ = false;
+  std::set<RegionId> in_ledger_;
+  std::atomic<bool> awaits_regions_ = false;
   CredentialHealth last_;
   std::map<std::string, Instant> warned_;
   asio::io_context io_{1};
