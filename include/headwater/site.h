@@ -175,7 +175,7 @@ class Site {
   // then.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
 
-  // SiteOptions::constants of the run's first site.
+  // SiteOptions::constants of the run's first site that had any.
   [[nodiscard]] virtual Fingerprints constants() const = 0;
 
   // The newest version seen. It never goes back. These three may be called from any thread.

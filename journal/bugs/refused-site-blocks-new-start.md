@@ -11,9 +11,9 @@ restart new sites were compared with the returning site's frozen tensors.
 
 **Fix.** Only the ledger's layout refuses a site or gives it fingerprints. Until the hub has that, a site that doesn't fit the resumed model waits, and a new one keeps its own layout.
 
-**Still open.** The rounds that the stranger made before it was judged, 2,100 to 3,300 tokens, stay in `members` as refused. They reach no version. The finder's script
-still reports that. The tally could drop that session's rows; this was drafted, and not tried. `StrangersWork.KnownBugItIsInNoBooks` shows it.
+The rounds that the stranger made before it was judged, 2,100 to 3,300 tokens, stayed in `members` as refused. The tally of the dropped delta now leaves out
+the sites whose version the ledger has disowned.
 
-**Test.** `Strangers` in `tests/region`.
+**Test.** `Strangers` and `StrangersWork` in `tests/region`.
 
 **Cost.** A site with the wrong model learns so only once its hub has recovered.

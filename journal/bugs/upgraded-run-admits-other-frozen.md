@@ -1,14 +1,16 @@
-# A run from the first release never compares frozen weights
+# A run from the first release never compared frozen weights
 
-**Open.** Found by an independent test of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
-**How it shows.** After the upgrade, two sites with different frozen weights both train, and both are confirmed.
+**How it showed.** After the upgrade, two sites with different frozen weights both trained, and both were confirmed.
 
-**Cause.** Fingerprints are only in version 0's layout, and the first release sent none. A run whose first site had all its frozen tensors in `local` is the same.
+**Cause.** Fingerprints were only in version 0's layout, and the first release sent none. A run whose first site had all its frozen tensors in `local` was the same.
 
-**Done.** `join` warns that nothing is compared. A new run without `--from`, whose first site loads an export, is checked as usual.
+**Fix.** A later manifest may bring them. While the ledger has none, a new site that has some waits, and its hub offers them to the leader. So no site trains before
+the choice, and all regions have the same one.
 
-**Considered, not built.** A head could keep its first site's fingerprints. That passes the finder's script, but regions would differ, and each restart would pick anew.
-A real fix needs a ledger entry that adds fingerprints to a run, and a way to check the sites that joined before it was chosen.
+**Rejected.** A head could keep its first site's fingerprints, but regions would differ, and each restart would pick anew.
 
-**Test.** `test_a_run_that_began_without_fingerprints_refuses_other_frozen_weights`, expected to fail.
+**Test.** `test_a_run_that_began_without_fingerprints_refuses_other_frozen_weights`.
+
+**Cost.** One field in the ledger. That one site needs a majority to join. Exports of such a run still lack the frozen tensors.

@@ -71,6 +71,12 @@ Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(mess
 
 }  // namespace
 
+std::vector<TensorSpec> ConstantsOf(const std::vector<TensorSpec>& tensors) {
+  std::vector<TensorSpec> constants;
+  std::ranges::remove_copy_if(tensors, std::back_inserter(constants), HasValues);
+  return constants;
+}
+
 Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
   if (tensors.size() > kMaxTensors) {
     return Invalid(

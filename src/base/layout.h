@@ -31,6 +31,9 @@ inline Range ShardsOfStripe(std::uint32_t shards, StripeId stripe, std::uint32_t
   return {first, std::uint64_t{shards} * (stripe + 1) / stripes - first};
 }
 
+// Those that have a fingerprint in place of values.
+std::vector<TensorSpec> ConstantsOf(const std::vector<TensorSpec>& tensors);
+
 // Parameters come first, in order, and buffers after them. Each part is padded with zeros to whole
 // blocks, and no shard holds some of both. Stored runs depend on these rules.
 class Layout {

@@ -243,6 +243,9 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
   }
   if (manifest.has_model()) {
     layout_ = std::make_shared<const Layout>(*Layout::Of(FromProto(manifest.model())));
+    constants_ = ConstantsOf(layout_->tensors());
+  } else if (layout_ && constants_.empty()) {
+    constants_ = ConstantsOf(FromProto(manifest.constants()));
   }
 }
 

@@ -96,8 +96,10 @@ class Ledger {
   // The newest version's number, and the model's layout. Empty before version 0.
   [[nodiscard]] std::optional<VersionNumber> version() const;
   [[nodiscard]] std::shared_ptr<const Layout> layout() const;
-  // Its tensors, with every float parameter as fp32 once a site has more such than the first had.
-  // Requires version 0.
+  // The tensors with fingerprints: version 0's, or else the first that a later manifest brought.
+  [[nodiscard]] const std::vector<TensorSpec>& constants() const { return constants_; }
+  // The layout's tensors, with every float parameter as fp32 once a site has more such than the
+  // first had. Requires version 0.
   [[nodiscard]] std::vector<TensorSpec> TensorsToExport() const;
   // The index of the manifest that made `version`.
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
@@ -146,6 +148,7 @@ class Ledger {
   // The first version of each run of manifests that all make one, and its index.
   std::map<std::uint64_t, std::uint64_t> version_runs_;
   std::shared_ptr<const Layout> layout_;
+  std::vector<TensorSpec> constants_;
   std::uint32_t fp32_tensors_ = 0;                                   // The most in any tally.
   std::map<std::pair<RegionId, std::uint64_t>, Verdicts> verdicts_;  // By region and incarnation.
 

@@ -91,6 +91,11 @@ class RegionalTier {
   [[nodiscard]] virtual std::vector<Version> Unvouched() const { return {}; }
   virtual void Vouch(const Version& /*version*/, bool /*ours*/) {}
 
+  // As Ledger::constants: before the first Adopted, and again if they change. While there are none,
+  // a new site that has some waits, and the region offers them to the ledger.
+  virtual void SetConstants(const std::vector<TensorSpec>& /*constants*/) {}
+  [[nodiscard]] virtual std::vector<TensorSpec> OfferedConstants() const { return {}; }
+
   virtual void SetIntake(Intake intake) = 0;
   // Whether intake is limited or no site trains, and all that was taken has been folded. Ask
   // before OpenBase.

@@ -133,6 +133,15 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.Vouch(version, ours); });
   }
 
+  void SetConstants(const std::vector<TensorSpec>& constants) override {
+    Tell([&](Instant) { region_.SetConstants(constants); });
+  }
+
+  [[nodiscard]] std::vector<TensorSpec> OfferedConstants() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.offered_constants();
+  }
+
   void Void(std::uint64_t before) override {
     Tell([&](Instant) { region_.Void(before); });
   }

@@ -32,6 +32,26 @@ void TallyWriter::RefuseAll() {
   }
 }
 
+std::uint64_t TallyWriter::Forget(const Launch& launch) {
+  std::uint64_t tokens = 0;
+  for (int at = open_.launches_size() - 1; at >= 0; --at) {
+    if (Launch{open_.launches(at).name(), open_.launches(at).session()} != launch) continue;
+    const std::uint64_t number = introduced_ - (open_.launches_size() - at);
+    open_.mutable_launches()->DeleteSubrange(at, 1);
+    --introduced_;
+    known_.erase(launch);
+    for (auto& [other, known] : known_) known.number -= known.number > number ? 1 : 0;
+    for (const auto& [each, row] : std::exchange(rows_, {})) {
+      if (each == number) {
+        tokens += row.tokens;
+      } else {
+        rows_[each > number ? each - 1 : each] = row;
+      }
+    }
+  }
+  return tokens;
+}
+
 proto::Tally TallyWriter::Close() {
   proto::Tally tally = std::exchange(open_, {});
   for (const auto& [launch, row] : rows_) tally.set_unit(std::gcd(tally.unit(), row.tokens));

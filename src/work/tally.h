@@ -27,6 +27,8 @@ class TallyWriter {
   void AddRefused(const Launch& launch, std::uint64_t update, std::uint64_t tokens);
   // The open delta's work is dropped.
   void RefuseAll();
+  // Takes out a launch that no earlier tally has. Returns its tokens in the open delta.
+  std::uint64_t Forget(const Launch& launch);
   // Every tally must reach the ledger before a later one does.
   proto::Tally Close();
 

@@ -41,14 +41,17 @@ TEST_P(Strangers, TheFirstSiteOfANewStartMayHaveAnotherModel) {
   EXPECT_EQ(first.weights->at(0), 9);
 }
 
-TEST(StrangersWork, KnownBugItIsInNoBooks) {
+TEST(StrangersWork, ItIsInNoBooks) {
   TestHub hub;
   TestSite earlier(hub, "earlier");
   Strangers::ResumeFrom(hub, earlier);
   hub->Vouch(TestHub::VersionOf(6), false);
   hub->Grant(2);
   std::vector<float> delta;
-  EXPECT_EQ(hub.Seal(delta).tally.tokens_size(), 0);
+  const ClosedDelta closed = hub.Seal(delta);
+  EXPECT_EQ(closed.tally.tokens_size(), 0);
+  EXPECT_EQ(closed.tally.launches_size(), 0);
+  EXPECT_EQ(closed.tokens, 0);
 }
 
 TEST_P(Strangers, VersionZeroHasTheFingerprintsOfItsOwnSite) {

@@ -44,6 +44,12 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   ClosedDelta Close(std::optional<Codec> codec) override;
   [[nodiscard]] std::vector<Version> Unvouched() const override { return region_.unvouched(); }
   void Vouch(const Version& version, bool ours) override;
+  void SetConstants(const std::vector<TensorSpec>& constants) override {
+    region_.SetConstants(constants);
+  }
+  [[nodiscard]] std::vector<TensorSpec> OfferedConstants() const override {
+    return region_.offered_constants();
+  }
   void Void(std::uint64_t before) override { region_.Void(before); }
   [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,

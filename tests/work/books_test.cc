@@ -40,6 +40,26 @@ std::vector<std::uint64_t> AppliedOf(const Books& books, const Launch& launch) {
   return applied;
 }
 
+TEST(Books, LackAForgottenLaunchAndKeepTheOthersApart) {
+  const Launch oslo{"oslo", 1};
+  const Launch stranger{"stranger", 2};
+  const Launch bergen{"bergen", 3};
+  Books books;
+  TallyWriter writer;
+  writer.Add(oslo, 1, 100, 2);
+  writer.Add(stranger, 4, 30, 1);
+  writer.Add(bergen, 1, 70, 1);
+  writer.Add(stranger, 6, 5, 1);
+  EXPECT_EQ(writer.Forget(stranger), 35);
+  EXPECT_THAT(books.Take(Judge({0, 1, 1}, false, writer)),
+              ElementsAre(FieldsAre(0, 1, 1, 1, 100, 2, 0), FieldsAre(1, 3, 1, 1, 70, 1, 0)));
+  writer.Add(bergen, 2, 7, 1);
+  writer.Add({"molde", 4}, 1, 9, 1);
+  EXPECT_THAT(books.Take(Judge({0, 1, 2}, true, writer)),
+              ElementsAre(FieldsAre(1, 3, 2, 2, 7, 1, 0), FieldsAre(2, 4, 1, 1, 9, 1, 0)));
+  EXPECT_THAT(books.names(), ElementsAre("oslo", "bergen", "molde"));
+}
+
 TEST(Books, CountEachSitesTokensThroughRestartsOfSitesAndHubs) {
   const Launch oslo{"oslo", 1};
   const Launch bergen{"bergen", 2};

@@ -1,6 +1,5 @@
 """Checks that the tensors which stay at a site are the same as at the others."""
 
-import logging
 import math
 
 import numpy as np
@@ -92,13 +91,8 @@ class Constants:
             native.add_constant(name, taken, frozen.get(name, []), name in frozen)
 
     def meet(self, runs: dict[str, Fingerprint]) -> None:
-        """`runs` are those of the run's first site. A run from an earlier release has none."""
+        """`runs` are those of the first site that had any."""
         self._runs = runs
-        if self._frozen and not runs:
-            logging.getLogger("headwater").warning(
-                "the run has no fingerprints, so this site's frozen weights can't be compared with "
-                "other sites'; make sure that all load the same"
-            )
         for name in sorted(runs.keys() ^ self.own.keys()) if runs else ():
             if not self._inventory.is_local(name):
                 raise RefusedError(

@@ -339,6 +339,7 @@ proto::Report Head::MakeReport() {
   reports_.Describe(report);
   contributor_.Describe(report);
   history_.Describe(report);
+  claims_.Describe(report);
   // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
   if (has_spares_ && config_.regions[self_].replica && !agreement_.voting())
     report.clear_wants_incarnation();

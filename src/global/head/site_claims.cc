@@ -1,8 +1,15 @@
 #include "global/head/site_claims.h"
 
+#include "base/convert.h"
+
 namespace headwater {
 
 bool SiteClaims::Advance() {
+  if (const Ledger& ledger = agreement_.ledger();
+      ledger.version() && constants_told_ != ledger.constants().size()) {
+    constants_told_ = ledger.constants().size();
+    region_.SetConstants(ledger.constants());
+  }
   if (!agreement_.recovered()) return false;
   bool stranger = false;
   for (const Version& version : region_.Unvouched()) {
@@ -13,6 +20,12 @@ bool SiteClaims::Advance() {
     stranger = stranger || !*ours;
   }
   return stranger;
+}
+
+void SiteClaims::Describe(proto::Report& report) const {
+  if (constants_told_ != 0) return;
+  const std::vector<TensorSpec> offered = region_.OfferedConstants();
+  if (!offered.empty()) *report.mutable_constants() = ToProto(offered);
 }
 
 std::optional<bool> SiteClaims::Judge(const Version& version) {

@@ -1,10 +1,12 @@
-// Tells the region whether the versions that its sites have seen are of this run's history.
+// Tells the region whether the versions that its sites have seen are of this run's history,
+// and which fingerprints they must have.
 #pragma once
 
 #include <map>
 
 #include "agreement/agreement.h"
 #include "global/head/lockstep.h"
+#include "proto/global.pb.h"
 #include "region/regional_tier.h"
 
 namespace headwater {
@@ -16,6 +18,7 @@ class SiteClaims {
 
   // Returns whether it has found one of another history.
   bool Advance();
+  void Describe(proto::Report& report) const;
 
  private:
   // Empty while it can't tell yet.
@@ -24,6 +27,7 @@ class SiteClaims {
   Agreement& agreement_;
   const Lockstep& lockstep_;
   RegionalTier& region_;
+  std::optional<std::size_t> constants_told_;                          // How many.
   std::map<std::pair<std::uint64_t, Digest>, std::uint64_t> tickets_;  // Of Agreement::Confirm.
 };
 

@@ -352,6 +352,9 @@ std::optional<proto::Manifest> Coordinator::NextManifest() {
   for (RegionId region = 0; region < roster_.size(); ++region) {
     if (roster_.gone(region) && DeltasInCuts(region) == 0) AddClosure(region, ledger_, manifest);
   }
+  for (const RegionId region : roster_.live_regions()) {
+    AddConstants(roster_.report(region), ledger_, manifest);
+  }
   // While a cut is open, history waits for its manifest, so as not to hold that up.
   if (manifest.ByteSizeLong() > 0 || cuts_.empty()) historian_.Amend(manifest);
   if (manifest.ByteSizeLong() == 0) return std::nullopt;

@@ -99,6 +99,12 @@ void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger
   }
 }
 
+void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest) {
+  if (!ledger.version() || !ledger.constants().empty()) return;
+  const std::vector<TensorSpec> offered = ConstantsOf(FromProto(report.constants()));
+  if (!offered.empty()) *manifest.mutable_constants() = ToProto(offered);
+}
+
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest) {
   const RegionStanding standing = ledger.standing(region);
   if (standing.nonce == 0) return;

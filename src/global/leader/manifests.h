@@ -24,6 +24,9 @@ void AddRefusals(RegionId region, const proto::Report& report, const Ledger& led
 void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger,
               proto::Manifest& manifest);
 
+// Gives a run that has no fingerprints those that the report offers.
+void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
+
 // Grants the next incarnation to no process, unless that was done. Every delta of the region then
 // has a verdict.
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest);

@@ -30,6 +30,15 @@ bool Admission::Fits(const Applicant& rank) const {
   return layout_ && (layout_ == rank.layout || layout_->Matches(rank.layout->tensors()).ok());
 }
 
+bool Admission::Offers(const Applicant& rank) const {
+  return constants_ && constants_->empty() && !rank.held &&
+         !rank.layout->tensors().back().fingerprint.empty();
+}
+
+std::vector<TensorSpec> Admission::constants() const {
+  return constants_ ? *constants_ : ConstantsOf((run_layout_ ? run_layout_ : layout_)->tensors());
+}
+
 bool Admission::Contradicts(const Version& seen) const {
   const auto known = recent_digests_.find(seen.number);
   return known != recent_digests_.end() && known->second != seen.digest;
@@ -39,19 +48,22 @@ void Admission::NoteClaim(const SiteEntry& site) {
   const std::optional<Version> seen = site.newest_seen();
   if (!seen || vouched_.contains({seen->number, seen->digest})) return;
   if (recovered_ && recent_digests_.contains(seen->number)) return;
-  if (unvouched_.size() < kRecentDigests) unvouched_.emplace(seen->number, seen->digest);
+  if (unvouched_.size() == kRecentDigests) return;
+  std::set<Launch>& claimants = unvouched_[{seen->number, seen->digest}];
+  if (claimants.size() < kRecentDigests) claimants.insert({site.name, site.first().session});
 }
 
 std::vector<Version> Admission::unvouched() const {
   std::vector<Version> versions;
-  for (const auto& [number, digest] : unvouched_) versions.push_back({number, digest});
+  for (const auto& [claim, sites] : unvouched_) versions.push_back({claim.first, claim.second});
   return versions;
 }
 
-void Admission::Vouch(const Version& version, bool ours) {
-  unvouched_.erase({version.number, version.digest});
+std::set<Launch> Admission::Vouch(const Version& version, bool ours) {
+  const auto claim = unvouched_.extract({version.number, version.digest});
   if (vouched_.size() == kRecentDigests) vouched_.erase(vouched_.begin());
   vouched_[{version.number, version.digest}] = ours;
+  return claim && !ours ? claim.mapped() : std::set<Launch>();
 }
 
 Status Admission::CheckRun(const SiteEntry& site) const {
@@ -91,6 +103,7 @@ Admission::Decision Admission::Decide(const SiteEntry& site) const {
                                            !vouched_.contains({seen->number, seen->digest})))) {
     return {kWait, fmt::format("version {}, which it has seen before", seen->number)};
   }
+  if (Offers(site.first())) return {kOffer, "the ledger to record the run's frozen weights"};
   return {};
 }
 

@@ -10,13 +10,15 @@
 
 #include "base/time.h"
 #include "region/head/roster.h"
+#include "work/tally.h"
 
 namespace headwater::regional {
 
 class Admission {
  public:
   struct Decision {
-    enum class Kind { kAdmit, kWait, kRefuse };
+    // kOffer is a wait for the ledger to take the site's fingerprints, or another's.
+    enum class Kind { kAdmit, kWait, kOffer, kRefuse };
     Kind kind = Kind::kAdmit;
     std::string reason;
   };
@@ -38,7 +40,9 @@ class Admission {
   // As in RegionalTier. Call NoteClaim for a site before Decide.
   void NoteClaim(const SiteEntry& site);
   [[nodiscard]] std::vector<Version> unvouched() const;
-  void Vouch(const Version& version, bool ours);
+  // Returns the sites that turn out to be of another run.
+  std::set<Launch> Vouch(const Version& version, bool ours);
+  void SetConstants(std::vector<TensorSpec> constants) { constants_ = std::move(constants); }
 
   [[nodiscard]] Decision Decide(const SiteEntry& site) const;
   // Fails for a site that has seen a version which this run never had.
@@ -53,6 +57,10 @@ class Admission {
   [[nodiscard]] const std::shared_ptr<const Layout>& run_layout() const { return run_layout_; }
   // Whether the region has a model, with these tensors.
   [[nodiscard]] bool Fits(const Applicant& rank) const;
+  // Whether a new rank has fingerprints, and the ledger has none.
+  [[nodiscard]] bool Offers(const Applicant& rank) const;
+  // What sites are to compare theirs with. Requires layout().
+  [[nodiscard]] std::vector<TensorSpec> constants() const;
 
  private:
   // Whether the region has another version of that number.
@@ -64,10 +72,11 @@ class Admission {
   bool recovered_ = false;
   std::shared_ptr<const Layout> layout_;  // Null until there is a model.
   std::shared_ptr<const Layout> run_layout_;
+  std::optional<std::vector<TensorSpec>> constants_;  // The ledger's.
   std::uint64_t version_ = 0;
   std::map<std::uint64_t, Digest> recent_digests_;
   using Claim = std::pair<std::uint64_t, Digest>;
-  std::set<Claim> unvouched_;
+  std::map<Claim, std::set<Launch>> unvouched_;
   std::map<Claim, bool> vouched_;  // Whether each is ours.
 };
 

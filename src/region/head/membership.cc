@@ -118,8 +118,11 @@ Status Membership::CheckModel(Applicant& applicant) const {
   const auto& run = admission_.run_layout();
   if (run) HW_TRY(run->Matches(applicant.layout->tensors()));
   CountFp32(applicant);
-  // A herd then costs the memory of one layout. A site that may give version 0 keeps its own.
-  if ((run || applicant.held) && admission_.Fits(applicant)) applicant.layout = admission_.layout();
+  // A herd then costs the memory of one layout. A site that may give version 0, or the run's
+  // fingerprints, keeps its own.
+  if ((run || applicant.held) && admission_.Fits(applicant) && !admission_.Offers(applicant)) {
+    applicant.layout = admission_.layout();
+  }
   return applicant.layout->FitsStripes(stripes_.size());
 }
 
@@ -201,6 +204,7 @@ void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
 void Membership::Review() {
   if (!std::exchange(review_due_, false)) return;
   std::vector<std::pair<SiteId, std::string>> refusals;
+  offered_.clear();
   for (auto& [id, site] : roster_.sites()) {
     admission_.NoteClaim(site);
     // It may have been let in before the hub had recovered, on its own word.
@@ -209,6 +213,9 @@ void Membership::Review() {
     }
     if (site.admitted || asked(id)) continue;
     Admission::Decision decision = admission_.Decide(site);
+    if (decision.kind == Admission::Decision::Kind::kOffer && offered_.empty()) {
+      offered_ = ConstantsOf(site.first().layout->tensors());
+    }
     if (decision.kind == Admission::Decision::Kind::kAdmit) {
       Admit(site);
     } else if (decision.kind == Admission::Decision::Kind::kRefuse) {
@@ -224,12 +231,8 @@ void Membership::Review() {
 
 void Membership::Admit(SiteEntry& site) {
   site.admitted = true;
-  std::vector<TensorSpec> constants;
-  const Layout& run = admission_.run_layout() ? *admission_.run_layout() : *admission_.layout();
-  std::ranges::copy_if(run.tensors(), std::back_inserter(constants),
-                       [](const TensorSpec& tensor) { return !tensor.fingerprint.empty(); });
   proto::ToSite message;
-  *message.mutable_constants() = ToProto(constants);
+  *message.mutable_constants() = ToProto(admission_.constants());
   proto::ToSite crew;
   crew.set_crew(site.crew());
   for (auto& [index, rank] : site.ranks) {

@@ -62,6 +62,7 @@ class Membership {
     return admission_;
   }
   [[nodiscard]] const Admission& admission() const { return admission_; }
+  [[nodiscard]] const std::vector<TensorSpec>& offered_constants() const { return offered_; }
   // Whether a restarted hub's first model is on its way from a site.
   [[nodiscard]] bool resuming(Instant now) const {
     const bool soon = seeding_ || (donation_ && now < donation_->due_at);
@@ -106,6 +107,7 @@ class Membership {
   Listener& listener_;
 
   Admission admission_;
+  std::vector<TensorSpec> offered_;
   bool review_due_ = false;
   bool drained_ = false;
   bool adrift_ = false;

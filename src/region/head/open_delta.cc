@@ -250,6 +250,12 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
           .batches = update.batches};
 }
 
+void OpenDelta::Forget(const Launch& launch) {
+  const std::uint64_t tokens = tally_.Forget(launch);
+  if (open_) open_->tokens -= tokens;
+  vitals_.erase(launch.name);
+}
+
 ClosedDelta OpenDelta::Close(std::uint64_t version) {
   // With no update, it holds only what the codec left of the last one, unless that was dropped.
   const std::uint64_t last = std::exchange(closed_at_, version).value_or(version);

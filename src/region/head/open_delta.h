@@ -52,6 +52,8 @@ class OpenDelta {
   Round EndRound(std::uint64_t version, double seconds, Instant now);
   UpdateOutcome Refuse(const SiteUpdate& update, std::string reason);
 
+  // Takes a site out of the books of a delta that will be refused.
+  void Forget(const Launch& launch);
   // Without a base, the delta holds no update.
   ClosedDelta Close(std::uint64_t version);
   // The oldest closed delta was judged against this version.

@@ -59,6 +59,10 @@ void Region::SetStanding(std::uint64_t incarnation, bool has_leader) {
   has_leader_ = has_leader;
 }
 
+void Region::Vouch(const Version& version, bool ours) {
+  for (const Launch& stranger : membership_.Revise().Vouch(version, ours)) model_.Disown(stranger);
+}
+
 void Region::OnGranted(std::uint64_t incarnation) {
   model_.Grant(incarnation);
   mail_.OnGranted(incarnation);

@@ -52,7 +52,13 @@ class Region : private Membership::Listener {
   [[nodiscard]] std::vector<Version> unvouched() const {
     return membership_.admission().unvouched();
   }
-  void Vouch(const Version& version, bool ours) { membership_.Revise().Vouch(version, ours); }
+  void Vouch(const Version& version, bool ours);
+  void SetConstants(const std::vector<TensorSpec>& constants) {
+    membership_.Revise().SetConstants(constants);
+  }
+  [[nodiscard]] const std::vector<TensorSpec>& offered_constants() const {
+    return membership_.offered_constants();
+  }
   void Void(std::uint64_t before) { model_.Void(before); }
   void SetStanding(std::uint64_t incarnation, bool has_leader);
   void OnGranted(std::uint64_t incarnation);

@@ -125,6 +125,14 @@ void RegionalModel::Adopted(const std::shared_ptr<const Layout>& layout, const V
   Hold(version, progress);
 }
 
+// Before the first adoption, a delta is closed only to be dropped.
+ClosedDelta RegionalModel::Close() {
+  for (const Launch& stranger : std::exchange(strangers_, {})) {
+    if (!adopted_) delta_.Forget(stranger);
+  }
+  return delta_.Close(version_.number);
+}
+
 void RegionalModel::Enter(std::span<const SiteUpdate> updates, Instant now, Pass& pass) {
   const auto weights = delta_.Enter(updates, version_.number, now);
   for (std::size_t index = 0; index < updates.size(); ++index) {

@@ -56,7 +56,9 @@ class RegionalModel {
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress);
   [[nodiscard]] std::optional<std::uint64_t> open_base() const { return delta_.base(); }
-  ClosedDelta Close() { return delta_.Close(version_.number); }
+  // It is of another run, so what it did before the first adoption enters no books.
+  void Disown(const Launch& launch) { strangers_.insert(launch); }
+  ClosedDelta Close();
   void Judged(std::uint64_t parent) { delta_.Judged(parent); }
 
   // For an update that is never uploaded. It may come during a pass.
@@ -97,6 +99,7 @@ class RegionalModel {
   Progress progress_;
   RegionalLabel label_;  // Of P.
   OpenDelta delta_;
+  std::set<Launch> strangers_;
   std::vector<float> decay_;  // Of the round so far, as in RegionPass but before its scale.
 };
 

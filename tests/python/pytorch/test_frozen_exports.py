@@ -1,5 +1,6 @@
 """An export has the run's frozen tensors, or names them."""
 
+import copy
 import re
 import shutil
 import subprocess
@@ -14,9 +15,9 @@ from torch import nn
 from transformers import GPTNeoXConfig, GPTNeoXForCausalLM
 
 
-def join(run, model):
+def join(run, model, **options):
     trained = [each for each in model.parameters() if each.requires_grad]
-    return Climber(run, model, torch.optim.SGD(trained, RATE))
+    return Climber(run, model, torch.optim.SGD(trained, RATE), **options)
 
 
 def started_from(file):
@@ -103,16 +104,16 @@ def test_an_export_names_each_frozen_tensor_that_it_lacks(tmp_path):
 
 
 def test_an_export_refuses_first_weights_that_came_after_the_run_began(tmp_path):
-    model, copy, out = half_frozen(), tmp_path / "operator", tmp_path / "out"
+    model, copies, out = half_frozen(), tmp_path / "operator", tmp_path / "out"
     save_model(model, tmp_path / "own")
     save_model(half_frozen(), tmp_path / "other")
     with LocalRun(tmp_path / "run", regions=["north"]) as run:
         join(run, model)
         for name, status in {"other": 1, "own": 0}.items():
-            shutil.copytree(run.folder / "credentials", copy / name / "credentials")
-            shutil.copy(run.folder / "cluster.toml", copy / name)
-            assert call("init", copy / name, "--from", tmp_path / name).returncode == 0
-            done = call("export", copy / name, out)
+            shutil.copytree(run.folder / "credentials", copies / name / "credentials")
+            shutil.copy(run.folder / "cluster.toml", copies / name)
+            assert call("init", copies / name, "--from", tmp_path / name).returncode == 0
+            done = call("export", copies / name, out)
             assert (done.returncode, out.exists()) == (status, status == 0)
             assert ("is not this run's model" in done.stderr) == bool(status)
     assert_same(load_file(out), load_file(tmp_path / "own"))
@@ -178,14 +179,21 @@ def test_a_run_that_stages_began_has_every_name_of_their_tied_tensors(run, tmp_p
     assert not found
 
 
-@pytest.mark.xfail(
-    reason="only version 0 has fingerprints", raises=pytest.fail.Exception, strict=True
-)
-def test_a_run_that_began_without_fingerprints_refuses_other_frozen_weights(run, caplog):
+def test_a_run_that_began_without_fingerprints_refuses_other_frozen_weights(tmp_path):
     """The first site stands for one of the first release, which sent none."""
+
+    def assert_refused(region):
+        with pytest.raises(headwater.RefusedError, match="differs from the run's"):
+            join(run, half_frozen(), region=region).climb(2)
+
     first = half_frozen()
-    Climber(run, first, torch.optim.SGD(first[1].parameters(), RATE), local=["0"]).site.leave()
-    join(run, first).climb(2)
-    assert "can't be compared" in caplog.text
-    with pytest.raises(headwater.RefusedError, match="differs from the run's"):
-        join(run, half_frozen()).climb(2)
+    same = copy.deepcopy(first)
+    with LocalRun(tmp_path / "run", regions=["north", "east", "west"]) as run:
+        Climber(run, first, torch.optim.SGD(first[1].parameters(), RATE), local=["0"]).site.leave()
+        join(run, first).climb(2)
+        assert_refused("north")
+        assert_refused("east")
+        run.stop()
+        run.start()
+        assert_refused("west")
+        join(run, same, region="west").climb(2)
