@@ -131,7 +131,7 @@ void UpdateRule::Seal(double now, bool closing) {
   flight.values = Quantize(bits, uncombined_);
   flight.rule = closing ? ClosingRule(settings_.hub, last_rule_, run_)
                         : OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
-  SetArithmetic(++versions_, flight.rule);
+  SetArithmetic(++versions_, last_rule_, flight.rule);
   last_rule_ = flight.rule;
   const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
   flight.run = {before.steps + steps,

@@ -19,8 +19,9 @@ proto::OuterRule RuleOf(float rate, float momentum) {
 }
 
 // As a stripe has it for a version that is made now.
-proto::OuterRule Made(std::uint64_t version, proto::OuterRule rule) {
-  SetArithmetic(version, rule);
+proto::OuterRule Made(std::uint64_t version, proto::OuterRule rule,
+                      const proto::OuterRule& last = RuleOf(1, 0.5F)) {
+  SetArithmetic(version, last, rule);
   proto::StripeOrders orders;
   *orders.add_steps()->mutable_rule() = rule;
   StepBook book(0, 1);
@@ -39,6 +40,18 @@ TEST(OuterStep, AClosingStepIsNotPaidOutAgainWhenTheRunGoesOn) {
     ApplyStep(Floats(kBlockValues), Made(version, last), momentum, weights);
   }
   EXPECT_THAT(weights, Each(1 + 0.5F * 4 + 8));
+}
+
+TEST(OuterStep, NorIsAClosingStepOfFormat2AfterAnUpgrade) {
+  Floats weights(kBlockValues, 1);
+  Floats momentum(kBlockValues);
+  proto::OuterRule last = RuleOf(1, 0);
+  ApplyStep(Floats(kBlockValues, 8), last, momentum, weights);
+  for (std::uint64_t version = 2; version < 50; ++version) {
+    last = Made(version, RuleOf(0.5F, 0.5F), last);
+    ApplyStep(Floats(kBlockValues, version == 2 ? 4 : 0), last, momentum, weights);
+  }
+  EXPECT_THAT(weights, Each(testing::FloatNear(1 + 8 + 4, 1e-4F)));
 }
 
 TEST(OuterStep, ChangesOfAFewFloatsArriveThoughMomentumPaysThemOutInHundredths) {

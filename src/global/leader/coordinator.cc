@@ -303,7 +303,7 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
     }
     cut.mutable_shares()->Add(shares.begin(), shares.end());
   }
-  SetArithmetic(cut.version(), *cut.mutable_rule());
+  SetArithmetic(cut.version(), last_rule(), *cut.mutable_rule());
   for (proto::DeltaHeader& delta : closing) {
     const double discount = DiscountOf(delta, cut.version() - 1, config_.max_staleness);
     *delta.mutable_cutback() = MakeCutback(discount, 1, 1);

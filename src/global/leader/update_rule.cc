@@ -159,9 +159,12 @@ proto::OuterRule OutageRule(const proto::OuterRule& last,
 }
 
 // Multiples of the golden ratio fill the interval evenly over any span of versions.
-void SetArithmetic(std::uint64_t version, proto::OuterRule& rule) {
+void SetArithmetic(std::uint64_t version, const proto::OuterRule& last, proto::OuterRule& rule) {
   constexpr std::uint64_t kGolden = 0x9E3779B97F4A7C15;
-  rule.set_arithmetic(proto::OuterRule::FORMAT_3);
+  const bool left_its_step =
+      last.arithmetic() == proto::OuterRule::FORMAT_2 && last.momentum() == 0;
+  rule.set_arithmetic(left_its_step ? proto::OuterRule::FORMAT_3_FROM_REST
+                                    : proto::OuterRule::FORMAT_3);
   rule.set_dither(std::ldexp(static_cast<float>((version * kGolden) >> 40U | 1U), -24));
 }
 

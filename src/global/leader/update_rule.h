@@ -53,8 +53,8 @@ proto::OuterRule OutageRule(const proto::OuterRule& last,
                             std::span<const proto::DeltaHeader> deltas,
                             std::span<const float> shares);
 
-// Sets how a rule that is made now is applied to `version`.
-void SetArithmetic(std::uint64_t version, proto::OuterRule& rule);
+// Sets how a rule that is made now is applied to `version`, whose parent was made by `last`.
+void SetArithmetic(std::uint64_t version, const proto::OuterRule& last, proto::OuterRule& rule);
 
 // The bits a value of a closing version and its deltas, and of those that end an outage. What they
 // leave is in no export. Each block has its own scale, so it is under a 250th of the block's

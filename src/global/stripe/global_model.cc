@@ -41,6 +41,7 @@ std::vector<TiledRun> Tiled(const Layout& layout, const Shards& shards) {
 
 void ApplyStep(std::span<const float> step, const proto::OuterRule& rule, std::span<float> momentum,
                std::span<float> weights) {
+  if (rule.arithmetic() == proto::OuterRule::FORMAT_3_FROM_REST) std::ranges::fill(momentum, 0.0F);
   if (rule.carry() != 0) AddScaled(momentum, rule.carry(), weights);
   OuterStep(step, rule.rate(), rule.momentum(), momentum, weights, rule.dither());
   // G has then taken all of the step, so a later version with momentum must not pay it out again.
