@@ -114,7 +114,7 @@ void ModelChecker::OnSketched(RegionId region, const Version& version,
       }
       least = std::min(least, own);
     }
-    excess += least;
+    excess += chosen_.layout()->holds_buffers(shard) ? std::max(least, 0.0) : least;
   }
   World::Require(excess <= 0, "a sketch is further from its version than S + 1 versions move");
 }

@@ -67,6 +67,18 @@ TEST_F(SketchCoderTest, AThirdOfABitFollowsTheModelAndKnowsItsError) {
   }
 }
 
+TEST(SketchCoder, ALargeBufferAllowsNoError) {
+  const auto layout = std::make_shared<const Layout>(*Layout::Of(
+      {{.name = "w", .shape = {100}}, {.name = "count", .shape = {1}, .buffer = true}}));
+  GlobalModel model;
+  ASSERT_TRUE(
+      model.Load(layout, 0, FirstPayload(*layout, std::vector(layout->values(), 1e9F))).ok());
+  const proto::SketchFrame frame =
+      SketchCoder().Next(model, {}, layout->shards() - 1, 0, 1.2).header;
+  EXPECT_EQ(frame.error(), 0);
+  EXPECT_EQ(frame.pace(), 0);
+}
+
 TEST_F(SketchCoderTest, ALostFrameIsSentAgainAndALostSourceStartsAnew) {
   Take(1.2);
   const SketchCoder::Frame lost = Next(1.2);

@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 
+#include "base/median.h"
 #include "global/leader/beat.h"
 #include "numeric/codec.h"
 
@@ -81,15 +82,24 @@ void Sketch::Advance(const proto::Agenda& agenda) {
   }
 }
 
-double Sketch::Excess(const Shard& shard) const {
-  if (!shard.held) return std::numeric_limits<double>::infinity();
-  const auto versions = static_cast<double>(context_.config.max_staleness + 1);
-  return std::pow(shard.held->error(), 2) - std::pow(versions * shard.held->pace(), 2);
+double Sketch::Allowed(const proto::SketchFrame& frame) const {
+  return std::pow(static_cast<double>(context_.config.max_staleness + 1) * frame.pace(), 2);
 }
 
+double Sketch::Excess(const Shard& shard) const {
+  if (!shard.held) return std::numeric_limits<double>::infinity();
+  return std::pow(shard.held->error(), 2) - Allowed(*shard.held);
+}
+
+// Shards make up for each other, but one with large steps for no more than a typical one does.
 bool Sketch::IsClose() const {
+  std::vector<double> allowed;
+  for (const Shard& shard : shards_) {
+    if (shard.held && shard.held->pace() > 0) allowed.push_back(Allowed(*shard.held));
+  }
+  const double most_spare = LowerMedian(std::move(allowed));
   double excess = 0;
-  for (const Shard& shard : shards_) excess += Excess(shard);
+  for (const Shard& shard : shards_) excess += std::max(Excess(shard), -most_spare);
   return excess <= 0;
 }
 

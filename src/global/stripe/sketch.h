@@ -43,7 +43,8 @@ class Sketch {
     std::optional<proto::SketchFrame> held;
   };
 
-  // The square of its error, less that of the error that is allowed.
+  // The square of the error that is allowed, and what the square of its error is beyond that.
+  [[nodiscard]] double Allowed(const proto::SketchFrame& frame) const;
   [[nodiscard]] double Excess(const Shard& shard) const;
   [[nodiscard]] bool IsClose() const;
   // Whether it may take all of the link. Otherwise its passes are paced.

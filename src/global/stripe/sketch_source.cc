@@ -49,6 +49,8 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
   last_.header.set_name(digest.low | 1U);
   last_.header.set_version(model.version().value().number);
   last_.header.set_error(static_cast<float>(std::sqrt(error)));
+  // Buffers are exact, and their size must excuse no other shard's error.
+  if (layout.holds_buffers(shard)) return last_;
   // G moves by about rate * M. A step that is mostly noise is sqrt(1 - momentum^2) as long as M.
   const double of_momentum =
       rule.rate() + rule.look_ahead() * std::sqrt(1 - std::pow(rule.momentum(), 2));
