@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include "global/leader/closing.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of a run at version 50, while a hub that owes a closing delta holds `applied`.
+proto::Agenda::Closing StageWhileBehindAt(std::uint64_t applied, bool run_stops) {
+  const ClusterConfig config{.regions = {{.name = "north", .replica = true}, {.name = "south"}}};
+  Instant now(1h);
+  HubRoster roster(config, now);
+  proto::Report report;
+  report.set_nonce(1);
+  report.set_leaving(run_stops);
+  report.set_idle(true);
+  report.set_voting(true);
+  report.set_current(true);
+  report.mutable_applied()->set_number(50);
+  roster.Take(0, report, now);
+  report.set_voting(false);
+  report.set_current(false);
+  report.set_unclosed(true);
+  report.mutable_applied()->set_number(applied);
+  roster.Take(1, report, now);
+  roster.SetTime(now += 10ms);
+  return ClosingStage(roster);
+}
+
+TEST(ClosingStage, OnlyARunThatStopsWaitsForAHubThatIsALittleBehind) {
+  EXPECT_EQ(StageWhileBehindAt(47, /*run_stops=*/true), proto::Agenda::AFTER_LAST_WORK);
+  EXPECT_EQ(StageWhileBehindAt(20, /*run_stops=*/true), proto::Agenda::NOT_DUE);
+  EXPECT_EQ(StageWhileBehindAt(47, /*run_stops=*/false), proto::Agenda::NOT_DUE);
+}
+
+}  // namespace
+}  // namespace headwater
