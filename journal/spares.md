@@ -47,7 +47,7 @@ other in agreement, and the old head kept winning the run's leadership back.
 
 The loser is then a spare that hears no head, and would take the stripe back after 5 s. Barring it for good
 would leave the region out if the winner died. So it waits 12 times longer each time, until it hears a head.
-In the placement test, two hours of such a partition bring five swaps in all.
+In the placement test, two hours of such a partition bring five swaps in all. It now also [asks the other regions](bugs/spares-swap-and-wait.md).
 
 ## In the simulator
 

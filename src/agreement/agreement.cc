@@ -114,6 +114,11 @@ class Agreement::Roles {
 
   [[nodiscard]] bool elected() const { return proposer && proposer->elected(); }
   [[nodiscard]] bool leading() const { return proposer && proposer->leading(); }
+  // Whether the ledger has all that was shown from this disk.
+  [[nodiscard]] bool DiskIsWhole() const {
+    const proto::AcceptorRecord& record = acceptor.record();
+    return record.recovered() && acceptor.ledger().size() >= record.doubtful_index();
+  }
 
   paxos::Acceptor acceptor;
   paxos::Recovery recovery;
@@ -162,9 +167,7 @@ class Agreement::Roles {
   // does a disk know what a spare has shown in its place.
   void CheckRecovered() {
     if (recovered) return;
-    const proto::AcceptorRecord& record = acceptor.record();
-    const bool whole =
-        !replaceable && record.recovered() && acceptor.ledger().size() >= record.doubtful_index();
+    const bool whole = !replaceable && DiskIsWhole();
     recovered = whole || leading() || follower.confirmed();
     if (!recovered || whole) return;
     acceptor.Edit().clear_doubtful_index();
@@ -228,6 +231,10 @@ Status Agreement::Vouch(Instant now) {
   roles_->recovery.Vouch();
   OnTick(now);
   return {};
+}
+
+bool Agreement::TrustOwnLedger() {
+  return roles_->recovered = roles_->recovered || roles_->DiskIsWhole();
 }
 
 bool Agreement::may_be_vouched_for() const { return roles_->recovery.AgainstVouching() == nullptr; }

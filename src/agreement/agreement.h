@@ -69,6 +69,9 @@ class Agreement {
   Status Vouch(Instant now);
   // Whether Vouch would succeed.
   [[nodiscard]] bool may_be_vouched_for() const;
+  // No other machine of the region has shown more of the ledger than this one holds. So it recovers
+  // as one without spares would, and returns whether it has.
+  bool TrustOwnLedger();
 
   // Requires recovered(). Returns a ticket for Confirmed, which tells when the ledger holds every
   // manifest that was chosen anywhere before this call. That takes a majority, and about 3 pulses.

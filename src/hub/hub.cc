@@ -150,12 +150,12 @@ class Machine final : public Hub {
       std::this_thread::sleep_for(kPoll);
     }
     GiveUp();
-    const Error cause{
-        ErrorCode::kIo,
-        fmt::format("the disk of {} has hung or refused writes for {:g} s, so a spare takes this "
-                    "stripe; repair the disk, and serve again",
-                    options_.data_dir.string(),
-                    ToSeconds(Placement::kDiskPatience * options_.config.takeover))};
+    const Error cause{ErrorCode::kIo,
+                      fmt::format("the disk of {} has hung or refused writes for {:g} s, or has "
+                                  "long been too slow, so a spare takes this "
+                                  "stripe; repair the disk, and serve again",
+                                  options_.data_dir.string(),
+                                  ToSeconds(Placement::kDiskPatience * options_.config.takeover))};
     spdlog::error("{}", cause.message);
     stopping_ = true;
     options_.on_fatal(cause);

@@ -172,6 +172,9 @@ class RunningHead final : private HubView, public StripeHost {
   void SetRegions(const std::vector<RegionConfig>& regions) override { head_->SetRegions(regions); }
 
   void OnTick() override {
+    if (assignment().options.has_spares() && !head_->agreement().recovered()) {
+      if (const auto others = assignment().peers.ShownElsewhere()) head_->OnShownElsewhere(*others);
+    }
     head_->OnTick();
     SettleAll();
     if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
@@ -186,7 +189,13 @@ class RunningHead final : private HubView, public StripeHost {
     if (head_->agreement().outvoted()) estrangement_ = head_->Estrangement();
   }
 
-  bool Settle() override { return head_->Settle(); }
+  bool Settle() override {
+    const bool acted = head_->Settle();
+    if (const std::pair shown(head_->shown(), head_->serving());
+        std::exchange(told_shown_, shown) != shown)
+      assignment().peers.NoteShown(assignment().stint, shown.first, shown.second);
+    return acted;
+  }
 
   HubStatus OwnStatus() override {
     std::unique_lock lock(status_mutex_);
@@ -348,6 +357,12 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   Status Vouch() override {
+    if (assignment().peers.MayHaveReplacedDisk()) {
+      return Error{
+          ErrorCode::kRefused,
+          "the hub takes no word for its disk, as this machine has not served stripe 0 since it "
+          "took it, and another may have the newer disk: start all of the region's machines first"};
+    }
     return Ask([this] { return head_->Vouch(); });
   }
 
@@ -369,6 +384,7 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<bool> left_cleanly_ = false;
   std::atomic<std::uint64_t> incarnation_ = 0;
   std::uint64_t told_incarnation_ = 0;
+  std::optional<std::pair<Shown, bool>> told_shown_;
   std::optional<VersionNumber> timed_version_;
   std::uint64_t version_time_s_ = 0;
 

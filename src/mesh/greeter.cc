@@ -63,7 +63,8 @@ asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer, MachineId machine,
   co_return greeted;
 }
 
-asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channel) {
+asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channel,
+                                                 std::bitset<kMaxRegions> working) {
   const std::string name = channel->peer().region;
   if (channel->peer().role != Role::kHub) {
     co_return Refuse("a site of " + name, "a site of '" + name +
@@ -77,6 +78,7 @@ asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channe
   if (listed && !dismissed(peer)) {
     frame = HelloFrame(0);
     frame.mutable_hello()->set_twin(twins_.twin_of(peer));
+    frame.mutable_hello()->set_head_works(working.test(peer));
   } else {
     frame.set_refusal(listed ? wire::REMOVED : wire::UNLISTED);
   }

@@ -1,6 +1,7 @@
 // Turns dialled and accepted channels into checked connections to known hubs.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <memory>
 #include <set>
@@ -34,7 +35,9 @@ class Greeter {
   // The caller must send HelloFrame first on the channel. `gate` is as in Channel::Dial. Fails
   // with kNotFound if the machine holds another stripe.
   asio::awaitable<Result<Greeted>> Dial(RegionId peer, MachineId machine, const Gate* gate);
-  asio::awaitable<Result<Greeted>> Accept(std::shared_ptr<Channel> channel);
+  // A dialer of one of the `working` regions is told that its head works.
+  asio::awaitable<Result<Greeted>> Accept(std::shared_ptr<Channel> channel,
+                                          std::bitset<kMaxRegions> working);
 
   [[nodiscard]] wire::Frame HelloFrame(std::uint32_t session) const;
   void Describe(MeshReport& report) const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bitset>
 
 #include "base/digest.h"
 
@@ -91,6 +92,8 @@ void Sessions::Submit(std::vector<Request> requests) {
         traffic_.SetShare(share->of_budget);
       } else if (Heads* heads = std::get_if<Heads>(&request)) {
         heads_ = std::move(*heads);
+      } else if (const Working* working = std::get_if<Working>(&request)) {
+        working_ = *working;
       } else {
         Reconfigure(*std::get<std::shared_ptr<const ClusterConfig>>(request));
       }
@@ -252,7 +255,11 @@ asio::awaitable<void> Sessions::Dial(RegionId peer, MachineId machine,
 }
 
 asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
-  const Result<Greeted> greeted = co_await greeter_.Accept(channel);
+  std::bitset<kMaxRegions> working = working_.regions;
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    if (peers_[peer].connections.outbound() == 0) working.reset(peer);
+  }
+  const Result<Greeted> greeted = co_await greeter_.Accept(channel, working);
   if (greeted.ok() && !greeter_.dismissed(greeted->peer)) Handle([&] { OnAccepted(*greeted); });
 }
 

@@ -22,10 +22,13 @@ class Sessions final : private Carrier {
   struct Share {
     double of_budget = 0;
   };
+  struct Working {
+    std::uint64_t regions = 0;  // As in Wan::SetWorking.
+  };
   using Heads = std::map<RegionId, MachineId>;  // As in Wan::SetHeads.
-  // An item to send, a group to cancel, a new share, new heads or a new cluster file.
-  using Request =
-      std::variant<Item, std::uint64_t, Share, Heads, std::shared_ptr<const ClusterConfig>>;
+  // An item to send, a group to cancel, news of the regions, a new share or a new cluster file.
+  using Request = std::variant<Item, std::uint64_t, Share, Heads, Working,
+                               std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
     std::function<void(Item)> on_item;
@@ -94,6 +97,7 @@ class Sessions final : private Carrier {
   Traffic traffic_;
   std::deque<Peer> peers_;
   Heads heads_;
+  Working working_;
   asio::steady_timer timer_;
   Instant now_;
   Instant wake_at_ = Instant::max();

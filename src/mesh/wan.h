@@ -55,6 +55,9 @@ class Wan {
   // At stripe 0: the machine that agreement counts as each replica. While too few replicas are in
   // reach for a takeover, no other machine takes that one's connections.
   virtual void SetHeads(const std::map<RegionId, MachineId>& /*heads*/) {}
+  // At stripe 0: a bit for each region whose present head has lately had work judged. A machine
+  // that can't hear that head asks, before it takes its place.
+  virtual void SetWorking(std::uint64_t /*regions*/) {}
 
   [[nodiscard]] virtual LinkState link() const = 0;
 };

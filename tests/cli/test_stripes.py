@@ -154,8 +154,41 @@ def test_a_head_that_a_spare_cannot_hear_yields_to_it_once(make):
     cluster.logs(0, "another process has taken over")
     cluster.logs(0, "it is a spare")
     cluster.advances()
+    eventually(lambda: cluster.log(0).count("can't be heard here, but it works") >= 2)
     assert "fenced" not in cluster.log(1)
     cluster.check_disks()
+
+
+@pytest.mark.parametrize(("stripes", "stripe"), [(1, 0), (2, 1)])
+def test_a_cut_off_hub_with_a_spare_admits_a_new_site_after_a_restart(make, stripes, stripe):
+    cluster = patient(make(stripes, 1))
+    cluster.train()
+    cluster.advances()
+    cluster.kill(*(name for name in cluster.processes if not name.startswith("north")))
+    served = cluster.status()["version"]
+
+    cluster.signal(stripe, signal.SIGKILL)
+    cluster.serve("north", stripe)
+    cluster.site("bergen", "north")
+    eventually(lambda: len(cluster.events("bergen", "model")) >= 3)
+    assert cluster.status()["version"] >= served
+
+
+def test_a_disk_that_a_spare_replaced_takes_no_word_while_that_spare_is_down(make):
+    cluster = patient(make(1, 1))
+    cluster.train()
+    cluster.signal(0, signal.SIGKILL)
+    cluster.logs(1, "holding stripe 0")
+    cluster.advances()
+    cluster.serve("north", 0)
+    cluster.logs(0, "it is a spare")
+    cluster.kill(*cluster.processes)
+
+    cluster.serve("north", 0)
+    cluster.waits_for("and that no spare has been the head since")
+    assert "start all of the region's machines" in refusal(
+        "vouch", cluster.folder, "--region=north"
+    )
 
 
 def test_the_only_copy_of_a_stripe_wins_it_back_from_a_spare(make):

@@ -29,12 +29,13 @@ void CutOff(ScriptedRun& run, RegionId region) {
   }
 }
 
-void ExpectToServeAgain(ScriptedRun& run, RegionId region) {
+void ExpectToServeAgain(ScriptedRun& run, RegionId region, bool has_idle_spares = false) {
   run.Pass(5);
   const Version served = run.head(region).served().value();
   run.Kill(region);
   run.Start(region);
   run.Watch([&](RegionId /*region*/) {
+    if (has_idle_spares) run.head(region).OnShownElsewhere({});
     EXPECT_GE(run.head(region).served().value_or(served).number, served.number);
   });
   ASSERT_TRUE(run.Until([&] { return run.head(region).serving(); }));
@@ -68,12 +69,29 @@ TEST(Restarts, ACutOffHubThatLacksTheNewestStepServesAgain) {
   EXPECT_LT(run.head(2).served().value().number, run.head(2).agreement().ledger().version());
 }
 
-// Its disk can't know what a spare has shown in its place.
-TEST(Restarts, KnownBugACutOffHubWithSparesServesAgain) {
+TEST(Restarts, ACutOffHubWithSparesServesAgain) {
   ScriptedRun run({.spares = true});
   ASSERT_TRUE(run.Advance(3));
   CutOff(run, 2);
-  ExpectToServeAgain(run, 2);
+  ExpectToServeAgain(run, 2, /*has_idle_spares=*/true);
+}
+
+TEST(Restarts, ACutOffHubServesNothingIfASpareHasShownMore) {
+  ScriptedRun run({.spares = true});
+  ASSERT_TRUE(run.Advance(3));
+  CutOff(run, 2);
+  run.Pass(5);
+  const Shown own = run.head(2).shown();
+  run.Kill(2);
+  run.Start(2);
+  for (const Shown& others :
+       {Shown{own.entries + 1, own.version}, {own.entries, own.version + 1}}) {
+    run.Pass(10);
+    run.head(2).OnShownElsewhere(others);
+    EXPECT_FALSE(run.head(2).agreement().recovered());
+  }
+  run.head(2).OnShownElsewhere(own);
+  EXPECT_TRUE(run.Until([&] { return run.head(2).serving(); }));
 }
 
 TEST(Stops, AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged) {

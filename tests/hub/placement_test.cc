@@ -23,6 +23,7 @@ class Region {
     std::optional<Claim> disk;
     bool paused = false;
     int side = 0;
+    bool has_sites = false;  // As the head it hands in work, which other regions see.
     std::uint64_t incarnation = 0;
     std::vector<MachineId> hub;  // The machines of that incarnation.
   };
@@ -84,6 +85,11 @@ class Region {
       if (other == self || all_[other].side != own.side) continue;
       if (Runs(other)) placement.OnHeard(other, all_[other].placement.value().stance());
       if (!all_[other].placement) placement.OnLost(other);
+    }
+    if (placement.AsksAboutHead() && std::ranges::any_of(all_, [this](const Machine& head) {
+          return head.placement && head.has_sites && head.incarnation == grants_;
+        })) {
+      placement.OnHeadWorks();
     }
     if (placement.settled() && placement.HolderOf(0) == self) {
       Lead(own);
@@ -187,6 +193,29 @@ TEST(Placement, AHeadThatIsSupersededByASpareThatHasGivenWayGoesOn) {
   EXPECT_NE(head.stint(), stint);
 }
 
+TEST(Placement, AHeadLearnsWhatWasShownInItsPlaceOnlyIfEveryMachineKnows) {
+  Region region(1, 2);
+  const auto elsewhere = [&] {
+    region.Run(1s);
+    return region[0].placement.value().ShownElsewhere();
+  };
+  EXPECT_EQ(elsewhere(), std::nullopt);
+  region[0].placement.value().NoteShown({9, 5}, /*serves=*/true);
+  EXPECT_EQ(elsewhere(), Shown());
+
+  region.Kill(0);
+  region.Run(6s);
+  region[1].placement.value().NoteShown({12, 7}, /*serves=*/true);
+  region[0].disk = Claim{0, 100};
+  region.Start(0);
+  EXPECT_EQ(elsewhere(), (Shown{12, 7}));
+
+  region.Kill(1);
+  EXPECT_EQ(elsewhere(), std::nullopt);
+  region.Start(1);
+  EXPECT_EQ(elsewhere(), std::nullopt);
+}
+
 TEST(Placement, APauseInsideADiskCallIsNoTrouble) {
   Region region(2, 1);
   region[1].placement.value().OnDisk(Instant(1s));
@@ -245,7 +274,7 @@ TEST(Placement, ASpareWithAConflictingFileTakesNothing) {
   EXPECT_EQ(spare.stance().claim, std::nullopt);
 }
 
-TEST(Placement, HeadsThatCannotHearEachOtherSwapEverMoreRarely) {
+TEST(Placement, IdleHeadsThatCannotHearEachOtherSwapEverMoreRarely) {
   Region region(1, 1);
   region[1].side = 1;
   const std::uint64_t before = region.grants();
@@ -330,16 +359,31 @@ TEST(Placement, WhereTheHeadMayNotMoveASpareTakesOnlyAWorkersStripe) {
   EXPECT_THAT(region.Stripes(), ElementsAre(0, 1, 1));
 }
 
-TEST(Placement, KnownBugHeadsThatCannotHearEachOtherSettleForGood) {
+TEST(Placement, HeadsThatCannotHearEachOtherSettleForGood) {
   Region region(1, 1);
+  region[0].has_sites = region[1].has_sites = true;
   region[1].side = 1;
   region.Run(50s);
   const std::uint64_t before = region.grants();
   region.Run(2h);
   EXPECT_EQ(region.grants(), before);
+
+  region.Kill(1);
+  region.Run(61s);
+  EXPECT_EQ(region.grants(), before + 1);
 }
 
-TEST(Placement, KnownBugASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
+TEST(Placement, OfHeadsThatCannotHearEachOtherTheOneWithTheSitesStays) {
+  Region region(1, 1);
+  region[0].has_sites = true;
+  region[1].side = 1;
+  const std::uint64_t before = region.grants();
+  region.Run(2h);
+  EXPECT_THAT(region.Stripes(), ElementsAre(0, kSpare));
+  EXPECT_EQ(region.grants(), before + 2);
+}
+
+TEST(Placement, ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
   Region region(2, 1);
   Placement& placement = region[1].placement.value();
   for (Duration began{}; began < 1h && !placement.ShouldGiveUp(); began += 30s) {
@@ -347,6 +391,16 @@ TEST(Placement, KnownBugASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
     region.Run(30s);
   }
   EXPECT_TRUE(placement.ShouldGiveUp());
+}
+
+TEST(Placement, ADiskThatIsBusyOrNowAndThenSlowStays) {
+  Region region(2, 1);
+  Placement& placement = region[1].placement.value();
+  for (int call = 0; call < 1000; ++call) {
+    placement.OnDisk(Instant(1s * call));
+    region.Run(call % 10 == 0 ? 40s : 4s);
+    ASSERT_FALSE(placement.ShouldGiveUp()) << call;
+  }
 }
 
 TEST(Placement, WhereTheHeadMayNotMoveMachine0LeavesAWorkersStripeForAVacantStripe0) {

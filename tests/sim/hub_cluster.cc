@@ -108,7 +108,8 @@ class HubCluster : public Cluster {
     if (machine.stripe_gone.front()) return;
     ledger_checker_.Check(host);
     model_checker_.FollowLedger();
-    const Head& head = static_cast<const WholeHub&>(*machine.process).head();
+    Head& head = static_cast<WholeHub&>(*machine.process).head();
+    if (world_.spares() && !head.agreement().recovered()) TellOfOtherHeads(host, head);
     // A machine that has died may have announced itself to a few, who tell of it late.
     World::Require(!head.superseded() || machine.rivalled || head.agreement().displaced(),
                    "a running hub lost its incarnation to a dead process");
@@ -164,6 +165,15 @@ class HubCluster : public Cluster {
   }
 
  private:
+  // As the region's other machines do, while none of them is a head.
+  void TellOfOtherHeads(HostId host, Head& head) {
+    const RegionId region = world_.RegionOf(host);
+    for (const HostId other : world_.HostsOf(region)) {
+      if (other != host && world_.machine(other).process) return;
+    }
+    head.OnShownElsewhere({ledger_checker_.shown(region), model_checker_.adopted(region)});
+  }
+
   // Null if the hub is down, or says that its link is too thin and it is so: a step takes it over
   // half of the shortest period.
   const Head* FollowerOf(RegionId region) {

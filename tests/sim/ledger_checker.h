@@ -25,6 +25,7 @@ class LedgerChecker {
 
   // Every manifest that any hub has taken to be chosen.
   [[nodiscard]] const Ledger& chosen() const { return chosen_; }
+  [[nodiscard]] std::uint64_t shown(RegionId region) const { return shown_[region]; }
 
  private:
   struct Seen {

@@ -19,6 +19,8 @@ constexpr Duration kSeekEvery = 50ms;
 constexpr Duration kLogVersionEvery = 60s;
 constexpr Duration kAttestWhenIdle = 1s;
 constexpr Duration kAttestAtLast = 10s;
+// Longer than a hub that starts needs to hear from a leader.
+constexpr Duration kLeaderWait = 3s;
 // More versions than a leader falls behind before it is found to be far behind, with the defaults.
 constexpr std::size_t kAgreedKept = 64;
 // A hub further behind than this needs its link for catching up.
@@ -42,10 +44,10 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
-      // A disk doesn't know what a spare has shown in its place.
-      shown_(has_spares_ ? std::nullopt : options.journal.shown),
+      shown_(options.journal.shown),
       lockstep_(config.stripes, shown_),
       contributor_(context_, nonce_, region_, orders_, reports_, std::move(books_)),
+      started_at_(context_.now()),
       applied_at_(context_.now()),
       pacer_(config.regions[options.self].replica) {}
 
@@ -102,6 +104,22 @@ Status Head::Vouch() {
   return {};
 }
 
+void Head::OnShownElsewhere(const Shown& others) {
+  if (agreement_.recovered() || agreement_.leader() || context_.now() < started_at_ + kLeaderWait ||
+      !shown_ || shown_->number < others.version || context_.ledger.size() < others.entries ||
+      !agreement_.TrustOwnLedger()) {
+    return;
+  }
+  context_.log.info("no spare has been further than this disk, so it serves without a leader");
+  must_reach_ = shown_->number;
+  awake_ = true;
+}
+
+Shown Head::shown() const {
+  if (!agreement_.recovered()) return {};
+  return {context_.ledger.size(), shown_.value_or(Version()).number};
+}
+
 void Head::Leave() {
   if (departure_.begun()) return;
   departure_.Begin(context_.now(), agenda_.ballot() != 0);
@@ -114,6 +132,8 @@ void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
     if (auto heads = agreement_.heads(); heads != heads_) wan_.SetHeads(heads_ = std::move(heads));
+    if (const auto mask = working_.Mask(context_.ledger, context_.now()); mask != working_mask_)
+      wan_.SetWorking(working_mask_ = mask);
     LogDamage();
     SeekFirstWeights();
     MoveModel();
@@ -225,6 +245,7 @@ bool Head::Holds(const proto::Manifest* next) {
 
 void Head::OnChosen(const proto::Manifest& manifest) {
   contributor_.OnChosen(manifest);
+  working_.OnChosen(manifest, context_.now());
   awake_ = true;
 }
 
@@ -257,7 +278,9 @@ void Head::OnApplied() {
 void Head::ServeIfCaughtUp() {
   if (lockstep_.wrong()) served_.reset();
   if (!agreement_.recovered() || !lockstep_.sound()) return;
-  if (!must_reach_) must_reach_ = shown_ ? shown_->number : context_.ledger.version();
+  // A disk doesn't know what a spare has shown in its place.
+  if (!must_reach_)
+    must_reach_ = shown_ && !has_spares_ ? shown_->number : context_.ledger.version();
   if (applied()->number < must_reach_) return;
   if (!served_) context_.log.info("serving from version {}", applied()->number);
   NoteShown(applied());
@@ -338,6 +361,8 @@ proto::Report Head::MakeReport() {
   }
   reports_.Describe(report);
   contributor_.Describe(report);
+  // It can't catch up, so no closing version may wait for it.
+  if (reports_.disk_failing()) report.clear_unclosed();
   history_.Describe(report);
   claims_.Describe(report);
   // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
@@ -407,9 +432,10 @@ std::string Head::waiting_for() const {
   if (std::string reason = agreement_.waiting_for(); !reason.empty()) {
     if (agreement_.leader() || !agreement_.may_be_vouched_for()) return reason;
     return fmt::format(
-        "{}. If you are sure that its disk is no backup or snapshot, run `headwater vouch DIR "
+        "{}. If you are sure that its disk is no backup or snapshot{}, run `headwater vouch DIR "
         "--region {}`",
-        reason, config_.regions[context_.self].name);
+        reason, has_spares_ ? ", and that no spare has been the head since" : "",
+        config_.regions[context_.self].name);
   }
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
   std::optional<VersionNumber> newest = context_.ledger.version();

@@ -14,7 +14,9 @@
 #include "global/head/lockstep.h"
 #include "global/head/needed_payloads.h"
 #include "global/head/report_pacer.h"
+#include "global/head/shown.h"
 #include "global/head/site_claims.h"
+#include "global/head/working_regions.h"
 #include "global/leader/coordinator.h"
 #include "mesh/wan.h"
 
@@ -64,6 +66,11 @@ class Head : private AgreementHost {
   [[nodiscard]] bool closing_is_due() const { return agenda_.closing() != proto::Agenda::NOT_DUE; }
   // As Agreement::Vouch.
   Status Vouch();
+  // With spares: no other machine is the head now, and none has shown more than this. A hub that
+  // finds no leader then serves from its own disk, if that is current and has as much.
+  void OnShownElsewhere(const Shown& others);
+  // By this process, and by earlier ones on this disk. Nothing until it has recovered.
+  [[nodiscard]] Shown shown() const;
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
   void Leave();
   // Whether it has done so, or waiting longer won't help.
@@ -157,9 +164,11 @@ class Head : private AgreementHost {
   proto::Agenda agenda_;
   Instant seek_at_;
 
-  std::optional<VersionNumber> must_reach_;  // `shown_`, or else the ledger's when it recovered.
+  std::optional<VersionNumber>
+      must_reach_;  // `shown_` if no spare has shown more, or else the ledger's when it recovered.
   std::optional<Version> served_;
   bool current_ = false;
+  Instant started_at_;
   Instant applied_at_;
   Instant log_version_at_;
   Instant attest_since_;
@@ -167,6 +176,8 @@ class Head : private AgreementHost {
   std::uint64_t logged_damage_ = 0;
 
   std::map<RegionId, MachineId> heads_;  // As the WAN was last told.
+  std::uint64_t working_mask_ = 0;       // Likewise.
+  WorkingRegions working_;
   std::optional<RegionId> leader_;
   ReportPacer pacer_;
 };

@@ -43,6 +43,11 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   frame.mutable_stance()->set_willing(stance.willing);
   frame.mutable_stance()->set_cut_off(stance.cut_off);
   if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
+  frame.mutable_stance()->set_serves(stance.serves);
+  if (stance.shown) {
+    frame.mutable_stance()->mutable_shown()->set_entries(stance.shown->entries);
+    frame.mutable_stance()->mutable_shown()->set_version(stance.shown->version);
+  }
   if (stance.claim) {
     frame.mutable_stance()->mutable_claim()->set_stripe(stance.claim->stripe);
     frame.mutable_stance()->mutable_claim()->set_incarnation(stance.claim->incarnation);
@@ -51,7 +56,8 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
 }
 
 Stance StanceIn(const Frame::Stance& told) {
-  Stance stance{.willing = told.willing(), .cut_off = told.cut_off()};
+  Stance stance{.willing = told.willing(), .cut_off = told.cut_off(), .serves = told.serves()};
+  if (told.has_shown()) stance.shown = Shown{told.shown().entries(), told.shown().version()};
   if (told.has_scouted()) stance.scouted = told.scouted();
   if (told.has_claim()) stance.claim = Claim{told.claim().stripe(), told.claim().incarnation()};
   return stance;
@@ -66,11 +72,18 @@ Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext t
       self_(self),
       tls_(std::move(tls)),
       silence_(std::min(config_.takeover, kLongestSilence)),
-      scout_(io_, config_, region, self, tls_,
-             [this](StripeId stripe, bool reached) {
-               const std::scoped_lock lock(mutex_);
-               placement_.OnScouted(stripe, reached);
-             }),
+      scout_(
+          io_, config_, region, self, tls_,
+          [this](StripeId stripe, bool reached) {
+            const std::scoped_lock lock(mutex_);
+            placement_.OnScouted(stripe, reached);
+          },
+          [this] {
+            const std::scoped_lock lock(mutex_);
+            if (placement_.AsksAboutHead())
+              spdlog::info("the region's head can't be heard here, but it works");
+            placement_.OnHeadWorks();
+          }),
       own_start_(start),
       newest_start_(self == 0 ? start : 0),
       placement_(
@@ -119,6 +132,7 @@ void Peers::Tick() {
         "this machine reaches no other region and a spare does, so it gives up its stripe");
   }
   if (const std::optional<StripeId> stripe = placement_.StripeToScout()) scout_.Search(*stripe);
+  if (placement_.AsksAboutHead()) scout_.Search(0);
   const std::optional<Claim> claim = placement_.stance().claim;
   if (claim && own_start_ == 0) own_start_ = newest_start_;
   if (offer_ && (!claim || offer_->link->ended())) DropOffer();
@@ -311,6 +325,21 @@ void Peers::RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation) {
 void Peers::Supersede(std::uint64_t serial) {
   const std::scoped_lock lock(mutex_);
   if (serial == placement_.stint()) placement_.Supersede();
+}
+
+void Peers::NoteShown(std::uint64_t serial, const Shown& shown, bool serves) {
+  const std::scoped_lock lock(mutex_);
+  placement_.NoteShown(shown, serves && serial == placement_.stint());
+}
+
+std::optional<Shown> Peers::ShownElsewhere() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.ShownElsewhere();
+}
+
+bool Peers::MayHaveReplacedDisk() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.MayHaveReplacedDisk();
 }
 
 bool Peers::ShouldGiveUp(std::optional<Instant> trouble_since) {

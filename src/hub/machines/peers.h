@@ -42,6 +42,10 @@ class Peers {
   // These two do nothing once that stint is over.
   void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation);
   void Supersede(std::uint64_t serial);
+  // As in Placement.
+  void NoteShown(std::uint64_t serial, const Shown& shown, bool serves);
+  [[nodiscard]] std::optional<Shown> ShownElsewhere() const;
+  [[nodiscard]] bool MayHaveReplacedDisk() const;
   // Takes the state of its disk, as Placement::OnDisk does.
   [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since);
   [[nodiscard]] bool HearsWillingSpare() const;

@@ -26,6 +26,7 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
   if (!stance.claim) return;
   vacant_since_.at(stance.claim->stripe) = clock_.now();
   if (stance.claim->stripe == scouted_ && !stance.cut_off) scouted_.reset();
+  knows_shown_ = knows_shown_ || stance.serves;
   if (stance.claim->stripe == 0) {
     // Silence from a head that this machine can hear means something again.
     backoff_ = rules_.takeover;
@@ -56,6 +57,12 @@ void Placement::OnScouted(StripeId stripe, bool reached) {
   if (StripeToScout() == stripe) scouted_ = reached ? std::optional(stripe) : std::nullopt;
 }
 
+void Placement::OnHeadWorks() {
+  if (!AsksAboutHead()) return;
+  backoff_ = rules_.takeover;
+  unwilling_until_ = clock_.now() + kBackoff * rules_.takeover;
+}
+
 // Having no link may be the other regions' fault, and if they all gave way, every copy of the
 // stripe would be fenced. So it takes a spare that has reached them all the while that this machine
 // didn't.
@@ -74,7 +81,11 @@ void Placement::GiveWayIfCutOff() {
 }
 
 void Placement::Advance(Instant now) {
+  const Duration before = clock_.now();
   clock_.Advance(now);
+  const bool late = trouble_ && clock_.now() - troubled_at_ >= rules_.takeover;
+  overdue_ = std::clamp(overdue_ + (late ? 1 : -1) * (clock_.now() - before), Duration(),
+                        kSlowDiskPatience * rules_.takeover);
   settled_ =
       settled_ || clock_.now() >= kListenFirst || std::ranges::all_of(others_, &Other::tried);
   if (superseded_at_ && HearsAll()) superseded_at_.reset();
@@ -100,6 +111,12 @@ void Placement::RaiseIncarnation(std::uint64_t incarnation) {
   if (claim_) claim_->incarnation = std::max(claim_->incarnation, incarnation);
 }
 
+void Placement::NoteShown(const Shown& shown, bool serves) {
+  shown_.Raise(shown);
+  serves_ = serves;
+  knows_shown_ = knows_shown_ || serves;
+}
+
 void Placement::Supersede() {
   if (rules_.machines == rules_.stripes) return Yield();
   ++stint_;
@@ -118,10 +135,13 @@ void Placement::Yield() {
 
 Stance Placement::stance() const {
   if (StandsBack()) return {};
+  const bool heads = claim_ && claim_->stripe == 0;
   return {.claim = claim_,
           .willing = !claim_ && clock_.now() >= std::max(unwilling_until_, rests_until_),
           .cut_off = claim_ && isolated_at_ && clock_.now() - *isolated_at_ >= rules_.takeover / 2,
-          .scouted = scouted_};
+          .scouted = scouted_,
+          .serves = heads && serves_,
+          .shown = knows_shown_ && !heads ? std::optional(shown_) : std::nullopt};
 }
 
 std::optional<StripeId> Placement::StripeToScout() const {
@@ -131,6 +151,26 @@ std::optional<StripeId> Placement::StripeToScout() const {
       return other.claim->stripe;
   }
   return std::nullopt;
+}
+
+bool Placement::AsksAboutHead() const {
+  const Duration left = unwilling_until_ - clock_.now();
+  return left > Duration() && left <= kTimeToAsk * rules_.takeover;
+}
+
+std::optional<Shown> Placement::ShownElsewhere() const {
+  Shown most;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (machine == rules_.self) continue;
+    const std::optional<Shown> shown = StanceOf(machine).value_or(Stance()).shown;
+    if (!shown) return std::nullopt;
+    most.Raise(*shown);
+  }
+  return most;
+}
+
+bool Placement::MayHaveReplacedDisk() const {
+  return rules_.machines > rules_.stripes && claim_ && claim_->incarnation == 0 && !HearsAll();
 }
 
 std::optional<Stance> Placement::StanceOf(MachineId machine) const {
@@ -157,6 +197,7 @@ void Placement::Become(std::optional<Claim> claim) {
   superseded_at_.reset();
   isolated_at_.reset();
   scouted_.reset();
+  serves_ = false;
   ++stint_;
 }
 
@@ -183,8 +224,9 @@ bool Placement::HearsWillingSpare() const {
 }
 
 bool Placement::ShouldGiveUp() const {
-  return stance().claim && trouble_ &&
-         clock_.now() - troubled_at_ >= kDiskPatience * rules_.takeover && HearsWillingSpare();
+  const bool stuck = trouble_ && clock_.now() - troubled_at_ >= kDiskPatience * rules_.takeover;
+  const bool slow = overdue_ >= kSlowDiskPatience * rules_.takeover;
+  return stance().claim && (stuck || slow) && HearsWillingSpare();
 }
 
 bool Placement::StandsBack() const {

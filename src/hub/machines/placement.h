@@ -8,6 +8,7 @@
 #include "base/awake_clock.h"
 #include "config/claim.h"
 #include "config/config.h"
+#include "global/head/shown.h"
 
 namespace headwater {
 
@@ -17,6 +18,10 @@ struct Stance {
   bool willing = false;        // A spare that would take a stripe.
   bool cut_off = false;        // A holder that has had no link to any other region for a while.
   std::optional<StripeId> scouted;  // A spare reaches this stripe in enough other regions.
+  bool serves = false;              // A head that has all that the region has shown.
+  // What it has shown as the head, beyond a head that it has since heard serve. Empty while it is
+  // the head, and while an earlier process of this machine may have shown more.
+  std::optional<Shown> shown;
 
   friend bool operator==(const Stance&, const Stance&) = default;
 };
@@ -40,8 +45,12 @@ class Placement {
   static constexpr Duration kListenFirst = std::chrono::seconds(2);
   // Each time that an unheard head supersedes this one, it waits so many times longer.
   static constexpr int kBackoff = 12;
+  // For the last so many times `takeover` of that wait, it asks other regions about that head.
+  static constexpr int kTimeToAsk = 4;
   // One trouble of its disk may last so many times `takeover`. It then stands back for as long.
   static constexpr int kDiskPatience = 12;
+  // A disk is too slow once calls have been overdue for so many times `takeover` longer than not.
+  static constexpr int kSlowDiskPatience = 144;
 
   // `claim` is what the machine's disk says.
   Placement(const Rules& rules, std::optional<Claim> claim, Instant now);
@@ -58,10 +67,14 @@ class Placement {
   void OnWan(bool isolated);
   // Whether this spare reached the stripe that StripeToScout named.
   void OnScouted(StripeId stripe, bool reached);
+  // Another region is linked to a head of this one that hands in work.
+  void OnHeadWorks();
   void Advance(Instant now);
 
   // The hub is whole under this incarnation of the ledger, with this machine in it.
   void RaiseIncarnation(std::uint64_t incarnation);
+  // What its head has shown, and whether that serves.
+  void NoteShown(const Shown& shown, bool serves);
   // Agreement or the ledger has put another head in its place. That one may since have given way to
   // this machine's claim, so it listens before it lets go.
   void Supersede();
@@ -74,6 +87,13 @@ class Placement {
   [[nodiscard]] bool ShouldGiveUp() const;
   // At a spare: a stripe whose holder is cut off.
   [[nodiscard]] std::optional<StripeId> StripeToScout() const;
+  // Whether it will soon try again to replace a head that it can't hear, unless OnHeadWorks.
+  [[nodiscard]] bool AsksAboutHead() const;
+  // The most that any other machine has shown as the head. Empty unless each is heard, and knows.
+  [[nodiscard]] std::optional<Shown> ShownElsewhere() const;
+  // Whether it has yet to serve its stripe since it took it, while a machine that may have the
+  // newer disk is not heard.
+  [[nodiscard]] bool MayHaveReplacedDisk() const;
   // Changes whenever this machine takes or loses a stripe.
   [[nodiscard]] std::uint64_t stint() const { return stint_; }
   // Empty unless the machine is heard now.
@@ -110,10 +130,14 @@ class Placement {
   Duration unwilling_until_{};
   std::optional<Instant> trouble_;  // Only tells one from the next.
   Duration troubled_at_{};
+  Duration overdue_{};  // The time in troubles past their first `takeover`, less all other time.
   std::optional<Duration> isolated_at_;
   Duration unrivalled_at_{};  // When no spare was last known to do better on the WAN.
   Duration rests_until_{};    // After it gave way for that.
   std::optional<StripeId> scouted_;
+  Shown shown_;               // By this process.
+  bool serves_ = false;       // In this stint.
+  bool knows_shown_ = false;  // A head has served since this process began.
 };
 
 }  // namespace headwater

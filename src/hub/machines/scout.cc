@@ -7,13 +7,14 @@
 namespace headwater {
 
 Scout::Scout(asio::io_context& io, ClusterConfig config, RegionId region, MachineId self,
-             TlsContext tls, OnOutcome on_outcome)
+             TlsContext tls, OnOutcome on_outcome, std::function<void()> on_head_works)
     : io_(io),
       config_(std::move(config)),
       region_(region),
       self_(self),
       tls_(std::move(tls)),
       on_outcome_(std::move(on_outcome)),
+      on_head_works_(std::move(on_head_works)),
       peers_(config_.replicas()) {
   const std::size_t majority = peers_.size() / 2 + 1;
   std::erase(peers_, region_);
@@ -37,6 +38,7 @@ asio::awaitable<void> Scout::SearchRegion(std::shared_ptr<Greeter> greeter, Regi
     // It says no hello of its own, so the other hub takes it for nothing.
     const Result<Greeted> greeted = co_await greeter->Dial(peer, machine, nullptr);
     if (!greeted.ok()) continue;
+    if (greeted->hello.head_works()) on_head_works_();
     if (++reached_ == needed_) on_outcome_(stripe, true);
     break;
   }

@@ -1,4 +1,5 @@
-// Finds out, at a spare, whether it could serve a stripe whose holder reaches no other region.
+// Finds out, at a spare, whether it could serve a stripe whose holder reaches no other region, and
+// whether a head that it can't hear is at work.
 #pragma once
 
 #include <functional>
@@ -17,7 +18,7 @@ class Scout {
   using OnOutcome = std::function<void(StripeId stripe, bool reached)>;
 
   Scout(asio::io_context& io, ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
-        OnOutcome on_outcome);
+        OnOutcome on_outcome, std::function<void()> on_head_works);
 
   // Does nothing while a search is under way, or has only just ended.
   void Search(StripeId stripe);
@@ -32,6 +33,7 @@ class Scout {
   MachineId self_;
   TlsContext tls_;
   OnOutcome on_outcome_;
+  std::function<void()> on_head_works_;
   std::vector<RegionId> peers_;
   std::size_t needed_ = 0;
   std::size_t searching_ = 0;
