@@ -28,5 +28,5 @@ A frame has one step, which its busy values set. A mark under 0.56 of it was not
 
 ## Still open
 
-An owner that crashes loses its residual, and a restore drops those of its version. To store one with a majority would take more bytes than the step itself.
-`HandoverTest.KnownBugWhatACrashedOwnerHeldBackReachesALaterVersion` shows it. A small change in a block of 128 that is otherwise busy still waits until it has added up to the step.
+Residuals now [outlast a crash](crash-drops-residuals.md), but not a reboot or a restore.
+A small change in a block of 128 that is otherwise busy still waits until it has added up to the step.

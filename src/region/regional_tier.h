@@ -46,8 +46,9 @@ struct SealedDelta {
   std::vector<Blob> pieces;  // For each shard.
   // What it took out of A: the same, but for buffers, whose pieces hold writes.
   std::vector<Blob> changes;
-  double squares = 0;    // Of the parameters' changes.
-  double alignment = 0;  // As in proto::Drift. The global tier fills it in.
+  std::vector<Blob> rests;  // What it left there. Null where the codec holds no work back.
+  double squares = 0;       // Of the parameters' changes.
+  double alignment = 0;     // As in proto::Drift. The global tier fills it in.
 };
 
 // One stripe of the weights that are offered as version 0.

@@ -8,6 +8,7 @@
 #include "store/disk_journal.h"
 #include "store/disk_payloads.h"
 #include "store/file_system.h"
+#include "store/residual_files.h"
 #include "store/storage.h"
 
 namespace headwater {
@@ -38,6 +39,7 @@ class Store {
 
   DiskJournal& journal() { return journal_; }
   PayloadStore& payloads() { return payloads_; }
+  ResidualStore& residuals() { return residuals_; }
   // Gives its contents once.
   JournalContents TakeContents() { return std::move(contents_); }
 
@@ -48,6 +50,7 @@ class Store {
   std::unique_ptr<File> lock_;
   DiskJournal journal_;
   DiskPayloads payloads_;
+  ResidualFiles residuals_;
   JournalContents contents_;
 };
 

@@ -137,7 +137,7 @@ double PacedRun::Counted(RegionId region, double from_s, double to_s) const {
 
 double PacedRun::Kept(RegionId region, double from_s, double to_s) const {
   const std::vector<Applied> applied = AppliedIn(region, from_s, to_s);
-  if (applied.empty() || 2 * applied.size() < AppliedIn(0, from_s, to_s).size()) return 0;
+  if (applied.empty() || applied.size() < AppliedIn(0, from_s, to_s).size() / 2) return 0;
   double judged = 0;
   for (const Applied& delta : applied) judged += static_cast<double>(delta.tokens);
   for (const Applied& delta : refused_) {

@@ -46,7 +46,7 @@ class PacedRun {
   // The region's applied tokens, each at its discount.
   [[nodiscard]] double Counted(RegionId region, double from_s, double to_s) const;
   // The share of the region's judged tokens that counted, each at its discount. Zero if its work
-  // was in under half of the versions.
+  // was in fewer versions than every second one.
   [[nodiscard]] double Kept(RegionId region, double from_s, double to_s) const;
   // What the usual link needs for the steps of the versions in that time.
   [[nodiscard]] double StepsS(double from_s, double to_s) const;

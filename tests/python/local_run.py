@@ -1,7 +1,9 @@
 """Real hubs on loopback, for the tests and benchmarks of the Python package."""
 
+import contextlib
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -65,6 +67,14 @@ class LocalRun:
     def stop(self):
         self._process.terminate()
         self._process.wait()
+
+    def crash(self):
+        """Kills every hub."""
+        up = self._process.pid
+        for hub in Path(f"/proc/{up}/task/{up}/children").read_text().split():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(hub), signal.SIGKILL)
+        self.stop()
 
     def options(self, region="north"):
         credentials = self.folder / f"credentials/site-{region}.pem"

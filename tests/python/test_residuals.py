@@ -55,6 +55,25 @@ def test_what_an_idle_region_held_back_has_its_true_age_at_the_closing(tmp_path,
         assert rests[0]["discount"] < 0.5
 
 
+def error_of(weights):
+    return np.linalg.norm(weights - noise()) / np.linalg.norm(noise())
+
+
+def test_what_crashed_hubs_held_back_of_an_applied_delta_arrives_once(tmp_path):
+    with LocalRun(tmp_path / "run", THIN) as run:
+        weights = np.zeros(VALUES, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+        weights += noise()
+        step_until(lambda: site.version.number >= 1, lambda: site.step(1))
+        run.crash()
+        site.close()
+        run.start()
+        site = run.join(ArraySite, {"w": weights})
+        step_until(lambda: site.version.number >= 12, lambda: site.step(1))
+        site.leave(PATIENCE_S)
+        assert error_of(run.exported()["w"]) < 0.12
+
+
 @pytest.mark.xfail(reason="the rounding of a site's last update is never sent", strict=True)
 def test_a_site_that_leaves_hands_in_the_rounding_of_its_last_update(tmp_path):
     settings = LocalRun.PLAIN.replace("lan_bits = 32", "lan_bits = 5")

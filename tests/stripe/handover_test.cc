@@ -10,6 +10,7 @@
 #include "global/leader/open_cut.h"
 #include "global/stripe/combiner.h"
 #include "numeric/kernels.h"
+#include "numeric/residual.h"
 #include "numeric/samples.h"
 #include "store/store.h"
 
@@ -23,12 +24,27 @@ class Hub : Wan, Jobs {
  public:
   Hub(RegionId self, const Layout& layout)
       : context_{config_, self, book_, *this, *this, log_, [] { return Instant(); }, [] {}} {
+    Restart();
     proto::StripeOrders orders;
     *orders.mutable_model() = ToProto(layout.tensors());
     orders.add_steps();
     book_.Take(orders);
   }
   ~Hub() override { std::filesystem::remove_all(root_); }
+
+  // Its next process has only the ledger and the files. Without a succession it gets no grant.
+  void Restart(const std::optional<proto::Succession>& succession = proto::Succession()) {
+    jobs_.clear();
+    sent.clear();
+    combiner.reset();
+    store_.reset();
+    store_ = *Store::Open(root_ / "data", root_ / "runtime", {});
+    archive_.emplace(context_, store_->payloads(), [](auto&&...) {});
+    combiner.emplace(context_, *archive_, keeper.emplace(store_->residuals(), log_));
+    if (succession) combiner->OnSuccession(*succession);
+  }
+  void EmptyRuntime() { std::filesystem::remove_all(root_ / "runtime"); }
+  [[nodiscard]] std::size_t kept() const { return store_->residuals().List().size(); }
 
   void Choose(const Digest& step) {
     proto::StripeOrders orders;
@@ -50,47 +66,51 @@ class Hub : Wan, Jobs {
   [[nodiscard]] LinkState link() const override { return {.bytes_per_s = 1e9}; }
 
   const Path root_ = Path(testing::TempDir()) / ("handover-" + std::to_string(RandomNonce()));
-  const std::unique_ptr<Store> store_ = *Store::Open(root_ / "data", root_ / "runtime", {});
+  std::unique_ptr<Store> store_;
   const ClusterConfig config_{.regions = std::vector<RegionConfig>(2),
                               .max_staleness = kMaxStaleness};
   StepBook book_{0, 1};
   spdlog::logger log_{"silent"};
   std::deque<std::function<void()>> jobs_;
   const StripeContext context_;
-  Archive archive_{context_, store_->payloads(), [](auto&&...) {}};
+  std::optional<Archive> archive_;
 
  public:
-  Combiner combiner{context_, archive_};
+  std::optional<ResidualKeeper> keeper;
+  std::optional<Combiner> combiner;
   std::vector<Parcel> sent;
 };
 
 class HandoverTest : public testing::Test {
  protected:
-  // Makes a version, in which `owner` has every shard.
-  void Step(RegionId owner, double bits, std::vector<float> work = std::vector<float>(kValues)) {
+  HandoverTest() { agenda_.set_ballot(1); }
+
+  // Has `owner` mix every shard of the next version.
+  void Mix(RegionId owner, double bits, std::vector<float> work) {
     const std::uint64_t version = agenda_.chosen_version() + 1;
     const DeltaId delta{0, 1, version};
     proto::Cut& cut = *agenda_.add_cuts();
-    cut.set_serial(version);
+    cut.set_serial(agenda_.last_serial() + 1);
     cut.set_version(version);
     cut.set_bits(bits);
     *cut.add_deltas() = ToProto(delta);
     cut.add_shares(1);
     cut.mutable_owners()->Resize(static_cast<int>(layout_.shards()), owner);
     *agenda_.mutable_owners() = cut.owners();
-    agenda_.set_last_serial(version);
+    agenda_.set_last_serial(cut.serial());
     Announce();
     for (std::uint32_t shard = 0; shard < layout_.shards(); ++shard) {
       const Blob piece = MakeBlob(Encode(kLossless, layout_.shard(shard).Of(work)));
-      hubs_[owner].combiner.OnPiece(0, delta, shard, piece);
+      hubs_[owner].combiner->OnPiece(0, delta, shard, piece);
     }
-    for (Hub& hub : hubs_) {
-      hub.RunJobs();
-      hub.Choose(StepName(agenda_.ballot(), version));
-    }
+    hubs_[owner].RunJobs();
+  }
+
+  // The hubs' processes have yet to hear of it.
+  void Choose(RegionId owner) {
+    for (Hub& hub : hubs_) hub.Choose(StepName(agenda_.ballot(), agenda_.last_serial()));
     agenda_.clear_cuts();
-    agenda_.set_chosen_version(version);
-    Announce();
+    agenda_.set_chosen_version(agenda_.chosen_version() + 1);
     for (const Parcel& parcel : std::exchange(hubs_[owner].sent, {})) {
       proto::ParcelHeader header;
       ASSERT_TRUE(header.ParseFromString(parcel.header));
@@ -98,9 +118,15 @@ class HandoverTest : public testing::Test {
     }
   }
 
+  void Step(RegionId owner, double bits, std::vector<float> work = std::vector<float>(kValues)) {
+    Mix(owner, bits, std::move(work));
+    Choose(owner);
+    Announce();
+  }
+
   void Announce() {
     for (Hub& hub : hubs_) {
-      hub.combiner.OnAgenda(agenda_);
+      hub.combiner->OnAgenda(agenda_);
       hub.RunJobs();
     }
   }
@@ -112,12 +138,31 @@ class HandoverTest : public testing::Test {
     Step(1, bits);
   }
 
+  // Hub 0 comes back to find that its shards are hub 1's.
+  void Crash(const proto::Succession& succession = {}) {
+    hubs_[0].Restart(succession);
+    agenda_.clear_cuts();
+    std::ranges::fill(*agenda_.mutable_owners(), 1);
+    Announce();
+  }
+
+  // Hub 0's delta leaves all of `owed_` in its region, times `factor`.
+  void KeepRest(std::uint64_t sequence, float factor) {
+    Shards rests;
+    for (std::uint32_t shard = 0; shard < layout_.shards(); ++shard) {
+      std::vector<float> rest(layout_.shard(shard).count);
+      AddScaled(layout_.shard(shard).Of(owed_), factor, rest);
+      rests.push_back(MakeBlob(EncodeResidual(rest, {})));
+    }
+    hubs_[0].keeper->KeepRests({0, 1, sequence}, rests);
+  }
+
   void Deliver(const std::vector<Parcel>& parcels, RegionId from) {
     for (const Parcel& parcel : parcels) {
       proto::ParcelHeader header;
       EXPECT_TRUE(header.ParseFromString(parcel.header));
-      hubs_[1 - from].combiner.OnPiece(from, FromProto(header.delta()), header.shard(),
-                                       parcel.body);
+      hubs_[1 - from].combiner->OnPiece(from, FromProto(header.delta()), header.shard(),
+                                        parcel.body);
     }
   }
 
@@ -178,13 +223,84 @@ TEST_F(HandoverTest, AResidualWhoseShardHasMovedBackIsPassedOn) {
   EXPECT_LT(SumOfSquares(owed_) / held_back_, 0.04);
 }
 
-// A crash leaves nobody to hand the residual over, and no disk has it.
-TEST_F(HandoverTest, KnownBugWhatACrashedOwnerHeldBackReachesALaterVersion) {
+TEST_F(HandoverTest, WhatACrashedOwnerHeldBackReachesALaterVersion) {
   Step(0, 1.2, owed_);
   held_back_ = SumOfSquares(owed_);
+  Crash();
   Step(1, 1.2);
-  hubs_[0].sent.clear();
   EXPECT_LT(DeliverAndFlush(), 0.02);
+  EXPECT_EQ(hubs_[0].kept() + hubs_[1].kept(), 0);
+}
+
+// No other machine has a copy.
+TEST_F(HandoverTest, KnownBugWhatARebootedOwnerHeldBackReachesALaterVersion) {
+  Step(0, 1.2, owed_);
+  held_back_ = SumOfSquares(owed_);
+  hubs_[0].EmptyRuntime();
+  Crash();
+  Step(1, 1.2);
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, AfterACrashOnlyWhatTheLastChosenStepLeftCounts) {
+  Step(0, 0.4, owed_);
+  Mix(0, 0.4, std::vector<float>(kValues));
+  Choose(0);
+  held_back_ = SumOfSquares(owed_);
+  Mix(0, 0.4, Gaussian(kValues, 2));
+  Crash();
+  Step(1, 0.4);
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, WhatAChosenStepTookInIsNotHandedInAgainAfterACrash) {
+  Step(0, 1.2, owed_);
+  held_back_ = SumOfSquares(owed_);
+  Mix(0, kLossless.bits, std::vector<float>(kValues));
+  Choose(0);
+  Crash();
+  EXPECT_LT(DeliverAndFlush(), 1e-6);
+}
+
+TEST_F(HandoverTest, WhatWasHandedOverIsNotHandedInAgainAfterACrash) {
+  MixAndMove(0.4);
+  Deliver(hubs_[0].sent, 0);
+  Crash();
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, WhatWasInheritedOutlastsCrashesOfItsHeir) {
+  MixAndMove(0.4);
+  Deliver(std::exchange(hubs_[0].sent, {}), 0);
+  for (int crash = 0; crash < 2; ++crash) {
+    hubs_[1].RunJobs();
+    hubs_[1].Restart();
+    Announce();
+  }
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, TheRestOfACrashedRegionsLastAppliedDeltaArrivesWithItsShare) {
+  Step(1, 1.2);
+  held_back_ = SumOfSquares(owed_);
+  for (const std::uint64_t sequence : {1, 2, 3}) KeepRest(sequence, sequence == 2 ? 4 : -7);
+  proto::Succession succession;
+  *succession.mutable_last_applied() = ToProto(DeltaId{0, 1, 2});
+  succession.set_version(1);
+  succession.set_share(0.25);
+  Crash(succession);
+  Deliver(hubs_[0].sent, 0);
+  Crash(succession);
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, WhatComesLateAfterACrashIsDiscountedOnce) {
+  Step(0, 1.2, owed_);
+  held_back_ = SumOfSquares(owed_);
+  hubs_[0].Restart(std::nullopt);
+  while (agenda_.chosen_version() < 2 * (kMaxStaleness + 1)) Step(1, 1.2);
+  Crash();
+  EXPECT_NEAR(DeliverAndFlush(), 0.25, 0.02);
 }
 
 TEST_F(HandoverTest, NothingFollowsARestore) {

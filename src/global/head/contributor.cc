@@ -37,6 +37,24 @@ double SealAheadS(const proto::Agenda& agenda) {
   return kSealAheadS * std::sqrt(std::max(1.0, deltas / kDeltasOfSealAhead));
 }
 
+proto::Succession SuccessionOf(RegionId region, const Ledger& ledger, std::uint64_t max_staleness) {
+  proto::Succession succession;
+  const std::uint64_t newest = ledger.version().value_or(0);
+  for (std::uint64_t version = newest;
+       version > ledger.tip().restored_at && !TooOld(version, newest, max_staleness); --version) {
+    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
+    if (!manifest.ok()) break;
+    for (const proto::Judgement& judgement : manifest->judgements()) {
+      if (judgement.delta().region() != region || !judgement.applied()) continue;
+      *succession.mutable_last_applied() = judgement.delta();
+      succession.set_version(version);
+      succession.set_share(judgement.share());
+      return succession;
+    }
+  }
+  return succession;
+}
+
 }  // namespace
 
 Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
@@ -84,6 +102,8 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   incarnation_ = standing.incarnation;
   region_.SetBooks(std::exchange(books_, {}));
   region_.Grant(incarnation_);
+  orders_.SetSuccession(
+      SuccessionOf(context_.self, context_.ledger, context_.config.max_staleness));
   InheritClosing();
   const std::uint64_t promised = region_.promised();
   if (promised != 0 && promised < incarnation_) start_anew_ = proto::Judgement::STALE;

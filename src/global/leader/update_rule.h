@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "numeric/residual.h"
 #include "proto/global.pb.h"
 
 namespace headwater {
@@ -55,10 +56,5 @@ proto::OuterRule OutageRule(const proto::OuterRule& last,
 
 // Sets how a rule that is made now is applied to `version`, whose parent was made by `last`.
 void SetArithmetic(std::uint64_t version, const proto::OuterRule& last, proto::OuterRule& rule);
-
-// The bits a value of a closing version and its deltas, and of those that end an outage. What they
-// leave is in no export. Each block has its own scale, so it is under a 250th of the block's
-// largest value.
-inline constexpr double kClosingBits = 8;
 
 }  // namespace headwater

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "global/leader/open_cut.h"
+#include "numeric/residual.h"
 #include "work/lateness.h"
 
 namespace headwater {
@@ -19,14 +21,16 @@ constexpr std::uint64_t kResidualIncarnation = 0;
 
 }  // namespace
 
-Combiner::Combiner(const StripeContext& context, Archive& archive)
-    : context_(context), archive_(archive), flows_(kMaxRegions) {}
+Combiner::Combiner(const StripeContext& context, Archive& archive, ResidualKeeper& keeper)
+    : context_(context), archive_(archive), keeper_(keeper), flows_(kMaxRegions) {}
 
 void Combiner::OnAgenda(const proto::Agenda& agenda) {
   // What the codec held back of the steps before a restore must not follow it.
   if (agenda.restored_at() != agenda_.restored_at()) {
-    context_.jobs.Run(Queue::kCombine, [this] { mixer_ = SliceMixer(); });
-    residuals_.clear();
+    context_.jobs.Run(Queue::kCombine, [this, shards = std::exchange(residuals_, {})] {
+      mixer_ = SliceMixer();
+      for (const auto& [shard, version] : shards) keeper_.Release(shard);
+    });
   }
   agenda_ = agenda;
   for (auto& [name, task] : tasks_) task.open = false;
@@ -66,7 +70,9 @@ void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard,
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   if (delta.region != from || !layout || shard >= layout->shards()) return;
   if (delta.incarnation == kResidualIncarnation) {
-    return Inherit(from, delta.sequence, shard, std::move(bytes));
+    const Digest digest = DigestOf(*bytes);
+    if (std::exchange(inherited_[{from, shard}], digest) == digest) return;  // It came twice.
+    return Inherit(delta.sequence, shard, 1, [bytes = std::move(bytes)] { return bytes; });
   }
   if (context_.book.Judged(delta)) return;
   flows_[from].pieces_at = context_.now();
@@ -103,12 +109,17 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   context_.jobs.Run(
       Queue::kCombine,
-      [this, step = task.step.name, shard, layout, range = layout->shard(shard),
+      [this, step = task.step, shard, layout, range = layout->shard(shard),
        codec = CodecOf(task.cut), pieces = std::move(pieces),
        shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
         if (layout->holds_buffers(shard)) return SliceMixer::MixWrites(range.count, pieces, shares);
-        return mixer_.Mix(step, shard, range.count, codec, pieces, shares,
-                          {layout->seams(), range.first});
+        const Seams seams{layout->seams(), range.first};
+        auto mixed = mixer_.Mix(step.name, shard, range.count, codec, pieces, shares, seams);
+        if (mixed.slice) {
+          keeper_.KeepMixed(step.name, step.version, shard,
+                            HoldsWorkBack(codec.bits) ? mixer_.Residual(shard, seams) : nullptr);
+        }
+        return mixed;
       },
       [this, step = task.step.name, shard](const auto& mixed) { OnMixed(step, shard, mixed); });
 }
@@ -141,11 +152,29 @@ void Combiner::RetireTasks() {
     } else {
       broadcasts_[task.step.version] = SliceGroup(task.step.name);
     }
-    context_.jobs.Run(Queue::kCombine,
-                      [this, step = task.step.name, lost] { mixer_.Settle(step, !lost); });
+    context_.jobs.Run(Queue::kCombine, [this, step = task.step.name, lost,
+                                        judged = context_.book.JudgedThrough(context_.self)] {
+      mixer_.Settle(step, !lost);
+      keeper_.Settle(step, !lost);
+      keeper_.OnJudged(judged);
+    });
     return true;
   });
+  if (succession_ && agenda_.ballot() != 0) Succeed(*std::exchange(succession_, std::nullopt));
   HandOver();
+}
+
+// The hub that is to have the shard's residual now.
+RegionId Combiner::Heir(std::uint32_t shard) const {
+  const auto index = static_cast<int>(shard);
+  const auto is_mixed_here = [&](const auto& task) {
+    return task.second.cut.owners(index) == context_.self;
+  };
+  if (index >= agenda_.owners_size() || agenda_.owners(index) >= context_.regions() ||
+      std::ranges::any_of(tasks_, is_mixed_here)) {
+    return context_.self;
+  }
+  return agenda_.owners(index);
 }
 
 // A residual is more than noise. A slice can be just the largest piece, coded again, which leaves
@@ -153,19 +182,12 @@ void Combiner::RetireTasks() {
 void Combiner::HandOver() {
   std::erase_if(residuals_, [this](const auto& entry) {
     const std::uint32_t shard = entry.first;
-    const auto index = static_cast<int>(shard);
-    const RegionId heir =
-        index < agenda_.owners_size() ? RegionId(agenda_.owners(index)) : context_.self;
-    const auto is_mixed_here = [&](const auto& task) {
-      return task.second.cut.owners(index) == context_.self;
-    };
-    if (heir == context_.self || heir >= context_.regions() ||
-        std::ranges::any_of(tasks_, is_mixed_here)) {
-      return false;
-    }
+    const RegionId heir = Heir(shard);
+    if (heir == context_.self) return false;
     context_.jobs.Run(
         Queue::kCombine,
         [this, shard, layout = context_.book.layout()] {
+          keeper_.Release(shard);
           return mixer_.Release(shard, {layout->seams(), layout->shard(shard).first});
         },
         [this, shard, heir, version = entry.second](Blob residual) {
@@ -185,21 +207,37 @@ void Combiner::HandOver() {
   });
 }
 
-// What is left of a version must not follow a restore, and ages as any work does. If the shard has
-// moved again, it is passed on.
-void Combiner::Inherit(RegionId from, std::uint64_t version, std::uint32_t shard, Blob bytes) {
+// The rest of the region's last delta joins E too, with that delta's share.
+void Combiner::Succeed(const proto::Succession& succession) {
+  for (const ResidualLabel& label : keeper_.FindOwed(context_.book, succession)) {
+    Inherit(label.version, label.shard, label.weight,
+            [this, label] { return keeper_.Take(label); });
+  }
+}
+
+// What is left of a version must not follow a restore, and ages as any work does. If the shard is
+// another hub's, it is passed on, and that hub discounts it.
+void Combiner::Inherit(std::uint64_t version, std::uint32_t shard, double weight,
+                       std::function<Blob()> fetch) {
   const std::uint64_t parent = agenda_.chosen_version();
   const std::uint64_t max_staleness = context_.config.max_staleness;
-  if (version <= agenda_.restored_at() || TooOld(version, parent, max_staleness)) return;
-  if (std::exchange(inherited_[{from, shard}], version) == version) return;  // It came twice.
+  const std::shared_ptr<const Layout> layout = context_.book.layout();
+  if (version <= agenda_.restored_at() || TooOld(version, parent, max_staleness) || !layout ||
+      shard >= layout->shards()) {
+    return context_.jobs.Run(Queue::kCombine, std::move(fetch));
+  }
   context_.log.debug("shard {} comes with what was held back of version {}", shard, version);
   residuals_[shard] = std::max(residuals_[shard], version);
-  context_.jobs.Run(
-      Queue::kCombine,
-      [this, shard, values = context_.book.layout()->shard(shard).count, bytes = std::move(bytes),
-       discount = static_cast<float>(Discount(AgeOf(version, parent), max_staleness))] {
-        mixer_.Inherit(shard, values, *bytes, discount);
-      });
+  const double discount =
+      Heir(shard) == context_.self ? Discount(AgeOf(version, parent), max_staleness) : 1;
+  context_.jobs.Run(Queue::kCombine,
+                    [this, version, shard, weight, discount, layout, fetch = std::move(fetch)] {
+                      const Blob bytes = fetch();
+                      if (!bytes) return;
+                      keeper_.KeepInherited(version, shard, weight, *bytes);
+                      mixer_.Inherit(shard, layout->shard(shard).count, *bytes,
+                                     static_cast<float>(weight * discount));
+                    });
 }
 
 void Combiner::Advance(const std::vector<Digest>& needed) {

@@ -2,22 +2,25 @@
 // slices, stores everyone's, and asks again for whatever was lost on the way.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "base/ids.h"
 #include "global/stripe/archive.h"
+#include "global/stripe/residual_keeper.h"
 #include "global/stripe/slice_mixer.h"
 
 namespace headwater {
 
 class Combiner {
  public:
-  Combiner(const StripeContext& context, Archive& archive);
+  Combiner(const StripeContext& context, Archive& archive, ResidualKeeper& keeper);
 
   // Agendas must come in order, and be valid for this stripe's layout.
   void OnAgenda(const proto::Agenda& agenda);
+  void OnSuccession(const proto::Succession& succession) { succession_ = succession; }
   void OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes);
   void OnSlice(RegionId from, const PayloadId& step, std::uint32_t shard, Blob bytes);
   // `needed` names steps that agreement may yet choose, whatever the agenda says.
@@ -43,6 +46,7 @@ class Combiner {
   [[nodiscard]] std::optional<double> RemainingS(std::uint64_t version) const;
   [[nodiscard]] bool FarBehind(RegionId region) const;
   [[nodiscard]] bool Lost(const PayloadId& step) const;
+  [[nodiscard]] RegionId Heir(std::uint32_t shard) const;
   [[nodiscard]] Blob Piece(const DeltaId& delta, std::uint32_t shard) const;
   template <typename Owners>
   [[nodiscard]] std::vector<std::uint32_t> MissingPieces(const DeltaId& delta,
@@ -53,17 +57,22 @@ class Combiner {
   void OnMixed(const Digest& step, std::uint32_t shard, const SliceMixer::Mixed& mixed);
   void RetireTasks();
   void HandOver();
-  void Inherit(RegionId from, std::uint64_t version, std::uint32_t shard, Blob bytes);
+  void Succeed(const proto::Succession& succession);
+  // `fetch` runs on Queue::kCombine, and may give null.
+  void Inherit(std::uint64_t version, std::uint32_t shard, double weight,
+               std::function<Blob()> fetch);
   void Repair();
 
   const StripeContext& context_;
   Archive& archive_;
+  ResidualKeeper& keeper_;
   SliceMixer mixer_;  // Only for jobs on Queue::kCombine.
   proto::Agenda agenda_;
+  std::optional<proto::Succession> succession_;  // Until there is an agenda to go by.
   // The shards that may have a residual here, each with the last version that it is the rest of.
   std::map<std::uint32_t, std::uint64_t> residuals_;
-  // That version of the last one that came, by its sender and its shard.
-  std::map<std::pair<RegionId, std::uint32_t>, std::uint64_t> inherited_;
+  // The last one that came, by its sender and its shard.
+  std::map<std::pair<RegionId, std::uint32_t>, Digest> inherited_;
   std::map<Digest, Task> tasks_;
   std::map<DeltaId, std::map<std::uint32_t, Blob>> pieces_;
   std::map<std::uint64_t, std::uint64_t> broadcasts_;  // Chosen versions' groups of parcels.

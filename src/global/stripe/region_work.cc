@@ -12,9 +12,10 @@ constexpr Duration kPreviewEvery = std::chrono::milliseconds(100);
 }  // namespace
 
 RegionWork::RegionWork(const StripeContext& context, RegionalStripe& region, const Applier& applier,
-                       Combiner& combiner)
+                       Combiner& combiner, ResidualKeeper& keeper)
     : context_(context),
       applier_(applier),
+      keeper_(keeper),
       maker_(context.config, applier.model(), region),
       scatter_(context, combiner) {}
 
@@ -41,7 +42,12 @@ void RegionWork::OnTask(const proto::Task& task) {
 void RegionWork::Seal(const proto::Task::Seal& seal) {
   incarnation_ = seal.delta().incarnation();
   context_.jobs.Run(
-      Queue::kModel, [this, seal] { return maker_.Seal(seal); },
+      Queue::kModel,
+      [this, seal] {
+        std::optional<SealedDelta> sealed = maker_.Seal(seal);
+        if (sealed) keeper_.KeepRests(FromProto(seal.delta()), std::exchange(sealed->rests, {}));
+        return sealed;
+      },
       [this, seal](std::optional<SealedDelta> sealed) {
         proto::TaskResult& result = result_.emplace();
         result.set_diverged(!sealed);

@@ -15,7 +15,7 @@ namespace headwater {
 class RegionWork {
  public:
   RegionWork(const StripeContext& context, RegionalStripe& region, const Applier& applier,
-             Combiner& combiner);
+             Combiner& combiner, ResidualKeeper& keeper);
 
   void OnAgenda(const proto::Agenda& agenda);
   void OnVerdicts();
@@ -36,6 +36,7 @@ class RegionWork {
 
   const StripeContext& context_;
   const Applier& applier_;
+  ResidualKeeper& keeper_;
   DeltaMaker maker_;  // Only for jobs on Queue::kModel.
   Scatter scatter_;
   Sketch sketch_{context_};

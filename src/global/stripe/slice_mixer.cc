@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
+#include "numeric/residual.h"
 
 namespace headwater {
 
@@ -80,16 +81,23 @@ void SliceMixer::TakeOutPieces(const Change& change, std::size_t tile, std::span
   AddScaled(*sum, -1, residual);
 }
 
-Blob SliceMixer::Release(std::uint32_t shard, Seams seams) {
-  constexpr Codec kCodec{4};  // The fewest bits at which no block waits and a zero stays one.
-  auto residual = residuals_.extract(shard);
-  if (!residual || SumOfSquares(residual.mapped()) == 0) return nullptr;
-  std::vector<Bytes> coded;
-  for (const Range tile : CutIntoTiles(residual.mapped().size())) {
-    coded.push_back(
-        EncodeTensors(kCodec, tile.Of(residual.mapped()), {seams.at, seams.first + tile.first}));
-  }
+Blob SliceMixer::Residual(std::uint32_t shard, Seams seams) const {
+  const auto found = residuals_.find(shard);
+  if (found == residuals_.end() || SumOfSquares(found->second) == 0) return nullptr;
+  const std::span<const float> residual = found->second;
+  const std::vector<Range> tiles = CutIntoTiles(residual.size());
+  std::vector<Bytes> coded(tiles.size());
+  ParallelFor(ThreadsForPass(residual.size()), tiles.size(), [&](std::size_t tile) {
+    coded[tile] =
+        EncodeResidual(tiles[tile].Of(residual), {seams.at, seams.first + tiles[tile].first});
+  });
   return MakeBlob(JoinTiles(coded));
+}
+
+Blob SliceMixer::Release(std::uint32_t shard, Seams seams) {
+  Blob residual = Residual(shard, seams);
+  residuals_.erase(shard);
+  return residual;
 }
 
 void SliceMixer::Inherit(std::uint32_t shard, std::uint64_t values, ByteView released,

@@ -27,8 +27,9 @@ class SliceMixer {
   static Mixed MixWrites(std::uint64_t values, const Shards& pieces, std::span<const float> shares);
   // Forgets the step's change to E, after undoing it unless the step was `chosen`.
   void Settle(const Digest& step, bool chosen);
-  // Gives up a shard's E, encoded for its next owner. Null if it is zero. No step that changed it
-  // may be unsettled.
+  // A shard's E, encoded. Null if it is zero.
+  [[nodiscard]] Blob Residual(std::uint32_t shard, Seams seams = {}) const;
+  // The same for the shard's next owner, and gives it up. No step that changed it may be unsettled.
   Blob Release(std::uint32_t shard, Seams seams = {});
   // Adds `weight` times what the former owner released to E, unless it doesn't decode.
   void Inherit(std::uint32_t shard, std::uint64_t values, ByteView released, float weight = 1);

@@ -31,14 +31,16 @@ Stripe::Stripe(const ClusterConfig& config, StripeOptions options, const StripeP
       fetcher_(context_, archive_),
       catch_up_(context_, archive_, chain_),
       applier_(context_, archive_, chain_),
-      combiner_(context_, archive_),
-      region_work_(context_, ports.region, applier_, combiner_),
+      keeper_(ports.residuals, ports.log),
+      combiner_(context_, archive_, keeper_),
+      region_work_(context_, ports.region, applier_, combiner_, keeper_),
       first_weights_(context_, archive_, ports.region, std::move(options.first_weights)) {}
 
 void Stripe::OnOrders(const proto::StripeOrders& orders) {
   awake_ = true;
   book_.Take(orders);
   if (!orders.steps().empty() || !orders.judged_through().empty()) region_work_.OnVerdicts();
+  if (orders.has_succession()) combiner_.OnSuccession(orders.succession());
   if (orders.has_agenda()) {
     combiner_.OnAgenda(orders.agenda());
     region_work_.OnAgenda(orders.agenda());

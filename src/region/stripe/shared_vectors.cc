@@ -7,6 +7,7 @@
 #include "numeric/buffer_writes.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
+#include "numeric/residual.h"
 
 namespace headwater::regional {
 
@@ -24,16 +25,20 @@ SealedDelta SharedVectors::Seal(const SealOrder& order) {
   SealedDelta delta;
   std::vector<Bytes> shard;
   std::vector<Bytes> writes;
+  std::vector<Bytes> rests;
   for (std::size_t index = 0; index < tiles_.size(); ++index) {
     State& state = states_[index];
     HW_CHECK(state.sealed_sequence == order.sequence && !state.piece.empty());
     shard.push_back(std::exchange(state.piece, {}));
     if (!state.writes.empty()) writes.push_back(std::exchange(state.writes, {}));
+    if (!state.rest.empty()) rests.push_back(std::exchange(state.rest, {}));
     delta.squares += state.squares;
     if (tiles_[index].values.end() == layout_.shard(tiles_[index].shard).end()) {
       delta.changes.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
       delta.pieces.push_back(writes.empty() ? delta.changes.back()
                                             : MakeBlob(JoinTiles(std::exchange(writes, {}))));
+      delta.rests.push_back(rests.empty() ? nullptr
+                                          : MakeBlob(JoinTiles(std::exchange(rests, {}))));
     }
   }
   return delta;
@@ -93,8 +98,10 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   } else {
     state.squares = SumOfSquares(values);
   }
-  state.piece = EncodeTensors(WanCodec(layout_, tile.shard, order.codec), values,
-                              {layout_.seams(), tile.values.first});
+  const Codec codec = WanCodec(layout_, tile.shard, order.codec);
+  const Seams seams{layout_.seams(), tile.values.first};
+  state.piece = EncodeTensors(codec, values, seams);
+  if (HoldsWorkBack(codec.bits)) state.rest = EncodeResidual(values, seams);
   state.sealed_sequence = order.sequence;
 }
 

@@ -45,6 +45,7 @@ class SharedVectors {
     std::atomic<std::uint64_t> sealed_sequence = 0;
     Bytes piece;   // From when the tile is sealed until Seal hands it over.
     Bytes writes;  // Of buffers. They are sent in place of `piece`.
+    Bytes rest;    // What `piece` left in A, unless that is next to nothing.
     double squares = 0;
   };
 

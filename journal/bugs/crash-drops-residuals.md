@@ -1,0 +1,35 @@
+# A hub's crash dropped what its codecs held back
+
+**Found by** the lab's replay of matrices, in `chaos --seed 990405`.
+
+**How it showed.** A version applied two deltas, and an owner that had no sites of its own was killed for a second. The model then held the smaller delta 0.17 times.
+With one delta at 1.2 bits and all hubs killed, the export was off by 0.73 of that delta's length.
+
+**Cause.** What a region's codec leaves in A, and an owner's in E, was only in the process's memory. At 1.2 bits the two have up to 2.4 times the
+energy of a version's work. And beside a delta three times its size, a small one can wait there whole for several versions.
+
+**Fix.** A stripe writes both to its runtime folder, at 4 bits, before the delta or the slice leaves. The next process waits for its grant. The ledger then says which
+copies count: the rest of the region's last applied delta, and for each shard what the last chosen step left. They go the way of any residual, to the shard's
+owner, and are discounted if they come over S versions late. The data folder wasn't used, since a disk that is rolled back would hand in a residual a second time.
+
+**Tests.** `test_what_crashed_hubs_held_back_of_an_applied_delta_arrives_once`, and those of `HandoverTest` that name a crash.
+
+**Cost.** Only below 8 bits: one more pass of the block codec for each delta and slice, and up to 2 bytes a value in the runtime folder. A hub that restarts sends 4 bits a value once.
+
+## Still open
+
+A reboot or a spare's takeover drops the copies, and so does a connection that breaks while one is on its way. A restore goes back to a version's own bytes, which lack
+what later versions carried for it. To keep these would take a copy in another region: 4 bits a value from each hub, beside the 1.2 of the delta itself.
+
+We tried instead to leave none of a delta in the residual, which would then be mere noise. These are 16 versions of Gaussian deltas at 1.2 bits, with shares of 0.9 and 0.1.
+
+| The owner's codec | Held back of the small delta | Three versions later | The residuals' energy, over a version's |
+|---|---|---|---|
+| As it is | 0.83 | 0.65 | 0.99 |
+| With a dither of half the sum's size | 0.30 | 0.35 | 1.95 |
+| With a dither of its whole size | -0.05 | 0.02 | 3.41 |
+| At 2.4 bits | 0.38 | 0.06 | 0.79 |
+
+The dither that works also raises that energy for eight equal regions, from 2.3 to 4.0 in every version, to mend a rare fault. Twice the bits in each slice mend only half of it. Neither was kept.
+
+**Test.** `HandoverTest.KnownBugWhatARebootedOwnerHeldBackReachesALaterVersion`.
