@@ -10,8 +10,8 @@
 **Fix.** When the hook fires, the bits of each parameter are summed, and again before the next step. A trained tensor whose sum has changed
 was loaded, even if its samples show nothing. Until the first step the first sum is that of the join, because `torch.distributed.checkpoint` writes before the hook fires.
 
-Comparing with the library's copy was the other way. It was dropped: a rank has only its share of that copy, it lags between two optimizers, and a device keeps it in another form.
+Comparing with the library's copy was the other way. It came [later](swap-back-drops-steps.md), and doesn't do alone: a rank has only its share of that copy, it lags between two optimizers, and a device keeps it in another form.
 
 **Tests.** `test_a_load_of_a_few_rows_never_moves_the_run`, and `test_a_few_rows_may_be_swapped_out_and_back` against false alarms.
 
-**Cost.** One pass over the weights at a join, and two at a load. A write to a few rows that no hook announces still passes as work.
+**Cost.** One pass over the weights at a join, and two at a load. A write that no hook announces has [a page of its own](unannounced-changes-pass-as-work.md).

@@ -11,4 +11,4 @@ spawned worker that failed in the middle of a step handed that half in.
 
 **Tests.** `test_a_worker_hands_in_its_last_work_only_if_it_ends_well`, for each start method, and `test_an_error_from_before_the_last_step_does_not_drop_it`.
 
-**Cost.** It names a private function of `multiprocessing`. A main program's `sys.exit(1)` still counts as a normal end, since `atexit` isn't told the code: use `with`.
+**Cost.** It names a private function of `multiprocessing`. A main program's `sys.exit` has [a page of its own](exit-hands-in-half-a-step.md).

@@ -1,6 +1,7 @@
 """Tells a site that its process ends, and whether the loop has failed."""
 
 import atexit
+import dis
 import multiprocessing.util
 import os
 import sys
@@ -17,7 +18,11 @@ class Ending:
 
     def __init__(self, on_end: Callable[[bool], None]) -> None:
         self._on_end: Callable[[bool], None] | None = on_end
-        self._worker = _worker_frame()
+        frames = _main_frames()
+        self._outermost = frames[-1] if frames else None
+        # The one that runs a `multiprocessing` worker, and learns its exit code.
+        runs_worker = BaseProcess._bootstrap.__code__  # type: ignore[attr-defined]
+        self._worker = next((frame for frame in frames if frame.f_code is runs_worker), None)
         self.note_step()
         atexit.register(self._end)
         if self._worker:  # A forked one runs no atexit.
@@ -32,11 +37,27 @@ class Ending:
         self._on_end = None
         atexit.unregister(self._end)
 
+    @property
+    def is_abrupt(self) -> bool:
+        """At the end: whether `sys.exit` cut the program short. Python doesn't tell the code."""
+        if self._worker or not (frame := self._outermost):
+            return False
+        return not dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
+
     def _end(self) -> None:
-        has_failed = self._has_failed()
-        # A worker runs its finalizers before it waits for its threads.
-        if self._on_end and not self._thread.daemon and self._thread is not threading.main_thread():
-            self._thread.join()
+        has_failed, loop = self._has_failed(), self._thread
+        # A worker runs its finalizers first. Only then does it stop its executors' threads, and
+        # wait for all that are no daemons.
+        if loop.is_alive() and not loop.daemon and loop is not threading.main_thread():
+            threading.Thread(target=self._end_after, args=(loop, has_failed), daemon=False).start()
+        else:
+            self._end_now(has_failed)
+
+    def _end_after(self, loop: threading.Thread, has_failed: bool) -> None:
+        loop.join()
+        self._end_now(has_failed)
+
+    def _end_now(self, has_failed: bool) -> None:
         if on_end := self._on_end:
             self.cancel()
             on_end(has_failed)
@@ -73,9 +94,6 @@ def cancelled_at_exit(cancel: Callable[[], None]) -> Iterator[None]:
             raise SystemExit  # It ends the thread without a word.
 
 
-def _worker_frame() -> FrameType | None:
-    """The one that runs a `multiprocessing` worker, and learns its exit code."""
+def _main_frames() -> list[FrameType]:
     innermost = sys._current_frames().get(threading.main_thread().ident or 0)
-    runs_worker = BaseProcess._bootstrap.__code__  # type: ignore[attr-defined]
-    frames = traceback.walk_stack(innermost) if innermost else ()
-    return next((frame for frame, _ in frames if frame.f_code is runs_worker), None)
+    return [frame for frame, _ in traceback.walk_stack(innermost)] if innermost else []

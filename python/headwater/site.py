@@ -201,7 +201,8 @@ class Site:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        if error is None and not self._final:
+        ends_well = isinstance(error, SystemExit) and error.code in (None, 0)
+        if not self._final and (error is None or (ends_well and self._has_whole_steps())):
             self.leave()
         else:
             self.close()
@@ -236,6 +237,19 @@ class Site:
         self._native.close()
         self._pump.join()
         self._record.close()
+
+    def _has_whole_steps(self) -> bool:
+        """For an exit that may have come at any point, as from a signal's handler."""
+        if self._is_forked:
+            return True
+        with self._lock:
+            if self._is_leaving or not self._is_in_step():
+                return True
+        say(logging.WARNING, "the program exits in the middle of a step, so unsent work is dropped")
+        return False
+
+    def _is_in_step(self) -> bool:
+        return self._native.has_unstepped_change()
 
     def _before_leaving(self) -> None:
         """Brings the memory that the library reads up to date."""
@@ -301,6 +315,9 @@ class Site:
 
     def _on_end(self, has_failed: bool) -> None:
         try:
-            self.close() if has_failed else self.leave()
+            if has_failed or (self._ending.is_abrupt and not self._has_whole_steps()):
+                self.close()
+            else:
+                self.leave()
         except HeadwaterError as error:
             say(logging.WARNING, str(error))

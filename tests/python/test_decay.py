@@ -42,9 +42,10 @@ def test_reported_decay_acts_once_on_values_without_gradient(tmp_path):
     assert drift < 0.001
 
 
-@pytest.mark.xfail(reason="decay that a site doesn't report is amplified as work", strict=True)
 def test_unreported_decay_acts_once(tmp_path):
-    assert times_that_decay_acts(tmp_path / "run", 0)[0] < 1.3
+    times, drift = times_that_decay_acts(tmp_path / "run", 0)
+    assert 0.5 < times < 1.3
+    assert drift < 0.001
 
 
 def test_a_site_with_very_many_tensors_may_report_decay(run):

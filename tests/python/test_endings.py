@@ -11,13 +11,14 @@ from safetensors.numpy import load_file
 
 # Steps without tokens aren't sent, so all that the run gets of these comes from the program's end.
 PROGRAM = """
-import multiprocessing, os, sys, threading, numpy, headwater
+import concurrent.futures, multiprocessing, os, sys, threading, numpy, headwater
 
 def train():
     global site, weights
     weights = numpy.zeros(300, numpy.float32)
     site = headwater.ArraySite({"w": weights})
     weights += 1
+    site._native.plan()
     site._native.step(1, (False, False, 0))
 
 def fail():
@@ -28,6 +29,11 @@ def fail():
 def exit_well():
     train()
     sys.exit()
+
+def in_executor():
+    global pool
+    pool = concurrent.futures.ThreadPoolExecutor()
+    pool.submit(train).result()
 
 def exit_badly():
     train()
@@ -56,10 +62,28 @@ def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(run, tmp_path, met
     program = tmp_path / "program.py"
     program.write_text(PROGRAM + IN_A_WORKER)
     expected = 0
-    for target, adds in ("train", 1), ("fail", 0), ("exit_well", 1), ("exit_badly", 0):
+    ends = {"train": 1, "fail": 0, "exit_well": 1, "in_executor": 1, "exit_badly": 0}
+    for target, adds in ends.items():
         output_of(run.python(program, method, target))
         expected += adds
         assert weights_after_one_more_step(run) == pytest.approx(expected, abs=0.05), target
+
+
+@pytest.mark.parametrize(
+    ("end", "adds"),
+    [
+        ("weights[:100] += 1; sys.exit(1)", 0),
+        ("weights[:100] += 1; raise SystemExit('failed')", 0),
+        ("sys.exit()", 1),
+        ("with site: sys.exit(0)", 1),
+        ("with site: sys.exit(1)", 0),
+        ("with site: weights[:100] += 1; sys.exit(0)", 0),
+        ("weights += 0.5", 1.5),
+    ],
+)
+def test_a_main_program_that_exits_hands_in_only_whole_steps(run, end, adds):
+    run.python("-c", f"{PROGRAM}\ntrain()\n{end}").communicate(timeout=PATIENCE_S)
+    assert weights_after_one_more_step(run) == pytest.approx(adds, abs=0.05)
 
 
 def test_an_error_from_before_the_last_step_does_not_drop_it(run):

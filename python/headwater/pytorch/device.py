@@ -108,6 +108,9 @@ class DeviceWeights:
     def push(self) -> None:
         self._packed.push()
 
+    def differs(self, holding: Holding) -> bool:
+        return self._packed.differs(holding)
+
     def wait(self) -> None:
         """Comes before the library waits for a seal."""
         if self.is_mid_pass:

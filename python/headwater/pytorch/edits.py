@@ -19,10 +19,18 @@ from torch import jit, nn
 from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
-from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
+from headwater.pytorch.samples import (
+    Sampler,
+    Values,
+    as_values,
+    differ,
+    plain,
+    sum_of_bits,
+)
 from headwater.pytorch.tensors import ModelTensor
 
 TIMES_USUAL = 4
+FEW = 0.1  # Of a tensor's values. A sample meets more than that by itself.
 # The steps with no change before them that earn trust. Each breach multiplies their number by this.
 TRUST_AFTER_STEPS = 8
 
@@ -32,8 +40,15 @@ Echo = int
 
 
 class Edits:
-    def __init__(self, model: nn.Module, parameters: list[ModelTensor]) -> None:
+    def __init__(
+        self,
+        model: nn.Module,
+        parameters: list[ModelTensor],
+        differs_from_copy: Callable[[ModelTensor], bool],
+    ) -> None:
         self.parameters = parameters
+        self._differs_from_copy = differs_from_copy
+        self._ahead_of_copy: set[int] = set()  # Trained in a site's step that hasn't ended.
         self.sampler = Sampler()
         self.readings = Readings()
         self._gathered = self._gather()
@@ -47,6 +62,7 @@ class Edits:
         self._has_stepped = False
         firsts = [(x.name, self.sampler.of(at, self.latest)) for at, x in enumerate(parameters)]
         self.judge = _native.Edits([(name, values.tolist()) for name, values in firsts])
+        self._trained_places: dict[int, torch.Tensor] = {}  # Of parameters whose sample is idle.
         self._loads = 0
         self._is_loading = False
         self._sums: list[int] = []  # From before a load. Until the first step, from the join.
@@ -90,7 +106,13 @@ class Edits:
         if self._is_loading:
             self._is_loading = False
             pairs = enumerate(zip(self._sums, self._sum_bits(), strict=True))
-            self.judge.after_load([index for index, (old, new) in pairs if old != new])
+            changed = [
+                at for at, (old, new) in pairs if old != new and at not in self._ahead_of_copy
+            ]
+            # A load may put back the weights that the loop had changed just before it.
+            self.judge.after_load(
+                [x for x in changed if self._differs_from_copy(self.parameters[x])]
+            )
         before, use = self._gathered, partial(self._use_look, self._steps)
         if not may_have_changed:
             use(self.latest)
@@ -104,12 +126,41 @@ class Edits:
         """`trained` are the indexes of the parameters that had a gradient."""
 
         self._has_stepped = True
+        self._ahead_of_copy.update(trained)
 
         def use(sample: Values) -> None:
             self.last_step = self.before_step, sample
             self.judge.after_step(sample, trained)
 
         self._read(use)
+
+    def follow_gradients(self, trained: list[int]) -> None:
+        """Moves a sample that no step has moved to the few places that keep having a gradient."""
+        self.readings.catch_up()
+        for index in () if self.change else trained:
+            parameter = self.parameters[index]
+            gradient = parameter.found.grad
+            # The forward pass of an embedding with `max_norm` edits just those places.
+            if (
+                gradient is None
+                or self.judge.usual(index)
+                or getattr(parameter.owner, "max_norm", 0)
+            ):
+                continue
+            has_gradient = plain(gradient.to_dense() if gradient.is_sparse else gradient) != 0
+            earlier = self._trained_places.pop(index, None)
+            if earlier is not None and 2 * has_gradient.take(earlier).sum() >= len(earlier):
+                self.sampler.choose(index, earlier)
+                self.after_writing()
+            elif 0 < has_gradient.sum() < FEW * has_gradient.numel():
+                places = has_gradient.reshape(-1).nonzero()[:, 0]
+                count = len(self.sampler.of(index, self.latest))
+                self._trained_places[index] = places[torch.arange(count) * len(places) // count]
+
+    def expect_load(self) -> None:
+        """Before a restarted site's first step, a load may show in no sample and fire no hook."""
+        if not self._has_stepped:
+            self._note_load(is_whole=False)
 
     def after_writing(self) -> None:
         """The library has changed the weights."""
@@ -120,6 +171,7 @@ class Edits:
     def begin_step(self, may_trust: bool) -> None:
         """Comes last in a site's step."""
         self._steps += 1
+        self._ahead_of_copy.clear()
         self._clean_steps += 1
         self.is_suspect, self.was_trust_breached = None, False
         self.readings.begin_step(may_trust and self._clean_steps > self._trust_after)

@@ -15,7 +15,7 @@ from headwater.events import say
 from headwater.pytorch.device import DeviceWeights
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.loans import Loan
-from headwater.pytorch.tensors import Role
+from headwater.pytorch.tensors import ModelTensor, Role
 
 COUNTER_STEPS = 64
 
@@ -160,6 +160,14 @@ class Memory:
     def is_as_kept(self) -> bool:
         """True only if nothing can have written to any parameter since `hold`."""
         return self._lends_all and all(loan.guards(tensor.found) for loan, tensor in self._loans)
+
+    def differs(self, parameter: ModelTensor) -> bool:
+        """Whether this rank's share of it is other than the copy."""
+        holding = next(each for each in self._holdings if each.tensor is parameter)
+        if self.on_device:
+            return self.on_device.differs(holding)
+        kept = next(slot.kept for slot in self.slots if slot.holding is holding)
+        return not torch.equal(kept, holding.read())
 
     def release(self) -> None:
         """Comes before an optimizer step that will count, and `hold` after it."""

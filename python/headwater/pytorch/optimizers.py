@@ -74,7 +74,8 @@ class Optimizers:
 
     def concerns(self, optimizer: Optimizer) -> bool:
         """A step inside another, as when a class calls its parent's, is a part of that one."""
-        if not self._look_at(optimizer).steps_model:
+        # GradScaler leaves it to a fused optimizer to skip the step, and gives it this flag.
+        if not self._look_at(optimizer).steps_model or getattr(optimizer, "found_inf", False):
             return False
         stepping = []
         for frame, _ in traceback.walk_stack(inspect.currentframe()):

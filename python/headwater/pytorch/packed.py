@@ -104,6 +104,10 @@ class Packed:
         for place in self._odd:
             place.holding.write(place.read(self.state.kept.view(-1)))
 
+    def differs(self, holding: Holding) -> bool:
+        kept = (x.read(self.state.kept.view(-1)) for x in self._places if x.holding is holding)
+        return any(not torch.equal(each, holding.read().to(each)) for each in kept)
+
     def zero_others(self) -> None:
         """Other ranks' values in a shared block must never look like work."""
         for tensor in self.state[:3] if len(self._others) else ():

@@ -1,11 +1,13 @@
 """Finds setups in which a merge wouldn't stay merged or work wouldn't arrive."""
 
+import inspect
 import itertools
 import math
+import traceback
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -16,18 +18,19 @@ from torch.utils.hooks import RemovableHandle, unserializable_hook
 from headwater.errors import HeadwaterError
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import Holding
-from headwater.pytorch.optimizers import tensors_in
 from headwater.pytorch.ranks import Ranks
-from headwater.pytorch.samples import Sampler, Values, as_values, plain, spread_over
+from headwater.pytorch.samples import Sampler, Values, spread_over
 from headwater.pytorch.tensors import Inventory, Role
 
-NEAR = 0.1  # Of the spread of a tensor's values.
 FEWEST_VALUES = 16  # Fewer could be near by chance.
 MOST_UNSEEN_STEPS = 8  # SAM and its like move the weights a few times within one step.
 LONGEST_PROBE = 256  # Backward passes on other weights, as for a measure of sharpness.
 SEARCH_STEPS = 4
 LEAST_RISE = 0.005  # Of the rate in a step. A slower search would take thousands.
 LEAST_SWEEP = 300  # Times the rate that it began with.
+LEAST_RETURNED_SWEEP = 10  # The same, for one whose end is a load of its first weights.
+# The searches of torch-lr-finder, fastai and Lightning, which may be linear.
+SEARCHERS = ("range_test", "lr_find", "_lr_find")
 RUINOUS_STEP = 0.03  # Of the weights.
 ROUNDING = torch.finfo(torch.bfloat16).eps  # Of a master, on its way into the model.
 SMALLEST = torch.finfo(torch.float16).smallest_normal
@@ -70,8 +73,15 @@ class UnseenSteps:
             self.check(LONGEST_PROBE // 2)
 
 
+class _Point(NamedTuple):
+    rate: float
+    weights: Values
+    version: int
+
+
 @dataclass
 class _Rates:
+    rise: list[_Point] = field(default_factory=list)  # Where it began, and its latest step.
     recent: deque[float] = field(default_factory=lambda: deque(maxlen=SEARCH_STEPS))
     highest: float = 0
     swept_from: float = math.inf
@@ -84,7 +94,7 @@ class RateSearches:
         self._edits = edits
         self._rates: dict[int, _Rates] = defaultdict(_Rates)  # By an optimizer's first parameter.
 
-    def check(self, optimizer: Optimizer) -> None:
+    def check(self, optimizer: Optimizer, version: int) -> None:
         """A search multiplies the rate at each step, or tries a higher one from the same start.
 
         A warm-up may multiply it too, but stops before the steps are ruinous.
@@ -93,6 +103,8 @@ class RateSearches:
         if not isinstance(rate := group.get("lr"), float | int) or rate <= 0 or not group["params"]:
             return
         rates = self._rates[id(group["params"][0])]
+        self._check_no_return(rates, _Point(rate, self._edits.latest, version))
+        is_named = rate not in rates.recent and _is_in_searcher()
         was_steady = rates.recent.count(rates.highest) == SEARCH_STEPS
         is_retry = bool(self._edits.change) and was_steady and rate >= 2 * rates.highest
         rates.recent.append(rate)
@@ -101,12 +113,27 @@ class RateSearches:
         if not rises or not LEAST_RISE < max(rises) < 1.001 * min(rises):
             rates.swept_from = rate
         is_sweep = rate > max(LEAST_SWEEP * rates.swept_from, _base_rate(group))
-        if is_retry or (is_sweep and len(rises) == SEARCH_STEPS - 1 and self._is_ruinous()):
+        is_sweep = is_sweep and len(rises) == SEARCH_STEPS - 1 and self._is_ruinous()
+        if is_named or is_retry or is_sweep:
             raise HeadwaterError(
                 f"the learning rate rose to {rate:.3g} as in a search for it, and every step on a "
                 "joined model goes to the run. Search before headwater.join, or on a "
                 "copy.deepcopy of the model. If this is a warm-up, give the optimizer its peak "
                 "rate and scale that with a scheduler"
+            )
+
+    def _check_no_return(self, rates: _Rates, now: _Point) -> None:
+        """Any rise is a warm-up until the loop goes back to the weights that it began with."""
+        first, last = rates.rise or (now, now)
+        rates.rise = [first if now.rate > last.rate else now, now]
+        if not self._edits.change or last.rate < LEAST_RETURNED_SWEEP * first.rate:
+            return
+        if math.dist(now.weights, first.weights) < math.dist(now.weights, last.weights) / 10:
+            raise HeadwaterError(
+                f"the learning rate rose to {last.rate:.3g} as in a search for it, and the load "
+                "after it can't take those steps out of the run. To go back, run `headwater "
+                f"restore` with version {first.version} or an older one. Search before "
+                "headwater.join, or on a copy.deepcopy of the model"
             )
 
     def _is_ruinous(self) -> bool:
@@ -116,6 +143,11 @@ class RateSearches:
         judged = [at for at in every if edits.parameters[at].found.ndim > 1] or every
         size = math.hypot(*(math.hypot(*edits.sampler.of(at, edits.latest)) for at in judged))
         return math.hypot(*map(edits.judge.usual, judged)) > RUINOUS_STEP * size
+
+
+def _is_in_searcher() -> bool:
+    frames = traceback.walk_stack(inspect.currentframe())
+    return any(frame.f_code.co_name in SEARCHERS for frame, _ in frames)
 
 
 def _base_rate(group: dict[str, Any]) -> float:
@@ -185,52 +217,6 @@ class Masters:
             self._samplers[0].gather([each.found for each in self._tensors]),
             self._samplers[1].gather([each.parameter for each in self._tensors]),
         )
-
-
-def check_no_own_weights(optimizers: list[object], edits: Edits) -> None:
-    """An optimizer that keeps master, slow or first weights pulls the model back to them."""
-    weights = [plain(parameter.found) for parameter in edits.parameters]
-    copies = [plain(each.copy) for each in edits.parameters if each.copy is not None]
-    by_size = defaultdict(list)
-    for index, weight in enumerate(weights):
-        by_size[weight.numel()].append(index)
-    for optimizer, held in _held_by(optimizers, weights, copies):
-        for dtype in {weights[index].dtype for index in by_size[held.numel()]}:
-            copy = as_values(spread_over(held).to(dtype))
-            for index in by_size[held.numel()]:
-                before, after = (
-                    edits.sampler.of(index, x) for x in (edits.before_step, edits.latest)
-                )
-                if _is_copy(copy, before, after):
-                    raise HeadwaterError(
-                        f"{type(optimizer).__name__} keeps its own copy of "
-                        f"{edits.parameters[index].name!r}, which would undo every merge; "
-                        "if it is a master, pass it in masters="
-                    )
-
-
-def _held_by(
-    optimizers: list[object], weights: list[torch.Tensor], copies: list[torch.Tensor]
-) -> Iterator[tuple[object, torch.Tensor]]:
-    """The floats that optimizers other than torch's own hold, apart from the model's memory."""
-    models = {weight.untyped_storage().data_ptr() for weight in weights + copies}
-    sizes = [weight.numel() for weight in weights]
-    for optimizer in optimizers:
-        if type(optimizer).__module__.startswith("torch."):
-            continue
-        for held in map(plain, tensors_in(getattr(optimizer, "__dict__", {}))):
-            if held.is_floating_point() and held.untyped_storage().data_ptr() not in models:
-                parts = torch.split(held.flatten(), sizes) if held.numel() == sum(sizes) else [held]
-                yield from ((optimizer, part) for part in parts)
-
-
-def _is_copy(copy: Values, before: Values, after: Values) -> bool:
-    # One of the weights before the step is made anew at each step, as SAM's is.
-    if copy.shape != after.shape or np.array_equal(copy, before) or np.array_equal(before, after):
-        return False
-    with np.errstate(all="ignore"):
-        is_near = len(copy) >= FEWEST_VALUES and np.std(copy - after) < NEAR * np.std(after)
-    return bool(is_near) or np.array_equal(copy, after)
 
 
 def check_replicas(ranks: Ranks, holdings: list[Holding], edits: Edits) -> None:

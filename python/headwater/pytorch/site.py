@@ -25,17 +25,11 @@ from headwater.pytorch.lingering import Lingering
 from headwater.pytorch.memory import Memory
 from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers
+from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
-from headwater.pytorch.safeguards import (
-    Masks,
-    Masters,
-    RateSearches,
-    UnseenSteps,
-    check_no_own_weights,
-    check_replicas,
-)
+from headwater.pytorch.safeguards import Masks, Masters, RateSearches, UnseenSteps, check_replicas
 from headwater.pytorch.schedules import Schedulers
-from headwater.pytorch.tensors import Inventory, Parts, Patterns, Role
+from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.records import Place, Plan
 from headwater.settings import FilePath, Settings, find_settings, newest_seen
@@ -65,11 +59,13 @@ class TorchSite(Site):
         self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
         self._is_mid_step = False  # An optimizer has stepped, and another is due.
         self._is_released = False  # An optimizer is writing to the library's memory.
+        self._is_writing = False  # From an optimizer's first write until its step is kept whole.
         self._sealed_tokens = 0  # Of the last step, if it sealed.
         self._held_tokens = 0  # The same, if the device held that seal up and no step has followed.
         self._stopped_by: HeadwaterError | None = None
         with ExitStack() as cleanup:
-            self._edits = Edits(inventory.model, inventory.having(Role.PARAMETER))
+            trained = inventory.having(Role.PARAMETER)
+            self._edits = Edits(inventory.model, trained, self._differs_from_copy)
             cleanup.callback(self._edits.close)
             self._holdings = deal(ranks, inventory.shared)
             check_replicas(ranks, self._holdings, self._edits)
@@ -83,6 +79,7 @@ class TorchSite(Site):
             self._cleanup = ExitStack()
             super().__init__(native, settings, overlap=True, rank=ranks.rank, ranks=ranks.count)
             cleanup.push(lambda failure, *_: self.close() if failure else None)
+            native.stop_watching()
             self._constants.meet(native.constants())
             self._memory.take()
             self._memory.release()
@@ -93,6 +90,7 @@ class TorchSite(Site):
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
             self._masks = Masks(inventory)
             self._masters = Masters(self._edits)
+            self._own_weights = OwnWeights(self._edits)
             self._searches = RateSearches(self._edits)
             self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
@@ -166,11 +164,14 @@ class TorchSite(Site):
             if not self._edits.readings.is_late:  # Such steps end the trust, and come again.
                 self._unseen.check()
             self._mend_broken_step()
+            if not self._run_is_new:
+                self._edits.expect_load()
             self._edits.look(may_have_changed=not self._memory.is_as_kept())
-            self._searches.check(optimizer)
+            self._searches.check(optimizer, self.version.number)
             self._masters.before_step()
 
     def before_writing(self) -> None:
+        self._is_writing = True
         if not self._memory.device and not self._edits.may_drop_step:
             with self._timed():
                 self._native.before_update()
@@ -192,13 +193,15 @@ class TorchSite(Site):
             steps_again, is_last = self._optimizers.take_turn(optimizer, set(decays))
             if _is_audited(self._optimizers.steps_of(optimizer)):
                 self._edits.readings.catch_up()
-                check_no_own_weights(self._optimizers.involved_in(optimizer), self._edits)
+                self._own_weights.check(self._optimizers.involved_in(optimizer))
+                self._edits.follow_gradients(list(decays))
             self._decay.update({index: share for index, share in decays.items() if share})
             if steps_again and self._is_mid_step:
                 self._unreported.append(tokens)
             self._is_mid_step = not is_last
             if is_last:
                 self._end_step(tokens)
+            self._is_writing = False
 
     def _check_no_load_into_new_run(self) -> None:
         if self._run_is_new:
@@ -271,6 +274,9 @@ class TorchSite(Site):
         if plan.writes:
             self._memory.take()
             self._spread()
+
+    def _differs_from_copy(self, parameter: ModelTensor) -> bool:
+        return self._memory.differs(parameter)
 
     def _finish_seal(self) -> None:
         """Comes before the library's copy is written to."""
@@ -361,15 +367,18 @@ class TorchSite(Site):
                 self._memory.pull()
                 self._unreported.append(self._count(self.tokens_per_step))
                 self._report_steps()
+                self._is_mid_step = False
         if self._held_tokens:  # The library sends only work that has a step.
             self._native.step(self._held_tokens, ONLY_COUNT)
             self._held_tokens = 0
         self._memory.hand_over()
 
+    def _is_in_step(self) -> bool:
+        return self._is_writing and self._stopped_by is None
+
     def _is_awaited(self) -> bool:
-        """Whether another rank has left, and waits for this one's part of steps that are whole."""
-        is_busy = self._is_leaving or self._is_mid_step or self._is_released
-        return not is_busy and self._native.is_awaited()
+        """Whether another rank has left, and waits for this one's part of the last steps."""
+        return not (self._is_leaving or self._is_writing) and self._native.is_awaited()
 
     def _hand_in_early(self) -> None:
         self._before_leaving()

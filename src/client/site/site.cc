@@ -16,6 +16,7 @@
 #include "client/site/host_arithmetic.h"
 #include "client/site/pace.h"
 #include "client/site/peers.h"
+#include "client/site/trail.h"
 #include "work/health.h"
 
 namespace headwater {
@@ -31,8 +32,8 @@ constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
 // A rank that has taken the run's order may be refused once more, with one that hasn't yet.
 constexpr int kMostTries = 4;
 constexpr std::string_view kWhyReset =
-    "the site had to take the regional model again, as after a refused update, a restore or "
-    "another rank's restart";
+    "the site had to take the regional model again, as after a refused update, a restore, a "
+    "load of other weights or another rank's restart";
 
 Error Unconfirmed() {
   return {ErrorCode::kUnavailable,
@@ -71,7 +72,8 @@ class TrainingSite final : public Site {
                Packing packing, std::unique_ptr<Arithmetic> arithmetic)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
-        tensors_(options.tensors.size()) {
+        tensors_(options.tensors.size()),
+        finds_decay_(options.ranks == 1) {
     for (std::size_t index = 0; index < tensors_; ++index) {
       in_layout_.push_back(packing.index_in_layout(index));
     }
@@ -91,15 +93,18 @@ class TrainingSite final : public Site {
   }
 
   [[nodiscard]] bool awaited() const {
-    return work_.tokens > 0 && exchange_->With([](const View& view) {
-      return view.session.awaited() && view.session.reset_due() == 0;
-    });
+    return exchange_->With(
+        [](const View& view) { return view.session.awaited() && view.session.reset_due() == 0; });
   }
 
   void SealIfAwaited() {
     FinishSeal();
-    if (!left_ && awaited()) Seal(/*overlap=*/false);
+    if (!left_ && work_.tokens > 0 && awaited()) Seal(/*overlap=*/false);
   }
+
+  void Watch(const std::vector<Tensor>& tensors) { trail_.emplace(tensors, version().number == 0); }
+  void StopWatching() { trail_.reset(); }
+  [[nodiscard]] bool has_unstepped_change() const { return trail_ && !trail_->is_current(); }
 
   Status TakeFirstModel() {
     Instant explain_at = Clock::now() + kExplainWaitAfter;
@@ -135,9 +140,11 @@ class TrainingSite final : public Site {
 
   StepPlan Plan() override {
     exchange_->OnPlan();
-    return exchange_->With([this](const View& view) {
+    LookForLoad();
+    const bool in_doubt = trail_ && trail_->in_doubt();
+    return exchange_->With([&](const View& view) {
       return StepPlan{.merge = weights_->can_merge(),
-                      .seal = view.session.wants_seal(),
+                      .seal = view.session.wants_seal() && !in_doubt,
                       .refused_update = view.session.reset_due()};
     });
   }
@@ -153,6 +160,10 @@ class TrainingSite final : public Site {
     ++work_.steps;
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
+    // A loop that shows its weights only when a plan asks for them leaves no trail.
+    if ((plan.merge || plan.seal) && has_unstepped_change()) StopWatching();
+    if (trail_) trail_->EndStep();
+    if (trail_ && finds_decay_) TakeDecay(trail_->TakeDecay());
     if (plan.refused_update != 0) {
       exchange_->OnReset(plan.refused_update);
       DropWork();
@@ -162,6 +173,7 @@ class TrainingSite final : public Site {
     if (plan.merge) {
       merged_version_ = AppliedVersion();
       weights_->Merge();
+      if (trail_) trail_->AfterMerge();
     }
     if (work_.tokens == 0) work_.base_version = merged_version_;
     if (plan.seal && work_.tokens > 0) Seal(overlap_);
@@ -176,10 +188,8 @@ class TrainingSite final : public Site {
                                "tensors: the learning rate times the optimizer's weight decay",
                                tensors_)};
     }
-    const std::vector<float> left = weights_->ReportDecay(shares);
-    work_.decay.resize(tensors_);
-    for (std::size_t index = 0; index < tensors_; ++index)
-      work_.decay[in_layout_[index]] += left[index];
+    finds_decay_ = false;
+    TakeDecay(shares);
     return {};
   }
 
@@ -217,6 +227,8 @@ class TrainingSite final : public Site {
     FinishSeal();
     // A signal's handler may call this from `interrupted`. The first call then goes on waiting.
     if (std::exchange(leaving_, true)) return HandIn(durable_within);
+    if (trail_) trail_->Trust();
+    LookForLoad();
     const Status status = HandIn(durable_within);
     exchange_->Stop();
     left_ = true;
@@ -257,6 +269,25 @@ class TrainingSite final : public Site {
     return exchange_->With([](const View& view) { return view.applied_version; });
   }
 
+  // The ranks agree on it as on any other reset, so all drop the same steps.
+  void LookForLoad() {
+    if (left_ || !trail_ || !trail_->Look()) return;
+    exchange_->OnLoad();
+    if (!events_.on_log) return;
+    events_.on_log(
+        true,
+        "the weights jumped as in a load. A load is not work, so it isn't sent, and the "
+        "site goes on from the run's weights. If the jump comes again at once, it counts");
+  }
+
+  void TakeDecay(std::span<const float> shares) {
+    if (shares.empty()) return;
+    const std::vector<float> left = weights_->ReportDecay(shares);
+    work_.decay.resize(tensors_);
+    for (std::size_t index = 0; index < tensors_; ++index)
+      work_.decay[in_layout_[index]] += left[index];
+  }
+
   void StartNewWork() {
     work_ = {.first_step = work_.first_step + work_.steps, .base_version = merged_version_};
   }
@@ -272,10 +303,12 @@ class TrainingSite final : public Site {
   void Reset() {
     merged_version_ = AppliedVersion();
     weights_->Reset();
+    if (trail_) trail_->AfterReset();
     StartNewWork();
   }
 
   void Seal(bool overlap) {
+    if (trail_) trail_->Trust();
     weights_->BeginSeal({static_cast<double>(Widths().first)});
     work_.noise = noise_;
     work_.unit = unit_;
@@ -336,6 +369,9 @@ class TrainingSite final : public Site {
   const SiteEvents events_;
   const bool overlap_;
   const std::size_t tensors_;
+  // Until the loop reports any. Ranks would each find their own, and the hub takes one for all.
+  bool finds_decay_;
+  std::optional<Trail> trail_;
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
   std::unique_ptr<Exchange> exchange_;
@@ -436,7 +472,14 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(const SiteOptions& options, Device
 Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
   Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, nullptr);
   HW_TRY(site);
+  (*site)->Watch(options.tensors);
   return std::unique_ptr<Site>(*std::move(site));
+}
+
+void StopWatching(Site& site) { dynamic_cast<TrainingSite&>(site).StopWatching(); }
+
+bool HasUnsteppedChange(const Site& site) {
+  return dynamic_cast<const TrainingSite&>(site).has_unstepped_change();
 }
 
 bool IsAwaited(const Site& site) { return dynamic_cast<const TrainingSite&>(site).awaited(); }

@@ -92,6 +92,29 @@ def end_apart():
     site.leave(120 * (dist.get_rank() == 0))
 
 
+def end_apart_mid_step():
+    """The same, when the second of two optimizers sits out the only step that isn't sent."""
+    model = Sum()
+    model.v = nn.Parameter(torch.ones(4))
+    first, second = (torch.optim.SGD([each], 2**-10) for each in model.parameters())
+    site = headwater.join(model, [first, second])
+    print("joined", flush=True)
+    for each in model.parameters():
+        each.grad = -torch.ones_like(each)
+    steps = 0
+    while not site._sealed_tokens:
+        first.step()
+        second.step()
+        steps += 1
+    first.step()
+    if dist.get_rank() == 1:
+        site.leave()
+    dist.barrier()
+    site.leave(120 * (dist.get_rank() == 0))
+    if dist.get_rank() == 0:
+        print("steps", steps + 1)
+
+
 def restart():
     """Sharded, with frozen weights that are right only once the checkpoint is loaded."""
     for fill in (1.0, 0.0):
@@ -186,6 +209,6 @@ def main(how, task):
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
-    tasks["end-apart"] = end_apart
+    tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -99,6 +99,16 @@ def test_a_few_rows_may_be_swapped_out_and_back(run):
     assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([30] * 8, abs=0.5)
 
 
+def test_a_load_may_put_back_a_few_rows_that_the_loop_has_perturbed(run, device):
+    loop = Climber(run, nn.ParameterDict(table()).to(device))
+    for _ in range(30):
+        train_one_row(loop, 1)
+        own = {"w": loop.model["w"].detach().clone()}
+        loop.model["w"].data[3] += 1
+        loop.model.load_state_dict(own)
+    assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([30] * 8, abs=0.5)
+
+
 def test_zeros_inner_optimizer_is_mended_after_a_refusal(mesh, run):
     model = make_model()
     optimizer = ZeroRedundancyOptimizer(model.parameters(), optim.Adagrad, lr=RATE)

@@ -409,15 +409,12 @@ def test_a_load_after_an_interrupted_step_is_never_sent(run, loads):
 def test_a_linear_search_for_the_learning_rate_never_moves_the_run(run):
     loop = Climber(run)
     with contextlib.suppress(headwater.HeadwaterError):
-        for step in range(100):
-            loop.optimizer.param_groups[0]["lr"] = 0.001 * (step + 1)
-            loop.climb(1)
+        sweep_linearly(loop)
         announce(loop.model, first_weights())
         loop.climb(1)
     assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4
 
 
-@pytest.mark.xfail(reason="a write that no hook announces is judged by samples", strict=True)
 def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run):
     loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
     for step in range(61):
@@ -426,3 +423,64 @@ def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run):
         loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
         loop.optimizer.step()
     assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([60] * 8, abs=1.5)
+
+
+def test_a_restart_may_load_a_few_rows_through_data(run):
+    state = None
+    for loads in (False, True):
+        loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}), state=state)
+        if loads:
+            loop.model["w"].data[1] = 0
+        for _ in range(20 + loads):
+            loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
+            loop.optimizer.step()
+        row, state = loop.finish()["w"][1], loop.site.state_dict()
+    assert (row / RATE).tolist() == pytest.approx([40] * 8, abs=0.5)
+
+
+@pytest.mark.parametrize("sparse", [False, True])
+def test_a_few_rows_may_be_normalized_after_every_step(run, sparse):
+    torch.manual_seed(0)
+    loop = Climber(run, nn.Embedding(5000, 8, sparse=sparse))
+    rows, table = torch.tensor([1, 2]), loop.model.weight
+    for _ in range(40):
+        loop.optimizer.zero_grad()
+        loop.model(rows).sum().backward()
+        loop.optimizer.step()
+        table.data[rows] = nn.functional.normalize(table.data[rows])
+    assert loop.site._steps >= 38
+    assert loop.finish()["weight"][rows].norm(dim=1).tolist() == pytest.approx([1, 1], abs=0.05)
+
+
+def sweep_linearly(loop):
+    for step in range(100):
+        loop.optimizer.param_groups[0]["lr"] = 0.001 * (step + 1)
+        loop.climb(1)
+
+
+def test_a_librarys_search_for_the_learning_rate_is_stopped_at_its_first_step(run):
+    def range_test():
+        """As torch-lr-finder calls it."""
+        sweep_linearly(loop)
+
+    loop = Climber(run)
+    with pytest.raises(headwater.HeadwaterError, match="as in a search"):
+        range_test()
+    assert torch.equal(loop.finish()["w"], first_weights())
+
+
+@pytest.mark.parametrize("load", [announce, copy_in])
+def test_a_linear_search_by_hand_is_named_at_its_load_with_the_version_before_it(run, load):
+    loop = Climber(run)
+    sweep_linearly(loop)
+    load(loop.model, first_weights())
+    with pytest.raises(headwater.HeadwaterError, match="`headwater restore` with version 0 "):
+        loop.climb(1)
+
+
+def test_a_warm_up_may_be_rolled_back_a_part_of_the_way(run):
+    loop = Climber(run)
+    sweep_linearly(loop)
+    announce(loop.model, first_weights() + 2)
+    loop.climb(2)
+    assert loop.site._steps == 101

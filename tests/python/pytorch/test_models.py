@@ -90,10 +90,7 @@ def test_autocast_with_skipped_steps(run, device):
     assert all(receipt.delta for receipt in leader.site.receipts)
 
 
-@pytest.mark.parametrize(
-    "fused",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="it skips inside", strict=True))],
-)
+@pytest.mark.parametrize("fused", [False, True])
 def test_a_step_that_the_scaler_skips_is_not_counted(run, fused):
     model = nn.Linear(8, 8)
     optimizer = torch.optim.AdamW(model.parameters(), fused=fused)

@@ -7,7 +7,7 @@ import pytest
 import torch
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.tensors import Inventory
-from local_run import step_until
+from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim
 from torch.nn.utils import prune
@@ -144,7 +144,6 @@ def test_an_optimizer_with_its_own_weights_is_stopped_before_it_sends(any_run, d
     assert torch.equal(loop.finish()["w"], first_weights().to(dtype))
 
 
-@pytest.mark.xfail(reason="any copy of the weights is taken for a master", strict=True)
 def test_an_optimizer_may_keep_its_first_weights_to_measure_from(run):
     class Measuring(optim.SGD):
         """As Prodigy does, to pick its rate."""
@@ -156,6 +155,29 @@ def test_an_optimizer_may_keep_its_first_weights_to_measure_from(run):
 
     model = make_model()
     Climber(run, model, Measuring(model.parameters(), RATE)).climb(10)
+
+
+@pytest.mark.parametrize(("period", "steps"), [(1, 1), (6, 1), (24, 31)])
+def test_an_optimizer_that_goes_back_to_its_copy_is_stopped(run, period, steps):
+    class Returning(optim.SGD):
+        """With a period of 1 the copy never changes, as in MADGRAD. Otherwise it is Lookahead."""
+
+        def step(self):
+            [weights] = self.param_groups[0]["params"]
+            state = self.state[weights]
+            first = state.setdefault("first", weights.detach().clone())
+            state["steps"] = state.get("steps", 0) + 1
+            super().step()
+            if state["steps"] % period == 0:
+                weights.data.lerp_(first, 0.5)
+                if period > 1:
+                    first.copy_(weights.data)
+
+    model = make_model()
+    loop = Climber(run, model, Returning(model.parameters(), RATE))
+    with pytest.raises(headwater.HeadwaterError, match="Returning keeps its own copy of 'w'"):
+        loop.climb(40)
+    assert loop.site._steps == steps
 
 
 def test_an_optimizer_may_keep_the_weights_for_the_length_of_a_step(run):
@@ -265,3 +287,28 @@ def test_a_module_says_which_matrices_its_weights_are():
     )
     kinds = [tensor.kind for tensor in Inventory(model, (), (), {}, {}).shared]
     assert kinds == ["matrix", "plain", "matrix", "stack", "plain"]
+
+
+EXITS = """
+import sys, torch, headwater
+class Exiting(torch.optim.SGD):
+    def step(self, exits):
+        for each in self.param_groups[0]["params"]:
+            each.data += 1
+            if exits:
+                sys.exit(1)
+model = torch.nn.ParameterList([torch.zeros(4), torch.zeros(4)])
+optimizer = Exiting(model.parameters())
+site = headwater.join(model, optimizer)
+optimizer.step(False)  # A first step isn't sent alone.
+optimizer.step(True)
+"""
+
+
+def test_an_exit_inside_a_step_hands_in_no_half_of_it(run):
+    errors = run.python("-c", EXITS).communicate(timeout=PATIENCE_S)[1]
+    loop = Climber(run, nn.ParameterList([torch.zeros(4), torch.zeros(4)]))
+    loop.climb(1)
+    weights = loop.finish()
+    assert weights["0"].tolist() == pytest.approx(weights["1"].tolist(), abs=0.01)
+    assert "in the middle of a step" in errors

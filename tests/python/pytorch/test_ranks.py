@@ -53,6 +53,12 @@ def test_a_rank_that_is_busy_after_the_loop_hands_in_its_part_when_another_leave
     )
 
 
+def test_a_busy_rank_also_hands_in_a_step_that_an_optimizer_sat_out(run):
+    steps = int(output_of(torchrun(run, 2, "ddp", "end-apart-mid-step")).split()[-1])
+    expected = first_weights() + steps * 2**-10
+    torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
+
+
 def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
     output_of(torchrun(any_run, 2, "fsdp", "restart"))
     assert_climbed(any_run, exported(any_run)["w"], 60)
