@@ -385,5 +385,9 @@ def test_a_site_with_another_order_of_tensors_is_not_logged_as_refused(run):
     other = {"b": filled(0), "a": filled(0)}
     run.join(ArraySite, other)
     assert near(other["a"], 1) and near(other["b"], 2)
-    logs = "".join(each.read_text() for each in run.folder.rglob("*.log"))
-    assert '"site-1"' in logs and '"site-1" refused' not in logs
+
+    def logs():
+        return "".join(each.read_text() for each in run.folder.rglob("*.log"))
+
+    step_until(lambda: '"site-1"' in logs())
+    assert '"site-1" refused' not in logs()

@@ -74,7 +74,7 @@ class TestHub {
   }
 
   void Stop() {
-    if (!link_) return;
+    if (stripes_.empty()) return;
     link_->stop();
     link_->join();
     stripes_.front().Stop();
