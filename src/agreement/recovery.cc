@@ -196,7 +196,10 @@ const char* Recovery::AgainstVouching() const {
   }
   if (outlived_) return "another replica has heard from it since this disk was last written";
   // A spare may be claiming the replica, and only a quorum can settle that.
-  if (machine_ && announced_) return "it has begun to recover from the other replicas";
+  if (machine_ && announced_) {
+    return "it has begun to recover from the other replicas. If `headwater status` says that it "
+           "waits for an operator, restart this hub, and vouch again";
+  }
   return nullptr;
 }
 

@@ -292,6 +292,22 @@ TEST(Recovery, SurvivesAPowerCutThatDestroysOneDiskOfThree) {
   EXPECT_THAT(cluster.Names(0), ElementsAre(7));
 }
 
+TEST(Recovery, AHubWithSparesThatTakesNoWordSaysHowItWill) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  // The first round is answered, and the second is not.
+  cluster.loses = [answers = 0](RegionId, RegionId, const Message& message) mutable {
+    return message.has_testimony() && ++answers > 2;
+  };
+  cluster.Start(1, DiskTrust::kMaybeOld, 0);
+  cluster.Run(0.5);
+  const Status refused = cluster[1].Vouch(cluster.now());
+  ASSERT_FALSE(refused.ok());
+  EXPECT_THAT(refused.error().message, HasSubstr("restart this hub"));
+  cluster.Start(1, DiskTrust::kMaybeOld, 0);
+  EXPECT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+}
+
 TEST(Recovery, EmptyDisksNeverStartANewRun) {
   ScriptedCluster cluster(3, 3);
   ChooseWithoutTheThird(cluster);
