@@ -113,14 +113,14 @@ void HubFinder::FillGaps(proto::Picture& picture) {
   }
 }
 
-std::optional<HubFinder::Hub> HubFinder::FindServing() {
+std::optional<HubFinder::Hub> HubFinder::FindServing(std::uint64_t version) {
   const auto having = [this](auto test) { return [this, test] { return FirstHub(test); }; };
   const auto serving = having([](const proto::HubSummary& hub) { return hub.recovered(); });
   const auto led =
       having([](const proto::HubSummary& hub) { return hub.recovered() && hub.has_leader(); });
   // One that a thin link has left behind may lack every kept version.
-  const auto current = having([](const proto::HubSummary& hub) {
-    return hub.recovered() && hub.has_leader() &&
+  const auto current = having([version](const proto::HubSummary& hub) {
+    return hub.recovered() && hub.has_leader() && hub.applied().number() >= version &&
            hub.applied().number() + kUsualLag >= hub.chosen_version();
   });
   const auto any = having([](const proto::HubSummary&) { return true; });
@@ -287,11 +287,11 @@ HubFinder::Line* HubFinder::Answered(RegionId region) {
 }
 
 Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
-                                      Duration timeout) {
+                                      Duration timeout, std::uint64_t version) {
   const auto regions = cluster.Select(region);
   HW_TRY(regions);
   HubFinder finder(cluster, *regions, timeout);
-  if (std::optional<HubFinder::Hub> hub = finder.FindServing()) return *std::move(hub);
+  if (std::optional<HubFinder::Hub> hub = finder.FindServing(version)) return *std::move(hub);
   return finder.Failure(cluster, "no hub can answer; check `headwater status`");
 }
 

@@ -30,8 +30,8 @@ class HubFinder {
   // The picture of the first hub to answer, with its gaps filled by hubs that can be dialed.
   // Nothing if none answers. With `once`, it doesn't ask again those that turn it away.
   std::optional<proto::Picture> Look(proto::Look::Sites sites, bool once);
-  // A hub that has recovered, and if possible one that hears a leader.
-  std::optional<Hub> FindServing();
+  // A hub that has recovered, and if possible one that hears a leader and has reached that version.
+  std::optional<Hub> FindServing(std::uint64_t version);
   // A hub whose model has reached that version. It waits for about a second.
   std::optional<Hub> FindHolding(std::uint64_t version);
   // Why no hub was found.
@@ -83,7 +83,7 @@ class HubFinder {
 
 // In that region, or if `region` is empty, in any.
 Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
-                                      Duration timeout);
+                                      Duration timeout, std::uint64_t version = 0);
 
 // Fails unless a majority confirms that this hub's ledger is current.
 Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout);

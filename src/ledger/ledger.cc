@@ -48,7 +48,8 @@ Status AdvanceHistory(LedgerTip& next, const proto::Manifest& manifest) {
         std::ranges::any_of(manifest.judgements(), &proto::Judgement::applied)) {
       return Refusal(manifest, "restores something other than a kept version");
     }
-    next.undo = next.Replaced();
+    // A restore that is repeated changes no weight, so what undid the first undoes both.
+    if (next.Replaced() != manifest.restore().from()) next.undo = next.Replaced();
     next.restored_at = manifest.version();
     next.restored_from = manifest.restore().from();
   }
@@ -210,7 +211,7 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
   HW_CHECK(Advance(tip_, manifest, digest).ok());
   if (index == 1) origin_ = digest;
   health_.Take(manifest);
-  if (manifest.rule().outage() > 0) {
+  if (manifest.rule().outage() > 0 && !manifest.has_restore()) {
     last_outage_ = {manifest.version(), manifest.rule().outage()};
     for (const proto::Judgement& judgement : manifest.judgements()) {
       if (judgement.applied()) last_outage_.regions.insert(judgement.delta().region());

@@ -168,6 +168,23 @@ def test_an_export_from_another_regions_hub_keeps_to_its_budget(tmp_path):
         output("export", hubs.home("north"), tmp_path / "out", "--region=east")
 
 
+@pytest.mark.parametrize("marked", [False, True])
+def test_an_export_says_when_the_tensors_that_it_lacks_may_be_unsaved_buffers(tmp_path, marked):
+    """The last release marked none."""
+    listed = [{"name": "w", "buffer": False, "aliases": []}]
+    for name, buffer in {"base": False, "inv_freq": marked}.items():
+        listed.append({"name": name, "buffer": buffer, "aliases": [], "fingerprint": [0, 1, 1]})
+    given = tmp_path / "given"
+    save_file({"w": np.ones(300, np.float32)}, given, {"headwater.tensors": json.dumps(listed)})
+    with Hubs(tmp_path, options=["--from", given], regions=["north"]) as hubs:
+        shutil.copy(hubs.folder / FIRST, hubs.home("north"))
+        hubs.serve_all()
+        eventually(lambda: hubs.status("north").get("version") == 0)
+        said = call("export", hubs.folder, tmp_path / "out").stderr
+    assert '"base"' in said
+    assert ("unsaved buffers" in said) != marked
+
+
 def bring(hubs, files):
     (hubs.folder / "model-files").mkdir()
     for name, text in files.items():

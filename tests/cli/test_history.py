@@ -110,6 +110,57 @@ def test_a_restore_can_be_undone_and_no_old_work_follows_it(hubs):
     assert digest in output("verify", *(hubs.root / "north" / "data" / name for name in names))
 
 
+@pytest.fixture
+def restored(tmp_path):
+    """A run at rest, and the pinned version that it has just gone back to."""
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4\nhistory = 0") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        source = pin_newest(hubs)
+        hubs.advance("north", 10)
+        output("drain", hubs.folder)
+        yield hubs, source, int(output("restore", hubs.folder, source).split()[-1].strip("."))
+
+
+def test_a_restore_that_is_repeated_keeps_its_undo(restored):
+    hubs, source, undo = restored
+    digest = export(hubs, undo)
+    assert output("restore", hubs.folder, source).endswith(f"restore version {undo}.\n")
+    made = output("restore", hubs.folder, undo).split()[1]
+    assert export(hubs, made) == digest
+
+
+def test_the_source_of_a_recent_restore_can_be_pinned_again(restored):
+    hubs, source, _ = restored
+    digest = export(hubs, source)
+    output("unpin", hubs.folder, source)
+    eventually(lambda: source not in [kept["version"] for kept in history(hubs)["kept"]])
+    output("pin", hubs.folder, source)
+    output("resume", hubs.folder)
+    hubs.advance("north", 20)
+    assert export(hubs, source) == digest
+
+
+def test_a_version_is_exported_from_a_hub_that_has_reached_it(tmp_path):
+    with Hubs(tmp_path, "beat = 1") as hubs:
+        hubs.serve_all()
+        hubs.site("site", "east", values=1_000_000)
+        hubs.advance("north", 1)
+        output("drain", hubs.folder)
+        output("budget", hubs.folder, "--region=north", "--mbit-s=0.1")
+        hubs.give(*REGIONS)
+        hubs.stop("north")
+        hubs.serve("north")
+        version = eventually(lambda: hubs.status("north").get("version")) + 1
+        output("resume", hubs.folder)
+        eventually(lambda: hubs.status("east")["version"] >= version)
+        # North stays only a little behind.
+        hubs.kill("site")
+        for _ in range(10):
+            export(hubs, version)
+
+
 def test_history_is_asked_of_a_hub_that_is_not_left_behind(tmp_path):
     with Hubs(tmp_path, "beat = 0.1") as hubs:
         hubs.serve_all()

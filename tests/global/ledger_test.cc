@@ -73,6 +73,23 @@ TEST_F(LedgerTest, AnswersForEveryDeltaEvenOneThatNeverArrived) {
   EXPECT_EQ(ledger_.layout()->values(), 256);
 }
 
+TEST_F(LedgerTest, RestoringTheEndOfAnOutageEndsNoOther) {
+  proto::Manifest end = VersionOne();
+  end.mutable_rule()->set_outage(50);
+  proto::Kept& kept = *end.add_kept();
+  kept.set_version(1);
+  kept.mutable_payload();
+  ledger_.Append(end);
+  proto::Manifest restore = Next();
+  restore.mutable_payload();
+  restore.set_version(2);
+  *restore.mutable_rule() = end.rule();
+  restore.mutable_restore()->set_from(1);
+  ledger_.Append(restore);
+  EXPECT_EQ(ledger_.last_outage().version, 1);
+  EXPECT_TRUE(ledger_.last_outage().regions.contains(2));
+}
+
 TEST_F(LedgerTest, AdmitsOnlyWhatFollowsOn) {
   ASSERT_TRUE(ledger_.Admits(VersionOne()).ok());
   const auto admits = [&](const auto& change) {

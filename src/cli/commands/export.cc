@@ -85,8 +85,9 @@ Result<Source> FindSource(const ClusterFolder& cluster, const Arguments& argumen
   const Duration timeout = FromSeconds(arguments.timeout_s);
   // An older version is the same at every hub that has it.
   if (arguments.allow_old || arguments.version) {
-    const auto hub =
-        Persist(timeout, [&] { return FindServingHub(cluster, arguments.region, timeout); });
+    const auto hub = Persist(timeout, [&] {
+      return FindServingHub(cluster, arguments.region, timeout, arguments.version.value_or(0));
+    });
     HW_TRY(hub);
     return Source{hub->region};
   }

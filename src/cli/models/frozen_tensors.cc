@@ -199,6 +199,13 @@ void FrozenTensors::WarnOfMissing(const std::vector<TensorSpec>& tensors,
              file_ ? "The first weights don't have them as the sites do. Load it with strict=False "
                      "into a model that has them"
                    : advice);
+  const auto is_unsaved = [](const TensorSpec& tensor) {
+    return !tensor.fingerprint.empty() && tensor.buffer;
+  };
+  if (std::ranges::any_of(tensors, is_unsaved)) return;
+  fmt::print(stderr,
+             "note: a run from an earlier release also lists unsaved buffers there, such as RoPE's "
+             "tables, which no file needs. If a strict load passes, nothing is missing\n");
 }
 
 }  // namespace headwater

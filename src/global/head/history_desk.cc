@@ -116,6 +116,13 @@ Status HistoryDesk::CheckPin(VersionNumber version, bool held) const {
   if (reports_.rebuilds_from() == UINT64_MAX || !reports_.Reach(version))
     return Error{ErrorCode::kUnavailable, "this hub is behind; `--region` asks another"};
   if (version >= reports_.rebuilds_from()) return {};
+  // A recent restore holds on to its source's checkpoint.
+  for (VersionNumber recent = reports_.rebuilds_from(); recent <= ledger.tip().restored_at;
+       ++recent) {
+    const Result<proto::Manifest> later = ledger.Read(ledger.IndexOf(recent));
+    if (!later.ok()) return UntilRepaired(later.error());
+    if (later->has_restore() && later->restore().from() == version) return {};
+  }
   return Refusal("version {} is gone; `headwater history` lists those that are left", version);
 }
 

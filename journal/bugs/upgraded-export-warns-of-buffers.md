@@ -1,0 +1,12 @@
+# An upgraded run's export said that it lacked tensors which no file needs
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The export of a Llama was whole, but the command named its RoPE table as a missing frozen tensor, and advised `strict=False`.
+
+**Cause.** The last release's ledger doesn't tell unsaved buffers from frozen weights, and nothing else at an export does.
+
+**Fix.** Only the text: where no tensor is marked as an unsaved buffer, it says that the list may hold such, and that a strict load settles it. The name is still listed,
+so the finder's script still reports it.
+
+**Test.** `test_an_export_says_when_the_tensors_that_it_lacks_may_be_unsaved_buffers`.
