@@ -28,13 +28,22 @@ Real hubs, three sites, SGD on a linear model with a least loss of 0.0100, an ou
 A small network with Adam ends at 0.0194 with no fault, before and now (three runs each). With all links cut, its largest rise went from 7.4 times to 1.1, and its final loss from 0.0273 to 0.0212.
 With the only hub killed, that loss went from 0.0524 to 0.021.
 
-**Open.** With Adam, sites whose own hub was killed still see their loss rise 2 to 5 times for up to three steps. One site in five runs saw 25 times, where all saw 80 before. The cause wasn't traced.
-A likely one is that a site adds its own unsettled steps to a model that has the same progress from its peers, which `Rejoining.KnownBugASiteDoesNotDoubleTheProgressOfAnOutage` shows by itself.
+**What was left under Adam** had four causes. They were traced by logging every site's loss at every step, on real hubs with a small network.
+
+| Fault | Cause | Fix | Largest rise before | Now |
+|---|---|---|---|---|
+| The only hub is killed for 500 steps | A site added its own long work to a model that had a peer's | It merges nothing until a model holds that work | 19 times | 1.0 |
+| One region is cut off for over 39 versions | Its hub dropped the work, and put its sites back on the version from before the cut | R stays while the hub passes versions that are too old | 8 to 12 | 1.0 |
+| One region is away for 15 to 35 versions | Its hub adopted old versions on its way, with its own work on top in full | It passes over versions that its region has outrun | 19 to 28 | 1.4 |
+| One hub is killed while versions grow longer | [Its return passed for an outage](return-passes-for-outage.md) | The ledger decides | 11 to 21 | 1.6 |
+
+A region now also ages a long update by an outage that it missed, as the leader does, since it would otherwise fold that in full. No run showed this one.
 
 **A mistake.** At first a delta was long by its steps alone. The first deltas of a region with far faster steps then passed for an outage, and were applied in full.
 It must now also have taken four times the usual period, and over 2 s.
+An outage that is shorter than that, or than 45 steps, is ordinary late work. In a network whose loss fell fourfold in 100 steps of 15 ms, that still raised a site's loss up to 2.4 times.
 
-**Test.** `tests/python/test_outages.py`, the last three tests of `Weighing`, and `OpenDeltaTest.SitesThat*`. The simulator's checker now allows a carry in the version that ends an outage,
+**Test.** `tests/python/test_outages.py`, `Weighing`, `Rejoining` in `tests/region` and `tests/pace`, and `OpenDeltaTest.*Outage*`. The simulator's checker now allows a carry in the version that ends an outage,
 and that one further discount. The lab's replay leaves an update of over 128 steps unwhitened.
 
 **Cost.** The first version after an outage waits up to 2 s for more regions, and has 8 bits a value: 7 periods on a link that allows 1.2. A region or site that misses it keeps

@@ -51,6 +51,7 @@ class Study {
         const Panel& panel = panels[index % panels.size()];
         RoundStep(region, panel, published[region], rule.gain(), panel.values.Of(steps[region]));
       });
+      rule.SetStepSize(StepSize(sites_.back(), published.back()));
       rule.CloseRound(now, steps);
       ParallelFor(settings_.threads, published.size(),
                   [&](std::size_t region) { Publish(rule.regional(region), published[region]); });
@@ -135,6 +136,12 @@ class Study {
     if (!lossy()) return;
     Subtract(site.values, regional, site.unsent);
     LeaveCodingError(settings_.lan_bits, site.unsent);
+  }
+
+  static double StepSize(const Site& site, const Floats& regional) {
+    Floats update(regional.size());
+    Subtract(site.values, regional, update);
+    return std::sqrt(SumOfSquares(update)) / std::max(1, site.fresh_steps);
   }
 
   // Returns how many steps that took.

@@ -134,8 +134,9 @@ void UpdateRule::Seal(double now, bool closing) {
   SetArithmetic(++versions_, last_rule_, flight.rule);
   last_rule_ = flight.rule;
   const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
-  flight.run = {before.steps + steps,
-                FollowDrift(before.drift, LowerMedian(drifts), steps, LowerMedian(alignments))};
+  flight.run = {
+      before.steps + steps,
+      FollowDrift(before.drift, {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_})};
   flights_.push_back(std::move(flight));
   bits_ += bits;
 }

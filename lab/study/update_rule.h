@@ -18,6 +18,8 @@ class UpdateRule {
 
   // Closes a round in every region at `now`, after all that the hubs did since the last one.
   void CloseRound(double now, const std::vector<Floats>& steps);
+  // Of a typical site's step, which the adaptive beat heeds.
+  void SetStepSize(double size) { step_size_ = size; }
   // The sites have left. Acknowledges their last work, and then the closing version.
   void Close();
 
@@ -73,6 +75,7 @@ class UpdateRule {
   std::uint64_t versions_ = 0;
   RunSoFar run_;
   float gain_ = 1;
+  double step_size_ = 0;
   double bits_ = 0;
 };
 

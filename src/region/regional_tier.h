@@ -106,6 +106,10 @@ class RegionalTier {
   [[nodiscard]] virtual std::optional<std::uint64_t> OpenBase() const = 0;
   // Its ClosedDelta::counted_steps so far.
   [[nodiscard]] virtual double OpenSteps() const = 0;
+  // And the time of each.
+  [[nodiscard]] virtual double OpenStepS() const = 0;
+  // The newest version that ended an outage without this region, and that outage's length.
+  virtual void SetMissedOutage(std::uint64_t /*version*/, std::uint64_t /*length*/) {}
 
   // Once held(), no stripe is in a pass that the region ordered, all have made the same ones, and
   // no other begins until Release. That is what makes a delta the same updates on every stripe.

@@ -96,6 +96,15 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return region_.model().open_steps();
   }
 
+  [[nodiscard]] double OpenStepS() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.model().open_step_s();
+  }
+
+  void SetMissedOutage(std::uint64_t version, std::uint64_t length) override {
+    Tell([&](Instant) { region_.SetMissedOutage(version, length); });
+  }
+
   void SetIntake(Intake intake) override {
     Tell([&](Instant now) { region_.SetIntake(intake, now); });
   }

@@ -20,9 +20,13 @@ constexpr double LengthOf(double steps, double usual_steps) {
   return usual_steps > 0 && steps > std::max(kLongSteps, 4 * usual_steps) ? steps / usual_steps : 0;
 }
 
-constexpr bool TookLong(double took_s, double usual_s = 0) {
-  return took_s > std::max(2.0, 4 * usual_s);
+// What counts as usual after this work. An outage must not become the usual, but a new pace must.
+constexpr double UsualAfter(double steps, double length) {
+  return steps / std::max(1.0, length / 4);
 }
+
+// A busy machine stalls for less.
+constexpr bool TookLong(double took_s) { return took_s > 2; }
 
 // The version that ended an outage.
 struct Outage {

@@ -34,7 +34,8 @@ class Weighing : public testing::Test {
 
   void Elect() { leader_.emplace(config_, ledger_, ++ballot_, SlicePlan(), now_); }
 
-  void Seal(RegionId region, float size = 1, float steps = 4, std::uint64_t age = 0) {
+  proto::DeltaHeader& Seal(RegionId region, float size = 1, float steps = 4,
+                           std::uint64_t age = 0) {
     proto::DeltaHeader& delta = sealed_[region].emplace_back();
     *delta.mutable_id() = ToProto(DeltaId{region, 1, ++sequences_[region]});
     delta.set_base(version() - age);
@@ -45,6 +46,7 @@ class Weighing : public testing::Test {
     delta.set_step_seconds(0.25);
     delta.set_drift(size);
     delta.set_length(static_cast<float>(LengthOf(steps, 4)));
+    return delta;
   }
 
   proto::Manifest Usual() {
@@ -182,6 +184,27 @@ TEST_F(Weighing, ARegionThatWasCutOffAloneIsOnlyDiscounted) {
   const proto::Manifest manifest = Next();
   EXPECT_THAT(SharesOf(manifest), ElementsAre(kThird, kThird, FloatNear(5.0F / 30 / 3, 1e-4)));
   EXPECT_GT(manifest.rule().momentum(), 0);
+}
+
+TEST_F(Weighing, ARegionThatMissedVersionsOfThriceTheLengthEndsNoOutage) {
+  for (int version = 0; version < 10; ++version) {
+    Seal(0, 3, 12);
+    Seal(1, 3, 12);
+    Next();
+  }
+  Seal(2, 10, 120, 10);
+  EXPECT_GT(Next().rule().momentum(), 0);
+}
+
+TEST_F(Weighing, WorkThatItsRegionRebasedEndsNoOutage) {
+  Seal(0);
+  Seal(1);
+  proto::DeltaHeader::Rebased& rebased = *Seal(2, 10, 48).add_rebased();
+  rebased.set_trained_from(version() - 20);
+  rebased.set_age(20);
+  const proto::Manifest manifest = Next();
+  EXPECT_THAT(SharesOf(manifest), testing::Each(kThird));
+  EXPECT_EQ(Usual().rule().outage(), 0);
 }
 
 }  // namespace

@@ -97,6 +97,13 @@ void PacedRun::Restart(RegionId region, double after_s) {
   world_.After(FromSeconds(after_s), [this, region] { Start(region); });
 }
 
+void PacedRun::EditModel(RegionId region, const std::function<void(std::span<float>)>& edit) {
+  RegionalStripe& stripe =
+      static_cast<WholeHub&>(*world_.machine(region).process).region().stripe(0);
+  stripe.Edit(TilesOf(*layout_), [&](const Tile& /*tile*/, std::span<float> /*progress*/,
+                                     std::span<float> model) { edit(model); });
+}
+
 RegionId PacedRun::leader() { return world_.machine(0).process->agreement().leader().value(); }
 
 Head& PacedRun::head(RegionId region) {

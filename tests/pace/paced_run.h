@@ -2,6 +2,8 @@
 // bytes that real ones would.
 #pragma once
 
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "base/layout.h"
@@ -36,6 +38,8 @@ class PacedRun {
   // Its sites stay, and take no more steps.
   void Hang(RegionId region) { world_.machine(region).hung_until = Instant::max(); }
   void Restart(RegionId region, double after_s);
+  // Calls `edit` on each tile of the model that its sites train from.
+  void EditModel(RegionId region, const std::function<void(std::span<float>)>& edit);
 
   [[nodiscard]] RegionId leader();
   [[nodiscard]] Head& head(RegionId region);

@@ -112,12 +112,26 @@ TEST_F(OpenDeltaTest, SitesThatReturnOneByOneAddTheProgressOfAnOutageOnce) {
   EXPECT_NEAR(delta_.Close(50).counted_steps, 1000, 20);
 }
 
+TEST_F(OpenDeltaTest, ASiteThatIsLaterByHalfOfTheOutageDoesNotAddItAgain) {
+  Round({LongUpdateOf("first")}, 50);
+  SiteUpdate late = LongUpdateOf("second");
+  late.steps = 1500;
+  const Instant now = Instant() + FromSeconds(500 * late.step_s);
+  delta_.Enter({&late, 1}, 50, now);
+  EXPECT_LT(delta_.EndRound(50, 1, now).outcomes[0].share, 0.02);
+}
+
 TEST_F(OpenDeltaTest, SitesThatAreKnownToReturnWaitForEachOtherAndCountInFull) {
   Round({UpdateOf("first", 50), UpdateOf("second", 50)}, 50);
   const std::vector both{LongUpdateOf("first"), LongUpdateOf("second")};
   EXPECT_EQ(delta_.FindSuspects(std::span(both).first(1), {}), std::vector{true});
   EXPECT_EQ(delta_.FindSuspects(both, {}), (std::vector{false, false}));
   for (const SiteUpdate& update : both) EXPECT_FLOAT_EQ(Round({update}, 50)[0].share, 0.5F);
+}
+
+TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {
+  delta_.SetMissedOutage(52, 96);
+  EXPECT_FLOAT_EQ(Round({LongUpdateOf("late")}, 52)[0].share, 0.05F);
 }
 
 TEST_F(OpenDeltaTest, KnownBugTheRegionMakesNoMoreStepsThanSitesThatPauseInTurn) {

@@ -35,6 +35,7 @@ class MarkingRegion : public SimRegion {
   }
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
   [[nodiscard]] double OpenSteps() const override { return open_ ? open_->steps : 0; }
+  [[nodiscard]] double OpenStepS() const override { return open_ ? open_->stride.step_s : 1; }
   void SetIntake(Intake intake) override { resting_ = intake != Intake::kAll; }
   [[nodiscard]] bool at_rest() const override { return resting_ && folds_under_way_ == 0; }
   void Hold() override { hold_ = true; }

@@ -38,6 +38,10 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   [[nodiscard]] bool at_rest() const override { return region_.at_rest(world().now()); }
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
   [[nodiscard]] double OpenSteps() const override { return region_.model().open_steps(); }
+  [[nodiscard]] double OpenStepS() const override { return region_.model().open_step_s(); }
+  void SetMissedOutage(std::uint64_t version, std::uint64_t length) override {
+    region_.SetMissedOutage(version, length);
+  }
   void Hold() override { region_.Hold(); }
   [[nodiscard]] bool held() const override { return region_.held(); }
   void Release() override { region_.Release(); }

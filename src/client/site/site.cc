@@ -18,6 +18,7 @@
 #include "client/site/peers.h"
 #include "client/site/trail.h"
 #include "work/health.h"
+#include "work/outage.h"
 
 namespace headwater {
 namespace {
@@ -143,7 +144,9 @@ class TrainingSite final : public Site {
     LookForLoad();
     const bool in_doubt = trail_ && trail_->in_doubt();
     return exchange_->With([&](const View& view) {
-      return StepPlan{.merge = weights_->can_merge(),
+      // After long work alone, the site has much the same progress as its peers, whose model would
+      // add it a second time. So that waits until it holds this work too.
+      return StepPlan{.merge = Length() == 0 && weights_->can_merge(long_update_),
                       .seal = view.session.wants_seal() && !in_doubt,
                       .refused_update = view.session.reset_due()};
     });
@@ -288,6 +291,12 @@ class TrainingSite final : public Site {
       work_.decay[in_layout_[index]] += left[index];
   }
 
+  [[nodiscard]] double TrainedSteps() const {
+    return static_cast<double>(work_.steps - work_.empty_steps);
+  }
+
+  [[nodiscard]] double Length() const { return LengthOf(TrainedSteps(), usual_steps_); }
+
   void StartNewWork() {
     work_ = {.first_step = work_.first_step + work_.steps, .base_version = merged_version_};
   }
@@ -304,6 +313,7 @@ class TrainingSite final : public Site {
     merged_version_ = AppliedVersion();
     weights_->Reset();
     if (trail_) trail_->AfterReset();
+    long_update_ = 0;
     StartNewWork();
   }
 
@@ -314,6 +324,9 @@ class TrainingSite final : public Site {
     work_.unit = unit_;
     work_.batches.assign(batches_.begin(), batches_.end());
     seal_ = exchange_->Seal(work_, /*hurry=*/!overlap);
+    ++updates_;
+    if (Length() > 0) long_update_ = updates_;
+    usual_steps_ = UsualAfter(TrainedSteps(), Length());
     dropped_ = {};
     StartNewWork();
     if (!overlap) FinishSeal();
@@ -383,6 +396,9 @@ class TrainingSite final : public Site {
   Status dropped_;  // Why steps that came after the newest update will be in none.
   std::future<void> seal_;
   std::uint64_t merged_version_ = 0;
+  std::uint64_t updates_ = 0;
+  std::uint64_t long_update_ = 0;  // The newest.
+  double usual_steps_ = 1;         // Of an update.
   float noise_ = 0;
   Unit unit_ = Unit::kTokens;
   std::set<std::uint32_t> batches_;

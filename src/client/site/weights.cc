@@ -119,6 +119,7 @@ void Weights::Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled) 
   const std::scoped_lock lock(unmerged_mutex_);
   unmerged_ = std::move(changes);
   can_merge_ = true;
+  settled_ = settled;
 }
 
 Changes Weights::TakeUnmerged() {

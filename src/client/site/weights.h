@@ -38,7 +38,10 @@ class Weights {
 
   // From any thread.
   std::shared_ptr<CodedVector> RoomForModel(Codec codec) { return models_.Get(codec); }
-  [[nodiscard]] bool can_merge() const { return can_merge_; }
+  // Whether a model waits, and the updates up to `settled` are in it or refused.
+  [[nodiscard]] bool can_merge(std::uint64_t settled = 0) const {
+    return settled_ >= settled && can_merge_;
+  }
   // Words to add to a refusal, if what was sent since the last Reset wasn't finite.
   [[nodiscard]] std::string NameWhatWasNotFinite() const;
 
@@ -88,6 +91,7 @@ class Weights {
   std::mutex unmerged_mutex_;  // Never held through a pass.
   Changes unmerged_;           // What x lacks.
   std::atomic<bool> can_merge_ = false;
+  std::atomic<std::uint64_t> settled_ = 0;
 };
 
 }  // namespace headwater

@@ -143,7 +143,9 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
 }
 
 void Contributor::TellOutlook() {
-  orders_.SetOutlook(long_work_.Outlook(region_.OpenSteps(), region_.OpenBase()));
+  const VersionNumber newest =
+      std::max<VersionNumber>(context_.ledger.version().value_or(0), agenda_.chosen_version());
+  orders_.SetOutlook(long_work_.Review(newest));
 }
 
 // The newer of the hub's own version and its sketch, but none before the region's. A sketch goes by
@@ -171,13 +173,17 @@ bool Contributor::TooOldNow(VersionNumber base) const {
   return TooOld(base, next_version - 1, context_.config.max_staleness);
 }
 
-// A hub that is far behind passes over versions on which no work could count. But it drops such
-// work as it goes, so that its sites soon hear that they train for nothing. And no site can join
-// before the first.
+// A hub that is far behind passes over versions on which no work could count, and those that its
+// region has outrun. But it drops such work as it goes, so that its sites soon hear that they train
+// for nothing. And no site can join before the first.
 bool Contributor::AdoptionIsDue(const std::optional<Version>& version, bool from_sketch) const {
   if (!version || context_.now() < adopt_at_) return false;
   const bool is_new = version != adopted_ || start_anew_ || (on_sketch_ && !from_sketch);
-  if (!adopted_ || (is_new && !TooOldNow(version->number))) return true;
+  if (!adopted_) return true;
+  if (!TooOldNow(version->number)) {
+    if (!start_anew_ && long_work_.Outran(version->number)) return false;
+    if (is_new) return true;
+  }
   return open_base_ && TooOldNow(*open_base_) && context_.now() >= drop_at_;
 }
 
@@ -231,6 +237,8 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
   if (from_sketch) task.mutable_adopt()->set_sketched(version.number);
   task.mutable_adopt()->set_discard(discard || drop_rest);
   task.mutable_adopt()->set_anew(move == RegionalTier::Move::kAnew);
+  task.mutable_adopt()->set_passing(discard && move == RegionalTier::Move::kOn &&
+                                    TooOldNow(version.number));
   orders_.SetTask(std::move(task));
 }
 
@@ -287,9 +295,7 @@ void Contributor::Seal() {
   sealed_at_ = adopted_->number;
   const VersionNumber parent = agenda_.next_version() - 1;
   // What the codec leaves of an outage's work would be as large as many versions.
-  const bool in_full =
-      !open_base_ ||
-      long_work_.Of(long_work_.Open(region_.OpenSteps(), *open_base_), parent).ends_outage;
+  const bool in_full = !open_base_ || long_work_.Of(long_work_.Open(), parent).ends_outage;
   const double bits = in_full ? std::max(agenda_.bits(), kClosingBits) : agenda_.bits();
   const ClosedDelta work = region_.Close(Codec{.bits = bits, .least_error = agenda_.least_error()});
   const LongWork::Work sealed = long_work_.OnSeal(work);

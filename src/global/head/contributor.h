@@ -101,7 +101,7 @@ class Contributor {
   std::uint64_t settled_sequence_ = 0;
   std::optional<VersionNumber> sealed_at_;  // The region's version, when it last sealed.
   std::optional<float> last_share_;         // Of its last delta, until a closing one has followed.
-  LongWork long_work_{context_};
+  LongWork long_work_{context_, region_};
 
   std::optional<Instant> holding_since_;
   std::optional<Task> task_;

@@ -1,71 +1,66 @@
 #include "global/head/long_work.h"
 
 #include <algorithm>
-#include <vector>
 
-#include "base/median.h"
+#include "global/leader/reunion.h"
 
 namespace headwater {
-namespace {
-
-// In whole seconds, as the ledger has its times.
-double UsualPeriodS(const Ledger& ledger) {
-  constexpr VersionNumber kVersions = 8;
-  const VersionNumber newest = ledger.version().value();
-  std::vector<double> periods;
-  std::optional<double> before;
-  for (VersionNumber version = newest - std::min(newest, kVersions); version <= newest; ++version) {
-    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
-    if (!manifest.ok()) continue;
-    const auto time_s = static_cast<double>(manifest->time_s());
-    if (before) periods.push_back(time_s - *before);
-    before = time_s;
-  }
-  return LowerMedian(std::move(periods));
-}
-
-}  // namespace
 
 void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
   const Ledger& ledger = context_.ledger;
   adopted_ = version;
-  version_steps_ = ledger.at(ledger.IndexOf(ledger.version().value())).drift().version_steps();
+  drift_ = ledger.at(ledger.IndexOf(ledger.version().value())).drift();
   if (sealed_ && sealed_->sequence <= settled_sequence) sealed_.reset();
+  const Outage& last = ledger.last_outage();
+  if (last.version > 0 && !last.regions.contains(context_.self)) {
+    region_.SetMissedOutage(last.version, static_cast<std::uint64_t>(last.length));
+  }
 }
 
 LongWork::Work LongWork::OnSeal(const ClosedDelta& delta) {
-  Work work{Length(delta.counted_steps), delta.base, delta.sequence};
-  // A site that is far faster than the run also makes many steps, but in the usual time.
-  const double took_s = delta.counted_steps * delta.stride.step_s;
-  if (work.length > 0 && !TookLong(took_s, UsualPeriodS(context_.ledger))) work.length = 0;
+  const Work work{Length(delta.counted_steps, delta.stride.step_s), delta.base,
+                  delta.counted_steps * delta.stride.step_s, delta.sequence};
   if (work.length > 0) sealed_ = work;
-  // An outage must not become the usual, but a new pace must.
-  own_steps_ = delta.counted_steps / std::max(1.0, work.length / 4);
+  own_steps_ = UsualAfter(delta.counted_steps, work.length);
   return work;
 }
 
-Prospect LongWork::Of(const Work& work, VersionNumber parent) const {
-  return ProspectOf(context_.self, work.length, work.base, parent, context_.ledger.last_outage(),
-                    context_.config.max_staleness);
-}
-
-proto::Outlook LongWork::Outlook(double open_steps, std::optional<VersionNumber> open_base) const {
-  const Work work = sealed_.value_or(Open(open_steps, open_base.value_or(adopted_)));
+proto::Outlook LongWork::Review(VersionNumber newest) {
+  const std::uint64_t max_staleness = context_.config.max_staleness;
+  newest_ = newest;
+  const Work work = sealed_.value_or(Open());
   proto::Outlook outlook;
   if (work.length == 0) return outlook;
-  const Prospect prospect = Of(work, adopted_);
+  if (reached_ <= adopted_ && adopted_ + max_staleness < newest) {
+    reached_ = work.base + static_cast<VersionNumber>(work.length);
+  }
+  const Prospect prospect = Of(work, newest);
   outlook.set_outage(prospect.ends_outage);
   // A stripe leaves a sealed delta out of R by itself, once that is stale.
-  const double for_age =
-      sealed_ ? 1 : Discount(AgeOf(work.base, adopted_), context_.config.max_staleness);
+  const double for_age = sealed_ ? 1 : Discount(AgeOf(work.base, newest), max_staleness);
   const double discount = std::min(prospect.discount, for_age);
   if (!prospect.ends_outage && discount < 1) outlook.set_discount(static_cast<float>(discount));
   return outlook;
 }
 
-// A user's own rule holds for every version.
-double LongWork::Length(double steps) const {
-  return context_.config.whitens() ? LengthOf(steps, std::max(version_steps_, own_steps_)) : 0;
+LongWork::Work LongWork::Open() const {
+  const double steps = region_.OpenSteps();
+  const double step_s = region_.OpenStepS();
+  return {Length(steps, step_s), region_.OpenBase().value_or(adopted_), steps * step_s};
+}
+
+Prospect LongWork::Of(const Work& work, VersionNumber parent) const {
+  if (work.length == 0 || RunWentOn(context_.ledger, work.base, work.took_s)) return {};
+  return ProspectOf(context_.self, work.length, work.base, parent, context_.ledger.last_outage(),
+                    context_.config.max_staleness);
+}
+
+// A user's own rule holds for every version. A region that is faster than the run also makes many
+// steps, but in the usual time.
+double LongWork::Length(double steps, double step_s) const {
+  if (!context_.config.whitens() || !TookLong(steps * step_s)) return 0;
+  return LengthOf(steps, std::max<double>({drift_.version_steps(), own_steps_,
+                                           drift_.version_seconds() / step_s}));
 }
 
 }  // namespace headwater

@@ -16,28 +16,35 @@ class LongWork {
   struct Work {
     double length = 0;  // As in work/outage.h.
     VersionNumber base = 0;
+    double took_s = 0;
     std::uint64_t sequence = 0;
   };
 
-  explicit LongWork(const HeadContext& context) : context_(context) {}
+  LongWork(const HeadContext& context, RegionalTier& region) : context_(context), region_(region) {}
 
   // The region moves onto `version`, which has settled its deltas up to `settled_sequence`.
   void OnAdopt(VersionNumber version, std::uint64_t settled_sequence);
   Work OnSeal(const ClosedDelta& delta);
+  // For the sealed work and the open delta, while the run is at version `newest`.
+  proto::Outlook Review(VersionNumber newest);
 
-  [[nodiscard]] Work Open(double steps, VersionNumber base) const { return {Length(steps), base}; }
+  [[nodiscard]] Work Open() const;
   [[nodiscard]] Prospect Of(const Work& work, VersionNumber parent) const;
-  // For the sealed work, and an open delta of these steps.
-  [[nodiscard]] proto::Outlook Outlook(double open_steps,
-                                       std::optional<VersionNumber> open_base) const;
+  // Whether the hub is catching up through this version, and the region got further by itself.
+  [[nodiscard]] bool Outran(VersionNumber version) const {
+    return version < reached_ && version + context_.config.max_staleness < newest_;
+  }
 
  private:
-  [[nodiscard]] double Length(double steps) const;
+  [[nodiscard]] double Length(double steps, double step_s) const;
 
   const HeadContext& context_;
+  RegionalTier& region_;
   VersionNumber adopted_ = 0;
-  double version_steps_ = 0;
-  double own_steps_ = 0;        // A fast region's deltas usually have more.
+  VersionNumber newest_ = 0;
+  VersionNumber reached_ = 0;   // About as far as the region had got when it heard of the others.
+  proto::Drift drift_;          // Of the run.
+  double own_steps_ = 0;        // A region's deltas may usually have more than a version.
   std::optional<Work> sealed_;  // The newest long delta, until it is settled.
 };
 

@@ -22,30 +22,41 @@ constexpr double kUndoingBelow = -0.01;
 constexpr double kAlignmentSmoothing = 0.3;
 constexpr double kRecoverySmoothing = 0.03;
 
+// Drift also falls with the period and with the sites' agreement, so their steps must have shrunk.
 double Stretch(const proto::Drift& drift) {
   if (drift.recent() <= 0) return 1;
-  const double fall = kStretchBelow * drift.peak() / drift.recent();
-  return std::clamp(std::pow(fall, kStretchPower), 1.0, kMostStretch);
+  double fall = drift.peak() / drift.recent();
+  if (drift.step_recent() > 0)
+    fall = std::min<double>(fall, drift.step_peak() / drift.step_recent());
+  return std::clamp(std::pow(kStretchBelow * fall, kStretchPower), 1.0, kMostStretch);
+}
+
+double Usual(double before, double length) {
+  return before > 0 ? std::lerp(before, length, kLengthSmoothing) : length;
 }
 
 }  // namespace
 
 double UsualSteps(const proto::Drift& before, double steps) {
-  if (before.version_steps() <= 0) return steps;
-  return std::lerp(before.version_steps(), steps, kLengthSmoothing);
+  return Usual(before.version_steps(), steps);
 }
 
-proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps, double alignment) {
+proto::Drift FollowDrift(const proto::Drift& before, const TypicalDelta& delta) {
+  const auto [drift, steps, alignment, step_size, step_s] = delta;
   if (steps <= 0) return before;
   const double sample = drift / std::sqrt(std::max(steps, 1.0));
   proto::Drift after;
-  const auto follow = [steps](double mean, double value, double memory_steps) {
+  const auto follow = [steps = steps](double mean, double value, double memory_steps) {
     return static_cast<float>(std::lerp(value, mean, std::exp(-steps / memory_steps)));
   };
   after.set_recent(follow(before.recent(), sample, kRecentSteps));
   after.set_lasting(follow(before.lasting(), after.recent(), kLastingSteps));
   after.set_version_steps(static_cast<float>(UsualSteps(before, steps)));
   after.set_peak(std::max(before.peak(), after.lasting()));
+  after.set_step_recent(follow(before.step_recent(), step_size, kRecentSteps));
+  after.set_step_lasting(follow(before.step_lasting(), after.step_recent(), kLastingSteps));
+  after.set_step_peak(std::max(before.step_peak(), after.step_lasting()));
+  after.set_version_seconds(static_cast<float>(Usual(before.version_seconds(), steps * step_s)));
   // Less noise ends the undoing that called for it, so it would come and go if this rose as fast.
   const bool recovers = UndoesNoise(before) && alignment > before.alignment();
   after.set_alignment(static_cast<float>(std::lerp(

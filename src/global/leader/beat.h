@@ -8,9 +8,17 @@ namespace headwater {
 
 // The steps that a version usually holds, now that one more has `steps`.
 double UsualSteps(const proto::Drift& before, double steps);
-// Takes in a version whose deltas moved a typical weight by `drift` in `steps` steps.
-proto::Drift FollowDrift(const proto::Drift& before, double drift, double steps,
-                         double alignment = 0);
+
+// Of a version.
+struct TypicalDelta {
+  double drift = 0;  // What it moved a typical weight by.
+  double steps = 0;
+  double alignment = 0;
+  double step_size = 0;  // At its sites.
+  double step_s = 0;
+};
+
+proto::Drift FollowDrift(const proto::Drift& before, const TypicalDelta& delta);
 
 // With fewer, what the codec holds back delays the work more than the shorter period gains.
 inline constexpr double kFewestBits = 1.2;

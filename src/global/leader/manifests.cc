@@ -1,10 +1,12 @@
 #include "global/leader/manifests.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/convert.h"
 #include "base/median.h"
 #include "global/leader/beat.h"
+#include "global/leader/shares.h"
 #include "global/leader/update_rule.h"
 #include "work/cutback.h"
 #include "work/lateness.h"
@@ -21,6 +23,19 @@ proto::Judgement& AddJudgement(const proto::DeltaHeader& delta, proto::Manifest&
   return judgement;
 }
 
+TypicalDelta TypicalOf(std::span<const proto::DeltaHeader> deltas) {
+  const auto median = [deltas](auto field) {
+    std::vector<double> values;
+    for (const proto::DeltaHeader& delta : deltas) values.push_back(std::invoke(field, delta));
+    return LowerMedian(std::move(values));
+  };
+  return {.drift = median(&proto::DeltaHeader::drift),
+          .steps = median(&proto::DeltaHeader::steps),
+          .alignment = median(&proto::DeltaHeader::alignment),
+          .step_size = median([](const proto::DeltaHeader& delta) { return delta.tally().size(); }),
+          .step_s = median(&proto::DeltaHeader::step_seconds)};
+}
+
 }  // namespace
 
 proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
@@ -28,9 +43,6 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
   proto::Manifest manifest;
   *manifest.mutable_payload() = std::move(step);
   manifest.set_version(cut.cut().version());
-  std::vector<double> steps;
-  std::vector<double> drifts;
-  std::vector<double> alignments;
   for (const proto::DeltaHeader& delta : cut.deltas()) {
     const float share = cut.cut().shares(manifest.judgements_size());
     proto::Judgement& judgement = AddJudgement(delta, manifest);
@@ -45,18 +57,12 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
       judgement.set_trained_from(delta.base());
       judgement.set_base(manifest.version() - 1);
     }
-
-    steps.push_back(delta.steps());
-    drifts.push_back(delta.drift());
-    alignments.push_back(delta.alignment());
   }
   manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
   *manifest.mutable_rule() = cut.cut().rule();
   // An outage says nothing of the usual version.
   *manifest.mutable_drift() =
-      manifest.rule().outage() > 0
-          ? drift
-          : FollowDrift(drift, LowerMedian(drifts), LowerMedian(steps), LowerMedian(alignments));
+      manifest.rule().outage() > 0 ? drift : FollowDrift(drift, TypicalOf(cut.deltas()));
   return manifest;
 }
 
@@ -65,11 +71,9 @@ std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& d
                                                      std::uint64_t max_staleness) {
   if (delta.base() < ledger.tip().restored_at) return proto::Judgement::RESTORED;
   if (delta.withdrawn()) return delta.cause();
-  std::uint64_t oldest = delta.base();
-  for (const auto& rebased : delta.rebased()) oldest = std::min(oldest, rebased.trained_from());
   // A leader's ledger has every version that any hub has shown, so a later one is another
   // history's.
-  if (delta.base() >= ledger.tip().versions || TooOld(oldest, parent, max_staleness)) {
+  if (delta.base() >= ledger.tip().versions || TooOld(OldestBase(delta), parent, max_staleness)) {
     return proto::Judgement::STALE;
   }
   return std::nullopt;

@@ -9,6 +9,17 @@ constexpr double kPatienceS = 2;
 
 }  // namespace
 
+bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s) {
+  const VersionNumber newest = ledger.version().value();
+  // An outage that has ended since is for ProspectOf to judge.
+  if (base >= newest || base < ledger.last_outage().version) return false;
+  const Result<Progress> then = ledger.ProgressAt(base);
+  if (!then.ok()) return true;
+  const proto::Drift usual = ledger.at(ledger.IndexOf(newest)).drift();
+  return 2 * (ledger.progress().steps - then->steps) * usual.version_seconds() >
+         took_s * usual.version_steps();
+}
+
 std::vector<RegionId> Reunion::Pick(const Due& due, double version_s, Instant now) {
   if (due.of_outage.empty()) {
     if (!due.others.empty()) *this = {};

@@ -7,8 +7,13 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "ledger/ledger.h"
 
 namespace headwater {
+
+// Whether the versions since `base` hold training for half of the time that some work took. It then
+// ends no outage, whatever its region's pace and however long those versions were.
+bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s);
 
 class Reunion {
  public:

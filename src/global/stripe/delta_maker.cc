@@ -29,6 +29,7 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
                        const std::shared_ptr<const Layout>& whole_layout, const Digest& step,
                        const proto::OuterRule& rule, const std::optional<Sketched>& sketch) {
   rule_ = rule;
+  passing_ = adopt.passing();
   if (adopt.anew()) region_.Reset(whole_layout);
   if (adopt.anew() || adopt.discard()) predictor_.Forget();
   // The default rule has no momentum only in single versions, whose gain says nothing of the next.
@@ -51,6 +52,8 @@ void DeltaMaker::Preview(const std::vector<ComingStep>& coming, std::uint64_t ch
   Revise();
 }
 
-void DeltaMaker::Revise() { predictor_.Revise(std::bind_front(&RegionalStripe::Edit, &region_)); }
+void DeltaMaker::Revise() {
+  if (!passing_) predictor_.Revise(std::bind_front(&RegionalStripe::Edit, &region_));
+}
 
 }  // namespace headwater

@@ -35,6 +35,7 @@ class DeltaMaker {
   const GlobalModel& model_;
   RegionalStripe& region_;
   Predictor predictor_;
+  bool passing_ = false;   // As in the last Adopt.
   proto::OuterRule rule_;  // Of the last version that was adopted.
 };
 

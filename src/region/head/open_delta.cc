@@ -139,7 +139,9 @@ bool OpenDelta::AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate
 // age, and takes off the rest if the update turns out to be older.
 void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
   const std::uint64_t base = entry.update.base_version;
-  const std::uint64_t age = AgeOf(base, open_ ? began_at_ : version) + lag_;
+  const bool missed = IsLong(entry.update) && base < missed_.version && missed_.version <= version;
+  const std::uint64_t age =
+      AgeOf(base, open_ ? began_at_ : version) + lag_ + (missed ? missed_.length : 0);
   if (base < restore_.version) {
     entry.refusal = fmt::format(
         "it is from before a restore: it was trained from version {}, and version {} took the run "
@@ -173,10 +175,14 @@ bool OpenDelta::IsLong(const SiteUpdate& update) const {
   return whitens_ && steps > long_steps_ && TookLong(steps * update.step_s);
 }
 
-// Whether most of its steps were made before the reunion began.
+// Whether it has long work from before the reunion began. If all of its site's updates are long,
+// that must be most of it.
 bool OpenDelta::Rejoins(const SiteUpdate& update, Instant now) const {
-  return reunion_ &&
-         4 * ToSeconds(now - reunion_->began) < static_cast<double>(update.steps) * update.step_s;
+  if (!reunion_) return false;
+  const auto steps = static_cast<double>(update.steps);
+  const double since = ToSeconds(now - reunion_->began) / update.step_s;
+  return 4 * since < steps ||
+         (steps - since > long_steps_ && !last_was_long_.contains(update.site));
 }
 
 OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Instant now) {
@@ -186,11 +192,12 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   unclaimed_s_ = say ? unclaimed_s_ + seconds : 0;
   Round round{.scale = say ? say->scale() : 0};
   for (Entry& entry : std::exchange(round_, {})) {
-    last_was_long_.erase(entry.update.site);
     if (entry.refusal.empty() && IsLong(entry.update)) {
-      last_was_long_.insert(entry.update.site);
       if (!Rejoins(entry.update, now)) reunion_ = {now};
       reunion_.value().share += entry.factor() * round.scale;
+      last_was_long_.insert(entry.update.site);
+    } else {
+      last_was_long_.erase(entry.update.site);
     }
     round.outcomes.push_back(entry.refusal.empty()
                                  ? Take(entry, round.scale, version)

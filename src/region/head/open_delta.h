@@ -40,6 +40,8 @@ class OpenDelta {
   // So is work that was promised to an earlier incarnation.
   void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
   void SetWeights(double size) { weights_ = size; }
+  // Long work from before that version is older by `length`.
+  void SetMissedOutage(std::uint64_t version, std::uint64_t length) { missed_ = {version, length}; }
 
   // Adds updates to the open round. Those without a weight are refused.
   std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
@@ -63,6 +65,7 @@ class OpenDelta {
   // Empty until it holds an update.
   [[nodiscard]] std::optional<std::uint64_t> base() const;
   [[nodiscard]] double counted_steps() const { return open_ ? open_->counted_steps : 0; }
+  [[nodiscard]] double step_s() const { return open_ ? open_->stride.step_s : 1; }
 
  private:
   // An update of the open round.
@@ -105,6 +108,10 @@ class OpenDelta {
   std::vector<Entry> round_;
   std::set<std::string> last_was_long_;  // Sites.
   std::optional<Reunion> reunion_;       // The last.
+  struct {
+    std::uint64_t version = 0;
+    std::uint64_t length = 0;
+  } missed_;
 
   std::uint64_t sequence_ = 1;
   std::optional<ClosedDelta> open_;

@@ -60,6 +60,9 @@ class Region : private Membership::Listener {
     return membership_.offered_constants();
   }
   void Void(std::uint64_t before) { model_.Void(before); }
+  void SetMissedOutage(std::uint64_t version, std::uint64_t length) {
+    model_.SetMissedOutage(version, length);
+  }
   void SetStanding(std::uint64_t incarnation, bool has_leader);
   void OnGranted(std::uint64_t incarnation);
   [[nodiscard]] std::uint64_t promised() const { return mail_.book().promised(); }

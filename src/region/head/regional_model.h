@@ -52,6 +52,9 @@ class RegionalModel {
   // As in RegionalTier.
   void Grant(std::uint64_t incarnation) { delta_.Grant(incarnation); }
   void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
+  void SetMissedOutage(std::uint64_t version, std::uint64_t length) {
+    delta_.SetMissedOutage(version, length);
+  }
   [[nodiscard]] RegionalTier::Move MoveOnto(const Layout& layout, const Version& version) const;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress);
@@ -73,6 +76,7 @@ class RegionalModel {
   }
 
   [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }
+  [[nodiscard]] double open_step_s() const { return delta_.step_s(); }
   // How far the newest P is behind R.
   [[nodiscard]] std::uint64_t versions_unpublished() const {
     return version_.number - label_.version.number;

@@ -1,0 +1,66 @@
+// What a region trains from while its hub catches up after a cut, in virtual time.
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <numeric>
+
+#include "pace/paced_run.h"
+
+namespace headwater::sim {
+namespace {
+
+constexpr RegionId kCut = 4;
+
+// Every round of a marking region adds as much to the sum of its model.
+double SumOfModel(PacedRun& run, RegionId region) {
+  std::atomic<double> sum = 0;
+  run.EditModel(
+      region, [&](std::span<float> model) { sum += std::reduce(model.begin(), model.end(), 0.0); });
+  return sum;
+}
+
+class Rejoining : public testing::TestWithParam<double> {};
+
+TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) {
+  constexpr double kCutAtS = 15;
+  const double healed_s = kCutAtS + GetParam();
+  PacedRun run(5);
+  run.RunUntil(kCutAtS);
+  run.CutOff(kCut, GetParam());
+  run.RunUntil(healed_s);
+  const double reached = SumOfModel(run, 0);
+  const double lacks = (reached - SumOfModel(run, kCut)) / run.ledger().layout()->values();
+  run.EditModel(kCut, [&](std::span<float> model) {
+    for (float& value : model) value += static_cast<float>(lacks);
+  });
+  double least = 1;
+  double most = 1;
+  for (int tenths = 0; tenths < 600; ++tenths) {
+    run.RunUntil(healed_s + tenths / 10.0);
+    least = std::min(least, SumOfModel(run, kCut) / reached);
+    most = std::max(most, SumOfModel(run, kCut) / SumOfModel(run, 0));
+  }
+  EXPECT_GT(least, 0.7);  // A sketch is coarse.
+  EXPECT_LT(most, 1.15);
+  EXPECT_GT(SumOfModel(run, kCut), 1.1 * reached);
+}
+
+INSTANTIATE_TEST_SUITE_P(CutsOfSeconds, Rejoining, testing::Values(25, 50, 100));
+
+// A restarted hub doesn't know that its region's deltas usually have four times the run's steps.
+TEST(FastRegion, EndsNoOutageWhenItComesBackAlone) {
+  for (const double serves_s : {0.5, 1.0, 1.5, 2.0}) {
+    PacedRun run(5);
+    run.SetStep(kCut, 0.1);
+    run.RunUntil(15);
+    run.Restart(kCut, 0);
+    run.RunUntil(15 + serves_s);
+    run.CutOff(kCut, 20);
+    run.RunUntil(60);
+    EXPECT_EQ(run.ledger().last_outage().version, 0) << serves_s;
+    EXPECT_FALSE(run.AppliedIn(kCut, 35, 60).empty());
+  }
+}
+
+}  // namespace
+}  // namespace headwater::sim
