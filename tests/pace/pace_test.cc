@@ -170,6 +170,20 @@ TEST(Pace, RegionsThatReachOnlyTheReplicasStopNobodyAndKeepTheirWork) {
   EXPECT_GT(run.Kept(kRegions - 1, 75, 160), 0.9);
 }
 
+TEST(Pace, ALeaderThatCannotReachARegionGivesWayToAReplicaThatCan) {
+  constexpr RegionId kFar = 5;
+  PacedRun run(6);
+  run.RunUntil(kSettledS);
+  const RegionId first = run.leader();
+  run.Cut(first, kFar, 1000);
+  run.RunUntil(60);
+  const RegionId second = run.leader();
+  EXPECT_NE(second, first);
+  run.RunUntil(120);
+  EXPECT_EQ(run.leader(), second);
+  EXPECT_GT(run.Kept(kFar, 80, 120), 0.9);
+}
+
 TEST(Pace, ThreeRegionsThatRejoinAtOnceHaveWorkAppliedWithinHalfAMinute) {
   constexpr double kHealedS = kSettledS + 100;
   PacedRun run(8);

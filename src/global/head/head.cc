@@ -312,6 +312,7 @@ void Head::Lead() {
     pacer_.Hurry();
   }
   if (departure_.begun()) coordinator_->WindDown(context_.self);
+  coordinator_->MindRoutes(context_.self, context_.now());
   Coordinator::Effects effects = coordinator_->Advance(agreement_.can_propose(), context_.now());
   for (const std::string& event : effects.events) context_.log.warn("{}", event);
   for (auto& [to, agenda] : effects.agendas) {

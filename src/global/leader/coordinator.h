@@ -42,6 +42,7 @@ class Coordinator {
   void OnReport(RegionId from, const proto::Report& report, Instant now);
   // This leader is leaving. If another could lead, it finishes its open cuts and makes no more.
   void WindDown(RegionId self) { leavers_.WindDown(self); }
+  void MindRoutes(RegionId self, Instant now) { leavers_.MindRoutes(self, now); }
   // `can_propose` says that no manifest is open. A proposal must then be made.
   Effects Advance(bool can_propose, Instant now);
 

@@ -8,17 +8,36 @@ namespace {
 
 // Longer than a round trip, so that two successors seldom compete.
 constexpr Duration kOfferAgain = std::chrono::seconds(1);
+// Routes differ for a moment whenever a hub dies or starts.
+constexpr Duration kOutreachedFor = std::chrono::seconds(10);
+// No cut is made meanwhile, so a leader that needn't go doesn't offer for ever.
+constexpr std::size_t kMostOffersToBetter = 5;
 
 }  // namespace
 
+void Leavers::MindRoutes(RegionId self, Instant now) {
+  better_ = Successors();
+  std::erase_if(better_, [&](RegionId region) { return !ReachesMore(region, self); });
+  outreached_at_ = better_.empty() ? std::nullopt : std::optional(outreached_at_.value_or(now));
+  if (now < outreached_at_.value_or(now) + kOutreachedFor || offers_ >= kMostOffersToBetter)
+    better_.clear();
+}
+
+bool Leavers::ReachesMore(RegionId region, RegionId self) const {
+  const auto own = roster_.facts(self).no_route;
+  const auto theirs = roster_.facts(region).no_route;
+  return theirs != own && (theirs & own) == theirs;
+}
+
 bool Leavers::handing_over() const {
-  return leaving_ && roster_.report(*leaving_).leaving() && !Successors().empty();
+  return !better_.empty() ||
+         (leaving_ && roster_.report(*leaving_).leaving() && !Successors().empty());
 }
 
 std::optional<RegionId> Leavers::NextSuccessor(Instant now) {
   if (now < offer_at_) return std::nullopt;
   offer_at_ = now + kOfferAgain;
-  const std::vector<RegionId> successors = Successors();
+  const std::vector<RegionId> successors = better_.empty() ? Successors() : better_;
   return successors[offers_++ % successors.size()];
 }
 
@@ -32,7 +51,7 @@ bool Leavers::Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, Ver
                      bool closing_is_due) {
   std::vector<RegionId> free;
   if (roster_.settled() && !closing_is_due) free = FreeToGo(plan, cuts, newest);
-  if (handing_over()) std::erase(free, *leaving_);
+  if (leaving_ && handing_over()) std::erase(free, *leaving_);
   return std::exchange(free_to_go_, free) != free;
 }
 
