@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/convert.h"
 
@@ -39,7 +40,8 @@ OpenCut::OpenCut(Ballot ballot, proto::Cut cut, std::vector<proto::DeltaHeader> 
       cut_(std::move(cut)),
       deltas_(std::move(deltas)),
       turn_at_(now),
-      moved_at_(now) {}
+      moved_at_(now),
+      sampled_at_(now) {}
 
 bool OpenCut::HasDeltaOf(RegionId region) const {
   return std::ranges::any_of(deltas_,
@@ -112,8 +114,17 @@ std::optional<RegionId> OpenCut::FindLaggard(const HubRoster& roster, double exp
   if (missing != missing_) moved_at_ = now;
   missing_ = missing;
 
-  const bool stalled = ToSeconds(now - moved_at_) > kPatienceS + expected_s / 8;
-  const bool overdue = ToSeconds(now - turn_at_) > kPatienceS + kOverdue * expected_s;
+  const double patience_s = kPatienceS + expected_s / 8;
+  if (const double span_s = ToSeconds(now - sampled_at_); span_s >= patience_s) {
+    arrivals_per_s_ = (std::exchange(sampled_missing_, missing) - missing) / span_s;
+    sampled_at_ = now;
+  }
+
+  const bool stalled = ToSeconds(now - moved_at_) > patience_s;
+  // The estimates may be wrong for all links, and then a new cut would take as long again.
+  const double taken_s = ToSeconds(now - turn_at_);
+  const bool overdue =
+      taken_s > kPatienceS + kOverdue * expected_s && missing > arrivals_per_s_ * taken_s / 2;
   if (!stalled && !overdue) return std::nullopt;
   // A slow contributor delays every owner alike, so an owner that stands out is itself the cause.
   if (const auto owner = Outlier(slices)) return owner;

@@ -34,7 +34,8 @@ class OpenCut {
 
   // Starts its time again: until now, the links carried the cut before it.
   void TakeTurn(Instant now);
-  // Once the cut has stalled or is long overdue, the hub that is far behind the others, if one is.
+  // Once the cut has stalled, or is long overdue and far from done, the hub that is far behind the
+  // others, if one is.
   std::optional<RegionId> FindLaggard(const HubRoster& roster, double expected_s, Instant now);
 
  private:
@@ -47,6 +48,9 @@ class OpenCut {
   Instant turn_at_;
   Instant moved_at_;
   double missing_ = 0;
+  Instant sampled_at_;
+  double sampled_missing_ = 0;
+  double arrivals_per_s_ = 0;  // Between the last two samples.
 };
 
 }  // namespace headwater
