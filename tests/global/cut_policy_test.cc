@@ -79,6 +79,14 @@ TEST_F(CutPolicyTest, CutsAsSoonAsEveryRegionHasSealed) {
   EXPECT_EQ(policy_.terms().step_bits, 1.2);
 }
 
+TEST_F(CutPolicyTest, ARegionMayBeAddedWhileNoHubIsHeard) {
+  for (HubFacts& hub : run_.hubs) hub.live = false;
+  config_.regions.push_back({"f"});
+  run_.hubs.emplace_back();
+  Pass(1s);
+  EXPECT_THAT(policy_.Due(run_, now_), IsEmpty());
+}
+
 TEST_F(CutPolicyTest, JudgesAThinLinkByItsFullestStripe) {
   config_.stripes = 4;
   run_.shards = 5;

@@ -184,6 +184,20 @@ TEST(Pace, ALeaderThatCannotReachARegionGivesWayToAReplicaThatCan) {
   EXPECT_GT(run.Kept(kFar, 80, 120), 0.9);
 }
 
+TEST(Pace, AHubCatchesUpWithVersionsThatComeFasterThanAFetchTakes) {
+  PacedRun run(5);
+  for (RegionId region = 0; region < 5; ++region) {
+    run.SetLink(region, 6);
+    run.SetStep(region, 0.06);
+  }
+  run.RunUntil(8);
+  run.CutOff(kWeak, 5);
+  for (int second = 30; second < 45; ++second) {
+    run.RunUntil(second);
+    EXPECT_GE(run.head(kWeak).applied().value().number + 2, run.ledger().version()) << second;
+  }
+}
+
 TEST(Pace, ThreeRegionsThatRejoinAtOnceHaveWorkAppliedWithinHalfAMinute) {
   constexpr double kHealedS = kSettledS + 100;
   PacedRun run(8);

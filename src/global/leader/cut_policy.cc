@@ -30,6 +30,9 @@ constexpr std::uint64_t kLagWorthASketch = 16;
 // Of a hub's link: while it is left behind, and while it also fetches steps.
 constexpr double kWholeSketchShare = 0.85;
 constexpr double kSketchShare = 0.15;
+// A hub that fetches every step trails by this long, however wide its link is.
+constexpr double kFetchDelayS = 3;
+constexpr double kMostFetchLag = 8;  // In versions.
 constexpr double kMostSlack = 16;
 // Pieces follow the plan as soon as they are sealed, so a small gain waits for the moment after a
 // cut, when none are on their way.
@@ -108,6 +111,7 @@ void CutPolicy::Review(const RunFacts& run, Instant now) {
   }
   terms_.hubs.resize(run.hubs.size());
   keeps_up_.resize(run.hubs.size(), true);
+  tokens_.resize(run.hubs.size());
   if (LiveHubs(run) == 0) return;
   minds_routes_ = minds_routes_ && std::ranges::max(MissingRoutes(run)) > 0;
   AssignRoles(run, now);
@@ -150,6 +154,13 @@ std::vector<bool> CutPolicy::DueRoom(const RunFacts& run, Instant now) const {
   return due;
 }
 
+// A hub that gets no slices can come no nearer than a fetch takes, which may be many versions.
+std::uint64_t CutPolicy::NearLag(const Terms::Hub& hub) const {
+  const double version_s = std::max(version_s_, kFetchDelayS / kMostFetchLag);
+  const auto of_fetch = static_cast<std::uint64_t>(kFetchDelayS / version_s);
+  return config_.max_staleness + 1 + (hub.left_behind ? 0 : of_fetch);
+}
+
 void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
   const std::vector<bool> reliable = Reliable(run, now);
   const auto current_voters = std::ranges::count_if(
@@ -158,7 +169,7 @@ void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
     const bool far = !(hub.live && hub.current) && can_spare &&
-                     hub.applied_version + config_.max_staleness + 1 < run.next_version;
+                     hub.applied_version + NearLag(terms_.hubs[region]) < run.next_version;
     HubRole& role = terms_.hubs[region].role = far ? HubRole::kFarBehind : HubRole::kTrailing;
     if (reliable[region] && hub.current && keeps_up_[region]) role = HubRole::kPrompt;
     Terms::Hub& terms = terms_.hubs[region];

@@ -73,6 +73,8 @@ class CutPolicy {
   [[nodiscard]] std::vector<bool> Reliable(const RunFacts& run, Instant now) const;
   [[nodiscard]] std::vector<bool> DueRoom(const RunFacts& run, Instant now) const;
   [[nodiscard]] std::vector<double> OwnerRates(const RunFacts& run) const;
+  // The most versions that a hub may be behind the next, and yet get slices.
+  [[nodiscard]] std::uint64_t NearLag(const Terms::Hub& hub) const;
   void AssignRoles(const RunFacts& run, Instant now);
   // Takes a new plan if it would cut a version's time to `worth_moving` of what it is.
   bool Replan(const RunFacts& run, double worth_moving);
