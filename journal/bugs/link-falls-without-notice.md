@@ -1,5 +1,7 @@
 # Links that fell to a small part of their budget stalled versions
 
+**It is partly open.**
+
 **Found by** an independent test of the values, and a check of many sites.
 
 **How it showed.** When every link of five regions fell from 5 to 0.15 Mbit/s, hubs lost their connections again and again. There was no
@@ -13,4 +15,11 @@ s and again after 82 s.
 **Fix.** If bulk data trickles through for 1.3 s while nothing comes in time, though several peers were probed, the hub takes what arrives
 for its link's rate. A cut's time is scaled by its deltas' bits.
 
-**Test.** `LinkEstimatorTest.FollowsALinkThatFallsSoFarThatItLosesTheProbes`, with `ALinkThatIsCutLowersNothing` as its guard.
+A third cause showed later: the leader gave up a cut that was overdue even if it was nearly in, since some hub is always the last. An overdue cut now stays if, at its present rate, it needs under half
+the time that it has taken. In the simulator, with all links at 0.03, the first version came after about 200 s in place of 355. With real processes, five regions and 2M values, it came after 77 s in place of 208, in one run each.
+
+**What stays.** The links need about 95 s and 50 s for those versions. In the real run, the one after it was cut again twice, and hadn't come in 212 s. Hubs' own messages took a third of the thin links. Reports of
+the fall come one by one, so the owners change several times, and pieces are sent again. The work of that time ends an outage, at 8 bits a value. No fix for these was tried.
+
+**Tests.** `Pace.WhenAllLinksFallAVersionThatIsNearlyInIsNotCutAgain`, and for the rest `Pace.KnownBugWhenAllLinksFallAVersionTakesLittleMoreThanItsBytesNeed`. For the first fix,
+`LinkEstimatorTest.FollowsALinkThatFallsSoFarThatItLosesTheProbes`, with `ALinkThatIsCutLowersNothing` as its guard.

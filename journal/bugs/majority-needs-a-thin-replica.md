@@ -11,4 +11,9 @@ checkpoint.
 discount. They can't help here, since no hub stores or votes with one. Never leaving a replica behind would make every period 2.9 times as
 long for that link.
 
-**Test.** `Pace.KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica`.
+**No rule can shorten the wait.** With two replicas cut off, P1 needs the thin one's disk to rebuild the next version. Its link needs 181 s for the 23 steps that it lacks, and versions came again after 196 s.
+
+**They then come in bursts,** three in about 95 s where the link could carry one in 14. The version that ends the outage has 8 bits a value, and takes so long on that link that the work of that time counts as another outage. With
+equal links that doesn't happen. Fewer bits, or no outage rule for such work, would change what is averaged, and neither was tried.
+
+**Tests.** `Pace.KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica` and `Pace.KnownBugAMajorityWithAThinReplicaComesToASteadyPace`. `Pace.AMajorityWaitsForAThinReplicaNoLongerThanItsLinkNeeds` holds the wait to its bytes.

@@ -9,5 +9,5 @@
 **Fix.** A wider budget shortens the debt in proportion. [The least budget](thin-budgets-are-overspent.md) now also keeps a dial's debt to
 about 1.5 s.
 
-**Test.** `HandshakeBudgetTest.ABudgetThatIsPutRightDialsAtOnce`. The finder's script sets a budget that is now refused, so a copy was run
-with the least that is taken.
+**Test.** `HandshakeBudgetTest.ABudgetThatIsPutRightDialsAtOnce`. The finder's script sets a budget that is now refused, and no longer runs. A copy
+that sets the least that is taken, 0.06 Mbit/s, and keeps its limit of 15 s, was run once: the next version came 3 s after the budget was put right.

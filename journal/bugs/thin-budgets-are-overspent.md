@@ -11,7 +11,8 @@ both the budget and progress there.
 
 **Fix.** The cluster file refuses a budget under 30 kbit/s for each stripe and each other region, and names the least that it takes.
 
-**Test.** `Config.RefusesABudgetThatHubsOwnMessagesWouldOverspend`.
+**Test.** `Config.RefusesABudgetThatHubsOwnMessagesWouldOverspend`. The finder's script sets a budget that is now refused, and no longer runs. Two copies with the least
+that is taken, 0.21 Mbit/s, and the same limit, were run once each: the busiest 5 s used 94.1% and 99.2% of it.
 
 **Cost.** A file with a thinner budget must be edited, even if one such region among wide ones kept to it before. The lab's uneven scenarios
 raise their thinnest budgets to this floor, which changes only those with many regions and stripes.

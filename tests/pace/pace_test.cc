@@ -209,12 +209,54 @@ TEST(Pace, ThreeRegionsThatRejoinAtOnceHaveWorkAppliedWithinHalfAMinute) {
   }
 }
 
-TEST(Pace, KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica) {
+constexpr double kFallenShare = 0.03;
+
+// Whether a version comes in so many of the usual periods, scaled to the links' fall.
+bool GoesOnAfterAllLinksFall(double periods) {
   PacedRun run(5);
   run.RunUntil(kSettledS);
+  const VersionNumber before = run.ledger().version().value();
+  for (RegionId region = 0; region < 5; ++region) run.SetLink(region, kFallenShare);
+  run.RunUntil(kSettledS + periods * UsualPeriodS(5) / kFallenShare);
+  return run.ledger().version() > before;
+}
+
+TEST(Pace, WhenAllLinksFallAVersionThatIsNearlyInIsNotCutAgain) {
+  EXPECT_TRUE(GoesOnAfterAllLinksFall(3));
+}
+
+TEST(Pace, KnownBugWhenAllLinksFallAVersionTakesLittleMoreThanItsBytesNeed) {
+  EXPECT_TRUE(GoesOnAfterAllLinksFall(1.25));
+}
+
+constexpr double kNeededAtS = 80;
+
+void ComeToNeedAThinReplica(PacedRun& run) {
+  run.RunUntil(kSettledS);
   run.SetLink(kWeak, 0.2);
-  run.RunUntil(80);
+  run.RunUntil(kNeededAtS);
   for (const RegionId region : {2, 3}) run.CutOff(region, 1000);
+}
+
+TEST(Pace, AMajorityWaitsForAThinReplicaNoLongerThanItsLinkNeeds) {
+  PacedRun run(5);
+  ComeToNeedAThinReplica(run);
+  const VersionNumber before = run.ledger().version().value();
+  run.RunUntil(kNeededAtS + 1.25 * run.StepsS(0, kNeededAtS) / 0.2);
+  EXPECT_GT(run.ledger().version(), before);
+}
+
+// The 8 bits of an outage's version take so long that they make the next outage.
+TEST(Pace, KnownBugAMajorityWithAThinReplicaComesToASteadyPace) {
+  PacedRun run(5);
+  ComeToNeedAThinReplica(run);
+  run.RunUntil(600);
+  EXPECT_LT(run.PeriodsIn(480, 600).longest_s, 2 * UsualPeriodS(5) / 0.2);
+}
+
+TEST(Pace, KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica) {
+  PacedRun run(5);
+  ComeToNeedAThinReplica(run);
   run.RunUntil(170);
   EXPECT_LT(run.PeriodsIn(80, 170).longest_s, 60);
 }
