@@ -21,18 +21,18 @@ INDEX = "model.safetensors.index.json"
 SHARDED = "--shard-gb=0.000001"
 
 
-def described(path, value, dtype=np.float32):
+def described(path, value, dtype=np.float32, a=300):
     """A file that gives version 0 with no site. Its last tensor is by far the largest."""
-    tensors = {name: np.full(size, value, dtype) for name, size in {"a": 300, "b": 30_000}.items()}
+    tensors = {name: np.full(size, value, dtype) for name, size in {"a": a, "b": 30_000}.items()}
     listed = [{"name": name, "buffer": False, "aliases": []} for name in tensors]
     save_file(tensors, path, {"headwater.tensors": json.dumps(listed)})
     return path
 
 
 @contextmanager
-def run_of(root, value):
+def run_of(root, value, **sizes):
     root.mkdir()
-    options = ["--run=same", "--from", described(root / "given", value)]
+    options = ["--run=same", "--from", described(root / "given", value, **sizes)]
     with Hubs(root, options=options, regions=["north"]) as hubs:
         shutil.copy(hubs.folder / FIRST, hubs.home("north"))
         hubs.serve_all()
@@ -202,10 +202,22 @@ def test_an_export_into_another_runs_folder_brings_its_own_configuration(tmp_pat
     (out / "scores.json").write_text("the user's")
     runs = [{"config.json": "1", "tokenizer.json": "1"}, {"config.json": "2", "vocab.txt": "2"}, {}]
     for value, files in enumerate(runs):
-        with run_of(tmp_path / str(value), value) as hubs:
+        with run_of(tmp_path / str(value), value, a=300 if files else 400) as hubs:
             bring(hubs, files)
             output("export", hubs.folder, out, *options)
         assert texts_in(out) == files | {"scores.json": "the user's"}
+
+
+def test_a_run_that_brings_no_configuration_leaves_that_of_its_model(tmp_path):
+    out = tmp_path / "out"
+    with run_of(tmp_path / "one", 1) as hubs:
+        bring(hubs, {"config.json": "1"})
+        output("export", hubs.folder, f"{out}/")
+    with run_of(tmp_path / "two", 2) as hubs:
+        bring(hubs, {"config.json": "2"})
+        for folder, config in {hubs.home("north"): "1", hubs.folder: "2"}.items():
+            output("export", folder, out)
+            assert texts_in(out) == {"config.json": config}
 
 
 def test_an_edited_configuration_stays_for_its_run_and_stops_another(tmp_path):
@@ -218,6 +230,9 @@ def test_an_edited_configuration_stays_for_its_run_and_stops_another(tmp_path):
         for folder in (hubs.home("north"), hubs.folder):
             output("export", folder, out, SHARDED)
             assert texts_in(out) == {"config.json": "edited", "vocab.txt": "1"}
+        # `save_pretrained` in place drops the export's metadata.
+        described(out / "model.safetensors", 1)
+        output("export", hubs.folder, out, SHARDED)
     with run_of(tmp_path / "two", 2) as hubs:
         bring(hubs, {"config.json": "2"})
         assert str(config) in refusal("export", hubs.folder, out, SHARDED)
@@ -225,8 +240,9 @@ def test_an_edited_configuration_stays_for_its_run_and_stops_another(tmp_path):
         assert values_in(out) == {"a": 1, "b": 1}
 
         # As `save_pretrained` of another model leaves it.
-        described(out / "model.safetensors", 3)
+        described(out / "model.safetensors", 3, a=400)
         assert str(config) in refusal("export", hubs.folder, out)
+        assert str(config) in refusal("export", hubs.home("north"), out)
         config.unlink()
         output("export", hubs.folder, out)
     assert config.read_text() == "2"

@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "cli/cluster_folder.h"
+#include "cli/models/naming.h"
 #include "cli/models/safetensors.h"
 #include "cli/models/saved_model.h"
 
@@ -19,19 +20,32 @@ using Digests = std::map<std::string, std::string>;  // By name.
 
 // What is known of the weights in a folder.
 struct Earlier {
-  bool is_own = true;  // They began as this run's did, or there are none.
+  bool fits = true;    // They have this run's parameters, or there are none.
+  bool is_own = true;  // They fit, and are not known to have come with other files.
   Digests brought;
 };
 
-Earlier EarlierIn(const Path& folder, const std::string& run, const Companions& own) {
+bool HasParameters(const SavedModel& saved, const std::vector<TensorSpec>& tensors) {
+  const Naming naming = Naming::Of(saved, tensors);
+  return std::ranges::all_of(tensors, [&](const TensorSpec& tensor) {
+    if (tensor.buffer || !tensor.fingerprint.empty()) return true;
+    const SavedModel::Entry* entry = naming.Find(saved, tensor);
+    return entry != nullptr && entry->shape == tensor.shape;
+  });
+}
+
+Earlier EarlierIn(const Path& folder, const std::vector<TensorSpec>& tensors,
+                  const Companions& own) {
   const Result<SavedModel> saved = SavedModel::Open(folder);
   if (!saved.ok()) return {};
+  const bool fits = HasParameters(*saved, tensors);
   Metadata metadata = saved->parts()[0].metadata;
   try {
     const auto record = nlohmann::json::parse(metadata[kCompanionList]);
-    return {record.at("first_weights") == own.first_weights, record.at("files").get<Digests>()};
+    return {fits, fits && (own.files.empty() || record.at("first_weights") == own.first_weights),
+            record.at("files").get<Digests>()};
   } catch (const nlohmann::json::exception&) {
-    return {metadata[kRunName] == run};
+    return {fits, fits};
   }
 }
 
@@ -72,11 +86,12 @@ Status AddCompanionFiles(const CompanionFiles& files, const Path& folder) {
   return {};
 }
 
-Result<Handover> Handover::Of(const Path& folder, const std::string& run, const Companions& own) {
-  const Earlier earlier = EarlierIn(folder, run, own);
+Result<Handover> Handover::Of(const Path& folder, const std::vector<TensorSpec>& tensors,
+                              const Companions& own) {
+  const Earlier earlier = EarlierIn(folder, tensors, own);
   Digests brings;
   for (const auto& [name, bytes] : own.files) brings[name] = DigestOf(bytes).Hex();
-  // Not every copy of the run's folder has the files.
+  // A run may go on from the folder's weights alone, and not every copy of its own has the files.
   if (brings.empty() && earlier.is_own) brings = earlier.brought;
   Handover handover{nlohmann::json{{"first_weights", own.first_weights}, {"files", brings}}.dump(
       -1, ' ', false, nlohmann::json::error_handler_t::replace)};
@@ -85,15 +100,17 @@ Result<Handover> Handover::Of(const Path& folder, const std::string& run, const 
   for (const std::string& name : *names) {
     const std::string before = DigestIn(earlier.brought, name);
     const std::string now = DigestIn(brings, name);
-    if (before == now || (before.empty() && earlier.is_own)) continue;
+    // Which of the user's other files belong to the model is unknown.
+    const bool misfits = !earlier.fits && name == "config.json" && before.empty();
+    if (!misfits && (before == now || (before.empty() && earlier.is_own))) continue;
     const Result<Bytes> bytes = ReadFile(FileSystem::Real(), folder / name);
     HW_TRY(bytes);
     const std::string found = DigestOf(*bytes).Hex();
     if (found == now) continue;
     if (found != before) {
       return Error{ErrorCode::kRefused,
-                   fmt::format("{} belongs to the other model in that folder, and may be its only "
-                               "copy; move it away, or export to another folder",
+                   fmt::format("{} lies beside another model's weights, and may be its only copy; "
+                               "move it or those weights away, or export to another folder",
                                (folder / name).string())};
     }
     handover.stale.push_back(name);

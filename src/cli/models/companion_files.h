@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "headwater/types.h"
 #include "store/file_system.h"
 
 namespace headwater {
@@ -27,7 +28,8 @@ struct Companions {
 // edits, which stay, from another model's files, which go with its weights.
 struct Handover {
   // Fails if a file of another model is in the way, and is no mere copy that an export made.
-  static Result<Handover> Of(const Path& folder, const std::string& run, const Companions& own);
+  static Result<Handover> Of(const Path& folder, const std::vector<TensorSpec>& tensors,
+                             const Companions& own);
 
   std::string record;              // For the new weights' kCompanionList.
   std::vector<std::string> stale;  // To delete just before they take the old ones' place.

@@ -256,7 +256,7 @@ Status WriteModelFolder(const Model& model, const ExportOptions& options,
   HW_TRY(MakeFolders(files, folder));
   const auto lock = LockFolder(folder, /*shared=*/false);
   HW_TRY(lock);
-  const Result<Handover> handover = Handover::Of(folder, options.run, companions);
+  const Result<Handover> handover = Handover::Of(folder, model.tensors, companions);
   HW_TRY(handover);
   Header metadata = MetadataOf(model, options.run);
   metadata[kCompanionList] = handover->record;
