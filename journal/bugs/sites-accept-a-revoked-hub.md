@@ -10,7 +10,10 @@ given a copy of the list.
 **Fix.** A hub sends the signed lines about hubs on every connection of a site or a reader, at its start and when they change. The site appends them to a file beside
 its credential, named for the run's authority so that the next run's credential ignores it. `issue` also puts them at the end of the credential, for a site that meets the thief first.
 
-**Test.** `test_a_site_refuses_a_revoked_hub`.
+**What failed.** An independent try to break it found that a plain `revoke --hub` never reached that hub, since the command and the other hubs refused to talk to it. So its sites,
+the only ones at risk, never heard. A revoked hub is now handed the list, though its word confirms nothing.
+
+**Test.** `test_a_site_refuses_a_revoked_hub` and `test_a_revoked_hub_tells_its_sites_until_it_has_a_new_credential`.
 
 **What no fix can reach.** A site that has heard from neither its hub nor the operator since can't know. Nor can a hub that is cut off, which admits a holder who was revoked
 meanwhile; refusing its sites would break the promise that a cut-off region trains on. `revoke` fails and names that hub. Credentials of the first release were issued

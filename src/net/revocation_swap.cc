@@ -58,10 +58,17 @@ asio::awaitable<Status> SwapRevocations(TlsContext tls, std::string address, Dur
   Status status = co_await (*channel)->Write(digest, ByteView());
   Bytes theirs;
   if (status.ok()) status = co_await (*channel)->Read(digest, theirs);
-  if (status.ok()) status = Take(tls, theirs, /*whole=*/!theirs.empty() || asked == digest.value());
+  const Identity& hub = (*channel)->peer();
+  const bool whole = (!theirs.empty() || asked == digest.value()) && !tls.IsRevoked(hub);
+  if (status.ok()) status = Take(tls, theirs, whole);
   const std::string ours = tls.revocations();
-  if (!status.ok() || DigestHeader(ours).value() == digest.value()) co_return status;
-  co_return co_await Give(**channel, ours);
+  if (status.ok() && DigestHeader(ours).value() != digest.value()) {
+    status = co_await Give(**channel, ours);
+  }
+  if (!status.ok() || !tls.IsRevoked(hub)) co_return status;
+  // It may be the thief who answered.
+  co_return Error{ErrorCode::kUnavailable,
+                  "what answers there has the list, but " + tls.Judge(hub).error().message};
 }
 
 asio::awaitable<Status> AnswerSwap(TlsContext tls, std::shared_ptr<Channel> channel) {

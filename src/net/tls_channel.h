@@ -66,6 +66,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] Error Refusal() const;
   asio::awaitable<Status> Negotiate();
   Status IdentifyPeer();
+  [[nodiscard]] Status JudgePeer() const;
   Status Admit(const SiteQuotas& quotas);
   asio::awaitable<Status> HearVerdict();
   void Establish();

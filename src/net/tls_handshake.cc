@@ -67,7 +67,7 @@ asio::awaitable<Status> TlsChannel::Call(std::string_view protocol) {
                                 peer_->Holder())});
   }
   // The hub's operator can cure this, so its sites must not give up.
-  status = tls_.Judge(*peer_);
+  status = JudgePeer();
   if (!status.ok()) co_return Fail({ErrorCode::kUnavailable, status.error().message});
   Establish();
   co_return Status();
@@ -137,6 +137,12 @@ Status TlsChannel::IdentifyPeer() {
   return {};
 }
 
+// A revoked hub is still handed the list, since only it can tell its sites.
+Status TlsChannel::JudgePeer() const {
+  const bool hands_list = protocol() == kRevocationsProtocol && SSL_is_server(ssl_.get()) == 0;
+  return hands_list && tls_.IsRevoked(*peer_credential_) ? Status() : tls_.Judge(*peer_credential_);
+}
+
 Status TlsChannel::Admit(const SiteQuotas& quotas) {
   HW_TRY(tls_.Judge(*peer_));
   if (!quotas.closed.empty() && protocol() == kProtocol) {
@@ -186,7 +192,7 @@ void TlsChannel::CheckPeer() {
   if (revision == judged_revision_ && WallNow() <= peer_credential_->expires_at) return;
   judged_revision_ = revision;
   // Not kRefused: the peer may come straight back with a renewed credential, or else hears why not.
-  Status status = tls_.Judge(*peer_credential_);
+  Status status = JudgePeer();
   if (status.ok()) status = GoesBy(peer_name_);
   if (!status.ok()) Fail({ErrorCode::kUnavailable, status.error().message});
 }

@@ -298,6 +298,16 @@ def test_a_site_refuses_a_revoked_hub(lone, tmp_path, how):
     assert refuses()
 
 
+def test_a_revoked_hub_tells_its_sites_until_it_has_a_new_credential(lone):
+    lone.site("oslo", "north")
+    lone.advance("north")
+    assert "has the list, but" in call("revoke", lone.folder, "--region=north", "--hub").stdout
+    eventually(lambda: any("was revoked" in each["line"] for each in lone.events("oslo", "log")))
+    output("issue", lone.folder, "--region=north", "--hub")
+    lone.give("north")
+    lone.advance("north")
+
+
 def test_revoking_the_older_credentials_brings_no_void_one_back(lone, tmp_path):
     lone.issue("gone", "north")
     other = shutil.copytree(lone.folder, tmp_path / "other")
