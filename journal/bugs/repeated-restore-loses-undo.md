@@ -6,6 +6,8 @@
 
 **Cause.** Every restore made the version that it replaced the undo, also one that changed no weight.
 
-**Fix.** A restore of the version whose weights the run has already leaves the undo as it is.
+**Fix.** A restore that directly follows one of the same version leaves the undo as it is.
 
-**Test.** `test_a_restore_that_is_repeated_keeps_its_undo`.
+**What failed.** At first any restore that changed no weight did so. An independent try to break it restored the newest version, and was told an old restore's undo.
+
+**Test.** `test_a_restore_that_is_repeated_keeps_its_undo` and `test_a_restore_of_the_newest_version_is_its_own_undo`.

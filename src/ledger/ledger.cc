@@ -49,7 +49,9 @@ Status AdvanceHistory(LedgerTip& next, const proto::Manifest& manifest) {
       return Refusal(manifest, "restores something other than a kept version");
     }
     // A restore that is repeated changes no weight, so what undid the first undoes both.
-    if (next.Replaced() != manifest.restore().from()) next.undo = next.Replaced();
+    const bool is_repeat =
+        next.restored_at + 1 == next.versions && next.restored_from == manifest.restore().from();
+    if (!is_repeat) next.undo = next.Replaced();
     next.restored_at = manifest.version();
     next.restored_from = manifest.restore().from();
   }

@@ -131,6 +131,16 @@ def test_a_restore_that_is_repeated_keeps_its_undo(restored):
     assert export(hubs, made) == digest
 
 
+def test_a_restore_of_the_newest_version_is_its_own_undo(restored):
+    hubs, _, _ = restored
+    output("resume", hubs.folder)
+    hubs.advance("north")
+    output("drain", hubs.folder)
+    newest = hubs.status("north")["version"]
+    output("pin", hubs.folder, newest)
+    assert output("restore", hubs.folder, newest).endswith(f"restore version {newest}.\n")
+
+
 def test_the_source_of_a_recent_restore_can_be_pinned_again(restored):
     hubs, source, _ = restored
     digest = export(hubs, source)
