@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kRecentDigests = 4096;
 
+bool HasConstants(const Layout& layout) { return !layout.tensors().back().fingerprint.empty(); }
+
 }  // namespace
 
 void Admission::Published(std::shared_ptr<const Layout> layout, const Version& version) {
@@ -30,13 +32,24 @@ bool Admission::Fits(const Applicant& rank) const {
   return layout_ && (layout_ == rank.layout || layout_->Matches(rank.layout->tensors()).ok());
 }
 
-bool Admission::Offers(const Applicant& rank) const {
-  return constants_ && constants_->empty() && !rank.held &&
-         !rank.layout->tensors().back().fingerprint.empty();
+bool Admission::KeepsLayout(const Applicant& rank) const {
+  return !rank.held && HasConstants(*rank.layout) && run_layout_ && !HasConstants(*run_layout_);
 }
 
-std::vector<TensorSpec> Admission::constants() const {
-  return constants_ ? *constants_ : ConstantsOf((run_layout_ ? run_layout_ : layout_)->tensors());
+// Constants that came after version 0 are one site's, and don't say which the model must have.
+std::vector<TensorSpec> Admission::ConstantsFor(const Applicant& rank) const {
+  const Layout& run = run_layout_ ? *run_layout_ : *layout_;
+  if (HasConstants(run) || !constants_) return ConstantsOf(run.tensors());
+  std::vector<TensorSpec> constants = ConstantsOf(rank.layout->tensors());
+  for (TensorSpec& own : constants) {
+    if (const auto late = constants_->find(own.name); late != constants_->end()) own = late->second;
+  }
+  return constants;
+}
+
+void Admission::SetConstants(const std::vector<TensorSpec>& constants) {
+  constants_.emplace();
+  for (const TensorSpec& tensor : constants) constants_->emplace(tensor.name, tensor);
 }
 
 bool Admission::Contradicts(const Version& seen) const {
@@ -103,7 +116,9 @@ Admission::Decision Admission::Decide(const SiteEntry& site) const {
                                            !vouched_.contains({seen->number, seen->digest})))) {
     return {kWait, fmt::format("version {}, which it has seen before", seen->number)};
   }
-  if (Offers(site.first())) return {kOffer, "the ledger to record the run's frozen weights"};
+  if (constants_ && constants_->empty() && KeepsLayout(site.first())) {
+    return {kOffer, "the ledger to record the run's frozen weights"};
+  }
   return {};
 }
 

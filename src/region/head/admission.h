@@ -42,7 +42,7 @@ class Admission {
   [[nodiscard]] std::vector<Version> unvouched() const;
   // Returns the sites that turn out to be of another run.
   std::set<Launch> Vouch(const Version& version, bool ours);
-  void SetConstants(std::vector<TensorSpec> constants) { constants_ = std::move(constants); }
+  void SetConstants(const std::vector<TensorSpec>& constants);
 
   [[nodiscard]] Decision Decide(const SiteEntry& site) const;
   // Fails for a site that has seen a version which this run never had.
@@ -57,10 +57,10 @@ class Admission {
   [[nodiscard]] const std::shared_ptr<const Layout>& run_layout() const { return run_layout_; }
   // Whether the region has a model, with these tensors.
   [[nodiscard]] bool Fits(const Applicant& rank) const;
-  // Whether a new rank has fingerprints, and the ledger has none.
-  [[nodiscard]] bool Offers(const Applicant& rank) const;
-  // What sites are to compare theirs with. Requires layout().
-  [[nodiscard]] std::vector<TensorSpec> constants() const;
+  // Whether a new rank has fingerprints, and version 0 has none.
+  [[nodiscard]] bool KeepsLayout(const Applicant& rank) const;
+  // What it is to compare its own with. Requires layout().
+  [[nodiscard]] std::vector<TensorSpec> ConstantsFor(const Applicant& rank) const;
 
  private:
   // Whether the region has another version of that number.
@@ -72,7 +72,7 @@ class Admission {
   bool recovered_ = false;
   std::shared_ptr<const Layout> layout_;  // Null until there is a model.
   std::shared_ptr<const Layout> run_layout_;
-  std::optional<std::vector<TensorSpec>> constants_;  // The ledger's.
+  std::optional<std::map<std::string, TensorSpec>> constants_;  // The ledger's, by name.
   std::uint64_t version_ = 0;
   std::map<std::uint64_t, Digest> recent_digests_;
   using Claim = std::pair<std::uint64_t, Digest>;

@@ -41,9 +41,11 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
   if (found == exchanges_.end()) return Violation("it offered an update without a call");
   if (!(offer.noise() >= 0 && offer.noise() <= 1)) return BadOffer("its noise isn't from 0 to 1");
   const auto valid = [&](float share) { return share >= 0 && share <= offer.steps(); };
-  if (!offer.decay().empty() &&
-      (std::cmp_not_equal(offer.decay_size(), rank.layout->tensors().size()) ||
-       !std::ranges::all_of(offer.decay(), valid))) {
+  // Tensors with fingerprints come last, and sites needn't have the same ones.
+  const std::vector<TensorSpec>& tensors = rank.layout->tensors();
+  const auto shares = static_cast<std::size_t>(offer.decay_size());
+  if (shares > 0 && ((shares < tensors.size() && tensors[shares].fingerprint.empty()) ||
+                     shares > Layout::kMaxTensors || !std::ranges::all_of(offer.decay(), valid))) {
     return BadOffer("its weight decay isn't a share from 0 to 1 for each tensor and step");
   }
   Exchange& exchange = found->second;

@@ -120,8 +120,8 @@ Status Membership::CheckModel(Applicant& applicant) const {
   CountFp32(applicant);
   // A herd then costs the memory of one layout. A site that may give version 0, or the run's
   // fingerprints, keeps its own.
-  if ((run || applicant.held) && admission_.Fits(applicant) && !admission_.Offers(applicant)) {
-    applicant.layout = admission_.layout();
+  if ((run || applicant.held) && admission_.Fits(applicant) && !admission_.KeepsLayout(applicant)) {
+    applicant.layout = applicant.held ? admission_.layout() : run;
   }
   return applicant.layout->FitsStripes(stripes_.size());
 }
@@ -232,7 +232,7 @@ void Membership::Review() {
 void Membership::Admit(SiteEntry& site) {
   site.admitted = true;
   proto::ToSite message;
-  *message.mutable_constants() = ToProto(admission_.constants());
+  *message.mutable_constants() = ToProto(admission_.ConstantsFor(site.first()));
   proto::ToSite crew;
   crew.set_crew(site.crew());
   for (auto& [index, rank] : site.ranks) {

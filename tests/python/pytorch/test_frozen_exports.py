@@ -197,3 +197,23 @@ def test_a_run_that_began_without_fingerprints_refuses_other_frozen_weights(tmp_
         run.start()
         assert_refused("west")
         join(run, same, region="west").climb(2)
+
+
+def test_a_visitor_with_frozen_tensors_does_not_lock_out_a_model_that_has_none(run):
+    join(run, nn.Linear(8, 8)).site.leave()
+    visitor, other = nn.Linear(8, 8), nn.Linear(8, 8)
+    visitor.register_buffer("probe", torch.ones(3), persistent=False)
+    other.teacher = nn.Linear(8, 8).requires_grad_(False)
+    for model in (visitor, nn.Linear(8, 8), other):
+        join(run, model).climb(2)
+
+
+@pytest.mark.parametrize("local_first", [False, True])
+def test_sites_with_weight_decay_need_not_all_keep_a_frozen_tensor_local(run, local_first):
+    model = half_frozen()
+    for is_local in (local_first, not local_first):
+        own = copy.deepcopy(model)
+        optimizer = torch.optim.SGD(own[1].parameters(), RATE, weight_decay=0.01)
+        loop = Climber(run, own, optimizer, local=["0"] if is_local else [])
+        loop.climb(4)
+        loop.site.leave(PATIENCE_S)
