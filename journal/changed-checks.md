@@ -77,3 +77,46 @@ These were changed by the audit's own author, and have had no second reading.
 
 `test_history_thins_out` now waits until an old version is gone from every hub, and then makes the same assertions. It had failed once because a hub that connected
 80 ms late asked the others to keep their steps, which they do for 15 s. Their disks showed it. This change has had no second reading.
+
+## With the fixes of 98bbdac's bugs
+
+A reader who wrote none of them read every changed assertion since 7ea7546. [Older loosenings](loosened-checks.md) have their own page.
+
+### Weaker, and strict again
+
+| Check | What it let through | Now, and what that showed |
+|---|---|---|
+| The simulator's buffers, to which every region wrote 7 | Any share, and any lost or repeated write after a value's first | One region drives each value ever higher and another ever lower, and a version must hold their mean by share. It is judged with the lossy codec too. No fault showed. With spares the two values are fixed |
+| The simulator's carry after an outage | A carry of any size, in any version that called itself an outage's end | Such a version must hold only work of over 45 steps, and have no momentum and a rate of at most 2. Any carry must be the last look-ahead. No fault showed |
+| The torchtitan test's tokens | The total was within 18 steps at some moment, so steps could be lost or doubled | Both launches' steps are counted after a drain, and must add up exactly. The range had hidden one missing step. It is the one after the load, which the manual says is dropped |
+| `SliceMixer` released no residual of a step that may be taken back | The guard moved to the combiner, and its assertion was deleted | `HandoverTest.NothingIsSentWhileItsStepMayBeTakenBack` |
+
+### Weaker, and left so
+
+| Check | Why |
+|---|---|
+| The audit without `--lossless` | It sees whether a step is in a version, but not its share or a second time. Only buffers cross a lossy link exactly, and they [no longer add up](bugs/buffers-add-up.md). The audit in CI is lossless, and lost nothing |
+| The simulator's discount after an outage | Long work that missed the end may have either of two exact discounts, since the checker doesn't judge what is long. It never counts for more than before. Only `Weighing` requires the smaller one |
+| Loads at NumPy and C++ sites | Their tests went with [the first way to find them](bugs/guessed-loads.md), and most came back with the second. None requires an error for a load into a new run, which is sent as work |
+| `OpenDeltaTest.AFarLargerUpdateIsLimited...` sets the weights' size | Of two members, the larger is now limited only on further evidence. The manual says so |
+| The mutant `a-restarted-rank-goes-unnoticed` | The hub now refuses what it would send, so the simulator sees no harm. `client_test` has to catch it |
+
+No check of P3 looks at the outer rate. The version that ends an outage may have a rate of up to 2, chosen to make up for its deltas' discounts.
+
+### As strict
+
+| Check | Reading |
+|---|---|
+| `recovery_test`'s quorums | Safety is stricter: an empty disk clears no restarted one of doubt. The claim that such a mix recovers by itself [was the bug](bugs/empty-disk-vouches-for-old.md). The simulator's operator vouches only if a disk was lost, damaged or replaced |
+| `takeover_s` of 10, not 2, in two tests of `test_stripes.py` | They count takeovers, and a stall of 2 s rightly starts another. No assertion changed, none was on the time, and the other tests keep 2 |
+| The lab's replay leaves an update of over 128 steps and 16 rounds unwhitened, and clears M at a momentum of 0 | It follows the rule, with the same tolerances. |
+| `test_an_export_has_no_negative_variance...` | It is now `test_a_buffer_keeps_its_sign_whatever_its_name`, which is what it asserts. The old one required a wrong answer |
+| `Kept` in tests/pace takes 7 of 15 versions for a half | The old form failed on that count alone. A region in every second version has 7 or 8. The bounds on the share are unchanged |
+| `Rejoining.ASiteDoesNotDouble...` | Its first form waited for a merge that the fix withholds. Its work is now 30 versions old, and the same bound of 1.2 holds at every step |
+| `Placement.HeadsThatCannotHearEachOtherSettleForGood` gives both heads sites | The fix needs them. Idle heads still swap, which loses nothing, and keep their test |
+| `NothingComesLaterThanStaleWorkMay` waits 8 S + 8 versions, not S | A residual now ages as work does, and a new test has its discount |
+| The panel rule's test of decay | `RoundStepsTest` has it, exactly where it allowed 20% |
+| The lab's uneven budgets have a floor | The cluster file refuses less |
+| `trust_test`: an early record is trusted after a restart | Only on the same boot. The test now reboots too |
+| `session_test`, `receipt_book_test`, `joining_test`, `arithmetic_test`, `weights_test`, `diagnosis_test`, `books_test`, `beat_test` | They follow fixes, with exact values as before. Tests of `resume()` went with it |
+| The models in spec/, the simulator's spares, ranks and sketches, and the tests of swapped payloads and of `restripe` | Stricter |

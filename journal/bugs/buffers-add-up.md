@@ -25,5 +25,5 @@ region that has a change of its own adds it to what it is told, but never past i
 
 **Tests.** `tests/python/test_buffer_values.py`, `Weights.AChangeOfABufferIsKeptAsFarAsTheOthersHaveNotMadeItToo`, and the tests of buffers in `tests/stripe/arithmetic_test.cc`.
 
-**Cost.** A site holds 3 to 6 more fp32 copies of its buffers, and a hub 2 to 4. A buffer no longer shows a share or a doubled delta, so without `--lossless` the
+**Cost.** A site holds 3 to 6 more fp32 copies of its buffers, and a hub 2 to 4. A buffer with one writer no longer shows a share or a doubled delta, so without `--lossless` the
 audit sees only whether a step is in a version. An export of a stored version whose variance had overshot zero now has that negative value.

@@ -11,3 +11,4 @@ about 1.5 s.
 
 **Test.** `HandshakeBudgetTest.ABudgetThatIsPutRightDialsAtOnce`. The finder's script sets a budget that is now refused, and no longer runs. A copy
 that sets the least that is taken, 0.06 Mbit/s, and keeps its limit of 15 s, was run once: the next version came 3 s after the budget was put right.
+That copy passes on 98bbdac too, so only the test shows the shorter debt. A second reader's copy first tries the finder's budget: it waits 88 s on 98bbdac, and 3 s now.

@@ -8,6 +8,6 @@
 
 **Fix.** The manual and the refusal give recipes that work. A hub can't follow the loader itself: Mixtral's fuses tensors, and a first site's values may be random.
 
-**Test.** `test_a_model_whose_tensors_are_renamed_starts_as_the_refusal_says`. The finder's scripts follow the old recipe, so they were run with that one argument added.
+**Test.** `test_a_model_whose_tensors_are_renamed_starts_as_the_refusal_says`. The finder's scripts follow the old recipe, so copies with that one argument added were run. A second reader ran them too, and both pass.
 
 **Cost.** None.

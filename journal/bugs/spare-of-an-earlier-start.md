@@ -14,6 +14,7 @@ its neighbours, so a serving spare that had heard only that one was refused once
 
 **Not taken.** Counting stripe 0's marks in the cluster folder passes the finder's script, but separate machines don't share them.
 
-**Test.** `test_a_spare_from_before_format_again_is_refused_and_fences_nobody`.
+**Test.** `test_a_spare_from_before_format_again_is_refused_and_fences_nobody`. The finder's script has two replicas, where [no spare takes stripe 0](two-replicas-fork.md)
+any more. A second reader's copy has three, and also requires the refusal. It fails on 98bbdac, and passes now.
 
 **Cost.** One more record in `claim.hw`. A spare's disk from an earlier release has none, and is taken to be of the present start.

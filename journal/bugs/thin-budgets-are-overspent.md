@@ -13,6 +13,7 @@ both the budget and progress there.
 
 **Test.** `Config.RefusesABudgetThatHubsOwnMessagesWouldOverspend`. The finder's script sets a budget that is now refused, and no longer runs. Two copies with the least
 that is taken, 0.21 Mbit/s, and the same limit, were run once each: the busiest 5 s used 94.1% and 99.2% of it.
+98bbdac kept that budget too, so the refusal is all that changed. A second reader's copy first tries the finder's budget: it uses 104% on 98bbdac, and 95% now.
 
 **Cost.** A file with a thinner budget must be edited, even if one such region among wide ones kept to it before. The lab's uneven scenarios
 raise their thinnest budgets to this floor, which changes only those with many regions and stripes.

@@ -20,12 +20,12 @@ void MarkingRegion::Train() {
   for (Vectors& vectors : stripes_) {
     const std::uint64_t first = layout_->StripeValues(vectors.stripe, world().stripes()).first;
     const Range shards = layout_->StripeShards(vectors.stripe, world().stripes());
-    std::vector<std::uint64_t> places;
+    std::vector<std::pair<std::uint64_t, float>> places;
     for (std::uint64_t shard = shards.first; shard < shards.end(); ++shard) {
       const Range range = layout_->shard(static_cast<std::uint32_t>(shard));
       for (std::uint32_t mark = 0; mark < sites_->marks; ++mark) {
-        places.push_back(range.first + world().random().Below(range.count));
-        marks_[places.back()] += 1;
+        const std::uint64_t at = range.first + world().random().Below(range.count);
+        places.emplace_back(at, NoteMark(*layout_, at, 1, marks_));
       }
     }
     ++folds_under_way_;
@@ -34,7 +34,7 @@ void MarkingRegion::Train() {
                 [this, &vectors, first, places, after = sealing_](WanProcess& process) {
                   regional::SharedVectors& shared = vectors.shared.value();
                   shared.Follow(after);
-                  for (const std::uint64_t at : places) Mark(shared, at - first, 1);
+                  for (const auto& [at, mark] : places) Mark(shared, at - first, mark);
                   if (--folds_under_way_ == 0 && hold_) process.OnTick();
                 });
   }

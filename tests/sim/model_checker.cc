@@ -6,6 +6,7 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "sim/world.h"
+#include "work/cutback.h"
 
 namespace headwater::sim {
 namespace {
@@ -14,6 +15,8 @@ constexpr double kLosslessBits = 32;
 // Far above fp32's rounding, and far below a mark's effect at the smallest share.
 constexpr double kTolerance = 1e-4;
 constexpr double kMostWeight = 1.6;
+constexpr double kOutageSteps = 45;
+constexpr double kMostOutageRate = 2;
 
 // The rule of docs/guarantees.md, written apart from the product's.
 void CheckAge(const proto::Judgement& judgement, const ClosedDelta& work, std::uint64_t version,
@@ -27,7 +30,7 @@ void CheckAge(const proto::Judgement& judgement, const ClosedDelta& work, std::u
   }
   // Long work that missed the end of an outage is older by its length.
   const double if_long = most / (static_cast<double>(version - work.base) + missed_outage);
-  if (missed_outage > 0 && work.steps > 45 && if_long < discount &&
+  if (missed_outage > 0 && work.steps > kOutageSteps && if_long < discount &&
       std::abs(judgement.cutback().discount() - if_long) < kTolerance) {
     discount = if_long;
   }
@@ -36,6 +39,28 @@ void CheckAge(const proto::Judgement& judgement, const ClosedDelta& work, std::u
   World::Require(std::abs(judgement.cutback().discount() - discount) < kTolerance &&
                      judgement.share() <= kMostWeight * discount + kTolerance,
                  "a stale delta was applied without its discount");
+}
+
+// But for its cutbacks, each token of a step has the same share. So no discount is only claimed.
+void CheckShare(const proto::Judgement& judgement, const ClosedDelta& work,
+                std::optional<double>& usual) {
+  if (work.tokens == 0) return;
+  const Cutback cutback = FromProto(judgement.cutback());
+  const double in_full = judgement.share() / (cutback.discount * cutback.cap * cutback.limit);
+  const double for_token = in_full * work.steps / static_cast<double>(work.tokens);
+  World::Require(std::abs(for_token / usual.value_or(for_token) - 1) < kTolerance,
+                 "a delta's share is not that of its tokens and its cutbacks");
+  usual = for_token;
+}
+
+// Only the end of a run or of an outage may pay out the momentum, as far as regions looked ahead.
+void CheckCarry(const proto::OuterRule& rule, const proto::OuterRule& last) {
+  if (rule.carry() == 0 && rule.outage() == 0) return;
+  World::Require(rule.closing() || rule.outage() > 0,
+                 "a version that ends neither the run nor an outage has a carry");
+  World::Require(rule.carry() == last.look_ahead() && rule.momentum() == 0 &&
+                     rule.rate() <= (rule.closing() ? 1 : kMostOutageRate),
+                 "the end of a run or an outage adds more than regions had trained from");
 }
 
 }  // namespace
@@ -81,9 +106,11 @@ void ModelChecker::OnAdopted(RegionId region, const Version& version,
   adopted_[region] = std::max(adopted_[region], version.number);
   World::Require(chosen_.layout()->DigestOfModel(weights) == version.digest,
                  "a version's digest is not that of its weights");
-  if (config_.wan_bits != kLosslessBits) return;
   const std::vector<double>& expected = weights_[version.number];
-  for (std::size_t index = 0; index < weights.size(); ++index) {
+  // No codec rounds a buffer.
+  const bool lossy = config_.wan_bits != kLosslessBits;
+  for (std::size_t index = lossy ? chosen_.layout()->parameter_values() : 0; index < weights.size();
+       ++index) {
     World::Require(
         std::abs(weights[index] - expected[index]) <= kTolerance * (1 + std::abs(expected[index])),
         "the weights don't hold each applied delta exactly once");
@@ -137,12 +164,15 @@ void ModelChecker::FollowLedger() {
     } else if (manifest.has_payload()) {
       Apply(step, manifest.rule());
     }
+    if (manifest.has_payload()) last_rule_ = manifest.rule();
     momenta_.resize(weights_.size(), momentum_);
   }
 }
 
 std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
   std::vector<double> step(momentum_.size());
+  std::vector<double> writers(step.size());
+  std::optional<double> usual_share;
   std::set<RegionId> regions;
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const auto judged = unjudged_.extract(FromProto(judgement.delta()));
@@ -154,13 +184,21 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
         delta.work.base < outage_.version && !outage_.regions.contains(judged.key().region);
     CheckAge(judgement, delta.work, manifest.version(), config_.max_staleness,
              missed ? std::floor(outage_.length) : 0);
+    CheckShare(judgement, delta.work, usual_share);
+    World::Require(
+        manifest.rule().outage() == 0 || delta.work.tokens == 0 || delta.work.steps > kOutageSteps,
+        "the end of an outage holds short work");
     regions.insert(judged.key().region);
     World::Require(judgement.share() > 0 && judgement.tokens() == delta.work.tokens,
                    "an applied delta counts for nothing, or for the wrong tokens");
     contributed_[judged.key().region] = manifest.version();
     for (std::size_t index = 0; index < step.size(); ++index) {
       step[index] += double{judgement.share()} * delta.values[index];
+      if (delta.values[index] != 0) writers[index] += judgement.share();
     }
+  }
+  for (std::size_t index = 0; index < step.size(); ++index) {
+    if (index >= chosen_.layout()->parameter_values()) step[index] /= writers[index];
   }
   if (manifest.rule().outage() > 0)
     outage_ = {manifest.version(), manifest.rule().outage(), regions};
@@ -168,12 +206,11 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
 }
 
 void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
-  World::Require(rule.carry() == 0 || rule.closing() || rule.outage() > 0,
-                 "a version that ends neither the run nor an outage has a carry");
+  CheckCarry(rule, last_rule_);
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {
     if (index >= chosen_.layout()->parameter_values()) {
-      if (step[index] != 0) weights[index] = kWritten;
+      if (!std::isnan(step[index])) weights[index] = step[index];
       continue;
     }
     weights[index] += rule.carry() * momentum_[index];

@@ -15,8 +15,6 @@ namespace headwater::sim {
 
 class ModelChecker {
  public:
-  static constexpr float kWritten = 7;  // What any region writes to a buffer.
-
   ModelChecker(const ClusterConfig& config, const Ledger& chosen);
 
   void OnOffered(const FirstWeights& first);
@@ -38,6 +36,7 @@ class ModelChecker {
     std::vector<float> values;
   };
 
+  // For a buffer it has the new value, or NaN if no delta wrote one.
   std::vector<double> TakeStep(const proto::Manifest& manifest);
   void Apply(const std::vector<double>& step, const proto::OuterRule& rule);
 
@@ -51,6 +50,7 @@ class ModelChecker {
   std::vector<std::vector<double>> momenta_;  // Of each version.
   std::uint64_t restored_at_ = 0;
   Outage outage_;  // The last.
+  proto::OuterRule last_rule_;
   std::map<std::uint64_t, Digest> digests_;
   std::vector<std::uint64_t> adopted_;
   std::vector<std::uint64_t> contributed_;

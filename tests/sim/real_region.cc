@@ -146,8 +146,8 @@ void RealRegion::MakePass(SimStripe& stripe, const proto::RegionPass& pass) {
       folded.parts.push_back(part);
       for (std::uint64_t step = 0; step < part.steps && holds.count > 0; ++step) {
         const std::uint64_t place = holds.first + world().random().Below(holds.count);
-        Mark(stripe.shared.value(), place - stripe.values.first, update.weight());
-        marks_[place] += update.weight();
+        Mark(stripe.shared.value(), place - stripe.values.first,
+             NoteMark(*first_.layout, place, update.weight(), marks_));
       }
     }
     stripe.staged.erase(update.update());

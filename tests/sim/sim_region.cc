@@ -1,5 +1,8 @@
 #include "sim/sim_region.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/convert.h"
 
 namespace headwater::sim {
@@ -10,6 +13,21 @@ SimRegion::SimRegion(Context context)
 void SimRegion::NoteGrant(std::uint64_t incarnation) {
   World::Require(incarnation_ == 0 && incarnation > 0, "a process was granted twice");
   incarnation_ = incarnation;
+}
+
+// One region drives a buffer's value ever higher, and another ever lower. So each write shows in
+// the version that holds it, and no rebase alters it. Two heads of a region would overtake each
+// other.
+float SimRegion::NoteMark(const Layout& layout, std::uint64_t place, float weight,
+                          std::span<float> marks) const {
+  if (place < layout.parameter_values()) {
+    marks[place] += weight;
+    return weight;
+  }
+  const std::uint64_t turn = (place + region().value()) % world().regions();
+  if (turn > 1) return 0;
+  const double size = 7 + (world().spares() ? 0 : world().elapsed_s() / 16);
+  return marks[place] = static_cast<float>(turn == 0 ? size : -size);
 }
 
 DeltaId SimRegion::NoteClosed(const ClosedDelta& work, std::span<const float> values) {
@@ -40,15 +58,15 @@ void SimRegion::NoteAdopted(const Version& version) {
   checker().OnAdopted(region(), version, context_.weights());
 }
 
-void Mark(regional::SharedVectors& shared, std::uint64_t place, float weight) {
+void Mark(regional::SharedVectors& shared, std::uint64_t place, float mark) {
   const regional::SharedVectors::Locks locks = shared.Lock({place, 1});
   if (place < shared.layout().parameter_values()) {
-    shared.progress()[place] += weight;
-    return;
+    shared.progress()[place] += mark;
+  } else if (mark != 0) {
+    shared.progress()[place] += std::copysign(1e6F, mark);  // From beyond any version's value.
+    float& value = shared.regional()[place];  // A later round may have been folded first.
+    value = mark > 0 ? std::max(value, mark) : std::min(value, mark);
   }
-  // As if from far below any version's value, so that no rebase takes a part of it back.
-  shared.progress()[place] += 2 * ModelChecker::kWritten;
-  shared.regional()[place] = ModelChecker::kWritten;
 }
 
 FirstWeights StripeOf(const FirstWeights& whole, StripeId stripe, std::uint32_t stripes) {

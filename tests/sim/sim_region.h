@@ -32,6 +32,9 @@ class SimRegion : public RegionalTier {
 
  protected:
   void NoteGrant(std::uint64_t incarnation);
+  // Notes work in `marks`, and returns its mark: `weight`, or a buffer's new value, or 0 for none.
+  float NoteMark(const Layout& layout, std::uint64_t place, float weight,
+                 std::span<float> marks) const;
   DeltaId NoteClosed(const ClosedDelta& work, std::span<const float> values);
   void NoteJudged(const proto::Judgement& judgement);
   void NoteAdopted(const Version& version);
@@ -50,10 +53,10 @@ class SimRegion : public RegionalTier {
   std::uint64_t judged_ = 0;
 };
 
-// One stripe's part of `whole`.
-// Marks a place of the stripe. A parameter's work is `weight`, and a buffer becomes kWritten.
-void Mark(regional::SharedVectors& shared, std::uint64_t place, float weight);
+// Makes a mark of NoteMark's at a place of the stripe.
+void Mark(regional::SharedVectors& shared, std::uint64_t place, float mark);
 
+// One stripe's part of `whole`.
 FirstWeights StripeOf(const FirstWeights& whole, StripeId stripe, std::uint32_t stripes);
 
 }  // namespace headwater::sim

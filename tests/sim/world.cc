@@ -162,8 +162,10 @@ bool World::Effect(HostId host) {
   return alive(host);
 }
 
+double World::elapsed_s() const { return ToSeconds(now_ - kEpoch); }
+
 void World::Trace(HostId host, const std::string& text) const {
-  if (trace_) std::printf("%8.3f  %u  %s\n", ToSeconds(now_ - kEpoch), host, text.c_str());
+  if (trace_) std::printf("%8.3f  %u  %s\n", elapsed_s(), host, text.c_str());
 }
 
 void World::Require(bool condition, const char* what) {

@@ -105,6 +105,7 @@ class World {
   World(std::uint64_t seed, Shape shape, bool trace);
 
   [[nodiscard]] Instant now() const { return now_; }
+  [[nodiscard]] double elapsed_s() const;
   [[nodiscard]] RegionId regions() const { return static_cast<RegionId>(regions_.size()); }
   [[nodiscard]] HostId hosts() const { return static_cast<HostId>(machines_.size()); }
   [[nodiscard]] bool uneven() const { return uneven_; }

@@ -212,6 +212,17 @@ TEST_F(HandoverTest, NothingIsSentAfterLosslessSteps) {
   EXPECT_TRUE(hubs_[0].sent.empty());
 }
 
+TEST_F(HandoverTest, NothingIsSentWhileItsStepMayBeTakenBack) {
+  Mix(0, 0.4, owed_);
+  hubs_[0].sent.clear();
+  std::ranges::fill(*agenda_.mutable_owners(), 1);
+  Announce();
+  EXPECT_TRUE(hubs_[0].sent.empty());
+  Choose(0);
+  Announce();
+  EXPECT_FALSE(hubs_[0].sent.empty());
+}
+
 TEST_F(HandoverTest, AResidualWhoseShardHasMovedBackIsPassedOn) {
   MixAndMove(0.4);
   const std::vector<Parcel> late = std::exchange(hubs_[0].sent, {});

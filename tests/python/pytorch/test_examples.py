@@ -43,6 +43,15 @@ def torchtitan(run, folder, split):
     return run.python(*launcher, *script, *options, python=python, stderr=subprocess.STDOUT)
 
 
+def settled_steps(run):
+    """Of the run's one site, once all that it handed in is judged."""
+    headwater_command("drain", run.folder)
+    account = json.loads(headwater_command("members", run.folder, "--json"))
+    headwater_command("resume", run.folder)
+    assert account["applied_tokens"] == 64 * account["applied_steps"]
+    return account["applied_steps"]
+
+
 def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path, monkeypatch):
     monkeypatch.setenv("HEADWATER_SITE", "titan")
     with LocalRun(tmp_path / "run", hub="beat = 0.5", regions=["north"]) as run:
@@ -54,14 +63,10 @@ def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path, monkeypatc
                 log += line
             for rank in psutil.Process(first.pid).children():
                 rank.kill()
+        assert 0 < (first_steps := settled_steps(run)) <= 18
         log = output_of(torchtitan(run, tmp_path, "pipeline"))
         losses = {int(at): float(x) for at, x in re.findall(r"step: +(\d+) +loss: +(\d\S*)", log)}
         saved = int(re.search(r"Loading the checkpoint from \S*step-(\d+)", log)[1])
         assert 0 < saved == min(losses) - 1
         assert max(losses.values()) < 7  # It starts at 8.
-
-        def tokens_in_run():
-            [site] = json.loads(headwater_command("status", run.folder, "--json"))["sites"]
-            return site["tokens"]
-
-        step_until(lambda: 0 < tokens_in_run() / 64 - len(losses) <= 18)  # The first launch's.
+        assert settled_steps(run) == first_steps + len(losses) - 1  # The load takes one along.

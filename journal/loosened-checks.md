@@ -1,0 +1,25 @@
+# Checks that were loosened after a failure
+
+Up to 98bbdac, some checks gave way when they failed, and each then hid a bug. This is where they stand now that most of those are fixed.
+[Later changes](changed-checks.md) were read too.
+
+| Check | Now |
+|---|---|
+| The plain Python tests use `lan_bits = 32` and S = 30 | Not restored. A leaving site's [last rounding](bugs/last-rounding-is-not-sent.md) is still not sent. S = 30 hides no bug: at a beat of 0.1 s a busy machine makes work old, and its discount is right |
+| One test made its idle site leave, and another polled for the closing version | Both restored |
+| The matrix replay's allowances for a restore and for what the codec holds back | Not restored. A restore still drops the codec's errors |
+| P3 allowed 1.6 to 2 times the discount | The lab, the audit and the simulator require the exact discount. The audit and the simulator also work out each share, so the discount must be in it. The lab only bounds a share by 1.6 times its discount |
+| A thin region need never rejoin | In part. With 32 bits the simulator now requires its work in new versions, and that held in 1,500 uneven seeds. At 4 bits it failed in 12 of 2,000: see below. The lab still excuses a thin region whose sites are told of their loss |
+| `--uneven` waits 900 s, not 90 | Not restored. About one seed in 20 needs over 90 s, and one needed 784. Often the [majority needs a thin replica](bugs/majority-needs-a-thin-replica.md) |
+| The simulator passed a kept version that all hubs had lost | Restored, unless a lost disk took the last copy |
+| Swapped payloads were tested without history, and the mutant `trust-any-checkpoint` was deleted | Both restored. `hub_test` has to catch the mutant |
+| The lab's P5 allows T + 1 s, and sites to join anew at a restore | Unchanged. The 1 s is for a round's model to reach a site, and has been there from the start. The audit has T exactly. Joining anew is how a restore works |
+| A signal's handler need not return from `leave` | Restored |
+| A new site need not know the run's unit | Not restored. The strict form failed 6 times of 12. A site may join from a copy that is a few rounds old, so just after a run's first work it learns the unit that much later |
+| Chaos seeds that failed under load were rerun, and most of those with damage or uneven links never ran | Not made up for. No idle machine was at hand |
+
+**Thin regions at 4 bits.** Ten of the twelve were on a tenth of a link, which is [too thin for a sketch](bugs/link-too-thin-for-a-sketch.md) of the simulator's small model,
+or was still catching up. Two were replicas that were still fetching the newest version for their recovery after 900 s, with no work applied meanwhile.
+
+**Stops on uneven links.** The simulator gives a stop 60 s, and 18 of 1,500 uneven seeds need more, such as `--uneven --seeds 120`. `serve` now
+[waits as long as data moves](bugs/stop-over-thin-links.md). The limit stays, and none of those seeds is among CI's.
