@@ -11,7 +11,8 @@ given a copy of the list.
 its credential, named for the run's authority so that the next run's credential ignores it. `issue` also puts them at the end of the credential, for a site that meets the thief first.
 
 **What failed.** An independent try to break it found that a plain `revoke --hub` never reached that hub, since the command and the other hubs refused to talk to it. So its sites,
-the only ones at risk, never heard. A revoked hub is now handed the list, though its word confirms nothing.
+the only ones at risk, never heard. A revoked hub is now handed the list, though its word confirms nothing. It also read that thousands of ranks, each appending the whole list,
+would outgrow the file's limit, so a rank now adds only the lines that the file lacks.
 
 **Test.** `test_a_site_refuses_a_revoked_hub` and `test_a_revoked_hub_tells_its_sites_until_it_has_a_new_credential`.
 

@@ -12,6 +12,7 @@
 #include <list>
 #include <mutex>
 #include <set>
+#include <sstream>
 
 #include "base/check.h"
 #include "base/digest.h"
@@ -273,7 +274,13 @@ void TlsContext::LearnRevokedHubs(std::string_view text) const {
   const std::uint64_t before = state_->revision;
   std::ignore = AddRevocations(text);
   if (state_->revision == before || state_->file.empty()) return;
-  std::ofstream(LearntFile(), std::ios::app) << '\n' + revoked_hubs();
+  const auto kept = ReadText(LearntFile(), "revocations", Revocations::kMaxTextBytes);
+  std::string news;
+  std::istringstream lines(revoked_hubs());
+  for (std::string line; std::getline(lines, line);) {
+    if (!kept.ok() || kept->find(line) == std::string::npos) news += '\n' + line;
+  }
+  if (!news.empty()) std::ofstream(LearntFile(), std::ios::app) << news + '\n';
 }
 
 void TlsContext::DoubtRevocations(std::string cause) const {

@@ -199,6 +199,20 @@ TEST_F(TrustTest, ADialerKeepsAwayFromARevokedHubButDoesNotGiveUp) {
   EXPECT_THAT(refusal.message, HasSubstr(R"(the hub of "oslo" was revoked)"));
 }
 
+TEST_F(TrustTest, RanksThatShareAFolderKeepARevokedHubThereOnce) {
+  const std::filesystem::path credential = Put("site.pem", Pem(kSite));
+  const std::string list = Revocation(kHub);
+  for (const TlsContext& rank : {*TlsContext::Load(credential), *TlsContext::Load(credential)}) {
+    rank.LearnRevokedHubs(list);
+  }
+  std::uintmax_t kept = 0;
+  for (const auto& file : std::filesystem::directory_iterator(credential.parent_path())) {
+    if (file.path().filename().string().starts_with("revoked-hubs-")) kept += file.file_size();
+  }
+  EXPECT_LT(kept, 2 * list.size());
+  EXPECT_EQ(TlsContext::Load(credential)->revoked_hubs(), list);
+}
+
 TEST_F(TrustTest, AListReadsTheSameAsAnEditorMaySaveIt) {
   std::string line = Revocation(kHub);
   line.pop_back();
