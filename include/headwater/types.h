@@ -79,8 +79,11 @@ enum class DType {
   kFloat32,
   kBFloat16,
   kFloat16,
-  kInt64,  // A count. Hubs round it to 24 bits.
-  // The rest are only for buffers. Hubs hold these three as sums of 3, 3 and 2 floats, so exactly.
+  // A count that is averaged, to 24 bits. A buffer becomes a kExactInt64 if the run's first site
+  // has one rank and values that need more. Sites may give either type, and get the run's.
+  kInt64,
+  // The rest are only for buffers. All but kFloat64 aren't averaged: each value is its last
+  // writer's. Hubs hold these three as sums of 3, 3 and 2 floats.
   kExactInt64,
   kFloat64,
   kInt32,
@@ -88,8 +91,7 @@ enum class DType {
   kInt8,
   kUInt8,
   kBool,
-  kFloat8E4M3,  // These two must not change, since they are averaged as bytes. All sites
-                // must give such a buffer the same type.
+  kFloat8E4M3,  // These two travel as bytes, so all sites must give such a buffer the same type.
   kFloat8E5M2,
 };
 

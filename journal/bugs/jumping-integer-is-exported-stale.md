@@ -1,10 +1,17 @@
-# An integer buffer that jumps up and down is exported stale (open)
+# An integer buffer that jumped up and down was exported stale
 
-**Found by** the project's own trials of training code. A queue's position stays at its site, with a warning, and the export has the value from before it jumped. Counters that only rise are exported.
+**Found by** the project's own trials of training code.
 
-**Cause.** The mean of two sites' positions may be no valid position.
+**How it showed.** A queue's position stayed at its site, with a warning, and the export had the value from before it jumped.
 
-**Considered.** Now that [buffers travel as values](buffers-add-up.md), each tier could take an integer from its heaviest writer, and not average it. Stripes would have to know each buffer's type, and a
-rebase would have to leave such values alone. The position would still not belong to the queue beside it, which is a mean of all sites'. It was not built.
+**Cause.** Hubs averaged every buffer, and the mean of two sites' positions may be no valid position. So the wrapper guessed from how an integer moved whether it was safe to send.
 
-**Test.** `test_a_position_that_goes_round_is_exported_as_its_only_site_left_it`, which is expected to fail.
+**Fix.** No tier averages integers, flags or fp8 any more: each value is its last writer's (`IsDiscrete`). All floats of a value are written together, and count writes in place of changes, so that they
+all have the same writer. The guess is taken out. `kInt64`, which is BatchNorm's counter and what `buffers` names, is still averaged.
+
+**Tests.** `test_a_position_that_goes_round_is_exported_as_its_only_site_left_it` and `test_an_integer_is_always_one_that_a_site_gave_it`.
+
+**What failed.** The heaviest writer was the first idea. A site's last update may be lighter than the one before it in the same round, which would leave a lone site's export stale.
+
+**Cost.** The position needn't belong to the queue beside it, which is a mean of all sites'. A value that straddles two shards reaches sites in two parts, so for a round they may mix the high bits
+of one writer with the low 22 of another. No version does.

@@ -13,4 +13,5 @@ The site's own `state_dict` was the other place for it. But many loops don't sav
 
 **Tests.** `test_a_checkpoint_keeps_its_lead_through_a_restart`, `test_a_fast_site_gains_no_lead_by_a_restart` and `test_a_checkpoint_of_another_run_gets_a_new_lead`.
 
-**Cost.** `torch.distributed.checkpoint` loads only the keys that the scheduler has already, so there the lead is still worked out anew.
+`torch.distributed.checkpoint` loads only the keys that the scheduler has already, so a later test resumed at 1,050 where 1,350 was right. The site's state now has the leads too, for a scheduler with no note:
+`test_a_distributed_checkpoint_keeps_the_lead_too`. They are in its one string, since a new key would make older checkpoints fail to load.

@@ -1,6 +1,7 @@
 """Where a site's schedule should stand, so that slow and fast sites end together."""
 
 from collections import deque
+from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple, Protocol
 
@@ -40,11 +41,17 @@ class Schedule(Protocol):
         """It is saved with the schedule."""
 
 
-def lead_of(schedule: Schedule | None, now: Reading, length: int, start: int) -> float:
-    """After a restart the schedule's own step says nothing, since the run has gone on meanwhile."""
+def lead_of(
+    schedule: Schedule | None, now: Reading, length: int, start: int, saved: Sequence[Lead] = ()
+) -> float:
+    """After a restart the schedule's own step says nothing, since the run has gone on meanwhile.
+
+    `saved` are in the site's state. A distributed checkpoint gives a new schedule no note.
+    """
     if not schedule or not schedule.step:
         return 0
-    noted = schedule.noted
+    alike = [each for each in saved if (each.length, each.start) == (length, start)]
+    noted = schedule.noted or (alike[0] if len({each.ahead for each in alike}) == 1 else None)
     # A run never goes back, so a note from further on is another run's.
     if noted and (noted.length, noted.start) == (length, start) and noted.run <= now.run:
         return noted.ahead

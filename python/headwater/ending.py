@@ -27,6 +27,8 @@ class Ending:
         atexit.register(self._end)
         if self._worker:  # A forked one runs no atexit.
             multiprocessing.util.Finalize(None, self._end, exitpriority=0)
+            if multiprocessing.util.is_exiting() and _is_awaited(self._thread):
+                self._end()  # The worker's own function has returned before this thread joined.
 
     def note_step(self) -> None:
         """A prompt or a notebook keeps its last error, though the loop has gone on since."""
@@ -48,7 +50,7 @@ class Ending:
         has_failed, loop = self._has_failed(), self._thread
         # A worker runs its finalizers first. Only then does it stop its executors' threads, and
         # wait for all that are no daemons.
-        if loop.is_alive() and not loop.daemon and loop is not threading.main_thread():
+        if _is_awaited(loop):
             threading.Thread(target=self._end_after, args=(loop, has_failed), daemon=False).start()
         else:
             self._end_now(has_failed)
@@ -97,3 +99,7 @@ def cancelled_at_exit(cancel: Callable[[], None]) -> Iterator[None]:
 def _main_frames() -> list[FrameType]:
     innermost = sys._current_frames().get(threading.main_thread().ident or 0)
     return [frame for frame, _ in traceback.walk_stack(innermost)] if innermost else []
+
+
+def _is_awaited(thread: threading.Thread) -> bool:
+    return thread.is_alive() and not thread.daemon and thread is not threading.main_thread()

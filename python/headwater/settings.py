@@ -1,13 +1,16 @@
 """Where a site finds its hub, its credential and its name. An argument always comes first."""
 
+import json
 import os
 import re
 import socket
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from headwater import _native
+from headwater.clock import Lead
 from headwater.errors import HeadwaterError
 
 USUAL_CREDENTIALS = "~/.config/headwater/site.pem"
@@ -22,6 +25,7 @@ class Settings:
     name: str
     region: str
     newest_seen: tuple[int, int, int] | None  # The number, and the digest's two halves.
+    leads: tuple[Lead, ...] = ()
 
 
 def find_settings(
@@ -47,11 +51,12 @@ def find_settings(
     region, own_name = _native.holder_of(str(file))
     name = name or os.environ.get("HEADWATER_SITE") or own_name
     passing_name = f"{socket.gethostname()}-{os.getpid()}"
-    seen = None if state is None else newest_seen(state)
-    return Settings(hub, str(file), name or passing_name, region, seen)
+    seen, leads = (None, ()) if state is None else read_state(state)
+    return Settings(hub, str(file), name or passing_name, region, seen, leads)
 
 
-def newest_seen(state: Mapping[str, object]) -> tuple[int, int, int]:
+def read_state(state: Mapping[str, object]) -> tuple[tuple[int, int, int], tuple[Lead, ...]]:
+    """The newest version seen, and the leads of the site's schedules."""
     match state:
         case {"seen": str(seen)}:
             pass
@@ -59,6 +64,8 @@ def newest_seen(state: Mapping[str, object]) -> tuple[int, int, int]:
             seen = f"{number} {digest}"
         case _:
             seen = ""
-    if found := re.fullmatch("([0-9]{1,19}) ([0-9a-f]{16})([0-9a-f]{16})", seen):
-        return int(found[1]), int(found[2], 16), int(found[3], 16)
+    if found := re.fullmatch("([0-9]{1,19}) ([0-9a-f]{16})([0-9a-f]{16})( .+)?", seen):
+        with suppress(ValueError, TypeError):
+            leads = tuple(Lead(*each) for each in json.loads(found[4] or "[]"))
+            return (int(found[1]), int(found[2], 16), int(found[3], 16)), leads
     raise HeadwaterError("state= must be what a site's state_dict() returned")

@@ -1,5 +1,6 @@
 """What every kind of site has: joining, leaving and its view of the run."""
 
+import json
 import logging
 import math
 import operator
@@ -71,6 +72,7 @@ class Site:
         self._counted_unit = "tokens"
         self._losses: list[SupportsFloat] = []
         self._clocks: dict[object, Clock] = {}
+        self._leads: dict[object, Lead] = {}
         self._inside_s = 0.0
         seen = settings.newest_seen
         self._record.add("start", name=self.name, pid=self._pid, newest_seen=seen and seen[0])
@@ -149,7 +151,9 @@ class Site:
         """Save it with a checkpoint, and pass it as `state=` to take no older version."""
         version = self.version
         # Only "seen" is read, since a distributed checkpoint takes each value from any rank.
-        seen = f"{version.number} {version.digest}"
+        # It has the leads too, since such a checkpoint can't be loaded if it lacks a key.
+        leads = [*self._leads.values()] or self._settings.leads
+        seen = f"{version.number} {version.digest}" + (f" {json.dumps(leads)}" if leads else "")
         return {"version": version.number, "digest": version.digest, "seen": seen}
 
     def leave(self, durable_within_s: float = 0) -> None:
@@ -272,9 +276,11 @@ class Site:
         now = Reading(run - start, each * self._steps, each * self._pump.judged_steps)
         key = schedule, steps, tokens, start
         if key not in self._clocks:
-            self._clocks[key] = Clock(now, lead_of(schedule, now, length, start))
+            lead = lead_of(schedule, now, length, start, self._settings.leads)
+            self._clocks[key] = Clock(now, lead)
         if schedule:
-            schedule.note(Lead(self._clocks[key].lead, now.run, length, start))
+            self._leads[key] = Lead(self._clocks[key].lead, now.run, length, start)
+            schedule.note(self._leads[key])
         return max(0, int((self._clocks[key].read(now) + 0.5) // length))
 
     def _count(self, tokens: SupportsIndex | None) -> int:

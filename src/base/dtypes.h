@@ -34,6 +34,10 @@ inline constexpr std::array<TypeFacts, 13> kTypes{{{"F32", 4},
 
 inline const TypeFacts& FactsOf(DType dtype) { return kTypes.at(static_cast<std::size_t>(dtype)); }
 
+// Tables, flags and positions. A mean of such values may be no valid one, so a buffer takes its
+// last writer's.
+inline bool IsDiscrete(DType dtype) { return dtype > DType::kInt64 && dtype != DType::kFloat64; }
+
 // How many of a model's parameters are fp32.
 inline std::uint32_t CountFp32(const std::vector<TensorSpec>& tensors) {
   return static_cast<std::uint32_t>(std::ranges::count_if(tensors, [](const TensorSpec& tensor) {

@@ -67,6 +67,17 @@ bool KindFits(const TensorSpec& tensor) {
   return tensor.kind >= TensorKind::kByShape && tensor.kind < TensorKind::kTiles;
 }
 
+// What some ascending ranges have of `window`, counted from its start.
+std::vector<Range> Within(const std::vector<Range>& ranges, const Range& window) {
+  std::vector<Range> found;
+  auto range = std::ranges::upper_bound(ranges, window.first, {}, &Range::end);
+  for (; range != ranges.end() && range->first < window.end(); ++range) {
+    const std::uint64_t first = std::max(range->first, window.first);
+    found.push_back({first - window.first, std::min(range->end(), window.end()) - first});
+  }
+  return found;
+}
+
 Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
 }  // namespace
@@ -110,6 +121,7 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
       if (tensors[index].buffer != buffers) continue;
       layout.ranges_[index] = {values, CountValues(tensors[index])};
       if (!buffers && layout.ranges_[index].count > 0) layout.seams_.push_back(values);
+      if (IsDiscrete(tensors[index].dtype)) layout.discrete_.push_back(layout.ranges_[index]);
       values = layout.ranges_[index].end();
     }
     values = WholeBlocks(values);
@@ -126,6 +138,14 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
   }
   layout.tensors_ = std::move(tensors);
   return layout;
+}
+
+std::vector<bool> Layout::DiscreteIn(const Range& run) const {
+  std::vector<bool> discrete(run.count);
+  for (const Range& range : Within(discrete_, run)) {
+    std::fill_n(discrete.begin() + static_cast<std::ptrdiff_t>(range.first), range.count, true);
+  }
+  return discrete;
 }
 
 Status Layout::FitsStripes(std::uint32_t stripes) const {
@@ -153,6 +173,7 @@ Layout Layout::Stripe(StripeId stripe, std::uint32_t stripes) const {
   for (const std::uint64_t seam : seams_) {
     if (values.first <= seam && seam < values.end()) part.seams_.push_back(seam - values.first);
   }
+  part.discrete_ = Within(discrete_, values);
   part.parameter_values_ = std::clamp(parameter_values_, values.first, values.end()) - values.first;
   return part;
 }
@@ -169,6 +190,9 @@ bool Layout::MatchesInAnyOrder(const Layout& other) const {
     const std::span<const TensorSpec> held = WithValues(layout.tensors_);
     std::vector<TensorSpec> sorted(held.begin(), held.end());
     std::ranges::sort(sorted, {}, &TensorSpec::name);
+    for (TensorSpec& tensor : sorted) {
+      if (tensor.dtype == DType::kExactInt64) tensor.dtype = DType::kInt64;
+    }
     return sorted;
   };
   return std::ranges::equal(by_name(*this), by_name(other), IsSameTensor);

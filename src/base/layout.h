@@ -53,6 +53,9 @@ class Layout {
   // Where the parameters begin, ascending. A stripe's layout has them too.
   [[nodiscard]] std::span<const std::uint64_t> seams() const { return seams_; }
 
+  // Which values of `run` are those of a buffer that IsDiscrete. A stripe's layout knows it too.
+  [[nodiscard]] std::vector<bool> DiscreteIn(const Range& run) const;
+
   [[nodiscard]] std::uint32_t shards() const { return static_cast<std::uint32_t>(shards_.size()); }
   [[nodiscard]] Range shard(std::uint32_t index) const { return shards_[index]; }
   [[nodiscard]] bool holds_buffers(std::uint32_t index) const {
@@ -72,6 +75,7 @@ class Layout {
   // Fails with the first tensor of `other` whose name, shape or role differs. Types may differ if
   // they take equal room. Fingerprints are for the sites to compare.
   [[nodiscard]] Status Matches(const std::vector<TensorSpec>& other) const;
+  // Also with the other of the two types of int64, since a site can take on both from the run.
   [[nodiscard]] bool MatchesInAnyOrder(const Layout& other) const;
 
  private:
@@ -80,6 +84,7 @@ class Layout {
   std::vector<TensorSpec> tensors_;
   std::vector<Range> ranges_;
   std::vector<std::uint64_t> seams_;
+  std::vector<Range> discrete_;  // Ascending.
   std::vector<Range> shards_;
   std::uint64_t parameter_values_ = 0;
 };

@@ -17,6 +17,10 @@ namespace {
 using Exact = long double;
 static_assert(std::numeric_limits<Exact>::digits >= 64);
 
+// An integer that changes is cut into digits. Models travel as differences, and those of digits are
+// exact.
+constexpr int kDigitBits = 22;
+
 struct StandIn {
   float term;
   Exact value;
@@ -29,7 +33,7 @@ constexpr std::array<StandIn, 4> kStandIns{
      {0x1.000106p-100F, std::numeric_limits<Exact>::quiet_NaN()},
      {0x1.000108p-100F, -0.0L}}};
 
-// Calls use(a value of the C++ type). The 8-bit floats are never averaged, so they go as bytes.
+// Calls use(a value of the C++ type). The 8-bit floats are discrete, so they go as bytes.
 template <typename Use>
 auto WithType(DType dtype, const Use& use) {
   switch (dtype) {
@@ -117,8 +121,12 @@ void FromTerms(std::span<const float> terms, DType dtype, std::byte* values) {
 }
 
 void Rewrite(DType dtype, const std::byte* now, std::span<float> terms) {
-  // The other terms keep the first value's high bits, which averaging would round.
-  terms.back() = static_cast<float>(Load(dtype, now) - Sum(terms.first(terms.size() - 1)));
+  Exact left = Load(dtype, now);
+  for (std::size_t at = 0; at < terms.size(); ++at) {
+    const Exact unit = std::ldexp(Exact{1}, kDigitBits * static_cast<int>(terms.size() - 1 - at));
+    terms[at] = static_cast<float>(IsDiscrete(dtype) ? std::trunc(left / unit) * unit : left);
+    left -= terms[at];
+  }
 }
 
 }  // namespace headwater

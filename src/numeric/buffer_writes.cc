@@ -33,17 +33,20 @@ void ApplyWrites(std::span<const float> writes, std::span<float> values) {
 
 // A running mean, so that of equal values is exactly that value.
 void WriteMeans::Add(std::span<const float> writes, float weight) const {
-  HW_CHECK(writes.size() == values.size() && writes.size() == weights.size());
+  HW_CHECK(writes.size() == values.size() && writes.size() == weights.size() &&
+           writes.size() == discrete.size());
   for (std::size_t at = 0; weight > 0 && at < values.size(); ++at) {
     if (writes[at] == 0) continue;
     weights[at] += weight;
-    values[at] = static_cast<float>(
-        std::lerp(double{values[at]}, double{ValueOf(writes[at])}, double{weight} / weights[at]));
+    const double say = discrete[at] ? 1 : double{weight} / weights[at];
+    values[at] =
+        static_cast<float>(std::lerp(double{values[at]}, double{ValueOf(writes[at])}, say));
   }
 }
 
-float Rebased(float own, float theirs, float change) {
+float Rebased(float own, float theirs, float change, bool discrete) {
   if (change == 0) return theirs;
+  if (discrete) return own;
   const float sum = theirs + change;
   const float rounding =
       2 * std::numeric_limits<float>::epsilon() * std::max(std::abs(own), std::abs(theirs));

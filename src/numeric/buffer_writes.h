@@ -3,9 +3,12 @@
 // steps hold a buffer's *writes* instead: its new values, and 0 where it wasn't changed.
 //
 // Each result here lies between values that it was given, so no buffer leaves those of its sites.
+// A discrete value is always one of them: its last writer's. All its terms are written together,
+// and its `change` is a count of writes.
 #pragma once
 
 #include <span>
+#include <vector>
 
 namespace headwater {
 
@@ -21,10 +24,11 @@ struct WriteMeans {
 
   std::span<float> values;
   std::span<float> weights;  // Of its writers. Zero if it has none.
+  std::vector<bool> discrete;
 };
 
 // What a member that came to `own` by `change` goes on from, when it learns that the others have
 // `theirs`. It keeps its change as far as they haven't made the same one.
-float Rebased(float own, float theirs, float change);
+float Rebased(float own, float theirs, float change, bool discrete);
 
 }  // namespace headwater

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <numeric>
 #include <random>
 
 #include "base/runs.h"
@@ -269,8 +270,12 @@ TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
   ExpectItArrivesBitForBit<std::uint16_t>({0xFC00, 0x8000, 0x0001, 0x7BFF}, DType::kFloat16);
 }
 
-TEST(Weights, KnownBugACountOfTypeInt64ArrivesBitForBitPast24Bits) {
-  ExpectItArrivesBitForBit<std::int64_t>({(1 << 24) + 1}, DType::kInt64);
+TEST(Weights, KnownBugACountOfTypeInt64ThatGrowsPast24BitsIsSentExactly) {
+  std::vector<std::int64_t> count{0};
+  Rank rank({Whole("count", count, DType::kInt64, true)});
+  count[0] = (1 << 24) + 1;
+  const std::vector<float> terms = rank.Seal();
+  EXPECT_EQ(std::accumulate(terms.begin(), terms.end(), 0.0), count[0]);
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {

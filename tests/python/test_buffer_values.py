@@ -1,9 +1,12 @@
 """A buffer stays within the values that sites gave it, under the default settings."""
 
+import itertools
+
 import numpy as np
 import pytest
 from headwater import ArraySite
 from local_run import PATIENCE_S, LocalRun, step_until
+from safetensors.numpy import load_file
 
 
 def join(run, region="north", first=1.0):
@@ -58,3 +61,47 @@ def test_a_value_that_sites_of_unequal_paces_keep_overwriting_never_overshoots(t
         for site, _, _ in loops:
             site.leave(PATIENCE_S)
         assert all(1 <= each <= 5 for each in run.exported()["state_var"])
+
+
+def test_an_integer_is_always_one_that_a_site_gave_it(tmp_path):
+    """Its three floats must all come from one writer, in a version also where a shard ends."""
+    random, given = np.random.default_rng(0), {0}
+    in_one_shard = 3 * np.arange(1000) % 1024 < 1022  # Sites hear of each shard when it comes.
+    with LocalRun(tmp_path / "run", hub="") as run:
+        tables = [np.zeros(1000, np.int64) for _ in range(5)]
+        sites = [
+            run.join(ArraySite, {"w": np.zeros(1, "f"), "t": t}, buffers=["t"], region=region)
+            for t, region in zip(tables, ["north", "south"] * 2 + ["north"], strict=True)
+        ]
+
+        def step():
+            for site, table in zip(sites, tables, strict=True):
+                if site is not sites[-1]:
+                    value = int(random.integers(-(2**62), 2**62)) >> int(random.integers(63))
+                    table[random.random(1000) < 0.1] = value
+                    given.add(value)
+                site.step(1)
+                assert given >= set(table[in_one_shard].tolist())
+
+        step_until(lambda: sites[0].version.number >= 30, step)
+        for site in sites:
+            site.leave(PATIENCE_S)
+        assert given - {0} >= set(load_file(run.export())["t"].tolist())
+
+
+def test_a_lone_sites_buffers_stay_as_it_left_them_however_far_they_move(run):
+    arrays = {"w": np.zeros(1, "f"), "count": np.zeros(1, np.int64), "best": np.full(1, 1e8, "f")}
+    site = run.join(ArraySite, arrays, buffers=["count", "best"])
+    arrays["count"] += 10**9
+    arrays["best"][0] = 0.01
+    counts = itertools.count(10**9 + 1)
+
+    def step():
+        arrays["count"] += 1
+        site.step(1)
+        assert (arrays["count"][0], arrays["best"][0]) == (next(counts), np.float32(0.01))
+
+    step_until(lambda: site.version.number >= 10, step)
+    site.leave(PATIENCE_S)
+    exported = load_file(run.export())
+    assert (exported["count"], exported["best"]) == (arrays["count"], arrays["best"])

@@ -35,6 +35,9 @@ def in_executor():
     pool = concurrent.futures.ThreadPoolExecutor()
     pool.submit(train).result()
 
+def in_late_thread():
+    threading.Thread(target=lambda: (threading.main_thread().join(), train())).start()
+
 def exit_badly():
     train()
     sys.exit(3)
@@ -63,6 +66,7 @@ def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(run, tmp_path, met
     program.write_text(PROGRAM + IN_A_WORKER)
     expected = 0
     ends = {"train": 1, "fail": 0, "exit_well": 1, "in_executor": 1, "exit_badly": 0}
+    ends["in_late_thread"] = 1
     for target, adds in ends.items():
         output_of(run.python(program, method, target))
         expected += adds

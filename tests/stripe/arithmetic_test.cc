@@ -213,11 +213,13 @@ TEST(SliceMixer, ABufferBecomesTheMeanOfItsWritersWhateverTheirSharesAddUpTo) {
   };
   const Shards pieces{piece({0.1F, 2, 9, 0, 9}, {1, 1, 0, 1, 0}),
                       piece({0.1F, 6, 3, 0, 9}, {1, 1, 1, 1, 0})};
-  const Blob slice = SliceMixer::MixWrites(kBlockValues, pieces, std::vector{1.2F, 0.4F}).slice;
+  const Blob slice =
+      SliceMixer::MixWrites(std::vector<bool>(kBlockValues), pieces, std::vector{1.2F, 0.4F}).slice;
   Floats values(kBlockValues, 1);
   ApplyWrites(Decode(*slice, kBlockValues), values);
   EXPECT_THAT(std::span(values).first(5), testing::ElementsAre(0.1F, FloatEq(3), 3, 0, 1));
-  EXPECT_EQ(SliceMixer::MixWrites(kBlockValues, {pieces[0], Constant(1)}, std::vector{1.F, 1.F})
+  EXPECT_EQ(SliceMixer::MixWrites(std::vector<bool>(kBlockValues), {pieces[0], Constant(1)},
+                                  std::vector{1.F, 1.F})
                 .bad_piece,
             1);
 }

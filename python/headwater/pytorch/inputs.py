@@ -1,5 +1,8 @@
 """Notes which batch each step was trained on."""
 
+import sys
+from typing import Any
+
 import torch
 from torch import nn
 
@@ -27,6 +30,11 @@ class Inputs:
             self._model._compiled_call_impl = self._compiled
 
     def __call__(self, *given: object, **named: object) -> object:
+        # DataParallel's replicas share the model's attributes, and so this object.
+        if not torch.compiler.is_compiling():
+            caller: Any = sys._getframe(1).f_locals.get("self")
+            if caller is not self._model and getattr(caller, "_is_replica", False):
+                return caller._call_impl(*given, **named)
         self._look(given, named)
         return (self._compiled or self._model._call_impl)(*given, **named)
 

@@ -5,19 +5,14 @@ does to the model between steps, the work so far is safe, and can be put back. O
 stands in for the copy for as long as only optimizers write to a parameter.
 """
 
-import logging
-
 import torch
 
 from headwater import _native
 from headwater.errors import HeadwaterError
-from headwater.events import say
 from headwater.pytorch.device import DeviceWeights
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.loans import Loan
 from headwater.pytorch.tensors import ModelTensor, Role
-
-COUNTER_STEPS = 64
 
 
 def _is_on_device(tensor: torch.Tensor) -> bool:
@@ -55,49 +50,20 @@ class Slot:
 
 
 class DiscreteSlot(Slot):
-    """A table, a flag, a counter or a position, which can only be told apart by how they change.
+    """A table, a flag, a counter or a position. The run has its last writer's value.
 
-    Once the loop has changed one, it is the loop's own, and no merge writes to it. The run gets it
-    while it moves by ones, or counts up, since any average of such values is a valid one.
+    Once the loop has changed one, it is the loop's own, and no merge writes to it.
     """
 
-    def __init__(self, holding: Holding, is_on_device: bool) -> None:
-        super().__init__(holding, is_on_device)
-        self._last = self.holding.read().clone()
-        self._is_own = self._jumps = self._falls = False
-        self._pulls = 0
+    _is_own = False
 
     def pull(self) -> None:
-        live = self.holding.read()
-        self._pulls += 1
-        if not (self._jumps and self._falls) and not torch.equal(live, self._last):
-            moved = live.double() - self._last.double()
-            self._is_own = True
-            self._jumps |= live.is_floating_point() or bool(moved.abs().max() > 1)
-            self._falls |= live.is_floating_point() or bool(moved.min() < 0)
-            self._last.copy_(live)
-            if self._jumps and self._falls:
-                name = self.holding.tensor.name
-                say(
-                    logging.WARNING,
-                    f"{name!r} jumps up and down, so an average may not be a valid value. It stays "
-                    "on this site, and the run keeps an earlier value. To average it anyway, pass "
-                    f"buffers=[{name!r}]",
-                )
-        if not self._jumps or self._is_counter(live):
-            super().pull()
-
-    def _is_counter(self, live: torch.Tensor) -> bool:
-        """A position would have gone round by now, or would lie within a buffer beside it."""
-        if self._falls or self._pulls < COUNTER_STEPS:
-            return False
-        lengths = (length for each in self.holding.tensor.owner.buffers() for length in each.shape)
-        return int(live.max()) >= max(lengths, default=0)
+        self._is_own = self._is_own or not torch.equal(self.holding.read(), self.kept)
+        super().pull()
 
     def push(self) -> None:
         if not self._is_own:
             super().push()
-            self._last.copy_(self.kept)
 
 
 class Memory:

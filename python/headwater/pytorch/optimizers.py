@@ -141,7 +141,9 @@ class Optimizers:
         for optimizer in {*self._order, *self._inner}:
             for parameter, state in list(optimizer.state.items()):
                 moments = list(tensors_in(state))
-                floats = [each for each in map(plain, moments) if each.dtype in MOMENT_TYPES]
+                # plain() would copy a sparse one.
+                held = [each._values() if each.is_sparse else plain(each) for each in moments]
+                floats = [each for each in held if each.dtype in MOMENT_TYPES]
                 # A quantized moment can't be read or mended. Its optimizer will make another.
                 if any(plain(moment).dtype != moment.dtype for moment in moments):
                     if not plain(parameter).isfinite().all():

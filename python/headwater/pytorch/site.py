@@ -32,7 +32,7 @@ from headwater.pytorch.schedules import Schedulers
 from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.records import Place, Plan
-from headwater.settings import FilePath, Settings, find_settings, newest_seen
+from headwater.settings import FilePath, Settings, find_settings, read_state
 from headwater.site import Site, checked_unit, token_count
 
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
@@ -130,12 +130,12 @@ class TorchSite(Site):
 
         Before the first step the site joins again, so the model has the run's weights afterwards.
         """
-        seen = newest_seen(state)
+        seen, leads = read_state(state)
         if self._steps > 0:  # Its ranks may be a version apart.
             if seen[0] > self._ranks.most(self.version.number):
                 raise HeadwaterError("this state is ahead of the site; load it before any step")
             return
-        settings = dataclasses.replace(self._settings, newest_seen=seen)
+        settings = dataclasses.replace(self._settings, newest_seen=seen, leads=leads)
         kept = self.tokens_per_step, self.unit
         self._inventory.refresh()
         if seen[0] == 0:  # Joining again would overwrite such a load unseen.

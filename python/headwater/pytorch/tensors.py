@@ -49,7 +49,7 @@ class Parts(nn.ModuleList):
 class Role(enum.Enum):
     PARAMETER = enum.auto()  # Trained, and shared under the update rule.
     STATISTIC = enum.auto()  # Shared, and averaged.
-    DISCRETE = enum.auto()  # Shared for as long as an average of it is a valid value.
+    DISCRETE = enum.auto()  # Shared, and its last writer's.
     FROZEN = enum.auto()  # Stays here, must equal the run's, and may not change.
     UNSAVED = enum.auto()  # Stays here, and must equal the run's at joining.
     LOCAL = enum.auto()  # Stays here, and is nobody else's business.

@@ -5,8 +5,11 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "base/floats.h"
 
@@ -14,6 +17,9 @@ namespace headwater {
 
 class BufferChanges {
  public:
+  // For each term, how many its value has if that is discrete, or zero.
+  explicit BufferChanges(std::vector<std::uint8_t> discrete) : discrete_(std::move(discrete)) {}
+
   // Forgets all changes up to `values`.
   void Reset(std::span<const float> values);
   // Turns `values` into the next update's writes.
@@ -24,7 +30,9 @@ class BufferChanges {
  private:
   void Notice(std::span<const float> values);
 
-  Floats last_;  // The values, as the last call left them.
+  std::vector<std::uint8_t> discrete_;
+  Floats model_;  // As of the last Merge or Reset.
+  Floats last_;   // The values, as the last call left them.
   Floats unsent_;
   std::deque<Floats> unsettled_;
 };

@@ -102,6 +102,7 @@ void Edits::Look(Sample now) {
       tensor.usual = std::max(tensor.usual, FiniteOrZero(found[index].size));
     }
     judged.is_back = now_.is_back;
+    judged.had_a_hook = before_load_.has_value();
     if (judged.change > now_.change) now_ = std::move(judged);
   }
   before_load_.reset();
@@ -301,7 +302,7 @@ Result<Edits::Verdict> Edits::Settle(const Undone& undone, bool run_is_new) {
         "name, in a new run. If it is a load, use load_state_dict",
         name));
   }
-  if (!undone.is_first && undone.step.change == Change::kWhole &&
+  if (!undone.is_first && undone.step.change == Change::kWhole && !undone.step.had_a_hook &&
       ++unexplained_ > kMostUnexplainedLoads) {
     return Invalid(fmt::format(
         "the loop keeps replacing '{}' between steps, which is undone like a load. If it is part "

@@ -74,6 +74,8 @@ class Edits {
     Change change = Change::kNone;
     std::vector<double> undone;  // The size of the change in each tensor that shows it, or zero.
     bool is_back = false;
+    // A distributed checkpoint writes before it calls load_state_dict, which then changes nothing.
+    bool had_a_hook = false;
   };
   struct Undone {
     Step step;

@@ -34,6 +34,9 @@ class LocalTensors {
   // They come last, and are always here.
   [[nodiscard]] Range buffers() const { return {first_buffer_, values_ - first_buffer_}; }
 
+  // For each of their terms, as BufferChanges takes it.
+  [[nodiscard]] const std::vector<std::uint8_t>& discrete() const { return discrete_; }
+
   // A forward pass writes to buffers, so the calls below work on a private copy of them.
   void CopyBuffersIn();
   void CopyBuffersOut();
@@ -73,6 +76,7 @@ class LocalTensors {
   std::uint64_t values_ = 0;
   std::uint64_t first_here_ = 0;
   std::uint64_t first_buffer_ = 0;
+  std::vector<std::uint8_t> discrete_;
   std::vector<Part> parts_;          // In order.
   std::vector<Floats> remainders_;   // One for each tensor of a narrow type.
   std::vector<BufferCopy> buffers_;  // A buffer's parts are the terms of one of these.

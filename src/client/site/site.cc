@@ -459,12 +459,35 @@ void PutInOrderOf(const std::vector<TensorSpec>& run, std::vector<TensorSpec>& s
   });
 }
 
-Result<std::unique_ptr<TrainingSite>> JoinRun(const SiteOptions& options, Device* device) {
+bool IsInt64Buffer(const TensorSpec& spec) {
+  return spec.buffer && (spec.dtype == DType::kInt64 || spec.dtype == DType::kExactInt64);
+}
+
+// For a run's first site. The others take the run's type.
+void WidenWhatWouldBeRounded(std::vector<Tensor>& tensors) {
+  const auto is_rounded = [](std::int64_t value) {
+    return static_cast<long double>(static_cast<float>(value)) != static_cast<long double>(value);
+  };
+  for (Tensor& tensor : tensors) {
+    if (!IsInt64Buffer(tensor.spec) || tensor.data == nullptr) continue;
+    const std::span values(static_cast<const std::int64_t*>(tensor.data), tensor.count);
+    if (std::ranges::any_of(values, is_rounded)) tensor.spec.dtype = DType::kExactInt64;
+  }
+}
+
+void TakeTypeOf(const std::vector<TensorSpec>& run, TensorSpec& spec) {
+  if (!IsInt64Buffer(spec)) return;
+  const auto theirs = std::ranges::find(run, spec.name, &TensorSpec::name);
+  if (theirs != run.end() && IsInt64Buffer(*theirs)) spec.dtype = theirs->dtype;
+}
+
+Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* device) {
   if (options.rank >= options.ranks) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("rank is {}, but must be less than ranks, which is {}", options.rank,
                              options.ranks)};
   }
+  if (options.ranks == 1) WidenWhatWouldBeRounded(options.tensors);
   std::vector<TensorSpec> specs;
   specs.reserve(options.tensors.size());
   for (const Tensor& tensor : options.tensors) specs.push_back(tensor.spec);
@@ -476,6 +499,8 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(const SiteOptions& options, Device
     const std::vector<TensorSpec> run = (*site)->runs_model();
     if (run.empty() || tries == kMostTries) return joined.error();
     PutInOrderOf(run, specs);
+    for (TensorSpec& spec : specs) TakeTypeOf(run, spec);
+    for (Tensor& tensor : options.tensors) TakeTypeOf(run, tensor.spec);
     const Result<Layout> layout = Layout::Of(run);
     HW_TRY(layout);
     HW_TRY(layout->Matches(specs));

@@ -160,8 +160,9 @@ void Predictor::Predict(const Tile& tile, float hold, std::span<const float> pro
   if (model_.layout()->holds_buffers(tile.shard)) {
     const TileScratch change(tile.values.count);
     AddOwnWork(tile, progress, 1, *change);
+    const std::vector<bool> discrete = model_.layout()->DiscreteIn(tile.values);
     for (std::size_t at = 0; at < regional.size(); ++at) {
-      regional[at] = Rebased((*gap)[at], regional[at], (*change)[at]);
+      regional[at] = Rebased((*gap)[at], regional[at], (*change)[at], discrete[at]);
     }
     return;
   }

@@ -24,7 +24,8 @@ class SliceMixer {
   Mixed Mix(const Digest& step, std::uint32_t shard, std::uint64_t values, Codec codec,
             const Shards& pieces, std::span<const float> shares, Seams seams = {});
   // For a shard of buffers: the mean of each value's writers. It is exact, so it has no E.
-  static Mixed MixWrites(std::uint64_t values, const Shards& pieces, std::span<const float> shares);
+  static Mixed MixWrites(const std::vector<bool>& discrete, const Shards& pieces,
+                         std::span<const float> shares);
   // Forgets the step's change to E, after undoing it unless the step was `chosen`.
   void Settle(const Digest& step, bool chosen);
   // A shard's E, encoded. Null if it is zero.

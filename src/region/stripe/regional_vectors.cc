@@ -39,7 +39,8 @@ void RegionalVectors::GatherWrites(
   const std::span runs(std::ranges::lower_bound(runs_, first, {}, &Range::first), runs_.end());
   const auto gather = [&](std::size_t index) {
     const Range own{runs[index].first - first, runs[index].count};
-    const WriteMeans means{own.Of(written_), own.Of(writers_)};
+    const WriteMeans means{own.Of(written_), own.Of(writers_),
+                           shared_.layout().DiscreteIn(Local(runs[index]))};
     const TileScratch writes(own.count);
     for (const WeightedUpdate& update : updates) {
       Decode(update, runs[index], *writes);
@@ -61,8 +62,11 @@ void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
   for (std::size_t at = 0; at < run.count; ++at) {
     if (std::exchange(means.weights[at], 0) == 0) continue;
     const float mean = means.values[at];
-    const float value = Rebased(mean, regional[at], mean - published_[local.first + at]);
-    progress[at] += value - std::exchange(regional[at], value);
+    const bool discrete = means.discrete[at];
+    const float change = discrete ? 1 : mean - published_[local.first + at];
+    const float value = Rebased(mean, regional[at], change, discrete);
+    progress[at] += discrete ? change : value - regional[at];
+    regional[at] = value;
   }
 }
 

@@ -83,7 +83,8 @@ def test_positions_stay_the_loops_own_and_counters_reach_the_export(any_run):
                 step(*each)
         loops.append(start())
     for loop, positions in loops:
-        assert positions == [8 * index % 64 for index in range(len(positions))]
+        assert positions[0] % 8 == 0  # A late site begins at another's.
+        assert positions == [(positions[0] + 8 * index) % 64 for index in range(len(positions))]
         weights = loop.finish()
     assert weights["position"] % 8 == 0
     assert 40 <= weights["count"] <= 70
@@ -151,13 +152,13 @@ def test_slow_tensors_arrive_and_idle_values_stay_between_regions(tmp_path, bits
         assert weights[str(index + 1)].mean() - 1 > 0.5 * RATE * loop.site._steps
 
 
-def test_a_counter_that_jumps_reaches_the_export_and_a_long_queues_position_does_not(any_run):
+def test_a_counter_that_jumps_and_a_long_queues_position_reach_the_export(any_run):
     model = holding(position=torch.tensor(0), queue=torch.zeros(1000, 2), seen=torch.tensor(0))
     loop = Climber(any_run, model)
     loop.climb(100, after=lambda: (model.position.add_(8), model.seen.add_(4096)))
     weights = loop.finish()
-    assert weights["position"] == 0
-    assert weights["seen"].item() == pytest.approx(99 * 4096, rel=0.05)
+    assert weights["position"] == 99 * 8
+    assert weights["seen"] == 99 * 4096
 
 
 @pytest.mark.filterwarnings("ignore")
@@ -172,9 +173,27 @@ def test_observers_that_take_their_size_in_the_first_pass_are_exported_at_that_s
     assert weights[scale].tolist() == pytest.approx(own[scale].tolist(), rel=0.05)
 
 
-@pytest.mark.xfail(reason="an integer buffer that jumps up and down stays at its site", strict=True)
 def test_a_position_that_goes_round_is_exported_as_its_only_site_left_it(run):
     loop = Climber(run, holding(position=torch.tensor(0)))
     loop.climb(11, after=lambda: loop.model.position.add_(8).remainder_(64))
     loop.climb(1)
     assert loop.finish()["position"] == loop.model.position == 24
+
+
+@pytest.mark.parametrize("first", [0, 2**24 + 1])
+def test_an_averaged_count_begins_exactly_and_sites_take_the_runs_type(run, first):
+    for count in (first, 2**40 + 1, 5):
+        loop = Climber(run, holding(count=torch.tensor(count)), buffers=["count"])
+        assert loop.model.count == first
+    loop.climb(1)
+    assert loop.finish()["count"] == first
+
+
+def test_a_float64_buffer_keeps_its_digits_far_from_its_first_value(any_run):
+    loop = Climber(any_run, holding(best=torch.tensor(1e9, dtype=torch.float64)))
+    for value in (20, 1 / 3):
+        loop.model.best.fill_(value)
+        version = loop.site.version.number
+        step_until(lambda v=version: loop.site.version.number > v + 3, lambda: loop.climb(1))
+        assert loop.model.best.item() == pytest.approx(value, rel=1e-13)
+    assert loop.finish()["best"].item() == pytest.approx(1 / 3, rel=1e-13)

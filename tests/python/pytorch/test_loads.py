@@ -484,3 +484,23 @@ def test_a_warm_up_may_be_rolled_back_a_part_of_the_way(run):
     announce(loop.model, first_weights() + 2)
     loop.climb(2)
     assert loop.site._steps == 101
+
+
+def test_a_distributed_checkpoint_may_be_loaded_any_number_of_times(run):
+    """It is written into the model's own tensors, before load_state_dict is called on those."""
+    run.is_plain, loop = True, Climber(run)
+    for _ in range(5):
+        loop.climb(10)
+        state = loop.model.state_dict()
+        state["w"].copy_(first_weights() - 1)
+        loop.model.load_state_dict(state)
+    assert_climbed(run, loop.finish()["w"], 46)
+
+
+@pytest.mark.xfail(reason="an export is a mean of coded steps, and knows of no mask", strict=True)
+def test_a_mask_that_follows_every_step_leaves_exact_zeros_in_the_export(tmp_path):
+    mask = torch.arange(256) % 5 == 0
+    with LocalRun(tmp_path / "run", "", regions=["north"]) as run:
+        loop = Climber(run)
+        loop.climb(100, after=lambda: loop.model["w"].mul_(mask))
+        assert not loop.finish()["w"][~mask].any()

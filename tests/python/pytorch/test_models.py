@@ -346,3 +346,11 @@ def test_tokens_may_be_any_kind_of_integer(run):
     loop.site.tokens_per_step = torch.ones(1009, dtype=torch.bool).sum()
     step_until(lambda: loop.site.progress.tokens > 0, loop.step)
     assert loop.site.progress.tokens % 1009 == 0
+
+
+def test_a_replica_of_data_parallel_runs_its_own_weights(run):
+    model = nn.Linear(2, 1)
+    run.join(headwater.join, model, torch.optim.SGD(model.parameters()))
+    replica = model._replicate_for_data_parallel()  # torch's replicate() needs GPUs.
+    replica.weight, replica.bias = torch.ones(1, 2), torch.ones(1)
+    assert replica(torch.ones(2)) == 3

@@ -312,3 +312,20 @@ def test_an_exit_inside_a_step_hands_in_no_half_of_it(run):
     weights = loop.finish()
     assert weights["0"].tolist() == pytest.approx(weights["1"].tolist(), abs=0.01)
     assert "in the middle of a step" in errors
+
+
+def test_a_sparse_momentum_is_mended_after_a_refusal(run):
+    table = nn.Embedding(10, 4, sparse=True)
+    optimizer = optim.SGD(table.parameters(), RATE, momentum=0.9)
+    site = run.join(headwater.join, table, optimizer)
+
+    def step(factor=1.0):
+        optimizer.zero_grad()
+        (factor * table(torch.tensor([1, 1, 2])).sum()).backward()
+        optimizer.step()
+
+    step()
+    step(torch.nan)
+    step_until(lambda: len(site.receipts) > 5, step)
+    assert any(receipt.refusal for receipt in site.receipts)
+    assert not site.receipts[-1].refusal

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import headwater
 import pytest
 import torch
+import torch.distributed.checkpoint as dcp
 from accelerate import Accelerator
 from headwater.pytorch.schedules import Schedulers
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
@@ -136,6 +137,23 @@ def test_a_checkpoint_keeps_its_lead_through_a_restart(run):
     first.climb(50)
     first.finish()
     assert Climber(run).site.catch_up(resumed(saved)) == 1050
+
+
+def test_a_distributed_checkpoint_keeps_the_lead_too(run):
+    def parts():
+        return {"site": Climber(run).site, "scheduler": kinds.StepLR(make_optimizer(), 1)}
+
+    first = parts()
+    first["scheduler"].last_epoch = 1000
+    assert first["site"].catch_up(first["scheduler"]) == 1000
+    dcp.save(first, checkpoint_id=run.folder / "checkpoint")
+    other = Climber(run)
+    other.climb(50)
+    other.finish()
+    second = parts()
+    dcp.load(second, checkpoint_id=run.folder / "checkpoint")
+    step_until(lambda: second["site"].progress.steps == 50)
+    assert second["site"].catch_up(second["scheduler"]) == 1050
 
 
 def test_a_fast_site_gains_no_lead_by_a_restart(run):
