@@ -119,8 +119,8 @@ struct SiteOptions {
 struct StepPlan {
   bool merge = false;  // Add the regional models that have arrived to the weights.
   bool seal = false;   // Read the weights, and send an update.
-  // Not zero: the hub refused an update, another rank has restarted or the loop has loaded weights,
-  // so overwrite them with the regional model. The number only tells one such time from the next.
+  // Not zero: the hub refused an update, or another rank has restarted, so overwrite the weights
+  // with the regional model. The number only tells one such time from the next.
   std::uint64_t refused_update = 0;
 };
 
@@ -139,7 +139,7 @@ class Site {
 
   // The two halves of Step, for a site of several ranks or with its weights on a device. With an
   // empty plan, Step doesn't touch the weights. Carry out an agreed plan before asking for the
-  // next. Plan reads a few values of each parameter, to find loads.
+  // next.
   [[nodiscard]] virtual StepPlan Plan() = 0;
   virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
 

@@ -6,7 +6,7 @@
 
 **Cause.** The scaler calls a fused optimizer anyway, with a flag that makes it do nothing, so the hooks ran.
 
-**Fix.** A step with that flag set doesn't concern the site.
+**Fix.** A step with that flag set doesn't concern the site, if it has one optimizer. With two, a skip looked like sitting out, and 60 steps were booked as 66, so there it is counted as before.
 
 **Test.** `test_a_step_that_the_scaler_skips_is_not_counted[True]`.
 

@@ -1,23 +1,16 @@
-# Decay that a site didn't report was amplified
+# Decay that a site doesn't report is amplified (open)
 
-**Found by** the project's own study of the update rule.
+**Found by** the project's own study of the update rule. A NumPy or C++ site that applies decoupled weight decay and doesn't report it has it whitened and multiplied by the gain, like any work.
 
-**How it showed.** A NumPy or C++ site applied decoupled weight decay and didn't report it. Values without gradient then decayed several times too fast, and drifted.
+**Considered.** The site could take the part of its update that points along the weights for decay. But a gradient has such a part too, which would then lose its gain, and
+cancels the decay's in a trained model. Only values without gradient show the decay by itself, and most tensors have none.
 
-**Cause.** The hub whitened the decay and multiplied it by the gain, like any work.
+**What failed.** A site took four sampled values that shrank by one share for its tensor's decay, and reported that. The test below passed, and a next-byte model under AdamW ended at 2.282 where it had
+at 2.284, and at 2.275 with its decay reported (means of 3 seeds). An independent test then showed wrong models, so it was taken out:
 
-**Fix.** Values without gradient all shrink by one share, whatever their size. A site that has never reported a decay looks for four such among the 64 sampled values of each fp32 tensor
-(`DecayShownBy`), and reports that share for the tensor. A wrong share would do little harm, since the site takes out of its update just what the hub puts back.
+- With one flat vector of which only a part is decayed, values that no site ever wrote grew to 1.3 times their size in 600 steps. The site gave the share back to them too, and that got the gain.
+- A running mean of frequencies, with no decay at all, summed to 1.19 in place of 1. Its idle values shrink just as decayed ones do.
 
-**Tests.** `test_unreported_decay_acts_once`, `TrailTest.ValuesWithoutGradientShowTheDecay` and `TrailTest.NoGradientOfAnySizeLooksLikeDecay`.
+So the same steps come from a loop that wants the share treated apart, and from one that doesn't. Only the loop can say which.
 
-**What it did to training.** Four sites in two regions trained a next-byte model with two embeddings, for 600 steps of AdamW. These are the exports' held-out losses:
-
-| Seed | Before | After | Reported |
-|---|---|---|---|
-| 0 | 2.286 | 2.285 | 2.278 |
-| 1 | 2.278 | 2.274 | 2.265 |
-| 2 | 2.287 | 2.286 | 2.282 |
-
-**What remains.** Where every value has a gradient, the steps are the same as those of some loss with no decay, so nothing at the site can tell them apart. Taking the part along the weights
-for decay would cost the gradient's part its gain. Narrow types round the decay away, and ranks would each find their own share where the hub takes one. These sites must still report.
+**Test.** `test_unreported_decay_acts_once`, which is expected to fail. `test_values_that_no_site_writes_stay_beside_others_that_shrink` guards against the guess. The PyTorch wrapper reports decay by itself.

@@ -200,9 +200,6 @@ void BindTraining(nb::class_<PythonSite>& site) {
     const GilRelease release;
     site->BeforeUpdate();
   });
-  site.def("stop_watching", [](PythonSite& self) { StopWatching(*self.site()); });
-  site.def("has_unstepped_change",
-           [](PythonSite& self) { return HasUnsteppedChange(*self.site()); });
   site.def("is_awaited", [](PythonSite& self) { return IsAwaited(*self.site()); });
   site.def("seal_if_awaited", [](PythonSite& self) {
     static_cast<void>(self.WithDevice([site = self.site()] {

@@ -253,7 +253,8 @@ class Site:
         return False
 
     def _is_in_step(self) -> bool:
-        return self._native.has_unstepped_change()
+        """Only a site that sees its optimizer can tell."""
+        return False
 
     def _before_leaving(self) -> None:
         """Brings the memory that the library reads up to date."""

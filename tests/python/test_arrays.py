@@ -1,6 +1,5 @@
 """Joining, leaving and bad input, through the NumPy site."""
 
-import contextlib
 import logging
 import signal
 import subprocess
@@ -291,10 +290,10 @@ def test_sizes_and_offsets_past_32_bits_reach_the_library_whole(tmp_path):
 class Walker:
     """Each step raises every weight by 0.001, give or take five times that."""
 
-    def __init__(self, run, **options):
+    def __init__(self, run):
         self.random = np.random.default_rng(0)
         self.weights, self.sum = filled(1), filled(1)
-        self.site = run.join(ArraySite, {"w": self.weights}, **options)
+        self.site = run.join(ArraySite, {"w": self.weights})
         self.sum[:] = self.weights
 
     def walk(self, steps, rate=0.001):
@@ -310,6 +309,7 @@ def exported_weights(run):
     return np.frombuffer(run.export().read_bytes()[-1200:], np.float32)
 
 
+@pytest.mark.xfail(reason="a NumPy or C++ site sends a load as work", strict=True)
 def test_a_load_never_moves_the_run(run):
     loop = Walker(run)
     loop.walk(20)
@@ -321,45 +321,15 @@ def test_a_load_never_moves_the_run(run):
     assert 1.17 < exported_weights(run).mean() < 1.28
 
 
-def test_the_best_weights_may_be_loaded_again_and_again_and_at_the_end(run):
+def test_a_projection_now_and_then_is_no_load(run):
     loop = Walker(run)
-    loop.walk(20)
-    best = loop.weights.copy()
-    for _ in range(3):
-        loop.walk(60)
-        sent = len(loop.site.receipts)
-        step_until(lambda sent=sent: len(loop.site.receipts) > sent + 1, loop.site.step)
-        loop.weights[:] = best
-    with contextlib.suppress(
-        headwater.RefusedError
-    ):  # Steps since the last update are overwritten.
-        loop.site.leave(PATIENCE_S)
-    rejoined = Walker(run)
-    rejoined.site.step()
-    rejoined.site.leave(PATIENCE_S)
-    assert exported_weights(run).mean() == pytest.approx(loop.sum.mean(), abs=0.01)
-
-
-def test_a_checkpoint_that_is_loaded_after_a_restart_never_moves_the_run(run):
-    first = Walker(run)
-    first.walk(100)
-    first.site.leave(PATIENCE_S)
-    loop = Walker(run, state=first.site.state_dict())
-    step_until(lambda: loop.site._native.plan()[1])  # The hub already calls for the first step.
-    loop.weights[:] = 1
-    loop.walk(24)
+    for _ in range(4):
+        loop.walk(50)
+        for weights in (loop.weights, loop.sum):
+            weights.clip(0.99, 1.01, out=weights)
+    loop.walk(1)
     loop.site.leave(PATIENCE_S)
-    assert exported_weights(run).mean() == pytest.approx(first.sum.mean() + 0.02, abs=0.005)
-
-
-@pytest.mark.xfail(reason="a NumPy or C++ site knows a load only by where it lands", strict=True)
-def test_a_load_of_weights_that_the_site_never_had_never_moves_the_run(run):
-    loop = Walker(run)
-    loop.walk(20)
-    loop.weights[:] = loop.random.normal(0, 1, 300)
-    loop.walk(20)
-    loop.site.leave(PATIENCE_S)
-    assert exported_weights(run).mean() > 1
+    assert np.allclose(exported_weights(run), loop.sum, atol=0.02)
 
 
 def test_a_rate_that_jumps_is_no_load(run):

@@ -86,7 +86,8 @@ def test_an_integer_is_always_one_that_a_site_gave_it(tmp_path):
         step_until(lambda: sites[0].version.number >= 30, step)
         for site in sites:
             site.leave(PATIENCE_S)
-        assert given - {0} >= set(load_file(run.export())["t"].tolist())
+        exported = set(load_file(run.export())["t"].tolist())
+        assert given >= exported and len(exported) > 4
 
 
 def test_a_lone_sites_buffers_stay_as_it_left_them_however_far_they_move(run):

@@ -19,18 +19,10 @@ from torch import jit, nn
 from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
-from headwater.pytorch.samples import (
-    Sampler,
-    Values,
-    as_values,
-    differ,
-    plain,
-    sum_of_bits,
-)
+from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
 from headwater.pytorch.tensors import ModelTensor
 
 TIMES_USUAL = 4
-FEW = 0.1  # Of a tensor's values. A sample meets more than that by itself.
 # The steps with no change before them that earn trust. Each breach multiplies their number by this.
 TRUST_AFTER_STEPS = 8
 
@@ -53,6 +45,7 @@ class Edits:
         self.readings = Readings()
         self._gathered = self._gather()
         self.latest = self.before_step = self._take()  # As far as the readings have been used.
+        self.before_join = self.latest
         self.last_step = self.latest, self.latest  # Before an optimizer's step, and after it.
         # In a trusted step, a flag on the device: the weights weren't as the last step left them.
         self.is_suspect: torch.Tensor | None = None
@@ -62,7 +55,6 @@ class Edits:
         self._has_stepped = False
         firsts = [(x.name, self.sampler.of(at, self.latest)) for at, x in enumerate(parameters)]
         self.judge = _native.Edits([(name, values.tolist()) for name, values in firsts])
-        self._trained_places: dict[int, torch.Tensor] = {}  # Of parameters whose sample is idle.
         self._loads = 0
         self._is_loading = False
         self._sums: list[int] = []  # From before a load. Until the first step, from the join.
@@ -133,29 +125,6 @@ class Edits:
             self.judge.after_step(sample, trained)
 
         self._read(use)
-
-    def follow_gradients(self, trained: list[int]) -> None:
-        """Moves a sample that no step has moved to the few places that keep having a gradient."""
-        self.readings.catch_up()
-        for index in () if self.change else trained:
-            parameter = self.parameters[index]
-            gradient = parameter.found.grad
-            # The forward pass of an embedding with `max_norm` edits just those places.
-            if (
-                gradient is None
-                or self.judge.usual(index)
-                or getattr(parameter.owner, "max_norm", 0)
-            ):
-                continue
-            has_gradient = plain(gradient.to_dense() if gradient.is_sparse else gradient) != 0
-            earlier = self._trained_places.pop(index, None)
-            if earlier is not None and 2 * has_gradient.take(earlier).sum() >= len(earlier):
-                self.sampler.choose(index, earlier)
-                self.after_writing()
-            elif 0 < has_gradient.sum() < FEW * has_gradient.numel():
-                places = has_gradient.reshape(-1).nonzero()[:, 0]
-                count = len(self.sampler.of(index, self.latest))
-                self._trained_places[index] = places[torch.arange(count) * len(places) // count]
 
     def expect_load(self) -> None:
         """Before a restarted site's first step, a load may show in no sample and fire no hook."""

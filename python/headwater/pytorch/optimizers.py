@@ -74,8 +74,10 @@ class Optimizers:
 
     def concerns(self, optimizer: Optimizer) -> bool:
         """A step inside another, as when a class calls its parent's, is a part of that one."""
-        # GradScaler leaves it to a fused optimizer to skip the step, and gives it this flag.
-        if not self._look_at(optimizer).steps_model or getattr(optimizer, "found_inf", False):
+        # GradScaler leaves it to a fused optimizer to skip the step, and gives it this flag. Beside
+        # another optimizer, that would look like sitting out.
+        is_skipped = len(self._order) <= 1 and getattr(optimizer, "found_inf", False)
+        if not self._look_at(optimizer).steps_model or is_skipped:
             return False
         stepping = []
         for frame, _ in traceback.walk_stack(inspect.currentframe()):

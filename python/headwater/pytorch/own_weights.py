@@ -15,7 +15,7 @@ from headwater.pytorch.safeguards import FEWEST_VALUES
 from headwater.pytorch.samples import Sampler, Values, as_values, plain, spread_over
 
 NEAR = 0.1  # Of the spread of a tensor's values.
-PROBE_STEPS = 16  # Lookahead pulls once in 5 or 6.
+PROBE_STEPS = 128  # Lookahead pulls once in 5 to 100.
 PROBE_FACTOR = 1.25  # Far beyond the rounding of bf16.
 MOST_UNDONE = 0.1  # Of that change. Weight decay takes a little.
 
@@ -57,7 +57,8 @@ class OwnWeights:
                     before, after = (
                         edits.sampler.of(index, x) for x in (edits.before_step, edits.latest)
                     )
-                    if _is_copy(sample, before, after):
+                    own = edits.sampler.of(index, edits.before_join)
+                    if _is_copy(sample, before, after) or _is_from_before_join(sample, own, before):
                         yield optimizer, index, sample
 
 
@@ -104,6 +105,14 @@ def _is_copy(held: Values, before: Values, after: Values) -> bool:
     # One of the weights before the step is made anew at each step, as SAM's is.
     if held.shape != after.shape or np.array_equal(held, before) or np.array_equal(before, after):
         return False
+    return _is_near(held, after) or np.array_equal(held, after)
+
+
+def _is_from_before_join(held: Values, own: Values, before: Values) -> bool:
+    """Such a copy may be far from the run's weights."""
+    return held.shape == own.shape and _is_near(held, own) and not _is_near(before, own)
+
+
+def _is_near(held: Values, weights: Values) -> bool:
     with np.errstate(all="ignore"):
-        is_near = len(held) >= FEWEST_VALUES and np.std(held - after) < NEAR * np.std(after)
-    return bool(is_near) or np.array_equal(held, after)
+        return len(held) >= FEWEST_VALUES and bool(np.std(held - weights) < NEAR * np.std(weights))

@@ -2,6 +2,7 @@
 
 import inspect
 import itertools
+import logging
 import math
 import traceback
 from collections import defaultdict, deque
@@ -16,6 +17,7 @@ from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from headwater.errors import HeadwaterError
+from headwater.events import say
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.ranks import Ranks
@@ -103,7 +105,7 @@ class RateSearches:
         if not isinstance(rate := group.get("lr"), float | int) or rate <= 0 or not group["params"]:
             return
         rates = self._rates[id(group["params"][0])]
-        self._check_no_return(rates, _Point(rate, self._edits.latest, version))
+        self._warn_of_return(rates, _Point(rate, self._edits.latest, version))
         is_named = rate not in rates.recent and _is_in_searcher()
         was_steady = rates.recent.count(rates.highest) == SEARCH_STEPS
         is_retry = bool(self._edits.change) and was_steady and rate >= 2 * rates.highest
@@ -122,18 +124,18 @@ class RateSearches:
                 "rate and scale that with a scheduler"
             )
 
-    def _check_no_return(self, rates: _Rates, now: _Point) -> None:
-        """Any rise is a warm-up until the loop goes back to the weights that it began with."""
+    def _warn_of_return(self, rates: _Rates, now: _Point) -> None:
+        """A load of the weights that a rise began with ends a search, or rolls a warm-up back."""
         first, last = rates.rise or (now, now)
         rates.rise = [first if now.rate > last.rate else now, now]
         if not self._edits.change or last.rate < LEAST_RETURNED_SWEEP * first.rate:
             return
         if math.dist(now.weights, first.weights) < math.dist(now.weights, last.weights) / 10:
-            raise HeadwaterError(
-                f"the learning rate rose to {last.rate:.3g} as in a search for it, and the load "
-                "after it can't take those steps out of the run. To go back, run `headwater "
-                f"restore` with version {first.version} or an older one. Search before "
-                "headwater.join, or on a copy.deepcopy of the model"
+            say(
+                logging.WARNING,
+                f"the learning rate rose to {last.rate:.3g}, and the load after it can't take "
+                "those steps out of the run. If that was a search for the rate, it began at "
+                f"version {first.version}: go back with `headwater restore`, or start again",
             )
 
     def _is_ruinous(self) -> bool:

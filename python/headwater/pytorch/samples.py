@@ -65,8 +65,7 @@ class Sampler:
 
     def __init__(self) -> None:
         self._addresses: list[int] | None = None
-        self._groups: list[list[tuple[torch.Tensor, torch.Tensor | None]]] = []
-        self._chosen: dict[int, torch.Tensor] = {}
+        self._groups: list[list[torch.Tensor]] = []
         self._order = torch.zeros(0, dtype=torch.int64, device="cpu")
         self._tensor_of = np.zeros(0, np.intp)
 
@@ -78,12 +77,8 @@ class Sampler:
         addresses = addresses_of(tensors)
         if addresses != self._addresses:
             self._addresses = addresses
-            self._aim(tensors)
-        groups = [
-            torch.cat([view if places is None else view.take(places) for view, places in group])
-            for group in self._groups
-        ]
-        groups = [group.double() for group in groups]
+            self._aim([spread_over(tensor) for tensor in tensors])
+        groups = [torch.cat(views).double() for views in self._groups]
         if len(groups) == 1:
             return groups[0]
         device = self._order.device
@@ -94,20 +89,11 @@ class Sampler:
         first, end = np.searchsorted(self._tensor_of, [index, index + 1])
         return values[first:end]
 
-    def choose(self, index: int, places: torch.Tensor) -> None:
-        """Reads as many other places of one tensor from now on."""
-        self._chosen[index], self._addresses = places, None
-
-    def _aim(self, tensors: Sequence[torch.Tensor]) -> None:
-        views = [spread_over(tensor) for tensor in tensors]
-        sources: list[tuple[torch.Tensor, torch.Tensor | None]] = [(view, None) for view in views]
-        for index, places in self._chosen.items():
-            if (values := plain(tensors[index])).numel() > places.max():
-                sources[index] = values, places.to(values.device)
+    def _aim(self, views: list[torch.Tensor]) -> None:
         groups: dict[object, list[int]] = {}
         for index, view in enumerate(views):
             groups.setdefault((view.device, view.dtype), []).append(index)
-        self._groups = [[sources[index] for index in group] for group in groups.values()]
+        self._groups = [[views[index] for index in group] for group in groups.values()]
         indexes = np.array([index for group in groups.values() for index in group], np.intp)
         tensor_of = indexes.repeat([len(views[index]) for index in indexes])
         order = tensor_of.argsort(kind="stable")

@@ -79,7 +79,6 @@ class TorchSite(Site):
             self._cleanup = ExitStack()
             super().__init__(native, settings, overlap=True, rank=ranks.rank, ranks=ranks.count)
             cleanup.push(lambda failure, *_: self.close() if failure else None)
-            native.stop_watching()
             self._constants.meet(native.constants())
             self._memory.take()
             self._memory.release()
@@ -194,7 +193,6 @@ class TorchSite(Site):
             if _is_audited(self._optimizers.steps_of(optimizer)):
                 self._edits.readings.catch_up()
                 self._own_weights.check(self._optimizers.involved_in(optimizer))
-                self._edits.follow_gradients(list(decays))
             self._decay.update({index: share for index, share in decays.items() if share})
             if steps_again and self._is_mid_step:
                 self._unreported.append(tokens)

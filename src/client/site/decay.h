@@ -9,10 +9,6 @@
 
 namespace headwater {
 
-// The decay in one step of some fp32 values, or zero. Only those that had no gradient show it: they
-// all shrink by one share, whatever their size.
-float DecayShownBy(std::span<const double> before, std::span<const double> after);
-
 // The decay that the weights have had since the last merge. Vectors have a number for each tensor.
 class Decay {
  public:

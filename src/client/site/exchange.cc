@@ -73,10 +73,6 @@ std::future<void> Exchange::Seal(const Work& work, bool hurry) {
   });
 }
 
-void Exchange::OnLoad() {
-  Update([](Session& session) { session.OnLoad(); });
-}
-
 void Exchange::OnReset(std::uint64_t refused_update) {
   Update([&](Session& session) { session.OnReset(refused_update); });
 }

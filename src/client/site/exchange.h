@@ -47,7 +47,6 @@ class Exchange final : private HubLink::Handler {
   // Reads the weights on the worker. They must not change until the result is ready.
   std::future<void> Seal(const Work& work, bool hurry);
   void SetPace(double step_s);
-  void OnLoad();
   void OnReset(std::uint64_t refused_update);
   void AnnounceLeaving();
   void OnLastWorkSealed();

@@ -79,8 +79,6 @@ class Session {
   // P is now a model with this last restore. Returns whether that is new to a site that had one.
   // The loop's weights must then be reset, and progress() shows the restore from that moment.
   bool OnApplied(const Restore& restore);
-  // The loop has loaded other weights, so they must be reset too.
-  void OnLoad() { must_reset_ = true; }
   // All ranks have taken the regional model again, for the largest of their reset_due.
   void OnReset(std::uint64_t refused_update);
 

@@ -16,7 +16,6 @@
 #include "client/site/host_arithmetic.h"
 #include "client/site/pace.h"
 #include "client/site/peers.h"
-#include "client/site/trail.h"
 #include "work/health.h"
 #include "work/outage.h"
 
@@ -33,8 +32,8 @@ constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
 // A rank that has taken the run's order may be refused once more, with one that hasn't yet.
 constexpr int kMostTries = 4;
 constexpr std::string_view kWhyReset =
-    "the site had to take the regional model again, as after a refused update, a restore, a "
-    "load of other weights or another rank's restart";
+    "the site had to take the regional model again, as after a refused update, a restore or "
+    "another rank's restart";
 
 Error Unconfirmed() {
   return {ErrorCode::kUnavailable,
@@ -73,8 +72,7 @@ class TrainingSite final : public Site {
                Packing packing, std::unique_ptr<Arithmetic> arithmetic)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
-        tensors_(options.tensors.size()),
-        finds_decay_(options.ranks == 1) {
+        tensors_(options.tensors.size()) {
     for (std::size_t index = 0; index < tensors_; ++index) {
       in_layout_.push_back(packing.index_in_layout(index));
     }
@@ -102,10 +100,6 @@ class TrainingSite final : public Site {
     FinishSeal();
     if (!left_ && work_.tokens > 0 && awaited()) Seal(/*overlap=*/false);
   }
-
-  void Watch(const std::vector<Tensor>& tensors) { trail_.emplace(tensors, version().number == 0); }
-  void StopWatching() { trail_.reset(); }
-  [[nodiscard]] bool has_unstepped_change() const { return trail_ && !trail_->is_current(); }
 
   Status TakeFirstModel() {
     Instant explain_at = Clock::now() + kExplainWaitAfter;
@@ -141,13 +135,11 @@ class TrainingSite final : public Site {
 
   StepPlan Plan() override {
     exchange_->OnPlan();
-    LookForLoad();
-    const bool in_doubt = trail_ && trail_->in_doubt();
-    return exchange_->With([&](const View& view) {
+    return exchange_->With([this](const View& view) {
       // After long work alone, the site has much the same progress as its peers, whose model would
       // add it a second time. So that waits until it holds this work too.
       return StepPlan{.merge = Length() == 0 && weights_->can_merge(long_update_),
-                      .seal = view.session.wants_seal() && !in_doubt,
+                      .seal = view.session.wants_seal(),
                       .refused_update = view.session.reset_due()};
     });
   }
@@ -163,10 +155,6 @@ class TrainingSite final : public Site {
     ++work_.steps;
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
-    // A loop that shows its weights only when a plan asks for them leaves no trail.
-    if ((plan.merge || plan.seal) && has_unstepped_change()) StopWatching();
-    if (trail_) trail_->EndStep();
-    if (trail_ && finds_decay_) TakeDecay(trail_->TakeDecay());
     if (plan.refused_update != 0) {
       exchange_->OnReset(plan.refused_update);
       DropWork();
@@ -176,7 +164,6 @@ class TrainingSite final : public Site {
     if (plan.merge) {
       merged_version_ = AppliedVersion();
       weights_->Merge();
-      if (trail_) trail_->AfterMerge();
     }
     if (work_.tokens == 0) work_.base_version = merged_version_;
     if (plan.seal && work_.tokens > 0) Seal(overlap_);
@@ -191,8 +178,10 @@ class TrainingSite final : public Site {
                                "tensors: the learning rate times the optimizer's weight decay",
                                tensors_)};
     }
-    finds_decay_ = false;
-    TakeDecay(shares);
+    const std::vector<float> left = weights_->ReportDecay(shares);
+    work_.decay.resize(tensors_);
+    for (std::size_t index = 0; index < tensors_; ++index)
+      work_.decay[in_layout_[index]] += left[index];
     return {};
   }
 
@@ -230,8 +219,6 @@ class TrainingSite final : public Site {
     FinishSeal();
     // A signal's handler may call this from `interrupted`. The first call then goes on waiting.
     if (std::exchange(leaving_, true)) return HandIn(durable_within);
-    if (trail_) trail_->Trust();
-    LookForLoad();
     const Status status = HandIn(durable_within);
     exchange_->Stop();
     left_ = true;
@@ -272,25 +259,6 @@ class TrainingSite final : public Site {
     return exchange_->With([](const View& view) { return view.applied_version; });
   }
 
-  // The ranks agree on it as on any other reset, so all drop the same steps.
-  void LookForLoad() {
-    if (left_ || !trail_ || !trail_->Look()) return;
-    exchange_->OnLoad();
-    if (!events_.on_log) return;
-    events_.on_log(
-        true,
-        "the weights jumped as in a load. A load is not work, so it isn't sent, and the "
-        "site goes on from the run's weights. If the jump comes again at once, it counts");
-  }
-
-  void TakeDecay(std::span<const float> shares) {
-    if (shares.empty()) return;
-    const std::vector<float> left = weights_->ReportDecay(shares);
-    work_.decay.resize(tensors_);
-    for (std::size_t index = 0; index < tensors_; ++index)
-      work_.decay[in_layout_[index]] += left[index];
-  }
-
   [[nodiscard]] double TrainedSteps() const {
     return static_cast<double>(work_.steps - work_.empty_steps);
   }
@@ -312,13 +280,11 @@ class TrainingSite final : public Site {
   void Reset() {
     merged_version_ = AppliedVersion();
     weights_->Reset();
-    if (trail_) trail_->AfterReset();
     long_update_ = 0;
     StartNewWork();
   }
 
   void Seal(bool overlap) {
-    if (trail_) trail_->Trust();
     weights_->BeginSeal({static_cast<double>(Widths().first)});
     work_.noise = noise_;
     work_.unit = unit_;
@@ -382,9 +348,6 @@ class TrainingSite final : public Site {
   const SiteEvents events_;
   const bool overlap_;
   const std::size_t tensors_;
-  // Until the loop reports any. Ranks would each find their own, and the hub takes one for all.
-  bool finds_decay_;
-  std::optional<Trail> trail_;
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
   std::unique_ptr<Exchange> exchange_;
@@ -509,18 +472,10 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* devic
 
 }  // namespace
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): released programs link to this.
 Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
-  Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, nullptr);
+  Result<std::unique_ptr<TrainingSite>> site = JoinRun(std::move(options), nullptr);
   HW_TRY(site);
-  (*site)->Watch(options.tensors);
   return std::unique_ptr<Site>(*std::move(site));
-}
-
-void StopWatching(Site& site) { dynamic_cast<TrainingSite&>(site).StopWatching(); }
-
-bool HasUnsteppedChange(const Site& site) {
-  return dynamic_cast<const TrainingSite&>(site).has_unstepped_change();
 }
 
 bool IsAwaited(const Site& site) { return dynamic_cast<const TrainingSite&>(site).awaited(); }

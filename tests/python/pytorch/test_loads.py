@@ -415,6 +415,7 @@ def test_a_linear_search_for_the_learning_rate_never_moves_the_run(run):
     assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4
 
 
+@pytest.mark.xfail(reason="a write that no hook announces is judged by samples", strict=True)
 def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run):
     loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
     for step in range(61):
@@ -438,17 +439,18 @@ def test_a_restart_may_load_a_few_rows_through_data(run):
     assert (row / RATE).tolist() == pytest.approx([40] * 8, abs=0.5)
 
 
-@pytest.mark.parametrize("sparse", [False, True])
-def test_a_few_rows_may_be_normalized_after_every_step(run, sparse):
+@pytest.mark.parametrize("period", [1, 10])
+def test_a_few_rows_may_be_normalized(run, period):
     torch.manual_seed(0)
-    loop = Climber(run, nn.Embedding(5000, 8, sparse=sparse))
+    loop = Climber(run, nn.Embedding(5000, 8))
     rows, table = torch.tensor([1, 2]), loop.model.weight
-    for _ in range(40):
+    for step in range(40):
         loop.optimizer.zero_grad()
         loop.model(rows).sum().backward()
         loop.optimizer.step()
-        table.data[rows] = nn.functional.normalize(table.data[rows])
-    assert loop.site._steps >= 38
+        if step % period == 0:
+            table.data[rows] = nn.functional.normalize(table.data[rows])
+    assert loop.site._steps == 40
     assert loop.finish()["weight"][rows].norm(dim=1).tolist() == pytest.approx([1, 1], abs=0.05)
 
 
@@ -470,19 +472,21 @@ def test_a_librarys_search_for_the_learning_rate_is_stopped_at_its_first_step(ru
 
 
 @pytest.mark.parametrize("load", [announce, copy_in])
-def test_a_linear_search_by_hand_is_named_at_its_load_with_the_version_before_it(run, load):
+def test_a_linear_search_by_hand_is_named_at_its_load_with_the_version_before_it(run, load, caplog):
     loop = Climber(run)
     sweep_linearly(loop)
     load(loop.model, first_weights())
-    with pytest.raises(headwater.HeadwaterError, match="`headwater restore` with version 0 "):
-        loop.climb(1)
+    loop.climb(2)
+    assert "it began at version 0" in caplog.text
+    assert loop.site._steps == 101  # It may as well have been a warm-up.
 
 
-def test_a_warm_up_may_be_rolled_back_a_part_of_the_way(run):
+def test_a_warm_up_may_be_rolled_back_a_part_of_the_way(run, caplog):
     loop = Climber(run)
     sweep_linearly(loop)
     announce(loop.model, first_weights() + 2)
     loop.climb(2)
+    assert "a search" not in caplog.text
     assert loop.site._steps == 101
 
 

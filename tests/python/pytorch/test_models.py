@@ -354,3 +354,18 @@ def test_a_replica_of_data_parallel_runs_its_own_weights(run):
     replica = model._replicate_for_data_parallel()  # torch's replicate() needs GPUs.
     replica.weight, replica.bias = torch.ones(1, 2), torch.ones(1)
     assert replica(torch.ones(2)) == 3
+
+
+def test_a_step_in_which_one_of_two_fused_optimizers_skips_counts_once(run):
+    model = nn.Linear(8, 8)
+    optimizers = [torch.optim.AdamW([each], fused=True) for each in model.parameters()]
+    site = run.join(headwater.join, model, optimizers)
+    scaler = torch.amp.GradScaler("cpu")
+    for step in range(20):
+        scaler.scale(model(torch.ones(8)).sum()).backward()
+        model.bias.grad[0] += torch.inf if step % 5 == 2 else 0
+        for optimizer in optimizers:
+            scaler.step(optimizer)
+        scaler.update()
+        model.zero_grad()
+    assert site._steps == 20

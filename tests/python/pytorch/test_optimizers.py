@@ -157,8 +157,8 @@ def test_an_optimizer_may_keep_its_first_weights_to_measure_from(run):
     Climber(run, model, Measuring(model.parameters(), RATE)).climb(10)
 
 
-@pytest.mark.parametrize(("period", "steps"), [(1, 1), (6, 1), (24, 31)])
-def test_an_optimizer_that_goes_back_to_its_copy_is_stopped(run, period, steps):
+@pytest.mark.parametrize("period", [1, 6, 20, 100])
+def test_an_optimizer_that_goes_back_to_its_copy_is_stopped(run, period):
     class Returning(optim.SGD):
         """With a period of 1 the copy never changes, as in MADGRAD. Otherwise it is Lookahead."""
 
@@ -177,7 +177,15 @@ def test_an_optimizer_that_goes_back_to_its_copy_is_stopped(run, period, steps):
     loop = Climber(run, model, Returning(model.parameters(), RATE))
     with pytest.raises(headwater.HeadwaterError, match="Returning keeps its own copy of 'w'"):
         loop.climb(40)
-    assert loop.site._steps == steps
+    assert loop.site._steps == 1
+
+
+def test_slow_weights_from_before_the_join_are_named_before_anything_is_sent(run):
+    Climber(run)
+    model = nn.ParameterDict({"w": first_weights().flip(0)})
+    loop = Climber(run, model, Masters(model.parameters(), 0.01))
+    with pytest.raises(headwater.HeadwaterError, match="Masters keeps its own copy of 'w'"):
+        loop.climb(1)
 
 
 def test_an_optimizer_may_keep_the_weights_for_the_length_of_a_step(run):
