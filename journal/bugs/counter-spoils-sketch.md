@@ -8,8 +8,12 @@
 **Cause.** A sketch is close enough when its shards' errors, summed, are within what they allow. Values that no version moves allow a small share of their size, and that went for buffers too, which are
 exact. Likewise one shard with large steps excused any error in the rest.
 
-**Fix.** A buffer allows nothing, and no shard makes up for more than a typical one allows. A bound for each shard alone would wait for some 20 passes over any that hardly moves.
+**Fix.** A buffer allows nothing. Beside the sum, no shard may be off by over twice what it allows, and a shard counts as being as far off as its worst tensor. A tensor
+sits a frame out while another in its shard is 4 times as far off: the codec alone left one that doesn't move at a tenth of its neighbour's pace for ever.
 
-**Tests.** `SketchCoder.ALargeBufferAllowsNoError` and `SketchTest.AShardWithLargeStepsHidesNoOthersError`. The simulator's check had the same gap for buffers.
+**What failed.** First no shard could make up for more than a typical one allows. With a calm tensor beside a larger, lively one, its loss still rose 144 times. With a bound for each shard it rose 18 to 20 times, all in the shard
+that the two have in common.
+
+**Tests.** `SketchCoder.ALargeBufferAllowsNoError`, `SketchCoder.ATensorWithLargeSteps...` and `SketchTest.ShardsWithLargeStepsHideNoOthersError`. The simulator's check had the same gap for buffers.
 
 **Cost.** A model whose shards move very unevenly needs more passes before its sketch is used. Tensors that share a shard are still judged together.

@@ -79,6 +79,30 @@ TEST(SketchCoder, ALargeBufferAllowsNoError) {
   EXPECT_EQ(frame.pace(), 0);
 }
 
+TEST(SketchCoder, ATensorWithLargeStepsHidesNoErrorOfAnotherInItsShard) {
+  const auto layout = std::make_shared<const Layout>(
+      *Layout::Of({{.name = "still", .shape = {512}}, {.name = "lively", .shape = {512}}}));
+  ASSERT_EQ(layout->shards(), 1);
+  GlobalModel model;
+  ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, Gaussian(1024, 0))).ok());
+  proto::OuterRule rule;
+  rule.set_rate(0.5F);
+  rule.set_momentum(0.8F);
+  SketchCoder coder;
+  proto::SketchFrame frame;
+  for (std::uint64_t version = 1; version <= 60; ++version) {
+    std::vector<float> change = Gaussian(1024, version);
+    Scale(0, std::span(change).first(512));
+    model.Apply({MakeBlob(Encode(kLossless, change))}, rule);
+    frame = coder.Next(model, rule, 0, frame.name(), 1.2).header;
+    if (version == 1) {
+      EXPECT_GT(frame.error(), 20 * frame.pace());
+    } else if (version > 30) {
+      EXPECT_LT(frame.error(), 5 * frame.pace()) << version;
+    }
+  }
+}
+
 TEST_F(SketchCoderTest, ALostFrameIsSentAgainAndALostSourceStartsAnew) {
   Take(1.2);
   const SketchCoder::Frame lost = Next(1.2);

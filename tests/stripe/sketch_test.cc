@@ -35,7 +35,7 @@ class SketchTest : public testing::Test, Wan, Jobs {
         frame.set_name(want.held(index) + 1);
         frame.set_version(frame.name());
         frame.set_error(error);
-        frame.set_pace(want.shards(index) == 0 ? first_shards_pace_ : 1);
+        frame.set_pace(want.shards(index) == 0 ? 1 : other_shards_pace_);
         std::vector<float> values(book_.layout()->shard(want.shards(index)).count, 1);
         const Blob body = MakeBlob(Encode(kLossless, values));
         bytes += static_cast<double>(body->size());
@@ -67,7 +67,7 @@ class SketchTest : public testing::Test, Wan, Jobs {
   Sketch sketch_{context_};
   proto::Agenda agenda_;
   proto::WantSketch want_;
-  float first_shards_pace_ = 1;
+  float other_shards_pace_ = 1;
 };
 
 TEST_F(SketchTest, LeavesMostOfTheLinkToAHubThatCanCatchUp) {
@@ -84,8 +84,8 @@ TEST_F(SketchTest, OneThatNeverComesCloseTakesTheLinkOnlyAtFirst) {
   EXPECT_FALSE(sketch_.needs_the_link());
 }
 
-TEST_F(SketchTest, AShardWithLargeStepsHidesNoOthersError) {
-  first_shards_pace_ = 1000;
+TEST_F(SketchTest, ShardsWithLargeStepsHideNoOthersError) {
+  other_shards_pace_ = 1000;
   Run(20s, 100);
   EXPECT_FALSE(sketch_.newest());
 }

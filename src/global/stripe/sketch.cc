@@ -23,6 +23,10 @@ constexpr Duration kLongestQuiet = 10s;
 constexpr double kMostShare = 0.25;
 // A sketch that starts from zeros needs 2 to 5.
 constexpr int kMostUrgentRefinements = 8;
+// Shards make up for each other, but none may be off by over twice what it allows. One that doesn't
+// move at all may be off by a thousandth of what a typical one allows. Both are squared.
+constexpr double kMostOverAllowed = 4;
+constexpr double kLeastOfTypical = 1e-6;
 
 }  // namespace
 
@@ -91,16 +95,19 @@ double Sketch::Excess(const Shard& shard) const {
   return std::pow(shard.held->error(), 2) - Allowed(*shard.held);
 }
 
-// Shards make up for each other, but one with large steps for no more than a typical one does.
 bool Sketch::IsClose() const {
   std::vector<double> allowed;
-  for (const Shard& shard : shards_) {
-    if (shard.held && shard.held->pace() > 0) allowed.push_back(Allowed(*shard.held));
-  }
-  const double most_spare = LowerMedian(std::move(allowed));
   double excess = 0;
-  for (const Shard& shard : shards_) excess += std::max(Excess(shard), -most_spare);
-  return excess <= 0;
+  for (const Shard& shard : shards_) {
+    if (!shard.held) return false;
+    allowed.push_back(Allowed(*shard.held));
+    excess += Excess(shard);
+  }
+  const double least = kLeastOfTypical * LowerMedian(std::move(allowed));
+  return excess <= 0 && std::ranges::all_of(shards_, [&](const Shard& shard) {
+           const proto::SketchFrame& frame = shard.held.value();
+           return std::pow(frame.error(), 2) <= std::max(kMostOverAllowed * Allowed(frame), least);
+         });
 }
 
 // It also ends the pass before.

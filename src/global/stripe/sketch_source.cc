@@ -15,6 +15,63 @@ namespace {
 constexpr Duration kKeptFor = std::chrono::seconds(60);
 // Values that no version moves count as moving by this share of their size.
 constexpr double kLeastPace = 1e-5;
+// And by this share of what the rest of their shard does.
+constexpr double kLeastOfShard = 1e-3;
+// The codec spends its bits on large gaps. So a tensor sits a frame out while another in its shard
+// is this many times as far off, for its pace.
+constexpr double kSitsOutBelow = 4;
+
+// What a version moves these values by. G moves by about rate * M. A step that is mostly noise is
+// sqrt(1 - momentum^2) as long as M.
+double PaceOf(const GlobalModel& model, const proto::OuterRule& rule, const Range& range) {
+  const double of_momentum =
+      rule.rate() + rule.look_ahead() * std::sqrt(1 - std::pow(rule.momentum(), 2));
+  return std::max(of_momentum * std::sqrt(SumOfSquares(range.Of(model.momentum()))),
+                  kLeastPace * std::sqrt(SumOfSquares(range.Of(model.weights()))));
+}
+
+struct Part {
+  Range range;
+  double error = 0;
+  double versions_off = 0;
+};
+
+// The tensors in a shard that has several, but for those so small that their pace is chance. `sent`
+// is the shard's sketch.
+std::vector<Part> PartsOf(const GlobalModel& model, const proto::OuterRule& rule,
+                          const Range& shard, std::span<const float> sent, double pace) {
+  std::vector<Part> parts;
+  const std::span<const std::uint64_t> seams = model.layout()->seams();
+  auto seam = std::ranges::upper_bound(seams, shard.first);
+  for (Range range{shard.first, 0}; range.end() < shard.end() && pace > 0;) {
+    const std::uint64_t end = seam == seams.end() ? shard.end() : std::min(*seam++, shard.end());
+    range = {range.end(), end - range.end()};
+    if (range.count < kBlockValues || range.count == shard.count) continue;
+    double squares = 0;
+    for (std::uint64_t at = range.first; at < range.end(); ++at) {
+      const double gap =
+          model.weights()[at] + rule.look_ahead() * model.momentum()[at] - sent[at - shard.first];
+      squares += gap * gap;
+    }
+    const double error = std::sqrt(squares);
+    parts.push_back(
+        {range, error, error / std::max(PaceOf(model, rule, range), kLeastOfShard * pace)});
+  }
+  return parts;
+}
+
+double MostVersionsOff(const std::vector<Part>& parts) {
+  return parts.empty() ? 0 : std::ranges::max(parts, {}, &Part::versions_off).versions_off;
+}
+
+// Clears what the parts have of `gap`, which begins at the model's value `first`.
+void LeaveOut(const std::vector<Part>& parts, std::uint64_t first, std::span<float> gap) {
+  for (const Part& part : parts) {
+    const std::uint64_t from = std::max(part.range.first, first);
+    const std::uint64_t to = std::min(part.range.end(), first + gap.size());
+    if (from < to) std::ranges::fill(gap.subspan(from - first, to - from), 0.0F);
+  }
+}
 
 }  // namespace
 
@@ -33,14 +90,22 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
   const std::span<const float> weights = range.Of(model.weights());
   const std::span<const float> momentum = range.Of(model.momentum());
   std::vector<Bytes> coded;
-  double error = 0;
+  // Buffers are exact, and their size must excuse no other shard's error.
+  const double pace = layout.holds_buffers(shard) ? 0 : PaceOf(model, rule, range);
+  std::vector<Part> sitting_out = PartsOf(model, rule, range, sent_, pace);
+  std::erase_if(sitting_out, [worst = MostVersionsOff(sitting_out)](const Part& part) {
+    return kSitsOutBelow * part.versions_off >= worst;
+  });
+  double squares = 0;
+  for (const Part& part : sitting_out) squares += part.error * part.error;
   for (const Range& tile : CutIntoTiles(range.count)) {
     const TileScratch gap(tile.Of(weights));
     AddScaled(tile.Of(momentum), rule.look_ahead(), *gap);
     Subtract(*gap, tile.Of(sent_), *gap);
+    LeaveOut(sitting_out, range.first + tile.first, *gap);
     coded.push_back(EncodeTensors(codec, *gap, {layout.seams(), range.first + tile.first}));
     AddDecoded(coded.back(), 1, tile.Of(sent_));
-    error += SumOfSquares(*gap);
+    squares += SumOfSquares(*gap);
   }
 
   last_.body = MakeBlob(JoinTiles(coded));
@@ -48,15 +113,11 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
   last_.header.set_after(held);
   last_.header.set_name(digest.low | 1U);
   last_.header.set_version(model.version().value().number);
-  last_.header.set_error(static_cast<float>(std::sqrt(error)));
-  // Buffers are exact, and their size must excuse no other shard's error.
-  if (layout.holds_buffers(shard)) return last_;
-  // G moves by about rate * M. A step that is mostly noise is sqrt(1 - momentum^2) as long as M.
-  const double of_momentum =
-      rule.rate() + rule.look_ahead() * std::sqrt(1 - std::pow(rule.momentum(), 2));
-  last_.header.set_pace(
-      static_cast<float>(std::max(of_momentum * std::sqrt(SumOfSquares(momentum)),
-                                  kLeastPace * std::sqrt(SumOfSquares(weights)))));
+  const double error = std::sqrt(squares);
+  last_.header.set_error(static_cast<float>(error));
+  // The shard counts as being as many versions off as its worst tensor.
+  const double worst = MostVersionsOff(PartsOf(model, rule, range, sent_, pace));
+  last_.header.set_pace(static_cast<float>(worst * pace > error ? error / worst : pace));
   return last_;
 }
 
