@@ -16,4 +16,5 @@ that the two have in common.
 
 **Tests.** `SketchCoder.ALargeBufferAllowsNoError`, `SketchCoder.ATensorWithLargeSteps...` and `SketchTest.ShardsWithLargeStepsHideNoOthersError`. The simulator's check had the same gap for buffers.
 
-**Cost.** A model whose shards move very unevenly needs more passes before its sketch is used. Tensors that share a shard are still judged together.
+**Cost.** A model whose tensors move very unevenly needs more passes before its sketch is used. The lab's language model, with one region of four on a fifth of a link, was run once for 130 s before and once after, on a busy
+machine: that region's goodput was 0.96 in both, its discount 0.60 and 0.56, and the loss 2.425 and 2.432. A tensor of under 128 values is judged only with its shard.

@@ -9,4 +9,5 @@ model with the old look-ahead and bound.
 
 **Fix.** A source answers only while its model is not moving.
 
-**Test.** The simulator's check. `--kind stripes --seeds 42` showed it at this commit.
+**Test.** The simulator's check. `--kind stripes --seeds 42` showed it at this commit. `--kind hubs --seeds 1072` once failed the same check, at a commit that wasn't
+noted. It passes now, and 16,500 fresh seeds of that kind didn't fail that check. That its cause was this one is likely, and not shown.

@@ -12,5 +12,7 @@ counting once 8 S + 7 versions have passed, since the work is then too old for a
 
 **Tests.** `test_a_stop_waits_for_as_long_as_its_data_moves`, `StopLimit.*` and `Stops.AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged`.
 
+The simulator still allows a stop 60 s, so `--uneven` fails a seed now and then whose stop is only slow, such as 40050.
+
 **Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
 doesn't wait for another whose own link is far thinner.
