@@ -10,6 +10,9 @@ processes, a hub whose budget had just fallen to 0.5 Mbit/s gave up after about 
 **Fix.** No rule can be quicker than the link, so the stop now waits for it: its time runs only while the machine sends and receives no bulk data. Data stops
 counting once 8 S + 7 versions have passed, since the work is then too old for any. `--stop-s` and SIGINT end it as before.
 
+**The fix made a hang,** which an independent test found. With one replica dead and another's disk full, one version was cut again every 5.5 s, data kept moving, and the stop never ended. So data also stops counting
+after five tries at one version, and after an hour.
+
 **Tests.** `test_a_stop_waits_for_as_long_as_its_data_moves`, `StopLimit.*` and `Stops.AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged`.
 
 The simulator still allows a stop 60 s, so `--uneven` fails a seed now and then whose stop is only slow, such as 40050.

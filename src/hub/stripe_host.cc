@@ -176,6 +176,7 @@ void StripeHost::Tick() {
 }
 
 void StripeHost::TimeVersions() {
+  last_cut_ = stripe_->last_cut();
   const std::uint64_t version = stripe_->book().version().value_or(0);
   if (version_.exchange(version) == version) return;
   const Instant now = Clock::now();
@@ -184,7 +185,7 @@ void StripeHost::TimeVersions() {
 
 Motion StripeHost::motion() const {
   const MeshReport report = mesh_->report();
-  return {version_, version_gap_, report.parcel_bytes_out + report.parcel_bytes_in};
+  return {version_, version_gap_, report.parcel_bytes_out + report.parcel_bytes_in, last_cut_};
 }
 
 void StripeHost::FollowConfig() {

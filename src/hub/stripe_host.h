@@ -108,6 +108,7 @@ class StripeHost : private Jobs, private StripeView {
   std::atomic<std::uint64_t> relayed_bytes_ = 0;  // That wait for the control thread.
   std::vector<std::string> addresses_;
   std::atomic<std::uint64_t> version_ = 0;
+  std::atomic<std::uint64_t> last_cut_ = 0;
   Instant version_at_ = Clock::now();
   std::atomic<Duration> version_gap_{};
 

@@ -32,5 +32,21 @@ TEST(StopLimit, VersionsThatCanHoldNoneOfItsWorkDoNotPutItOff) {
   EXPECT_EQ(limit.end(), Instant(1s * OldestAge(kMaxStaleness) + 60s));
 }
 
+TEST(StopLimit, AVersionThatIsCutAgainAndAgainDoesNotPutItOff) {
+  StopLimit limit(kMaxStaleness, {.version = 7}, Instant());
+  for (std::uint64_t second = 0; second <= 1000; ++second) {
+    limit.Note({.version = 7, .parcel_bytes = second, .cut = second / 5}, Instant(1s * second));
+  }
+  EXPECT_LT(limit.end(), Instant(90s));
+}
+
+TEST(StopLimit, NoDataPutsItOffByMoreThanAnHour) {
+  StopLimit limit(kMaxStaleness, {.version = 7}, Instant());
+  for (std::uint64_t minute = 0; minute <= 1000; ++minute) {
+    limit.Note({.version = 7, .parcel_bytes = minute}, Instant(1min * minute));
+  }
+  EXPECT_LE(limit.end(), Instant(61min));
+}
+
 }  // namespace
 }  // namespace headwater

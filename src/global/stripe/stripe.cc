@@ -42,6 +42,7 @@ void Stripe::OnOrders(const proto::StripeOrders& orders) {
   if (!orders.steps().empty() || !orders.judged_through().empty()) region_work_.OnVerdicts();
   if (orders.has_succession()) combiner_.OnSuccession(orders.succession());
   if (orders.has_agenda()) {
+    last_cut_ = orders.agenda().last_serial();
     combiner_.OnAgenda(orders.agenda());
     region_work_.OnAgenda(orders.agenda());
   }

@@ -60,6 +60,8 @@ class Stripe {
   [[nodiscard]] const Sketch& sketch() const { return region_work_.sketch(); }
   [[nodiscard]] VersionSource& versions() { return applier_.versions(); }
   [[nodiscard]] const StepBook& book() const { return book_; }
+  // The serial of the newest cut that it has heard of.
+  [[nodiscard]] std::uint64_t last_cut() const { return last_cut_; }
 
  private:
   void Advance();
@@ -88,6 +90,7 @@ class Stripe {
 
   bool awake_ = false;
   proto::Course course_;
+  std::uint64_t last_cut_ = 0;
   std::uint64_t share_serial_ = 0;
   std::string reported_;
 };
