@@ -11,4 +11,20 @@
 | Plain averaging at 8 bits | 0.00004, and 0.002 with either alone | A language model's loss rises by 0.03 |
 | Plain averaging once deltas undo the momentum, and closing on the regions' own models | 0.00011, and the bowl 0.0017 | None seen |
 
-**Test.** `Limits.KnownBugLongVersionsReachTheBottomOfABowl`.
+**Fixed with 4 bits or more,** as with a long `beat` on idle links. The only fault there was that G, a mean over three versions, still held some of the first in a run of few.
+A run of up to 12 versions whose drift is down to 0.15 of its peak now closes on the prediction. In virtual time, at 200 steps a version and 8 bits:
+
+| | One site | Before | Now |
+|---|---|---|---|
+| `curves`, 1,500 steps | 3.2e-5 | 9.2e-4 | 1.8e-5 |
+| `bowl`, 1,500 steps | 0.0017 | 0.0032 | 0.0016 |
+| `window`, 1,600 steps, two seeds | | 1.891, 1.891 | 1.893, 1.892 |
+| The same in one region | | 1.960 | 1.951 |
+
+A bowl of only three versions already closed that way, and ends at 0.0049.
+
+**Open with fewer bits.** The codec's error is half of each delta, so a few versions can't carry a model that exactly. After 30 versions the bowl is level with one site, and `curves` 9 times above it.
+Plain averaging with no hold, once the alignment is under -0.05, took the bowl from 0.090 to 0.0049 but `curves` from 0.0019 to 0.0026. With an own share of 0.7 it also fired for a language model
+at a constant rate, whose loss rose from 1.98 to 2.11.
+
+**Test.** `Limits.AFewLongVersionsOnIdleLinksReachTheBottomOfABowl`, and `Limits.KnownBugLongVersionsReachTheBottomOfABowl`.

@@ -17,3 +17,13 @@ has weights of 0.1, beside which its bad update is unlikely.
 
 **Open.** A sound member that joins its only, mistaken peer later is still limited, since it looks just like a mistaken one that joins a sound run:
 `SizeLimit.KnownBugASoundMemberIsNotLimitedWhenItJoinsOneWithTooLowARateLater`.
+
+No rule that sees only sizes can get both right. In these runs of `window`, a site joins at step 200 with 100 times its peer's rate. Only the first weights differ.
+
+| | Limited | Not limited | The newcomer's loss less its peer's: one text; Python and English, each way |
+|---|---|---|---|
+| A new model, so the peer's rate is too low | 3.485 | **2.484** | -0.17; -0.33, -0.03 |
+| A trained model, so the newcomer's is too high | **2.038** | 2.168 | 0.09; -0.41, 0.41 |
+
+Going by the sites' losses was tried on them. It works with one text, but with two the harmful newcomer can look best of all, and admitting it cost 0.33. The limit stays, because
+it is reported and is undone by correcting the rate, while a model that was thrown off is not.

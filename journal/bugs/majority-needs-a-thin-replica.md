@@ -13,7 +13,7 @@ long for that link.
 
 **No rule can shorten the wait.** With two replicas cut off, P1 needs the thin one's disk to rebuild the next version. Its link needs 181 s for the 23 steps that it lacks, and versions came again after 196 s.
 
-**They then come in bursts,** three in about 95 s where the link could carry one in 14. The version that ends the outage has 8 bits a value, and takes so long on that link that the work of that time counts as another outage. With
-equal links that doesn't happen. Fewer bits, or no outage rule for such work, would change what is averaged, and neither was tried.
+**They then came in bursts,** three in about 95 s where the link could carry one in 14. The version that ends the outage has 8 bits a value, and took so long on that link that the work of that time counted as another outage.
+That is fixed: work that began before the last such version gets the usual bits.
 
-**Tests.** `Pace.KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica` and `Pace.KnownBugAMajorityWithAThinReplicaComesToASteadyPace`. `Pace.AMajorityWaitsForAThinReplicaNoLongerThanItsLinkNeeds` holds the wait to its bytes.
+**Tests.** `Pace.KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica` and `Pace.AMajorityWithAThinReplicaComesToASteadyPace`. `Pace.AMajorityWaitsForAThinReplicaNoLongerThanItsLinkNeeds` holds the wait to its bytes.

@@ -136,7 +136,8 @@ void UpdateRule::Seal(double now, bool closing) {
   const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
   flight.run = {
       before.steps + steps,
-      FollowDrift(before.drift, {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_})};
+      FollowDrift(before.drift, {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_}),
+      settings_.bits};
   flights_.push_back(std::move(flight));
   bits_ += bits;
 }

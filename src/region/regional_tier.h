@@ -28,6 +28,7 @@ struct ClosedDelta {
   double seconds = 0;        // The time that its rounds cover.
   double steps = 0;          // Optimizer steps of a typical site in that time.
   double counted_steps = 0;  // The same, less what the region has cut back.
+  double made_up_steps = 0;  // Of `steps`, as in work/step_count.h.
   Stride stride;
   double weights = 0;  // The root mean square of the region's parameters.
   proto::Tally tally;
@@ -101,6 +102,7 @@ class RegionalTier {
   // Whether intake is limited or no site trains, and all that was taken has been folded. Ask
   // before OpenBase.
   [[nodiscard]] virtual bool at_rest() const = 0;
+  [[nodiscard]] virtual bool has_sites() const { return false; }
 
   // The base of the delta that is accumulating. Empty if no update has been folded into it.
   [[nodiscard]] virtual std::optional<std::uint64_t> OpenBase() const = 0;

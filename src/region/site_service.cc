@@ -114,6 +114,11 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return region_.at_rest(Clock::now());
   }
 
+  [[nodiscard]] bool has_sites() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.has_sites();
+  }
+
   void Hold() override {
     Tell([&](Instant) { region_.Hold(); });
   }

@@ -48,6 +48,10 @@ class Weigher {
                                                const Expected& expected, Instant now) const;
   // The members that have been delivering work.
   [[nodiscard]] std::vector<std::string> Working() const;
+  // Whether one of them had work in the round that was closed last.
+  [[nodiscard]] bool Delivered(const std::string& member) const {
+    return members_.at(member).round + 1 == round_;
+  }
   // Ends the round. Returns its scale, which leaves room for the members that work but delivered
   // nothing in it. Empty if there is no member.
   std::optional<Say> Close(const Expected& expected, Instant now);

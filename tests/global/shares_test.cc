@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "global/leader/update_rule.h"
+
 namespace headwater {
 namespace {
 
@@ -59,6 +61,21 @@ TEST_F(SharesTest, EachRegionFollowsThePredictionOverAsManyOfItsOwnSteps) {
   EXPECT_NEAR(pull(0), 4 * pull(1), 1e-6);
   rule.set_hold(0.5F);
   EXPECT_EQ(pull(0), 0.5F);
+}
+
+TEST_F(SharesTest, TheRunCountsNoMoreStepsThanRegionsThatPauseInTurnUnlessTheirSitesLeft) {
+  for (const bool have_sites : {true, false}) {
+    sharer_ = Sharer(4);
+    double steps = 0;
+    for (int version = 0; version < 100; ++version) {
+      std::vector deltas{Header(0, 400, 4), Header(1, 400, 4)};
+      if (version >= 25 && version < 75) deltas.erase(deltas.begin() + version / 50);
+      const std::vector<float> shares = Cut(deltas);
+      sharer_.CountSteps(deltas_, shares, [&](RegionId) { return have_sites; });
+      steps += NewStepsIn(deltas_, shares);
+    }
+    EXPECT_NEAR(steps, have_sites ? 300 : 400, 10);
+  }
 }
 
 TEST_F(SharesTest, AnUpdateThatIsOlderThanItsRegionExpectedGetsTheRestOfItsDiscount) {

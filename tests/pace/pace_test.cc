@@ -246,8 +246,8 @@ TEST(Pace, AMajorityWaitsForAThinReplicaNoLongerThanItsLinkNeeds) {
   EXPECT_GT(run.ledger().version(), before);
 }
 
-// The 8 bits of an outage's version take so long that they make the next outage.
-TEST(Pace, KnownBugAMajorityWithAThinReplicaComesToASteadyPace) {
+// The 8 bits of an outage's version take so long that the work of that time is long too.
+TEST(Pace, AMajorityWithAThinReplicaComesToASteadyPace) {
   PacedRun run(5);
   ComeToNeedAThinReplica(run);
   run.RunUntil(600);

@@ -36,6 +36,7 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   void Judged(const proto::Judgement& judgement, std::uint64_t parent) override;
   void SetIntake(Intake intake) override { region_.SetIntake(intake, world().now()); }
   [[nodiscard]] bool at_rest() const override { return region_.at_rest(world().now()); }
+  [[nodiscard]] bool has_sites() const override { return region_.has_sites(); }
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
   [[nodiscard]] double OpenSteps() const override { return region_.model().open_steps(); }
   [[nodiscard]] double OpenStepS() const override { return region_.model().open_step_s(); }

@@ -44,13 +44,12 @@ TEST(Limits, KnownBugTheExportOfALongRunHoldsItsLastSteps) {
 }
 
 // With no noise. One site alone leaves under 1e-5.
-float ErrorLeftInABowl(double version_steps) {
+float ErrorLeftInABowl(const RuleSettings& settings) {
   const auto bottom = [](std::size_t at) { return std::sin(static_cast<float>(at)); };
   const auto change = [&](std::size_t, int, std::size_t at, float value) {
     return 0.05F * (bottom(at) - value);
   };
-  const Floats weights =
-      Export({.version_steps = version_steps, .delay_steps = version_steps + 2.7}, 4, 1500, change);
+  const Floats weights = Export(settings, 4, 1500, change);
   float most = 0;
   for (std::size_t at = 0; at < kBlockValues; ++at) {
     most = std::max(most, std::abs(weights[at] - bottom(at)));
@@ -58,9 +57,15 @@ float ErrorLeftInABowl(double version_steps) {
   return most;
 }
 
-TEST(Limits, ShortVersionsReachTheBottomOfABowl) { EXPECT_LT(ErrorLeftInABowl(8), 0.005); }
+TEST(Limits, ShortVersionsReachTheBottomOfABowl) { EXPECT_LT(ErrorLeftInABowl({}), 0.005); }
 
-TEST(Limits, KnownBugLongVersionsReachTheBottomOfABowl) { EXPECT_LT(ErrorLeftInABowl(200), 0.005); }
+TEST(Limits, AFewLongVersionsOnIdleLinksReachTheBottomOfABowl) {
+  EXPECT_LT(ErrorLeftInABowl({.bits = 8, .version_steps = 200, .delay_steps = 3}), 0.005);
+}
+
+TEST(Limits, KnownBugLongVersionsReachTheBottomOfABowl) {
+  EXPECT_LT(ErrorLeftInABowl({.version_steps = 200, .delay_steps = 202.7}), 0.005);
+}
 
 // Data-parallel Adam moves both as far.
 TEST(Limits, KnownBugAValueThatOneRegionTrainsMovesLikeOneThatAllTrain) {

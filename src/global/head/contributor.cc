@@ -7,6 +7,7 @@
 #include "base/convert.h"
 #include "base/limits.h"
 #include "global/leader/open_cut.h"
+#include "global/leader/reunion.h"
 #include "global/leader/update_rule.h"
 #include "headwater/reader.h"
 #include "work/lateness.h"
@@ -295,7 +296,8 @@ void Contributor::Seal() {
   sealed_at_ = adopted_->number;
   const VersionNumber parent = agenda_.next_version() - 1;
   // What the codec leaves of an outage's work would be as large as many versions.
-  const bool in_full = !open_base_ || long_work_.Of(long_work_.Open(), parent).ends_outage;
+  const bool in_full = !open_base_ || (long_work_.Of(long_work_.Open(), parent).ends_outage &&
+                                       !FollowsOutage(*open_base_, context_.ledger.last_outage()));
   const double bits = in_full ? std::max(agenda_.bits(), kClosingBits) : agenda_.bits();
   const ClosedDelta work = region_.Close(Codec{.bits = bits, .least_error = agenda_.least_error()});
   const LongWork::Work sealed = long_work_.OnSeal(work);
@@ -376,6 +378,7 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
   header.set_tokens(work.tokens);
   header.set_seconds(static_cast<float>(work.seconds));
   header.set_steps(static_cast<float>(work.steps));
+  header.set_made_up_steps(static_cast<float>(work.made_up_steps));
   header.set_step_seconds(static_cast<float>(work.stride.step_s));
   header.set_batch(static_cast<float>(work.stride.batch));
   header.set_noise(static_cast<float>(work.stride.noise));
@@ -430,6 +433,7 @@ void Contributor::Describe(proto::Report& report) const {
   report.set_working(report.resting() ? more_to_seal() : fresh || context_.now() < working_until_);
   // The region may have folded an update since its open base was read.
   report.set_idle(region_.at_rest() && (open_base_ || !region_.OpenBase()));
+  report.set_has_sites(region_.has_sites());
   report.set_unclosed(unclosed());
   for (const proto::DeltaHeader& delta : unjudged_) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;

@@ -18,7 +18,7 @@ namespace {
 constexpr std::size_t kMostOpenCuts = 2;
 constexpr Duration kResendAgenda = std::chrono::seconds(1);
 
-// Whether the step has more bits than the links usually allow.
+// Whether the step may have more bits than the links usually allow.
 bool IsFine(const proto::OuterRule& rule) { return rule.closing() || rule.outage() > 0; }
 
 }  // namespace
@@ -265,7 +265,9 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   sharer_.HoldSuspects(deltas, std::bind_front(&Coordinator::Works, this), now);
   Weigh(deltas, cut, now);
   HW_CHECK(cuts_.size() < kMostOpenCuts && cut.shares_size() == cut.deltas_size());
-  cut.set_bits(std::max(terms.step_bits, IsFine(cut.rule()) ? kClosingBits : 0));
+  const bool is_fine = IsFine(cut.rule()) && (cut.rule().closing() ||
+                                              !FollowsOutage(deltas.front().base(), LastOutage()));
+  cut.set_bits(std::max(terms.step_bits, is_fine ? kClosingBits : 0));
   cut.set_least_error(terms.least_error);
   cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
   OpenCut& made = cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
@@ -285,7 +287,8 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   const std::span closing(end_of_work, deltas.end());
   const VersionNumber version = ledger_.version().value();
   const Progress progress = ledger_.progress();
-  const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_};
+  const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_,
+                     policy_.terms().step_bits};
   const auto last_rule = [&] {
     return cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
   };
@@ -297,13 +300,16 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
     if (ProspectOf(work.front(), cut.version() - 1).ends_outage) {
       // The rest of a region's work, from sites that came back later, gets no more than its share.
       const auto is_rest = [last = LastOutage()](const proto::DeltaHeader& delta) {
-        return delta.base() < last.version;
+        return FollowsOutage(delta.base(), last);
       };
       if (std::ranges::none_of(work, is_rest)) MakeMean(work, shares);
       *cut.mutable_rule() = OutageRule(last_rule(), work, shares);
     } else {
       *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(work, shares), run);
     }
+    sharer_.CountSteps(work, shares, [this](RegionId region) {
+      return roster_.live(region) && roster_.report(region).has_sites();
+    });
     cut.mutable_shares()->Add(shares.begin(), shares.end());
   }
   SetArithmetic(cut.version(), last_rule(), *cut.mutable_rule());

@@ -58,7 +58,7 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
       judgement.set_base(manifest.version() - 1);
     }
   }
-  manifest.set_steps(StepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
+  manifest.set_steps(NewStepsIn(cut.deltas(), {cut.cut().shares().data(), cut.deltas().size()}));
   *manifest.mutable_rule() = cut.cut().rule();
   // An outage says nothing of the usual version.
   *manifest.mutable_drift() =

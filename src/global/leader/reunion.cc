@@ -12,7 +12,7 @@ constexpr double kPatienceS = 2;
 bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s) {
   const VersionNumber newest = ledger.version().value();
   // An outage that has ended since is for ProspectOf to judge.
-  if (base >= newest || base < ledger.last_outage().version) return false;
+  if (base >= newest || FollowsOutage(base, ledger.last_outage())) return false;
   const Result<Progress> then = ledger.ProgressAt(base);
   if (!then.ok()) return true;
   const proto::Drift usual = ledger.at(ledger.IndexOf(newest)).drift();

@@ -109,6 +109,17 @@ std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas, VersionNum
   return shares;
 }
 
+void Sharer::CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares,
+                        const std::function<bool(RegionId)>& has_sites) {
+  const double steps = NewStepsIn(deltas, shares);
+  if (!(steps > 0)) return;
+  const auto part =
+      static_cast<float>(step_count_.MadeUp(steps, weigher_, ByName(has_sites)) / steps);
+  for (proto::DeltaHeader& delta : deltas) {
+    delta.set_made_up_steps(std::lerp(delta.made_up_steps(), delta.steps(), part));
+  }
+}
+
 void Sharer::HoldSuspects(std::vector<proto::DeltaHeader>& deltas,
                           const std::function<bool(RegionId)>& working, Instant now) {
   if (std::ranges::any_of(deltas, &proto::DeltaHeader::has_closing_share)) return;

@@ -13,6 +13,7 @@
 #include "headwater/types.h"
 #include "ledger/ledger.h"
 #include "proto/global.pb.h"
+#include "work/step_count.h"
 #include "work/weigher.h"
 
 namespace headwater {
@@ -41,6 +42,10 @@ class Sharer {
                           const std::function<bool(RegionId)>& working, Instant now,
                           const Outage& last_outage = {});
 
+  // After Deal. Adds to the deltas' made_up_steps, for regions that pause in turn.
+  void CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares,
+                  const std::function<bool(RegionId)>& has_sites);
+
   // Leaves out the deltas that Deal would limit, unlike their regions' last, so that a change which
   // all make can reach the others' deltas first. Each waits for two cuts at most, and only if
   // another delta is left.
@@ -53,6 +58,7 @@ class Sharer {
  private:
   std::uint64_t max_staleness_;
   Weigher weigher_;
+  StepCount step_count_;
   std::map<RegionId, double> paces_;
   std::map<RegionId, int> cuts_missed_;  // By its suspect delta.
 };

@@ -25,6 +25,10 @@ constexpr double kSpentVigor = 0.7;
 // Up to these lengths, a run is better closed on its prediction than on G.
 constexpr double kShortRunSteps = 200;
 constexpr double kShortDecayingRunSteps = 800;
+// So is a run of this few versions, once its steps are down to this share of their peak.
+constexpr double kFewVersions = 12;
+constexpr double kSettledDrift = 0.15;
+constexpr double kFineBits = 4;
 // No more than the usual gain.
 constexpr double kMostOutageRate = 2;
 
@@ -42,6 +46,13 @@ double EffectiveRegions(std::span<const float> shares) {
 // The size of the sites' steps as a share of those that the momentum holds, up to one.
 double Vigor(const proto::Drift& drift) {
   return drift.lasting() > drift.recent() ? drift.recent() / drift.lasting() : 1;
+}
+
+// G still holds some of such a run's first versions. With few bits it is the better model all the
+// same, since it averages the codec's noise.
+bool SettledInFewVersions(const RunSoFar& run) {
+  return run.bits >= kFineBits && run.steps <= kFewVersions * run.drift.version_steps() &&
+         run.drift.recent() < kSettledDrift * run.drift.peak();
 }
 
 // Sites that go on along M bear more gain, and those that take it back bear none. 1 is usual.
@@ -90,6 +101,13 @@ float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float>
   return steps;
 }
 
+float NewStepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares) {
+  float steps = 0;
+  for (std::size_t index = 0; index < deltas.size(); ++index)
+    steps += shares[index] * std::max(0.0F, deltas[index].steps() - deltas[index].made_up_steps());
+  return steps;
+}
+
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning) {
   const double all_regions = std::min(kMostRegions, EffectiveRegions(shares));
@@ -128,7 +146,8 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
   // by progress, that mean is better than the newest of them. The momentum then stays, for a
   // resume.
   const bool mean_is_better =
-      run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps);
+      run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps) &&
+      !SettledInFewVersions(run);
   proto::OuterRule rule = last;
   rule.clear_carry();
   rule.clear_outage();

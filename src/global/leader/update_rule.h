@@ -13,6 +13,8 @@ namespace headwater {
 
 // The optimizer steps of a typical site that a version made of these deltas holds.
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);
+// Those of them that the run hasn't counted before.
+float NewStepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);
 
 // What the default constants are made from. Only the study sets other values.
 struct OuterTuning {
@@ -37,6 +39,7 @@ struct OuterTuning {
 struct RunSoFar {
   double steps = 0;  // Of a typical site.
   proto::Drift drift;
+  double bits = 0;  // A value, in its usual steps.
 };
 
 // For a version that mixes deltas by `shares` and holds `steps` optimizer steps of a typical site.

@@ -191,6 +191,7 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   HW_CHECK(say || !has_work);
   unclaimed_s_ = say ? unclaimed_s_ + seconds : 0;
   Round round{.scale = say ? say->scale() : 0};
+  const double steps_before = open_ ? open_->steps : 0;
   for (Entry& entry : std::exchange(round_, {})) {
     if (entry.refusal.empty() && IsLong(entry.update)) {
       if (!Rejoins(entry.update, now)) reunion_ = {now};
@@ -204,6 +205,8 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
                                  : Refuse(entry.update, std::move(entry.refusal)));
   }
   if (!has_work) return round;
+  open_.value().made_up_steps +=
+      step_count_.MadeUp(open_.value().steps - steps_before, weigher_, seated_);
   open_.value().seconds += std::exchange(unclaimed_s_, 0);
   Stride& stride = open_.value().stride = say.value().together();
   // Whitening gives the mean the size of one update, as if one optimizer had all the sites' tokens.

@@ -14,6 +14,7 @@
 #include "config/config.h"
 #include "region/head/screen.h"
 #include "region/regional_tier.h"
+#include "work/step_count.h"
 #include "work/tally.h"
 #include "work/weigher.h"
 
@@ -105,6 +106,7 @@ class OpenDelta {
   std::uint64_t incarnation_ = 0;
   Screen screen_;
   Weigher weigher_;
+  StepCount step_count_;
   std::vector<Entry> round_;
   std::set<std::string> last_was_long_;  // Sites.
   std::optional<Reunion> reunion_;       // The last.

@@ -42,6 +42,7 @@ class Region : private Membership::Listener {
   void WantFirstWeights() { membership_.WantFirstWeights(); }
   void SetIntake(Intake intake, Instant now);
   [[nodiscard]] bool at_rest(Instant now) const { return rounds_.at_rest(now); }
+  [[nodiscard]] bool has_sites() const { return !roster_.sites().empty(); }
   void Hold() { passes_.Hold(); }
   [[nodiscard]] bool held() const { return passes_.held(); }
   void Release() { passes_.Release(); }
