@@ -15,6 +15,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [stand-in](stand-in.md) | A language model that 96 sites can train on one machine |
 | [baseline](baseline.md) | Commit `2b779bf`, and the target loss that it set |
 | [earlier-figures](earlier-figures.md) | What was measured on earlier commits, with the methods |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The main job before and after the fixes of 0.2.0 |
 | [bottleneck](bottleneck.md) | What limits GeoMX, and such systems in general |
 | [other-systems](other-systems.md) | Running and tuning other systems through the same emulator |
 | [fair-rival](fair-rival.md) | Stronger setups of torchft, which undid our first lead |
@@ -123,6 +124,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [outside-checker](outside-checker.md) | The lab's checker, and evidence that hubs don't write |
 | [outside-checks](outside-checks.md) | The independent audit, and what it found at each commit |
 | [changed-checks](changed-checks.md) | A second reading of the tests and checks that were replaced |
+| [loosened-checks](loosened-checks.md) | Checks that were weakened after a failure, and which are strict again |
 | [separate-machines](separate-machines.md) | The lab on up to 1,000 machines |
 | [manual](manual.md) | Cutting the manual to twelve pages, and generating its figures |
 | [thirteen-billion](thirteen-billion.md) | Halvard's size on separate machines, and what it broke |

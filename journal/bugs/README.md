@@ -9,9 +9,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The adaptive beat slowed at a constant learning rate (open)](beat-slows-at-a-constant-rate.md)
 - [With bf16 parameters, weight decay made the weights grow](bf16-decay-grows-weights.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
+- [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
 - [A cast after `join` cancelled the others' work](cast-after-join.md)
 - [A hub that had caught up with an idle run went on giving sites the sketch](caught-up-hub-keeps-its-sketch.md)
 - [A change that all regions made was taken for a bad region](change-by-all-is-limited.md)
+- [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
 - [A closing version applied a residual of any age as fresh](closing-applies-ancient-work.md)
 - [A run that went on applied its closing version again](closing-delta-counts-twice.md)
@@ -19,10 +21,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Commands ignored `--timeout-s` while the hubs started](commands-do-not-wait.md)
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
+- [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
+- [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
 - [A list of revocations with CRLF line ends was ignored](crlf-revoked-list-ignored.md)
 - [A cut-off hub that restarted could serve nothing until the cut ended](cut-off-restart-serves-nothing.md)
+- [A site with weight decay was refused if its frozen tensors weren't the first site's](decay-counts-frozen-tensors.md)
 - [Reported weight decay acted 4 to 5 times](decay-is-amplified.md)
+- [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
 - [`drain` succeeded with receipted work unjudged](drain-leaves-receipts-pending.md)
 - [The export of a long run holds little of its last steps (open)](drained-export-lacks-last-work.md)
 - [A removed region came back with an older cluster file](dropped-region-table.md)
@@ -31,9 +37,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An empty disk cleared an old one of doubt](empty-disk-vouches-for-old.md)
 - [A program that trained in a daemon thread crashed at its end](exit-beside-daemon-thread.md)
 - [A program crashed at its exit while another thread's `Join` dialed](exit-crashes-while-join-waits.md)
-- [An export may use another region's hub, outside the WAN budget](export-crosses-the-wan-unbudgeted.md)
+- [`sys.exit` in the middle of a step hands that half in (partly open)](exit-hands-in-half-a-step.md)
+- [`export --version` failed for a version that a command had just named](export-asks-a-hub-that-is-behind.md)
+- [An export used another region's hub, outside the WAN budget](export-crosses-the-wan-unbudgeted.md)
 - [`export --parts` destroyed the earlier model, and saved no memory on frozen ones](export-in-parts.md)
-- [An export into another run's folder keeps that run's configuration](export-keeps-other-configuration.md)
+- [An export into another run's folder kept that run's configuration](export-keeps-other-configuration.md)
 - [Exports silently lacked frozen tensors](export-lacks-frozen-tensors.md)
 - [A failed export left a folder that loaded as a mix of two models](export-mixes-two-runs.md)
 - [An export rounded away the work of a site that trained in fp32](export-rounds-other-fp32.md)
@@ -51,25 +59,27 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [Guessing loads at NumPy and C++ sites lost honest work](guessed-loads.md)
-- [Open: an optimizer that only measures from its first weights is refused](harmless-copies-are-refused.md)
+- [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
 - [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
 - [After `join`, a copy of the model couldn't be compiled or scripted](hooks-break-copies.md)
 - [A hub with a new disk gave up one checkpoint after another](hub-chases-checkpoints.md)
 - [A hub that had begun to serve stopped again](hub-stops-serving.md)
+- [A hub with a good link stayed a few versions behind for good](hub-trails-for-ever.md)
 - [Fresh work was refused as stale after steps with no tokens](idle-steps-age-fresh-work.md)
-- [A buffer of type `kInt64` doesn't come back exactly past 24 bits (open)](int64-count-is-rounded.md)
+- [A buffer of type `kInt64` didn't come back exactly past 24 bits (partly open)](int64-count-is-rounded.md)
 - [`is_handed_in` was false for applied work](is-handed-in-is-false.md)
 - [Joining again in a new wrapper was refused](join-again-in-new-wrapper.md)
 - [`Join` dialed for ever if a name wasn't UTF-8](join-hangs-on-bad-name.md)
 - [`Join` waited for ever on one stalled connection](join-hangs-on-stalled-stripe.md)
-- [An integer buffer that jumps up and down is exported stale (open)](jumping-integer-is-exported-stale.md)
+- [An integer buffer that jumped up and down was exported stale](jumping-integer-is-exported-stale.md)
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
 - [The rounding of a leaving site's last update is never sent (open)](last-rounding-is-not-sent.md)
 - [An export held another model's frozen tensors](late-init-from.md)
 - [Applied deltas of a small or late region were missing from the model](late-region-work-is-off.md)
+- [No versions came while the only working region was three hops from the leader](leader-too-far-from-work.md)
 - [`leave` confirmed steps that it had thrown away](leave-confirms-dropped-work.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
@@ -81,6 +91,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)
 - [Versions stop when the majority comes to need a replica that was left behind](majority-needs-a-thin-replica.md)
 - [A site with 33,000 tensors never got an update through](many-tensors-with-decay.md)
+- [A mask that follows every step leaves small values in the export (open)](mask-is-not-exact-in-exports.md)
 - [A flipped bit in a hub's memory gave one version two digests](memory-error-is-served.md)
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
@@ -92,9 +103,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An old drain came back by itself](old-drain-returns.md)
 - [An earlier `unpin` undid a confirmed pin](old-unpin-comes-back.md)
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
+- [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
+- [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
@@ -111,17 +124,22 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
 - [Open: a rebooted replica in a bare majority needs an operator](rebooted-replica-needs-an-operator.md)
 - [One log line that couldn't be written ended the receipts](receipts-stop-after-failed-log.md)
+- [A recent restore couldn't be pinned once its source was released](recent-restore-cannot-be-pinned.md)
 - [After the documented recovery, exports lacked the frozen tensors](recovered-run-lacks-frozen.md)
 - [A refused site's model kept a new start from beginning](refused-site-blocks-new-start.md)
 - [The books lost refused tokens in a hub's crash](refused-tokens-vanish.md)
+- [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
 - [A table that one stage renamed was counted twice](renamed-constant-counts-twice.md)
 - [Renewing a striped hub's credential restarted it](renewal-restarts-hub.md)
 - [Fetching kept versions put a thin hub behind again and again](repairs-put-a-thin-hub-behind.md)
+- [Repeating a `restore` let go of the version that undid it](repeated-restore-loses-undo.md)
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
+- [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
 - [A start of the head left its workers' stamp too far behind](restart-outruns-witness.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
 - [Restoring a version with a flipped bit ended a healthy run](restore-of-rotten-version.md)
+- [Restoring the version that ended an outage counted as another outage](restore-repeats-an-outage.md)
 - [A budget that was put right stayed dead for minutes](restored-budget-stays-dead.md)
 - [No hub served again after a restore and a restripe](restripe-after-restore.md)
 - [`restripe` silently left a pinned version out](restripe-drops-pin.md)
@@ -129,8 +147,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A resumed site followed the wrong place in its schedule](resume-forgets-lead.md)
 - [`resume()` sent a data loader to the wrong batch](resume-gives-wrong-position.md)
 - [A resumed fast Trainer made no step](resumed-fast-trainer-quits.md)
+- [One region's return passed for an outage of the whole run](return-passes-for-outage.md)
 - [A worker that came back late dropped work that had receipts](returning-worker-drops-receipts.md)
 - [`revoke` missed a credential that was issued on a fast clock](revoke-misses-fast-clock.md)
+- [`revoke --older` brought a void credential back](revoke-older-revives.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
 - [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
@@ -139,19 +159,22 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A loss that was a DTensor ended the step](sharded-loss.md)
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)
-- [Sites accept a revoked hub (open)](sites-accept-a-revoked-hub.md)
+- [Sites accepted a revoked hub](sites-accept-a-revoked-hub.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
 - [With sparse updates, a sketch kept a hub on an equal link from catching up](sketch-starves-catch-up.md)
+- [A step that `GradScaler` skipped was counted](skipped-step-is-counted.md)
 - [With slow disks no leader was elected](slow-disk-elects-no-leader.md)
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
 - [Three hubs that caught up at once took over 30 s to rejoin](slow-rejoin-of-several-hubs.md)
+- [Slow weights from before the join pulled the run back](slow-weights-from-before-the-join.md)
 - [Some small tensors got none of their work](small-tensors-lose-their-work.md)
 - [Changes of under 50 fp32 units reached no version](small-updates-vanish.md)
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)
-- [Open: two heads swap, a paused worker holds up votes, and a slow disk stays](spares-swap-and-wait.md)
+- [Two heads kept swapping, and a slow disk was never replaced](spares-swap-and-wait.md)
+- [A sparse momentum stayed NaN after a refusal](sparse-momentum-stays-nan.md)
 - [An outage ended in a loss spike](spike-after-outage.md)
 - [A spike named a ruined version as the last good one](spike-names-bad-version.md)
 - [Hubs that don't vote and can't reach each other stopped all versions](spokes-stop-versions.md)
@@ -163,9 +186,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`status` showed a change as in force that wasn't](status-misses-a-machines-file.md)
 - [The run counts more steps than its sites made (open)](steps-are-overcounted.md)
 - [Each clean stop of a hub lost a slow site's update](stop-drops-slow-sites-work.md)
+- [A run that stopped left a hub's closing delta unjudged](stop-leaves-a-closing-delta.md)
 - [A clean stop lost receipted work when versions were slow](stop-outlasted-by-slow-versions.md)
-- [Open: a stop over very thin links can take more than a minute](stop-over-thin-links.md)
+- [A stop over very thin links ran out of time, and lost unjudged work](stop-over-thin-links.md)
 - [Stopping a hub's stripes one by one waited 60 s for each](stripes-stop-one-by-one.md)
+- [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
 - [A tensor's name could write a line into a hub's log](tensor-name-forges-log-line.md)
 - [Very thin budgets were overspent](thin-budgets-are-overspent.md)
 - [One thin hub that doesn't vote filled every replica's disk](thin-follower-fills-disks.md)
@@ -182,18 +207,22 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A Trainer died in a race at the run's start](trainer-meets-unit-mid-step.md)
 - [Two exports to one folder both succeeded, and left no model](two-exports-empty-a-folder.md)
 - [Two replicas with spares could choose two histories](two-replicas-fork.md)
-- [Open: a search for the rate, or a small write, can pass as work](unannounced-changes-pass-as-work.md)
+- [A search for the rate, or a write to a few rows, can pass as work (partly open)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
 - [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
-- [A run from the first release never compares frozen weights](upgraded-run-admits-other-frozen.md)
+- [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
+- [An upgraded run's export said that it lacked tensors which no file needs](upgraded-export-warns-of-buffers.md)
+- [A run from the first release never compared frozen weights](upgraded-run-admits-other-frozen.md)
 - [`verify --export` saved an earlier run's model](verify-mixes-runs.md)
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
+- [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
+- [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)

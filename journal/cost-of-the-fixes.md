@@ -1,0 +1,14 @@
+# What the fixes cost the main job
+
+Some of [the fixes](bugs/README.md) add work to every version: a check of the model's memory, the codec's second frame, and a copy of what the codecs hold back.
+So we timed the main job against commit 7ea7546, which has none of them. The two commits took turns on an otherwise idle machine of 32 cores, with
+`bench/time-to-loss --stop-at-loss --set seed=N` for seeds 1 to 3.
+
+| Commit | Seconds to the target | Busy |
+|---|---|---|
+| 7ea7546 | 109.3, 110.1, 112.7 | 0.978, 0.972, 0.972 |
+| 5a3ce0a, with the arithmetic of format 3 | 109.0, 109.3, 113.0 | 0.968, 0.967, 0.970 |
+| 7ea7546, on another machine | 121.7, 111.6, 111.6 | 0.924, 0.962, 0.974 |
+| e22e705, also with the second frame, the copies and the rule for outages | 114.6, 110.8, 112.0 | 0.954, 0.967, 0.975 |
+
+The host kept the run of 121.7 s waiting for its cores. The differences are within the spread of either commit. Later commits were not timed, and nor was a run with faults.
