@@ -51,6 +51,8 @@ class Site:
     `unit` is what the loop's counts of tokens really count.
     """
 
+    _sees_optimizer = False
+
     def __init__(
         self, native: _native.Site, settings: Settings, overlap: bool, rank: int = 0, ranks: int = 1
     ) -> None:
@@ -205,7 +207,8 @@ class Site:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        ends_well = isinstance(error, SystemExit) and error.code in (None, 0)
+        exits_well = isinstance(error, SystemExit) and error.code in (None, 0)
+        ends_well = exits_well and self._sees_optimizer  # Otherwise a step may be half done.
         if not self._final and (error is None or (ends_well and self._has_whole_steps())):
             self.leave()
         else:

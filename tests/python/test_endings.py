@@ -78,7 +78,7 @@ def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(run, tmp_path, met
     [
         pytest.param("weights[:100] += 1; sys.exit(1)", 0, marks=UNKNOWN_CODE),
         ("weights += 0.5; sys.exit(0)", 1.5),
-        ("with site: sys.exit(0)", 1),
+        ("with site: weights[:100] += 1; sys.exit(0)", 0),
         ("with site: weights[:100] += 1; sys.exit(1)", 0),
     ],
 )

@@ -47,6 +47,8 @@ class TorchSite(Site):
     site joined, the same on all of its ranks.
     """
 
+    _sees_optimizer = True
+
     def __init__(
         self, inventory: Inventory, optimizers: Optimizers, ranks: Ranks, settings: Settings
     ) -> None:

@@ -337,3 +337,11 @@ def test_a_sparse_momentum_is_mended_after_a_refusal(run):
     step_until(lambda: len(site.receipts) > 5, step)
     assert any(receipt.refusal for receipt in site.receipts)
     assert not site.receipts[-1].refusal
+
+
+def test_an_exit_with_code_zero_between_steps_hands_them_in_from_a_with_block(run):
+    loop = Climber(run)
+    with pytest.raises(SystemExit), loop.site:
+        loop.climb(1)  # A first step isn't sent alone.
+        raise SystemExit
+    assert loop.site.is_handed_in
