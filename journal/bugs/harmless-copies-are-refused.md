@@ -18,3 +18,5 @@ loses them in the copy and is still refused. prodigyopt's passed an independent 
 
 Two complaints that came with this one are no bugs. A buffer that is resized after `join` raises, as the manual says. And the trial's script for a signal during `leave` now sends its
 signal after `leave` has returned, while Python shuts down. `test_a_signals_handler_may_end_the_site_while_it_is_leaving` holds `leave` open, and again checks that the handler's call returns.
+
+**Tests of what remains,** expected to fail: `test_an_optimizer_with_attributes_may_keep_its_first_weights_to_measure_from`.

@@ -8,6 +8,6 @@
 
 **Fix.** A step with that flag set doesn't concern the site, if it has one optimizer. With two, a skip looked like sitting out, and 60 steps were booked as 66, so there it is counted as before.
 
-**Test.** `test_a_step_that_the_scaler_skips_is_not_counted[True]`.
+**Tests.** `test_a_step_that_the_scaler_skips_is_not_counted[True]`. `test_a_step_that_both_fused_optimizers_skip_is_not_counted` is expected to fail.
 
 **Cost.** With a scaler and a fused optimizer, each step waits for the GPU, as it does with any other optimizer. That wasn't measured.
