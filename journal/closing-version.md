@@ -46,7 +46,7 @@ made steady, three such runs rose by 4, 34 and 87%.
 | **The leader asks for closing deltas once all regions are idle** | Chosen. The closing is one version of its own, with no tokens, and any leader can finish it |
 
 A closing delta gets the share of the region's last delta, since it is the rest of that one. Only a process that has had work applied
-owes one, so opening a stored run makes no version. If every such hub crashes between the last work and the closing, there is none.
+owes one. If every such hub has crashed, [the leader closes without deltas](bugs/no-closing-version.md).
 `leave` doesn't wait for it, but `export` and `drain` do.
 
 ## A mistake

@@ -6,6 +6,6 @@
 
 **Fix.** Such a delta has the version at which the last one was sealed, so the leader discounts it like any work. Once it is too old for that, the region drops the residual, so it can't join a returning site's work either.
 
-**Test.** `test_what_an_idle_region_held_back_has_its_true_age_at_the_closing`.
+**Test.** `OpenDeltaTest.ADeltaWithNoUpdateIsAsOldAsWhatTheLastOneLeft`, and `test_what_an_idle_region_held_back_arrives_at_once_and_not_at_the_closing`.
 
-**Cost.** A region that ends over 39 versions before the run loses the rounding of its last delta. A younger residual still joins a returning site's work at that work's age.
+**Cost.** A region that ended over 39 versions before the run lost the rounding of its last delta. It now [sends that at once](stop-drops-residuals.md), unless it is left behind.

@@ -6,13 +6,12 @@
 |---|---|
 | A region was idle only once all of its sites had left | A site that has never trained doesn't count, nor one that has left a call unanswered for 10 s and four of its steps |
 | `export` could ask before the leader had heard of the last `leave` | It asks again for half a second, unless two more versions show that the run goes on |
-| Only the process that had had work applied owed a closing delta | At a drain, so does its successor |
+| Only the process that had had work applied owed a closing delta | The leader sees in the ledger that the newest version is no closing one. If no hub owes a delta, it makes a version without any |
 
 **Test.** `test_a_site_that_only_follows_the_run_does_not_keep_it_from_closing`, `Rounds.AreAtRestOnceNoSiteTrainsThoughAllStay` and
-`test_a_drain_closes_a_run_whose_hub_crashed`. Both changed tests are as strict as they were at first.
+`tests/cli/test_closing.py`. Both changed tests are as strict as they were at first.
 
 **Cost.** An export takes up to half a second longer. A pause of all sites for over 10 s makes a closing version.
 
-**Open.** If every hub that had work crashes before the closing version, there is none until a drain or more work:
-`test_a_run_whose_hub_crashed_closes_by_itself`. A restarted hub can't tell a run that has ended from one whose sites are about to dial again, and
-closing at every such start would clear a young job's momentum.
+A restarted hub can't tell a run that has ended from one whose sites are about to dial again, and closing at every such start would clear a young job's
+momentum. So after a crash the leader waits 5 s for a site to train, and an export waits with it. A run that an earlier release left unclosed is closed only by a drain.

@@ -112,6 +112,9 @@ class RegionalTier {
   [[nodiscard]] virtual double OpenStepS() const = 0;
   // The newest version that ended an outage without this region, and that outage's length.
   virtual void SetMissedOutage(std::uint64_t /*version*/, std::uint64_t /*length*/) {}
+  // Whether a site has handed in the rounding of its last update since the last Close. That opens
+  // no delta, but goes with the next.
+  [[nodiscard]] virtual bool HasRounding() const { return false; }
 
   // Once held(), no stripe is in a pass that the region ordered, all have made the same ones, and
   // no other begins until Release. That is what makes a delta the same updates on every stripe.

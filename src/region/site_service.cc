@@ -105,6 +105,11 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.SetMissedOutage(version, length); });
   }
 
+  [[nodiscard]] bool HasRounding() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.model().has_rounding();
+  }
+
   void SetIntake(Intake intake) override {
     Tell([&](Instant now) { region_.SetIntake(intake, now); });
   }

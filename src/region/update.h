@@ -66,6 +66,7 @@ struct WeightedUpdate {
   float weight = 0;
   // As in proto::RegionPass::Weighted.
   bool plain = false;
+  bool is_rounding = false;
 };
 
 // An update as its sender numbers it.
@@ -93,6 +94,7 @@ struct SiteUpdate {
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;
   std::uint64_t incarnation = 0;  // As in proto::Credit.
+  bool is_rounding = false;       // As in proto::Offer.
 };
 
 // Past these, a site's figures are a mistake that would take all the say, and overflow the books.
@@ -114,6 +116,7 @@ struct UpdateOutcome {
   proto::Cutback cutback;
   Vitals vitals;
   std::vector<std::uint32_t> batches;
+  bool is_rounding = false;
 };
 
 // One stripe of a regional model, whole or as the difference from the one before it.

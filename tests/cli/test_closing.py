@@ -1,10 +1,9 @@
 """The closing version of a run whose hub crashed before it was made."""
 
-import time
-
 import pytest
 from command import eventually, objects, output
 from hubs import Hubs
+from safetensors import safe_open
 
 
 @pytest.fixture
@@ -19,8 +18,12 @@ def hubs(tmp_path):
         yield made
 
 
+def versions(hubs):
+    return [entry for entry in objects("ledger", hubs.folder) if entry["version"]]
+
+
 def is_closed(hubs):
-    return [entry for entry in objects("ledger", hubs.folder) if entry["version"]][-1]["closing"]
+    return versions(hubs)[-1]["closing"]
 
 
 def test_a_drain_closes_a_run_whose_hub_crashed(hubs):
@@ -28,8 +31,22 @@ def test_a_drain_closes_a_run_whose_hub_crashed(hubs):
     assert is_closed(hubs)
 
 
-@pytest.mark.xfail(reason="a restarted hub owes a closing version only at a drain", strict=True)
 def test_a_run_whose_hub_crashed_closes_by_itself(hubs):
-    deadline = time.monotonic() + 12  # Longer than a site that only pauses is waited for.
-    eventually(lambda: time.monotonic() > deadline or is_closed(hubs))
+    eventually(lambda: is_closed(hubs))
+
+
+def test_an_export_waits_for_that_closing(hubs):
+    output("export", hubs.folder, hubs.root / "exported")
+    with safe_open(hubs.root / "exported", "np") as model:
+        assert int(model.metadata()["headwater.version"]) == versions(hubs)[-1]["version"]
     assert is_closed(hubs)
+
+
+def test_the_others_close_a_run_whose_only_working_hub_is_gone(tmp_path):
+    with Hubs(tmp_path, regions=["north", "south", "west"]) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("south")
+        hubs.kill("north", "oslo")
+        output("export", hubs.folder, tmp_path / "exported", "--timeout-s", 100)
+        assert is_closed(hubs)

@@ -26,7 +26,8 @@ proto::Agenda::Closing StageWhileBehindAt(std::uint64_t applied, bool run_stops)
   report.mutable_applied()->set_number(applied);
   roster.Take(1, report, now);
   roster.SetTime(now += 10ms);
-  return ClosingStage(roster);
+  const Ledger ledger;
+  return Closer(ledger, roster).Review(now);
 }
 
 TEST(ClosingStage, OnlyARunThatStopsWaitsForAHubThatIsALittleBehind) {

@@ -27,11 +27,7 @@ def headwater_command(*words):
 class LocalRun:
     """By default a version is the plain mean of its deltas, so tests can predict the weights."""
 
-    # A site's last update keeps its rounding, so it is sent whole.
-    PLAIN = (
-        "outer_rate = 1.0\nouter_momentum = 0.0\nown_share = 1.0\n"
-        "wan_bits = 8\nlan_bits = 32\nbeat = 0.1"
-    )
+    PLAIN = "outer_rate = 1.0\nouter_momentum = 0.0\nown_share = 1.0\nwan_bits = 8\nbeat = 0.1"
 
     def __init__(self, folder, hub=PLAIN, start_from=None, regions=REGIONS, silence_s=5):
         self.folder = folder
@@ -40,7 +36,7 @@ class LocalRun:
         addresses = (f"127.0.0.1:{port}" for port in reserve_ports(2 * len(regions)))
         self.addresses = {region: next(addresses) for region in regions}
         text = f'run = "test"\n[promises]\nsilence_s = {silence_s}\n'
-        if self.PLAIN in hub:
+        if "beat = 0.1" in hub and "own_share = 1.0" in hub:
             # At this beat, a busy machine would soon make work old enough for a discount.
             text += "max_staleness = 30\n"
         text += f"[hub]\n{hub}\n"
@@ -67,6 +63,25 @@ class LocalRun:
     def stop(self):
         self._process.terminate()
         self._process.wait()
+
+    @contextlib.contextmanager
+    def served_apart(self):
+        """In place of entering the run: gives each region's hub, which may end by itself."""
+        hubs = {}
+        try:
+            for region in self.addresses:
+                headwater_command("format", self.folder, "--region", region)
+                with open(self.folder / f"{region}.log", "a") as log:
+                    command = [HEADWATER, "serve", self.folder, "--region", region]
+                    command += ["--runtime", self.folder / f"{region}.run"]
+                    hubs[region] = subprocess.Popen(command, stdout=log, stderr=log)
+            yield hubs
+        finally:
+            for site in self._sites:
+                site.close()
+            for hub in hubs.values():
+                hub.kill()
+                hub.wait()
 
     def crash(self):
         """Kills every hub."""

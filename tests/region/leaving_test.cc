@@ -1,6 +1,8 @@
 // Leave answers for a site's last step.
 #include <sys/wait.h>
 
+#include <cmath>
+
 #include "region/test_hub.h"
 
 namespace headwater::regional {
@@ -83,6 +85,64 @@ TEST_F(Leaving, HandsANewHubTheUpdateThatWasSealedForTheOldOne) {
   EXPECT_TRUE(site_.site->Leave(0s).ok());
   JudgeAll();
   EXPECT_EQ(delta_[0], 3);
+}
+
+// The site's last step is sealed, and its delta too, before it leaves.
+class LeavingARounding : public testing::Test {
+ protected:
+  void SetUp() override {
+    hub_.Begin(0);
+    ASSERT_TRUE(site_.Join().ok());
+    ASSERT_TRUE(Eventually([&] { return site_.site->Plan().seal; }));
+    for (std::size_t at = 0; at < work_.size(); ++at) {
+      site_.values[0][at] = work_[at] = std::sin(static_cast<float>(at));
+    }
+    site_.Step(0, 10, {.seal = true});
+    site_.site->BeforeUpdate();
+    ASSERT_TRUE(Eventually([&] { return hub_->OpenBase().has_value(); }));
+    hub_.Judge(hub_.Seal(delta_), true);
+  }
+
+  // The largest that the deltas lack of these values.
+  [[nodiscard]] float Missing(std::size_t first, std::size_t end) const {
+    float most = 0;
+    for (std::size_t at = first; at < end; ++at) {
+      most = std::max(most, std::abs(work_[at] - delta_[at] - (rest_.empty() ? 0 : rest_[at])));
+    }
+    return most;
+  }
+
+  TestHub hub_{5, 20s, 2};
+  TestSite site_{hub_, "site"};
+  std::vector<float> work_ = std::vector<float>(site_.values[0].size());
+  std::vector<float> delta_;
+  std::vector<float> rest_;
+};
+
+TEST_F(LeavingARounding, HandsItInWithNoStepsAndWaitsForItsVerdict) {
+  EXPECT_GT(Missing(0, work_.size()), 0.03);
+  auto leaving = std::async(std::launch::async, [&] { return site_.site->Leave(1h); });
+  ASSERT_TRUE(Eventually([&] { return hub_->HasRounding(); }));
+  EXPECT_FALSE(hub_->OpenBase());
+  const ClosedDelta closed = hub_.Seal(rest_);
+  EXPECT_EQ(leaving.wait_for(0s), std::future_status::timeout);
+  hub_.Judge(closed, true);
+  EXPECT_TRUE(leaving.get().ok());
+  EXPECT_LT(Missing(0, work_.size()), 0.002);
+  EXPECT_EQ(closed.tokens, 0);
+  EXPECT_EQ(site_.record().receipts.size(), 1);
+  EXPECT_EQ(site_.record().updates.size(), 1);
+}
+
+TEST_F(LeavingARounding, SendsNothingThatWasWrittenAfterTheLastStep) {
+  site_.values[0][0] = 0.5;
+  site_.values[0][kBlockValues] = NAN;
+  site_.values[2][0] = 1e-3;
+  EXPECT_TRUE(site_.site->Leave(0s).ok());
+  hub_.Seal(rest_);
+  EXPECT_EQ(std::count(rest_.begin(), rest_.begin() + 2 * kBlockValues, 0), 2 * kBlockValues);
+  EXPECT_LT(Missing(2 * kBlockValues, work_.size() - kBlockValues), 0.002);
+  EXPECT_EQ(rest_[hub_.layout->tensor(2).first], 0);
 }
 
 }  // namespace

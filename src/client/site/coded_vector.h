@@ -25,6 +25,9 @@ class CodedVector {
   [[nodiscard]] std::size_t runs() const { return runs_.size(); }
   [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
   [[nodiscard]] ByteView run(std::size_t index) const;
+  [[nodiscard]] bool holds_buffers(std::size_t index) const {
+    return runs_[index].first >= parameter_values_;
+  }
   // Of the packed vector.
   [[nodiscard]] Range range(std::size_t index) const {
     return {places_[index], runs_[index].count};

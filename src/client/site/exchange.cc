@@ -59,18 +59,34 @@ std::future<void> Exchange::Seal(const Work& work, bool hurry) {
     const std::uint64_t update = session.BeginSeal(work);
     std::packaged_task<void()> task([this, work, hurry, update, codec = CodecOf(session)] {
       link_.Post([this, work, update, codes = weights_.Seal(update, codec, hurry)] {
-        newest_update_ = codes;
-        newest_update_number_ = update;
         if (events_.on_update) {
           events_.on_update(update, work.first_step, work.first_step + work.steps - 1, work.tokens);
         }
-        Update([update](Session& sealed) { sealed.OnSealed(update); });
-        PassOnNews();
-        OfferIfDue();
+        OnSealed(update, codes);
       });
     });
     return asio::post(worker_, std::move(task));
   });
+}
+
+std::future<void> Exchange::SealRounding() {
+  return Update([&](Session& session) {
+    std::packaged_task<void()> task(
+        [this, update = session.BeginRounding(), codec = CodecOf(session)] {
+          link_.Post([this, update, codes = weights_.SealRounding(update, codec)] {
+            OnSealed(update, codes);
+          });
+        });
+    return asio::post(worker_, std::move(task));
+  });
+}
+
+void Exchange::OnSealed(std::uint64_t update, std::shared_ptr<const CodedVector> codes) {
+  newest_update_ = std::move(codes);
+  newest_update_number_ = update;
+  Update([update](Session& session) { session.OnSealed(update); });
+  PassOnNews();
+  OfferIfDue();
 }
 
 void Exchange::OnReset(std::uint64_t refused_update) {

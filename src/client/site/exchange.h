@@ -46,6 +46,8 @@ class Exchange final : private HubLink::Handler {
   void OnPlan();
   // Reads the weights on the worker. They must not change until the result is ready.
   std::future<void> Seal(const Work& work, bool hurry);
+  // The same for what the codec left of the last update.
+  std::future<void> SealRounding();
   void SetPace(double step_s);
   void OnReset(std::uint64_t refused_update);
   void AnnounceLeaving();
@@ -74,6 +76,7 @@ class Exchange final : private HubLink::Handler {
   void PassOn(Receipt receipt);
   void PassOn(Fate fate);
   void WarnOf(const char* what, std::uint64_t update, const Cutback& cutback);
+  void OnSealed(std::uint64_t update, std::shared_ptr<const CodedVector> codes);
   void OfferIfDue();
   void SayLeaving();
   void Log(bool warning, const std::string& line) const;

@@ -6,6 +6,7 @@
 
 #include "base/convert.h"
 #include "config/config.h"
+#include "numeric/codec.h"
 
 namespace headwater {
 namespace {
@@ -53,7 +54,10 @@ void Session::OnConstants(const proto::ModelSpec& constants) {
   tensors.MergeFrom(constants.tensors());
 }
 
-void Session::OnDisconnect() { connected_ = called_ = last_call_ = awaits_credit_ = false; }
+void Session::OnDisconnect() {
+  connected_ = called_ = last_call_ = awaits_credit_ = false;
+  if (rounding_) rounding_->ended = true;
+}
 
 void Session::OnCrew(std::uint64_t crew) {
   if (std::exchange(crew_, crew).value_or(crew) == crew) return;
@@ -143,13 +147,34 @@ std::uint64_t Session::BeginSeal(const Work& work) {
   return updates_;
 }
 
+bool Session::owes_rounding() const {
+  return !rounding_ && steps_before_ > 0 && bits_ != kLossless.bits && reset_due() == 0 &&
+         fates_.Outcome(/*durable=*/true).value_or(Status()).ok();
+}
+
+std::uint64_t Session::BeginRounding() {
+  rounding_ = {.ended = !connected_};
+  proto::Offer offer;
+  offer.set_update(++updates_);
+  offer.set_is_rounding(true);
+  offer.set_base_version(newest_offer_.value().base_version());
+  offer.set_last_reset(last_reset_);
+  offer.set_steps_before(steps_before_);
+  untaken_ = offer;
+  sealing_ = true;
+  return updates_;
+}
+
 void Session::OnSealed(std::uint64_t update) {
   if (update == updates_) sealing_ = false;
 }
 
 std::optional<proto::Offer> Session::TakeOffer() {
   if (!called_ || sealing_ || (!untaken_ && !out_of_work_ && !declines_)) return std::nullopt;
+  if (wants_rounding()) return std::nullopt;
   called_ = false;
+  rounding_follows_ = last_call_ && untaken_ && owes_rounding();
+  if (untaken_) untaken_->set_rounding_follows(rounding_follows_);
   awaits_credit_ = untaken_.has_value();
   if (untaken_ && !untaken_->decay().empty()) {
     untaken_->mutable_decay()->Resize(hello_.model().tensors_size(), 0);
@@ -169,10 +194,19 @@ Status Session::OnReceipt(const proto::Receipt& receipt) {
   if (receipt.first_update() > last || last > updates_) {
     return Broken("a receipt for an update that wasn't made");
   }
+  if (rounding_ && last == updates_) {
+    rounding_->delta = FromProto(receipt.delta());
+    rounding_->ended = rounding_->ended || !receipt.has_delta();
+  }
   if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
   if (last == updates_) untaken_.reset();
   fates_.OnReceipt(receipt);
   return {};
+}
+
+void Session::OnJudged(const proto::Judged& judged) {
+  if (rounding_ && rounding_->delta == FromProto(judged.delta())) rounding_->ended = true;
+  fates_.OnJudged(judged);
 }
 
 Fingerprints Session::constants() const {

@@ -59,6 +59,8 @@ class Session {
   // Numbers an update.
   std::uint64_t BeginSeal(const Work& work);
   void OnSealed(std::uint64_t update);
+  // Numbers the rounding of the last one. Nobody is told of its receipt or its fate.
+  std::uint64_t BeginRounding();
   // The loop has ended, and has no work left to seal.
   void OnLastWorkSealed() { out_of_work_ = true; }
   // The answer to the open Call, once there is one.
@@ -67,7 +69,7 @@ class Session {
   Result<bool> OnCredit(const proto::Credit& credit);
 
   Status OnReceipt(const proto::Receipt& receipt);
-  void OnJudged(const proto::Judged& judged) { fates_.OnJudged(judged); }
+  void OnJudged(const proto::Judged& judged);
   void OnPast(const proto::Past& past) { fates_.OnPast(past); }
   void OnRefusal(const proto::Refusal& refusal) { runs_model_ = refusal.model(); }
   // Each receipt and each fate comes once.
@@ -94,8 +96,16 @@ class Session {
     return fates_.Outcome(durable);
   }
 
+  [[nodiscard]] bool wants_rounding() const { return last_call_ && called() && owes_rounding(); }
+  // Whether the rounding may yet get its receipt, or if `durable` its verdict.
+  [[nodiscard]] bool rounding_is_pending(bool durable) const {
+    return rounding_ && !rounding_->ended && (durable || !rounding_->delta);
+  }
+
   [[nodiscard]] bool connected() const { return connected_; }
-  [[nodiscard]] bool dismissed() const { return last_call_ && !called_; }
+  [[nodiscard]] bool dismissed() const {
+    return last_call_ && !called_ && !(rounding_follows_ && owes_rounding());
+  }
   [[nodiscard]] bool has_model() const { return held_.has_value(); }
   [[nodiscard]] std::uint32_t bits() const { return bits_; }
   [[nodiscard]] std::uint32_t model_bits() const { return model_bits_; }
@@ -106,7 +116,13 @@ class Session {
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
 
  private:
+  struct Rounding {
+    std::optional<DeltaId> delta;  // From its receipt.
+    bool ended = false;
+  };
+
   void DropNewest(const std::string& reason);
+  [[nodiscard]] bool owes_rounding() const;
 
   proto::Hello hello_;
   std::optional<Version> newest_;
@@ -126,6 +142,8 @@ class Session {
   bool peer_offered_ = false;  // These two are about the open Call.
   bool declines_ = false;
   bool out_of_work_ = false;
+  bool rounding_follows_ = false;  // As in its last Offer.
+  std::optional<Rounding> rounding_;
 
   std::uint64_t updates_ = 0;
   // The newest update, until the hub is known to have it. No other is sealed meanwhile.

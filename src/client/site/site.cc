@@ -317,12 +317,27 @@ class TrainingSite final : public Site {
       return work_.tokens == 0;
     }));
     exchange_->OnLastWorkSealed();
-    HW_TRY(WaitUntil(deadline, [&] { return Outcome(durable).has_value(); }));
+    HW_TRY(WaitUntil(deadline, [&] {
+      SealRoundingIfCalled();
+      return Outcome(durable).has_value();
+    }));
     static_cast<void>(WaitUntil(std::min(deadline, Clock::now() + kDismissalWithin), [this] {
+      SealRoundingIfCalled();
       return exchange_->With(
           [](const View& view) { return view.session.dismissed() || !view.session.connected(); });
     }));
+    static_cast<void>(WaitUntil(deadline, [&] {
+      return !Outcome(durable).value_or(Status()).ok() || exchange_->With([&](const View& view) {
+        return !view.session.rounding_is_pending(durable);
+      });
+    }));
     return Outcome(durable).value_or(Unconfirmed());
+  }
+
+  void SealRoundingIfCalled() {
+    if (!exchange_->With([](const View& view) { return view.session.wants_rounding(); })) return;
+    weights_->BeginSeal({static_cast<double>(Widths().first)});
+    exchange_->SealRounding().get();
   }
 
   // How the last step ended, once that is known: with a receipt, or if `durable` in a version.

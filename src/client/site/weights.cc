@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/runs.h"
 #include "base/try.h"
+#include "client/site/rounding.h"
 #include "numeric/tiles.h"
 
 namespace headwater {
@@ -66,6 +68,18 @@ void Weights::TakeWhole(std::shared_ptr<CodedVector> model, std::uint64_t settle
 }
 
 std::shared_ptr<const CodedVector> Weights::Seal(std::uint64_t update, Codec codec, bool hurry) {
+  last_update_.reset();  // Its memory may serve the next.
+  return last_update_ = SealUnsent(update, codec, hurry);
+}
+
+std::shared_ptr<const CodedVector> Weights::SealRounding(std::uint64_t update, Codec codec) {
+  HW_CHECK(last_update_ != nullptr);
+  std::shared_ptr<CodedVector> codes = SealUnsent(update, codec, /*hurry=*/true);
+  KeepOnlyRounding(*last_update_, *codes);
+  return codes;
+}
+
+std::shared_ptr<CodedVector> Weights::SealUnsent(std::uint64_t update, Codec codec, bool hurry) {
   const std::scoped_lock lock(model_mutex_);
   Changes known = unmerged_;  // Neither thread can be changing it.
   for (const Unsettled& earlier : unsettled_) known.updates.push_back(earlier.codes);

@@ -50,6 +50,8 @@ class Weights {
   void TakeWhole(std::shared_ptr<CodedVector> model, std::uint64_t settled);
   // Encodes the work not sent yet. `hurry` spends more threads on it.
   std::shared_ptr<const CodedVector> Seal(std::uint64_t update, Codec codec, bool hurry);
+  // The same for only what the codec left of the last one.
+  std::shared_ptr<const CodedVector> SealRounding(std::uint64_t update, Codec codec);
   // P, lossless.
   std::shared_ptr<const CodedVector> CopyOfModel();
 
@@ -72,6 +74,7 @@ class Weights {
     std::shared_ptr<const CodedVector> codes;
   };
 
+  std::shared_ptr<CodedVector> SealUnsent(std::uint64_t update, Codec codec, bool hurry);
   void Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled);
   Changes TakeUnmerged();
   void Compact(Changes& changes);
@@ -87,6 +90,7 @@ class Weights {
 
   std::mutex model_mutex_;  // Held through each pass over P. Comes before unmerged_mutex_.
   std::deque<Unsettled> unsettled_;
+  std::shared_ptr<const CodedVector> last_update_;  // Only for the background thread.
 
   std::mutex unmerged_mutex_;  // Never held through a pass.
   Changes unmerged_;           // What x lacks.

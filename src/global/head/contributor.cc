@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/convert.h"
 #include "base/limits.h"
+#include "global/leader/closing.h"
 #include "global/leader/open_cut.h"
 #include "global/leader/reunion.h"
 #include "global/leader/update_rule.h"
@@ -36,6 +37,11 @@ constexpr Duration kTimeToStart = 5s;
 double SealAheadS(const proto::Agenda& agenda) {
   const double deltas = agenda.cuts().empty() ? 0 : agenda.cuts().rbegin()->deltas_size();
   return kSealAheadS * std::sqrt(std::max(1.0, deltas / kDeltasOfSealAhead));
+}
+
+// A region's last delta. The others wait for it, so it has at most four times the usual bits.
+double BitsOfLast(double usual_bits) {
+  return std::max(usual_bits, std::min(kResidualBits, 4 * usual_bits));
 }
 
 proto::Succession SuccessionOf(RegionId region, const Ledger& ledger, std::uint64_t max_staleness) {
@@ -80,9 +86,10 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
     const DeltaId id = FromProto(judgement.delta());
     if (unjudged_.empty() || FromProto(unjudged_.front().id()) != id) continue;
     if (unjudged_.front().has_closing_share()) {
-      last_share_.reset();
+      has_rest_ = false;
     } else if (judgement.applied()) {
       last_share_ = judgement.share();
+      has_rest_ = true;
     }
     unjudged_.pop_front();
     settled_by_[context_.ledger.version().value_or(0)] = id.sequence;
@@ -105,7 +112,6 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   region_.Grant(incarnation_);
   orders_.SetSuccession(
       SuccessionOf(context_.self, context_.ledger, context_.config.max_staleness));
-  InheritClosing();
   const std::uint64_t promised = region_.promised();
   if (promised != 0 && promised < incarnation_) start_anew_ = proto::Judgement::STALE;
 }
@@ -123,7 +129,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
     if (!result) return task_->adopting || adoption_is_due();
     Finish(*std::exchange(task_, std::nullopt), *result);
   }
-  const auto seal_is_due = [&] { return has_leader && (SealIsDue() || ClosingIsDue()); };
+  const auto seal_is_due = [&] { return has_leader && (SealIsDue() || RestIsDue()); };
   open_base_ = region_.OpenBase();
   if (!holding_since_ && (adoption_is_due() || seal_is_due())) {
     holding_since_ = context_.now();
@@ -215,13 +221,14 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
     // The new model holds none of the old one's work, sent or held back.
     if (!unjudged_.empty()) settled_sequence_ = unjudged_.back().id().sequence();
     last_share_.reset();
-    InheritClosing();
+    has_rest_ = false;
   }
 
   // What the codec left of an idle region's last delta gets too old as well.
   const bool drop_rest = !open_base_ && sealed_at_ &&
                          TooOld(*sealed_at_, version.number, context_.config.max_staleness);
   if (drop_rest) sealed_at_.reset();
+  if (discard || drop_rest) rest_is_large_ = false;
 
   // Rounds go on while R moves by one version. Work that began before a longer move could be too
   // old at once.
@@ -243,11 +250,30 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
   orders_.SetTask(std::move(task));
 }
 
-bool Contributor::ClosingIsDue() const {
+// A site may wait for the verdict on its rounding. For a rest alone, a link that can't keep up with
+// the versions has no room.
+bool Contributor::owes_rest() const {
+  if (last_share_ && region_.HasRounding()) return true;
+  return has_rest_ && rest_is_large_ && !on_sketch_ && !agenda_.left_behind();
+}
+
+bool Contributor::owes_closing() const {
+  return has_rest_ || owes_rest() || open_base_ || !unjudged_.empty();
+}
+
+bool Contributor::unclosed() const { return owes_closing() || AwaitsClosing(context_.ledger); }
+
+// A closing delta. A region that stops before the others seals it at once, before it grows old.
+bool Contributor::RestIsDue() const {
   const std::optional<VersionNumber> version = context_.ledger.version();
-  return agenda_.closing() == proto::Agenda::NOW && last_share_ && !open_base_ &&
-         unjudged_.empty() && agenda_.next_version() > version && adopted_ &&
-         adopted_->number == version;
+  if (open_base_ || !unjudged_.empty() || !adopted_ || agenda_.next_version() <= version) {
+    return false;
+  }
+  if (agenda_.closing() == proto::Agenda::NOT_DUE) {
+    return owes_rest() && (intake_ == Intake::kNone || region_.at_rest() ||
+                           (region_.HasRounding() && context_.now() >= seal_at_));
+  }
+  return agenda_.closing() == proto::Agenda::NOW && owes_closing() && adopted_->number == version;
 }
 
 bool Contributor::SealIsDue() const {
@@ -296,9 +322,15 @@ void Contributor::Seal() {
   sealed_at_ = adopted_->number;
   const VersionNumber parent = agenda_.next_version() - 1;
   // What the codec leaves of an outage's work would be as large as many versions.
-  const bool in_full = !open_base_ || (long_work_.Of(long_work_.Open(), parent).ends_outage &&
-                                       !FollowsOutage(*open_base_, context_.ledger.last_outage()));
-  const double bits = in_full ? std::max(agenda_.bits(), kClosingBits) : agenda_.bits();
+  const bool in_full = open_base_ ? long_work_.Of(long_work_.Open(), parent).ends_outage &&
+                                        !FollowsOutage(*open_base_, context_.ledger.last_outage())
+                                  : agenda_.closing() == proto::Agenda::NOW;
+  // So that a stop takes no further version, its last delta leaves no rest.
+  const bool is_last =
+      !open_base_ || (intake_ == Intake::kNone && region_.at_rest() && !agenda_.left_behind());
+  const double usual_bits = is_last ? BitsOfLast(agenda_.bits()) : agenda_.bits();
+  const double bits = in_full ? std::max(usual_bits, kClosingBits) : usual_bits;
+  rest_is_large_ = !is_last && bits < kResidualBits;
   const ClosedDelta work = region_.Close(Codec{.bits = bits, .least_error = agenda_.least_error()});
   const LongWork::Work sealed = long_work_.OnSeal(work);
   const double of_rest =
@@ -390,6 +422,7 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
     rebased.set_age(age);
   }
   open_base_.reset();
+  if (work.steps == 0) return header;
   // Its next round is due well within this time, unless its sites are gone.
   const double round_s = work.seconds / std::max(1.0, work.steps) * context_.config.round_steps;
   working_until_ = context_.now() + FromSeconds(1 + 2 * round_s);
@@ -399,26 +432,11 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
 void Contributor::SetIntake(Intake intake) {
   intake_ = intake;
   region_.SetIntake(intake);
-  InheritClosing();
-}
-
-// A drain also closes a run whose last work was applied under an earlier process of this hub.
-void Contributor::InheritClosing() {
-  const Ledger& ledger = context_.ledger;
-  if (intake_ != Intake::kLeavingSites || incarnation_ == 0 || !ledger.version()) return;
-  const proto::Manifest newest = ledger.at(ledger.IndexOf(*ledger.version()));
-  for (const proto::Judgement& judgement : newest.judgements()) {
-    const DeltaId id = FromProto(judgement.delta());
-    if (id.region == context_.self && id.incarnation < incarnation_ && judgement.applied() &&
-        !newest.rule().closing()) {
-      last_share_ = judgement.share();
-    }
-  }
 }
 
 bool Contributor::more_to_seal() const {
   return intake_ == Intake::kAll || !region_.at_rest() || region_.OpenBase() ||
-         (task_ && task_->closed);
+         (task_ && task_->closed) || owes_rest();
 }
 
 void Contributor::Describe(proto::Report& report) const {
@@ -434,7 +452,7 @@ void Contributor::Describe(proto::Report& report) const {
   // The region may have folded an update since its open base was read.
   report.set_idle(region_.at_rest() && (open_base_ || !region_.OpenBase()));
   report.set_has_sites(region_.has_sites());
-  report.set_unclosed(unclosed());
+  report.set_unclosed(owes_closing());
   for (const proto::DeltaHeader& delta : unjudged_) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;
   }

@@ -38,8 +38,8 @@ class Contributor {
   [[nodiscard]] Intake intake() const { return intake_; }
   // Whether intake is limited, and every update that was taken has its verdict.
   [[nodiscard]] bool at_rest() const { return !more_to_seal() && unjudged_.empty(); }
-  // Whether it has taken work that no closing version has followed yet.
-  [[nodiscard]] bool unclosed() const { return last_share_ || open_base_ || !unjudged_.empty(); }
+  // Whether it or the ledger has work that no closing version has followed yet.
+  [[nodiscard]] bool unclosed() const;
 
   // The version that the region trains from, if it has only a sketch of it.
   [[nodiscard]] std::optional<Version> sketched() const {
@@ -67,15 +67,16 @@ class Contributor {
   };
 
   void AwaitGrant(const proto::Manifest& manifest);
-  void InheritClosing();
   void TellOutlook();
   [[nodiscard]] bool more_to_seal() const;
+  [[nodiscard]] bool owes_rest() const;
+  [[nodiscard]] bool owes_closing() const;
   [[nodiscard]] bool TooOldNow(VersionNumber base) const;
   [[nodiscard]] std::optional<Version> Offer(const std::optional<Version>& exact,
                                              std::optional<VersionNumber> oldest) const;
   [[nodiscard]] bool AdoptionIsDue(const std::optional<Version>& version, bool from_sketch) const;
   void Adopt(const Version& version, bool from_sketch);
-  [[nodiscard]] bool ClosingIsDue() const;
+  [[nodiscard]] bool RestIsDue() const;
   [[nodiscard]] bool SealIsDue() const;
   [[nodiscard]] double DiscountOfRest(VersionNumber base) const;
   void Seal();
@@ -100,7 +101,9 @@ class Contributor {
   std::map<std::uint64_t, std::uint64_t> settled_by_;
   std::uint64_t settled_sequence_ = 0;
   std::optional<VersionNumber> sealed_at_;  // The region's version, when it last sealed.
-  std::optional<float> last_share_;         // Of its last delta, until a closing one has followed.
+  std::optional<float> last_share_;         // Of its last delta with work.
+  bool has_rest_ = false;                   // No closing delta has followed that one.
+  bool rest_is_large_ = false;  // The codec has held work back of the last one that was sealed.
   LongWork long_work_{context_, region_};
 
   std::optional<Instant> holding_since_;

@@ -140,7 +140,8 @@ void Head::Advance() {
     Lead();
     current_ = IsCurrent();
     Report();
-    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go());
+    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(),
+                    reports_.backlog_s());
   }
   SendOrders();
 }

@@ -5,6 +5,10 @@
 namespace headwater {
 namespace {
 
+// A hub that has crashed has this long to come back with its sites. A closing version may clear the
+// momentum, which a run that goes on still needs.
+constexpr Duration kTimeToReturn = std::chrono::seconds(5);
+
 // A hub that lacks no more versions than this soon has them, once no new ones come.
 constexpr std::uint64_t kLittleBehind = 8;
 
@@ -17,25 +21,61 @@ bool LastChanceFor(const proto::Report& behind, const HubRoster& roster) {
          });
 }
 
+proto::Manifest Newest(const Ledger& ledger) {
+  return ledger.at(ledger.IndexOf(ledger.version().value()));
+}
+
 }  // namespace
 
-proto::Agenda::Closing ClosingStage(const HubRoster& roster) {
+bool AwaitsClosing(const Ledger& ledger) {
+  if (ledger.version().value_or(0) == 0) return false;
+  const proto::Manifest newest = Newest(ledger);
+  return !newest.rule().closing() && !newest.has_restore();
+}
+
+proto::Agenda::Closing Closer::Review(Instant now) {
+  needs_empty_cut_ = false;
   bool owed = false;
   bool work_is_left = false;
-  for (const RegionId region : roster.live_regions()) {
-    const proto::Report& report = roster.report(region);
-    if (!report.idle()) return proto::Agenda::NOT_DUE;
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::Report& report = roster_.report(region);
+    if (!report.idle()) {
+      idle_since_.reset();
+      return proto::Agenda::NOT_DUE;
+    }
     // Exports wait for the closing version, so that doesn't wait for a hub that is behind.
     if (!report.current()) {
-      if (LastChanceFor(report, roster)) owed = work_is_left = true;
+      if (LastChanceFor(report, roster_)) owed = work_is_left = true;
       continue;
     }
     owed = owed || report.unclosed();
     work_is_left = work_is_left || report.has_open_base() ||
                    !std::ranges::all_of(report.deltas(), &proto::DeltaHeader::has_closing_share);
   }
-  if (!owed) return proto::Agenda::NOT_DUE;
+  if (!idle_since_) idle_since_ = now;
+  if (!owed) return ReviewLedger(*idle_since_, now);
   return work_is_left ? proto::Agenda::AFTER_LAST_WORK : proto::Agenda::NOW;
+}
+
+proto::Agenda::Closing Closer::ReviewLedger(Instant idle_since, Instant now) {
+  if (!AwaitsClosing(ledger_)) return proto::Agenda::NOT_DUE;
+  const proto::Manifest newest = Newest(ledger_);
+  const bool drained = std::ranges::all_of(roster_.live_regions(), [this](RegionId region) {
+    return roster_.report(region).resting() && !roster_.report(region).leaving();
+  });
+  // To open a run of an earlier release changes nothing in it.
+  if (!drained && newest.rule().arithmetic() == proto::OuterRule::FORMAT_2) {
+    return proto::Agenda::NOT_DUE;
+  }
+  const auto is_still_here = [this](const proto::Judgement& judgement) {
+    const RegionId region = judgement.delta().region();
+    return region < roster_.size() && roster_.live(region) &&
+           ledger_.standing(region).incarnation == judgement.delta().incarnation() &&
+           ledger_.standing(region).nonce == roster_.report(region).nonce();
+  };
+  needs_empty_cut_ = drained || now - idle_since >= kTimeToReturn ||
+                     std::ranges::all_of(newest.judgements(), is_still_here);
+  return needs_empty_cut_ ? proto::Agenda::NOW : proto::Agenda::AFTER_LAST_WORK;
 }
 
 }  // namespace headwater

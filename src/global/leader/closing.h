@@ -1,11 +1,33 @@
 // When a run gets its closing version. Once no site trains and all work is judged, each region
-// seals what its codec has held back, and the version of those deltas ends the run for now.
+// seals what its codec has held back, and the version of those deltas ends the run for now. If no
+// region has any, as after a crash, the version has no deltas.
 #pragma once
 
+#include <optional>
+
 #include "global/leader/hub_roster.h"
+#include "ledger/ledger.h"
 
 namespace headwater {
 
-proto::Agenda::Closing ClosingStage(const HubRoster& roster);
+// Whether the newest version holds work, and is no closing version.
+bool AwaitsClosing(const Ledger& ledger);
+
+class Closer {
+ public:
+  Closer(const Ledger& ledger, const HubRoster& roster) : ledger_(ledger), roster_(roster) {}
+
+  proto::Agenda::Closing Review(Instant now);
+  // Whether the closing version is due, and no delta will come for it.
+  [[nodiscard]] bool needs_empty_cut() const { return needs_empty_cut_; }
+
+ private:
+  proto::Agenda::Closing ReviewLedger(Instant idle_since, Instant now);
+
+  const Ledger& ledger_;
+  const HubRoster& roster_;
+  std::optional<Instant> idle_since_;
+  bool needs_empty_cut_ = false;
+};
 
 }  // namespace headwater

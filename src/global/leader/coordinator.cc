@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/convert.h"
-#include "global/leader/closing.h"
 #include "global/leader/manifests.h"
 #include "global/leader/update_rule.h"
 #include "work/cutback.h"
@@ -188,7 +187,7 @@ void Coordinator::WatchCuts(Instant now) {
 }
 
 void Coordinator::MindClosing(Instant now) {
-  const proto::Agenda::Closing stage = ClosingStage(roster_);
+  const proto::Agenda::Closing stage = closer_.Review(now);
   if (std::exchange(closing_, stage) != stage) ++revision_;
   if (closing_ != proto::Agenda::NOT_DUE && cuts_.empty()) policy_.SealNow(now);
 }
@@ -215,6 +214,9 @@ void Coordinator::ListLateDeltas() {
 
 void Coordinator::CutIfDue(Instant now) {
   if (cuts_.size() == kMostOpenCuts) return;
+  if (closer_.needs_empty_cut() && cuts_.empty() && !policy_.terms().owners.empty()) {
+    return Cut({}, now);
+  }
   const std::vector<RegionId> ready = policy_.Due(Facts(), now);
   Reunion::Due due;
   for (const RegionId region : ready) {
@@ -292,7 +294,9 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   const auto last_rule = [&] {
     return cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
   };
-  if (work.empty()) {
+  if (work.empty() && closing_ != proto::Agenda::NOW) {
+    *cut.mutable_rule() = RepeatedRule(last_rule());
+  } else if (work.empty()) {
     *cut.mutable_rule() = ClosingRule(config_, last_rule(), run);
   } else {
     const auto working = std::bind_front(&Coordinator::Works, this);

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "global/leader/closing.h"
 #include "global/leader/cut_policy.h"
 #include "global/leader/first_version.h"
 #include "global/leader/history.h"
@@ -91,6 +92,7 @@ class Coordinator {
   Ballot ballot_;
   HubRoster roster_;
   Leavers leavers_;
+  Closer closer_{ledger_, roster_};
   FirstVersion first_;
   Historian historian_{config_, ledger_, roster_};
   RestoreStage restore_ = RestoreStage::kNone;  // Meanwhile no cut can know its version.

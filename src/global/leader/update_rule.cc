@@ -140,6 +140,13 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
   return rule;
 }
 
+proto::OuterRule RepeatedRule(proto::OuterRule last) {
+  last.clear_carry();
+  last.clear_outage();
+  last.clear_closing();
+  return last;
+}
+
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
                              const RunSoFar& run) {
   // G is a running mean of the models that sites trained from. Once they move more by noise than
@@ -148,9 +155,7 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
   const bool mean_is_better =
       run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps) &&
       !SettledInFewVersions(run);
-  proto::OuterRule rule = last;
-  rule.clear_carry();
-  rule.clear_outage();
+  proto::OuterRule rule = RepeatedRule(last);
   if (!mean_is_better && config.whitens()) {
     rule = RuleOf(1, 0, 0);
     rule.set_carry(last.look_ahead());

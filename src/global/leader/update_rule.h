@@ -46,6 +46,9 @@ struct RunSoFar {
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning = {});
 
+// For a version that holds no steps while the run goes on, but only what a codec held back.
+proto::OuterRule RepeatedRule(proto::OuterRule last);
+
 // For the version that takes in what the codecs held back, once no site trains. `last` is the rule
 // of the version before it. journal/closing-version.md has the measurements.
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,

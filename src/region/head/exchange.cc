@@ -22,6 +22,8 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   due_[rank.rank] = offer.update();
   update_.base_version =
       counted_rank_ ? std::min(update_.base_version, offer.base_version()) : offer.base_version();
+  update_.is_rounding = offer.is_rounding() && (update_.sources.empty() || update_.is_rounding);
+  rounding_follows_ = rounding_follows_ || offer.rounding_follows();
   update_.sources.push_back({rank.session, offer.update()});
   // A rank may know the decay of only the tensors that it holds.
   update_.decay.resize(std::max<std::size_t>(update_.decay.size(), offer.decay_size()));
@@ -52,6 +54,7 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
 void Exchange::Stage(std::uint32_t rank, const Squares& squares) {
   HW_CHECK(due_.erase(rank) == 1);
   update_.squares += squares;
+  if (due_.empty() && rounding_follows_) last_ = false;
 }
 
 std::string Exchange::Fault() const {

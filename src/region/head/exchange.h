@@ -15,7 +15,7 @@ namespace headwater::regional {
 
 class Exchange {
  public:
-  // `last` is whether the site leaves after it.
+  // `last` is whether the site leaves after it, unless it uploads an update whose rounding follows.
   Exchange(const SiteEntry& site, std::shared_ptr<const Layout> layout, bool last);
 
   // Each rank does one of these two, once. They return false if it has already.
@@ -45,6 +45,7 @@ class Exchange {
 
  private:
   bool last_;
+  bool rounding_follows_ = false;
   std::set<std::uint32_t> unanswered_;
   std::map<std::uint32_t, std::uint64_t> due_;
   std::optional<std::uint32_t> counted_rank_;

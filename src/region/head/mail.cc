@@ -28,7 +28,7 @@ void Mail::SendAllReceipts() {
 
 void Mail::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
   book_.Settle(outcome, round);
-  log_.Settled(outcome);
+  if (!outcome.is_rounding) log_.Settled(outcome);
 }
 
 }  // namespace headwater::regional

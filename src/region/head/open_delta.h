@@ -67,6 +67,7 @@ class OpenDelta {
   [[nodiscard]] std::optional<std::uint64_t> base() const;
   [[nodiscard]] double counted_steps() const { return open_ ? open_->counted_steps : 0; }
   [[nodiscard]] double step_s() const { return open_ ? open_->stride.step_s : 1; }
+  [[nodiscard]] bool has_rounding() const { return has_rounding_; }
 
  private:
   // An update of the open round.
@@ -80,6 +81,12 @@ class OpenDelta {
     [[nodiscard]] float factor() const;
   };
 
+  // What a site's rounding is weighed and screened by.
+  struct LastUpdate {
+    float share = 0;
+    double size = 0;
+  };
+
   // Sites that come back with long updates.
   struct Reunion {
     Instant began;
@@ -91,8 +98,10 @@ class OpenDelta {
   [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all) const;
   [[nodiscard]] Contribution ContributionOf(const SiteUpdate& update) const;
   void Age(Entry& entry, std::uint64_t version) const;
+  void WeighRounding(Entry& entry) const;
   void MindOutage(Entry& entry, Instant now) const;
   ClosedDelta& Open(std::uint64_t version);
+  UpdateOutcome TakeRounding(const Entry& entry);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
 
   std::uint64_t max_staleness_;
@@ -108,6 +117,8 @@ class OpenDelta {
   Weigher weigher_;
   StepCount step_count_;
   std::vector<Entry> round_;
+  std::map<std::string, LastUpdate> last_updates_;  // By site.
+  bool has_rounding_ = false;
   std::set<std::string> last_was_long_;  // Sites.
   std::optional<Reunion> reunion_;       // The last.
   struct {

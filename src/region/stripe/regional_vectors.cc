@@ -32,6 +32,21 @@ void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
   GatherWrites(updates, [](const Range& /*run*/, const WriteMeans& /*means*/) {});
 }
 
+void RegionalVectors::AddRoundings(std::span<const WeightedUpdate> roundings) {
+  if (roundings.empty()) return;
+  const auto add = [&](std::size_t index) {
+    const Range local = Local(runs_[index]);
+    const TileScratch values(local.count);
+    for (const WeightedUpdate& rounding : roundings) {
+      Decode(rounding, runs_[index], *values);
+      const SharedVectors::Locks locks = shared_.Lock(local);
+      AddScaled(*values, rounding.weight, local.Of(shared_.regional()));
+      AddScaled(*values, rounding.weight, local.Of(shared_.progress()));
+    }
+  };
+  ParallelFor(ThreadsForPass(range_.count * roundings.size()), runs_.size(), add, Urgency::kUrgent);
+}
+
 void RegionalVectors::GatherWrites(
     std::span<const WeightedUpdate> updates,
     const std::function<void(const Range&, const WriteMeans&)>& use) {

@@ -15,7 +15,6 @@ from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
-CODED = LocalRun.PLAIN.replace("lan_bits = 32", "lan_bits = 5")
 needs_cuda = pytest.mark.skipif(BEST_DEVICE.type == "cpu", reason="needs a CUDA device")
 
 
@@ -84,7 +83,7 @@ def trusted_climber(run, *names):
 def test_an_update_has_the_bits_that_the_host_would_send(tmp_path, make):
     exports = []
     for model in (make(1), on_device(make(1))):
-        settings = CODED.replace("wan_bits = 8", "wan_bits = 32")
+        settings = LocalRun.PLAIN.replace("wan_bits = 8", "wan_bits = 32")
         with LocalRun(tmp_path / str(len(exports)), settings, regions=["north"]) as run:
             loop = Pusher(run, model)
             assert bool(loop.site._memory.on_device) == bool(exports)
@@ -97,7 +96,9 @@ def test_an_update_has_the_bits_that_the_host_would_send(tmp_path, make):
 
 @pytest.mark.parametrize(("bits", "dtype"), [(2, torch.float32), (4, torch.bfloat16)])
 def test_a_device_that_trains_or_pauses_ends_with_the_regional_model(tmp_path, bits, dtype):
-    with LocalRun(tmp_path / "run", f"{CODED}\nmodel_bits = {bits}", regions=["north"]) as run:
+    with LocalRun(
+        tmp_path / "run", f"{LocalRun.PLAIN}\nmodel_bits = {bits}", regions=["north"]
+    ) as run:
         host, device = (
             Pusher(run, each) for each in (mixed_model(1).float(), on_device(same_model(2, dtype)))
         )
