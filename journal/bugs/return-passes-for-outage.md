@@ -9,11 +9,13 @@ Its old work got a version of its own, with the momentum cleared and its discoun
 - versions had grown longer while it was away, or
 - its region had rebased the work, which leaves the delta's base fresh.
 
-**Fix.** The ledger now has the time that a version's steps usually take. Work is long only if it took four times that, and it ends no outage if the versions since its
-oldest base hold training for half of its time.
+**Fix.** The ledger now has the time that a version's steps usually take. Work is long only if it took four times that, and it ends no outage if the versions since most
+of it began hold training for half of its time.
 
 **Wrong guess.** Measuring the length in time was not enough. A restarted hub seals by the last version that it knows, and a site's loss still rose 20 times in one run of three.
 
-**Test.** `Weighing.*EndsNoOutage` and `FastRegion.EndsNoOutageWhenItComesBackAlone`.
+Counting from the delta's oldest update was wrong too. An independent test of this fix put one paused site's step into each delta of a true outage, and the loss rose 8 to 11 times.
+
+**Test.** `Weighing.*NoOutage`, `LongWork.*` and `FastRegion.EndsNoOutageWhenItComesBackAlone`.
 
 **Cost.** Five bytes in each ledger entry.

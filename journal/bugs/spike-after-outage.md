@@ -37,7 +37,10 @@ With the only hub killed, that loss went from 0.0524 to 0.021.
 | One region is away for 15 to 35 versions | Its hub adopted old versions on its way, with its own work on top in full | It passes over versions that its region has outrun | 19 to 28 | 1.4 |
 | One hub is killed while versions grow longer | [Its return passed for an outage](return-passes-for-outage.md) | The ledger decides | 11 to 21 | 1.6 |
 
-A region now also ages a long update by an outage that it missed, as the leader does, since it would otherwise fold that in full. No run showed this one.
+A region now also ages a long update by an outage that it missed, as the leader does, since it would otherwise fold that in full. Independent tests showed that one (35 times), and two more:
+
+- A site that was later than its peer by over a third of the outage added it again (13 times). Any long work from before the first site's return now counts as late.
+- A region that missed the outage's version adopted the ones just before it, with its own work already discounted (7 to 28 times). It now passes over them.
 
 **A mistake.** At first a delta was long by its steps alone. The first deltas of a region with far faster steps then passed for an outage, and were applied in full.
 It must now also have taken four times the usual period, and over 2 s.

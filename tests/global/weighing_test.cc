@@ -196,15 +196,13 @@ TEST_F(Weighing, ARegionThatMissedVersionsOfThriceTheLengthEndsNoOutage) {
   EXPECT_GT(Next().rule().momentum(), 0);
 }
 
-TEST_F(Weighing, WorkThatItsRegionRebasedEndsNoOutage) {
-  Seal(0);
-  Seal(1);
-  proto::DeltaHeader::Rebased& rebased = *Seal(2, 10, 48).add_rebased();
-  rebased.set_trained_from(version() - 20);
-  rebased.set_age(20);
-  const proto::Manifest manifest = Next();
-  EXPECT_THAT(SharesOf(manifest), testing::Each(kThird));
-  EXPECT_EQ(Usual().rule().outage(), 0);
+TEST_F(Weighing, OneOldUpdateInEachDeltaHidesNoOutage) {
+  for (RegionId region = 0; region < kRegions; ++region) {
+    proto::DeltaHeader::Rebased& rebased = *Seal(region, 10, 80).add_rebased();
+    rebased.set_trained_from(version() - 16);
+    rebased.set_age(17);
+  }
+  EXPECT_GT(Next().rule().outage(), 0);
 }
 
 }  // namespace

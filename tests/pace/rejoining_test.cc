@@ -4,6 +4,7 @@
 #include <atomic>
 #include <numeric>
 
+#include "global/head/long_work.h"
 #include "pace/paced_run.h"
 
 namespace headwater::sim {
@@ -19,6 +20,15 @@ double SumOfModel(PacedRun& run, RegionId region) {
   return sum;
 }
 
+// As if its sites had got as far by themselves.
+void RaiseModel(PacedRun& run, RegionId region, double sum) {
+  const double lacks =
+      (sum - SumOfModel(run, region)) / static_cast<double>(run.ledger().layout()->values());
+  run.EditModel(region, [&](std::span<float> model) {
+    for (float& value : model) value += static_cast<float>(lacks);
+  });
+}
+
 class Rejoining : public testing::TestWithParam<double> {};
 
 TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) {
@@ -29,10 +39,7 @@ TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) 
   run.CutOff(kCut, GetParam());
   run.RunUntil(healed_s);
   const double reached = SumOfModel(run, 0);
-  const double lacks = (reached - SumOfModel(run, kCut)) / run.ledger().layout()->values();
-  run.EditModel(kCut, [&](std::span<float> model) {
-    for (float& value : model) value += static_cast<float>(lacks);
-  });
+  RaiseModel(run, kCut, reached);
   double least = 1;
   double most = 1;
   for (int tenths = 0; tenths < 600; ++tenths) {
@@ -46,6 +53,29 @@ TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) 
 }
 
 INSTANTIATE_TEST_SUITE_P(CutsOfSeconds, Rejoining, testing::Values(25, 50, 100));
+
+TEST(LateRegion, DoesNotFallBackToAVersionFromBeforeTheEndOfAnOutage) {
+  PacedRun run(5);
+  run.RunUntil(15);
+  for (RegionId region = 0; region < kCut; ++region) run.CutOff(region, 100);
+  run.CutOff(kCut, 140);
+  run.RunUntil(155);
+  ASSERT_GT(run.ledger().last_outage().version, 0);
+  const double reached = SumOfModel(run, 0);
+  RaiseModel(run, kCut, reached);
+  double least = 1;
+  for (int tenths = 0; tenths < 600; ++tenths) {
+    run.RunUntil(155 + tenths / 10.0);
+    least = std::min(least, SumOfModel(run, kCut) / reached);
+  }
+  EXPECT_GT(least, 0.7);
+  EXPECT_GT(SumOfModel(run, kCut), 1.1 * reached);
+}
+
+TEST(LongWork, IsAsOldAsRebasedUpdatesOnlyIfTheyAreMostOfIt) {
+  EXPECT_EQ(BaseOfMost({.base = 50, .steps = 100, .counted_steps = 45, .rebased = {{30, 21}}}), 30);
+  EXPECT_EQ(BaseOfMost({.base = 50, .steps = 100, .counted_steps = 99, .rebased = {{30, 21}}}), 50);
+}
 
 // A restarted hub doesn't know that its region's deltas usually have four times the run's steps.
 TEST(FastRegion, EndsNoOutageWhenItComesBackAlone) {

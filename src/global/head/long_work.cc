@@ -6,6 +6,11 @@
 
 namespace headwater {
 
+VersionNumber BaseOfMost(const ClosedDelta& delta) {
+  const bool is_rebased = !delta.rebased.empty() && delta.counted_steps < 0.75 * delta.steps;
+  return is_rebased ? std::min(delta.base, delta.rebased.begin()->first) : delta.base;
+}
+
 void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
   const Ledger& ledger = context_.ledger;
   adopted_ = version;
@@ -18,10 +23,15 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
 }
 
 LongWork::Work LongWork::OnSeal(const ClosedDelta& delta) {
-  const Work work{Length(delta.counted_steps, delta.stride.step_s), delta.base,
-                  delta.counted_steps * delta.stride.step_s, delta.sequence};
-  if (work.length > 0) sealed_ = work;
+  Work work{Length(delta.counted_steps, delta.stride.step_s), delta.base,
+            delta.counted_steps * delta.stride.step_s, delta.sequence};
   own_steps_ = UsualAfter(delta.counted_steps, work.length);
+  const VersionNumber of_most = BaseOfMost(delta);
+  if (work.length > 0 && of_most < work.base &&
+      RunWentOn(context_.ledger, of_most, delta.steps * delta.stride.step_s)) {
+    work.length = 0;
+  }
+  if (work.length > 0) sealed_ = work;
   return work;
 }
 
@@ -34,6 +44,8 @@ proto::Outlook LongWork::Review(VersionNumber newest) {
   if (reached_ <= adopted_ && adopted_ + max_staleness < newest) {
     reached_ = work.base + static_cast<VersionNumber>(work.length);
   }
+  const Outage& last = context_.ledger.last_outage();
+  if (work.base < last.version && !last.regions.contains(context_.self)) missed_ = last.version;
   const Prospect prospect = Of(work, newest);
   outlook.set_outage(prospect.ends_outage);
   // A stripe leaves a sealed delta out of R by itself, once that is stale.

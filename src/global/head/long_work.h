@@ -11,6 +11,10 @@
 
 namespace headwater {
 
+// The version that most of the delta's steps were trained from. Rebased work leaves its base fresh,
+// and counts for half or less if it is long.
+VersionNumber BaseOfMost(const ClosedDelta& delta);
+
 class LongWork {
  public:
   struct Work {
@@ -32,7 +36,8 @@ class LongWork {
   [[nodiscard]] Prospect Of(const Work& work, VersionNumber parent) const;
   // Whether the hub is catching up through this version, and the region got further by itself.
   [[nodiscard]] bool Outran(VersionNumber version) const {
-    return version < reached_ && version + context_.config.max_staleness < newest_;
+    return version < missed_ ||
+           (version < reached_ && version + context_.config.max_staleness < newest_);
   }
 
  private:
@@ -43,6 +48,7 @@ class LongWork {
   VersionNumber adopted_ = 0;
   VersionNumber newest_ = 0;
   VersionNumber reached_ = 0;   // About as far as the region had got when it heard of the others.
+  VersionNumber missed_ = 0;    // It ended an outage in which the region trained on.
   proto::Drift drift_;          // Of the run.
   double own_steps_ = 0;        // A region's deltas may usually have more than a version.
   std::optional<Work> sealed_;  // The newest long delta, until it is settled.

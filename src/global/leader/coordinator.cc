@@ -246,7 +246,7 @@ Outage Coordinator::LastOutage() const {
 
 Prospect Coordinator::ProspectOf(const proto::DeltaHeader& delta, VersionNumber parent) const {
   if (delta.length() == 0 ||
-      RunWentOn(ledger_, OldestBase(delta), delta.steps() * delta.step_seconds())) {
+      RunWentOn(ledger_, delta.base(), delta.steps() * delta.step_seconds())) {
     return {};
   }
   return headwater::ProspectOf(delta.id().region(), delta.length(), delta.base(), parent,

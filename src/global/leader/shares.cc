@@ -58,12 +58,6 @@ double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent,
   return discount;
 }
 
-VersionNumber OldestBase(const proto::DeltaHeader& delta) {
-  std::uint64_t oldest = delta.base();
-  for (const auto& rebased : delta.rebased()) oldest = std::min(oldest, rebased.trained_from());
-  return oldest;
-}
-
 void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> shares) {
   double total = 0;
   for (std::size_t index = 0; index < deltas.size(); ++index) {

@@ -23,9 +23,6 @@ namespace headwater {
 double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent,
                   std::uint64_t max_staleness);
 
-// The oldest version that any of its updates was trained from.
-VersionNumber OldestBase(const proto::DeltaHeader& delta);
-
 // Scales the shares that Deal gave to sum to 1 before their discounts and limits, so that they
 // leave no room for other regions.
 void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> shares);
