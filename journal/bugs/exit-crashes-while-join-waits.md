@@ -1,4 +1,4 @@
-# A program crashed at its exit while another thread's `Join` dialed
+# A program crashed at its exit while another thread's `Join` dialed (partly open)
 
 **Found by** an independent test of the clients.
 
@@ -13,3 +13,4 @@
 **What failed.** The first half alone passes the finder's script, but in a trial 12 of 400 programs still crashed if they had imported `hashlib` first, which starts the same OpenSSL.
 
 **What is left.** A C++ program that starts OpenSSL before it loads this library must end its `Join` before it exits.
+`ExitDeathTest.KnownBugLeavesOpenSslStandingThatTheProgramStartedFirst` shows that OpenSSL is then still torn down.

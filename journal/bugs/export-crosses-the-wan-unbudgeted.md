@@ -1,4 +1,4 @@
-# An export used another region's hub, outside the WAN budget
+# An export used another region's hub, outside the WAN budget (partly open)
 
 **Found by** the developers, who had recorded it as a limit.
 
@@ -12,5 +12,6 @@
 
 **What stays.** An operator's or a reader's credential has no region, so nothing can tell whether its holder is far, and the budget's promise leaves readers out.
 Pacing every reader would slow local exports to the WAN's rate, and take that rate from training.
+`test_an_operators_or_a_readers_export_keeps_to_the_budget` shows it, and is expected to fail.
 
 **Cost.** An export on a site's machine fails while its hub is down, and names `--region`.

@@ -1,4 +1,4 @@
-# Guessing loads at NumPy and C++ sites lost honest work
+# Guessing loads at NumPy and C++ sites lost honest work (partly open)
 
 **Found by** an independent test of the clients, before the feature was released.
 

@@ -28,5 +28,5 @@ A frame has one step, which its busy values set. A mark under 0.56 of it was not
 
 ## Still open
 
-Residuals now [outlast a crash](crash-drops-residuals.md), but not a reboot or a restore.
+Residuals now [outlast a crash](crash-drops-residuals.md), but not a reboot or a restore: `HandoverTest.KnownBugWhatARebootedOwnerHeldBackReachesALaterVersion`.
 A small change in a block of 128 that is otherwise busy still waits until it has added up to the step.

@@ -1,4 +1,4 @@
-# No versions came while the only working region was three hops from the leader
+# No versions came while the only working region was three hops from the leader (partly open)
 
 **Found by** an independent test of the core.
 
@@ -11,3 +11,4 @@
 **Test.** `Pace.ALeaderThatCannotReachARegionGivesWayToAReplicaThatCan`.
 
 **What stays.** If each replica lacks a route that the leader has, the leader stays, whichever regions have the work.
+`Pace.KnownBugALeaderGivesWayThoughOnlyItReachesAnIdleRegion` shows it.

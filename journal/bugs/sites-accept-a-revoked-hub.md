@@ -1,4 +1,4 @@
-# Sites accepted a revoked hub
+# Sites accepted a revoked hub (partly open)
 
 **Found by** the project, which had stated it as a limit.
 
@@ -19,5 +19,6 @@ would outgrow the file's limit, so a rank now adds only the lines that the file 
 **What no fix can reach.** A site that has heard from neither its hub nor the operator since can't know. Nor can a hub that is cut off, which admits a holder who was revoked
 meanwhile; refusing its sites would break the promise that a cut-off region trains on. `revoke` fails and names that hub. Credentials of the first release were issued
 without an end, and giving them one would stop running jobs: `revoke --older` ends them.
+`test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile` and `TrustTest.KnownBugACredentialOfTheFirstReleaseEndsToo` show these two, and are expected to fail.
 
 **Cost.** A site leaves its own hub while that has only a revoked credential, and trains alone until it has a new one.

@@ -1,4 +1,4 @@
-# An upgraded run's export said that it lacked tensors which no file needs
+# An upgraded run's export said that it lacked tensors which no file needs (partly open)
 
 **Found by** an independent test of the operator's tools.
 
@@ -9,4 +9,5 @@
 **Fix.** Only the text: where no tensor is marked as an unsaved buffer, it says that the list may hold such, and that a strict load settles it. The name is still listed,
 so the finder's script still reports it.
 
-**Test.** `test_an_export_says_when_the_tensors_that_it_lacks_may_be_unsaved_buffers`.
+**Test.** `test_an_export_says_when_the_tensors_that_it_lacks_may_be_unsaved_buffers`. `test_an_export_does_not_list_an_unsaved_buffer_as_missing` shows what is open, and is expected to fail
+for a buffer that has no mark.

@@ -60,6 +60,22 @@ def test_rot_on_every_replica_is_repaired_at_a_start_and_by_the_scrub(hubs):
     assert "every check passed" in output("verify", disk(hubs, "east"))
 
 
+@pytest.mark.xfail(reason="nothing on a disk says that it had these files", strict=True)
+@pytest.mark.parametrize("name", ["claim.hw", "revoked"])
+def test_verify_names_a_file_that_was_deleted(tmp_path, name):
+    with Hubs(tmp_path, "beat = 0.1", spares=1, regions=["north"]) as hubs:
+        hubs.serve_all()
+        hubs.site("site", "north")
+        hubs.advance("north")
+        hubs.serve("north", 1)
+        hubs.issue("gone", "north")
+        gone = ("--region=north", "--site=gone")
+        eventually(lambda: call("revoke", hubs.folder, *gone).returncode == 0)
+    output("verify", disk(hubs, "north"))
+    (disk(hubs, "north") / name).unlink()
+    assert name in call("verify", disk(hubs, "north")).stdout
+
+
 @pytest.mark.parametrize("history", [0, 10])
 def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(tmp_path, history):
     def export(region):

@@ -151,7 +151,9 @@ def test_verify_refuses_a_disk_of_an_earlier_run_of_that_name(tmp_path, again):
         assert int(model.metadata()["headwater.version"]) >= 3
 
 
-def test_an_export_from_another_regions_hub_keeps_to_its_budget(tmp_path):
+@pytest.fixture
+def north_is_down(tmp_path):
+    """The model's 128 Mbit may cross to north only at 1 Mbit/s, or not at all."""
     given = tmp_path / "given"
     listed = json.dumps([{"name": "w", "buffer": False, "aliases": []}])
     save_file({"w": np.ones(4_000_000, np.float32)}, given, {"headwater.tensors": listed})
@@ -160,29 +162,60 @@ def test_an_export_from_another_regions_hub_keeps_to_its_budget(tmp_path):
             shutil.copy(hubs.folder / FIRST, hubs.home(region))
         hubs.serve_all("east", "west")
         eventually(lambda: hubs.status("east").get("version") == 0)
-        began = time.monotonic()
-        done = call("export", hubs.home("north"), tmp_path / "out")
-        # The model's 128 Mbit may cross to north only at 1 Mbit/s, or not at all.
-        assert done.returncode == 1 or time.monotonic() - began > 100
-        assert "With --region" in done.stderr
-        output("export", hubs.home("north"), tmp_path / "out", "--region=east")
+        yield hubs
+
+
+def export_within_the_budget(hubs, *options):
+    began = time.monotonic()
+    done = call("export", hubs.home("north"), hubs.root / "out", *options)
+    assert done.returncode == 1 or time.monotonic() - began > 100
+    return done
+
+
+def test_an_export_from_another_regions_hub_keeps_to_its_budget(north_is_down, tmp_path):
+    assert "With --region" in export_within_the_budget(north_is_down).stderr
+    output("export", north_is_down.home("north"), tmp_path / "out", "--region=east")
+
+
+@pytest.mark.xfail(reason="these credentials have no region, and readers aren't paced", strict=True)
+@pytest.mark.parametrize(
+    ("holder", "file"), [("--operator", "operator.pem"), ("--reader=eve", "readers/eve.pem")]
+)
+def test_an_operators_or_a_readers_export_keeps_to_the_budget(north_is_down, holder, file):
+    folder = north_is_down.folder
+    output("issue", folder, holder)
+    done = export_within_the_budget(north_is_down, "--credentials", folder / "credentials" / file)
+    assert done.returncode == 0 or "With --region" in done.stderr
+
+
+def warnings_of_an_export(root, constants):
+    """`constants` are tensors that no file has, each with whether it is marked as a buffer."""
+    listed = [{"name": "w", "buffer": False, "aliases": []}]
+    for name, buffer in constants.items():
+        listed.append({"name": name, "buffer": buffer, "aliases": [], "fingerprint": [0, 1, 1]})
+    given = root / "given"
+    save_file({"w": np.ones(300, np.float32)}, given, {"headwater.tensors": json.dumps(listed)})
+    with Hubs(root, options=["--from", given], regions=["north"]) as hubs:
+        shutil.copy(hubs.folder / FIRST, hubs.home("north"))
+        hubs.serve_all()
+        eventually(lambda: hubs.status("north").get("version") == 0)
+        return call("export", hubs.folder, root / "out").stderr
 
 
 @pytest.mark.parametrize("marked", [False, True])
 def test_an_export_says_when_the_tensors_that_it_lacks_may_be_unsaved_buffers(tmp_path, marked):
     """The last release marked none."""
-    listed = [{"name": "w", "buffer": False, "aliases": []}]
-    for name, buffer in {"base": False, "inv_freq": marked}.items():
-        listed.append({"name": name, "buffer": buffer, "aliases": [], "fingerprint": [0, 1, 1]})
-    given = tmp_path / "given"
-    save_file({"w": np.ones(300, np.float32)}, given, {"headwater.tensors": json.dumps(listed)})
-    with Hubs(tmp_path, options=["--from", given], regions=["north"]) as hubs:
-        shutil.copy(hubs.folder / FIRST, hubs.home("north"))
-        hubs.serve_all()
-        eventually(lambda: hubs.status("north").get("version") == 0)
-        said = call("export", hubs.folder, tmp_path / "out").stderr
+    said = warnings_of_an_export(tmp_path, {"base": False, "inv_freq": marked})
     assert '"base"' in said
     assert ("unsaved buffers" in said) != marked
+
+
+UNMARKED = pytest.mark.xfail(reason="the last release marked no unsaved buffer", strict=True)
+
+
+@pytest.mark.parametrize("marked", [pytest.param(False, marks=UNMARKED), True])
+def test_an_export_does_not_list_an_unsaved_buffer_as_missing(tmp_path, marked):
+    assert "it lacks" not in warnings_of_an_export(tmp_path, {"rotary_emb.inv_freq": marked})
 
 
 def bring(hubs, files):

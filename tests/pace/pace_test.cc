@@ -184,6 +184,31 @@ TEST(Pace, ALeaderThatCannotReachARegionGivesWayToAReplicaThatCan) {
   EXPECT_GT(run.Kept(kFar, 80, 120), 0.9);
 }
 
+// The simulator has no relays, so a cut is a missing route.
+double CountedOfTheOnlyWork(bool only_the_leader_reaches_the_idle) {
+  constexpr RegionId kWorking = 5;
+  constexpr RegionId kIdle = 6;
+  PacedRun run(7);
+  run.RunUntil(kSettledS);
+  const RegionId leader = run.leader();
+  run.Cut(leader, kWorking, 1000);
+  run.Hang(kIdle);
+  for (RegionId replica = 0; replica < kWorking; ++replica) {
+    run.Hang(replica);
+    if (only_the_leader_reaches_the_idle && replica != leader) run.Cut(replica, kIdle, 1000);
+  }
+  run.RunUntil(160);
+  return run.Counted(kWorking, 100, 160);
+}
+
+TEST(Pace, ALeaderGivesWayToAReplicaThatReachesTheOnlyWork) {
+  EXPECT_GT(CountedOfTheOnlyWork(false), 0);
+}
+
+TEST(Pace, KnownBugALeaderGivesWayThoughOnlyItReachesAnIdleRegion) {
+  EXPECT_GT(CountedOfTheOnlyWork(true), 0);
+}
+
 TEST(Pace, AHubCatchesUpWithVersionsThatComeFasterThanAFetchTakes) {
   PacedRun run(5);
   for (RegionId region = 0; region < 5; ++region) {

@@ -64,6 +64,27 @@ TEST(ModelFeed, JoinsAreLimitedBySitesAndNotByRanks) {
   EXPECT_EQ(feed.Advance().transfers.size(), 5 * ModelFeed::kWholeTransfers);
 }
 
+// The copy that the first site got is still there when a version brings the unit.
+TEST(ModelFeed, KnownBugASiteThatJoinsJustAfterTheFirstWorkGetsTheRunsUnit) {
+  ModelFeed feed;
+  const auto unit_at_join = [&feed](ConnectionId connection) {
+    feed.Subscribe(connection, {});
+    ModelFeed::Effects effects = feed.Advance();
+    if (effects.copy) {
+      feed.Copied(feed.round());
+      effects = feed.Advance();
+    }
+    feed.Sent(connection);
+    feed.Unsubscribe(connection);
+    return UnitNumbered(effects.transfers.at(0).header.label().progress().unit());
+  };
+  feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
+  ASSERT_EQ(unit_at_join(1), Unit::kUnknown);
+  feed.Publish({.label = {{.number = 1}, kNonce, 2, {.unit = Unit::kTokens}}, .difference = true},
+               {});
+  EXPECT_EQ(unit_at_join(2), Unit::kTokens);
+}
+
 // One rank joins a model of 16 portions, and a round passes for each that it gets.
 class SlowJoin : public testing::Test {
  protected:

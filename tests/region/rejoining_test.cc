@@ -1,3 +1,4 @@
+#include "region/head/open_delta.h"
 #include "region/test_hub.h"
 
 namespace headwater::regional {
@@ -20,6 +21,33 @@ TEST(Rejoining, ASiteDoesNotDoubleTheProgressOfAnOutage) {
     return !receipts.empty() && std::abs(site.values[0][0] - 1 - receipts[0].share) < 1e-3F;
   }));
   EXPECT_LT(most, 1.2);
+}
+
+// Three sites have each made 1,000 steps alone, and return one by one.
+double TimesThatAnOutageCounts(double outage_s) {
+  const auto layout = std::make_shared<const Layout>(*Layout::Of(TestModel()));
+  OpenDelta delta{{}, [](const std::string&) { return true; }};
+  delta.Reset(layout);
+  delta.SetWeights(1);
+  double times = 0;
+  for (const std::uint64_t site : {1, 2, 3}) {
+    SiteUpdate update{.site = std::to_string(site),
+                      .sources = {{site, 1}},
+                      .layout = layout,
+                      .tokens = 50'000,
+                      .steps = 1000,
+                      .squares = {.parameters = 1}};
+    update.step_s = outage_s / 1000;
+    delta.Enter({&update, 1}, 0, {});
+    times += delta.EndRound(0, 1, {}).outcomes[0].share;
+  }
+  return times;
+}
+
+TEST(Rejoining, AnOutageOf3SecondsCountsOnce) { EXPECT_NEAR(TimesThatAnOutageCounts(3), 1, 0.1); }
+
+TEST(Rejoining, KnownBugAnOutageOfUnder2SecondsCountsOnce) {
+  EXPECT_NEAR(TimesThatAnOutageCounts(1.5), 1, 0.1);
 }
 
 }  // namespace
