@@ -1,4 +1,4 @@
-# An optimizer that only measures from its first weights was refused
+# An optimizer that only measures from its first weights was refused (partly open)
 
 **Found by** a trial of training code.
 

@@ -1,4 +1,4 @@
-# A step that `GradScaler` skipped was counted
+# A step that `GradScaler` skipped was counted (partly open)
 
 **Found by** an independent test of training code.
 
