@@ -97,9 +97,12 @@ A reader who wrote none of them read every changed assertion since 7ea7546. [Old
 |---|---|
 | The audit without `--lossless` | It sees whether a step is in a version, but not its share or a second time. Only buffers cross a lossy link exactly, and they [no longer add up](bugs/buffers-add-up.md). The audit in CI is lossless, and lost nothing |
 | The simulator's discount after an outage | Long work that missed the end may have either of two exact discounts, since the checker doesn't judge what is long. It never counts for more than before. Only `Weighing` requires the smaller one |
-| Loads at NumPy and C++ sites | Their tests went with [the first way to find them](bugs/guessed-loads.md), and most came back with the second. None requires an error for a load into a new run, which is sent as work |
+| Loads at NumPy and C++ sites | Their tests went with [the two ways to find them](bugs/guessed-loads.md), neither released. One case stays, and is expected to fail. Likewise for unreported decay, a few rows loaded through `.data`, and `sys.exit(1)` in mid-step |
+| A linear search for the rate is named in a warning, not an error | The error could end an honest warm-up. That the search moves the run is still shown by a test that is expected to fail |
+| `test_a_load_of_a_few_rows_never_moves_the_run` restarts with its state | Without one it failed once, with a false error. That is [a bug](bugs/young-run-looks-new.md), and has its own test |
+| `Stops.AHubWhoseMajorityNeedsAVeryThinLink...` has 900 s, not 60 | It never passed, since the link needs longer. `serve` now waits for as long as data moves. It still requires all work to be judged |
 | `OpenDeltaTest.AFarLargerUpdateIsLimited...` sets the weights' size | Of two members, the larger is now limited only on further evidence. The manual says so |
-| The mutant `a-restarted-rank-goes-unnoticed` | The hub now refuses what it would send, so the simulator sees no harm. `client_test` has to catch it |
+| The mutant `a-restarted-rank-goes-unnoticed` | The simulator no longer catches it, so `client_test` has to |
 
 No check of P3 looks at the outer rate. The version that ends an outage may have a rate of up to 2, chosen to make up for its deltas' discounts.
 
@@ -115,6 +118,12 @@ No check of P3 looks at the outer rate. The version that ends an outage may have
 | `Rejoining.ASiteDoesNotDouble...` | Its first form waited for a merge that the fix withholds. Its work is now 30 versions old, and the same bound of 1.2 holds at every step |
 | `Placement.HeadsThatCannotHearEachOtherSettleForGood` gives both heads sites | The fix needs them. Idle heads still swap, which loses nothing, and keep their test |
 | `NothingComesLaterThanStaleWorkMay` waits 8 S + 8 versions, not S | A residual now ages as work does, and a new test has its discount |
+| `TheRegionCountsNoMoreSteps...` | Its first pause was a site that had never joined. Both now pause after working, and the count that sites are given has the same bound |
+| `test_a_stop_waits_for_as_long_as_its_data_moves` | It waits 75 s, not 61, with quick versions, which the old rule would fail. `StopLimit` has the slow ones |
+| The tests of exports into another run's folder | A run with no files of its own now removes only another model's, so that case got another model. A new test has the same one |
+| A position at a late site, and counts of type `kInt64` | A late site begins at the run's position. Exports are now exact where 5% was allowed, and a count that grows past 24 bits keeps a test that is expected to fail |
+| `with site: sys.exit(0)` drops the last work again | As on 98bbdac. The test that said otherwise came and went with an unreleased fix |
+| The tests of fingerprints, revoked hubs and a mended slip | They were expected to fail, and waited for what their bugs did. They now pass, with more cases |
 | The panel rule's test of decay | `RoundStepsTest` has it, exactly where it allowed 20% |
 | The lab's uneven budgets have a floor | The cluster file refuses less |
 | `trust_test`: an early record is trusted after a restart | Only on the same boot. The test now reboots too |

@@ -15,3 +15,5 @@ takes hundreds of versions to fetch, which would stall every rolling restart. Th
 
 **Test.** `Keeping.DisksThatAreReplacedOneByOneAsEachHubLacksNothingLoseNoPin`. The simulator now fails if a kept version's last copy goes
 by anything but a lost disk.
+
+The finder's script gives a hub 60 s to be ready, which its 24 pins can now exceed. A second reader's copy gives it 150 s. It loses the pin on 98bbdac, and now finds it on every disk.
