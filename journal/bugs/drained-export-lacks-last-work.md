@@ -7,9 +7,9 @@
 **Tried.** Always closing on the prediction holds those steps, and makes models worse: in virtual time, constant-rate losses rose from 1.869 to 1.931 and 1.911, and that of a curve fit sixfold.
 The running mean is [the better model](../closing-version.md#which-model-to-end-on). It matters where a short last phase has new data, so give that phase a decay or a run of its own.
 
-Choosing by the run's own evidence was tried too, on 38 runs in virtual time:
+Choosing by the run's own evidence was tried too, on 37 runs in virtual time:
 
-- **The alignment** tells the two apart at 8 steps a version and 1.2 bits: above 0.1 the prediction was better in every run. But the optimizer's momentum raises it too. On fast links the mean
+- **The alignment** tells the two apart at 8 steps a version, 1.2 bits and a momentum of 0.9: above 0.1 the prediction was never worse. But the optimizer's momentum raises it too. On fast links the mean
   was better at 0.18 and 0.33 (2.098 against 2.125, and 2.448 against 2.531), and with a momentum of 0.98 at 0.61 (2.482 against 2.616).
 - **A last phase on new data** is where the prediction gains most: 3.16 against 3.68 after 20 steps of Python. The alignment is then still 0.01, and drift rises by only a fifth to a third.
   The sites' loss shows it, but shows a passing instability in the same way. That wasn't built.

@@ -98,13 +98,16 @@ void PacedRun::Restart(RegionId region, double after_s) {
 }
 
 void PacedRun::EditModel(RegionId region, const std::function<void(std::span<float>)>& edit) {
-  RegionalStripe& stripe =
-      static_cast<WholeHub&>(*world_.machine(region).process).region().stripe(0);
+  RegionalStripe& stripe = this->region(region).stripe(0);
   stripe.Edit(TilesOf(*layout_), [&](const Tile& /*tile*/, std::span<float> /*progress*/,
                                      std::span<float> model) { edit(model); });
 }
 
 RegionId PacedRun::leader() { return world_.machine(0).process->agreement().leader().value(); }
+
+SimRegion& PacedRun::region(RegionId region) {
+  return static_cast<WholeHub&>(*world_.machine(region).process).region();
+}
 
 Head& PacedRun::head(RegionId region) {
   return static_cast<WholeHub&>(*world_.machine(region).process).head();

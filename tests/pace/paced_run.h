@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "global/head/head.h"
 #include "sim/model_checker.h"
+#include "sim/sim_region.h"
 #include "sim/world.h"
 
 namespace headwater::sim {
@@ -43,6 +44,7 @@ class PacedRun {
 
   [[nodiscard]] RegionId leader();
   [[nodiscard]] Head& head(RegionId region);
+  [[nodiscard]] SimRegion& region(RegionId region);
   [[nodiscard]] const Ledger& ledger() const { return chosen_; }
   // Between versions, and up to `to_s` for the longest.
   [[nodiscard]] Periods PeriodsIn(double from_s, double to_s) const;

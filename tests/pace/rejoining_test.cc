@@ -77,19 +77,20 @@ TEST(LongWork, IsAsOldAsRebasedUpdatesOnlyIfTheyAreMostOfIt) {
   EXPECT_EQ(BaseOfMost({.base = 50, .steps = 100, .counted_steps = 99, .rebased = {{30, 21}}}), 50);
 }
 
-// A restarted hub doesn't know that its region's deltas usually have four times the run's steps.
+// A restarted hub doesn't know that its region's deltas usually have far more than the run's steps.
 TEST(FastRegion, EndsNoOutageWhenItComesBackAlone) {
-  for (const double serves_s : {0.5, 1.0, 1.5, 2.0}) {
-    PacedRun run(5);
-    run.SetStep(kCut, 0.1);
-    run.RunUntil(15);
-    run.Restart(kCut, 0);
-    run.RunUntil(15 + serves_s);
-    run.CutOff(kCut, 20);
-    run.RunUntil(60);
-    EXPECT_EQ(run.ledger().last_outage().version, 0) << serves_s;
-    EXPECT_FALSE(run.AppliedIn(kCut, 35, 60).empty());
-  }
+  PacedRun run(5);
+  run.SetStep(kCut, 0.05);
+  double at_s = 30;
+  run.RunUntil(at_s);
+  run.Restart(kCut, 0);
+  do {
+    run.RunUntil(at_s += 0.01);
+  } while (!run.region(kCut).OpenBase() && at_s < 60);
+  run.CutOff(kCut, 45);
+  run.RunUntil(at_s + 110);
+  EXPECT_EQ(run.ledger().last_outage().version, 0);
+  EXPECT_FALSE(run.AppliedIn(kCut, at_s + 45, at_s + 110).empty());
 }
 
 }  // namespace
