@@ -18,7 +18,7 @@ owner, and are discounted if they come over S versions late. The data folder was
 
 ## Still open
 
-A reboot or a spare's takeover drops the copies, and so does a connection that breaks while one is on its way. A restore goes back to a version's own bytes, which lack
+A reboot or a spare's takeover drops the copies, and so does a connection or an heir that fails while one is on its way. A restore goes back to a version's own bytes, which lack
 what later versions carried for it. To keep these would take a copy in another region: 4 bits a value from each hub, beside the 1.2 of the delta itself.
 
 We tried instead to leave none of a delta in the residual, which would then be mere noise. These are 16 versions of Gaussian deltas at 1.2 bits, with shares of 0.9 and 0.1.

@@ -11,4 +11,6 @@ took the restore, and no version ever followed. It couldn't be undone.
 another hub first, and with no other hub the restore is refused. The command waits for two more reads of 8 bytes a value, one for the
 checksums and one for the weights' digest, and versions don't. [The journal on history](../history.md) has the other options.
 
+The checksums cover the momentum too: with one bit of it flipped on a real hub's disk, the restore was refused.
+
 **Test.** `Wishes.TheOnlyCopyOfAVersionIsNotRestoredIfItHasRotted` and `Wishes.ARottenVersionIsRepairedBeforeItIsRestored`.

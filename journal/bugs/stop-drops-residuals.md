@@ -17,5 +17,4 @@ such deltas repeats the last rule. The hub also stays while its queue drains, fo
 version longer, which the simulator found. A hub that is left behind sends none, and
 hands its rest in [when it starts again](crash-drops-residuals.md).
 
-**Still open.** The rest of a discounted delta takes that discount, and then the next delta's too. The next one's isn't known at the seal, and to guess it too mild would break P3.
-After a cut of 20 s, the same test found that region's next deltas 0.83 to 0.86 times in the model.
+The test that found it still fails, since a stop also [changes the other regions' shares](rest-takes-the-next-share.md).

@@ -1,9 +1,11 @@
 """What the codecs hold back of a member that stops."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 from headwater import ArraySite
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 
@@ -67,6 +69,23 @@ def test_a_hub_that_stops_hands_in_what_its_codecs_hold_back(tmp_path):
         other.leave(PATIENCE_S)
         share = judgements(run, region=2)[0]["share"]
         assert error_of(run.exported()["w"] / share) < 0.12
+
+
+@pytest.mark.xfail(reason="what a delta leaves takes the share of the next")
+def test_the_rest_of_a_delta_keeps_its_share_when_its_region_gets_a_larger_one(tmp_path):
+    with LocalRun(tmp_path / "run", THIN + "\nlan_bits = 32") as run:
+        weights = np.zeros(VALUES, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+        other = run.join(ArraySite, {"w": weights.copy()}, region="south")
+        step_until(lambda: site.version.number >= 3, lambda: other.step(1), lambda: site.step(0))
+        weights += noise()
+        site.step(1)
+        time.sleep(0.005)
+        site.step(1)  # With a pace, it counts as training, and its region keeps the rest.
+        step_until(lambda: judgements(run, region=0), lambda: other.step(1))
+        other.leave(PATIENCE_S)
+        site.leave(PATIENCE_S)
+        assert error_of(run.exported()["w"] / judgements(run, region=0)[0]["share"]) < 0.12
 
 
 def test_what_crashed_hubs_held_back_of_an_applied_delta_arrives_once(tmp_path):
