@@ -84,7 +84,7 @@ std::shared_ptr<CodedVector> Weights::SealUnsent(std::uint64_t update, Codec cod
   Changes known = unmerged_;  // Neither thread can be changing it.
   for (const Unsettled& earlier : unsettled_) known.updates.push_back(earlier.codes);
 
-  const std::shared_ptr<CodedVector> codes = updates_.Get(codec);
+  std::shared_ptr<CodedVector> codes = updates_.Get(codec);
   arithmetic_->Seal(known, hurry, *codes);
   unsettled_.push_back({update, codes});
   return codes;
