@@ -101,6 +101,7 @@ A reader who wrote none of them read every changed assertion since 7ea7546. [Old
 | A linear search for the rate is named in a warning, not an error | The error could end an honest warm-up. That the search moves the run is still shown by a test that is expected to fail |
 | `test_a_load_of_a_few_rows_never_moves_the_run` restarts with its state | Without one it failed once, with a false error. That is [a bug](bugs/young-run-looks-new.md), and has its own test |
 | `Stops.AHubWhoseMajorityNeedsAVeryThinLink...` has 900 s, not 60 | It never passed, since the link needs longer. `serve` now waits for as long as data moves. It still requires all work to be judged |
+| `Weighing.WorkThatItsRegionRebasedEndsNoOutage` is gone | The head now decides that, and `LongWork.*` tests only its choice of base. No test has the whole path. The script that showed the bug still passes |
 | `OpenDeltaTest.AFarLargerUpdateIsLimited...` sets the weights' size | Of two members, the larger is now limited only on further evidence. The manual says so |
 | The mutant `a-restarted-rank-goes-unnoticed` | The simulator no longer catches it, so `client_test` has to |
 
@@ -124,6 +125,8 @@ No check of P3 looks at the outer rate. The version that ends an outage may have
 | A position at a late site, and counts of type `kInt64` | A late site begins at the run's position. Exports are now exact where 5% was allowed, and a count that grows past 24 bits keeps a test that is expected to fail |
 | `with site: sys.exit(0)` drops the last work again | As on 98bbdac. The test that said otherwise came and went with an unreleased fix |
 | The tests of fingerprints, revoked hubs and a mended slip | They were expected to fail, and waited for what their bugs did. They now pass, with more cases |
+| The test of an idle region's rest at the closing | That rest now arrives at once. The new test requires its share and its values, and keeps the bound on what the closing moves |
+| `FastRegion.EndsNoOutageWhenItComesBackAlone`, and the closing after a crash | The first passed without its fix, and was remade with the same assertions. The second now has the usual wait, not 12 s, since no time is promised |
 | The panel rule's test of decay | `RoundStepsTest` has it, exactly where it allowed 20% |
 | The lab's uneven budgets have a floor | The cluster file refuses less |
 | `trust_test`: an early record is trusted after a restart | Only on the same boot. The test now reboots too |

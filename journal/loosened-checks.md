@@ -5,9 +5,9 @@ Up to 98bbdac, some checks gave way when they failed, and each then hid a bug. T
 
 | Check | Now |
 |---|---|
-| The plain Python tests use `lan_bits = 32` and S = 30 | Not restored. A leaving site's [last rounding](bugs/last-rounding-is-not-sent.md) is still not sent. S = 30 hides no bug: at a beat of 0.1 s a busy machine makes work old, and its discount is right |
+| The plain Python tests use `lan_bits = 32` and S = 30 | The default `lan_bits` is back, since a leaving site's [last rounding](bugs/last-rounding-is-not-sent.md) is now sent. S = 30 stays, and hides no bug: at a beat of 0.1 s a busy machine makes work old, and its discount is right |
 | One test made its idle site leave, and another polled for the closing version | Both restored |
-| The matrix replay's allowances for a restore and for what the codec holds back | Not restored. A restore still drops the codec's errors |
+| The matrix replay's allowances for a restore and for what the codec holds back | Not restored, and `test_hosts.py` still ignores that replay's notes. A restore or a reboot [still drops](bugs/crash-drops-residuals.md) the codec's errors, and [the rest takes another share](bugs/rest-takes-the-next-share.md) |
 | P3 allowed 1.6 to 2 times the discount | The lab, the audit and the simulator require the exact discount. The audit and the simulator also work out each share, so the discount must be in it. The lab only bounds a share by 1.6 times its discount |
 | A thin region need never rejoin | In part. With 32 bits the simulator now requires its work in new versions, and that held in 1,500 uneven seeds. At 4 bits it failed in 12 of 2,000: see below. The lab still excuses a thin region whose sites are told of their loss |
 | `--uneven` waits 900 s, not 90 | Not restored. About one seed in 20 needs over 90 s, and one needed 784. Often the [majority needs a thin replica](bugs/majority-needs-a-thin-replica.md) |
@@ -16,7 +16,11 @@ Up to 98bbdac, some checks gave way when they failed, and each then hid a bug. T
 | The lab's P5 allows T + 1 s, and sites to join anew at a restore | Unchanged. The 1 s is for a round's model to reach a site, and has been there from the start. The audit has T exactly. Joining anew is how a restore works |
 | A signal's handler need not return from `leave` | Restored |
 | A new site need not know the run's unit | Not restored. The strict form failed 6 times of 12. A site may join from a copy that is a few rounds old, so just after a run's first work it [learns the unit that much later](bugs/new-site-learns-unit-late.md) |
-| Chaos seeds that failed under load were rerun, and most of those with damage or uneven links never ran | Not made up for. No idle machine was at hand |
+| Chaos seeds that failed under load were rerun, and most of those with damage or uneven links never ran | Not made up for |
+
+Ten mutants that guard these and the later checks were run, and each was caught: `combine-a-piece-twice`, `buffers-ignore-shares`, `a-discount-is-only-claimed`,
+`an-outage-pays-out-twice`, `old-updates-get-a-new-label`, `a-region-is-believed-about-an-age-to-come`, `any-sketch-will-do`, `drop-a-kept-version`,
+`trust-any-checkpoint` and `a-restarted-rank-goes-unnoticed`. The lab's mutants were not run.
 
 **Thin regions at 4 bits.** Ten of the twelve were on a tenth of a link, which is [too thin for a sketch](bugs/link-too-thin-for-a-sketch.md) of the simulator's small model,
 or was still catching up. Two were replicas that were still fetching the newest version for their recovery after 900 s, with no work applied meanwhile.
