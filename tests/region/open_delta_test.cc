@@ -153,6 +153,11 @@ TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {
   EXPECT_FLOAT_EQ(Round({LongUpdateOf("late")}, 52)[0].share, 0.05F);
 }
 
+// As when a restarted hub has adopted some versions before its sites' work comes.
+TEST_F(OpenDeltaTest, KnownBugALongUpdateIsNotAddedInFullToVersionsThatHaveItsProgress) {
+  EXPECT_LT(Round({LongUpdateOf("site")}, 57)[0].share, 0.6);
+}
+
 TEST_F(OpenDeltaTest, TheRegionCountsNoMoreStepsThanSitesThatPauseInTurn) {
   for (int round = 0; round < 100; ++round) {
     std::vector updates{UpdateOf("one", 0), UpdateOf("two", 0)};
