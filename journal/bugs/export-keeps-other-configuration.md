@@ -17,4 +17,7 @@ Old files go just before the weights are switched, and new ones come after, so a
 **What failed.** An independent try to break it found two faults. A run that brought no files deleted the configuration of the very model that it went on from, and `save_pretrained` in place
 made the run's own export a stranger. Both now go by whether the folder's weights have the run's parameters: `test_a_run_that_brings_no_configuration_leaves_that_of_its_model`.
 
-**Limits.** Weights with the run's parameters and no record count as its own. A folder without weights keeps its files. Of those that the user added, only `config.json` stops a model of other shapes.
+A second try found that a deeper model of the same width has all of a shallower one's parameters, so 2 layers were exported beside a configuration of 4. Weights no longer fit if they have one of the
+run's tensors under a further layer number: `test_a_model_with_fewer_layers_is_not_exported_beside_the_deeper_ones_configuration`. Other extra tensors don't count, as a saved model also has the local ones.
+
+**Limits.** Weights with the run's parameters, no more layers and no record count as its own, even if they have a bias or a head that it lacks. A folder without weights keeps its files. Of those that the user added, only `config.json` stops a model of other shapes.

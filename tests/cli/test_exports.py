@@ -21,9 +21,10 @@ INDEX = "model.safetensors.index.json"
 SHARDED = "--shard-gb=0.000001"
 
 
-def described(path, value, dtype=np.float32, a=300):
+def described(path, value, dtype=np.float32, a=300, **more):
     """A file that gives version 0 with no site. Its last tensor is by far the largest."""
-    tensors = {name: np.full(size, value, dtype) for name, size in {"a": a, "b": 30_000}.items()}
+    sizes = {"a": a, **more, "b": 30_000}
+    tensors = {name: np.full(size, value, dtype) for name, size in sizes.items()}
     listed = [{"name": name, "buffer": False, "aliases": []} for name in tensors]
     save_file(tensors, path, {"headwater.tensors": json.dumps(listed)})
     return path
@@ -251,6 +252,26 @@ def test_a_run_that_brings_no_configuration_leaves_that_of_its_model(tmp_path):
         for folder, config in {hubs.home("north"): "1", hubs.folder: "2"}.items():
             output("export", folder, out)
             assert texts_in(out) == {"config.json": config}
+
+
+def test_a_model_with_fewer_layers_is_not_exported_beside_the_deeper_ones_configuration(tmp_path):
+    out, saved = tmp_path / "out", tmp_path / "saved"
+    saved.mkdir()
+    shallow, deep = ({f"h.{layer}.w": 300 for layer in range(depth)} for depth in (2, 4))
+    described(saved / "model.safetensors", 1, **deep)
+    (saved / "config.json").write_text("deep")
+    with run_of(tmp_path / "deep", 1, **deep) as hubs:
+        bring(hubs, {"config.json": "deep"})
+        output("export", hubs.folder, f"{out}/")
+    with run_of(tmp_path / "shallow", 2, **shallow) as hubs:
+        output("export", hubs.folder, out)
+        assert texts_in(out) == {}
+        bring(hubs, {"config.json": "shallow"})
+        assert str(saved / "config.json") in refusal("export", hubs.folder, saved)
+        # A saved model also has the tensors that are local.
+        described(saved / "model.safetensors", 1, **shallow, **{"h.0.local": 300})
+        output("export", hubs.folder, saved)
+    assert texts_in(saved) == {"config.json": "deep"}
 
 
 def test_an_edited_configuration_stays_for_its_run_and_stops_another(tmp_path):

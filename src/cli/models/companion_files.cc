@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <set>
+#include <sstream>
 
 #include "base/digest.h"
 #include "base/try.h"
@@ -20,13 +22,13 @@ using Digests = std::map<std::string, std::string>;  // By name.
 
 // What is known of the weights in a folder.
 struct Earlier {
-  bool fits = true;    // They have this run's parameters, or there are none.
+  bool fits = true;    // They have this run's parameters and depth, or there are none.
   bool is_own = true;  // They fit, and are not known to have come with other files.
   Digests brought;
 };
 
-bool HasParameters(const SavedModel& saved, const std::vector<TensorSpec>& tensors) {
-  const Naming naming = Naming::Of(saved, tensors);
+bool HasParameters(const SavedModel& saved, const Naming& naming,
+                   const std::vector<TensorSpec>& tensors) {
   return std::ranges::all_of(tensors, [&](const TensorSpec& tensor) {
     if (tensor.buffer || !tensor.fingerprint.empty()) return true;
     const SavedModel::Entry* entry = naming.Find(saved, tensor);
@@ -34,11 +36,40 @@ bool HasParameters(const SavedModel& saved, const std::vector<TensorSpec>& tenso
   });
 }
 
+// The same for "h.0.weight" and "h.11.weight".
+std::string InAnyLayer(const std::string& name) {
+  std::string pattern;
+  std::istringstream words(name);
+  for (std::string word; std::getline(words, word, '.');) {
+    if (word.find_first_not_of("0123456789") != std::string::npos) pattern += word;
+    pattern += '.';
+  }
+  return pattern;
+}
+
+// Other tensors that the run lacks prove nothing: they may be local, or renamed by a loader.
+bool HasMoreLayers(const SavedModel& saved, const Naming& naming,
+                   const std::vector<TensorSpec>& tensors) {
+  std::set<const SavedModel::Entry*> named;
+  for (const TensorSpec& tensor : tensors) {
+    named.insert(naming.Find(saved, tensor.name));
+    for (const std::string& alias : tensor.aliases) named.insert(naming.Find(saved, alias));
+  }
+  std::set<std::string> known;
+  std::set<std::string> others;
+  for (const auto& [name, entry] : saved.entries()) {
+    (named.contains(&entry) ? known : others).insert(InAnyLayer(name));
+  }
+  return std::ranges::any_of(others, [&](const std::string& name) { return known.contains(name); });
+}
+
 Earlier EarlierIn(const Path& folder, const std::vector<TensorSpec>& tensors,
                   const Companions& own) {
   const Result<SavedModel> saved = SavedModel::Open(folder);
   if (!saved.ok()) return {};
-  const bool fits = HasParameters(*saved, tensors);
+  const Naming naming = Naming::Of(*saved, tensors);
+  const bool fits =
+      HasParameters(*saved, naming, tensors) && !HasMoreLayers(*saved, naming, tensors);
   Metadata metadata = saved->parts()[0].metadata;
   try {
     const auto record = nlohmann::json::parse(metadata[kCompanionList]);
