@@ -197,3 +197,21 @@ def test_a_float64_buffer_keeps_its_digits_far_from_its_first_value(any_run):
         step_until(lambda v=version: loop.site.version.number > v + 3, lambda: loop.climb(1))
         assert loop.model.best.item() == pytest.approx(value, rel=1e-13)
     assert loop.finish()["best"].item() == pytest.approx(1 / 3, rel=1e-13)
+
+
+@pytest.mark.xfail(reason="a float64's high and low floats are averaged apart", strict=False)
+def test_a_float64_buffer_of_two_writers_stays_within_their_values(run):
+    """The nearest fp32 to 1e9 + 31 is 1e9, and to 1e9 + 33 it is 1e9 + 64."""
+    firsts = [torch.tensor(1e9 + low, dtype=torch.float64) for low in (31, 33)]
+    loops = [Climber(run, holding(x=first.clone())) for first in firsts]
+    seen = []
+
+    def step():
+        for loop, first in zip(loops, firsts, strict=True):
+            loop.model.x.copy_(first + torch.rand(()))
+            loop.climb(1)
+            seen.append(loop.model.x.item() - 1e9)
+
+    step_until(lambda: loops[0].site.version.number >= 12, step)
+    seen += [loop.finish()["x"].item() - 1e9 for loop in loops]
+    assert 30.99 <= min(seen) <= max(seen) <= 34.01

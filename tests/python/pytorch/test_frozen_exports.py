@@ -208,6 +208,20 @@ def test_a_visitor_with_frozen_tensors_does_not_lock_out_a_model_that_has_none(r
         join(run, model).climb(2)
 
 
+@pytest.mark.xfail(reason="the ledger takes late fingerprints only once", strict=True)
+def test_frozen_weights_are_compared_after_a_site_that_brought_only_some_fingerprints(run):
+    same, other = half_frozen(), half_frozen()
+    for model in (same, other):
+        model.register_buffer("table", torch.ones(3), persistent=False)
+    for local in (["0", "table"], ["0"], []):
+        own = copy.deepcopy(same)
+        loop = Climber(run, own, torch.optim.SGD(own[1].parameters(), RATE), local=local)
+        loop.climb(2)
+        loop.site.leave(PATIENCE_S)
+    with pytest.raises(headwater.RefusedError, match="differs from the run's"):
+        join(run, other).climb(2)
+
+
 @pytest.mark.parametrize("local_first", [False, True])
 def test_sites_with_weight_decay_need_not_all_keep_a_frozen_tensor_local(run, local_first):
     model = half_frozen()
