@@ -35,7 +35,8 @@ class OneLineSink final : public spdlog::sinks::sink {
   }
 
  private:
-  spdlog::sinks::stderr_color_sink_st stderr_;
+  // The pattern is set while the writer may be at an earlier line.
+  spdlog::sinks::stderr_color_sink_mt stderr_;
 };
 
 // Never destroyed, as that would wait for a thread that may hang in its write.

@@ -7,6 +7,7 @@ import resource
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import numpy as np
@@ -123,6 +124,16 @@ def test_first_weights_that_the_cluster_file_does_not_name_start_no_run(tmp_path
     assert [file.name for file in (tmp_path / "out").iterdir()] == ["model.safetensors"]
     assert "a" not in load_file(tmp_path / "out/model.safetensors")
     assert f"{FIRST} is not used" in hubs.log("north")
+
+
+def test_a_hub_that_warns_of_unused_first_weights_does_not_crash(tmp_path):
+    """About one start in 200 did. Each of these ends at once, as its disk is a file."""
+    run, file = tmp_path / "run", tmp_path / "run" / FIRST
+    output("init", run, "--region=north")
+    file.touch()
+    words = ["serve", run, "--region=north", "--data", file / "data", "--runtime", file / "run"]
+    with ThreadPoolExecutor(12) as pool:
+        assert set(pool.map(lambda _: call(*words).returncode, range(1000))) == {1}
 
 
 @pytest.mark.parametrize("again", [False, True], ids=["other-init", "format-again"])
