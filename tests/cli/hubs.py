@@ -54,8 +54,11 @@ class Hubs:
         self.kill(*self.processes)
 
     def start(self, name, *command):
+        # In the tests' own group, a paused one would go on when the shell that started them ends.
         with open(self.root / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen(map(str, command), stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(
+                map(str, command), stdout=log, stderr=log, process_group=0
+            )
         return self.processes[name]
 
     def stop(self, name):

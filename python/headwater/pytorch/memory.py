@@ -41,6 +41,9 @@ class Slot:
         if self._is_apart():
             self.holding.write(self.kept)
 
+    def put_back(self) -> None:
+        self.push()
+
     def _is_apart(self) -> bool:
         if self.loan:
             if self.loan.is_of(self.holding.tensor.found):
@@ -55,15 +58,31 @@ class DiscreteSlot(Slot):
     Once the loop has changed one, it is the loop's own, and no merge writes to it.
     """
 
-    _is_own = False
+    def __init__(self, holding: Holding, is_on_device: bool) -> None:
+        super().__init__(holding, is_on_device)
+        self._is_own = False
+        self._seen = self.kept.clone()  # The loop's values, where `kept` may have others' too.
 
     def pull(self) -> None:
-        self._is_own = self._is_own or not torch.equal(self.holding.read(), self.kept)
-        super().pull()
+        live = self.holding.read()
+        is_written = _comparable(live) != _comparable(self._seen)
+        if is_written.any():
+            self._is_own = True
+            _comparable(self.kept)[is_written] = _comparable(live)[is_written]
+            self._seen.copy_(live)
 
     def push(self) -> None:
         if not self._is_own:
+            self._seen.copy_(self.kept)
             super().push()
+
+    def put_back(self) -> None:
+        self.holding.write(self._seen)
+
+
+def _comparable(values: torch.Tensor) -> torch.Tensor:
+    """Torch has few operations on fp8, and its NaN would differ from itself."""
+    return values.view(torch.uint8) if values.is_floating_point() else values
 
 
 class Memory:
@@ -153,5 +172,12 @@ class Memory:
     def push(self) -> None:
         for slot in self.slots:
             slot.push()
+        if self.on_device:
+            self.on_device.push()
+
+    def put_back(self) -> None:
+        """Undoes all that the loop has written since the last pull."""
+        for slot in self.slots:
+            slot.put_back()
         if self.on_device:
             self.on_device.push()

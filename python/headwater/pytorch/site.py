@@ -319,7 +319,7 @@ class TorchSite(Site):
         self._unreported.clear()
         self._decay.clear()
         self._release(was_load=True)
-        self._memory.push()
+        self._memory.put_back()
         self._spread()
 
     def _release(self, was_load: bool, is_leaving: bool = False) -> None:

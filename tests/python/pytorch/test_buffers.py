@@ -1,10 +1,13 @@
 """Buffers stay valid at the sites and in exports."""
 
+import copy
+
 import headwater
 import pytest
 import torch
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, exported, make_model
+from safetensors import safe_open
 from torch import nn
 from torch.ao import quantization
 
@@ -178,6 +181,33 @@ def test_a_position_that_goes_round_is_exported_as_its_only_site_left_it(run):
     loop.climb(11, after=lambda: loop.model.position.add_(8).remainder_(64))
     loop.climb(1)
     assert loop.finish()["position"] == loop.model.position == 24
+
+
+@pytest.mark.parametrize("dtype", [torch.int64, torch.bool, torch.float8_e5m2])
+def test_a_site_that_once_wrote_a_table_does_not_erase_later_writes_of_others(run, dtype):
+    first, second = (Climber(run, holding(seen=torch.zeros(3).to(dtype))) for _ in range(2))
+    for index, loop in enumerate((first, second)):
+        loop.model.seen[index] = 1
+        loop.climb(2)
+    second.finish()
+    version = first.site.version.number
+    step_until(lambda: first.site.version.number > version + 3, lambda: first.climb(1))
+    first.finish()
+    with safe_open(run.export(), "pt") as model:
+        assert model.get_tensor("seen").float().tolist() == [1, 1, 0]
+
+
+def test_a_load_never_rewinds_a_count_that_the_loop_keeps(run):
+    loop = Climber(run, holding(count=torch.tensor(0)))
+    saved = copy.deepcopy(loop.model.state_dict())
+    step_until(
+        lambda: loop.site.version.number > 2 and loop.model.count > 20,
+        lambda: (loop.model.count.add_(1), loop.climb(1)),
+    )
+    count = loop.model.count.item()
+    loop.model.load_state_dict(saved)
+    loop.climb(3)
+    assert loop.finish()["count"] == loop.model.count == count
 
 
 @pytest.mark.parametrize("first", [0, 2**24 + 1])
