@@ -6,7 +6,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
 - [One bad handshake ended a running site](bad-handshake-ends-site.md)
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
-- [The adaptive beat slowed at a constant learning rate (open)](beat-slows-at-a-constant-rate.md)
+- [The adaptive beat slowed at a constant learning rate](beat-slows-at-a-constant-rate.md)
 - [With bf16 parameters, weight decay made the weights grow](bf16-decay-grows-weights.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
 - [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
@@ -33,13 +33,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The export of a long run holds little of its last steps (open)](drained-export-lacks-last-work.md)
 - [A removed region came back with an older cluster file](dropped-region-table.md)
 - [One site's credential could make a stripe hold 8 GiB](early-chunks-fill-a-stripe.md)
+- [A hub that warned as it started could crash](early-warning-crashes-hub.md)
 - [A data folder that was emptied under a running hub was never refilled](emptied-disk-never-refills.md)
 - [An empty disk cleared an old one of doubt](empty-disk-vouches-for-old.md)
 - [A program that trained in a daemon thread crashed at its end](exit-beside-daemon-thread.md)
-- [A program crashed at its exit while another thread's `Join` dialed](exit-crashes-while-join-waits.md)
+- [A program crashed at its exit while another thread's `Join` dialed (partly open)](exit-crashes-while-join-waits.md)
 - [`sys.exit` in the middle of a step hands that half in (partly open)](exit-hands-in-half-a-step.md)
 - [`export --version` failed for a version that a command had just named](export-asks-a-hub-that-is-behind.md)
-- [An export used another region's hub, outside the WAN budget](export-crosses-the-wan-unbudgeted.md)
+- [An export used another region's hub, outside the WAN budget (partly open)](export-crosses-the-wan-unbudgeted.md)
 - [`export --parts` destroyed the earlier model, and saved no memory on frozen ones](export-in-parts.md)
 - [An export into another run's folder kept that run's configuration](export-keeps-other-configuration.md)
 - [Exports silently lacked frozen tensors](export-lacks-frozen-tensors.md)
@@ -53,13 +54,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
 - [The last work was dropped if one rank took a minute to save](first-rank-ends-late.md)
 - [A region's first site capped all other regions for a version](first-step-caps-other-regions.md)
+- [A float64 buffer of several writers leaves the values that they gave it](float64-buffer-leaves-its-values.md)
 - [`ledger` and `members` answered from a cut-off hub without a word](follow-sticks-to-cut-off-hub.md)
 - [A forked child never left the `with` block](forked-child-hangs.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
-- [Guessing loads at NumPy and C++ sites lost honest work](guessed-loads.md)
-- [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
+- [Guessing loads at NumPy and C++ sites lost honest work (partly open)](guessed-loads.md)
+- [An optimizer that only measures from its first weights was refused (partly open)](harmless-copies-are-refused.md)
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
 - [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
@@ -76,16 +78,18 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An integer buffer that jumped up and down was exported stale](jumping-integer-is-exported-stale.md)
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
-- [The rounding of a leaving site's last update is never sent (open)](last-rounding-is-not-sent.md)
+- [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
+- [A frozen tensor that the first late fingerprints lack is never compared](late-frozen-tensor-is-never-compared.md)
 - [An export held another model's frozen tensors](late-init-from.md)
 - [Applied deltas of a small or late region were missing from the model](late-region-work-is-off.md)
-- [No versions came while the only working region was three hops from the leader](leader-too-far-from-work.md)
+- [No versions came while the only working region was three hops from the leader (partly open)](leader-too-far-from-work.md)
 - [`leave` confirmed steps that it had thrown away](leave-confirms-dropped-work.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
 - [A load of a few rows went out as work](load-of-few-rows.md)
+- [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
 - [With little noise and long versions, the export is worse than one site's model (open)](long-versions-end-worse.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)
@@ -97,11 +101,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
 - [SGD with momentum diverges at rates that one site bears (open)](momentum-rings-at-high-rates.md)
 - [A run from a narrow export refused a site that had loaded it](narrow-export-refuses-its-own-weights.md)
+- [A site that joins just after a run's first work learns the unit late (open)](new-site-learns-unit-late.md)
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
 - [An old drain came back by itself](old-drain-returns.md)
 - [An earlier `unpin` undid a confirmed pin](old-unpin-comes-back.md)
+- [A site that once changed an integer buffer erased the others' later writes](old-write-erases-newer.md)
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
 - [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
@@ -109,6 +115,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
+- [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
 - [Replacing disks one at a time lost pinned versions](pin-lost-as-disks-are-replaced.md)
@@ -135,6 +142,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Repeating a `restore` let go of the version that undid it](repeated-restore-loses-undo.md)
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
+- [What a delta leaves takes the share of the next (open)](rest-takes-the-next-share.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
 - [A start of the head left its workers' stamp too far behind](restart-outruns-witness.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
@@ -158,11 +166,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
 - [A loss that was a DTensor ended the step](sharded-loss.md)
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
+- [A short outage counts as ordinary late work (open)](short-outage-is-late-work.md)
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)
-- [Sites accepted a revoked hub](sites-accept-a-revoked-hub.md)
+- [Sites accepted a revoked hub (partly open)](sites-accept-a-revoked-hub.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
 - [With sparse updates, a sketch kept a hub on an equal link from catching up](sketch-starves-catch-up.md)
-- [A step that `GradScaler` skipped was counted](skipped-step-is-counted.md)
+- [A step that `GradScaler` skipped was counted (partly open)](skipped-step-is-counted.md)
 - [With slow disks no leader was elected](slow-disk-elects-no-leader.md)
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
@@ -184,7 +193,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site in a checkpoint hid a load into a new run](stateful-site-wipes-first-load.md)
 - [`status` blamed the link for an expired credential](status-blames-link-for-credential.md)
 - [`status` showed a change as in force that wasn't](status-misses-a-machines-file.md)
-- [The run counts more steps than its sites made (open)](steps-are-overcounted.md)
+- [The run counted more steps than its sites made](steps-are-overcounted.md)
+- [A hub that stopped cleanly dropped what its codecs held back](stop-drops-residuals.md)
 - [Each clean stop of a hub lost a slow site's update](stop-drops-slow-sites-work.md)
 - [A run that stopped left a hub's closing delta unjudged](stop-leaves-a-closing-delta.md)
 - [A clean stop lost receipted work when versions were slow](stop-outlasted-by-slow-versions.md)
@@ -214,10 +224,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
-- [An upgraded run's export said that it lacked tensors which no file needs](upgraded-export-warns-of-buffers.md)
+- [An upgraded run's export said that it lacked tensors which no file needs (partly open)](upgraded-export-warns-of-buffers.md)
 - [A run from the first release never compared frozen weights](upgraded-run-admits-other-frozen.md)
 - [`verify --export` saved an earlier run's model](verify-mixes-runs.md)
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
+- [`verify` passes a disk from which a whole file was deleted (open)](verify-passes-deleted-file.md)
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
@@ -225,4 +236,5 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
+- [A restart in a run's first rounds may be told that the run is new (open)](young-run-looks-new.md)
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)
