@@ -11,4 +11,4 @@ So we timed the main job against commit 7ea7546, which has none of them. The two
 | 7ea7546, on another machine | 121.7, 111.6, 111.6 | 0.924, 0.962, 0.974 |
 | e22e705, also with the second frame, the copies and the rule for outages | 114.6, 110.8, 112.0 | 0.954, 0.967, 0.975 |
 
-The host kept the run of 121.7 s waiting for its cores. The differences are within the spread of either commit. Later commits were not timed, and nor was a run with faults.
+The host kept the run of 121.7 s waiting for its cores. The differences are within the spread of either commit. No run with faults was timed.
