@@ -10,5 +10,7 @@ So we timed the main job against commit 7ea7546, which has none of them. The two
 | 5a3ce0a, with the arithmetic of format 3 | 109.0, 109.3, 113.0 | 0.968, 0.967, 0.970 |
 | 7ea7546, on another machine | 121.7, 111.6, 111.6 | 0.924, 0.962, 0.974 |
 | e22e705, also with the second frame, the copies and the rule for outages | 114.6, 110.8, 112.0 | 0.954, 0.967, 0.975 |
+| 7ea7546, on a third machine | 108.2, 108.2, 109.0 | 0.981, 0.979, 0.982 |
+| ee0b834, with all of them | 113.0, 108.6, 114.8 | 0.960, 0.978, 0.967 |
 
-The host kept the run of 121.7 s waiting for its cores. The differences are within the spread of either commit. No run with faults was timed.
+The host kept the run of 121.7 s waiting for its cores. The first two comparisons show no difference. In the last, the fixes cost 4% by the median, for a cause that wasn't traced. No run with faults was timed.

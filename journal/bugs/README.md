@@ -202,6 +202,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Stopping a hub's stripes one by one waited 60 s for each](stripes-stop-one-by-one.md)
 - [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
 - [A tensor's name could write a line into a hub's log](tensor-name-forges-log-line.md)
+- [A test of poisoned updates crashed now and then](test-reads-an-empty-list.md)
 - [Very thin budgets were overspent](thin-budgets-are-overspent.md)
 - [One thin hub that doesn't vote filled every replica's disk](thin-follower-fills-disks.md)
 - [A thin hub was used as a relay, and throttled the run](thin-hub-becomes-relay.md)

@@ -13,3 +13,6 @@ returning machine outranks the spare, and the hub starts again without handing i
 **Test.** `Restarts.WithSparesAHubGivesNoReceiptsUntilItHasFetchedItsStripes`.
 
 **Cost.** Receipts come only after the fetch. Updates from before a worker's return are still not applied, but none was confirmed.
+
+**Open again.** On commit ee0b834 the finder's script lost 30 to 45 receipted updates in 3 of 4 runs, now as `refused_stale`, with the worker 20 s late. It had passed one run on d026e2a.
+The cause wasn't traced, no fix was tried, and no test shows it.

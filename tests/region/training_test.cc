@@ -114,8 +114,7 @@ TEST_P(Training, PoisonReachesNoModelAndItsSiteRecovers) {
     ASSERT_TRUE(Eventually([&] {
       sound.Step();
       broken.Step();
-      const auto receipts = broken.record().receipts;
-      return FirstRefusal(broken) && receipts.back().delta && broken.Holds(1);
+      return FirstRefusal(broken) && broken.record().receipts.back().delta && broken.Holds(1);
     }));
     EXPECT_THAT(FirstRefusal(broken)->refusal, HasSubstr(std::isnan(poison) ? "finite" : "huge"));
     EXPECT_FALSE(FirstRefusal(sound));
