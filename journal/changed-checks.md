@@ -99,7 +99,7 @@ A reader who wrote none of them read every changed assertion since 7ea7546. [Old
 | The simulator's discount after an outage | Long work that missed the end may have either of two exact discounts, since the checker doesn't judge what is long. It never counts for more than before. Only `Weighing` requires the smaller one |
 | Loads at NumPy and C++ sites | Their tests went with [the two ways to find them](bugs/guessed-loads.md), neither released. One case stays, and is expected to fail. Likewise for unreported decay, a few rows loaded through `.data`, and `sys.exit(1)` in mid-step |
 | A linear search for the rate is named in a warning, not an error | The error could end an honest warm-up. That the search moves the run is still shown by a test that is expected to fail |
-| `test_a_load_of_a_few_rows_never_moves_the_run` restarts with its state | Without one it failed once, with a false error. That is [a bug](bugs/young-run-looks-new.md), and has its own test |
+| `test_a_load_of_a_few_rows_never_moves_the_run` restarts with its state | Without one it failed once, with a false error. That was [a bug](bugs/young-run-looks-new.md), and since its fix the test has no state again |
 | `Stops.AHubWhoseMajorityNeedsAVeryThinLink...` has 900 s, not 60 | It never passed, since the link needs longer. `serve` now waits for as long as data moves. It still requires all work to be judged |
 | `Weighing.WorkThatItsRegionRebasedEndsNoOutage` is gone | The head now decides that, and `LongWork.*` tests only its choice of base. No test has the whole path. The script that showed the bug still passes |
 | `OpenDeltaTest.AFarLargerUpdateIsLimited...` sets the weights' size | Of two members, the larger is now limited only on further evidence. The manual says so |

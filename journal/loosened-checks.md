@@ -15,7 +15,7 @@ Up to 98bbdac, some checks gave way when they failed, and each then hid a bug. T
 | Swapped payloads were tested without history, and the mutant `trust-any-checkpoint` was deleted | Both restored. `hub_test` has to catch the mutant |
 | The lab's P5 allows T + 1 s, and sites to join anew at a restore | Unchanged. The 1 s is for a round's model to reach a site, and has been there from the start. The audit has T exactly. Joining anew is how a restore works |
 | A signal's handler need not return from `leave` | Restored |
-| A new site need not know the run's unit | Not restored. The strict form failed 6 times of 12. A site may join from a copy that is a few rounds old, so just after a run's first work it [learns the unit that much later](bugs/new-site-learns-unit-late.md) |
+| A new site need not know the run's unit | Restored, since a join [begins at no model from before the unit](bugs/new-site-learns-unit-late.md) |
 | Chaos seeds that failed under load were rerun, and most of those with damage or uneven links never ran | Not made up for |
 
 Ten mutants that guard these and the later checks were run, and each was caught: `combine-a-piece-twice`, `buffers-ignore-shares`, `a-discount-is-only-claimed`,

@@ -44,7 +44,7 @@ def test_a_site_with_another_unit_is_stopped_before_it_sends_anything(any_run, o
     first = Walker(any_run, 1)
     train([first], 1)
     other = Walker(any_run, 2, **options)
-    step_until(lambda: other.site.progress.unit == "tokens")
+    assert other.site.progress.unit == "tokens"
     with pytest.raises(headwater.RefusedError, match=f"in {own}, but the run's unit is tokens"):
         other.step()
     other.site.leave(PATIENCE_S)

@@ -65,7 +65,7 @@ TEST(ModelFeed, JoinsAreLimitedBySitesAndNotByRanks) {
 }
 
 // The copy that the first site got is still there when a version brings the unit.
-TEST(ModelFeed, KnownBugASiteThatJoinsJustAfterTheFirstWorkGetsTheRunsUnit) {
+TEST(ModelFeed, ASiteThatJoinsJustAfterTheFirstWorkGetsTheRunsUnit) {
   ModelFeed feed;
   const auto unit_at_join = [&feed](ConnectionId connection) {
     feed.Subscribe(connection, {});
@@ -83,6 +83,17 @@ TEST(ModelFeed, KnownBugASiteThatJoinsJustAfterTheFirstWorkGetsTheRunsUnit) {
   feed.Publish({.label = {{.number = 1}, kNonce, 2, {.unit = Unit::kTokens}}, .difference = true},
                {});
   EXPECT_EQ(unit_at_join(2), Unit::kTokens);
+}
+
+TEST(ModelFeed, ASiteWithTheFirstWeightsIsNotToldThatARunWhichHasBegunIsNew) {
+  const Digest first{1, 2};
+  ModelFeed feed;
+  feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}, .digest = first}, {});
+  feed.Publish({.label = {{.number = 1}, kNonce, 2}, .difference = true}, {});
+  feed.Subscribe(1, {.weights = first});
+  ASSERT_TRUE(feed.Advance().copy);
+  feed.Copied(2);
+  EXPECT_EQ(feed.Advance().transfers.at(0).header.label().version().number(), 1);
 }
 
 // One rank joins a model of 16 portions, and a round passes for each that it gets.

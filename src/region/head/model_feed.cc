@@ -64,6 +64,7 @@ void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
   if (hello.newest_seen) follower.least_version = hello.newest_seen->number;
   if (!hello.held) {
     follower.own_weights = hello.weights;
+    follower.least_version = std::max(follower.least_version, OldestVersionToBeginAt());
   } else if (hello.held->hub_nonce == newest().label.hub_nonce && hello.held->round <= round()) {
     follower.round = hello.held->round;
   } else {
@@ -75,6 +76,14 @@ void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
     follower.portions = hello.held_portions;
     follower.portions_round = cut->round;
   }
+}
+
+// A new site learns from its first model whether the run has begun, and which unit it has.
+std::uint64_t ModelFeed::OldestVersionToBeginAt() const {
+  const auto stage = [](const Published& model) {
+    return std::pair(model.label.version.number > 0, model.label.progress.unit);
+  };
+  return std::ranges::find(recent_, stage(newest()), stage)->label.version.number;
 }
 
 void ModelFeed::Sent(ConnectionId connection) {

@@ -99,6 +99,7 @@ class ModelFeed {
   static bool Holds(const Follower& follower, const Published& model);
   [[nodiscard]] const Published& newest() const { return recent_.back(); }
   [[nodiscard]] const Published* Find(std::uint64_t round) const;
+  [[nodiscard]] std::uint64_t OldestVersionToBeginAt() const;
   [[nodiscard]] bool CanCopy() const;
   void BeginCopy(Portions awaited, bool all_awaited);
   // Empty if it needs a copy that isn't there, or must wait its turn for one.

@@ -81,8 +81,7 @@ def test_a_load_of_a_few_rows_never_moves_the_run(run, when):
     train_one_row(loop, 40)
     if when != "later":
         loop.finish()
-        # With no state, a site that has version 0's weights may begin there while the run is young.
-        loop = Climber(run, nn.ParameterDict(table()), state=loop.site.state_dict())
+        loop = Climber(run, nn.ParameterDict(table()))
     if when == "restart in place":  # As torch.distributed.checkpoint does it.
         loop.model["w"].data.copy_(table(30 * RATE)["w"])
     loop.model.load_state_dict(table(30 * RATE))

@@ -510,7 +510,6 @@ def test_a_mask_that_follows_every_step_leaves_exact_zeros_in_the_export(tmp_pat
         assert not loop.finish()["w"][~mask].any()
 
 
-@pytest.mark.xfail(reason="now and then a join in a run's first rounds gets version 0")
 def test_a_restart_without_state_may_load_right_after_the_runs_first_version(run):
     first = Climber(run)
     first.climb(2)
