@@ -247,8 +247,8 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
   if (manifest.has_model()) {
     layout_ = std::make_shared<const Layout>(*Layout::Of(FromProto(manifest.model())));
     constants_ = ConstantsOf(layout_->tensors());
-  } else if (layout_ && constants_.empty()) {
-    constants_ = ConstantsOf(FromProto(manifest.constants()));
+  } else if (manifest.has_constants() && TakesConstants()) {
+    std::ranges::move(ConstantsOf(FromProto(manifest.constants())), std::back_inserter(constants_));
   }
 }
 

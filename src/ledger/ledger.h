@@ -96,8 +96,11 @@ class Ledger {
   // The newest version's number, and the model's layout. Empty before version 0.
   [[nodiscard]] std::optional<VersionNumber> version() const;
   [[nodiscard]] std::shared_ptr<const Layout> layout() const;
-  // The tensors with fingerprints: version 0's, or else the first that a later manifest brought.
+  // The tensors with fingerprints: version 0's, or else all that later manifests brought.
   [[nodiscard]] const std::vector<TensorSpec>& constants() const { return constants_; }
+  [[nodiscard]] bool TakesConstants() const {
+    return layout_ && layout_->tensors().back().fingerprint.empty();
+  }
   // The layout's tensors, with every float parameter as fp32 once a site has more such than the
   // first had. Requires version 0.
   [[nodiscard]] std::vector<TensorSpec> TensorsToExport() const;

@@ -51,6 +51,14 @@ bool IsOfFloats(const std::vector<double>& fingerprint) {
   return fingerprint.size() == 5 && std::ranges::count(kPrecisions, fingerprint[0]) == 1;
 }
 
+bool Agree(const std::vector<double>& found, const std::vector<double>& runs, double tolerance) {
+  if (found.size() < 2 || found.size() != runs.size()) return found == runs;
+  const double rounding = found[0] == runs[0] ? 0 : std::max(found[0], runs[0]);
+  const double limit = std::max(tolerance, rounding) * std::abs(found[1]);
+  return std::equal(found.begin() + 1, found.end(), runs.begin() + 1,
+                    [limit](double left, double right) { return std::abs(left - right) <= limit; });
+}
+
 Fingerprinter::Fingerprinter(std::uint64_t row_values, double precision)
     : precision_(precision), across_(row_values) {
   for (std::size_t column = 0; column < row_values; ++column) across_[column] = WavesAt(column);

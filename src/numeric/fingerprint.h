@@ -15,6 +15,10 @@ namespace headwater {
 double PrecisionOf(DType dtype);
 // Whether it was taken of fp32, bf16 or fp16.
 bool IsOfFloats(const std::vector<double>& fingerprint);
+// The tolerance is a share of the tensor's norm. The default is that of the Python package's
+// `_agree`.
+bool Agree(const std::vector<double>& found, const std::vector<double>& runs,
+           double tolerance = 1e-5);
 
 // A row is all that has one index of the first dimension.
 class Fingerprinter {

@@ -93,8 +93,8 @@ class RegionalTier {
   [[nodiscard]] virtual std::vector<Version> Unvouched() const { return {}; }
   virtual void Vouch(const Version& /*version*/, bool /*ours*/) {}
 
-  // As Ledger::constants: before the first Adopted, and again if they change. While there are none,
-  // a new site that has some waits, and the region offers them to the ledger.
+  // As Ledger::constants: before the first Adopted, and again if they change. If version 0 has
+  // none, a new site waits while they lack some of its own, and those are offered.
   virtual void SetConstants(const std::vector<TensorSpec>& /*constants*/) {}
   [[nodiscard]] virtual std::vector<TensorSpec> OfferedConstants() const { return {}; }
 

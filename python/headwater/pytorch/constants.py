@@ -91,7 +91,7 @@ class Constants:
             native.add_constant(name, taken, frozen.get(name, []), name in frozen)
 
     def meet(self, runs: dict[str, Fingerprint]) -> None:
-        """`runs` are those of the first site that had any."""
+        """`runs` are version 0's, or else the first that the run got for each of ours."""
         self._runs = runs
         for name in sorted(runs.keys() ^ self.own.keys()) if runs else ():
             if not self._inventory.is_local(name):

@@ -20,9 +20,8 @@ namespace {
 using Entry = SavedModel::Entry;
 using Fingerprint = std::vector<double>;
 
-// Shares of a tensor's norm. Sites accept each other within the first. The second leaves room only
-// for the order of a sum, since the norms of two layers can be very much alike.
-constexpr double kAlike = 1e-5;
+// This tolerance leaves room only for the order of a sum, since the norms of two layers can be very
+// much alike.
 constexpr double kSame = 1e-9;
 
 // Of one of the two types of 8 bits. Only the one with 5 bits of exponent has infinities.
@@ -61,14 +60,6 @@ void ToNumbers(DType dtype, const Bytes& stored, std::span<float> values) {
       return FromFloat8(static_cast<std::uint8_t>(bits), dtype == kFloat8E4M3 ? 4 : 5);
     });
   }
-}
-
-// As `_agree` of the Python package, if `tolerance` is kAlike.
-bool Agree(const Fingerprint& found, const Fingerprint& runs, double tolerance) {
-  const double rounding = found[0] == runs[0] ? 0 : std::max(found[0], runs[0]);
-  const double limit = std::max(tolerance, rounding) * found[1];
-  return std::equal(found.begin() + 1, found.end(), runs.begin() + 1, runs.end(),
-                    [limit](double left, double right) { return std::abs(left - right) <= limit; });
 }
 
 // The type in which sites would hold the entry, if it can be the tensor at all. Masks and packed
@@ -126,7 +117,7 @@ Result<const Entry*> Vet(const SavedModel& saved, const Entry& entry, const Tens
   if (!entry.dtype || !HeldAs(entry, tensor)) return nullptr;
   const Result<Fingerprint> found = FingerprintOf(saved, entry, *entry.dtype);
   HW_TRY(found);
-  if (Agree(*found, tensor.fingerprint, kAlike)) return &entry;
+  if (Agree(*found, tensor.fingerprint)) return &entry;
   if (!entry.holds_weights()) return nullptr;
   return Error{ErrorCode::kRefused,
                fmt::format("{} is not this run's model: its tensor {:?} differs from the one that "

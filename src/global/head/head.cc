@@ -366,7 +366,7 @@ proto::Report Head::MakeReport() {
   // It can't catch up, so no closing version may wait for it.
   if (reports_.disk_failing()) report.clear_unclosed();
   history_.Describe(report);
-  claims_.Describe(report);
+  claims_.Describe(config_, report);
   // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
   if (has_spares_ && config_.regions[self_].replica && !agreement_.voting())
     report.clear_wants_incarnation();

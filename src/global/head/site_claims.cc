@@ -1,8 +1,15 @@
 #include "global/head/site_claims.h"
 
+#include <algorithm>
+
 #include "base/convert.h"
 
 namespace headwater {
+namespace {
+
+constexpr double kOfferS = 0.1;
+
+}  // namespace
 
 bool SiteClaims::Advance() {
   if (const Ledger& ledger = agreement_.ledger();
@@ -22,10 +29,22 @@ bool SiteClaims::Advance() {
   return stranger;
 }
 
-void SiteClaims::Describe(proto::Report& report) const {
-  if (constants_told_ != 0) return;
+// Reports repeat, and a manifest goes to every hub ahead of the heartbeats. So a large offer goes
+// in parts that even the thinnest link carries at once.
+void SiteClaims::Describe(const ClusterConfig& config, proto::Report& report) const {
   const std::vector<TensorSpec> offered = region_.OfferedConstants();
-  if (!offered.empty()) *report.mutable_constants() = ToProto(offered);
+  if (offered.empty()) return;
+  double bytes_per_s = report.bytes_per_s();
+  for (const RegionConfig& region : config.regions) {
+    if (!region.removed) bytes_per_s = std::min(bytes_per_s, region.budget_mbit_s * 1e6 / 8);
+  }
+  double room = bytes_per_s * kOfferS / static_cast<double>(config.regions.size());
+  for (const TensorSpec& tensor : offered) {
+    const proto::ModelSpec one = ToProto(std::vector{tensor});
+    report.mutable_constants()->MergeFrom(one);
+    room -= static_cast<double>(one.ByteSizeLong());
+    if (room <= 0) return;
+  }
 }
 
 std::optional<bool> SiteClaims::Judge(const Version& version) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agreement/agreement.h"
+#include "config/config.h"
 #include "global/head/lockstep.h"
 #include "proto/global.pb.h"
 #include "region/regional_tier.h"
@@ -18,7 +19,7 @@ class SiteClaims {
 
   // Returns whether it has found one of another history.
   bool Advance();
-  void Describe(proto::Report& report) const;
+  void Describe(const ClusterConfig& config, proto::Report& report) const;
 
  private:
   // Empty while it can't tell yet.

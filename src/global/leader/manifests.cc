@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "base/convert.h"
 #include "base/median.h"
@@ -105,9 +106,13 @@ void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger
 }
 
 void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest) {
-  if (!ledger.version() || !ledger.constants().empty()) return;
   const std::vector<TensorSpec> offered = ConstantsOf(FromProto(report.constants()));
-  if (!offered.empty()) *manifest.mutable_constants() = ToProto(offered);
+  if (offered.empty() || !ledger.TakesConstants()) return;
+  std::set<std::string_view> names;
+  for (const TensorSpec& tensor : offered) names.insert(tensor.name);
+  const auto is_offered = [&](const TensorSpec& tensor) { return names.contains(tensor.name); };
+  if (std::ranges::any_of(ledger.constants(), is_offered)) return;
+  *manifest.mutable_constants() = ToProto(offered);
 }
 
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest) {

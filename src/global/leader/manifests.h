@@ -24,7 +24,8 @@ void AddRefusals(RegionId region, const proto::Report& report, const Ledger& led
 void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger,
               proto::Manifest& manifest);
 
-// Gives a run that has no fingerprints those that the report offers.
+// Gives a run whose version 0 has no fingerprints those that the report offers. If the ledger has
+// one of their names, it takes none: the site must first be compared with that one.
 void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
 
 // Grants the next incarnation to no process, unless that was done. Every delta of the region then

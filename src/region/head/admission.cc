@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/try.h"
+#include "numeric/fingerprint.h"
 
 namespace headwater::regional {
 namespace {
@@ -36,7 +37,7 @@ bool Admission::KeepsLayout(const Applicant& rank) const {
   return !rank.held && HasConstants(*rank.layout) && run_layout_ && !HasConstants(*run_layout_);
 }
 
-// Constants that came after version 0 are one site's, and don't say which the model must have.
+// Constants that came after version 0 are some sites', and don't say which the model must have.
 std::vector<TensorSpec> Admission::ConstantsFor(const Applicant& rank) const {
   const Layout& run = run_layout_ ? *run_layout_ : *layout_;
   if (HasConstants(run) || !constants_) return ConstantsOf(run.tensors());
@@ -45,6 +46,28 @@ std::vector<TensorSpec> Admission::ConstantsFor(const Applicant& rank) const {
     if (const auto late = constants_->find(own.name); late != constants_->end()) own = late->second;
   }
   return constants;
+}
+
+std::vector<TensorSpec> Admission::Unrecorded(const Applicant& rank) const {
+  if (!constants_ || !KeepsLayout(rank)) return {};
+  std::vector<TensorSpec> constants = ConstantsOf(rank.layout->tensors());
+  std::erase_if(constants,
+                [this](const TensorSpec& own) { return constants_->contains(own.name); });
+  return constants;
+}
+
+// The run would otherwise get a mixture of two models' fingerprints, which no site has.
+Admission::Decision Admission::DecideOffer(const Applicant& rank) const {
+  const std::map<std::string, TensorSpec>& known = constants_.value();
+  for (const TensorSpec& own : ConstantsOf(rank.layout->tensors())) {
+    const auto runs = known.find(own.name);
+    if (runs == known.end() || Agree(own.fingerprint, runs->second.fingerprint)) continue;
+    return {Decision::Kind::kRefuse,
+            fmt::format("the frozen tensor {0:?} differs from the run's; load the run's weights "
+                        "before joining, or pass local=[{0:?}]",
+                        own.name)};
+  }
+  return {Decision::Kind::kOffer, "the ledger to record the run's frozen weights"};
 }
 
 void Admission::SetConstants(const std::vector<TensorSpec>& constants) {
@@ -116,10 +139,7 @@ Admission::Decision Admission::Decide(const SiteEntry& site) const {
                                            !vouched_.contains({seen->number, seen->digest})))) {
     return {kWait, fmt::format("version {}, which it has seen before", seen->number)};
   }
-  if (constants_ && constants_->empty() && KeepsLayout(site.first())) {
-    return {kOffer, "the ledger to record the run's frozen weights"};
-  }
-  return {};
+  return Unrecorded(site.first()).empty() ? Decision() : DecideOffer(site.first());
 }
 
 std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, Instant now) {

@@ -61,8 +61,11 @@ class Admission {
   [[nodiscard]] bool KeepsLayout(const Applicant& rank) const;
   // What it is to compare its own with. Requires layout().
   [[nodiscard]] std::vector<TensorSpec> ConstantsFor(const Applicant& rank) const;
+  // Those of its own that the ledger must take before it trains.
+  [[nodiscard]] std::vector<TensorSpec> Unrecorded(const Applicant& rank) const;
 
  private:
+  [[nodiscard]] Decision DecideOffer(const Applicant& rank) const;
   // Whether the region has another version of that number.
   [[nodiscard]] bool Contradicts(const Version& seen) const;
 

@@ -214,7 +214,7 @@ void Membership::Review() {
     if (site.admitted || asked(id)) continue;
     Admission::Decision decision = admission_.Decide(site);
     if (decision.kind == Admission::Decision::Kind::kOffer && offered_.empty()) {
-      offered_ = ConstantsOf(site.first().layout->tensors());
+      offered_ = admission_.Unrecorded(site.first());
     }
     if (decision.kind == Admission::Decision::Kind::kAdmit) {
       Admit(site);

@@ -1,6 +1,7 @@
 """An export has the run's frozen tensors, or names them."""
 
 import copy
+import json
 import re
 import shutil
 import subprocess
@@ -8,7 +9,7 @@ import subprocess
 import headwater
 import pytest
 import torch
-from local_run import HEADWATER, PATIENCE_S, LocalRun, output_of
+from local_run import HEADWATER, PATIENCE_S, LocalRun, headwater_command, output_of
 from loops import RATE, Climber
 from safetensors.torch import load_file, load_model, save_file, save_model
 from torch import nn
@@ -208,7 +209,6 @@ def test_a_visitor_with_frozen_tensors_does_not_lock_out_a_model_that_has_none(r
         join(run, model).climb(2)
 
 
-@pytest.mark.xfail(reason="the ledger takes late fingerprints only once", strict=True)
 def test_frozen_weights_are_compared_after_a_site_that_brought_only_some_fingerprints(run):
     same, other = half_frozen(), half_frozen()
     for model in (same, other):
@@ -220,6 +220,33 @@ def test_frozen_weights_are_compared_after_a_site_that_brought_only_some_fingerp
         loop.site.leave(PATIENCE_S)
     with pytest.raises(headwater.RefusedError, match="differs from the run's"):
         join(run, other).climb(2)
+
+
+def test_a_site_with_other_frozen_weights_sets_none_of_those_that_the_run_lacks(run):
+    same, other = half_frozen(), half_frozen()
+    for local in (["0"], ["0.bias"]):
+        join(run, copy.deepcopy(same), local=local).site.leave(PATIENCE_S)
+    with pytest.raises(headwater.RefusedError, match="differs from the run's"):
+        join(run, other).climb(2)
+    join(run, same).climb(2)
+
+
+def test_thousands_of_late_fingerprints_cross_thin_links_only_a_few_times(tmp_path):
+    """They take 200 kB, which go to the leader and then twice to each other hub."""
+    run = LocalRun(tmp_path / "run", regions=["north", "east", "west"])
+    file = run.folder / "cluster.toml"
+    file.write_text(file.read_text().replace("budget_mbit_s = 10000", "budget_mbit_s = 1"))
+    same, other = nn.Linear(8, 8), nn.Linear(8, 8)
+    for index in range(3000):
+        same.register_buffer(f"table{index}", torch.ones(3), persistent=False)
+    other.register_buffer("table999", torch.zeros(3), persistent=False)
+    with run:
+        join(run, nn.Linear(8, 8)).climb(2)
+        join(run, same, region="east").site.leave()
+        with pytest.raises(headwater.RefusedError, match="differs from the run's"):
+            join(run, other, region="west")
+        hubs = map(json.loads, headwater_command("status", run.folder, "--json").splitlines())
+        assert sum(hub["control_bytes_out"] for hub in hubs) < 15 * 200_000
 
 
 @pytest.mark.parametrize("local_first", [False, True])
