@@ -9,3 +9,5 @@
 **Fix.** Undoing a load puts back what the loop's tensor held at the last step.
 
 **Test.** `test_a_load_never_rewinds_a_count_that_the_loop_keeps`.
+
+**Since then.** That fix [had faults](integers-part-from-the-run.md), and merges now write to such buffers. The test stays.

@@ -12,3 +12,5 @@ that copy, and the library took every value that differed from the run's for a n
 **Test.** `test_a_site_that_once_wrote_a_table_does_not_erase_later_writes_of_others`.
 
 **Cost.** One more copy of such buffers, which are under 1 MiB each.
+
+**Since then.** That fix [had faults](integers-part-from-the-run.md), and merges now write to such buffers. The test stays.

@@ -12,11 +12,19 @@ from headwater.errors import HeadwaterError
 from headwater.pytorch.device import DeviceWeights
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.loans import Loan
+from headwater.pytorch.own_buffers import OwnBuffers
+from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import ModelTensor, Role
 
 
 def _is_on_device(tensor: torch.Tensor) -> bool:
     return tensor.is_cuda
+
+
+def _can_hold(dtype: torch.dtype, tensor: torch.Tensor) -> bool:
+    """A type of floats may round them."""
+    values = plain(tensor)
+    return dtype.is_floating_point or torch.equal(values.to(dtype).to(values.dtype), values)
 
 
 class Slot:
@@ -41,48 +49,12 @@ class Slot:
         if self._is_apart():
             self.holding.write(self.kept)
 
-    def put_back(self) -> None:
-        self.push()
-
     def _is_apart(self) -> bool:
         if self.loan:
             if self.loan.is_of(self.holding.tensor.found):
                 return False
             self.loan.part()
         return True
-
-
-class DiscreteSlot(Slot):
-    """A table, a flag, a counter or a position. The run has its last writer's value.
-
-    Once the loop has changed one, it is the loop's own, and no merge writes to it.
-    """
-
-    def __init__(self, holding: Holding, is_on_device: bool) -> None:
-        super().__init__(holding, is_on_device)
-        self._is_own = False
-        self._seen = self.kept.clone()  # The loop's values, where `kept` may have others' too.
-
-    def pull(self) -> None:
-        live = self.holding.read()
-        is_written = _comparable(live) != _comparable(self._seen)
-        if is_written.any():
-            self._is_own = True
-            _comparable(self.kept)[is_written] = _comparable(live)[is_written]
-            self._seen.copy_(live)
-
-    def push(self) -> None:
-        if not self._is_own:
-            self._seen.copy_(self.kept)
-            super().push()
-
-    def put_back(self) -> None:
-        self.holding.write(self._seen)
-
-
-def _comparable(values: torch.Tensor) -> torch.Tensor:
-    """Torch has few operations on fp8, and its NaN would differ from itself."""
-    return values.view(torch.uint8) if values.is_floating_point() else values
 
 
 class Memory:
@@ -94,13 +66,16 @@ class Memory:
         self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
         self._holdings = holdings
         self.slots = [
-            (DiscreteSlot if each.tensor.role is Role.DISCRETE else Slot)(each, bool(self.device))
+            Slot(each, bool(self.device))
             for each in holdings
             if not self.on_device or each.tensor.role is not Role.PARAMETER
         ]
         self._loans = [(slot.loan, slot.holding.tensor) for slot in self.slots if slot.loan]
         self._lends_all = not self.device and all(x.loan or x.is_buffer for x in self.slots)
-        self._forms = [(x.tensor, x.tensor.value.shape, x.tensor.value.dtype) for x in holdings]
+        self._forms = [
+            (x, x.value.shape, x.value.dtype, x.sent_type[0])
+            for x in (each.tensor for each in holdings)
+        ]
 
     def add_to(self, native: _native.Site) -> None:
         hosts = {slot.holding.tensor: slot.host for slot in self.slots}
@@ -126,14 +101,24 @@ class Memory:
             slot.kept.copy_(slot.host)
         self.push()
 
+    def own_buffers(self) -> OwnBuffers:
+        """Comes before `take`. Every rank must call it."""
+        return OwnBuffers([(x.holding, x.kept.dtype) for x in self.slots if x.is_buffer])
+
     def check_forms(self) -> None:
-        for tensor, shape, dtype in self._forms:
+        for tensor, shape, dtype, sent in self._forms:
             value = tensor.value
             # A narrower type would round each merge away, and the rounding would go out as work.
             if value.dtype != dtype and tensor.role is Role.PARAMETER:
                 raise HeadwaterError(
                     f"{tensor.name!r} was cast from {dtype} to {value.dtype} after joining; cast "
                     "the model before headwater.join"
+                )
+            if value.dtype != dtype and not _can_hold(sent, value):
+                raise HeadwaterError(
+                    f"{tensor.name!r} was {dtype} at joining, which can't hold its values now. "
+                    f"Make it {value.dtype} before headwater.join, in a new run, or pass "
+                    f"local=[{tensor.name!r}]"
                 )
             if value.shape != shape:
                 raise HeadwaterError(
@@ -172,12 +157,5 @@ class Memory:
     def push(self) -> None:
         for slot in self.slots:
             slot.push()
-        if self.on_device:
-            self.on_device.push()
-
-    def put_back(self) -> None:
-        """Undoes all that the loop has written since the last pull."""
-        for slot in self.slots:
-            slot.put_back()
         if self.on_device:
             self.on_device.push()

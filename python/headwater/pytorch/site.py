@@ -272,8 +272,11 @@ class TorchSite(Site):
         self._sealed_tokens = max(1, tokens) * plan.seal
         self._held_tokens *= not tokens
         if plan.writes:
+            own = None if plan.refused_update else self._memory.own_buffers()
             self._memory.take()
             self._spread()
+            if own:
+                own.rebase()
 
     def _differs_from_copy(self, parameter: ModelTensor) -> bool:
         return self._memory.differs(parameter)
@@ -319,7 +322,7 @@ class TorchSite(Site):
         self._unreported.clear()
         self._decay.clear()
         self._release(was_load=True)
-        self._memory.put_back()
+        self._memory.push()
         self._spread()
 
     def _release(self, was_load: bool, is_leaving: bool = False) -> None:

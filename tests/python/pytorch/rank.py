@@ -115,6 +115,22 @@ def end_apart_mid_step():
         print("steps", steps + 1)
 
 
+def count_apart():
+    """Each rank counts for itself, and follows the run in the buffers that all ranks have alike."""
+    inner, rank = Sum(), dist.get_rank()
+    for name, dtype in {"count": torch.int64, "sum": torch.float32}.items():
+        inner.register_buffer(name, torch.zeros(2, dtype=dtype))
+    inner.register_buffer("news", torch.zeros(()))
+    site, step = join_sum(nn.parallel.DistributedDataParallel(inner, broadcast_buffers=False))
+    while not inner.news:
+        inner.count[rank] += 1
+        inner.sum[rank] += 1
+        step()
+    for own in (inner.count, inner.sum):
+        assert (own[rank], own[1 - rank]) == (site._steps, 0), own
+    site.leave(120)
+
+
 def restart():
     """Sharded, with frozen weights that are right only once the checkpoint is loaded."""
     for fill in (1.0, 0.0):
@@ -210,5 +226,6 @@ if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
     tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
+    tasks |= {"count-apart": count_apart}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

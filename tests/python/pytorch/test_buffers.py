@@ -5,7 +5,7 @@ import copy
 import headwater
 import pytest
 import torch
-from local_run import LocalRun, step_until
+from local_run import LocalRun, headwater_command, step_until
 from loops import RATE, Climber, exported, make_model
 from safetensors import safe_open
 from torch import nn
@@ -195,6 +195,69 @@ def test_a_site_that_once_wrote_a_table_does_not_erase_later_writes_of_others(ru
     first.finish()
     with safe_open(run.export(), "pt") as model:
         assert model.get_tensor("seen").float().tolist() == [1, 1, 0]
+
+
+def pass_versions(loop, after=lambda: None):
+    version = loop.site.version.number
+    step_until(lambda: loop.site.version.number > version + 3, lambda: loop.climb(1, after=after))
+
+
+def test_a_site_and_its_export_have_the_same_table_after_a_refused_update(run):
+    loop = Climber(run, holding(table=torch.zeros(2, dtype=torch.int64)))
+    loop.model.table[0] = 1
+    loop.model["w"].grad = torch.full((256,), torch.nan)
+    loop.optimizer.step()
+    step_until(lambda: loop.model["w"].isfinite().all(), lambda: loop.climb(1))
+    loop.model.table[1] = 2
+    pass_versions(loop)
+    assert loop.finish()["table"].tolist() == loop.model.table.tolist() == [0, 2]
+
+
+def test_a_restore_reaches_a_table_that_the_loop_has_changed(run):
+    loop = Climber(run, holding(active=torch.ones(4, dtype=torch.bool)))
+    pass_versions(loop)
+    good = str(loop.site.version.number)
+    headwater_command("pin", run.folder, good)
+    loop.model.active[1:] = False
+    pass_versions(loop)
+    headwater_command("restore", run.folder, good)
+    step_until(lambda: loop.site.progress.restored_at, lambda: loop.climb(1))
+    pass_versions(loop)
+    assert loop.model.active.all()
+    assert loop.finish()["active"].all()
+
+
+def test_a_site_that_writes_the_same_mask_again_is_its_last_writer(run):
+    def start(mask):
+        loop = Climber(run, holding(active=torch.zeros(4, dtype=torch.bool)))
+        return loop, lambda: loop.model.active.copy_(torch.tensor(mask))
+
+    long, short = start([1, 1, 0, 0]), start([0, 1, 1, 0])
+    for each in (long, short):
+        pass_versions(*each)
+    short[0].finish()
+    pass_versions(*long)
+    assert long[0].finish()["active"].tolist() == [1, 1, 0, 0]
+
+
+def test_a_count_may_change_its_type_while_the_first_one_holds_its_values(run):
+    loop = Climber(run, holding(count=torch.zeros(2, dtype=torch.int32)))
+    for _ in range(20):
+        loop.model.count = loop.model.count + torch.tensor([1, 2])
+        loop.climb(1)
+    loop.model.count = loop.model.count + 0.5
+    with pytest.raises(headwater.HeadwaterError, match=r"'count' was torch\.int32 at joining"):
+        loop.climb(1)
+    assert loop.finish()["count"].tolist() == [20, 40]
+
+
+def test_a_buffer_that_the_loop_widens_is_not_rounded_by_merges(run):
+    loop = Climber(run, holding(bias=torch.ones(4, dtype=torch.bfloat16)))
+    loop.model.bias = loop.model.bias.float()
+    pass_versions(loop, after=lambda: loop.model.bias.add_(2**-12))
+    expected = 1 + loop.site._steps * 2**-12
+    assert loop.model.bias.tolist() == [expected] * 4
+    assert loop.finish()["bias"].tolist() == pytest.approx([expected] * 4, rel=2**-7)
 
 
 def test_a_load_never_rewinds_a_count_that_the_loop_keeps(run):
