@@ -4,13 +4,14 @@ import contextlib
 import re
 import resource
 import shutil
+import signal
 import socket
 import ssl
 import struct
 from pathlib import Path
 
 import pytest
-from command import REGIONS, call, eventually, objects, output, refusal
+from command import BIN, REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
 
 MIB = 1 << 20
@@ -50,6 +51,46 @@ def test_a_revoked_site_is_cut_off_at_every_hub_for_good(hubs):
     hubs.serve("north")
     assert hubs.site("lost", "north", hubs.root / "lost.pem").wait(120) == 1
     assert hubs.log("lost").count("was revoked") >= 2
+
+
+def has_dialled(process):
+    with contextlib.suppress(FileNotFoundError):
+        return any(
+            "socket" in str(fd.readlink()) for fd in Path(f"/proc/{process.pid}/fd").iterdir()
+        )
+
+
+def test_a_revoke_that_learns_from_a_hub_erases_no_line_that_was_added_meanwhile(hubs, tmp_path):
+    hubs.serve_all()
+    for name in ("first", "second"):
+        hubs.issue(name, "north")
+    eventually(lambda: call("revoke", hubs.folder).returncode == 0)
+    output(
+        "revoke", shutil.copytree(hubs.folder, tmp_path / "other"), "--region=north", "--site=first"
+    )
+    for region in REGIONS:
+        hubs.processes[region].send_signal(signal.SIGSTOP)
+    slow = hubs.start("slow", BIN / "headwater", "revoke", hubs.folder, "--timeout-s=100")
+    eventually(lambda: has_dialled(slow))
+    second = ("--region=north", "--site=second", "--timeout-s=0.1")
+    assert "are saved, but not confirmed" in refusal("revoke", hubs.folder, *second)
+    for region in REGIONS:
+        hubs.processes[region].send_signal(signal.SIGCONT)
+    assert slow.wait(120) == 0
+    assert states(hubs)["first"] == states(hubs)["second"] == "revoked"
+
+
+def test_revokes_that_run_side_by_side_all_hold(hubs):
+    hubs.serve_all()
+    names = [f"site{number}" for number in range(8)]
+    for name in names:
+        hubs.issue(name, "north")
+    eventually(lambda: call("revoke", hubs.folder).returncode == 0)
+    revoke = (BIN / "headwater", "revoke", hubs.folder, "--region=north", "--timeout-s=100")
+    commands = {name: hubs.start(name, *revoke, "--site", name) for name in names}
+    for name, command in commands.items():
+        assert command.wait(120) == 0, hubs.log(name)
+    assert {states(hubs)[name] for name in names} == {"revoked"}
 
 
 def test_a_hub_and_a_site_change_their_keys_as_they_run(hubs):

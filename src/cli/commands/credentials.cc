@@ -37,6 +37,10 @@ using Days = std::chrono::duration<double, std::chrono::days::period>;
 // For a hub's machines to take a file that was installed just now, and to prove it to each other.
 constexpr Duration kRenewalTime = std::chrono::seconds(1);
 
+// Another command holds the list only while it writes it.
+constexpr Duration kLongestTurn = std::chrono::seconds(30);
+constexpr Duration kTurnPause = std::chrono::milliseconds(10);
+
 Path RevokedFile(const ClusterFolder& cluster) {
   return cluster.authority().replace_filename(kRevokedFile);
 }
@@ -51,7 +55,7 @@ Status AddRevocationsFrom(const TlsContext& tls, const Path& file) {
 
 // The run's authority, and what it has revoked.
 struct Authority {
-  // It writes nothing until the list grows.
+  // It writes nothing.
   static Result<Authority> Open(const ClusterFolder& cluster) {
     const auto pem = ReadFile(FileSystem::Real(), cluster.authority());
     if (!pem.ok()) {
@@ -65,18 +69,36 @@ struct Authority {
     HW_TRY(credential);
     const auto tls = TlsContext::FromPem(*credential);
     HW_TRY(tls);
-    const Path file = RevokedFile(cluster);
     tls->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
-    HW_TRY(AddRevocationsFrom(*tls, file));
-    tls->KeepAllRevocations([file](const std::string& text) {
-      return PublishFile(file, Readers::kAsBefore, AsBytes(text));
-    });
+    HW_TRY(AddRevocationsFrom(*tls, RevokedFile(cluster)));
     return Authority{TextOf(*pem), *tls};
   }
 
   std::string pem;
   TlsContext tls;
 };
+
+// The only writer of the folder's list. Commands take turns, and each adds to what it finds then.
+Status SaveRevocations(const ClusterFolder& cluster, std::string_view lines) {
+  FileSystem& files = FileSystem::Real();
+  const Path file = RevokedFile(cluster);
+  auto lock = files.Lock(file.parent_path(), false);
+  for (Duration left = kLongestTurn; !lock.ok() && lock.error().code == ErrorCode::kRefused;
+       left -= kTurnPause) {
+    if (left <= Duration::zero()) {
+      return Error{ErrorCode::kRefused, "another `headwater revoke` is running; try again"};
+    }
+    files.Pause(kTurnPause);
+    lock = files.Lock(file.parent_path(), false);
+  }
+  HW_TRY(lock);
+  const auto authority = Authority::Open(cluster);
+  HW_TRY(authority);
+  authority->tls.KeepAllRevocations([file](const std::string& text) {
+    return PublishFile(file, Readers::kAsBefore, AsBytes(text));
+  });
+  return authority->tls.AddRevocations(lines);
+}
 
 // Of the holder's credential in the folder.
 Result<WallTime> IssuedAt(const ClusterFolder& cluster, const Identity& holder) {
@@ -143,12 +165,6 @@ Result<WallTime> MomentToSpare(const ClusterFolder& cluster, const Authority& au
 // Adds a line to the folder's list, and returns its date.
 Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
                         const Arguments& arguments) {
-  // Two commands at once would each overwrite the other's line.
-  const auto lock = FileSystem::Real().Lock(cluster.authority().parent_path(), false);
-  if (!lock.ok() && lock.error().code == ErrorCode::kRefused) {
-    return Error{ErrorCode::kRefused, "another `headwater revoke` is running; try again"};
-  }
-  HW_TRY(lock);
   const auto authority = Authority::Open(cluster);
   HW_TRY(authority);
   if (!holder.name.empty() && !arguments.elsewhere && !Exists(cluster.credential(holder))) {
@@ -166,7 +182,7 @@ Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
   HW_TRY(before);
   const auto line = SignRevocation(authority->pem, holder, *before);
   HW_TRY(line);
-  HW_TRY(authority->tls.AddRevocations(*line));
+  HW_TRY(SaveRevocations(cluster, *line));
   return before;
 }
 
@@ -298,7 +314,9 @@ Status RunRevoke(const Arguments& arguments) {
   const auto deliver = [&]() -> Result<std::vector<Delivery>> {
     const auto authority = Authority::Open(*cluster);
     HW_TRY(authority);
-    return Deliver(cluster->config, authority->tls, FromSeconds(arguments.timeout_s));
+    auto deliveries = Deliver(cluster->config, authority->tls, FromSeconds(arguments.timeout_s));
+    HW_TRY(SaveRevocations(*cluster, authority->tls.revocations()));
+    return deliveries;
   };
   if (HoldersNamed(arguments) == 0 && !arguments.older && arguments.region.empty()) {
     const auto deliveries = deliver();
