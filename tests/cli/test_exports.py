@@ -83,7 +83,7 @@ def test_an_export_leaves_a_folder_alone_while_another_writes_there(tmp_path):
     with run_of(tmp_path / "run", 1) as hubs:
         output("export", hubs.folder, out, SHARDED)
         under_way = out / "model-v1-00001-of-00002.safetensors"
-        under_way.touch()
+        shutil.copy(out / shards_of(out)["a"], under_way)
         other = os.open(out, os.O_RDONLY)
         fcntl.flock(other, fcntl.LOCK_EX)
         for words in ([out, SHARDED], [out], [out / "model.safetensors"]):
@@ -94,6 +94,18 @@ def test_an_export_leaves_a_folder_alone_while_another_writes_there(tmp_path):
         os.close(other)
         output("export", hubs.folder, out)
     assert {file.name for file in out.iterdir()} == {"model.safetensors", "beside.safetensors"}
+
+
+def test_an_export_removes_no_shard_that_another_program_wrote(tmp_path):
+    out = tmp_path / "out"
+    out.mkdir()
+    names = [f"model-{kind}-00001-of-00002.safetensors" for kind in ("vision", "v2")]
+    for name in names:
+        save_file({"a": np.ones(3, np.float32)}, out / name)
+    with run_of(tmp_path / "run", 1) as hubs:
+        output("export", hubs.folder, out, SHARDED)
+        output("export", hubs.folder, out)
+    assert {file.name for file in out.iterdir()} == {"model.safetensors", *names}
 
 
 def test_a_second_from_replaces_nothing(tmp_path):

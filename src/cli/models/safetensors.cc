@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <set>
 
 #include "base/digest.h"
@@ -172,6 +173,18 @@ std::vector<std::string> NewShardNames(const Model& model, std::size_t shards) {
   return names;
 }
 
+// The last release's names have no tag, so another program's may look the same.
+bool IsShardOfAnExport(const Path& file) {
+  static const std::regex kName(kShardPrefix +
+                                std::string(R"(\d+(-[0-9a-f]{16})?-\d+-of-\d+\.safetensors)"));
+  std::smatch parts;
+  const std::string name = file.filename().string();
+  if (!std::regex_match(name, parts, kName)) return false;
+  if (parts[1].matched) return true;
+  const auto saved = SavedModel::Open(file);
+  return saved.ok() && saved->parts()[0].metadata.contains("headwater.version");
+}
+
 // Those that it wrote are gone if it fails, as they may be what filled the disk.
 Status WriteShards(const std::vector<std::vector<Slot>>& shards,
                    const std::vector<std::string>& names, const Header& metadata,
@@ -283,9 +296,9 @@ Status WriteModelFolder(const Model& model, const ExportOptions& options,
   const auto names = files.List(folder);
   HW_TRY(names);
   for (const std::string& name : *names) {
-    const bool is_shard = name.starts_with(kShardPrefix) && name.ends_with(".safetensors") &&
-                          name.find("-of-") != std::string::npos;
-    if (is_shard && std::ranges::count(written, name) == 0) HW_TRY(files.Remove(folder / name));
+    if (std::ranges::count(written, name) == 0 && IsShardOfAnExport(folder / name)) {
+      HW_TRY(files.Remove(folder / name));
+    }
   }
   return files.SyncFolder(folder);
 }
