@@ -152,6 +152,26 @@ def test_the_source_of_a_recent_restore_can_be_pinned_again(restored):
     assert export(hubs, source) == digest
 
 
+def test_a_pin_is_confirmed_only_once_replaced_disks_have_it_too(tmp_path):
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north", values=100_000)
+        eventually(lambda: sum(one["stored"] for one in history(hubs)["kept"]) >= 6)
+        hubs.stop("oslo")
+        output("drain", hubs.folder)
+        output("budget", hubs.folder, "--mbit-s=2")
+        hubs.give(*REGIONS)
+        for region in ("east", "west"):
+            hubs.kill(region)
+            shutil.rmtree(hubs.home(region) / "data")
+            hubs.serve(region)
+            eventually(lambda region=region: hubs.status(region).get("voting"))
+        version = history(hubs, "--region=north")["kept"][2]["version"]
+        [entry] = objects("ledger", hubs.folder, "--version", version)
+        output("pin", hubs.folder, version, "--region=north")
+        assert len(list(tmp_path.glob(f"*/data/*/payloads/{entry['digest']}.sealed"))) >= 2
+
+
 def test_a_version_is_exported_from_a_hub_that_has_reached_it(tmp_path):
     with Hubs(tmp_path, "beat = 1") as hubs:
         hubs.serve_all()

@@ -1,6 +1,7 @@
 // `headwater history`, `pin`, `unpin` and `restore`.
 #include <fmt/format.h>
 
+#include <atomic>
 #include <thread>
 
 #include "base/convert.h"
@@ -15,6 +16,7 @@ namespace {
 using Entry = proto::History::Entry;
 
 constexpr Duration kPoll = std::chrono::milliseconds(50);
+constexpr Duration kFetchPoll = std::chrono::milliseconds(200);
 
 struct Arguments : ReaderArguments {
   std::uint64_t version = 0;
@@ -148,7 +150,45 @@ Status RunHistory(const Arguments& arguments) {
   return {};
 }
 
+bool HoldsPin(const Arguments& at_hub) {
+  const auto desk = Desk::Open(at_hub);
+  if (!desk.ok()) return false;
+  const auto history = (*desk)->List();
+  const Entry* entry = history.ok() ? Find(*history, at_hub.version) : nullptr;
+  // Stripes that haven't come that far have yet to say what they lack.
+  return entry != nullptr && entry->pinned() && entry->here() &&
+         history->applied() >= at_hub.version;
+}
+
+// The ledger says only that a majority once stored it, and disks may have been replaced since.
+Status AwaitPinOnMajority(const Arguments& arguments, Instant deadline) {
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  const std::vector<RegionId> replicas = cluster->config.replicas();
+  std::atomic<std::size_t> holders = 0;
+  const auto has_majority = [&] { return holders > replicas.size() / 2; };
+  std::vector<std::jthread> askers;
+  for (const RegionId replica : replicas) {
+    Arguments at_hub = arguments;
+    at_hub.region = cluster->config.regions[replica].name;
+    askers.emplace_back([&, at_hub] {
+      while (!HoldsPin(at_hub)) {
+        if (has_majority() || Clock::now() >= deadline) return;
+        std::this_thread::sleep_for(kFetchPoll);
+      }
+      ++holders;
+    });
+  }
+  askers.clear();
+  if (has_majority()) return {};
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("version {} is pinned, but only {} of {} replicas confirm that they "
+                           "have it; see `headwater status`, and replace no disk meanwhile",
+                           arguments.version, holders.load(), replicas.size())};
+}
+
 Status SetPin(const Arguments& arguments, bool pin) {
+  const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
   const auto desk = Desk::Open(arguments);
   HW_TRY(desk);
   const auto done = [&](const proto::History& history) {
@@ -158,12 +198,15 @@ Status SetPin(const Arguments& arguments, bool pin) {
   };
   const auto before = (*desk)->ListCurrent();
   HW_TRY(before);
+  if (!done(*before)) {
+    HW_TRY((*desk)->Until(WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version),
+                          done));
+  }
+  if (pin) HW_TRY(AwaitPinOnMajority(arguments, deadline));
   if (done(*before)) {
     return Error{ErrorCode::kInvalid, fmt::format("version {} is {}", arguments.version,
                                                   pin ? "pinned already" : "not pinned")};
   }
-  HW_TRY((*desk)->Until(WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version),
-                        done));
   fmt::print("Version {} is {}.\n", arguments.version,
              pin ? "pinned, and stored on a majority" : "no longer pinned");
   return {};
