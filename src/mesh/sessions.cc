@@ -62,9 +62,11 @@ void Sessions::ListPeers(const ClusterConfig& config) {
     if (addresses == state.addresses) continue;
     auto finder = std::make_shared<Finder>(stripe_, config.stripes, addresses.size());
     if (state.finder) {
-      const auto kept = std::ranges::find(addresses, state.addresses[state.finder->favourite()]);
-      if (kept == addresses.end()) CloseOutbound(peer, "its hub_address changed");
-      finder->Prefer(static_cast<MachineId>(kept - addresses.begin()));
+      // Nobody listens at a new address until that machine restarts, which ends its connections.
+      const MachineId favourite = state.finder->favourite();
+      const auto kept = std::ranges::find(addresses, state.addresses[favourite]);
+      finder->Prefer(kept == addresses.end() ? favourite
+                                             : static_cast<MachineId>(kept - addresses.begin()));
     }
     state.finder = std::move(finder);
     state.addresses = std::move(addresses);
