@@ -16,6 +16,7 @@
 #include "hub/spare_port.h"
 #include "monitor/files_in_force.h"
 #include "net/descriptors.h"
+#include "store/expected_files.h"
 #include "store/machine_disk.h"
 #include "store/watched_files.h"
 
@@ -385,6 +386,7 @@ Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
       MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
                         options.runtime_dir, *files, {options.tls.authority(), options.restarts});
   HW_TRY(disk);
+  NoteExpected(FileSystem::Real(), options.data_dir / kClaimFile);
   std::error_code ignored;
   const bool gave_up = std::filesystem::remove(options.runtime_dir / kGaveUpFile, ignored);
   if (gave_up) spdlog::warn("its disk failed, so it leaves a spare some time to take its stripe");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/try.h"
+#include "store/expected_files.h"
 #include "store/records.h"
 
 namespace headwater {
@@ -52,12 +53,14 @@ Result<std::optional<ClaimRecord>> ReadClaim(FileSystem& files, const Path& data
   return std::optional(record);
 }
 
-// Whether there is a claim's file that fails a check, or has lost its end.
-Result<bool> ClaimIsDamaged(FileSystem& files, const Path& data_dir) {
-  auto reader = RecordReader::Open(files, data_dir / kClaimFile, kClaimKind);
+// A sentence if the claim's file fails a check, has lost its end or was deleted.
+Result<std::string> ClaimDamage(FileSystem& files, const Path& data_dir) {
+  const Path file = data_dir / kClaimFile;
+  auto reader = RecordReader::Open(files, file, kClaimKind);
   HW_TRY(reader);
+  if (!reader->exists()) return LossOf(files, file);
   const bool whole = reader->Rest().contains(kClaimTag);
-  return reader->exists() && (!whole || reader->TakeDamage());
+  return whole && !reader->TakeDamage() ? "" : file.string() + " is damaged";
 }
 
 }  // namespace
@@ -65,10 +68,10 @@ Result<bool> ClaimIsDamaged(FileSystem& files, const Path& data_dir) {
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem& files) {
   const auto record = ReadClaim(files, data_dir);
   HW_TRY(record);
-  const auto damaged = ClaimIsDamaged(files, data_dir);
-  HW_TRY(damaged);
+  const auto damage = ClaimDamage(files, data_dir);
+  HW_TRY(damage);
   // Each store names its own stripe, so they are found even if the claim is damaged.
-  const bool has_claim = *record || *damaged;
+  const bool has_claim = *record || !damage->empty();
   std::vector<Path> folders{data_dir};
   for (StripeId stripe = 0; has_claim && stripe < kMaxStripes; ++stripe) {
     folders.push_back(data_dir / StripeFolderName(stripe));
@@ -84,10 +87,9 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
     stores.push_back(
         {folder, held ? std::optional(claim->incarnation) : std::nullopt, *std::move(disk)});
   }
-  if (!*damaged) return stores;
-  const std::string damage = fmt::format("{} is damaged", (data_dir / kClaimFile).string());
-  if (stores.empty()) return Error{ErrorCode::kCorrupt, damage};
-  stores.front().disk.damage.push_back(damage);
+  if (damage->empty()) return stores;
+  if (stores.empty()) return Error{ErrorCode::kCorrupt, *damage};
+  stores.front().disk.damage.push_back(*damage);
   stores.front().damaged_claim = true;
   return stores;
 }
@@ -131,6 +133,7 @@ Status MachineDisk::Record(const std::optional<Claim>& claim, std::uint64_t star
   AppendRecord(kClaimKind, kClaimTag, claim ? ViewOf(stored) : ByteView(), out);
   HW_TRY(MakeFolders(*files_, data_dir_));
   HW_TRY(ReplaceFile(*files_, data_dir_ / kClaimFile, out));
+  NoteExpected(*files_, data_dir_ / kClaimFile);
   claim_ = claim;
   start_ = start;
   return {};

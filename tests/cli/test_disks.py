@@ -60,7 +60,6 @@ def test_rot_on_every_replica_is_repaired_at_a_start_and_by_the_scrub(hubs):
     assert "every check passed" in output("verify", disk(hubs, "east"))
 
 
-@pytest.mark.xfail(reason="nothing on a disk says that it had these files", strict=True)
 @pytest.mark.parametrize("name", ["claim.hw", "revoked"])
 def test_verify_names_a_file_that_was_deleted(tmp_path, name):
     with Hubs(tmp_path, "beat = 0.1", spares=1, regions=["north"]) as hubs:
@@ -73,7 +72,11 @@ def test_verify_names_a_file_that_was_deleted(tmp_path, name):
         eventually(lambda: call("revoke", hubs.folder, *gone).returncode == 0)
     output("verify", disk(hubs, "north"))
     (disk(hubs, "north") / name).unlink()
-    assert name in call("verify", disk(hubs, "north")).stdout
+    assert f"{name} is missing" in call("verify", disk(hubs, "north")).stdout
+    with hubs:
+        hubs.serve("north")
+        eventually((disk(hubs, "north") / name).exists)
+    output("verify", disk(hubs, "north"))
 
 
 @pytest.mark.parametrize("history", [0, 10])

@@ -157,6 +157,17 @@ def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
     lone.advance("north")
 
 
+def test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one(lone):
+    credential = revoke(lone)
+    lone.stop("north")
+    for copy in ("data/north/revoked", "formatted/north@revoked"):
+        (lone.home("north") / copy).unlink()
+    lone.serve_all()
+    eventually(lambda: "revoked is missing" in notes(lone, "north"))
+    output("revoke", lone.folder)
+    assert_stays_out(lone, credential)
+
+
 def test_a_list_of_an_earlier_release_holds(lone):
     disk = lone.home("north") / "data/north"
     credential = revoke(lone)

@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "cli/cluster_folder.h"
+#include "store/expected_files.h"
 
 namespace headwater {
 namespace {
@@ -33,7 +34,10 @@ bool IsPlainList(const std::string& text) {
 std::optional<KeptText> ReadKeptText(const Path& file) {
   const auto read = ReadIfAny(file);
   if (!read.ok()) return KeptText{.damage = read.error().message};
-  if (!*read) return std::nullopt;
+  if (!*read) {
+    std::string loss = LossOf(FileSystem::Real(), file);
+    return loss.empty() ? std::nullopt : std::optional(KeptText{.damage = std::move(loss)});
+  }
   const std::string& whole = read->value();
   std::string text =
       whole.substr(0, whole.size() - std::min(whole.size(), WithChecksum("").size()));
@@ -122,6 +126,7 @@ Result<bool> NoteKnownRegions(const Path& data_dir, const ClusterConfig& config,
     }
   }
   HW_TRY(WriteKeptText(data_dir / kKnownRegionsFile, text));
+  NoteExpected(FileSystem::Real(), data_dir / kKnownRegionsFile);
   return all;
 }
 

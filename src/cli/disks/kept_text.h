@@ -19,7 +19,7 @@ struct KeptText {
   std::string damage;  // Empty if it is sound.
 };
 
-// Empty if there is no such file.
+// Empty if there is no such file, and none is expected.
 std::optional<KeptText> ReadKeptText(const Path& file);
 // Writes nothing if the file is right as it is, or if it is missing and `text` is empty.
 Status WriteKeptText(const Path& file, const std::string& text);

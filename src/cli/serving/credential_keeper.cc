@@ -7,6 +7,7 @@
 #include "cli/commands/credentials.h"
 #include "cli/disks/kept_text.h"
 #include "net/revocation_swap.h"
+#include "store/expected_files.h"
 
 namespace headwater {
 namespace {
@@ -53,6 +54,7 @@ std::vector<Machine> MachinesToAsk(const ClusterConfig& config, const std::strin
 // date would later pass for whole.
 Status Save(const Path& first, const Path& second, const std::string& text) {
   HW_TRY(WriteKeptText(first, text));
+  NoteExpected(FileSystem::Real(), first);
   Status copied = WriteKeptText(second, text);
   if (copied.ok() || Exists(second)) return copied;
   spdlog::warn("the revocations have no second copy: {}", copied.error().message);
@@ -72,7 +74,7 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
   tls_.KeepAllRevocations(std::bind_front(Save, first_copy, second_copy));
   bool sound = false;
   for (const Path& file : {second_copy, first_copy}) {
-    if (!Exists(file)) continue;
+    if (!ReadKeptText(file)) continue;
     const Status loaded = Load(file);
     // A whole copy that another authority signed is left from an earlier run on this machine.
     if (file == second_copy && !loaded.ok() && loaded.error().code == ErrorCode::kInvalid) continue;
