@@ -7,6 +7,7 @@
 **Cause.** Not proved. Most sockets had received nothing, which points to the tunnel between the machines. Twice one held unread bytes.
 
 **Fix.** A site is not called silent while its bytes lie unread. That came after those runs. They need separate machines and were not
-repeated, and a hub pinned to one full core of one machine removes no site. So no test shows the rest, if there is one.
+repeated, and a hub pinned to one full core of one machine removes no site. The hub's load can no longer be the cause, since the kernel is asked: a site that still sends either has
+unread bytes there, or bytes that came within T / 2. What is left is a network that delivers nothing for that long, and P5 must remove such a site.
 
-**Test.** `Roster.ASiteIsNotSilentWhileItsBytesLieUnread`.
+**Tests.** `Roster.ASiteIsNotSilentWhileItsBytesLieUnread`. `Wire.AHubThatHasNoThreadFreeToReadRemovesOnlyTheSiteThatSendsNothing` blocks every thread that reads a real socket.

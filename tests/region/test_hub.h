@@ -86,7 +86,10 @@ class TestHub {
     Stop();
     link_.emplace(1);
     const TlsContext tls = authority_.Issue(Role::kHub, "oslo");
-    const auto on_reader = [this](const std::shared_ptr<Channel>&) { ++readers; };
+    const auto on_reader = [this](const std::shared_ptr<Channel>&) {
+      ++readers;
+      readers_block.wait(true);
+    };
     const auto wake = [this] { ++wakes; };
     std::promise<void> started;
     asio::post(*link_, [all = started.get_future()] { all.wait(); });
@@ -217,6 +220,7 @@ class TestHub {
 
   const std::shared_ptr<const Layout> layout = std::make_shared<Layout>(*Layout::Of(TestModel()));
   std::atomic<int> readers = 0;
+  std::atomic<bool> readers_block = false;  // Each then holds one of the threads that read sockets.
   std::atomic<int> wakes = 0;
 
  private:

@@ -1,4 +1,5 @@
 // The hub against a peer that is scripted frame by frame, and so can break the protocol's rules.
+#include "base/parallel.h"
 #include "region/scripted_site.h"
 
 namespace headwater::regional {
@@ -89,6 +90,29 @@ TEST(Wire, ASilentSiteIsRemoved) {
   site.Greet("site", 1);
   EXPECT_TRUE(site.IsClosed());
   EXPECT_EQ(hub.StatusOf("site").reason, "it fell silent");
+}
+
+TEST(Wire, AHubThatHasNoThreadFreeToReadRemovesOnlyTheSiteThatSendsNothing) {
+  TestHub hub(32, 4s);
+  hub.Begin(0);
+  std::deque<ScriptedSite> readers;
+  while (readers.size() < std::min<std::size_t>(2, Cores())) readers.emplace_back(hub);
+  ScriptedSite alive(hub);
+  ScriptedSite dead(hub);
+  alive.Greet("alive", 1);
+  dead.Greet("dead", 2);
+
+  hub.readers_block = true;
+  proto::FromSite message;
+  message.mutable_hello()->set_reader(true);
+  for (ScriptedSite& reader : readers) reader.Send(message);
+  EXPECT_TRUE(Eventually([&] { return std::cmp_equal(hub.readers.load(), readers.size()); }));
+  message.mutable_heartbeat();
+  alive.Send(message);
+  EXPECT_TRUE(Eventually([&] { return hub.StatusOf("dead").reason == "it fell silent"; }));
+  EXPECT_NE(hub.StatusOf("alive").state, "removed");
+  hub.readers_block = false;
+  hub.readers_block.notify_all();
 }
 
 TEST(Wire, ABrokenRuleClosesThatConnectionOnly) {
