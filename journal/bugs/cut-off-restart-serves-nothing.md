@@ -17,5 +17,5 @@ a head serve. A head that finds no leader for 3 s serves from its own disk if ev
 
 **Tests.** `Restarts.ACutOffHub...`, `test_a_cut_off_hub_with_a_spare_admits_a_new_site_after_a_restart`, `Placement.AHeadLearnsWhatWasShown...` and `StoreTest.TheShownVersionLastsOnlyWhileTheDiskIsProvenCurrent`. The simulator checks that no region goes back.
 
-**Cost.** One small file in memory for each version. It doesn't help a hub whose sites were on a sketch, or one with a spare that is down or has itself restarted since a head last served: that
-spare may have shown more.
+**Cost.** One small file in memory for each version. It doesn't help a hub whose sites were on a sketch. One with a spare that is down or has itself restarted since a head last served answers no readers, since that
+spare may have shown more, but [admits sites](cut-off-reboot-admits-no-site.md).

@@ -1,18 +1,26 @@
 # A worker that came back late dropped work that had receipts
 
-**Found by** an independent test of rolling restarts.
+**Found by** an independent test of rolling restarts, twice.
 
-**How it showed.** A region's machines were stopped cleanly, and one worker started 8 s after the rest. A spare took its stripe, the hub gave
-receipts, and the worker then won its stripe back. Three receipted updates were `refused_closed`.
+**How it showed.** A region's machines were stopped cleanly, and one worker started after the rest. A spare took its stripe, and the worker then won it back.
+With the worker 8 s late, three receipted updates were `refused_closed`. Once that was mended, with the worker 20 s late, 23 to 45 were `refused_stale` in 5 of 8 runs.
 
-**Cause.** A head asked for an incarnation as soon as it voted, but its machines' claims rise only once the hub serves. In between, the
-returning machine outranks the spare, and the hub starts again without handing in its work.
+**Causes.** There were three.
 
-**Fix.** With spares, a head asks for no incarnation until it serves, once the run has a version.
+1. A head asked for an incarnation as soon as it voted, but its machines' claims rise only once the hub serves. In between, the returning machine outranks the spare.
+2. A head with spares couldn't know what another machine had shown, so it served only from the newest version. It fetched for 6 to 9 s more, while its sites' work passed
+   the oldest age. Without spares it serves at once, from where it was. The first fix had made the grant wait for this too.
+3. The swap was the hub's second start, so the leader took it for a crash loop, and left it no room to catch up for 10 s.
 
-**Test.** `Restarts.WithSparesAHubGivesNoReceiptsUntilItHasFetchedItsStripes`.
+**Fixes.** With spares, a head asks for no incarnation until its stripes have the version that it must serve. A machine shows versions only while the region's newest grant is its own,
+and a nonce names its machine. So the ledger bounds what the others have shown, and a head that nobody replaced goes on from where it was. A restart while a spare fetches is no second failure.
 
-**Cost.** Receipts come only after the fetch. Updates from before a worker's return are still not applied, but none was confirmed.
+**Tests.** `Restarts.WithSparesAHubGivesNoReceiptsUntilItHasFetchedItsStripes`, `Restarts.AHubWithIdleSparesServesAgainFromWhereItWas` and
+`Coordinator.ARestartWhileASpareFetchesIsNoSecondFailure`. The simulator checks that no hub serves an older version than its region has had.
 
-**Open again.** On commit ee0b834 the finder's script lost 30 to 45 receipted updates in 3 of 4 runs, now as `refused_stale`, with the worker 20 s late. It had passed one run on d026e2a.
-The cause wasn't traced, no fix was tried, and no test shows it.
+**Wrong guess.** A later commit was suspected. The script passes whenever the spare has its stripe within the 20 s, which is what varied.
+
+**Cost.** A spare that becomes the head serves once it has its grant, which is one ledger entry later.
+
+**What is left.** A region that is away for over 8 S + 7 versions loses its oldest work, with or without a spare. In this script that is about 25 s.
+And [the rounds that the spare made](returning-worker-drops-rounds.md) are lost, though they have no receipts.

@@ -174,6 +174,62 @@ def test_a_cut_off_hub_with_a_spare_admits_a_new_site_after_a_restart(make, stri
     assert cluster.status()["version"] >= served
 
 
+def cut_north_off(cluster):
+    cluster.kill(*(name for name in cluster.processes if name.startswith(("east", "west"))))
+
+
+def versions_at(cluster, site):
+    return [model["version"] for model in cluster.events(site, "model")]
+
+
+def trains_on(cluster, site):
+    rounds = len(versions_at(cluster, site))
+    eventually(lambda: len(versions_at(cluster, site)) >= rounds + 3)
+
+
+@pytest.mark.parametrize("with_old_site", [True, False])
+@pytest.mark.parametrize("spares", [0, 1], ids=["rebooted", "with its spare down"])
+def test_a_cut_off_hub_that_cannot_prove_its_disk_admits_a_new_site(make, spares, with_old_site):
+    cluster = make(1, spares)
+    cluster.train(spares=False)
+    cut_north_off(cluster)
+    served = cluster.status()["version"]
+    cluster.kill("north", *([] if with_old_site else ["oslo"]))
+    if not spares:
+        shutil.rmtree(cluster.root / "north.run")
+
+    cluster.serve("north")
+    cluster.site("bergen", "north")
+    trains_on(cluster, "bergen")
+    assert min(versions_at(cluster, "bergen")) >= served
+    assert not cluster.status()["voting"]
+
+    cluster.serve_all(*REGIONS[1:])
+    cluster.advances()
+    assert eventually(lambda: cluster.events("bergen", "fate"))[0]["verdict"] == "applied"
+
+
+def test_a_cut_off_hub_with_an_old_disk_leaves_its_sites_their_newer_model(make, tmp_path):
+    cluster = make(1, 0)
+    cluster.train()
+    cluster.kill("north")
+    shutil.copytree(cluster.disk(0), tmp_path / "copy")
+    cluster.serve("north")
+    cluster.advances()
+    trains_on(cluster, "oslo")
+    cut_north_off(cluster)
+    cluster.kill("north")
+    shutil.rmtree(cluster.disk(0))
+    (tmp_path / "copy").rename(cluster.disk(0))
+
+    cluster.serve("north")
+    cluster.logs(0, "resumed rounds")
+    cluster.site("bergen", "north")
+    cluster.logs(0, "held up")
+    trains_on(cluster, "oslo")
+    assert not versions_at(cluster, "bergen")
+
+
 def test_a_disk_that_a_spare_replaced_takes_no_word_while_that_spare_is_down(make):
     cluster = patient(make(1, 1))
     cluster.train()
@@ -199,6 +255,20 @@ def test_the_only_copy_of_a_stripe_wins_it_back_from_a_spare(make):
     cluster.serve("north", 1)
     cluster.logs(2, "fenced")
     cluster.advances()
+
+
+@pytest.mark.xfail(reason="the hub starts again, and drops the rounds that it made", strict=True)
+def test_a_machine_that_wins_its_stripe_back_keeps_the_work_of_the_spares_rounds(make):
+    cluster = make(2, 1, regions=["north"])
+    cluster.train()
+    cluster.signal(1, signal.SIGTERM)
+    cluster.logs(2, "holding stripe 1")
+    cluster.logs(0, "resumed rounds")
+    trains_on(cluster, "oslo")
+    cluster.serve("north", 1)
+    cluster.logs(2, "fenced")
+    cluster.advances()
+    assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 
 
 def test_a_machine_with_another_cluster_file_is_refused_with_the_cause(make):

@@ -74,5 +74,44 @@ TEST(Coordinator, ADeadProcessHidesItsSuccessorOnlyBrieflyEvenIfTheMajorityNeeds
   EXPECT_EQ(addressed, kSuccessor);
 }
 
+// Whether a hub is still on probation 8 s after it restarted twice.
+bool OnProbationAfterTwoRestarts(bool first_asked_for_a_grant) {
+  const ClusterConfig config{.regions = {{.name = "north"}, {.name = "east"}, {.name = "west"}}};
+  Ledger ledger;
+  proto::Manifest first;
+  first.mutable_payload();
+  *first.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {128}}});
+  AppendGrant(ledger, first, 1);
+  Instant now(1h);
+  Coordinator coordinator(config, ledger, 1, {}, now);
+  proto::Report report;
+  report.set_current(true);
+  report.set_bytes_per_s(1e6);
+  report.set_uptime_s(100);
+  bool off_beat = false;
+  const auto run = [&](std::uint64_t nonce, Duration length) {
+    for (const Instant until = now + length; now < until; now += 100ms) {
+      report.set_serial(report.serial() + 1);
+      for (RegionId region = 0; region < 3; ++region) {
+        report.set_nonce(region == 0 ? nonce : 9);
+        coordinator.OnReport(region, report, now);
+      }
+      for (const auto& [to, agenda] : coordinator.Advance(false, now).agendas) {
+        if (to == 0) off_beat = agenda.off_beat();
+      }
+    }
+  };
+  run(1, 1s);
+  if (first_asked_for_a_grant) report.set_wants_incarnation(2);
+  run(2, 1s);
+  run(3, 8s);
+  return off_beat;
+}
+
+TEST(Coordinator, ARestartWhileASpareFetchesIsNoSecondFailure) {
+  EXPECT_FALSE(OnProbationAfterTwoRestarts(/*first_asked_for_a_grant=*/false));
+  EXPECT_TRUE(OnProbationAfterTwoRestarts(/*first_asked_for_a_grant=*/true));
+}
+
 }  // namespace
 }  // namespace headwater

@@ -94,6 +94,41 @@ TEST(Restarts, ACutOffHubServesNothingIfASpareHasShownMore) {
   EXPECT_TRUE(run.Until([&] { return run.head(2).serving(); }));
 }
 
+// The others have gone on, and every version that it must first fetch makes its sites' work older.
+TEST(Restarts, AHubWithIdleSparesServesAgainFromWhereItWas) {
+  ScriptedRun run({.striped = true, .spares = true});
+  ASSERT_TRUE(run.Advance(3));
+  const Version served = run.head(2).served().value();
+  run.Kill(2);
+  ASSERT_TRUE(run.Advance(12));
+  run.world().region(2).bytes_per_s /= 4;
+  run.Start(2);
+  ASSERT_TRUE(run.Until([&] { return run.head(2).serving(); }));
+  EXPECT_LE(run.head(2).served().value().number, served.number + 1);
+}
+
+TEST(Restarts, ACutOffRegionTrainsAfterARebootAtEveryDistanceFromItsCheckpoint) {
+  for (std::uint64_t beyond = 0; beyond < 6; ++beyond) {
+    SCOPED_TRACE(beyond);
+    ScriptedRun run({.spares = beyond % 2 == 1});
+    bool cut = false;
+    run.Watch([&](RegionId /*region*/) {
+      if (cut || !run.world().machine(2).process || !run.head(2).serving()) return;
+      cut = run.head(2).served()->number == 2 * ScriptedRun::kCheckpointEvery + beyond / 2;
+      if (cut) CutOff(run, 2);
+    });
+    ASSERT_TRUE(run.Until([&] { return cut; }));
+    run.Pass(5);
+    const VersionNumber served = run.head(2).served().value().number;
+    run.Kill(2);
+    run.world().machine(2).disk.LosePower(0);
+    run.Start(2);
+    ASSERT_TRUE(run.Until([&] { return run.adopted(2).has_value(); }));
+    EXPECT_EQ(run.adopted(2), served);
+    EXPECT_FALSE(run.head(2).serving() || run.head(2).agreement().voting());
+  }
+}
+
 TEST(Stops, AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged) {
   ScriptedRun run({.regions = 2, .replicas = 2});
   ASSERT_TRUE(run.Advance(3));

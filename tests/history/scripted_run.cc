@@ -82,6 +82,10 @@ Head& ScriptedRun::head(RegionId region) {
   return static_cast<WholeHub&>(*world_.machine(region).process).head();
 }
 
+std::optional<std::uint64_t> ScriptedRun::adopted(RegionId region) {
+  return static_cast<WholeHub&>(*world_.machine(region).process).region().adopted();
+}
+
 std::vector<RegionId> ScriptedRun::Running() {
   std::vector<RegionId> running;
   for (RegionId region = 0; region < world_.regions(); ++region) {

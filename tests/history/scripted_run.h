@@ -48,6 +48,8 @@ class ScriptedRun {
   // For the hub's next start.
   ClusterConfig& config(RegionId region) { return configs_[region]; }
   Head& head(RegionId region);
+  // The version that the region trains from, under the hub's running process.
+  [[nodiscard]] std::optional<std::uint64_t> adopted(RegionId region);
   [[nodiscard]] const Ledger& ledger() const { return chosen_; }
   [[nodiscard]] VersionNumber version() const { return chosen_.version().value_or(0); }
   [[nodiscard]] const KeptVersions& kept() const { return *chosen_.tip().kept; }

@@ -90,6 +90,7 @@ class HubCluster : public Cluster {
 
   std::unique_ptr<Process> Boot(HostId host) override {
     ledger_checker_.OnBoot(host);
+    shown_before_[host] = model_checker_.adopted(world_.RegionOf(host));
     // Faults don't wait for a new disk to fetch the kept versions, as an operator must.
     for (const auto& [version, kept] : *ledger_checker_.chosen().tip().kept) {
       if (world_.Impaired(world_.RegionOf(host)) && !Survives(kept)) wiped_.insert(version);
@@ -115,6 +116,8 @@ class HubCluster : public Cluster {
                    "a running hub lost its incarnation to a dead process");
     // With a forged checkpoint a hub may compute other weights, but it may never serve them.
     if (head.serving()) model_checker_.OnComputed(*head.served());
+    World::Require(!head.serving() || head.served()->number >= shown_before_[host],
+                   "a hub serves an older version than its region has had");
     if (head.applied() && !world_.rot()) model_checker_.OnComputed(*head.applied());
   }
 
@@ -246,6 +249,7 @@ class HubCluster : public Cluster {
   LedgerChecker ledger_checker_;
   ModelChecker model_checker_;
   std::optional<Sites> sites_;
+  std::map<HostId, std::uint64_t> shown_before_;  // Its running process started.
   std::uint64_t marked_version_ = 0;
   std::set<std::uint64_t> wiped_;  // Kept versions.
 };

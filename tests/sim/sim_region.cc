@@ -48,10 +48,11 @@ void SimRegion::NoteJudged(const proto::Judgement& judgement) {
 }
 
 void SimRegion::NoteAdopted(const Version& version) {
-  World::Require(held() || version.number == shown_ + 1,
+  World::Require(held() || version.number - 1 == adopted_,
                  "a region skipped versions in the middle of a round");
-  World::Require(version.number >= shown_, "a region was given an older version");
-  shown_ = version.number;
+  World::Require(version.number >= adopted_ && (version.number >= shown_ || context_.in_doubt()),
+                 "a region was given an older version");
+  adopted_ = version.number;
   if (const Floats sketch = context_.sketch(); !sketch.empty()) {
     return checker().OnSketched(region(), version, sketch);
   }

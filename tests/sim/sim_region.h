@@ -20,6 +20,8 @@ class SimRegion : public RegionalTier {
     HostId host = 0;
     std::function<Floats()> weights;  // The global weights of all stripes.
     std::function<Floats()> sketch;   // Empty unless the region trains from one.
+    // Whether the hub ordered the adoption with no leader, from a disk that may be old or replaced.
+    std::function<bool()> in_doubt;
   };
   using Maker = std::function<std::unique_ptr<SimRegion>(Context)>;
 
@@ -28,6 +30,7 @@ class SimRegion : public RegionalTier {
   // At each tick of the head.
   virtual void Train() = 0;
   virtual RegionalStripe& stripe(StripeId stripe) = 0;
+  [[nodiscard]] std::optional<std::uint64_t> adopted() const { return adopted_; }
   [[nodiscard]] bool all_judged() const { return !OpenBase() && judged_ == closed_; }
 
  protected:
@@ -47,7 +50,8 @@ class SimRegion : public RegionalTier {
 
  private:
   Context context_;
-  std::uint64_t shown_;  // No version that it adopts may be older.
+  std::uint64_t shown_;  // By the region's processes before this one.
+  std::optional<std::uint64_t> adopted_;
   std::uint64_t incarnation_ = 0;
   std::uint64_t closed_ = 0;
   std::uint64_t judged_ = 0;

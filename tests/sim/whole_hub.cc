@@ -5,10 +5,11 @@ namespace headwater::sim {
 WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, HostId host,
                    const SimRegion::Maker& make_region)
     : journal_(world, host),
-      region_(make_region(
-          {world, checker, host, [this] { return Weights(); }, [this] { return SketchInUse(); }})),
+      region_(make_region({world, checker, host, [this] { return Weights(); },
+                           [this] { return SketchInUse(); }, [this] { return in_doubt_; }})),
       log_(MakeLog(world, host)) {
   const RegionId self = world.RegionOf(host);
+  unproven_ = world.spares() || !world.machine(host).disk.Contents().shown;
   const auto now = [&world] { return world.now(); };
   for (StripeId stripe = 0; stripe < config.stripes; ++stripe) {
     Member& member = members_.emplace_back(Place{world, host, stripe});
@@ -80,6 +81,8 @@ void WholeHub::Wish(Random& random) {
 
 void WholeHub::SendOrders(StripeId to, const proto::StripeOrders& orders) {
   Member& member = members_[to];
+  if (orders.task().has_adopt())
+    in_doubt_ = unproven_ && !head_->serving() && !head_->agreement().leader();
   if (to == 0) return member.stripe->OnOrders(orders);
   member.orders.push_back(orders);
   member.place.After(member.place.WorkTime(), [&member](WanProcess&) {

@@ -35,6 +35,7 @@ class WholeHub : public WanProcess {
   [[nodiscard]] bool informed() const override;
   SimRegion& region() { return *region_; }
   Stripe& stripe(StripeId stripe) { return *members_[stripe].stripe; }
+  [[nodiscard]] const SimRegion& region() const { return *region_; }
   Head& head() { return *head_; }
   [[nodiscard]] const Head& head() const { return *head_; }
 
@@ -63,7 +64,9 @@ class WholeHub : public WanProcess {
   spdlog::logger log_;
   std::deque<Member> members_;
   std::unique_ptr<Head> head_;
-  proto::Wish wish_;  // It is repeated for a while, as the command does.
+  bool unproven_ = false;  // Its disk, at the start.
+  bool in_doubt_ = false;  // As in SimRegion::Context.
+  proto::Wish wish_;       // It is repeated for a while, as the command does.
   Instant wish_until_;
 };
 

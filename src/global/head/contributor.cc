@@ -159,8 +159,8 @@ void Contributor::TellOutlook() {
 // the newest version up to its own whose digest is known.
 std::optional<Version> Contributor::Offer(const std::optional<Version>& exact,
                                           std::optional<VersionNumber> oldest) const {
-  if (!adopted_ && !oldest) return exact;
-  const std::uint64_t first = adopted_ ? adopted_->number + 1 : std::max(oldest->value(), 1UL);
+  if (!oldest) return exact;
+  const std::uint64_t first = std::max(oldest->value(), adopted_ ? adopted_->number + 1 : 1UL);
   std::optional<Version> offer = sketched();
   for (std::uint64_t number =
            std::min(reports_.sketched().value_or(0), context_.ledger.tip().attested);

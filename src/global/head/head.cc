@@ -30,7 +30,8 @@ constexpr std::uint64_t kMostVersionsBehind = 2;
 
 Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPorts& ports)
     : config_(config),
-      nonce_(options.nonce),
+      tenancy_(options.self, options.machine),
+      nonce_(tenancy_.Sign(options.nonce)),
       has_spares_(options.machine.has_value()),
       self_(options.self),
       agreement_({options.self, static_cast<std::uint32_t>(config.regions.size()),
@@ -47,7 +48,7 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       shown_(options.journal.shown),
       lockstep_(config.stripes, shown_),
       contributor_(context_, nonce_, region_, orders_, reports_, std::move(books_)),
-      started_at_(context_.now()),
+      led_at_(context_.now()),
       applied_at_(context_.now()),
       pacer_(config.regions[options.self].replica) {}
 
@@ -105,8 +106,8 @@ Status Head::Vouch() {
 }
 
 void Head::OnShownElsewhere(const Shown& others) {
-  if (agreement_.recovered() || agreement_.leader() || context_.now() < started_at_ + kLeaderWait ||
-      !shown_ || shown_->number < others.version || context_.ledger.size() < others.entries ||
+  if (agreement_.recovered() || !leaderless() || !tenancy_.may_show() || !shown_ ||
+      shown_->number < others.version || context_.ledger.size() < others.entries ||
       !agreement_.TrustOwnLedger()) {
     return;
   }
@@ -116,8 +117,7 @@ void Head::OnShownElsewhere(const Shown& others) {
 }
 
 Shown Head::shown() const {
-  if (!agreement_.recovered()) return {};
-  return {context_.ledger.size(), shown_.value_or(Version()).number};
+  return {agreement_.recovered() ? context_.ledger.size() : 0, shown_.value_or(Version()).number};
 }
 
 void Head::Leave() {
@@ -131,6 +131,7 @@ void Head::Leave() {
 void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
+    if (agreement_.leader()) led_at_ = context_.now();
     if (auto heads = agreement_.heads(); heads != heads_) wan_.SetHeads(heads_ = std::move(heads));
     if (const auto mask = working_.Mask(context_.ledger, context_.now()); mask != working_mask_)
       wan_.SetWorking(working_mask_ = mask);
@@ -156,9 +157,9 @@ void Head::MoveModel() {
   lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
   ServeIfCaughtUp();
   if (claims_.Advance()) contributor_.OnStranger();
-  const bool on_offer = serves_applied() && lockstep_.level();
-  const bool adopting = contributor_.Advance(leaders_version().has_value(),
-                                             on_offer ? served_ : std::nullopt, must_reach_);
+  const std::optional<Version> offer = OfferToRegion();
+  const bool adopting = contributor_.Advance(leaders_version().has_value(), offer,
+                                             tenancy_.may_show() ? must_reach_ : std::nullopt);
   NoteShown(sketched());
   if (adopting) return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
@@ -220,6 +221,9 @@ void Head::SendOrders() {
   if (const proto::Manifest* pinned = agreement_.pinned()) needed_.Hold(*pinned);
   proto::Course course;
   course.set_recovered(agreement_.recovered());
+  // Alone, it could prove a checkpoint only by the ledger's digest of a later version.
+  if (!agreement_.recovered() && !shown_)
+    course.set_unproven_from(std::max<std::uint64_t>(context_.ledger.tip().attested, 1) - 1);
   needed_.Describe(course);
   history_.Describe(course);
   lockstep_.Describe(course);
@@ -244,7 +248,13 @@ bool Head::Holds(const proto::Manifest* next) {
   return !newest || reports_.Rebuild(*newest);
 }
 
+void Head::OnLoaded(const proto::Manifest& manifest) {
+  tenancy_.Follow(manifest);
+  books_.Follow(manifest, self_);
+}
+
 void Head::OnChosen(const proto::Manifest& manifest) {
+  tenancy_.Follow(manifest);
   contributor_.OnChosen(manifest);
   working_.OnChosen(manifest, context_.now());
   awake_ = true;
@@ -276,18 +286,47 @@ void Head::OnApplied() {
   }
 }
 
+bool Head::caught_up() const {
+  return must_reach_ && lockstep_.sound() &&
+         applied().value().number >= std::max(*must_reach_, offered_);
+}
+
 void Head::ServeIfCaughtUp() {
   if (lockstep_.wrong()) served_.reset();
   if (!agreement_.recovered() || !lockstep_.sound()) return;
-  // A disk doesn't know what a spare has shown in its place.
-  if (!must_reach_)
-    must_reach_ = shown_ && !has_spares_ ? shown_->number : context_.ledger.version();
-  if (applied()->number < must_reach_) return;
+  if (!must_reach_) {
+    must_reach_ = shown_ ? std::max<VersionNumber>(shown_->number, tenancy_.shown_by_others())
+                         : context_.ledger.version();
+  }
+  if (!caught_up() || !tenancy_.may_show()) return;
   if (!served_) context_.log.info("serving from version {}", applied()->number);
   NoteShown(applied());
   served_ = applied();
   // A model that is being rebuilt is not shown until it is back where it was.
   must_reach_ = applied()->number;
+}
+
+bool Head::leaderless() const { return context_.now() >= led_at_ + kLeaderWait; }
+
+// Without a leader, a hub may never learn whether its disk is an old copy. But even that holds only
+// chosen versions, and each site knows the newest that it has seen. So the region trains from the
+// last version on the disk, unless a site or an earlier process is known to have been further.
+std::optional<Version> Head::OfferToRegion() {
+  if (!lockstep_.level() || !tenancy_.may_show()) return std::nullopt;
+  if (serving()) return serves_applied() ? served_ : std::nullopt;
+  if (!leaderless() || !lockstep_.sound() || !lockstep_.at_end() ||
+      !agreement_.strangers().empty()) {
+    return std::nullopt;
+  }
+  const Version& version = applied().value();
+  if (!claims_.AllWithin(version.number) || version.number < offered_ ||
+      (shown_ && version.number < shown_->number)) {
+    return std::nullopt;
+  }
+  // The next process takes `shown_` for the most that any has shown.
+  if (shown_) NoteShown(version);
+  offered_ = version.number;
+  return version;
 }
 
 void Head::NoteShown(const std::optional<Version>& version) {
@@ -372,7 +411,8 @@ proto::Report Head::MakeReport() {
     report.clear_wants_incarnation();
   // Until the hub is whole, a machine that returns wins its stripe back. That ends this
   // incarnation, and would drop the work that had receipts.
-  if (has_spares_ && context_.ledger.version() && !serving()) report.clear_wants_incarnation();
+  if (has_spares_ && context_.ledger.version() && !serving() && !caught_up())
+    report.clear_wants_incarnation();
   return report;
 }
 

@@ -16,6 +16,7 @@
 #include "global/head/report_pacer.h"
 #include "global/head/shown.h"
 #include "global/head/site_claims.h"
+#include "global/head/tenancy.h"
 #include "global/head/working_regions.h"
 #include "global/leader/coordinator.h"
 #include "mesh/wan.h"
@@ -69,7 +70,7 @@ class Head : private AgreementHost {
   // With spares: no other machine is the head now, and none has shown more than this. A hub that
   // finds no leader then serves from its own disk, if that is current and has as much.
   void OnShownElsewhere(const Shown& others);
-  // By this process, and by earlier ones on this disk. Nothing until it has recovered.
+  // By this process, and by earlier ones on this disk. No entries until it has recovered.
   [[nodiscard]] Shown shown() const;
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
   void Leave();
@@ -86,9 +87,10 @@ class Head : private AgreementHost {
   [[nodiscard]] const Agreement& agreement() const { return agreement_; }
   // The last version that all stripes held at once.
   [[nodiscard]] const std::optional<Version>& applied() const { return lockstep_.applied(); }
-  // The one rule for what a hub may show to anyone: the newest version that is known to be right
+  // The rule for what a hub may show: the newest version that is known to be right
   // here, and is at least as new as any that it has shown, also before it started. It stays while
-  // a later one is in doubt, and ends only if the model proves wrong.
+  // a later one is in doubt, and ends only if the model proves wrong. A region that is cut off may
+  // train without it.
   [[nodiscard]] const std::optional<Version>& served() const { return served_; }
   [[nodiscard]] bool serving() const { return served_.has_value(); }
   // The newest version, by the ledger or the leader. Empty until the present leader has said.
@@ -114,12 +116,15 @@ class Head : private AgreementHost {
   void Send(RegionId to, const proto::AgreementMessage& message) override;
   bool Holds(const proto::Manifest* next) override;
   void OnChosen(const proto::Manifest& manifest) override;
-  void OnLoaded(const proto::Manifest& manifest) override { books_.Follow(manifest, self_); }
+  void OnLoaded(const proto::Manifest& manifest) override;
 
   void Send(RegionId to, const proto::HubMessage& message) const;
   void OnAgenda(const proto::Agenda& agenda);
   void OnApplied();
+  [[nodiscard]] bool caught_up() const;
   void ServeIfCaughtUp();
+  [[nodiscard]] bool leaderless() const;
+  std::optional<Version> OfferToRegion();
   void NoteShown(const std::optional<Version>& version);
   [[nodiscard]] bool serves_applied() const { return served_ && served_ == applied(); }
   void Advance();
@@ -137,6 +142,7 @@ class Head : private AgreementHost {
   void Report();
 
   ClusterConfig config_;
+  Tenancy tenancy_;
   std::uint64_t nonce_;
   bool has_spares_;
   RegionId self_;
@@ -164,11 +170,11 @@ class Head : private AgreementHost {
   proto::Agenda agenda_;
   Instant seek_at_;
 
-  std::optional<VersionNumber>
-      must_reach_;  // `shown_` if no spare has shown more, or else the ledger's when it recovered.
+  std::optional<VersionNumber> must_reach_;  // The most that any process here may have shown.
   std::optional<Version> served_;
+  VersionNumber offered_ = 0;  // To the region, without serving it.
   bool current_ = false;
-  Instant started_at_;
+  Instant led_at_;  // When it last had a leader, or started.
   Instant applied_at_;
   Instant log_version_at_;
   Instant attest_since_;

@@ -44,14 +44,17 @@ bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
 // From a common version, none leaves until all can. On the way to the next, the target moves only
 // for a stripe whose checkpoint lies beyond it, so that the quick never run from the slow.
 void Lockstep::Advance() {
+  if (at_end()) return;
   const bool together = level();
-  if (together && !std::ranges::all_of(
-                      stripes_, [](const Position& each) { return each.next_move.has_value(); }))
-    return;
   const std::optional<VersionNumber> target = target_;
   for (const Position& each : stripes_) {
     if (together || !target || each.version < target) target_ = std::max(target_, each.next_move);
   }
+}
+
+bool Lockstep::at_end() const {
+  return level() &&
+         std::ranges::any_of(stripes_, [](const Position& each) { return !each.next_move; });
 }
 
 void Lockstep::Compare(const Truth& truth) {

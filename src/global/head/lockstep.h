@@ -33,6 +33,8 @@ class Lockstep {
   [[nodiscard]] const std::optional<Version>& applied() const { return applied_; }
   // Whether they still hold it. They stay on it until the next Advance or RebuildIfWrong.
   [[nodiscard]] bool level() const { return applied_ && applied_->number == target_; }
+  // Whether they are level, and some stripe has nothing to go on with.
+  [[nodiscard]] bool at_end() const;
   // Whether `applied` is known to be right. The ledger has the digest of every step but of no
   // checkpoint, so a model that was loaded from one is in doubt until it matches a majority's, or
   // `shown`.

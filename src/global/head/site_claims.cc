@@ -17,11 +17,12 @@ bool SiteClaims::Advance() {
     constants_told_ = ledger.constants().size();
     region_.SetConstants(ledger.constants());
   }
-  if (!agreement_.recovered()) return false;
   bool stranger = false;
   for (const Version& version : region_.Unvouched()) {
     const std::optional<bool> ours = Judge(version);
-    if (!ours) continue;
+    // Until it has recovered, it is the disk that may be of another history.
+    if (!ours || (!*ours && !agreement_.recovered())) continue;
+    if (*ours) newest_ = std::max<VersionNumber>(newest_, version.number);
     tickets_.erase({version.number, version.digest});
     region_.Vouch(version, *ours);
     stranger = stranger || !*ours;
@@ -50,6 +51,7 @@ void SiteClaims::Describe(const ClusterConfig& config, proto::Report& report) co
 std::optional<bool> SiteClaims::Judge(const Version& version) {
   const Ledger& ledger = agreement_.ledger();
   if (version.number >= ledger.tip().versions) {
+    if (!agreement_.recovered()) return std::nullopt;
     // The site may have come from a region whose hub is ahead of this one.
     const auto [ticket, added] = tickets_.try_emplace({version.number, version.digest});
     if (added) ticket->second = agreement_.Confirm();

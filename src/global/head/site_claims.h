@@ -20,6 +20,10 @@ class SiteClaims {
   // Returns whether it has found one of another history.
   bool Advance();
   void Describe(const ClusterConfig& config, proto::Report& report) const;
+  // Whether every version that a site has named is known to be this run's, and is no later.
+  [[nodiscard]] bool AllWithin(VersionNumber version) const {
+    return newest_ <= version && region_.Unvouched().empty();
+  }
 
  private:
   // Empty while it can't tell yet.
@@ -28,6 +32,7 @@ class SiteClaims {
   Agreement& agreement_;
   const Lockstep& lockstep_;
   RegionalTier& region_;
+  VersionNumber newest_ = 0;                                           // That it has vouched for.
   std::optional<std::size_t> constants_told_;                          // How many.
   std::map<std::pair<std::uint64_t, Digest>, std::uint64_t> tickets_;  // Of Agreement::Confirm.
 };

@@ -42,7 +42,12 @@ void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant n
       report.nonce() == replaced_[from]) {
     return;
   }
+  // With spares, a hub asks for nothing while it fetches. A machine that returns then starts it
+  // again, which must not cost it its room to catch up.
+  const bool was_fetching = former != 0 && former != ledger_.standing(from).nonce &&
+                            roster_.report(from).wants_incarnation() == 0;
   if (!roster_.Take(from, report, now)) return;
+  if (!was_fetching) lives_[from] = report.nonce();
   replaced_[from] = former;
   // A shard is combined at most once for a cut, so a new process never inherits one.
   AbandonCutsThatNeed(from, "restarted");
@@ -119,6 +124,7 @@ RunFacts Coordinator::Facts() const {
                .drift = drift_};
   for (RegionId region = 0; region < roster_.size(); ++region) {
     HubFacts& hub = run.hubs.emplace_back(roster_.facts(region));
+    if (lives_.contains(region)) hub.process = lives_.at(region);
     if (closing_ == proto::Agenda::NOW && hub.live && hub.current &&
         roster_.report(region).unclosed() && DeltasInCuts(region) == 0) {
       hub.working = hub.has_work = true;

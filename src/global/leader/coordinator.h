@@ -110,6 +110,7 @@ class Coordinator {
   std::uint64_t revision_ = 1;
   std::vector<Sent> sent_;
   std::map<RegionId, std::uint64_t> replaced_;  // The nonce of each one's former process.
+  std::map<RegionId, std::uint64_t> lives_;  // Changes with each restart that counts as a failure.
   Effects effects_;
 };
 

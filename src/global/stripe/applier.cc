@@ -20,6 +20,8 @@ Applier::Applier(const StripeContext& context, Archive& archive, const Chain& ch
     : context_(context), archive_(archive), chain_(chain) {}
 
 void Applier::Advance(const proto::Course& course) {
+  unproven_from_ =
+      course.has_unproven_from() ? std::optional(course.unproven_from()) : std::nullopt;
   if (busy_) return;
   if (std::exchange(rebuilds_, course.rebuilds()) != course.rebuilds()) {
     Distrust(course.trusted_through());
@@ -49,7 +51,11 @@ void Applier::ListInUse(std::vector<Digest>& names) {
 std::optional<PayloadId> Applier::NextMove(std::uint64_t limit) const {
   if (next_step() > limit) return std::nullopt;
   std::vector<std::uint64_t> checkpoints = chain_.Checkpoints();
-  std::erase_if(checkpoints, [&](std::uint64_t at) { return at < next_step() || at > limit; });
+  std::erase_if(checkpoints, [&](std::uint64_t at) {
+    return at < next_step() || at > limit ||
+           (unproven_from_ && at >= std::max(*unproven_from_, 1UL) &&
+            context_.book.at(at).restores == 0 && chain_.HoldsStep(at) && chain_.Rebuilds(at - 1));
+  });
   if (!checkpoints.empty()) return context_.book.Checkpoint(checkpoints.back());
   if (chain_.HoldsStep(next_step())) return context_.book.Step(next_step()).id;
   return std::nullopt;

@@ -50,6 +50,7 @@ class Applier {
   bool reported_ = false;  // The digests of `held_`.
   std::uint64_t loaded_ = 0;
   std::uint64_t rebuilds_ = 0;
+  std::optional<std::uint64_t> unproven_from_;  // As in proto::Course.
   bool busy_ = false;
   Instant read_at_;
 };

@@ -1,0 +1,17 @@
+# A cut-off hub that had rebooted admitted no newly started site
+
+**Found by** the project's own list of limits.
+
+**How it showed.** Sites that kept running trained on, but a new one waited until the cut ended. It did the same if the hub had restarted while its spare was down.
+
+**Cause.** A hub gave its region no version before it was sure that it had never shown a later one. Alone, it can't be: its disk may be an old copy, or a spare may have been the head.
+
+**Fix.** Sites don't need that. An old disk holds only chosen versions, and each site refuses to go back by itself. So after 3 s without a leader, the region trains from the last
+version on the disk, once its digest is proved. Every site's newest version must be in that ledger, and no later. The hub still neither votes nor answers readers.
+Only a later version's digest proves a checkpoint, so such a hub replays from the checkpoint before if the ledger has none.
+
+**Tests.** `test_a_cut_off_hub_that_cannot_prove_its_disk_admits_a_new_site`, `test_a_cut_off_hub_with_an_old_disk_leaves_its_sites_their_newer_model` and
+`Restarts.ACutOffRegionTrainsAfterARebootAtEveryDistanceFromItsCheckpoint`.
+
+**Cost.** On a disk that really is old, in a region with no site that knows better, a new site starts from an old version, and its work is discounted or refused.
+If a site has seen a later version than the disk rebuilds, as one that trained from a sketch, new sites still wait. A reboot just after a checkpoint may replay `checkpoint_every` more steps.
