@@ -29,6 +29,7 @@ int main(int count, char** words) {
   headwater::Site& site = **joined;
 
   for (int step = 0; step < 100; ++step) {
+    site.BeforeUpdate();
     std::this_thread::sleep_for(20ms);  // Stands for the forward and backward passes.
     for (float& weight : weights) weight += 0.02F * (1 - weight);
     if (auto status = site.Step(/*tokens=*/1); !status.ok()) return Fail(status.error());

@@ -2,6 +2,7 @@
 //
 //   auto site = headwater::Site::Join({.hub = hub, .tensors = tensors});
 //   while (training) {
+//     (*site)->BeforeUpdate();
 //     ...forward, backward, optimizer...
 //     if (auto status = (*site)->Step(tokens); !status.ok()) return Fail(status.error());
 //   }
@@ -109,7 +110,8 @@ struct SiteOptions {
   // The newest version that this site saw before a restart. It will take no older one.
   std::optional<Version> newest_seen;
   // True promises that the loop calls BeforeUpdate() before it writes to the weights. The library
-  // then reads them during the forward and backward passes, off the training thread.
+  // then reads them during the forward and backward passes, off the training thread, and needs no
+  // copy of them unless the site has several ranks. Every write is then work, even a load.
   bool overlap = false;
   SiteEvents events;
 };
@@ -135,11 +137,12 @@ class Site {
   // Call after each optimizer step, with the tokens that the whole site trained on. It may change
   // the weights. It never waits for the network, and fails only if the hub refuses this site for
   // good.
-  Status Step(std::uint64_t tokens) { return Step(tokens, Plan()); }
+  Status Step(std::uint64_t tokens) { return PlanAndStep(tokens); }
 
   // The two halves of Step, for a site of several ranks or with its weights on a device. With an
-  // empty plan, Step doesn't touch the weights. Carry out an agreed plan before asking for the
-  // next.
+  // empty plan, Step doesn't write to the weights, and reads them only if there are several ranks.
+  // A mirror of a device's weights may then be left as it is, and must be refreshed before Leave.
+  // Carry out an agreed plan before asking for the next.
   [[nodiscard]] virtual StepPlan Plan() = 0;
   virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
 
@@ -165,14 +168,16 @@ class Site {
   // Optional. A hash of a step's batch, by which `headwater status` finds sites with the same data.
   virtual void ReportBatch(std::uint64_t hash) = 0;
 
-  // With `overlap`, call before each optimizer step.
+  // Begins a step. Whatever has changed the parameters since the last Step, as a checkpoint's load
+  // does, is undone with a warning. A loop that never calls it sends such a change as work. With
+  // `overlap` nothing is undone, and the call belongs right before each optimizer step.
   virtual void BeforeUpdate() = 0;
 
   // Hands in the last work and leaves the region. Waits up to `durable_within` for that work to be
   // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt,
   // for up to a minute. It doesn't change the weights. It also fails if the last steps had to be
   // dropped. A later call doesn't wait, and succeeds only if what it asks for was confirmed by
-  // then.
+  // then. If another rank is still busy after its last Step, the library hands in that one's part.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
 
   // SiteOptions::constants of the run's first site that had any.
@@ -183,6 +188,9 @@ class Site {
   [[nodiscard]] virtual Progress progress() const = 0;
   // The share of the time since Join that the training thread spent outside this library.
   [[nodiscard]] virtual double busy_share() const = 0;
+
+ private:
+  virtual Status PlanAndStep(std::uint64_t tokens) { return Step(tokens, Plan()); }
 };
 
 }  // namespace headwater

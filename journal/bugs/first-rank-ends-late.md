@@ -13,4 +13,4 @@ joined for its own `leave`. With nothing unsent, a rank [no longer waits](rank-w
 
 **What failed.** Waiting for as long as the peers are connected would hang a job whose rank calls `sys.exit(1)` while the others are in a collective.
 
-**Cost.** One thread in each rank of a site of several. C++ ranks have no kept copy, so they must still leave within the first one's time. This has not run on a GPU.
+**Cost.** One thread in each rank of a site of several. C++ ranks have [a page of their own](cpp-rank-ends-late.md). This has not run on a GPU.

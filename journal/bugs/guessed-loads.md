@@ -25,6 +25,13 @@ An independent test then broke it both ways, and it was taken out too:
 
 A projection, a restart from a mean and Lookahead all jump back to near where the weights were, so landing there doesn't show a load.
 
-**Tests.** `test_a_projection_now_and_then_is_no_load`, `test_a_rate_that_jumps_is_no_load` and `test_a_few_values_that_move_far_are_no_load` stay.
+**The exact rule.** The library now [keeps a copy](cpp-rank-ends-late.md) of each step's end, and the loop marks each beginning with `BeforeUpdate` or `before_update`. A parameter that differs from the copy by then is put back, whatever the
+size of the change. The manual's loops make that call. With or without it, a load after the last step is not sent, unless that was a `Step` with an empty plan of the loop's own, or the site has `overlap` and one rank.
 
-**Cost.** As in the last release, such a site sends a load as work. `test_a_load_never_moves_the_run` shows that, and is expected to fail. Only a call by which the loop announces a load could end it.
+**Tests.** `test_a_load_never_moves_the_run[True]`, `test_a_load_of_one_value_is_undone_and_a_buffers_is_not`, `test_a_load_into_a_new_run_is_an_error` and `Leaving.SendsNoLoadThatFollowedTheLastStepOrCameBeforeOne`.
+`test_a_projection_now_and_then_is_no_load`, `test_a_rate_that_jumps_is_no_load` and `test_a_few_values_that_move_far_are_no_load` guard against the guesses.
+
+**Cost.** The call compares all parameters.
+
+**What is left.** A loop that never makes the call sends a load as work, and so does one with `overlap`, which makes it before any write. `test_a_load_never_moves_the_run[False]` is expected to fail. Its memory and its calls are those of
+a loop whose step jumps, so only requiring the call could end that. That would stop every program of the last release, also those that never load.

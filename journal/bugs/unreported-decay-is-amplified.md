@@ -12,5 +12,6 @@ at 2.284, and at 2.275 with its decay reported (means of 3 seeds). An independen
 - A running mean of frequencies, with no decay at all, summed to 1.19 in place of 1. Its idle values shrink just as decayed ones do.
 
 So the same steps come from a loop that wants the share treated apart, and from one that doesn't. Only the loop can say which.
+Requiring it to would stop every NumPy and C++ program that has no decay, so the manual's loop says `decay=0`, and the default stays.
 
 **Test.** `test_unreported_decay_acts_once`, which is expected to fail. `test_values_that_no_site_writes_stay_beside_others_that_shrink` guards against the guess. The PyTorch wrapper reports decay by itself.

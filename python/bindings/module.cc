@@ -11,6 +11,7 @@
 #include <algorithm>
 
 #include "base/dtypes.h"
+#include "client/site/keeping_site.h"
 #include "client/site/peers.h"
 #include "edits.h"
 #include "event_queue.h"
@@ -112,8 +113,12 @@ class PythonSite {
     options.events.interrupted = [this] {
       return GilRelease::Suspended([this] { return PyErr_CheckSignals() != 0 || closed_; });
     };
-    site_ = *WithDevice(
-        [&] { return device_ ? JoinOnDevice(options, *device_) : Site::Join(std::move(options)); });
+    site_ = *WithDevice([&] {
+      if (device_) return JoinOnDevice(options, *device_);
+      // The wrapper that overlaps has a copy of its own.
+      return overlap ? JoinInPlace(std::move(options))
+                     : JoinWithCopy(std::move(options), Mirroring::kNever);
+    });
   }
 
   // WithoutGil, for a call that may use the device. What that has raised goes first.
@@ -183,6 +188,16 @@ void BindTraining(nb::class_<PythonSite>& site) {
           return site->Step(tokens, plan);
         }));
   });
+  // One call, so that no signal's handler can end the program between the decay and its step.
+  site.def(
+      "plan_and_step",
+      [](PythonSite& self, std::uint64_t tokens, const std::optional<std::vector<float>>& decay) {
+        static_cast<void>(self.WithDevice([site = self.site(), tokens, &decay] {
+          const Status reported = decay ? site->ReportDecay(*decay) : Status();
+          return reported.ok() ? site->Step(tokens) : reported;
+        }));
+      },
+      nb::arg("tokens"), nb::arg("decay").none());
   site.def("report_decay", [](PythonSite& self, const std::vector<float>& shares) {
     if (const Status status = self.site()->ReportDecay(shares); !status.ok()) Raise(status.error());
   });

@@ -19,8 +19,8 @@ BUFFER_TYPES = TYPES | {"int64": "I64 exact"}
 class ArraySite(Site):
     """Waits for the hub, then overwrites `arrays` with the run's current model.
 
-    The first site of a run gives its arrays as version 0 instead. Update them in place, and call
-    `step` after each update. Those named in `buffers` are running statistics: they are averaged,
+    The first site of a run gives its arrays as version 0 instead. Update them in place, between
+    `before_update` and `step`. Those named in `buffers` are running statistics: they are averaged,
     with no outer momentum. One array under several names is shared once. The other arguments are as
     in `headwater.join`.
     """
@@ -54,21 +54,29 @@ class ArraySite(Site):
         self._sample = largest[:: largest.size // (2 * MOST_SIGNS) | 1]
         self._sample_before = self._sample.copy()
 
+    def before_update(self) -> None:
+        """Begins a step, and undoes any change to trained arrays since the last, such as a load.
+
+        A loop that never calls it sends such a change as work.
+        """
+        with self._timed():
+            self._native.before_update()
+            self._sample_before = self._sample.copy()
+
     def step(self, tokens: int | None = None, *, decay: float | Mapping[str, float] = 0) -> None:
         """May change the arrays. It never waits for the network.
 
         `decay` is the share that decoupled weight decay took off the arrays in this step: the
         learning rate times the weight decay. Give one number for all but the buffers, or one for
-        each decayed array by name.
+        each decayed array by name. What the loop writes after its last step is never sent.
         """
         with self._timed():
             tokens = self._count(tokens)
-            if decay:
-                self._native.report_decay(self._shares_of(decay))
+            shares = self._shares_of(decay) if decay else None
             self._count_step(tokens)
             if (batch := digest_of_step(self._sample_before, self._sample)) is not None:
                 self._native.report_batch(batch)
-            self._native.step(tokens, self._native.plan())
+            self._native.plan_and_step(tokens, shares)
             self._sample_before = self._sample.copy()
 
     def _shares_of(self, decay: float | Mapping[str, float]) -> list[float]:

@@ -12,6 +12,8 @@ from contextlib import contextmanager
 from multiprocessing.process import BaseProcess
 from types import FrameType
 
+from headwater.pools import PoolWorker
+
 
 class Ending:
     """Calls `on_end(has_failed)` once. A failure may have left a step half done."""
@@ -25,6 +27,9 @@ class Ending:
         self._worker = next((frame for frame in frames if frame.f_code is runs_worker), None)
         self.note_step()
         atexit.register(self._end)
+        self._pool_worker = PoolWorker.among(frames)
+        if self._pool_worker:
+            self._pool_worker.ends.append(self._end_between_tasks)
         if self._worker:  # A forked one runs no atexit.
             multiprocessing.util.Finalize(None, self._end, exitpriority=0)
             if multiprocessing.util.is_exiting() and _is_awaited(self._thread):
@@ -42,6 +47,8 @@ class Ending:
     @property
     def is_abrupt(self) -> bool:
         """At the end: whether `sys.exit` cut the program short. Python doesn't tell the code."""
+        if self._pool_worker:  # It goes on after a task that has failed.
+            return True
         if self._worker or not (frame := self._outermost):
             return False
         return not dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
@@ -54,6 +61,10 @@ class Ending:
             threading.Thread(target=self._end_after, args=(loop, has_failed), daemon=False).start()
         else:
             self._end_now(has_failed)
+
+    def _end_between_tasks(self) -> None:
+        if not _is_awaited(self._thread):  # Otherwise the loop goes on beside the tasks.
+            self._end_now(has_failed=False)
 
     def _end_after(self, loop: threading.Thread, has_failed: bool) -> None:
         loop.join()

@@ -51,8 +51,6 @@ class Site:
     `unit` is what the loop's counts of tokens really count.
     """
 
-    _sees_optimizer = False
-
     def __init__(
         self, native: _native.Site, settings: Settings, overlap: bool, rank: int = 0, ranks: int = 1
     ) -> None:
@@ -208,8 +206,7 @@ class Site:
         traceback: TracebackType | None,
     ) -> None:
         exits_well = isinstance(error, SystemExit) and error.code in (None, 0)
-        ends_well = exits_well and self._sees_optimizer  # Otherwise a step may be half done.
-        if not self._final and (error is None or (ends_well and self._has_whole_steps())):
+        if not self._final and (error is None or (exits_well and self._has_whole_steps())):
             self.leave()
         else:
             self.close()
@@ -256,7 +253,7 @@ class Site:
         return False
 
     def _is_in_step(self) -> bool:
-        """Only a site that sees its optimizer can tell."""
+        """Whether the memory that the library reads may hold half a step."""
         return False
 
     def _before_leaving(self) -> None:

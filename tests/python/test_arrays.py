@@ -251,7 +251,8 @@ def test_a_step_reports_the_weight_decay_of_each_array(run):
     site.step(1)
     site.step(1, decay=np.float32(0.25))
     site.step(1, decay={"w": 0.5})
-    assert site._native.report_decay.call_args_list == [call([0.25, 0, 0.25]), call([0.5, 0, 0])]
+    calls = [call(1, None), call(1, [0.25, 0, 0.25]), call(1, [0.5, 0, 0])]
+    assert site._native.plan_and_step.call_args_list == calls
 
     for decay, complaint in [
         ({"v": 0.1}, "'v', which is not among the trained"),
@@ -290,7 +291,8 @@ def test_sizes_and_offsets_past_32_bits_reach_the_library_whole(tmp_path):
 class Walker:
     """Each step raises every weight by 0.001, give or take five times that."""
 
-    def __init__(self, run):
+    def __init__(self, run, marks_steps=False):
+        self.marks_steps = marks_steps
         self.random = np.random.default_rng(0)
         self.weights, self.sum = filled(1), filled(1)
         self.site = run.join(ArraySite, {"w": self.weights})
@@ -298,6 +300,8 @@ class Walker:
 
     def walk(self, steps, rate=0.001):
         for _ in range(steps):
+            if self.marks_steps:
+                self.site.before_update()
             step = self.random.normal(rate, 5 * rate, 300).astype(np.float32)
             self.weights += step
             self.sum += step
@@ -309,9 +313,14 @@ def exported_weights(run):
     return np.frombuffer(run.export().read_bytes()[-1200:], np.float32)
 
 
-@pytest.mark.xfail(reason="a NumPy or C++ site sends a load as work", strict=True)
-def test_a_load_never_moves_the_run(run):
-    loop = Walker(run)
+UNMARKED = pytest.mark.xfail(
+    reason="without before_update, a load is a part of a step", strict=True
+)
+
+
+@pytest.mark.parametrize("marks_steps", [True, pytest.param(False, marks=UNMARKED)])
+def test_a_load_never_moves_the_run(run, marks_steps):
+    loop = Walker(run, marks_steps)
     loop.walk(20)
     saved = loop.weights.copy()
     loop.walk(200)
@@ -319,6 +328,28 @@ def test_a_load_never_moves_the_run(run):
     loop.walk(50)
     loop.site.leave(PATIENCE_S)
     assert 1.17 < exported_weights(run).mean() < 1.28
+
+
+def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
+    weights, mean = filled(1), filled(1)
+    site = run.join(ArraySite, {"w": weights, "mean": mean}, buffers=["mean"])
+    site.step(0)
+    weights[7] = mean[7] = 2
+    site.before_update()
+    assert (weights[7], mean[7]) == (1, 2)
+    weights[8] = 2
+    site.before_update()  # The step has begun already.
+    assert weights[8] == 2
+    site.leave()
+    assert "'w' was changed between one step and the beginning of the next" in caplog.text
+
+
+def test_a_load_into_a_new_run_is_an_error(run):
+    loop = Walker(run, marks_steps=True)
+    loop.weights[:] = 2
+    for _ in range(2):
+        with pytest.raises(headwater.HeadwaterError, match="'w' was loaded after joining"):
+            loop.walk(1)
 
 
 def test_a_projection_now_and_then_is_no_load(run):

@@ -42,7 +42,6 @@ def exit_badly():
     sys.exit(3)
 
 """
-UNKNOWN_CODE = pytest.mark.xfail(reason="atexit isn't told the exit code", strict=True)
 IN_A_WORKER = """
 if __name__ == "__main__":
     worker = multiprocessing.get_context(sys.argv[1]).Process(target=globals()[sys.argv[2]])
@@ -73,12 +72,45 @@ def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(run, tmp_path, met
         assert weights_after_one_more_step(run) == pytest.approx(expected, abs=0.05), target
 
 
+IN_A_POOL = """
+import ctypes
+
+def hang():
+    train()
+    began.set()
+    mutex = ctypes.create_string_buffer(64)
+    for _ in range(2):  # No signal's handler ends this wait.
+        ctypes.CDLL(None).pthread_mutex_lock(mutex)
+
+def keep(event):
+    global began
+    began = event
+
+if __name__ == "__main__":
+    context = multiprocessing.get_context(sys.argv[1])
+    keep(context.Event())
+    with context.Pool(1, keep, [began]) as pool:
+        task = pool.apply_async(globals()[sys.argv[2]])
+        began.wait() if sys.argv[2] == "hang" else task.wait()
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_pools_idle_workers_hand_in_their_whole_steps_when_it_ends(run, tmp_path, method):
+    program = tmp_path / "program.py"
+    program.write_text(PROGRAM + IN_A_POOL)
+    for target, expected in (("train", 1), ("fail", 2), ("hang", 2)):
+        output_of(run.python(program, method, target))
+        assert weights_after_one_more_step(run) == pytest.approx(expected, abs=0.05), target
+
+
 @pytest.mark.parametrize(
     ("end", "adds"),
     [
-        pytest.param("weights[:100] += 1; sys.exit(1)", 0, marks=UNKNOWN_CODE),
-        ("weights += 0.5; sys.exit(0)", 1.5),
-        ("with site: weights[:100] += 1; sys.exit(0)", 0),
+        ("weights[:100] += 1; sys.exit(1)", 1),
+        ("weights += 0.5; sys.exit(0)", 1),
+        ("weights[:] = -5; site.leave()", 1),
+        ("with site: weights[:100] += 1; sys.exit(0)", 1),
         ("with site: weights[:100] += 1; sys.exit(1)", 0),
     ],
 )

@@ -60,6 +60,17 @@ TEST_F(Leaving, AgainDoesNotTakeAReceiptForAVersion) {
   EXPECT_TRUE(site_.site->Leave(0s).ok());
 }
 
+TEST_F(Leaving, SendsNoLoadThatFollowedTheLastStepOrCameBeforeOne) {
+  site_.Step(1, 10, {.merge = true});
+  site_.values[0][0] = 7;
+  site_.site->BeforeUpdate();
+  site_.Step(1, 10, {.merge = true});
+  site_.values[0][0] = 7;
+  EXPECT_TRUE(site_.site->Leave(0s).ok());
+  JudgeAll();
+  EXPECT_EQ(delta_[0], 2);
+}
+
 TEST_F(Leaving, IsLeftToTheParentByAForkedChildThatDestroysItsSite) {
   site_.Step(1, 10, {});
   const pid_t child = ::fork();
@@ -92,6 +103,7 @@ class LeavingARounding : public testing::Test {
  protected:
   void SetUp() override {
     hub_.Begin(0);
+    site_.options.overlap = true;  // The library then reads the loop's own memory.
     ASSERT_TRUE(site_.Join().ok());
     ASSERT_TRUE(Eventually([&] { return site_.site->Plan().seal; }));
     for (std::size_t at = 0; at < work_.size(); ++at) {

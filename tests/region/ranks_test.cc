@@ -92,6 +92,40 @@ TEST_F(Ranks, LeavingFailsIfAnotherRanksRestartDroppedTheLastSteps) {
   EXPECT_THAT(left.error().message, HasSubstr("the last steps are in no version"));
 }
 
+TEST_F(Ranks, OneThatIsBusyAfterItsLastStepHandsInItsPartWhenAnotherLeaves) {
+  for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
+  std::ranges::fill(high_.values[0], 7.0F);  // It evaluates other weights.
+  ASSERT_TRUE(low_.site->Leave(0ms).ok());
+  low_.site.reset();
+  EXPECT_TRUE(high_.site->Leave(0ms).ok());
+  std::vector<float> delta;
+  hub_.Seal(delta);
+  EXPECT_EQ(delta[0], 1);
+  EXPECT_EQ(delta[299'999], 1);
+}
+
+TEST_F(Ranks, OneWithAStaleMirrorHandsInNothingUntilItLeaves) {
+  low_.Step(1, 10, {});
+  high_.Step(0, 10, {});
+  auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(0ms); });
+  EXPECT_EQ(leaving.wait_for(3s), std::future_status::timeout);
+  for (auto& part : high_.values) std::ranges::fill(part, 1.0F);
+  ASSERT_TRUE(high_.site->Leave(0ms).ok() && leaving.get().ok());
+  std::vector<float> delta;
+  hub_.Seal(delta);
+  EXPECT_EQ(delta[299'999], 1);
+}
+
+TEST_F(Ranks, OneThatIsSlowToCarryOutAPlanIsLeftAlone) {
+  StepToASeal();
+  for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
+  ASSERT_TRUE(high_.site->Plan().seal);
+  low_.Step(1, 10, {.seal = true});
+  std::this_thread::sleep_for(3s);
+  high_.Step(1, 10, {.seal = true});
+  ExpectHandedIn(2);
+}
+
 TEST_F(Ranks, OneWhoseWorkIsInDoesNotWaitForTheOthersToLeave) {
   StepToASeal();
   StepTogether(low_, high_, 1);

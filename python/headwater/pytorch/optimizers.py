@@ -74,10 +74,7 @@ class Optimizers:
 
     def concerns(self, optimizer: Optimizer) -> bool:
         """A step inside another, as when a class calls its parent's, is a part of that one."""
-        # GradScaler leaves it to a fused optimizer to skip the step, and gives it this flag. Beside
-        # another optimizer, that would look like sitting out.
-        is_skipped = len(self._order) <= 1 and getattr(optimizer, "found_inf", False)
-        if not self._look_at(optimizer).steps_model or is_skipped:
+        if not self._look_at(optimizer).steps_model:
             return False
         stepping = []
         for frame, _ in traceback.walk_stack(inspect.currentframe()):
@@ -207,6 +204,11 @@ def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any
 def _after_step(optimizer: Optimizer, *_: object) -> None:
     for follower in _followers_of(optimizer):
         follower.after_step(optimizer)
+
+
+def was_skipped(optimizer: Optimizer) -> bool:
+    """GradScaler leaves it to a fused optimizer to skip the step, and gives it this flag."""
+    return bool(getattr(optimizer, "found_inf", False))
 
 
 def tensors_in(thing: object, depth: int = 4) -> Iterator[torch.Tensor]:

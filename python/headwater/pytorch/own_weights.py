@@ -18,6 +18,8 @@ NEAR = 0.1  # Of the spread of a tensor's values.
 PROBE_STEPS = 128  # Lookahead pulls once in 5 to 100.
 PROBE_FACTOR = 1.25  # Far beyond the rounding of bf16.
 MOST_UNDONE = 0.1  # Of that change. Weight decay takes a little.
+# These compute the weights from sums that look like no copy of them.
+RECOMPUTING = ("ftrl",)
 
 
 class OwnWeights:
@@ -28,6 +30,12 @@ class OwnWeights:
         self._harmless: dict[tuple[int, int], Values] = {}  # By optimizer and parameter.
 
     def check(self, optimizers: list[object]) -> None:
+        for name in [kind.__name__ for each in optimizers for kind in type(each).__mro__]:
+            if name.lower().startswith(RECOMPUTING):
+                raise HeadwaterError(
+                    f"{name} computes the weights from its own state, which would undo every "
+                    "merge; use another optimizer, such as Adagrad"
+                )
         probed = set()
         for optimizer, index, held in self._copies_in(optimizers):
             key = id(optimizer), index
@@ -76,6 +84,9 @@ def _keeps_merges(optimizer: object) -> bool:
 def _coast(optimizer: Optimizer, factor: float) -> tuple[Values, Values]:
     """A twin's weights, times `factor`, before and after some steps with a gradient of zero."""
     twin = copy.deepcopy(optimizer)
+    for name, value in vars(optimizer).items():  # A copy has only its state and its groups.
+        if name not in vars(twin) and _is_plain_data(value):
+            vars(twin)[name] = copy.deepcopy(value)
     weights = [each for group in twin.param_groups for each in group["params"]]
     for each in weights:
         each.data.mul_(factor)
@@ -84,6 +95,13 @@ def _coast(optimizer: Optimizer, factor: float) -> tuple[Values, Values]:
     for _ in range(PROBE_STEPS):
         twin.step()
     return before, Sampler().take(weights)
+
+
+def _is_plain_data(value: object) -> bool:
+    """Anything else, such as a function, might lead a twin to the real weights."""
+    if isinstance(value, dict | list | tuple | set):
+        return all(map(_is_plain_data, value.items() if isinstance(value, dict) else value))
+    return value is None or isinstance(value, int | float | str)
 
 
 def _held_by(

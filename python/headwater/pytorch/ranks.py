@@ -8,7 +8,7 @@ import torch.distributed as dist
 from headwater.pytorch.edits import Change, Echo
 from headwater.records import Plan
 
-VOTE_NUMBERS = 8
+VOTE_NUMBERS = 9
 # Ranks merge once all have a new model. One that got the last model late would wait for ever.
 HAS_MODEL, LACKS_MODEL, IS_OVERDUE = range(3)
 MOST_UNMERGED_STEPS = 16
@@ -26,6 +26,7 @@ class Vote(NamedTuple):
     echo: Echo
     frozen_changed: bool
     trust_breached: bool
+    has_trained: bool
 
 
 class Ranks:
@@ -65,10 +66,10 @@ class Ranks:
         agreed = self._maxima(model, not vote.plan.seal, vote.plan.refused_update, *vote[1:])
         if agreed is None:
             return None
-        model, no_seal, refused, change, echo, frozen_changed, breached = agreed
+        model, no_seal, refused, change, echo, *flags = agreed
         plan = Plan(model != LACKS_MODEL, not no_seal, refused)
         self._unmerged_steps = self._unmerged_steps + 1 if vote.plan.merge > plan.merge else 0
-        return Vote(plan, Change(change), Echo(echo), bool(frozen_changed), bool(breached))
+        return Vote(plan, Change(change), Echo(echo), *map(bool, flags))
 
     def step_out(self) -> None:
         """Answers the others' next vote in advance, with word that no more will come."""

@@ -24,7 +24,7 @@ from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
 from headwater.pytorch.memory import Memory
 from headwater.pytorch.noise import NoiseGauge
-from headwater.pytorch.optimizers import Optimizers
+from headwater.pytorch.optimizers import Optimizers, was_skipped
 from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import Masks, Masters, RateSearches, UnseenSteps, check_replicas
@@ -47,8 +47,6 @@ class TorchSite(Site):
     site joined, the same on all of its ranks.
     """
 
-    _sees_optimizer = True
-
     def __init__(
         self, inventory: Inventory, optimizers: Optimizers, ranks: Ranks, settings: Settings
     ) -> None:
@@ -60,6 +58,8 @@ class TorchSite(Site):
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
         self._is_mid_step = False  # An optimizer has stepped, and another is due.
+        self._has_trained = False  # In the site's step, by a step that GradScaler didn't skip.
+        self._is_last_dropped = False  # No step has counted since one was dropped.
         self._is_released = False  # An optimizer is writing to the library's memory.
         self._is_writing = False  # From an optimizer's first write until its step is kept whole.
         self._sealed_tokens = 0  # Of the last step, if it sealed.
@@ -187,17 +187,21 @@ class TorchSite(Site):
             scope.enter_context(self._stopping_on_error())
             self._unseen.forget()  # A closure's passes are a part of the step.
             decays = self._optimizers.stepped(optimizer)
+            steps_again, is_last = self._optimizers.take_turn(optimizer, set(decays))
+            if is_skipped := was_skipped(optimizer):
+                decays = {}
             self._edits.after_step(list(decays))
             self._masters.after_step()
-            self._inputs.after_step(self._edits)
-            self._noise.look(optimizer)
-            steps_again, is_last = self._optimizers.take_turn(optimizer, set(decays))
+            if not is_skipped:
+                self._inputs.after_step(self._edits)
+                self._noise.look(optimizer)
             if _is_audited(self._optimizers.steps_of(optimizer)):
                 self._edits.readings.catch_up()
                 self._own_weights.check(self._optimizers.involved_in(optimizer))
             self._decay.update({index: share for index, share in decays.items() if share})
             if steps_again and self._is_mid_step:
                 self._unreported.append(tokens)
+            self._has_trained = not is_skipped or (self._has_trained and self._is_mid_step)
             self._is_mid_step = not is_last
             if is_last:
                 self._end_step(tokens)
@@ -213,7 +217,7 @@ class TorchSite(Site):
     def _end_step(self, tokens: int) -> None:
         self._memory.check_forms()  # Again, since a closure may have made a pass.
         if self._ranks.apart:
-            self._unreported.append(tokens)
+            self._unreported += [tokens] * self._has_trained
             return
         edits = self._edits
         if _is_audited(self._steps + 1):
@@ -224,10 +228,12 @@ class TorchSite(Site):
         if self._steps == 0:  # Sent alone, it would make a clamp that follows it look huge.
             plan = plan._replace(seal=False)
         frozen_changed = self._constants.changed(edits.readings)
-        vote = Vote(plan, edits.change, edits.echo, frozen_changed, edits.was_trust_breached)
-        agreed = self._ranks.agree(vote)
+        flags = frozen_changed, edits.was_trust_breached, self._has_trained
+        agreed = self._ranks.agree(Vote(plan, edits.change, edits.echo, *flags))
         if agreed is None:
-            self._unreported.append(tokens)
+            self._unreported += [tokens] * self._has_trained
+            return
+        if not agreed.has_trained:
             return
         if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
             self._put_back()  # The step goes too, since its gradient was that of other weights.
@@ -243,6 +249,7 @@ class TorchSite(Site):
         if (batch := self._inputs.take_digest()) is not None:
             self._native.report_batch(batch)
         self._count_step(tokens)
+        self._is_last_dropped = False
         self._carry_out(tokens, agreed.plan)
         # Buffers pass through the host, which has to wait for them anyway.
         edits.begin_step(may_trust=bool(self._memory.on_device and not self._memory.slots))
@@ -319,6 +326,7 @@ class TorchSite(Site):
             self._edits.after_writing()
 
     def _put_back(self) -> None:
+        self._is_last_dropped = True
         self._unreported.clear()
         self._decay.clear()
         self._release(was_load=True)
@@ -356,21 +364,25 @@ class TorchSite(Site):
             self._edits.after_writing()
             self._memory.pull()
             self._report_steps()
+            self._is_last_dropped = False
 
     def _before_leaving(self) -> None:
         """The model itself is read only if a step is unfinished, so a last load does no harm."""
         self._finish_seal()
         self._edits.readings.catch_up()
+        self._is_last_dropped |= bool(self._edits.change) and self._edits.was_trust_breached
         self._release(was_load=bool(self._edits.change or self._stopped_by), is_leaving=True)
         self._mend_broken_step()
         if self._stopped_by is None and (self._is_mid_step or self._steps == 0):
             self._edits.look()
-            if self._is_mid_step and self._steps > 0 and not self._edits.change:
+            if self._is_mid_step and self._edits.change:
+                self._is_last_dropped = True
+            elif self._is_mid_step and self._steps > 0:
                 self._finish_seal()
                 self._memory.pull()
                 self._unreported.append(self._count(self.tokens_per_step))
                 self._report_steps()
-                self._is_mid_step = False
+                self._is_mid_step = self._is_last_dropped = False
         if self._held_tokens:  # The library sends only work that has a step.
             self._native.step(self._held_tokens, ONLY_COUNT)
             self._held_tokens = 0
@@ -392,6 +404,11 @@ class TorchSite(Site):
             self._unseen.check()
             self._edits.check_steps_were_seen()
             self._constants.check_alone()
+            if self._is_last_dropped:
+                raise RefusedError(
+                    "the last step is in no version: it was dropped with a load, or another change "
+                    "to the weights that isn't work. What came before that was handed in"
+                )
 
     @contextmanager
     def _stopping_on_error(self) -> Iterator[None]:

@@ -37,13 +37,6 @@ double FiniteOrZero(double size) { return std::isfinite(size) ? size : 0; }
 
 Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
-Error LoadedIntoNewRun(const std::string& name) {
-  return Invalid(fmt::format(
-      "'{}' was loaded after joining, but this new run already has other weights as its version 0. "
-      "Load the weights before joining, and start a new run",
-      name));
-}
-
 std::string LoadWasUndone(const std::string& name) {
   return fmt::format(
       "'{}' was replaced outside an optimizer step. A load is not work, so this site goes on from "
@@ -52,6 +45,13 @@ std::string LoadWasUndone(const std::string& name) {
 }
 
 }  // namespace
+
+Error LoadedIntoNewRun(const std::string& name) {
+  return Invalid(fmt::format(
+      "'{}' was loaded after joining, but this new run already has other weights as its version 0. "
+      "Load the weights before joining, and start a new run",
+      name));
+}
 
 // Of one tensor since the latest sample. The counts are of places.
 struct Edits::Difference {

@@ -23,6 +23,8 @@ enum class Change : std::uint8_t { kNone, kPart, kWhole, kAnnounced };
 // Whether the loop has again made the change that was undone last. The highest counts.
 enum class Echo : std::uint8_t { kGone, kNotYet, kBack };
 
+Error LoadedIntoNewRun(const std::string& name);
+
 class Edits {
  public:
   struct Parameter {

@@ -1,10 +1,12 @@
 #include "client/site/hub_link.h"
 
 #include <fmt/format.h>
+#include <openssl/crypto.h>
 #include <pthread.h>
 
 #include <csignal>
 
+#include "client/site/exit.h"
 #include "net/coroutines.h"
 
 namespace headwater {
@@ -47,7 +49,11 @@ void HubLink::Start() {
     sigset_t all;
     ::sigfillset(&all);
     ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    io_.run();
+    const auto run = [this] {
+      io_.run();
+      OPENSSL_thread_stop();  // The thread's end would do it, but an exit doesn't wait for that.
+    };
+    RunBeforeExit(run, [this] { io_.stop(); });
   });
 }
 

@@ -2,14 +2,22 @@
 // elsewhere.
 #pragma once
 
+#include <functional>
+#include <memory>
+
 #include "headwater/site.h"
 
 namespace headwater {
+
+// Site::Join, with no further copy of the tensors. The calls below are for such a site.
+Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options);
 
 // Whether another rank has offered an update, as it does when it leaves, and this one has no part
 // of it.
 bool IsAwaited(const Site& site);
 // Seals its steps, if so. The site stays. No Step may be under way.
 void SealIfAwaited(Site& site);
+// Runs `work` as time that the loop spends in the library.
+void AsLibrary(Site& site, const std::function<void()>& work);
 
 }  // namespace headwater

@@ -13,6 +13,7 @@
 #include "base/try.h"
 #include "client/site/device_arithmetic.h"
 #include "client/site/exchange.h"
+#include "client/site/exit.h"
 #include "client/site/host_arithmetic.h"
 #include "client/site/pace.h"
 #include "client/site/peers.h"
@@ -99,6 +100,11 @@ class TrainingSite final : public Site {
   void SealIfAwaited() {
     FinishSeal();
     if (!left_ && work_.tokens > 0 && awaited()) Seal(/*overlap=*/false);
+  }
+
+  void AsLibrary(const std::function<void()>& work) {
+    const Stopwatch stopwatch(inside_);
+    work();
   }
 
   Status TakeFirstModel() {
@@ -406,7 +412,8 @@ Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<Tens
       *packing, options.tensors,
       device == nullptr ? LocalTensors::Parameters::kHere : LocalTensors::Parameters::kElsewhere);
   if (!tensors.ok()) return tensors.error();
-  Result<TlsContext> tls = TlsContext::Load(options.hub.credentials);
+  Result<TlsContext> tls = Error{ErrorCode::kCancelled, "the program is exiting"};
+  RunBeforeExit([&] { tls = TlsContext::Load(options.hub.credentials); });
   if (!tls.ok()) return tls.error();
   Result<AddressBook> addresses = AddressBook::Parse(options.hub.address);
   if (!addresses.ok()) return addresses.error();
@@ -487,7 +494,7 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* devic
 
 }  // namespace
 
-Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
+Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options) {
   Result<std::unique_ptr<TrainingSite>> site = JoinRun(std::move(options), nullptr);
   HW_TRY(site);
   return std::unique_ptr<Site>(*std::move(site));
@@ -496,6 +503,10 @@ Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
 bool IsAwaited(const Site& site) { return dynamic_cast<const TrainingSite&>(site).awaited(); }
 
 void SealIfAwaited(Site& site) { dynamic_cast<TrainingSite&>(site).SealIfAwaited(); }
+
+void AsLibrary(Site& site, const std::function<void()>& work) {
+  dynamic_cast<TrainingSite&>(site).AsLibrary(work);
+}
 
 Result<std::unique_ptr<Site>> JoinOnDevice(const SiteOptions& options, Device& device) {
   Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, &device);

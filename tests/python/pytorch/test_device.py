@@ -163,7 +163,12 @@ def test_a_change_that_shows_a_step_late_loses_no_work(one_hub, due, later_steps
     loop.climb(later_steps)
     # The steps that were made on loaded weights don't count.
     steps += max(0, later_steps - 2) if is_load else later_steps
-    assert_climbed(one_hub, loop.finish()["w"] - (0 if is_load else edit), steps)
+    if is_load and later_steps <= 2:
+        with pytest.raises(headwater.RefusedError, match="the last step is in no version"):
+            loop.finish()
+    else:
+        loop.finish()
+    assert_climbed(one_hub, exported(one_hub)["w"] - (0 if is_load else edit), steps)
 
 
 def test_a_merge_that_is_cut_short_sends_nothing_more(one_hub, monkeypatch):

@@ -151,6 +151,16 @@ def test_an_optimizer_that_sits_out_adds_no_steps(run, turns, are_given):
     assert booked == pytest.approx(10 * len(iterations), abs=10)
 
 
+@pytest.mark.xfail(reason="two tasks in turn look like one iteration of a GAN", strict=True)
+def test_iterations_that_each_step_one_tasks_optimizer_are_all_counted(run):
+    model = make_model(*"ab")
+    optimizers = [optim.SGD([each], RATE) for each in model.values()]
+    loop = Climber(run, model, optimizers)
+    for optimizer in 5 * optimizers:
+        loop.climb(1, optimizer)
+    assert loop.site._steps == 10
+
+
 def test_a_loop_may_make_a_new_optimizer_for_every_step_and_keep_them(run):
     loop = Climber(run)
     optimizers = [optim.SGD(loop.model.parameters(), RATE) for _ in range(10)]

@@ -57,7 +57,22 @@ def test_a_loop_that_rolls_back_again_and_again_is_no_habit(any_run):
     loop = Climber(any_run)
     loop.climb(40)
     loop.climb(9, after=lambda: announce(loop.model, first_weights() - 1))
-    assert_climbed(any_run, loop.finish()["w"], 41)
+    with pytest.raises(headwater.RefusedError, match="the last step is in no version"):
+        loop.finish()
+    assert_climbed(any_run, exported(any_run)["w"], 41)
+
+
+@pytest.mark.parametrize("load", [announce, copy_in])
+def test_leaving_fails_if_the_last_step_was_dropped_with_a_load(run, device, load):
+    run.is_plain, loop = True, Climber(run, make_model().to(device))
+    loop.climb(20)
+    load(loop.model, first_weights() - 1)
+    loop.climb(1)
+    for _ in range(2):
+        with pytest.raises(headwater.RefusedError, match="the last step is in no version"):
+            loop.finish()
+    assert not loop.site.is_handed_in
+    assert_climbed(run, exported(run)["w"], 20)
 
 
 def test_a_restart_may_assign_its_checkpoint_and_then_make_its_optimizer(any_run):

@@ -371,13 +371,17 @@ def test_a_step_in_which_one_of_two_fused_optimizers_skips_counts_once(run):
     assert site._steps == 20
 
 
-@pytest.mark.xfail(reason="beside another optimizer, a skip is taken for a step", strict=True)
 def test_a_step_that_both_fused_optimizers_skip_is_not_counted(run):
     model = nn.Linear(8, 8)
     optimizers = [torch.optim.AdamW([each], fused=True) for each in model.parameters()]
     site = run.join(headwater.join, model, optimizers)
     scaler = torch.amp.GradScaler("cpu")
-    scaler.scale(torch.inf * model(torch.ones(8)).sum()).backward()
-    for optimizer in optimizers:
-        scaler.step(optimizer)
-    assert site._steps == 0
+    counted = 0
+    for factor in (torch.inf, 1, 1, torch.inf, torch.inf, 1, torch.inf):
+        scaler.scale(factor * model(torch.ones(8)).sum()).backward()
+        for optimizer in optimizers:
+            scaler.step(optimizer)
+        scaler.update()
+        model.zero_grad()
+        counted += factor == 1
+        assert site._steps == counted

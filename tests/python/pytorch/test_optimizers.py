@@ -347,15 +347,23 @@ def test_an_exit_with_code_zero_between_steps_hands_them_in_from_a_with_block(ru
     assert loop.site.is_handed_in
 
 
-@pytest.mark.xfail(reason="a copy of an optimizer lacks its own attributes", strict=True)
+def test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped(run):
+    class FTRL(optim.SGD):
+        pass
+
+    model = make_model()
+    with pytest.raises(headwater.HeadwaterError, match="FTRL computes the weights"):
+        Climber(run, model, FTRL(model.parameters(), RATE)).climb(1)
+
+
 def test_an_optimizer_with_attributes_may_keep_its_first_weights_to_measure_from(run):
     class Measuring(optim.SGD):
         def step(self):
             [weights] = self.param_groups[0]["params"]
-            self.state[weights].setdefault(self.key, weights.detach().clone())
+            self.state[weights].setdefault(self.keys[0], weights.detach().clone())
             super().step()
 
     model = make_model()
     optimizer = Measuring(model.parameters(), RATE)
-    optimizer.key = "first"
+    optimizer.keys = ["first"]
     Climber(run, model, optimizer).climb(10)

@@ -1,0 +1,181 @@
+#include "client/site/keeping_site.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <bit>
+#include <mutex>
+
+#include "base/try.h"
+#include "client/site/edits.h"
+#include "client/site/kept_tensors.h"
+#include "client/site/lingering.h"
+#include "client/site/peers.h"
+
+namespace headwater {
+namespace {
+
+class KeepingSite final : public Site {
+ public:
+  KeepingSite(const SiteOptions& options, Mirroring mirroring, KeptTensors kept,
+              std::unique_ptr<Site> site)
+      : log_(options.events.on_log),
+        overlap_(options.overlap),
+        has_peers_(options.ranks > 1),
+        mirroring_(mirroring),
+        kept_(std::move(kept)),
+        site_(std::move(site)),
+        run_is_new_(site_->version().number == 0) {
+    kept_.Push();
+    if (has_peers_) {
+      lingering_ = std::make_unique<Lingering>(
+          mutex_, [this] { return copy_ != Copy::kStale && !step_is_due_ && IsAwaited(*site_); },
+          [this] { SealIfAwaited(*site_); });
+    }
+  }
+
+  // A forked child lacks that thread.
+  ~KeepingSite() override {
+    if (::getpid() != process_) std::ignore = lingering_.release();
+  }
+
+  StepPlan Plan() override {
+    const std::scoped_lock lock(mutex_);
+    const StepPlan plan = site_->Plan();
+    step_is_due_ = step_is_due_ || plan.seal;
+    return plan;
+  }
+
+  Status Step(std::uint64_t tokens, const StepPlan& plan) override {
+    return CarryOut(tokens, plan, mirroring_);
+  }
+
+  Status ReportDecay(std::span<const float> shares) override {
+    const std::scoped_lock lock(mutex_);
+    step_is_due_ = true;
+    return site_->ReportDecay(shares);
+  }
+
+  Status ReportNoise(float share) override {
+    const std::scoped_lock lock(mutex_);
+    return site_->ReportNoise(share);
+  }
+
+  void SetUnit(Unit unit) override {
+    const std::scoped_lock lock(mutex_);
+    site_->SetUnit(unit);
+  }
+
+  void ReportLoss(double loss) override {
+    const std::scoped_lock lock(mutex_);
+    site_->ReportLoss(loss);
+  }
+
+  void ReportBatch(std::uint64_t hash) override {
+    const std::scoped_lock lock(mutex_);
+    site_->ReportBatch(hash);
+  }
+
+  void BeforeUpdate() override {
+    const std::scoped_lock lock(mutex_);
+    if (std::exchange(is_updating_, true) || overlap_ || copy_ == Copy::kStale) return;
+    if (const std::optional<std::string> name = kept_.ChangedParameter()) UndoChange(*name);
+  }
+
+  Status Leave(std::chrono::milliseconds durable_within) override {
+    if (!std::exchange(is_leaving_, true)) {
+      lingering_.reset();
+      is_updating_ = true;
+      if (copy_ != Copy::kCurrent) Pull();
+    }
+    return site_->Leave(durable_within);
+  }
+
+  [[nodiscard]] Fingerprints constants() const override { return site_->constants(); }
+  [[nodiscard]] Version version() const override { return site_->version(); }
+  [[nodiscard]] Progress progress() const override { return site_->progress(); }
+  [[nodiscard]] double busy_share() const override { return site_->busy_share(); }
+
+ private:
+  // Whether the copy holds the last step. A mirror that the loop didn't refresh for that step is as
+  // the step before left it, so one that has changed will do for a rank that can't be asked.
+  enum class Copy { kStale, kChanged, kCurrent };
+
+  Status PlanAndStep(std::uint64_t tokens) override {
+    return CarryOut(tokens, Plan(), Mirroring::kNever);
+  }
+
+  Status CarryOut(std::uint64_t tokens, const StepPlan& plan, Mirroring mirroring) {
+    const std::scoped_lock lock(mutex_);
+    HW_TRY(failure_);
+    if (is_leaving_) return site_->Step(tokens, plan);
+    const bool writes = plan.merge || plan.refused_update != 0;
+    if (writes || plan.seal || mirroring == Mirroring::kNever || !kept_.has_parameters()) {
+      copy_ = Copy::kCurrent;
+    } else if (has_peers_ && kept_.ChangedParameter()) {
+      copy_ = Copy::kChanged;
+    } else if (!has_peers_ || tokens > 0 || copy_ == Copy::kStale) {
+      copy_ = Copy::kStale;
+    }
+    if (copy_ != Copy::kStale) Pull();
+    run_is_new_ = step_is_due_ = is_updating_ = false;
+    HW_TRY(site_->Step(tokens, plan));
+    if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
+    return {};
+  }
+
+  void Pull() {
+    site_->BeforeUpdate();
+    AsLibrary(*site_, [this] { kept_.Pull(); });
+  }
+
+  void UndoChange(const std::string& name) {
+    kept_.PushParameters();
+    if (run_is_new_) {
+      failure_ = LoadedIntoNewRun(name);
+    } else if (std::has_single_bit(++undone_) && log_) {
+      log_(true,
+           fmt::format("'{}' was changed between one step and the beginning of the next. A "
+                       "load is not work, so this site goes on from its own weights. Make any "
+                       "edit that is a part of training within the step",
+                       name));
+    }
+  }
+
+  const std::function<void(bool, const std::string&)> log_;
+  const bool overlap_;
+  const bool has_peers_;
+  const Mirroring mirroring_;
+  const pid_t process_ = ::getpid();
+  KeptTensors kept_;
+  const std::unique_ptr<Site> site_;
+
+  std::mutex mutex_;  // Keeps Lingering out of the loop's calls.
+  Copy copy_ = Copy::kCurrent;
+  bool run_is_new_;           // Until the first step.
+  bool is_updating_ = false;  // From BeforeUpdate to Step.
+  bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
+  bool is_leaving_ = false;
+  std::uint64_t undone_ = 0;
+  Status failure_;
+  std::unique_ptr<Lingering> lingering_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Site>> JoinWithCopy(SiteOptions options, Mirroring mirroring) {
+  Result<KeptTensors> kept = KeptTensors::Of(options.tensors);
+  HW_TRY(kept);
+  Result<std::unique_ptr<Site>> site = JoinInPlace(options);
+  HW_TRY(site);
+  return std::unique_ptr<Site>(
+      std::make_unique<KeepingSite>(options, mirroring, *std::move(kept), *std::move(site)));
+}
+
+Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
+  // Such a loop has promised to announce each write, and no other rank waits for its work.
+  if (options.overlap && options.ranks == 1) return JoinInPlace(std::move(options));
+  return JoinWithCopy(std::move(options), Mirroring::kPossible);
+}
+
+}  // namespace headwater
