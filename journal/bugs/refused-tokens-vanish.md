@@ -1,4 +1,4 @@
-# The books lost refused tokens in a hub's crash
+# The books lost refused tokens in a hub's crash (partly open)
 
 **Found by** two independent tests, one from outside and one of the values.
 
@@ -12,3 +12,6 @@
 
 **What failed.** A head without an incarnation names the one that it expects. If it died and its successor got that number, the first fix still lost those tokens. The site now
 reports them again if it never saw that incarnation granted.
+
+**What is left.** A site reports lost tokens with its next update, through its rank 0. If that ends first, they are in no account. Applied tokens are exact, and no model is affected. When a hub's machine and the site are both gone,
+nothing that knew the count remains, unless each receipt waits for a disk. Nothing was built for a crash of the process alone. `test_the_books_have_the_lost_tokens_of_a_site_that_ended_with_its_hub` is expected to fail.

@@ -17,7 +17,7 @@ from torch.distributed.tensor import DTensor
 from torch.utils.weak import WeakIdKeyDictionary
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.samples import in_memory_order, plain
+from headwater.pytorch.samples import addresses_of, in_memory_order, plain
 from headwater.records import Place
 
 PARAMETER_TYPES = {torch.float32: "F32", torch.bfloat16: "BF16", torch.float16: "F16"}
@@ -124,6 +124,7 @@ class Inventory:
             _check_patterns(option, patterns, found)
         self._by_name: dict[str, ModelTensor] = {}
         self._by_object = WeakIdKeyDictionary()
+        self._ties: dict[str, ModelTensor] = {}  # A tied tensor under each of its other names.
         by_memory: dict[object, ModelTensor] = {}
         for each in found:
             each.role, each.place = self._role_of(each), places.get(each.name)
@@ -139,6 +140,8 @@ class Inventory:
             self._by_name[each.name] = self._by_object[each.found] = first
             if each.name != first.name:
                 first.aliases.append(each.run_name)
+                if each.role not in (Role.UNSAVED, Role.LOCAL):
+                    self._ties[each.name] = each
                 first.role = min(first.role, each.role, key=lambda role: role.value)
         self.tensors = list(by_memory.values())
         self._parameters = self.having(Role.PARAMETER)
@@ -179,6 +182,15 @@ class Inventory:
         """Cheap enough for every step. Pruning and parametrizing take a parameter's name away."""
         if any(each.attribute not in each.owner._parameters for each in self._parameters):
             self.refresh()
+        if not all(self._is_tied(*each) for each in self._ties.items()):
+            self.refresh()  # The loop may have replaced a module, and tied it again.
+            for name, alias in self._ties.items():
+                if not self._is_tied(name, alias):
+                    raise HeadwaterError(
+                        f"{name!r} was one tensor with {self._by_name[name].name!r} at joining, "
+                        "and the run has only one. Tie them again, or give each its own memory "
+                        "before headwater.join, in a new run"
+                    )
 
     def refresh(self) -> None:
         """Follows tensors that were replaced by others of the same name, as a load may do."""
@@ -195,6 +207,8 @@ class Inventory:
                     )
                 continue
             self._by_object[each.found] = known
+            if is_first and each.name in self._ties:
+                self._ties[each.name].owner = each.owner
             # Between its passes, FSDP may show a gathered copy in a parameter's place.
             is_gathered = _split_of(known.parameter) and not _split_of(each.found)
             if is_first and known.name == each.name and not is_gathered:
@@ -211,6 +225,17 @@ class Inventory:
                     f"{name!r} was removed after joining; give the model its last form before "
                     "headwater.join"
                 )
+
+    def _is_tied(self, name: str, alias: ModelTensor) -> bool:
+        """Two that no optimizer trains may also be apart, for as long as they are equal."""
+        first = self._by_name[name]
+        one, other = _in_module(first), _in_module(alias)
+        if one is None or other is None:
+            return False
+        if one is other or (one.shape == other.shape and len({*addresses_of([one, other])}) == 1):
+            return True
+        is_trained = alias.role is Role.PARAMETER or other.requires_grad
+        return not is_trained and torch.equal(plain(one), plain(other).to(one.device))
 
     def _take_master(self, name: str, master: torch.Tensor) -> None:
         tensor = self._by_name.get(name)
@@ -267,6 +292,12 @@ def _walk(module: nn.Module, prefix: str) -> Iterator[ModelTensor]:
         if child is not None:
             is_wrapped = is_wrapper or name in ("_orig_mod", "_checkpoint_wrapped_module")
             yield from _walk(child, prefix if is_wrapped else f"{prefix}{name}.")
+
+
+def _in_module(tensor: ModelTensor) -> torch.Tensor | None:
+    """Whatever its module has under that name now."""
+    owner, key = tensor.owner, tensor.attribute
+    return next((held[key] for held in (owner._parameters, owner._buffers) if key in held), None)
 
 
 def _size_observers(model: nn.Module) -> None:

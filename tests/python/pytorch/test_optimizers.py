@@ -1,5 +1,6 @@
 """All of every optimizer's work arrives, and a merge stays merged."""
 
+from copy import deepcopy
 from unittest.mock import MagicMock
 
 import headwater
@@ -206,6 +207,45 @@ def test_two_parameters_on_the_same_memory_are_one(any_run):
     (weights,) = loop.finish().values()
     assert_climbed(any_run, weights, 60)
     assert model["w"].data_ptr() == model["v"].data_ptr()
+
+
+@pytest.mark.parametrize("by_data", [False, True])
+def test_a_parameter_that_is_untied_after_joining_is_named_at_the_next_step(run, by_data):
+    model = make_model("v", "w")
+    model["w"] = nn.Parameter(model["v"].data) if by_data else model["v"]
+    loop = Climber(run, model)
+    loop.climb(3)
+    if by_data:
+        model["w"].data = model["v"].data.clone()
+    else:
+        model["w"] = nn.Parameter(model["v"].data.clone())
+        loop.optimizer.add_param_group({"params": [model["w"]]})
+    with pytest.raises(headwater.HeadwaterError, match="'w' was one tensor with 'v'"):
+        loop.climb(1)
+
+
+def test_buffers_that_began_as_one_may_be_apart_only_while_they_are_equal(run):
+    model, zeros = make_model(), torch.zeros(4)
+    model.register_buffer("low", zeros)
+    model.register_buffer("high", zeros)
+    loop = Climber(run, model)
+    model.high = zeros.clone()
+    loop.climb(3)
+    model.high = model.high + 1
+    with pytest.raises(headwater.HeadwaterError, match="'high' was one tensor with 'low'"):
+        loop.climb(1)
+
+
+def test_a_tied_model_may_assign_a_checkpoint_and_replace_a_module(run):
+    model = nn.Sequential(nn.Linear(8, 8, bias=False), nn.Linear(8, 8, bias=False))
+    model[1].weight = model[0].weight
+    loop = Climber(run, model)
+    loop.climb(3)
+    model.load_state_dict(deepcopy(model.state_dict()), assign=True)
+    model[1] = nn.Linear(8, 8, bias=False)
+    model[1].weight = model[0].weight
+    loop.climb(3, optim.SGD(model.parameters(), RATE))
+    assert loop.site._steps == 6
 
 
 def test_parameters_that_overlap_are_named():

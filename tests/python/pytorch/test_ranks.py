@@ -105,5 +105,5 @@ def test_a_site_that_loses_a_rank_contributes_nothing(run):
 def test_a_rank_that_got_the_last_model_late_merges_it_in_the_end():
     ranks = Ranks(None)
     ranks._maxima = lambda model, *rest: [max(model, LACKS_MODEL), *rest]  # The other has merged.
-    vote = Vote(Plan(merge=True, seal=False, refused_update=0), 0, 0, False, False)
+    vote = Vote(Plan(merge=True, seal=False, refused_update=0), 0, 0, False, False, True)
     assert [ranks.agree(vote).plan.merge for _ in range(18)] == [False] * 16 + [True, False]
