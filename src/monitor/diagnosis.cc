@@ -93,7 +93,7 @@ void Conclude(Diagnosis& found, std::string state, std::string why, std::string 
   found.action = std::move(action);
 }
 
-void ExplainNoLeader(const Picture& picture, Diagnosis& found) {
+void ExplainNoMajority(const Picture& picture, Diagnosis& found) {
   const int majority = found.replicas / 2 + 1;
   if (found.voting >= majority) {
     return Conclude(found, "stalled", "The replicas are electing a leader.",
@@ -127,7 +127,12 @@ void ExplainState(const Picture& picture, Diagnosis& found) {
                     waits ? "Mend that, or ask in another region."
                           : "Look at the head's page, or run `headwater status`.");
   }
-  if (!found.leader) return ExplainNoLeader(picture, found);
+  const auto abstaining = std::ranges::count_if(picture.regions(), [](const Region& region) {
+    return region.replica() && region.has_hub() && !region.hub().voting();
+  });
+  if (!found.leader || found.replicas - abstaining <= found.replicas / 2) {
+    return ExplainNoMajority(picture, found);
+  }
   if (!found.version) {
     return Conclude(found, "starting", "The run has no version 0 yet.",
                     "Start a site: the first to join gives its weights.");

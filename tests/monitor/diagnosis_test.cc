@@ -72,6 +72,15 @@ TEST_F(DiagnosisTest, ARebootedBareMajoritySaysThatRecoveryWaits) {
   EXPECT_THAT(Look().action, HasSubstr("hubs of r2."));
 }
 
+TEST_F(DiagnosisTest, ALeaderWhoseMajorityCannotVoteIsStalledThoughNoPeriodIsKnown) {
+  rates_.period_s = 0;
+  hubs_[1].voting = false;
+  EXPECT_EQ(Look().state, "advancing");
+  hubs_[2].voting = false;
+  EXPECT_EQ(Look().state, "stalled");
+  EXPECT_THAT(Look().why, HasSubstr("needs 2 of the 3 replicas, and 1 can vote"));
+}
+
 TEST_F(DiagnosisTest, TellsANewRunFromOneWithoutSites) {
   for (auto& [id, hub] : hubs_) hub.region.sites.clear();
   EXPECT_EQ(Look().state, "idle");
