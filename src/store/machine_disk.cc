@@ -84,8 +84,12 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
     std::optional<Claim> claim = *record ? (*record)->claim : std::nullopt;
     if (!has_claim) claim = Claim{disk->owner.stripe};
     const bool held = claim && claim->stripe == disk->owner.stripe;
-    stores.push_back(
-        {folder, held ? std::optional(claim->incarnation) : std::nullopt, *std::move(disk)});
+    const std::uint64_t start =
+        std::max(disk->owner.origin.restarts + 1, *record ? (*record)->start : 0);
+    stores.push_back({.folder = folder,
+                      .incarnation = held ? std::optional(claim->incarnation) : std::nullopt,
+                      .disk = *std::move(disk),
+                      .restarts = start - 1});
   }
   if (damage->empty()) return stores;
   if (stores.empty()) return Error{ErrorCode::kCorrupt, *damage};

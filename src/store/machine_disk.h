@@ -19,6 +19,8 @@ struct FoundStore {
   std::optional<std::uint64_t> incarnation;  // Empty if the machine no longer holds that stripe.
   StoppedDisk disk;
   bool damaged_claim = false;  // Its machine's. Which stripe that holds may then be unknown.
+  // How often the run had been started over. A spare is never formatted, so only its claim knows.
+  std::uint64_t restarts = 0;
 };
 
 // Writes nothing. Gives none for a spare that never held a stripe.

@@ -148,6 +148,40 @@ def test_a_run_that_ends_with_a_restore_goes_on_though_one_hub_missed_it(tmp_pat
         assert "damage" not in output("status", hubs.folder)
 
 
+@pytest.mark.parametrize("old_head", [True, False], ids=["with-old-head", "spare-alone"])
+def test_a_spares_disk_of_a_run_that_was_started_over_is_served_once_restriped(tmp_path, old_head):
+    with Hubs(tmp_path, "beat = 0.2\ntakeover_s = 2", spares=1) as hubs:
+        shutil.rmtree(hubs.home("north") / "data")
+        output("format", hubs.home("north"), "--region=north", "--again")
+        hubs.serve_all()
+        hubs.serve("north", 1)
+        hubs.site("oslo", "east", values=VALUES)
+        hubs.advance("north")
+        hubs.logs("north@1", "it is a spare")
+        hubs.kill("north")
+        eventually(lambda: (hub := hubs.status("north")).get("machine") == 1 and hub["voting"])
+        hubs.stop("oslo")
+        output("drain", hubs.folder)
+        version = hubs.status("east")["version"]
+        digest = digest_of(hubs, version, "east")
+        stop_all(hubs)
+        set_stripes(hubs, 2)
+        named = disks(hubs, "north")
+        output(*restripe(hubs, "north", named if old_head else named[1:]))
+        for region in ("east", "west"):
+            output(*restripe(hubs, region))
+        for region in REGIONS:
+            take_new_disks(hubs, region)
+
+        hubs.serve_all()
+        head = hubs.processes["north"]
+        eventually(
+            lambda: head.poll() is not None or hubs.status("north").get("version") == version
+        )
+        assert head.poll() is None, hubs.log("north")
+        assert digest_of(hubs, version, "north") == digest
+
+
 def test_disks_without_a_sound_pin_are_refused_unless_a_replaced_machine_has_it(tmp_path):
     with Hubs(tmp_path, SETTINGS) as hubs:
         pinned, digest = train_and_pin(hubs)

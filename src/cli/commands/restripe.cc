@@ -236,8 +236,9 @@ Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const 
                            const Checkpoints& checkpoints, const Path& folder) {
   DiskOwner owner = old.head().owner;
   owner.stripes = cluster.config.stripes;
-  for (const FoundStore& store : old.stripes) {
-    owner.origin.restarts = std::max(owner.origin.restarts, store.disk.owner.origin.restarts);
+  for (const auto* stores : {&old.stripes, &old.replaced}) {
+    for (const FoundStore& store : *stores)
+      owner.origin.restarts = std::max(owner.origin.restarts, store.restarts);
   }
   NewHub hub(old.ledger);
   for (owner.stripe = 0; owner.stripe < owner.stripes; ++owner.stripe) {
