@@ -390,8 +390,8 @@ Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
   std::error_code ignored;
   const bool gave_up = std::filesystem::remove(options.runtime_dir / kGaveUpFile, ignored);
   if (gave_up) spdlog::warn("its disk failed, so it leaves a spare some time to take its stripe");
-  auto peers = Peers::Start(options.config, options.self, options.machine, options.tls,
-                            disk->claim(), disk->start(), gave_up);
+  auto peers = Peers::Start(options.config, options.live, options.self, options.machine,
+                            options.tls, disk->claim(), disk->start(), gave_up);
   HW_TRY(peers);
   auto machine = std::make_unique<Machine>(std::move(options), std::move(files), *std::move(disk),
                                            *std::move(peers));

@@ -5,6 +5,7 @@ import fcntl
 import os
 import re
 import select
+import shutil
 import signal
 import socket
 import subprocess
@@ -155,3 +156,51 @@ def test_a_stripe_without_the_wan_is_named_and_moves_to_a_spare_that_has_it(tmp_
         cluster.serve("north", 2)
         cluster.logs(2, f"holding stripe {stripe}")
         cluster.advances()
+
+
+def move_hub_addresses(cluster, regions):
+    """Gives those regions' machines other ports, in the file alone."""
+    file = cluster.folder / "cluster.toml"
+    ports = iter(reserve_ports(6))
+    head, *tables = file.read_text().split("[[region]]")
+    for region in regions:
+        at = cluster.regions.index(region)
+        address = r'(?m)(?<=^hub_address = "127.0.0.1:)\d+'
+        tables[at] = re.sub(address, lambda _: str(next(ports)), tables[at])
+    draft = file.with_suffix(".new")
+    draft.write_text("[[region]]".join([head, *tables]))
+    draft.rename(file)
+
+
+def test_versions_go_on_while_new_addresses_wait_for_their_restart(tmp_path):
+    with SufferingHub(tmp_path, 1, 1) as cluster:
+        cluster.train()
+        move_hub_addresses(cluster, ["east", "west"])
+        cluster.advance("north", 30)  # Far longer than a takeover.
+        for region in ("east", "west"):
+            cluster.stop(region)
+            cluster.serve(region)
+        cluster.advances()
+        assert cluster.status()["machine"] == 0
+
+
+def test_a_spare_looks_for_other_regions_at_their_new_addresses(tmp_path):
+    with SufferingHub(tmp_path, 1, 1) as cluster:
+        cluster.train()
+        # North's head alone keeps the old file, so it will reach nobody.
+        own = tmp_path / "cut-off"
+        own.mkdir()
+        shutil.copy(cluster.folder / "cluster.toml", own)
+        (own / "credentials").symlink_to(cluster.folder / "credentials")
+        (own / "data").symlink_to(cluster.folder / "data")
+        cluster.signal(1, signal.SIGSTOP)
+        cluster.kill("north")
+        move_hub_addresses(cluster, REGIONS)
+        for region in ("east", "west"):
+            cluster.stop(region)
+            cluster.serve(region)
+        serve = (BIN / "headwater", "serve", own, "--region=north", "--stripe=0")
+        cluster.start("north", *serve, "--runtime", tmp_path / "north.run")
+        cluster.logs(0, "holding stripe 0")
+        cluster.signal(1, signal.SIGCONT)
+        cluster.logs(0, "reaches no other region and a spare does")

@@ -65,15 +65,16 @@ Stance StanceIn(const Frame::Stance& told) {
 
 }  // namespace
 
-Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
-             std::optional<Claim> claim, std::uint64_t start, bool stands_back)
+Peers::Peers(ClusterConfig config, std::shared_ptr<const LiveConfig> live, RegionId region,
+             MachineId self, TlsContext tls, std::optional<Claim> claim, std::uint64_t start,
+             bool stands_back)
     : config_(std::move(config)),
       region_(region),
       self_(self),
       tls_(std::move(tls)),
       silence_(std::min(config_.takeover, kLongestSilence)),
       scout_(
-          io_, config_, region, self, tls_,
+          io_, std::move(live), region, self, tls_,
           [this](StripeId stripe, bool reached) {
             const std::scoped_lock lock(mutex_);
             placement_.OnScouted(stripe, reached);
@@ -92,11 +93,13 @@ Peers::Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext t
            !config_.regions[region].replica || paxos::HeadsMayMove(config_.replicas().size())},
           claim, Clock::now()) {}
 
-Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config, RegionId region,
-                                            MachineId self, const TlsContext& tls,
+Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config,
+                                            const std::shared_ptr<const LiveConfig>& live,
+                                            RegionId region, MachineId self, const TlsContext& tls,
                                             std::optional<Claim> claim, std::uint64_t start,
                                             bool stands_back) {
-  std::unique_ptr<Peers> peers(new Peers(config, region, self, tls, claim, start, stands_back));
+  std::unique_ptr<Peers> peers(
+      new Peers(config, live, region, self, tls, claim, start, stands_back));
   if (peers->listed().size() == 1) return peers;
   Peers& own = *peers;
   const MachineConfig& machine = own.listed()[self];

@@ -27,10 +27,11 @@ class Peers {
   };
 
   // Listens on the machine's peer_address, if its region has other machines.
-  static Result<std::unique_ptr<Peers>> Start(const ClusterConfig& config, RegionId region,
-                                              MachineId self, const TlsContext& tls,
-                                              std::optional<Claim> claim, std::uint64_t start,
-                                              bool stands_back);
+  static Result<std::unique_ptr<Peers>> Start(const ClusterConfig& config,
+                                              const std::shared_ptr<const LiveConfig>& live,
+                                              RegionId region, MachineId self,
+                                              const TlsContext& tls, std::optional<Claim> claim,
+                                              std::uint64_t start, bool stands_back);
   ~Peers();
 
   // Empty while the machine listens for a better claim than the one on its disk.
@@ -82,8 +83,9 @@ class Peers {
     Instant until;
   };
 
-  Peers(ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
-        std::optional<Claim> claim, std::uint64_t start, bool stands_back);
+  Peers(ClusterConfig config, std::shared_ptr<const LiveConfig> live, RegionId region,
+        MachineId self, TlsContext tls, std::optional<Claim> claim, std::uint64_t start,
+        bool stands_back);
 
   // Reads without `mutex_`. A stranger may become a worker's link, whose receiver calls this class
   // under the link's own lock.

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/layout.h"
+#include "hub/live_config.h"
 #include "mesh/greeter.h"
 
 namespace headwater {
@@ -17,8 +18,8 @@ class Scout {
   // themselves, or that all did.
   using OnOutcome = std::function<void(StripeId stripe, bool reached)>;
 
-  Scout(asio::io_context& io, ClusterConfig config, RegionId region, MachineId self, TlsContext tls,
-        OnOutcome on_outcome, std::function<void()> on_head_works);
+  Scout(asio::io_context& io, std::shared_ptr<const LiveConfig> live, RegionId region,
+        MachineId self, TlsContext tls, OnOutcome on_outcome, std::function<void()> on_head_works);
 
   // Does nothing while a search is under way, or has only just ended.
   void Search(StripeId stripe);
@@ -28,7 +29,8 @@ class Scout {
                                      StripeId stripe);
 
   asio::io_context& io_;
-  ClusterConfig config_;
+  std::shared_ptr<const LiveConfig> live_;
+  std::shared_ptr<const ClusterConfig> config_;  // Of the last search.
   RegionId region_;
   MachineId self_;
   TlsContext tls_;
