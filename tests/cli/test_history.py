@@ -6,6 +6,7 @@ import signal
 import pytest
 from command import REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
+from safetensors import safe_open
 
 
 @pytest.fixture(params=[1, 2], ids=["one-stripe", "two-stripes"])
@@ -170,6 +171,27 @@ def test_a_pin_is_confirmed_only_once_replaced_disks_have_it_too(tmp_path):
         [entry] = objects("ledger", hubs.folder, "--version", version)
         output("pin", hubs.folder, version, "--region=north")
         assert len(list(tmp_path.glob(f"*/data/*/payloads/{entry['digest']}.sealed"))) >= 2
+
+
+def test_stripes_that_share_only_an_old_version_are_exported_with_that(tmp_path):
+    settings = "beat = 0.1\ncheckpoint_every = 4\nhistory = 0"
+    with Hubs(tmp_path, settings, stripes=2, regions=["north"]) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        pinned = pin_newest(hubs)
+        digest = export(hubs, pinned)
+        hubs.advance("north", 30)
+        head, worker = (hubs.home("north") / "data" / name for name in hubs.machines("north"))
+        hubs.stop("north@1")
+        behind = shutil.copytree(worker, tmp_path / "behind")
+        hubs.serve("north", 1)
+        hubs.advance("north", 60)
+        hubs.kill(*hubs.processes)
+    output("verify", head, behind, "--export", tmp_path / "out")
+    with safe_open(tmp_path / "out", "np") as model:
+        assert model.metadata()["headwater.version"] == str(pinned)
+        assert model.metadata()["headwater.digest"].startswith(digest)
 
 
 def test_a_version_is_exported_from_a_hub_that_has_reached_it(tmp_path):

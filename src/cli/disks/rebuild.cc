@@ -57,7 +57,10 @@ class Rebuilder {
     if (to_export) weights_.reserve(ledger_.layout()->values());
     for (const auto& [stripe, replay] : replays_) {
       for (const std::string& problem : replay.problems()) Note(stripe, problem);
-      const Status status = replay.Run([&](const GlobalModel& model) { Take(model, to_export); });
+      const auto take = [&](const GlobalModel& model) { Take(model, to_export); };
+      Status status = replay.Run(take);
+      if (status.ok() && to_export && *to_export < replay.versions().first)
+        status = replay.Until(*to_export).Run(take);
       if (!status.ok()) Note(stripe, status.error().message);
     }
     for (const auto& [number, digests] : shard_digests_) {
@@ -120,11 +123,13 @@ class Rebuilder {
     }
   }
 
-  // The newest chosen version that no stripe falls short of.
+  // The newest chosen version that every stripe rebuilds. If one is far behind, that is a kept one.
   [[nodiscard]] std::optional<std::uint64_t> NewestChosen() const {
     if (!result_.chosen_version || !result_.missing.empty()) return std::nullopt;
     std::uint64_t end = *result_.chosen_version + 1;
     for (const auto& [stripe, replay] : replays_) end = std::min(end, replay.versions().end());
+    const auto rebuilds = [&end](const auto& each) { return each.second.Rebuilds(end - 1); };
+    while (end > 0 && !std::ranges::all_of(replays_, rebuilds)) --end;
     return end == 0 ? std::nullopt : std::optional(end - 1);
   }
 

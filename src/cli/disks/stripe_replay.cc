@@ -38,6 +38,13 @@ bool StripeReplay::Rebuilds(std::uint64_t version) const {
   return bases_.contains(version);
 }
 
+StripeReplay StripeReplay::Until(std::uint64_t version) const {
+  StripeReplay older = *this;
+  const std::uint64_t base = std::prev(bases_.upper_bound(version))->first;
+  older.versions_ = {base, version + 1 - base};
+  return older;
+}
+
 // Skips the steps of abandoned cuts, and whatever lies beyond the ledger.
 void StripeReplay::Index(const PayloadId& id, const SealedPayload& sealed) {
   if (ledger_->version() < id.version) return;

@@ -21,6 +21,8 @@ class StripeReplay {
   [[nodiscard]] const Range& versions() const { return versions_; }
   // Whether the store rebuilds that one, which may be older.
   [[nodiscard]] bool Rebuilds(std::uint64_t version) const;
+  // A replay that ends with that version. Requires Rebuilds.
+  [[nodiscard]] StripeReplay Until(std::uint64_t version) const;
   // Payloads that differ from their manifests.
   [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
 
