@@ -86,15 +86,17 @@ Path ClusterFolder::BestCredential(RegionId region) const {
   Path best = credential(Role::kOperator, region);
   if (Exists(best)) return best;
   constexpr std::array kWeakestFirst{Role::kSite, Role::kReader, Role::kHub, Role::kOperator};
-  std::optional<std::pair<std::ptrdiff_t, bool>> strongest;
+  std::optional<std::tuple<bool, std::ptrdiff_t, bool>> strongest;
   for (const Path& file : CredentialFiles()) {
     const auto holder = ReadIdentity(file);
     if (!holder.ok()) {
       if (!strongest) best = file;  // So that its use says what is wrong with it.
       continue;
     }
-    const std::pair strength(std::ranges::find(kWeakestFirst, holder->role) - kWeakestFirst.begin(),
-                             holder->region == config.regions[region].name);
+    const std::tuple strength(
+        holder->expires_at > WallNow(),
+        std::ranges::find(kWeakestFirst, holder->role) - kWeakestFirst.begin(),
+        holder->region == config.regions[region].name);
     if (strongest >= strength) continue;
     strongest = strength;
     best = file;
@@ -113,7 +115,12 @@ std::vector<Path> ClusterFolder::CredentialFiles() const {
   std::vector<Path> files;
   std::error_code error;
   for (Walk at(authority().parent_path(), error); !error && at != Walk(); at.increment(error)) {
-    if (at->path().extension() == ".pem" && at->path() != authority()) files.push_back(at->path());
+    // No holder's name begins with a dot, but those of editors' and archivers' files do.
+    const Path& file = at->path();
+    if (file.extension() == ".pem" && file != authority() &&
+        !file.filename().string().starts_with('.')) {
+      files.push_back(file);
+    }
   }
   std::ranges::sort(files);
   return files;

@@ -135,6 +135,20 @@ def test_expiry_is_announced_and_a_renewal_cures_it(hubs):
     assert site.poll() is None
 
 
+def test_a_folder_is_used_despite_an_expired_credential_and_an_archivers_hidden_file(hubs):
+    hubs.serve_all()
+    folder = hubs.root / "reader"
+    (folder / "credentials").mkdir(parents=True)
+    shutil.copy(hubs.folder / "cluster.toml", folder)
+    for name, days in (("early", 0.00001), ("late", 365)):
+        output("issue", hubs.folder, "--reader", name, "--days", days)
+        shutil.copy(hubs.folder / f"credentials/readers/{name}.pem", folder / "credentials")
+    (folder / "credentials/._late.pem").write_bytes(b"\0\5\26\7")
+    eventually(lambda: states(hubs)["early"] == "expired")
+    assert [one["state"] for one in objects("credentials", folder)] == ["expired", "valid"]
+    output("status", folder)
+
+
 def test_keys_are_private_and_only_the_authority_makes_or_voids_them(hubs):
     for key in (hubs.folder / "credentials").rglob("*.pem"):
         assert key.stat().st_mode & 0o077 == 0
