@@ -17,4 +17,4 @@ such deltas repeats the last rule. The hub also stays while its queue drains, fo
 version longer, which the simulator found. A hub that is left behind sends none, and
 hands its rest in [when it starts again](crash-drops-residuals.md).
 
-The test that found it still fails, since a stop also [changes the other regions' shares](rest-takes-the-next-share.md).
+The test that found it needed a second fix, since a stop also [changes the other regions' shares](rest-takes-the-next-share.md).

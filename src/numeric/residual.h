@@ -14,12 +14,16 @@ inline constexpr double kResidualBits = 4;
 // largest value.
 inline constexpr double kClosingBits = 8;
 
+// For what a stripe remembers of its region's rests, until it knows their shares.
+inline constexpr double kDebtBits = 8;
+
 constexpr bool HoldsWorkBack(double bits) { return bits < kClosingBits; }
 
 // Of one tile, which stays as it is.
-inline Bytes EncodeResidual(std::span<const float> values, Seams seams) {
+inline Bytes EncodeResidual(std::span<const float> values, Seams seams,
+                            double bits = kResidualBits) {
   const TileScratch copy(values);
-  return EncodeTensors({kResidualBits}, *copy, seams);
+  return EncodeTensors({bits}, *copy, seams);
 }
 
 }  // namespace headwater

@@ -49,6 +49,7 @@ struct SealedDelta {
   std::vector<Blob> changes;
   std::vector<Blob> rests;  // What it left there. Null where the codec holds no work back.
   double squares = 0;       // Of the parameters' changes.
+  double sent_squares = 0;  // Those, less the squares of the rests.
   double alignment = 0;     // As in proto::Drift. The global tier fills it in.
 };
 
@@ -154,7 +155,7 @@ class RegionalStripe {
   // Takes the delta that was closed last out of A, and leaves there what its codec missed.
   virtual SealedDelta Seal(const SealOrder& order) = 0;
   // Calls `change` for these tiles of the stripe's layout, on several threads. It may change R at
-  // any time, and A only while the region is held.
+  // any time, and A while the region is held. It may add to A until the next delta is closed.
   virtual void Edit(std::span<const Tile> tiles, const Change& change) = 0;
   // What the global tier multiplies a step by in the end, as of the newest version.
   virtual void SetGain(float gain) = 0;

@@ -13,7 +13,7 @@ namespace headwater {
 // Says what one shard of coded values is the rest of. global/stripe/residual_keeper.h has the
 // rules.
 struct ResidualLabel {
-  enum class Kind : std::uint32_t { kOfDelta, kOfStep, kInherited };
+  enum class Kind : std::uint32_t { kOfDelta, kOfStep, kInherited, kArrears };
 
   std::uint64_t serial = 0;  // Its name. A later one has a higher.
   Kind kind = Kind::kOfDelta;

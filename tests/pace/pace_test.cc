@@ -52,8 +52,11 @@ TEST(Pace, AFifthOfALinkKeepsItsWorkFresh) {
   run.RunUntil(kSettledS);
   run.SetLink(kWeak, 0.2);
   run.RunUntil(130);
-  const auto applied = run.AppliedIn(kWeak, 70, 130);
-  EXPECT_GE(applied.size(), 12);
+  // Its last 12 deltas fit in a minute, wherever that begins, and the next is not overdue.
+  const auto applied = run.AppliedIn(kWeak, kSettledS, 130);
+  ASSERT_GE(applied.size(), 12);
+  EXPECT_LE(applied.back().at_s - applied[applied.size() - 12].at_s, 60);
+  EXPECT_LE(130 - applied.back().at_s, 60.0 / 11);
   // Without a sketch it is 16 to 38 versions old by then, and counts for a fifth.
   EXPECT_GT(run.Kept(kWeak, 70, 130), 0.4);
 }

@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 from headwater import ArraySite
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 
@@ -71,7 +70,6 @@ def test_a_hub_that_stops_hands_in_what_its_codecs_hold_back(tmp_path):
         assert error_of(run.exported()["w"] / share) < 0.12
 
 
-@pytest.mark.xfail(reason="what a delta leaves takes the share of the next")
 def test_the_rest_of_a_delta_keeps_its_share_when_its_region_gets_a_larger_one(tmp_path):
     with LocalRun(tmp_path / "run", THIN + "\nlan_bits = 32") as run:
         weights = np.zeros(VALUES, np.float32)

@@ -1,1 +1,1 @@
-headwater_test(stripe LINK hw_head hw_stripe hw_store)
+headwater_test(stripe LINK hw_head hw_stripe hw_store hw_region)

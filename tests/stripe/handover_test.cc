@@ -148,13 +148,12 @@ class HandoverTest : public testing::Test {
 
   // Hub 0's delta leaves all of `owed_` in its region, times `factor`.
   void KeepRest(std::uint64_t sequence, float factor) {
-    Shards rests;
     for (std::uint32_t shard = 0; shard < layout_.shards(); ++shard) {
       std::vector<float> rest(layout_.shard(shard).count);
       AddScaled(layout_.shard(shard).Of(owed_), factor, rest);
-      rests.push_back(MakeBlob(EncodeResidual(rest, {})));
+      hubs_[0].keeper->KeepDebt({.shard = shard, .source = SourceOf({0, 1, sequence})},
+                                EncodeResidual(rest, {}));
     }
-    hubs_[0].keeper->KeepRests({0, 1, sequence}, rests);
   }
 
   void Deliver(const std::vector<Parcel>& parcels, RegionId from) {

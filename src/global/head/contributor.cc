@@ -44,24 +44,6 @@ double BitsOfLast(double usual_bits) {
   return std::max(usual_bits, std::min(kResidualBits, 4 * usual_bits));
 }
 
-proto::Succession SuccessionOf(RegionId region, const Ledger& ledger, std::uint64_t max_staleness) {
-  proto::Succession succession;
-  const std::uint64_t newest = ledger.version().value_or(0);
-  for (std::uint64_t version = newest;
-       version > ledger.tip().restored_at && !TooOld(version, newest, max_staleness); --version) {
-    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
-    if (!manifest.ok()) break;
-    for (const proto::Judgement& judgement : manifest->judgements()) {
-      if (judgement.delta().region() != region || !judgement.applied()) continue;
-      *succession.mutable_last_applied() = judgement.delta();
-      succession.set_version(version);
-      succession.set_share(judgement.share());
-      return succession;
-    }
-  }
-  return succession;
-}
-
 }  // namespace
 
 Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
@@ -88,9 +70,9 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
     if (unjudged_.front().has_closing_share()) {
       has_rest_ = false;
     } else if (judgement.applied()) {
-      last_share_ = judgement.share();
       has_rest_ = true;
     }
+    shares_.OnJudged(unjudged_.front(), judgement);
     unjudged_.pop_front();
     settled_by_[context_.ledger.version().value_or(0)] = id.sequence;
     if (!judgement.applied())
@@ -220,7 +202,7 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
   if (move == RegionalTier::Move::kAnew) {
     // The new model holds none of the old one's work, sent or held back.
     if (!unjudged_.empty()) settled_sequence_ = unjudged_.back().id().sequence();
-    last_share_.reset();
+    shares_ = {};
     has_rest_ = false;
   }
 
@@ -253,8 +235,9 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
 // A site may wait for the verdict on its rounding. For a rest alone, a link that can't keep up with
 // the versions has no room.
 bool Contributor::owes_rest() const {
-  if (last_share_ && region_.HasRounding()) return true;
-  return has_rest_ && rest_is_large_ && !on_sketch_ && !agenda_.left_behind();
+  if (shares_.has_work() && region_.HasRounding()) return true;
+  return has_rest_ && (rest_is_large_ || shares_.in_arrears()) && !on_sketch_ &&
+         !agenda_.left_behind();
 }
 
 bool Contributor::owes_closing() const {
@@ -335,14 +318,16 @@ void Contributor::Seal() {
   const LongWork::Work sealed = long_work_.OnSeal(work);
   const double of_rest =
       std::min(DiscountOfRest(work.base), long_work_.Of(sealed, parent).discount);
+  const double discount = Discount(AgeOf(work.base, parent), context_.config.max_staleness);
+  proto::Task task;
+  proto::Task::Seal& seal = *task.mutable_seal();
+  shares_.Describe(/*closing=*/!open_base_, seal);
   task_ = {.closed = work,
-           .holds_rounds = of_rest < 1,
+           .holds_rounds = of_rest < 1 || seal.has_closing(),
            .aimed_version = agenda_.next_version(),
            .bits = bits,
            .length = sealed.length,
-           .closing_share = open_base_ ? std::nullopt : last_share_};
-  proto::Task task;
-  proto::Task::Seal& seal = *task.mutable_seal();
+           .closing_share = open_base_ ? std::nullopt : shares_.ClosingShare(discount)};
   *seal.mutable_delta() = ToProto(DeltaId{context_.self, incarnation_, work.sequence});
   seal.set_base(work.base);
   seal.set_aimed_version(agenda_.next_version());

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "global/head/long_work.h"
+#include "global/head/share_history.h"
 #include "global/head/stripe_orders.h"
 #include "global/head/stripe_reports.h"
 #include "region/regional_tier.h"
@@ -101,8 +102,8 @@ class Contributor {
   std::map<std::uint64_t, std::uint64_t> settled_by_;
   std::uint64_t settled_sequence_ = 0;
   std::optional<VersionNumber> sealed_at_;  // The region's version, when it last sealed.
-  std::optional<float> last_share_;         // Of its last delta with work.
-  bool has_rest_ = false;                   // No closing delta has followed that one.
+  ShareHistory shares_;
+  bool has_rest_ = false;       // No closing delta has followed its last applied one.
   bool rest_is_large_ = false;  // The codec has held work back of the last one that was sealed.
   LongWork long_work_{context_, region_};
 

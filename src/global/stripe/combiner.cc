@@ -154,11 +154,9 @@ void Combiner::RetireTasks() {
     } else {
       broadcasts_[task.step.version] = SliceGroup(task.step.name);
     }
-    context_.jobs.Run(Queue::kCombine, [this, step = task.step.name, lost,
-                                        judged = context_.book.JudgedThrough(context_.self)] {
+    context_.jobs.Run(Queue::kCombine, [this, step = task.step.name, lost] {
       mixer_.Settle(step, !lost);
       keeper_.Settle(step, !lost);
-      keeper_.OnJudged(judged);
     });
     return true;
   });
@@ -209,7 +207,7 @@ void Combiner::HandOver() {
   });
 }
 
-// The rest of the region's last delta joins E too, with that delta's share.
+// What the model is owed of the region's deltas joins E too.
 void Combiner::Succeed(const proto::Succession& succession) {
   for (const ResidualLabel& label : keeper_.FindOwed(context_.book, succession)) {
     Inherit(label.version, label.shard, label.weight,

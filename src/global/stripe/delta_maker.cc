@@ -4,22 +4,20 @@
 #include <functional>
 
 #include "global/stripe/soundness.h"
-#include "numeric/kernels.h"
 
 namespace headwater {
 
 DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model,
-                       RegionalStripe& region)
-    : config_(config), model_(model), region_(region), predictor_(config, model) {}
+                       RegionalStripe& region, ResidualKeeper& keeper)
+    : config_(config),
+      model_(model),
+      region_(region),
+      arrears_(region, keeper),
+      predictor_(config, model) {}
 
 std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
-  SealedDelta delta = region_.Seal({seal.delta().sequence(), CodecOf(seal)});
+  SealedDelta delta = arrears_.Seal(*model_.layout(), seal);
   if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
-  if (seal.has_discount_of_rest()) {
-    region_.Edit(TilesOf(*model_.layout()),
-                 [&](const Tile& /*tile*/, std::span<float> progress,
-                     std::span<float> /*regional*/) { Scale(seal.discount_of_rest(), progress); });
-  }
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.changes);
   delta.alignment = predictor_.Alignment();
   return delta;
@@ -31,7 +29,10 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
   rule_ = rule;
   passing_ = adopt.passing();
   if (adopt.anew()) region_.Reset(whole_layout);
-  if (adopt.anew() || adopt.discard()) predictor_.Forget();
+  if (adopt.anew() || adopt.discard()) {
+    predictor_.Forget();
+    arrears_.Forget();
+  }
   // The default rule has no momentum only in single versions, whose gain says nothing of the next.
   if (rule.rate() > 0 && (rule.momentum() > 0 || !config_.whitens()))
     region_.SetGain(rule.rate() / (1 - rule.momentum()));

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "config/config.h"
+#include "global/stripe/arrears.h"
 #include "global/stripe/predictor.h"
 #include "proto/stripe.pb.h"
 #include "region/regional_tier.h"
@@ -14,7 +15,8 @@ namespace headwater {
 // Only for jobs on Queue::kModel.
 class DeltaMaker {
  public:
-  DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalStripe& region);
+  DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalStripe& region,
+             ResidualKeeper& keeper);
 
   // q = Q(A);  A -= q.
   // Gives nothing if the delta could take a weight past the limit. The region must then start anew.
@@ -34,6 +36,7 @@ class DeltaMaker {
   const ClusterConfig& config_;
   const GlobalModel& model_;
   RegionalStripe& region_;
+  Arrears arrears_;
   Predictor predictor_;
   bool passing_ = false;   // As in the last Adopt.
   proto::OuterRule rule_;  // Of the last version that was adopted.

@@ -15,8 +15,7 @@ RegionWork::RegionWork(const StripeContext& context, RegionalStripe& region, con
                        Combiner& combiner, ResidualKeeper& keeper)
     : context_(context),
       applier_(applier),
-      keeper_(keeper),
-      maker_(context.config, applier.model(), region),
+      maker_(context.config, applier.model(), region, keeper),
       scatter_(context, combiner) {}
 
 void RegionWork::OnAgenda(const proto::Agenda& agenda) {
@@ -42,12 +41,7 @@ void RegionWork::OnTask(const proto::Task& task) {
 void RegionWork::Seal(const proto::Task::Seal& seal) {
   incarnation_ = seal.delta().incarnation();
   context_.jobs.Run(
-      Queue::kModel,
-      [this, seal] {
-        std::optional<SealedDelta> sealed = maker_.Seal(seal);
-        if (sealed) keeper_.KeepRests(FromProto(seal.delta()), std::exchange(sealed->rests, {}));
-        return sealed;
-      },
+      Queue::kModel, [this, seal] { return maker_.Seal(seal); },
       [this, seal](std::optional<SealedDelta> sealed) {
         proto::TaskResult& result = result_.emplace();
         result.set_diverged(!sealed);

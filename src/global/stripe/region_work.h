@@ -36,7 +36,6 @@ class RegionWork {
 
   const StripeContext& context_;
   const Applier& applier_;
-  ResidualKeeper& keeper_;
   DeltaMaker maker_;  // Only for jobs on Queue::kModel.
   Scatter scatter_;
   Sketch sketch_{context_};

@@ -1,25 +1,47 @@
 #include "global/stripe/residual_keeper.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
-
-#include "base/convert.h"
 
 namespace headwater {
 namespace {
 
 using Kind = ResidualLabel::Kind;
 
-Digest SourceOf(const DeltaId& delta) { return {delta.incarnation, delta.sequence}; }
+constexpr double kPrecision = 1.0 / 256;
 
-auto OfOwner(std::uint32_t shard) {
-  return [shard](const ResidualLabel& label) {
-    return label.kind != Kind::kOfDelta && label.shard == shard;
+bool IsDebt(const ResidualLabel& label) {
+  return label.kind == Kind::kOfDelta || label.kind == Kind::kArrears;
+}
+
+auto DebtsThrough(std::uint32_t shard, std::uint64_t through) {
+  return [=](const ResidualLabel& label) {
+    return IsDebt(label) && label.shard == shard && CarrierOf(label) <= through;
   };
 }
 
+// Whether the shares reach back to its source.
+bool IsCovered(const ResidualLabel& debt, const PastShares& shares) {
+  return std::ranges::any_of(shares,
+                             [&](const auto& each) { return each.first < CarrierOf(debt); });
+}
+
+auto OfOwner(std::uint32_t shard) {
+  return [shard](const ResidualLabel& label) { return !IsDebt(label) && label.shard == shard; };
+}
+
 }  // namespace
+
+double UnpaidOf(const ResidualLabel& debt, const PastShares& shares) {
+  const auto share_of = [&](std::uint64_t sequence) -> double {
+    return shares.contains(sequence) ? shares.at(sequence) : 0;
+  };
+  const double owed = debt.kind == Kind::kArrears ? 1 : share_of(debt.source.low);
+  const double unpaid = owed - debt.weight * share_of(CarrierOf(debt));
+  return std::abs(unpaid) > kPrecision * owed ? unpaid : 0;
+}
 
 ResidualKeeper::ResidualKeeper(ResidualStore& store, spdlog::logger& log)
     : store_(store), log_(log), found_(store.List()) {
@@ -47,18 +69,19 @@ void ResidualKeeper::RemoveIf(const Picks& picks) {
   });
 }
 
-void ResidualKeeper::KeepRests(const DeltaId& delta, const Shards& rests) {
-  for (std::uint32_t shard = 0; shard < rests.size(); ++shard) {
-    const std::scoped_lock lock(mutex_);
-    if (rests[shard]) Put({.shard = shard, .source = SourceOf(delta)}, *rests[shard]);
-  }
+void ResidualKeeper::KeepDebt(const ResidualLabel& debt, ByteView values) {
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t last_before = serial_;
+  Put(debt, values);
+  if (debt.kind != Kind::kArrears) return;
+  RemoveIf([&, replaced = DebtsThrough(debt.shard, debt.version)](const ResidualLabel& label) {
+    return label.serial <= last_before && replaced(label);
+  });
 }
 
-void ResidualKeeper::OnJudged(const DeltaId& delta) {
+void ResidualKeeper::ReleaseDebts(std::uint32_t shard, std::uint64_t through) {
   const std::scoped_lock lock(mutex_);
-  RemoveIf([judged = SourceOf(delta)](const ResidualLabel& label) {
-    return label.kind == Kind::kOfDelta && label.source < judged;
-  });
+  RemoveIf(DebtsThrough(shard, through));
 }
 
 // The step takes in what was kept before it, so that must never count without a word of the step.
@@ -82,7 +105,7 @@ void ResidualKeeper::Settle(const Digest& step, bool chosen) {
   }
   RemoveIf([&](const ResidualLabel& label) {
     const auto own = serials.find(label.shard);
-    if (label.kind == Kind::kOfDelta || own == serials.end()) return false;
+    if (IsDebt(label) || own == serials.end()) return false;
     if (label.serial == own->second) return !chosen || label.weight == 0;
     return chosen && label.serial < own->second;
   });
@@ -103,14 +126,21 @@ std::vector<ResidualLabel> ResidualKeeper::FindOwed(const StepBook& book,
                                                     const proto::Succession& succession) {
   const std::scoped_lock lock(mutex_);
   std::ranges::sort(found_, std::greater(), &ResidualLabel::serial);
+  PastShares shares = succession.earlier_shares();
+  shares[succession.last_applied().sequence()] = succession.share();
   std::vector<ResidualLabel> owed;
   std::set<std::uint32_t> stepped;  // The shards whose last chosen step has been met.
+  std::map<std::uint32_t, std::uint64_t> replaced;  // By shard, the last carrier of such debts.
   for (ResidualLabel label : std::exchange(found_, {})) {
     bool counts = label.version <= book.version() && !stepped.contains(label.shard);
-    if (label.kind == Kind::kOfDelta) {
-      counts = label.source == SourceOf(FromProto(succession.last_applied()));
+    if (IsDebt(label)) {
+      std::uint64_t& through = replaced[label.shard];
+      counts = label.source.high == succession.last_applied().incarnation() &&
+               CarrierOf(label) > through && IsCovered(label, shares);
+      if (counts && label.kind == Kind::kArrears) through = std::max(through, label.version);
       label.version = succession.version();
-      label.weight = succession.share();
+      label.weight = UnpaidOf(label, shares);
+      counts = counts && label.weight != 0;
     } else if (label.kind == Kind::kOfStep) {
       counts = counts && book.at(label.version).name == label.source;
       if (counts) stepped.insert(label.shard);

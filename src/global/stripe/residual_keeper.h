@@ -2,7 +2,7 @@
 // in after a crash. Each copy is stored before anything leaves that relies on it, and the ledger
 // then tells which of them count:
 //
-// - Of what the region's deltas left in A, only the rest of the last one that was applied.
+// - Of the region's debts, as in global/stripe/arrears.h, what no applied delta has paid.
 // - Of an owner's E, for each shard, what the last chosen step left, and what was inherited since.
 #pragma once
 
@@ -18,15 +18,25 @@
 
 namespace headwater {
 
+// Of a region's last deltas, by sequence. A later one that isn't there has not been applied.
+using PastShares = google::protobuf::Map<std::uint64_t, float>;
+
+// A debt is the rest of the delta that is its label's `source`, or arrears that were put into A
+// after that delta. The next one carries `weight` times its values. Arrears are in the model's
+// units, and replace the shard's earlier debts whose carriers are up to their `version`.
+inline Digest SourceOf(const DeltaId& delta) { return {delta.incarnation, delta.sequence}; }
+inline std::uint64_t CarrierOf(const ResidualLabel& debt) { return debt.source.low + 1; }
+// How many times the model lacks its values. Zero if that is within the precision of kDebtBits.
+double UnpaidOf(const ResidualLabel& debt, const PastShares& shares);
+
 // Safe to call from any thread.
 class ResidualKeeper {
  public:
   ResidualKeeper(ResidualStore& store, spdlog::logger& log);
 
-  // `rests` are as in SealedDelta.
-  void KeepRests(const DeltaId& delta, const Shards& rests);
-  // Its region's earlier deltas have been followed by this one, which has its verdict.
-  void OnJudged(const DeltaId& delta);
+  void KeepDebt(const ResidualLabel& debt, ByteView values);
+  // Those that deltas up to `through` carry.
+  void ReleaseDebts(std::uint32_t shard, std::uint64_t through = UINT64_MAX);
 
   // E after the step, or null if it holds no work back.
   void KeepMixed(const Digest& step, std::uint64_t version, std::uint32_t shard,

@@ -73,11 +73,10 @@ WantedPayload StepBook::CheckpointByName(std::uint64_t version) const {
 
 std::uint64_t StepBook::checkpoint_bytes() const { return 2 * sizeof(float) * layout_->values(); }
 
-bool StepBook::Judged(const DeltaId& delta) const { return delta <= JudgedThrough(delta.region); }
-
-DeltaId StepBook::JudgedThrough(RegionId region) const {
-  const auto through = judged_through_.find(region);
-  return through == judged_through_.end() ? DeltaId{region, 0, 0} : through->second;
+bool StepBook::Judged(const DeltaId& delta) const {
+  const auto through = judged_through_.find(delta.region);
+  return delta <=
+         (through == judged_through_.end() ? DeltaId{delta.region, 0, 0} : through->second);
 }
 
 }  // namespace headwater

@@ -78,8 +78,6 @@ class StepBook {
   }
 
   [[nodiscard]] bool Judged(const DeltaId& delta) const;
-  // Its incarnation is zero if the region has had none.
-  [[nodiscard]] DeltaId JudgedThrough(RegionId region) const;
 
  private:
   StripeId stripe_;

@@ -33,6 +33,7 @@ SealedDelta SharedVectors::Seal(const SealOrder& order) {
     if (!state.writes.empty()) writes.push_back(std::exchange(state.writes, {}));
     if (!state.rest.empty()) rests.push_back(std::exchange(state.rest, {}));
     delta.squares += state.squares;
+    delta.sent_squares += state.squares - std::exchange(state.rest_squares, 0);
     if (tiles_[index].values.end() == layout_.shard(tiles_[index].shard).end()) {
       delta.changes.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
       delta.pieces.push_back(writes.empty() ? delta.changes.back()
@@ -101,7 +102,10 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   const Codec codec = WanCodec(layout_, tile.shard, order.codec);
   const Seams seams{layout_.seams(), tile.values.first};
   state.piece = EncodeTensors(codec, values, seams);
-  if (HoldsWorkBack(codec.bits)) state.rest = EncodeResidual(values, seams);
+  if (HoldsWorkBack(codec.bits)) {
+    state.rest = EncodeResidual(values, seams, kDebtBits);
+    state.rest_squares = SumOfSquares(values);
+  }
   state.sealed_sequence = order.sequence;
 }
 

@@ -47,6 +47,7 @@ class SharedVectors {
     Bytes writes;  // Of buffers. They are sent in place of `piece`.
     Bytes rest;    // What `piece` left in A, unless that is next to nothing.
     double squares = 0;
+    double rest_squares = 0;
   };
 
   [[nodiscard]] std::size_t TileAt(std::uint64_t value) const;
