@@ -14,4 +14,4 @@ replicas for a takeover, no other machine of that region gets it.
 
 **Test.** `MeshTest.ASpareThatCannotTakeOverLeavesTheHeadItsSession`.
 
-**Cost.** The spare keeps dialling, within the budget for handshakes. Workers' meshes have no such rule.
+**Cost.** The spare keeps dialling, within the budget for handshakes. Workers got the rule [later](split-hub-stops-versions.md).

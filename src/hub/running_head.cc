@@ -125,7 +125,7 @@ class RunningHead final : private HubView, public StripeHost {
     for (const MachineConfig& machine : options.machines()) {
       region.site_addresses.push_back(machine.site_address);
     }
-    HW_TRY(Open(region.stripe_addresses));
+    HW_TRY(Open(region.stripe_addresses, options.machine));
     region_ = SiteService::Start(options.config, options.self, sites(), std::move(region));
     region_->Serve();
     return {};

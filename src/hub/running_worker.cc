@@ -23,7 +23,7 @@ class RunningWorker final : public StripeHost {
 
   Status Start() {
     const HubOptions& options = assignment().options;
-    HW_TRY(Open({options.machines()[head_].site_address}));
+    HW_TRY(Open({options.machines()[head_].site_address}, head_));
     sites().Serve();
     Frame ready;
     ready.mutable_ready()->set_first_weights(options.first_weights.name);

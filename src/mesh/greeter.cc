@@ -36,6 +36,7 @@ wire::Frame Greeter::HelloFrame(std::uint32_t session) const {
   hello.set_session(session);
   hello.set_stripe(place_.stripe);
   hello.set_machine(place_.machine);
+  hello.set_head(place_.head);
   return frame;
 }
 

@@ -16,6 +16,7 @@ namespace headwater {
 struct MeshPlace {
   std::uint32_t stripe = 0;
   MachineId machine = 0;
+  MachineId head = 0;  // At a worker: the machine that it takes orders from.
 };
 
 // Runs on threads of its own until it is destroyed. Every method may be called from any thread.

@@ -31,6 +31,10 @@ constexpr double kMostBudgetChange = 4;
 // Sessions are numbered from a random start, so that feedback to an earlier boot is ignored.
 constexpr std::uint32_t kSessionStarts = 1 << 20;
 
+MachineId HeadOf(const wire::Hello& hello) {
+  return hello.stripe() == 0 ? hello.machine() : hello.head();
+}
+
 }  // namespace
 
 Sessions::Sessions(asio::io_context& io, const ClusterConfig& config, RegionId self,
@@ -92,7 +96,7 @@ void Sessions::Submit(std::vector<Request> requests) {
         traffic_.Cancel(*group);
       } else if (const Share* share = std::get_if<Share>(&request)) {
         traffic_.SetShare(share->of_budget);
-      } else if (Heads* heads = std::get_if<Heads>(&request)) {
+      } else if (auto* heads = std::get_if<CountedHeads>(&request)) {
         heads_ = std::move(*heads);
       } else if (const Working* working = std::get_if<Working>(&request)) {
         working_ = *working;
@@ -265,21 +269,35 @@ asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
   if (greeted.ok() && !greeter_.dismissed(greeted->peer)) Handle([&] { OnAccepted(*greeted); });
 }
 
-// A region has one session. A spare that can't hear its head calls as the head too, and the two
-// would take it from each other until the spare has recovered, which needs a majority of the
-// others.
-bool Sessions::KeepsOut(RegionId peer, MachineId machine) const {
+// A region has one session for each stripe. A spare that can't hear its head calls as the head too,
+// and the two hubs would take the sessions from each other until the spare has won. In a replica
+// that needs a majority of the others, and elsewhere a whole model, which it could never fetch so.
+bool Sessions::KeepsOut(RegionId peer, const wire::Hello& hello) const {
   const Peer& state = peers_[peer];
-  const auto head = heads_.find(peer);
-  if (head == heads_.end() || head->second == machine) return false;
-  if (state.connections.inbound() == 0 || state.in_machine != head->second) return false;
+  const MachineId caller = HeadOf(hello);
+  const auto found = heads_.find(peer);
+  if (found == heads_.end() || state.connections.inbound() == 0 || caller == state.in_head)
+    return false;
+  const CountedHead& head = found->second;
+  if (!head.votes) {
+    // Only a session that this hub has dialled too is closed when it stops answering.
+    if (state.connections.outbound() == 0 || state.in_boot != state.out_boot) return false;
+    // The counted head prevails while it works, and otherwise its rival does.
+    return head.machine != (head.works ? caller : state.in_head);
+  }
+  if (head.machine != state.in_head) return false;
   const MeshReport report = traffic_.report();
-  const auto others = std::ranges::count_if(heads_, [&](const auto& replica) {
-    const RegionId region = replica.first;
-    return region != peer && (region == self_ || peers_[region].connections.outbound() > 0 ||
-                              std::ranges::count(report.relayed, region) > 0);
-  });
-  return std::cmp_less_equal(others, heads_.size() / 2);
+  std::size_t replicas = 0;
+  std::size_t others = 0;
+  for (const auto& [region, counted] : heads_) {
+    if (!counted.votes) continue;
+    ++replicas;
+    if (region != peer && (region == self_ || peers_[region].connections.outbound() > 0 ||
+                           std::ranges::count(report.relayed, region) > 0)) {
+      ++others;
+    }
+  }
+  return others <= replicas / 2;
 }
 
 void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>& greeted) {
@@ -290,7 +308,7 @@ void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>
       state.finder->Avoid(machine, now_);
     return;
   }
-  if (KeepsOut(peer, machine)) return;
+  if (KeepsOut(peer, greeted->hello)) return;
   const bool opens = state.connections.outbound() == 0;
   if (opens) {
     state.finder->Prefer(machine);
@@ -324,13 +342,13 @@ void Sessions::OnAccepted(const Greeted& greeted) {
   const RegionId peer = greeted.peer;
   const wire::Hello& hello = greeted.hello;
   Peer& state = peers_[peer];
-  if (KeepsOut(peer, hello.machine())) return;
+  if (KeepsOut(peer, hello)) return;
   if (hello.boot() != state.in_boot || hello.session() > state.in_session) {
     CloseInbound(peer);
     if (hello.boot() != state.out_boot) CloseOutbound(peer, "it restarted");
     if (state.connections.outbound() == 0) state.finder->Prefer(hello.machine());
     state.in_boot = hello.boot();
-    state.in_machine = hello.machine();
+    state.in_head = HeadOf(hello);
     state.in_session = hello.session();
     traffic_.OpenInbound(peer, hello.session());
   } else if (hello.session() < state.in_session || state.connections.inbound() == 0 ||

@@ -13,6 +13,7 @@
 #include "mesh/greeter.h"
 #include "mesh/peer_connections.h"
 #include "mesh/traffic.h"
+#include "mesh/wan.h"
 
 namespace headwater {
 
@@ -25,9 +26,8 @@ class Sessions final : private Carrier {
   struct Working {
     std::uint64_t regions = 0;  // As in Wan::SetWorking.
   };
-  using Heads = std::map<RegionId, MachineId>;  // As in Wan::SetHeads.
   // An item to send, a group to cancel, news of the regions, a new share or a new cluster file.
-  using Request = std::variant<Item, std::uint64_t, Share, Heads, Working,
+  using Request = std::variant<Item, std::uint64_t, Share, CountedHeads, Working,
                                std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
@@ -58,7 +58,7 @@ class Sessions final : private Carrier {
     std::uint64_t out_boot = 0;
     std::uint32_t in_session = 0;
     std::uint64_t in_boot = 0;
-    MachineId in_machine = 0;
+    MachineId in_head = 0;
   };
 
   [[nodiscard]] bool HasRoom(RegionId peer, Path path) const override;
@@ -82,7 +82,7 @@ class Sessions final : private Carrier {
   void DialMissing(RegionId peer);
   asio::awaitable<void> Dial(RegionId peer, MachineId machine, std::shared_ptr<Finder> finder);
   asio::awaitable<void> Greet(std::shared_ptr<Channel> channel);
-  [[nodiscard]] bool KeepsOut(RegionId peer, MachineId machine) const;
+  [[nodiscard]] bool KeepsOut(RegionId peer, const wire::Hello& hello) const;
   void OnDialled(RegionId peer, MachineId machine, const Result<Greeted>& greeted);
   void OnAccepted(const Greeted& greeted);
   void CloseOutbound(RegionId peer, const std::string& cause);
@@ -96,7 +96,7 @@ class Sessions final : private Carrier {
   Greeter greeter_;
   Traffic traffic_;
   std::deque<Peer> peers_;
-  Heads heads_;
+  CountedHeads heads_;
   Working working_;
   asio::steady_timer timer_;
   Instant now_;

@@ -214,10 +214,45 @@ TEST_F(MeshTest, FindsItsStripeOnAnyMachine) {
   }
 }
 
+TEST_F(MeshTest, AWorkerOfAHeadThatCannotTakeOverLeavesTheOtherWorkerItsSession) {
+  Stripe();
+  Start(0, config_, {.stripe = 1, .machine = 1});
+  meshes_[0]->SetHeads({{0, {0}}, {1, {0}}, {2, {0}}});
+  Start(1, config_, {.stripe = 1, .machine = 2});
+  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+  const std::unique_ptr<Mesh> worker = std::move(meshes_[1]);
+  Start(1, config_, {.stripe = 1, .machine = 1, .head = 3});
+  EXPECT_FALSE(Reaches(1, 0, 20));
+
+  meshes_[1].reset();
+  Start(1, config_, {.stripe = 1, .machine = 1});
+  EXPECT_TRUE(Reaches(1, 0));
+}
+
+TEST_F(MeshTest, WhereARegionDoesNotVoteAHeadThatWorksKeepsItsSessionAndOtherwiseItsRivalDoes) {
+  Stripe();
+  Start(0, config_);
+  meshes_[0]->SetHeads({{1, {.machine = 0, .votes = false, .works = true}}});
+  Start(1, config_);
+  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+  std::unique_ptr<Mesh> other = std::move(meshes_[1]);
+  Start(1, config_, {.stripe = 0, .machine = 2});
+  EXPECT_FALSE(Reaches(1, 0, 20));
+
+  meshes_[0]->SetHeads({{1, {.machine = 0, .votes = false, .works = false}}});
+  other.reset();
+  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+  other = std::move(meshes_[1]);
+  Start(1, config_);
+  EXPECT_FALSE(Reaches(1, 0, 20));
+  other.reset();
+  EXPECT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+}
+
 TEST_F(MeshTest, ASpareThatCannotTakeOverLeavesTheHeadItsSession) {
   Stripe();
   Start(0, config_);
-  meshes_[0]->SetHeads({{0, 0}, {1, 0}, {2, 0}});
+  meshes_[0]->SetHeads({{0, {0}}, {1, {0}}, {2, {0}}});
   Start(1, config_);
   ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
   std::unique_ptr<Mesh> head = std::move(meshes_[1]);

@@ -128,6 +128,7 @@ class Head : private AgreementHost {
   void NoteShown(const std::optional<Version>& version);
   [[nodiscard]] bool serves_applied() const { return served_ && served_ == applied(); }
   void Advance();
+  [[nodiscard]] proto::CountedHeads CountHeads() const;
   void SeekFirstWeights();
   void MoveModel();
   [[nodiscard]] std::optional<Digest> AgreedDigest(VersionNumber version) const;
@@ -181,8 +182,7 @@ class Head : private AgreementHost {
   std::deque<Version> agreed_;  // The last that a majority reported to this hub as their leader.
   std::uint64_t logged_damage_ = 0;
 
-  std::map<RegionId, MachineId> heads_;  // As the WAN was last told.
-  std::uint64_t working_mask_ = 0;       // Likewise.
+  std::uint64_t working_mask_ = 0;  // As the WAN was last told.
   WorkingRegions working_;
   std::optional<RegionId> leader_;
   ReportPacer pacer_;
