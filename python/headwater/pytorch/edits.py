@@ -10,7 +10,7 @@ step's seal and merge. journal/device.md has the reasons.
 
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import torch
@@ -20,9 +20,11 @@ from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
 from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
+from headwater.pytorch.saves import Saves
 from headwater.pytorch.tensors import ModelTensor
 
 TIMES_USUAL = 4
+FEWEST_MOVED = 8  # Sampled values. With fewer, the library can't tell a load from an edit.
 # The steps with no change before them that earn trust. Each breach multiplies their number by this.
 TRUST_AFTER_STEPS = 8
 
@@ -58,11 +60,18 @@ class Edits:
         self._loads = 0
         self._is_loading = False
         self._sums: list[int] = []  # From before a load. Until the first step, from the join.
-        hook = Hook(lambda module, *_: self._note_load(module is model))
+        self._saves = Saves(self._sum_bits)
+        self._saved_at = 0
+        on_load = Hook(lambda module, *_: self._note_load(module is model))
+        on_save = Hook(lambda *_: self._note_save())
         self._hooks = [
-            each.register_load_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
+            hook
             for each in model.modules()
             if not isinstance(each, jit.ScriptModule)  # It takes no hooks.
+            for hook in (
+                each.register_load_state_dict_pre_hook(on_load),  # type: ignore[no-untyped-call]
+                each.register_state_dict_pre_hook(on_save),  # type: ignore[no-untyped-call]
+            )
         ]
 
     def close(self) -> None:
@@ -98,13 +107,10 @@ class Edits:
         if self._is_loading:
             self._is_loading = False
             pairs = enumerate(zip(self._sums, self._sum_bits(), strict=True))
-            changed = [
-                at for at, (old, new) in pairs if old != new and at not in self._ahead_of_copy
-            ]
-            # A load may put back the weights that the loop had changed just before it.
-            self.judge.after_load(
-                [x for x in changed if self._differs_from_copy(self.parameters[x])]
-            )
+            self._after_load(at for at, (old, new) in pairs if old != new)
+        elif may_have_changed and self._is_blind and self._saves.is_back(self._take(), self._steps):
+            self.judge.before_load(self.latest)
+            self._after_load(range(len(self.parameters)))
         before, use = self._gathered, partial(self._use_look, self._steps)
         if not may_have_changed:
             use(self.latest)
@@ -136,6 +142,7 @@ class Edits:
         self._read(self.judge.after_writing)
         if not self._has_stepped:
             self._sums = self._sum_bits()
+            self._saves.note(self.latest, self._sums, self._steps)
 
     def begin_step(self, may_trust: bool) -> None:
         """Comes last in a site's step."""
@@ -171,6 +178,22 @@ class Edits:
             self.judge.before_load(self._take())
             if self._has_stepped:  # A distributed checkpoint writes before the hook.
                 self._sums = self._sum_bits()
+
+    def _after_load(self, changed: Iterable[int]) -> None:
+        """A load may put back the weights that the loop had changed just before it."""
+        known = [at for at in changed if at not in self._ahead_of_copy]
+        self.judge.after_load([at for at in known if self._differs_from_copy(self.parameters[at])])
+
+    def _note_save(self) -> None:
+        if self._saved_at < self._steps and self._is_blind:
+            self._saved_at = self._steps
+            sample = Sampler().take([parameter.found for parameter in self.parameters])
+            self._saves.note(sample, self._sum_bits(), self._steps)
+
+    @property
+    def _is_blind(self) -> bool:
+        """Whether the samples missed the last step. A trusted loop on a device must not wait."""
+        return not self.readings.is_late and differ(*self.last_step).sum() < FEWEST_MOVED
 
     def _sum_bits(self) -> list[int]:
         """A load of a few rows may miss every sampled value."""

@@ -430,15 +430,34 @@ def test_a_linear_search_for_the_learning_rate_never_moves_the_run(run):
     assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4
 
 
-@pytest.mark.xfail(reason="a write that no hook announces is judged by samples", strict=True)
-def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run):
+UNSEEN_SAVE = pytest.mark.xfail(reason="no hook tells of a save or a load by hand", strict=True)
+
+
+@pytest.mark.parametrize(
+    "saved_by", ["join", "state_dict", pytest.param("hand", marks=UNSEEN_SAVE)]
+)
+def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run, saved_by):
     loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
     for step in range(61):
+        if step == (0 if saved_by == "join" else 10):
+            saved = (loop.model.state_dict() if saved_by == "state_dict" else loop.model)[
+                "w"
+            ].clone()
         if step == 40:
-            loop.model["w"].data[1] = 0
+            copy_in(loop.model, saved)
         loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
         loop.optimizer.step()
     assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([60] * 8, abs=1.5)
+
+
+def test_a_clamp_may_take_a_few_rows_back_to_their_first_values_after_every_step(run):
+    loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
+    for _ in range(20):
+        loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
+        loop.optimizer.step()
+        loop.model["w"].data.clamp_(max=0)
+        loop.model.state_dict()
+    assert loop.site._steps == 20
 
 
 def test_a_restart_may_load_a_few_rows_through_data(run):
