@@ -13,8 +13,8 @@ asks before each new try, and stays a spare while one says so. A winner that no 
 A disk's calls now add up: time past a call's first `takeover_s` counts for it, all other time against, and at 144 times `takeover_s` the machine gives its stripe to a spare. That takes 18 minutes for
 calls of 30 s. The limit is high since a spare often has the same kind of disk.
 
-**Tests.** `Placement.HeadsThatCannotHearEachOtherSettleForGood`, `Placement.OfHeadsThatCannotHearEachOtherTheOneWithTheSitesStays`, `test_a_head_that_a_spare_cannot_hear_yields_to_it_once` and
+**Tests.** `Placement.HeadsThatCannotHearEachOtherSettleForGood`, `Placement.OfHeadsThatCannotHearEachOtherTheOneWithTheSitesStays`, `test_a_head_that_only_other_regions_reach_yields_to_the_spare_that_has_the_sites` and
 `Placement.ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute`. The first has gained the other regions' answer, which its model of a region lacked.
 
-**What stays.** The first takeover still happens, as after a crash: asking before it would delay every real one. A paused worker holds up its head's votes until its link ends, after at most 5 s. Not waiting is
+**What stays.** The first takeover still happened, until [ranks](rivals-take-each-others-sessions.md) ended it. A paused worker holds up its head's votes until its link ends, after at most 5 s. Not waiting is
 `NO_WAIT` in `vouch.pml`, which fails.

@@ -6,8 +6,7 @@
 
 **Cause.** [The rule that turns a rival away](unheard-spare-stops-versions.md) held only for stripe 0. The two workers took the other regions' sessions from each other.
 
-**Fix.** A worker's hello names its head, and every stripe is told which heads count. The same rule then holds for all. The finder's script made 110 versions.
+**Fix.** A worker has its head's [rank](rivals-take-each-others-sessions.md), and the lower one stands aside. The finder's script made 104 versions.
+A first fix, which gave the old rule to every stripe, made 110.
 
-**Test.** `MeshTest.AWorkerOfAHeadThatCannotTakeOverLeavesTheOtherWorkerItsSession`.
-
-**Cost.** None. An earlier release ignores the new fields.
+**Test.** `test_of_two_hubs_in_a_split_region_one_that_cannot_recover_stands_aside_whole`.

@@ -6,9 +6,7 @@
 
 **Cause.** The two took every hub's session from each other, twice a second. A replica's spare wins within a few round trips, by its epoch. This one first needs a whole model, which it never got.
 
-**Fix.** One of the two now keeps the sessions. That is the head with the region's grant while it has had work judged in the last 30 s, and otherwise its rival, which the sites may have gone to.
-The finder's script then counted 0.99 of the region's work, with none refused. With the head cut off from its sites too, the spare took over, and counted 0.99.
+**Fix.** The one with the lower [rank](rivals-take-each-others-sessions.md) stands aside. The finder's script then counted 0.99 of the region's work, with none refused.
+A first fix did as well. It kept the head while that had had work judged in the last 30 s, which doesn't hold with a longer beat.
 
-**Test.** `MeshTest.WhereARegionDoesNotVoteAHeadThatWorksKeepsItsSessionAndOtherwiseItsRivalDoes`.
-
-**Cost.** If such a head loses its sites and its spare but keeps the WAN, the takeover waits 30 s. A head that dies or loses the WAN is replaced as before.
+**Test.** `test_a_spare_that_cannot_hear_a_working_head_replaces_it_only_once_it_is_dead`.

@@ -7,11 +7,9 @@
 **Cause.** A hub has one session for each region, and gave it to whichever process called last. The spare couldn't recover without the third replica,
 so it never displaced the head, and the two took the session from each other twice a second.
 
-**Fix.** The head tells its mesh which machine agreement counts as each replica. While that machine's session is live, and this hub reaches too few other
-replicas for a takeover, no other machine of that region gets it.
+**Fix.** At first, a hub that reached too few replicas for a takeover kept its session with the machine that agreement counted. That left out workers and regions that don't vote,
+so [ranks](rivals-take-each-others-sessions.md) have replaced it.
 
 **Not taken.** A spare could scout before it takes stripe 0. But the third replica may fail after that, and scouting doesn't use relays.
 
-**Test.** `MeshTest.ASpareThatCannotTakeOverLeavesTheHeadItsSession`.
-
-**Cost.** The spare keeps dialling, within the budget for handshakes. Workers got the rule [later](split-hub-stops-versions.md).
+**Test.** `test_a_spare_that_cannot_recover_leaves_a_bare_majority_alone_though_it_has_the_sites`.

@@ -245,15 +245,7 @@ bool Agreement::recovered() const { return roles_->recovered; }
 
 bool Agreement::displaced() const { return roles_->recovery.displaced(); }
 
-std::map<RegionId, MachineId> Agreement::heads() const {
-  const paxos::Acceptor& acceptor = roles_->acceptor;
-  std::map<RegionId, MachineId> heads;
-  for (paxos::VoterId voter_id = 0; voter_id < acceptor.quorum().size(); ++voter_id) {
-    heads[acceptor.quorum().replicas()[voter_id]] =
-        paxos::MachineOfEpoch(acceptor.newest_epoch(voter_id));
-  }
-  return heads;
-}
+bool Agreement::may_vote() const { return roles_->acceptor.voter(); }
 
 bool Agreement::voting() const { return recovered() && roles_->acceptor.voter(); }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -84,8 +83,8 @@ class Agreement {
   [[nodiscard]] bool recovered() const;
   // Whether another machine of the region has since become this replica. It then never votes again.
   [[nodiscard]] bool displaced() const;
-  // For each replica, the machine that has last announced itself as its head.
-  [[nodiscard]] std::map<RegionId, MachineId> heads() const;
+  // Whether this hub is a replica that needs no recovery, though its ledger may be behind.
+  [[nodiscard]] bool may_vote() const;
   // Whether this hub is a recovered replica.
   [[nodiscard]] bool voting() const;
   // The leader that this hub has heard lately, which may be itself, and its ballot. Ballots rise.

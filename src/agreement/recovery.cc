@@ -23,11 +23,12 @@ std::string MoreReplicas(std::size_t count) {
   return std::to_string(count) + (count == 1 ? " more replica" : " more replicas");
 }
 
-}  // namespace
-
+// The machine that announced this epoch, in a region with spares.
 MachineId MachineOfEpoch(std::uint64_t epoch) {
   return static_cast<std::uint32_t>(epoch < kMachines ? 0 : epoch % kMachines);
 }
+
+}  // namespace
 
 Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId> machine)
     : acceptor_(acceptor),

@@ -12,9 +12,6 @@
 
 namespace headwater::paxos {
 
-// The machine that announced this epoch, in a region with spares.
-MachineId MachineOfEpoch(std::uint64_t epoch);
-
 class Recovery {
  public:
   Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId> machine);

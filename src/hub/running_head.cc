@@ -12,6 +12,7 @@
 #include "base/try.h"
 #include "global/head/head.h"
 #include "hub/drain_mark.h"
+#include "hub/machines/candidacy.h"
 #include "hub/machines/witnesses.h"
 #include "monitor/ledger_search.h"
 #include "region/site_service.h"
@@ -51,13 +52,15 @@ class RunningHead final : private HubView, public StripeHost {
     for (const auto& [stripe, worker] : links_->workers()) {
       worker.link->Receive(std::bind_front(&RunningHead::OnFrame, this, stripe));
     }
+    may_vote_ = head_->agreement().may_vote();
     if (drain_mark_.drained()) Control([this] { head_->Drain(true); });
     Run();
     return {};
   }
 
   std::optional<std::string> Poll() override {
-    if (superseded_) {
+    WeighCandidacy();
+    if (superseded_ || candidacy_.withdraws()) {
       assignment().peers.Supersede(assignment().stint);
       return "another process has taken over this region";
     }
@@ -67,11 +70,14 @@ class RunningHead final : private HubView, public StripeHost {
     }
     if (left_) return left_cleanly_ ? "it was asked to" : "it was asked to, and no leader answers";
     if (leaving_ && Stall()) return "it was asked to, and its disk holds it up";
-    if (const std::uint64_t incarnation = incarnation_;
-        std::exchange(told_incarnation_, incarnation) != incarnation) {
+    if (const std::pair news(incarnation_.load(), candidacy_.standing().rank());
+        std::exchange(told_, news) != news) {
+      const auto [incarnation, rank] = news;
+      mesh().SetRank(rank);
       assignment().peers.RaiseIncarnation(assignment().stint, incarnation);
       Frame frame;
       frame.set_incarnation(incarnation);
+      frame.set_rank(rank);
       for (const auto& [stripe, worker] : links_->workers()) worker.link->Send(frame);
     }
     for (const auto& [stripe, worker] : links_->workers()) {
@@ -89,6 +95,24 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
  private:
+  void WeighCandidacy() {
+    const HubOptions& options = assignment().options;
+    const MeshReport wan = mesh().report();
+    const auto is_replica = [&](RegionId id) { return std::ranges::count(replicas_, id) > 0; };
+    const auto voters = std::ranges::count_if(wan.voters, is_replica);
+    const Peers::Stint stint = assignment().peers.stint().value_or(Peers::Stint());
+    Candidacy::Facts facts{
+        .votes = may_vote_,
+        .could_vote = !is_replica(options.self) || std::cmp_greater(voters, replicas_.size() / 2),
+        .disk_works = !Stall() && !disk_failing_,
+        .isolated = wan.isolated,
+        .has_sites = region_->has_sites(),
+        .claimed = stint.claim.value_or(Claim()).incarnation,
+        .granted = incarnation_};
+    if (wan.outranked_by != 0) facts.outranked_by = Standing::OfRank(wan.outranked_by);
+    candidacy_.Advance(facts, Clock::now());
+  }
+
   // Why the other hubs will never work with this process. Empty if they may.
   std::string WhyOutcast() {
     const std::scoped_lock lock(status_mutex_);
@@ -125,7 +149,7 @@ class RunningHead final : private HubView, public StripeHost {
     for (const MachineConfig& machine : options.machines()) {
       region.site_addresses.push_back(machine.site_address);
     }
-    HW_TRY(Open(region.stripe_addresses, options.machine));
+    HW_TRY(Open(region.stripe_addresses));
     region_ = SiteService::Start(options.config, options.self, sites(), std::move(region));
     region_->Serve();
     return {};
@@ -179,6 +203,8 @@ class RunningHead final : private HubView, public StripeHost {
     SettleAll();
     if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
     superseded_ = head_->superseded();
+    may_vote_ = head_->agreement().may_vote();
+    disk_failing_ = head_->disk_failing();
     left_cleanly_ = head_->at_rest();
     left_ = head_->left();
     // Until a hub is whole, the machines that it replaced keep the better claims.
@@ -201,6 +227,11 @@ class RunningHead final : private HubView, public StripeHost {
     std::unique_lock lock(status_mutex_);
     HubStatus status = status_;
     lock.unlock();
+    if (mesh().report().outranked_by != 0) {
+      status.waiting_for =
+          "the other regions work with another head of this one, which this machine can't hear; "
+          "check routes and firewalls for the region's peer_address";
+    }
     if (std::string missing = MissingStripes(assignment()); !missing.empty()) {
       status.waiting_for = std::move(missing);
     }
@@ -383,7 +414,12 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<bool> left_ = false;
   std::atomic<bool> left_cleanly_ = false;
   std::atomic<std::uint64_t> incarnation_ = 0;
-  std::uint64_t told_incarnation_ = 0;
+  std::atomic<bool> may_vote_ = false;
+  std::atomic<bool> disk_failing_ = false;
+  const std::vector<RegionId> replicas_ = assignment().options.config.replicas();
+  Candidacy candidacy_{assignment().options.machine, assignment().options.config.takeover,
+                       Clock::now()};
+  std::pair<std::uint64_t, std::uint64_t> told_;  // The incarnation and the rank.
   std::optional<std::pair<Shown, bool>> told_shown_;
   std::optional<VersionNumber> timed_version_;
   std::uint64_t version_time_s_ = 0;

@@ -23,7 +23,7 @@ class RunningWorker final : public StripeHost {
 
   Status Start() {
     const HubOptions& options = assignment().options;
-    HW_TRY(Open({options.machines()[head_].site_address}, head_));
+    HW_TRY(Open({options.machines()[head_].site_address}));
     sites().Serve();
     Frame ready;
     ready.mutable_ready()->set_first_weights(options.first_weights.name);
@@ -81,6 +81,7 @@ class RunningWorker final : public StripeHost {
         return {};
       case Frame::kIncarnation:
         assignment().peers.RaiseIncarnation(assignment().stint, frame.incarnation());
+        mesh().SetRank(frame.rank());
         return {};
       default:
         return Error{ErrorCode::kInvalid, "it sent what no head may"};

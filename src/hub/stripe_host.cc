@@ -24,13 +24,13 @@ StripeHost::StripeHost(const Assignment& assignment, std::unique_ptr<Store> stor
   while (queues_.size() < kQueues) queues_.emplace_back(1);
 }
 
-Status StripeHost::Open(std::vector<std::string> addresses, MachineId head) {
+Status StripeHost::Open(std::vector<std::string> addresses) {
   addresses_ = std::move(addresses);
   const HubOptions& options = assignment_.options;
   auto first_weights = ReadFirstWeights();
   HW_TRY(first_weights);
   HW_TRY(sites_.Listen(options.tls, options.site_listen()));
-  HW_TRY(OpenMesh(head));
+  HW_TRY(OpenMesh());
   stripe_.emplace(*config_,
                   StripeOptions{options.self, assignment_.stripe, *std::move(first_weights)},
                   StripePorts{*mesh_, store_->payloads(), store_->residuals(), sites_.vectors(),
@@ -54,7 +54,7 @@ HubStatus StripeHost::status() {
 
 // Ticks queue behind arrivals, so dropping these while ticks are late bounds the queue. They are
 // made up for like those of a broken connection.
-Status StripeHost::OpenMesh(MachineId head) {
+Status StripeHost::OpenMesh() {
   Mesh::Receivers receivers{
       .on_message =
           [this](RegionId from, std::string message) {
@@ -77,7 +77,7 @@ Status StripeHost::OpenMesh(MachineId head) {
           }};
   const HubOptions& options = assignment_.options;
   auto mesh = Mesh::Start(*config_, options.self, options.tls, std::move(receivers),
-                          {.stripe = assignment_.stripe, .machine = options.machine, .head = head});
+                          {.stripe = assignment_.stripe, .machine = options.machine});
   HW_TRY(mesh);
   mesh_ = *std::move(mesh);
   return {};

@@ -36,7 +36,7 @@ class StripeHost : private Jobs, private StripeView {
   StripeHost(const Assignment& assignment, std::unique_ptr<Store> store, HubView* head);
 
   // Call these three in order, and Stop in the destructor. `addresses` are as in StripeView.
-  Status Open(std::vector<std::string> addresses, MachineId head);
+  Status Open(std::vector<std::string> addresses);
   // Until now, events have only queued.
   void Run();
   // No event or job runs once it returns.
@@ -91,7 +91,7 @@ class StripeHost : private Jobs, private StripeView {
   // Fails if the control thread stalls first.
   template <typename Answer>
   Answer Await(std::future<Answer> answer) const;
-  Status OpenMesh(MachineId head);
+  Status OpenMesh();
   [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
   void TickAll();
   void Tick();

@@ -73,6 +73,12 @@ void Finder::Prefer(MachineId machine) {
   if (std::exchange(favourite_, machine) != machine) dial_at_ = {};
 }
 
+void Finder::Rest(MachineId machine, Instant until) {
+  Prefer(machine);
+  vain_rounds_ = turn_ = 0;
+  dial_at_ = until;
+}
+
 void Finder::Avoid(MachineId machine, Instant now) {
   machines_[machine].avoid_until = now + kAvoidance;
 }

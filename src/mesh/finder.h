@@ -28,6 +28,8 @@ class Finder {
 
   // The machine has the stripe, by its own word.
   void Prefer(MachineId machine);
+  // The machine has the stripe, and nothing more is wanted of the peer for now.
+  void Rest(MachineId machine, Instant until);
   // The machine answered, and is of no use for now.
   void Avoid(MachineId machine, Instant now);
 

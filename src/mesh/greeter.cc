@@ -36,7 +36,7 @@ wire::Frame Greeter::HelloFrame(std::uint32_t session) const {
   hello.set_session(session);
   hello.set_stripe(place_.stripe);
   hello.set_machine(place_.machine);
-  hello.set_head(place_.head);
+  hello.set_rank(rank_);
   return frame;
 }
 
@@ -64,8 +64,7 @@ asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer, MachineId machine,
   co_return greeted;
 }
 
-asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channel,
-                                                 std::bitset<kMaxRegions> working) {
+asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channel, Brief brief) {
   const std::string name = channel->peer().region;
   if (channel->peer().role != Role::kHub) {
     co_return Refuse("a site of " + name, "a site of '" + name +
@@ -79,7 +78,7 @@ asio::awaitable<Result<Greeted>> Greeter::Accept(std::shared_ptr<Channel> channe
   if (listed && !dismissed(peer)) {
     frame = HelloFrame(0);
     frame.mutable_hello()->set_twin(twins_.twin_of(peer));
-    frame.mutable_hello()->set_head_works(working.test(peer));
+    brief(peer, *frame.mutable_hello());
   } else {
     frame.set_refusal(listed ? wire::REMOVED : wire::UNLISTED);
   }
@@ -127,6 +126,7 @@ asio::awaitable<Result<Greeted>> Greeter::Hear(RegionId peer, std::shared_ptr<Ch
   if (frame.hello().stripe() != place_.stripe) {
     co_return Error{ErrorCode::kNotFound, "it holds another stripe"};
   }
+  if (frame.hello().stands_aside()) co_return Error{ErrorCode::kNotFound, "it stands aside"};
   co_return Greeted{peer, channel, frame.hello()};
 }
 

@@ -1,7 +1,7 @@
 // Turns dialled and accepted channels into checked connections to known hubs.
 #pragma once
 
-#include <bitset>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -33,12 +33,14 @@ class Greeter {
   [[nodiscard]] bool dismissed(RegionId peer) const { return dismissed_.contains(peer); }
 
   // The caller must send HelloFrame first on the channel. `gate` is as in Channel::Dial. Fails
-  // with kNotFound if the machine holds another stripe.
+  // with kNotFound if the machine holds another stripe, or stands aside.
   asio::awaitable<Result<Greeted>> Dial(RegionId peer, MachineId machine, const Gate* gate);
-  // A dialer of one of the `working` regions is told that its head works.
-  asio::awaitable<Result<Greeted>> Accept(std::shared_ptr<Channel> channel,
-                                          std::bitset<kMaxRegions> working);
+  // `brief` adds to the hello what the dialer is to know of its own region.
+  using Brief = std::function<void(RegionId peer, wire::Hello& hello)>;
+  asio::awaitable<Result<Greeted>> Accept(std::shared_ptr<Channel> channel, Brief brief);
 
+  void SetRank(std::uint64_t rank) { rank_ = rank; }
+  [[nodiscard]] std::uint64_t rank() const { return rank_; }
   [[nodiscard]] wire::Frame HelloFrame(std::uint32_t session) const;
   void Describe(MeshReport& report) const;
 
@@ -56,6 +58,7 @@ class Greeter {
   MeshPlace place_;
   TlsContext tls_;
   std::uint64_t boot_;
+  std::uint64_t rank_ = 0;
   std::set<RegionId> dismissed_;
   Twins twins_;
   std::set<RegionId> called_twin_by_;

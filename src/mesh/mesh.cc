@@ -76,7 +76,7 @@ class SocketMesh final : public Mesh {
 
   void Cancel(std::uint64_t group) override { Submit(group); }
   void SetShare(double share) override { Submit(Sessions::Share{share}); }
-  void SetHeads(const CountedHeads& heads) override { Submit(heads); }
+  void SetRank(std::uint64_t rank) override { Submit(Sessions::Rank{rank}); }
   void SetWorking(std::uint64_t regions) override { Submit(Sessions::Working{regions}); }
 
   [[nodiscard]] LinkState link() const override {

@@ -16,7 +16,6 @@ namespace headwater {
 struct MeshPlace {
   std::uint32_t stripe = 0;
   MachineId machine = 0;
-  MachineId head = 0;  // At a worker: the machine that it takes orders from.
 };
 
 // Runs on threads of its own until it is destroyed. Every method may be called from any thread.
@@ -38,6 +37,10 @@ class Mesh : public Wan {
   // Takes new budgets, addresses, and added and removed regions. The list of regions must begin
   // with the present one. What is sent to a region that the mesh doesn't know yet is lost.
   virtual void Reconfigure(const ClusterConfig& config) = 0;
+
+  // That of the hub's Standing. The mesh stands aside while another machine of its region, with a
+  // higher one, has this stripe's session at any peer.
+  virtual void SetRank(std::uint64_t rank) = 0;
 
   // At most a tenth of a second old. It never waits for the network.
   [[nodiscard]] virtual MeshReport report() const = 0;

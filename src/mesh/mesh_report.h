@@ -35,6 +35,10 @@ struct MeshReport {
   std::vector<RegionId> relayed;      // Those of them that another hub reaches.
   bool isolated = false;  // There are other regions, and it reaches none, or none reaches it.
   bool twin = false;      // Most peers reach another process at this machine's listed address.
+  // The rank of the machine that it stands aside for, or zero. It isn't isolated then.
+  std::uint64_t outranked_by = 0;
+  // At stripe 0: the peers that are in reach, also while it stands aside, and may be voting.
+  std::vector<RegionId> voters;
   std::uint64_t refusals = 0;
   std::vector<RefusedPeer> refused;  // In the last few seconds.
 };

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bitset>
 
 #include "base/digest.h"
+#include "mesh/standing.h"
 
 namespace headwater {
 namespace {
@@ -31,17 +31,13 @@ constexpr double kMostBudgetChange = 4;
 // Sessions are numbered from a random start, so that feedback to an earlier boot is ignored.
 constexpr std::uint32_t kSessionStarts = 1 << 20;
 
-MachineId HeadOf(const wire::Hello& hello) {
-  return hello.stripe() == 0 ? hello.machine() : hello.head();
-}
-
 }  // namespace
 
 Sessions::Sessions(asio::io_context& io, const ClusterConfig& config, RegionId self,
                    MeshPlace place, TlsContext tls, Outputs outputs)
     : io_(io),
       self_(self),
-      stripe_(place.stripe),
+      place_(place),
       outputs_(std::move(outputs)),
       greeter_(config, self, place, std::move(tls)),
       traffic_(config, self, *this, Clock::now()),
@@ -61,10 +57,11 @@ void Sessions::ListPeers(const ClusterConfig& config) {
     }
     Peer& state = peers_[peer];
     if (region.removed && !state.leaves_at) state.leaves_at = now_ + kTimeToLeave;
+    state.has_spares = region.machines.size() > config.stripes;
     std::vector<std::string> addresses;
     for (const MachineConfig& machine : region.machines) addresses.push_back(machine.hub_address);
     if (addresses == state.addresses) continue;
-    auto finder = std::make_shared<Finder>(stripe_, config.stripes, addresses.size());
+    auto finder = std::make_shared<Finder>(place_.stripe, config.stripes, addresses.size());
     if (state.finder) {
       // Nobody listens at a new address until that machine restarts, which ends its connections.
       const MachineId favourite = state.finder->favourite();
@@ -96,8 +93,9 @@ void Sessions::Submit(std::vector<Request> requests) {
         traffic_.Cancel(*group);
       } else if (const Share* share = std::get_if<Share>(&request)) {
         traffic_.SetShare(share->of_budget);
-      } else if (auto* heads = std::get_if<CountedHeads>(&request)) {
-        heads_ = std::move(*heads);
+      } else if (const Rank* rank = std::get_if<Rank>(&request)) {
+        greeter_.SetRank(rank->value);
+        if (peers_[self_].has_spares) traffic_.SetRank(rank->value);
       } else if (const Working* working = std::get_if<Working>(&request)) {
         working_ = *working;
       } else {
@@ -148,6 +146,7 @@ void Sessions::WakeBy(Instant at) {
 
 void Sessions::Poll() {
   poll_at_ = now_ + Traffic::kPollGap;
+  MindRivals();
   std::vector<Traffic::PeerUse> uses(peers_.size());
   std::vector<std::size_t> missing(peers_.size());
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
@@ -197,8 +196,15 @@ void Sessions::Report() {
   };
   const auto members =
       std::ranges::count_if(peers_, [](const Peer& peer) { return !peer.leaves_at; });
-  report.isolated =
-      members > 1 && (none_has(&PeerConnections::outbound) || none_has(&PeerConnections::inbound));
+  report.outranked_by = aside_ ? rivals_.BestRival(now_) : 0;
+  report.isolated = !aside_ && members > 1 &&
+                    (none_has(&PeerConnections::outbound) || none_has(&PeerConnections::inbound));
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    const bool direct = peers_[peer].connections.outbound() > 0 || rivals_.Answers(peer, now_);
+    if (direct ? peers_[peer].votes : std::ranges::count(report.relayed, peer) > 0) {
+      report.voters.push_back(peer);
+    }
+  }
   std::erase_if(report.unreachable,
                 [this](RegionId peer) { return peers_[peer].leaves_at.has_value(); });
   greeter_.Describe(report);
@@ -261,43 +267,33 @@ asio::awaitable<void> Sessions::Dial(RegionId peer, MachineId machine,
 }
 
 asio::awaitable<void> Sessions::Greet(std::shared_ptr<Channel> channel) {
-  std::bitset<kMaxRegions> working = working_.regions;
-  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
-    if (peers_[peer].connections.outbound() == 0) working.reset(peer);
-  }
-  const Result<Greeted> greeted = co_await greeter_.Accept(channel, working);
+  const Result<Greeted> greeted =
+      co_await greeter_.Accept(channel, std::bind_front(&Sessions::Brief, this));
   if (greeted.ok() && !greeter_.dismissed(greeted->peer)) Handle([&] { OnAccepted(*greeted); });
 }
 
-// A region has one session for each stripe. A spare that can't hear its head calls as the head too,
-// and the two hubs would take the sessions from each other until the spare has won. In a replica
-// that needs a majority of the others, and elsewhere a whole model, which it could never fetch so.
-bool Sessions::KeepsOut(RegionId peer, const wire::Hello& hello) const {
-  const Peer& state = peers_[peer];
-  const MachineId caller = HeadOf(hello);
-  const auto found = heads_.find(peer);
-  if (found == heads_.end() || state.connections.inbound() == 0 || caller == state.in_head)
-    return false;
-  const CountedHead& head = found->second;
-  if (!head.votes) {
-    // Only a session that this hub has dialled too is closed when it stops answering.
-    if (state.connections.outbound() == 0 || state.in_boot != state.out_boot) return false;
-    // The counted head prevails while it works, and otherwise its rival does.
-    return head.machine != (head.works ? caller : state.in_head);
-  }
-  if (head.machine != state.in_head) return false;
-  const MeshReport report = traffic_.report();
-  std::size_t replicas = 0;
-  std::size_t others = 0;
-  for (const auto& [region, counted] : heads_) {
-    if (!counted.votes) continue;
-    ++replicas;
-    if (region != peer && (region == self_ || peers_[region].connections.outbound() > 0 ||
-                           std::ranges::count(report.relayed, region) > 0)) {
-      ++others;
-    }
-  }
-  return others <= replicas / 2;
+void Sessions::Brief(RegionId peer, wire::Hello& hello) {
+  const PeerConnections& connections = peers_[peer].connections;
+  hello.set_stands_aside(aside_);
+  if (!peers_[peer].has_spares) return;
+  hello.set_head_works(connections.outbound() > 0 && (working_.regions >> peer.value()) % 2 == 1);
+  Handle([&] {
+    const Rivals::Holder holder =
+        rivals_.HolderOf(peer, connections.outbound() > 0, connections.inbound() > 0, now_);
+    hello.set_holder(holder.machine);
+    hello.set_holder_rank(holder.rank);
+    // An idle session outlasts a holder that is paused or gone.
+    traffic_.CheckOn(peer);
+  });
+}
+
+// One session that it kept would hide the other machine from that peer, and from its relays.
+void Sessions::MindRivals() {
+  const bool aside = rivals_.BestRival(now_) > greeter_.rank();
+  if (std::exchange(aside_, aside) == aside) return;
+  spdlog::info(aside ? "stands aside, as other regions have a better holder of this stripe"
+                     : "no longer stands aside");
+  for (RegionId peer = 0; peer < peers_.size() && aside; ++peer) Close(peer, "this stands aside");
 }
 
 void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>& greeted) {
@@ -308,16 +304,21 @@ void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>
       state.finder->Avoid(machine, now_);
     return;
   }
-  if (KeepsOut(peer, greeted->hello)) return;
+  const wire::Hello& answer = greeted->hello;
+  state.votes = Standing::OfRank(answer.rank()).votes;
+  rivals_.OnAnswer(peer, answer.holder() == place_.machine ? 0 : answer.holder_rank(), now_);
+  MindRivals();
+  if (aside_) return state.finder->Rest(machine, now_ + Rivals::kAskEvery);
   const bool opens = state.connections.outbound() == 0;
   if (opens) {
     state.finder->Prefer(machine);
     ++state.out_session;
-    state.out_boot = greeted->hello.boot();
+    state.out_boot = answer.boot();
+    rivals_.OnOutbound(peer, {machine, answer.rank()});
     traffic_.OpenOutbound(peer, state.out_session,
                           MinRoundTrip(greeted->channel->socket().native_handle()));
     spdlog::info("has a direct path to the hub of '{}'", state.name);
-  } else if (greeted->hello.boot() != state.out_boot) {
+  } else if (answer.boot() != state.out_boot) {
     // Another machine's late answer may be that of a process that has lost the stripe.
     if (machine == state.finder->favourite()) CloseOutbound(peer, "it restarted");
     return;
@@ -325,7 +326,10 @@ void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>
   const Path path = opens ? Path::kControl : Path::kBulk;
   const auto on_frame = [=, this](Connection& /*from*/, const wire::Frame& frame,
                                   const Bytes& /*body*/) {
-    Handle([&] { traffic_.OnReply(peer, frame, path); });
+    Handle([&] {
+      rivals_.OnReply(peer, frame.rank());
+      traffic_.OnReply(peer, frame, path);
+    });
   };
   const auto on_failure = [=, this](const Error& error) {
     Handle([&] { CloseOutbound(peer, error.message); });
@@ -342,13 +346,13 @@ void Sessions::OnAccepted(const Greeted& greeted) {
   const RegionId peer = greeted.peer;
   const wire::Hello& hello = greeted.hello;
   Peer& state = peers_[peer];
-  if (KeepsOut(peer, hello)) return;
+  if (aside_) return;
   if (hello.boot() != state.in_boot || hello.session() > state.in_session) {
     CloseInbound(peer);
     if (hello.boot() != state.out_boot) CloseOutbound(peer, "it restarted");
     if (state.connections.outbound() == 0) state.finder->Prefer(hello.machine());
     state.in_boot = hello.boot();
-    state.in_head = HeadOf(hello);
+    rivals_.OnInbound(peer, {hello.machine(), hello.rank()}, now_);
     state.in_session = hello.session();
     traffic_.OpenInbound(peer, hello.session());
   } else if (hello.session() < state.in_session || state.connections.inbound() == 0 ||
@@ -358,6 +362,7 @@ void Sessions::OnAccepted(const Greeted& greeted) {
   const auto on_frame = [=, this](Connection& from, const wire::Frame& frame, Bytes body) {
     Handle([&] {
       peers_[peer].connections.OnHeard(from);
+      rivals_.OnFrame(peer, frame.rank(), now_);
       const Status status = traffic_.OnFrame(peer, frame, std::move(body));
       if (status.ok()) return;
       spdlog::warn("from the hub of '{}': {}", peers_[peer].name, status.error().message);

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -12,8 +11,8 @@
 #include "mesh/finder.h"
 #include "mesh/greeter.h"
 #include "mesh/peer_connections.h"
+#include "mesh/rivals.h"
 #include "mesh/traffic.h"
-#include "mesh/wan.h"
 
 namespace headwater {
 
@@ -26,9 +25,12 @@ class Sessions final : private Carrier {
   struct Working {
     std::uint64_t regions = 0;  // As in Wan::SetWorking.
   };
-  // An item to send, a group to cancel, news of the regions, a new share or a new cluster file.
-  using Request = std::variant<Item, std::uint64_t, Share, CountedHeads, Working,
-                               std::shared_ptr<const ClusterConfig>>;
+  struct Rank {
+    std::uint64_t value = 0;  // As in Mesh::SetRank.
+  };
+  // An item to send, a group to cancel, news of the regions, or a new share, rank or cluster file.
+  using Request =
+      std::variant<Item, std::uint64_t, Share, Rank, Working, std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
     std::function<void(Item)> on_item;
@@ -52,13 +54,14 @@ class Sessions final : private Carrier {
     std::shared_ptr<Finder> finder;
     std::optional<Instant> leaves_at;  // Set once it is removed.
     Instant reached_at;
+    bool has_spares = false;
+    bool votes = false;  // By its last answer to a dial.
 
     PeerConnections connections;
     std::uint32_t out_session = 0;
     std::uint64_t out_boot = 0;
     std::uint32_t in_session = 0;
     std::uint64_t in_boot = 0;
-    MachineId in_head = 0;
   };
 
   [[nodiscard]] bool HasRoom(RegionId peer, Path path) const override;
@@ -77,12 +80,13 @@ class Sessions final : private Carrier {
   void KeepAlive();
 
   [[nodiscard]] std::size_t WantedConnections(RegionId peer) const {
-    return 1 + traffic_.bulk_connections(peer);
+    return aside_ ? 1 : 1 + traffic_.bulk_connections(peer);
   }
   void DialMissing(RegionId peer);
   asio::awaitable<void> Dial(RegionId peer, MachineId machine, std::shared_ptr<Finder> finder);
   asio::awaitable<void> Greet(std::shared_ptr<Channel> channel);
-  [[nodiscard]] bool KeepsOut(RegionId peer, const wire::Hello& hello) const;
+  void Brief(RegionId peer, wire::Hello& hello);
+  void MindRivals();
   void OnDialled(RegionId peer, MachineId machine, const Result<Greeted>& greeted);
   void OnAccepted(const Greeted& greeted);
   void CloseOutbound(RegionId peer, const std::string& cause);
@@ -91,12 +95,13 @@ class Sessions final : private Carrier {
 
   asio::io_context& io_;
   RegionId self_;
-  std::uint32_t stripe_;
+  MeshPlace place_;
   Outputs outputs_;
   Greeter greeter_;
   Traffic traffic_;
   std::deque<Peer> peers_;
-  CountedHeads heads_;
+  Rivals rivals_;
+  bool aside_ = false;
   Working working_;
   asio::steady_timer timer_;
   Instant now_;

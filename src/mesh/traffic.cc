@@ -290,6 +290,10 @@ void Traffic::SendAsks() {
   }
 }
 
+void Traffic::CheckOn(RegionId peer) {
+  if (peers_[peer].out) SendPing(peer, Path::kControl);
+}
+
 void Traffic::SendPing(RegionId peer, Path path) {
   if (!carrier_.HasRoom(peer, path)) return;
   wire::Frame frame;
@@ -445,6 +449,7 @@ void Traffic::Reply(RegionId peer, wire::Frame frame) {
 
 void Traffic::Annotate(RegionId peer, wire::Frame& frame) {
   frame.set_sent_ms((now_ - start_) / 1ms);
+  if (frame.ping_us() != 0 || frame.pong_us() != 0) frame.set_rank(rank_);
   auto& in = peers_[peer].in;
   if (!in) return;
   wire::Feedback& feedback = *frame.mutable_feedback();

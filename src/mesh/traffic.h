@@ -50,6 +50,10 @@ class Traffic {
   void Reconfigure(const ClusterConfig& config);
   // As in Wan.
   void SetShare(double share);
+  // As in Mesh.
+  void SetRank(std::uint64_t rank) { rank_ = rank; }
+  // Finds out whether the peer still answers, and its rank.
+  void CheckOn(RegionId peer);
 
   void Advance(Instant now);
   // A timer fired this late. So much of any delay or silence is this process's own doing.
@@ -129,6 +133,7 @@ class Traffic {
   RegionId self_;
   std::uint32_t stripes_;
   double lent_ = 1;  // Its share of the budget, in equal shares.
+  std::uint64_t rank_ = 0;
   Carrier& carrier_;
   Instant start_;
   Instant now_;

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -38,15 +36,6 @@ struct LinkState {
   std::uint64_t no_route = 0;  // A bit for each region that it can't reach, even by a relay.
 };
 
-// The machine that the run counts as a region's head: by agreement if the region votes, and
-// otherwise by its newest grant.
-struct CountedHead {
-  std::optional<MachineId> machine;
-  bool votes = true;
-  bool works = false;  // It doesn't vote, and has just handed in work.
-};
-using CountedHeads = std::map<RegionId, CountedHead>;
-
 // Sends never block, and never address this hub itself. A message or parcel arrives whole, at most
 // once, and in any order. It is lost only if a connection breaks or the peer can't be reached, and
 // then nobody is told. Traffic to a peer with no working direct path goes through one other hub.
@@ -62,9 +51,6 @@ class Wan {
   virtual void Cancel(std::uint64_t group) = 0;
   // Of the region's budget, each way. It starts as an equal share among the hub's stripes.
   virtual void SetShare(double /*share*/) {}
-  // Of every replica, and of each other region that has spares. They decide which of a region's two
-  // hubs keeps the connections.
-  virtual void SetHeads(const CountedHeads& /*heads*/) {}
   // At stripe 0: a bit for each region whose present head has lately had work judged. A machine
   // that can't hear that head asks, before it takes its place.
   virtual void SetWorking(std::uint64_t /*regions*/) {}

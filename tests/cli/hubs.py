@@ -16,7 +16,9 @@ class Hubs:
     """`folder` is the operator's. It has the authority, and each hub's `home` has only the files
     that it needs. A hub's machines count from 0: its stripes, and then its spares."""
 
-    def __init__(self, root, settings="", stripes=1, spares=0, options=(), regions=REGIONS):
+    def __init__(
+        self, root, settings="", stripes=1, spares=0, options=(), regions=REGIONS, non_voters=()
+    ):
         self.root, self.stripes, self.spares, self.regions = root, stripes, spares, regions
         self.processes = {}
         # With room for a region that is added.
@@ -24,6 +26,8 @@ class Hubs:
         shape = (f"--base-port={self.port}", f"--stripes={stripes}", f"--spares={spares}")
         output("init", self.folder, *shape, *(f"--region={name}" for name in regions), *options)
         self.edit("[hub]\n", f"[hub]\n{settings}\n")
+        for region in non_voters:
+            self.edit(f'name = "{region}"\n', f'name = "{region}"\nreplica = false\n')
         self.give(*regions)
         for region in regions:
             for stripe in range(stripes):
@@ -138,8 +142,10 @@ class SufferingHub(Hubs):
     """North suffers, and is the only region with a site. So a new version shows that its whole hub
     works. All hubs share the operator's folder, and a number stands for that machine of north."""
 
-    def __init__(self, root, stripes, spares, *options, regions=REGIONS):
-        super().__init__(root, "takeover_s = 2\nbeat = 0.3", stripes, spares, options, regions)
+    def __init__(self, root, stripes, spares, *options, regions=REGIONS, votes=True):
+        settings, non_voters = "takeover_s = 2\nbeat = 0.3", () if votes else ["north"]
+        super().__init__(root, settings, stripes, spares, options, regions, non_voters)
+        self.votes = votes
 
     def home(self, _):
         return self.folder
@@ -184,7 +190,10 @@ class SufferingHub(Hubs):
         """Until north votes, and serves a version with work that it has only now taken in."""
         chosen = eventually(lambda: self.status(self.regions[-1]).get("version"))
         eventually(
-            lambda: (hub := self.status()).get("voting") and (hub["version"] or 0) > chosen + 3
+            lambda: (
+                (hub := self.status()).get("voting") == self.votes
+                and (hub["version"] or 0) > chosen + 3
+            )
         )
 
     def check_disks(self):

@@ -145,18 +145,85 @@ def test_a_machine_gives_its_stripe_to_a_spare_if_its_disk(make, make_obstacle):
     assert "fenced" not in cluster.log(2)
 
 
-def test_a_head_that_a_spare_cannot_hear_yields_to_it_once(make):
+def serve_unheard_spare(cluster, *, gets_the_site=False):
+    """It and north's head don't reach each other, and both reach the other regions."""
+    head_sites, head_peers, spare_peers = (cluster.port + offset for offset in (1, 2, 5))
+    cut = [head_peers, spare_peers] + [head_sites] * gets_the_site
+    for port, unused in zip(cut, reserve_ports(len(cut)), strict=True):
+        cluster.edit(f":{port}", f":{unused}")
+    cluster.serve("north", 1)
+    cluster.logs(1, "stands aside")
+    if gets_the_site:
+        cluster.kill("oslo")
+        cluster.site("oslo", "north", cluster.root / "oslo.pem")
+
+
+@pytest.mark.parametrize("votes", [True, False])
+def test_a_spare_that_cannot_hear_a_working_head_replaces_it_only_once_it_is_dead(make, votes):
+    cluster = make(1, 1, votes=votes)
+    cluster.train(spares=False)
+    serve_unheard_spare(cluster)
+    cluster.advances()
+    cluster.logs(1, "can't be heard here, but it works")
+    assert "taken over" not in cluster.log(0)
+    assert "serving from" not in cluster.log(1)
+
+    cluster.signal(0, signal.SIGKILL)
+    cluster.advances()
+    cluster.check_disks()
+
+
+def test_a_spare_that_cannot_hear_a_head_replaces_it_once_that_is_paused(make):
     cluster = make(1, 1)
     cluster.train(spares=False)
-    for machine, unused in enumerate(reserve_ports(2)):
-        cluster.edit(f":{cluster.port + 3 * machine + 2}", f":{unused}")
-    cluster.serve("north", 1)
+    serve_unheard_spare(cluster)
+    cluster.signal(0, signal.SIGSTOP)
+    cluster.advances()
+    cluster.signal(0, signal.SIGCONT)
+    cluster.logs(0, "it is a spare")
+    cluster.advances()
+    cluster.check_disks()
+
+
+@pytest.mark.parametrize("votes", [True, False])
+def test_a_head_that_only_other_regions_reach_yields_to_the_spare_that_has_the_sites(make, votes):
+    cluster = make(1, 1, votes=votes)
+    cluster.train(spares=False)
+    serve_unheard_spare(cluster, gets_the_site=True)
     cluster.logs(0, "another process has taken over")
     cluster.logs(0, "it is a spare")
     cluster.advances()
     eventually(lambda: cluster.log(0).count("can't be heard here, but it works") >= 2)
     assert "fenced" not in cluster.log(1)
     cluster.check_disks()
+
+
+def test_a_spare_that_cannot_recover_leaves_a_bare_majority_alone_though_it_has_the_sites(make):
+    cluster = make(1, 1)
+    cluster.train(spares=False)
+    cluster.kill("east")
+    serve_unheard_spare(cluster, gets_the_site=True)
+    cluster.site("riga", "west")
+    cluster.advance("west", 30)
+    assert "stands aside" not in cluster.log(0)
+
+
+def test_of_two_hubs_in_a_split_region_one_that_cannot_recover_stands_aside_whole(make):
+    cluster = make(2, 2)
+    cluster.train(spares=False)
+    cluster.kill("east", "east@1", "north", "north@1")
+    file, unused = cluster.folder / "cluster.toml", reserve_ports(4)
+    whole = file.read_text()
+    for side, other_side in ([0, 2], [1, 3]), ([1, 3], [0, 2]):
+        file.write_text(whole)
+        for machine in other_side:
+            cluster.edit(f":{cluster.port + 3 * machine + 2}", f":{unused[machine]}")
+        for machine in side:
+            cluster.serve("north", machine)
+            cluster.logs(machine, "holding stripe")
+    cluster.logs(3, "stands aside")
+    cluster.logs(1, "stands aside")
+    cluster.advances()
 
 
 @pytest.mark.parametrize(("stripes", "stripe"), [(1, 0), (2, 1)])

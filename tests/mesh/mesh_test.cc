@@ -214,57 +214,69 @@ TEST_F(MeshTest, FindsItsStripeOnAnyMachine) {
   }
 }
 
-TEST_F(MeshTest, AWorkerOfAHeadThatCannotTakeOverLeavesTheOtherWorkerItsSession) {
-  Stripe();
-  Start(0, config_, {.stripe = 1, .machine = 1});
-  meshes_[0]->SetHeads({{0, {0}}, {1, {0}}, {2, {0}}});
-  Start(1, config_, {.stripe = 1, .machine = 2});
-  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
-  const std::unique_ptr<Mesh> worker = std::move(meshes_[1]);
-  Start(1, config_, {.stripe = 1, .machine = 1, .head = 3});
-  EXPECT_FALSE(Reaches(1, 0, 20));
+// Two machines of region 1 hold the stripe. The one under test is in `meshes_`.
+class RivalsTest : public MeshTest, public ::testing::WithParamInterface<std::uint32_t> {
+ protected:
+  void SetUp() override {
+    Stripe();
+    for (RegionId region = 0; region < kRegions; ++region) {
+      Start(region, config_, {GetParam(), GetParam()});
+    }
+    meshes_[1]->SetRank(5);
+    ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+    other_ = std::move(meshes_[1]);
+  }
 
-  meshes_[1].reset();
-  Start(1, config_, {.stripe = 1, .machine = 1});
-  EXPECT_TRUE(Reaches(1, 0));
-}
+  void StartRival(const ClusterConfig& config, std::uint64_t rank) {
+    Start(1, config, {.stripe = GetParam(), .machine = 2});
+    meshes_[1]->SetRank(rank);
+  }
 
-TEST_F(MeshTest, WhereARegionDoesNotVoteAHeadThatWorksKeepsItsSessionAndOtherwiseItsRivalDoes) {
-  Stripe();
-  Start(0, config_);
-  meshes_[0]->SetHeads({{1, {.machine = 0, .votes = false, .works = true}}});
-  Start(1, config_);
-  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
-  std::unique_ptr<Mesh> other = std::move(meshes_[1]);
-  Start(1, config_, {.stripe = 0, .machine = 2});
-  EXPECT_FALSE(Reaches(1, 0, 20));
+  bool StandsAsideFor(std::uint64_t rank) {
+    return Reports(1, [=](const MeshReport& report) { return report.outranked_by == rank; });
+  }
 
-  meshes_[0]->SetHeads({{1, {.machine = 0, .votes = false, .works = false}}});
-  other.reset();
-  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
-  other = std::move(meshes_[1]);
-  Start(1, config_);
+  std::unique_ptr<Mesh> other_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Stripes, RivalsTest, ::testing::Values(0, 1));
+
+TEST_P(RivalsTest, TheLowerRankStandsAsideUntilTheOtherIsGone) {
+  StartRival(config_, 4);
+  ASSERT_TRUE(StandsAsideFor(5));
   EXPECT_FALSE(Reaches(1, 0, 20));
-  other.reset();
+  EXPECT_FALSE(meshes_[1]->report().isolated);
+  std::swap(other_, meshes_[1]);
+  EXPECT_TRUE(Reaches(1, 0) && Reaches(1, 2));
+
+  meshes_[1] = std::move(other_);
   EXPECT_TRUE(Reaches(1, 0) && Reaches(0, 1));
 }
 
-TEST_F(MeshTest, ASpareThatCannotTakeOverLeavesTheHeadItsSession) {
-  Stripe();
-  Start(0, config_);
-  meshes_[0]->SetHeads({{0, {0}}, {1, {0}}, {2, {0}}});
-  Start(1, config_);
-  ASSERT_TRUE(Reaches(1, 0) && Reaches(0, 1));
-  std::unique_ptr<Mesh> head = std::move(meshes_[1]);
-  Start(1, config_, {.stripe = 0, .machine = 2});
-  EXPECT_FALSE(Reaches(1, 0, 20));
+TEST_P(RivalsTest, TheSessionsFollowTheRanks) {
+  StartRival(config_, 4);
+  ASSERT_TRUE(StandsAsideFor(5));
+  other_->SetRank(3);
+  EXPECT_TRUE(Reaches(1, 0) && Reaches(1, 2));
+  std::swap(other_, meshes_[1]);
+  EXPECT_TRUE(StandsAsideFor(4));
+  meshes_[1]->SetRank(6);
+  EXPECT_TRUE(Reaches(1, 0) && Reaches(1, 2));
+}
 
-  // With the third replica it could recover.
-  Start(2, config_);
-  EXPECT_TRUE(Reaches(1, 0));
-  meshes_[2].reset();
-  head.reset();
-  EXPECT_TRUE(Reaches(1, 0) && Reaches(0, 1));
+TEST_P(RivalsTest, TheLowerRankAlsoLeavesAPeerThatOnlyItReaches) {
+  ClusterConfig cut = config_;
+  cut.regions[1].machines[GetParam()].hub_address = ReserveAddress();
+  cut.regions[2].machines[GetParam()].hub_address = ReserveAddress();
+  Start(2, cut, {GetParam(), GetParam()});
+  ClusterConfig moved = config_;
+  moved.regions[2] = cut.regions[2];
+  meshes_[0]->Reconfigure(moved);
+  StartRival(moved, 4);
+  ASSERT_TRUE(StandsAsideFor(5));
+  EXPECT_TRUE(Reports(
+      2, [](const MeshReport& report) { return report.relayed == std::vector<RegionId>{1}; }));
+  EXPECT_TRUE(Reaches(2, 1));
 }
 
 TEST_F(MeshTest, AnotherStripeGetsNothingAndIsNoError) {

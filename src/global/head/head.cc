@@ -132,7 +132,6 @@ void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
     if (agreement_.leader()) led_at_ = context_.now();
-    orders_.SetHeads(CountHeads());
     if (const auto mask = working_.Mask(context_.ledger, context_.now()); mask != working_mask_)
       wan_.SetWorking(working_mask_ = mask);
     LogDamage();
@@ -145,23 +144,6 @@ void Head::Advance() {
                     reports_.backlog_s());
   }
   SendOrders();
-}
-
-proto::CountedHeads Head::CountHeads() const {
-  const std::map<RegionId, MachineId> replicas = agreement_.heads();
-  proto::CountedHeads counted;
-  for (RegionId region = 0; region < context_.regions(); ++region) {
-    const bool votes = replicas.contains(region);
-    if (!votes && config_.regions[region].machines.size() <= config_.stripes) continue;
-    proto::CountedHeads::Head& head = *counted.add_heads();
-    head.set_region(region);
-    head.set_votes(votes);
-    head.set_works(!votes && working_.JustWorked(region, context_.ledger, context_.now()));
-    const std::optional<MachineId> machine =
-        votes ? replicas.at(region) : Tenancy::SignerOf(context_.ledger.standing(region).nonce);
-    if (machine) head.set_machine(*machine);
-  }
-  return counted;
 }
 
 void Head::SeekFirstWeights() {

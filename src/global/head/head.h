@@ -103,6 +103,7 @@ class Head : private AgreementHost {
   [[nodiscard]] Instant applied_at() const { return applied_at_; }
   [[nodiscard]] double link_bytes_per_s() const { return dealer_.bytes_per_s(context_.now()); }
   [[nodiscard]] proto::Damage damage() const;
+  [[nodiscard]] bool disk_failing() const { return reports_.disk_failing(); }
   [[nodiscard]] const Divergence& divergence() const { return contributor_.divergence(); }
   // Names the hubs of another history, in a sentence. Empty if none is heard.
   [[nodiscard]] std::string Estrangement() const;
@@ -128,7 +129,6 @@ class Head : private AgreementHost {
   void NoteShown(const std::optional<Version>& version);
   [[nodiscard]] bool serves_applied() const { return served_ && served_ == applied(); }
   void Advance();
-  [[nodiscard]] proto::CountedHeads CountHeads() const;
   void SeekFirstWeights();
   void MoveModel();
   [[nodiscard]] std::optional<Digest> AgreedDigest(VersionNumber version) const;

@@ -49,14 +49,11 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& shares) {
   course_ = std::move(bytes);
   const std::string outlook = outlook_.SerializeAsString();
   const bool new_outlook = std::exchange(outlook_sent_, outlook) != outlook;
-  const std::string heads = heads_.SerializeAsString();
-  const bool new_heads = std::exchange(heads_sent_, heads) != heads;
   for (StripeId stripe = 0; stripe < stripes; ++stripe) {
     if (agenda_) *batch[stripe].mutable_agenda() = AgendaOf(*agenda_, stripe, stripes);
     if (succession_) *batch[stripe].mutable_succession() = *succession_;
     if (new_course) *batch[stripe].mutable_course() = CourseOf(course, stripe, stripes);
     if (new_outlook) *batch[stripe].mutable_outlook() = outlook_;
-    if (new_heads) *batch[stripe].mutable_heads() = heads_;
     if (task_) *batch[stripe].mutable_task() = *task_;
     const proto::BudgetShare& share = shares.order(stripe);
     if (std::exchange(shares_sent_[stripe], share.serial()) != share.serial()) {

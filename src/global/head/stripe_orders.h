@@ -23,8 +23,7 @@ class StripeOrders {
   void SetAgenda(const proto::Agenda& agenda) { agenda_ = agenda; }
   void SetTask(proto::Task task) { task_ = std::move(task); }
   void SetSuccession(proto::Succession succession) { succession_ = std::move(succession); }
-  // These go only if they have changed.
-  void SetHeads(proto::CountedHeads heads) { heads_ = std::move(heads); }
+  // It goes only if it has changed.
   void SetOutlook(proto::Outlook outlook) { outlook_ = std::move(outlook); }
   // `course` is the whole hub's: its parts are whole payloads, and it has no serial.
   void Flush(proto::Course course, const BudgetDealer& shares);
@@ -47,8 +46,6 @@ class StripeOrders {
   std::optional<proto::Succession> succession_;
   proto::Outlook outlook_;
   std::string outlook_sent_;
-  proto::CountedHeads heads_;
-  std::string heads_sent_;
   std::uint64_t versions_sent_ = 0;
   std::uint64_t manifests_sent_ = 0;
   std::vector<std::uint64_t> shares_sent_;                                   // Their serials.

@@ -23,19 +23,13 @@ class Tenancy {
     return (random << kMachineBits) | (machine_ ? *machine_ + 1 : 1);
   }
 
-  // The machine that signed it. Zero and the nonces of earlier releases name none of the region's.
-  static std::optional<MachineId> SignerOf(std::uint64_t nonce) {
-    const auto mark = static_cast<std::uint32_t>(nonce % (1U << kMachineBits));
-    return mark == 0 ? std::nullopt : std::optional<MachineId>(mark - 1);
-  }
-
   // For every entry of the ledger, in order.
   void Follow(const proto::Manifest& manifest) {
     if (manifest.has_payload()) version_ = manifest.version();
     for (const proto::Grant& grant : manifest.grants()) {
       if (grant.region() != region_) continue;
       if (!granted_) taken_at_ = version_;
-      granted_ = SignerOf(grant.nonce()) == machine_;
+      granted_ = grant.nonce() == Sign(grant.nonce() >> kMachineBits);
     }
   }
 

@@ -47,16 +47,6 @@ void Stripe::OnOrders(const proto::StripeOrders& orders) {
     region_work_.OnAgenda(orders.agenda());
   }
   if (orders.has_course()) course_ = orders.course();
-  if (orders.has_heads()) {
-    CountedHeads heads;
-    for (const proto::CountedHeads::Head& head : orders.heads().heads()) {
-      if (head.votes() && head.region() >= context_.regions()) continue;
-      heads[head.region()] = {
-          head.has_machine() ? std::optional<MachineId>(head.machine()) : std::nullopt,
-          head.votes(), head.works()};
-    }
-    context_.wan.SetHeads(heads);
-  }
   if (orders.has_share()) {
     context_.wan.SetShare(orders.share().share());
     share_serial_ = orders.share().serial();
