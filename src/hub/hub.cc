@@ -11,6 +11,7 @@
 #include "hub/background_log.h"
 #include "hub/drain_mark.h"
 #include "hub/lobby.h"
+#include "hub/machines/loans.h"
 #include "hub/running_head.h"
 #include "hub/running_worker.h"
 #include "hub/spare_port.h"
@@ -101,6 +102,7 @@ class Machine final : public Hub {
     thread_ = std::thread([this] {
       if (const Status status = Run(); !status.ok()) options_.on_fatal(status.error());
     });
+    if (options_.has_spares()) lender_ = std::jthread(Lend, std::cref(options_), std::ref(*peers_));
     if (Replaceable()) disk_watch_ = std::thread([this] { WatchDisk(); });
     return {};
   }
@@ -376,6 +378,7 @@ class Machine final : public Hub {
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
   std::thread disk_watch_;
+  std::jthread lender_;
 };
 
 }  // namespace

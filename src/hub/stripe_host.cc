@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/try.h"
+#include "hub/machines/loans.h"
 
 namespace headwater {
 namespace {
@@ -93,12 +94,29 @@ void StripeHost::Run() {
       spdlog::warn("stopping without a write that didn't complete; nobody was told of it");
     }
   });
+  if (assignment_.options.has_spares())
+    borrower_ = std::jthread(std::bind_front(&StripeHost::BorrowHistory, this));
+}
+
+void StripeHost::BorrowHistory(const std::stop_token& stop) {
+  using Gaps = std::vector<Stripe::Gap>;
+  const auto gaps = [this] {
+    const Result<Gaps> found = Ask([this]() -> Result<Gaps> { return stripe_->Gaps(); });
+    return found.ok() ? *found : Gaps();
+  };
+  const auto take = [this](const PayloadId& id, std::uint32_t shard, const Blob& bytes) {
+    const Result<bool> taken =
+        Ask([=, this]() -> Result<bool> { return stripe_->Fill(id, shard, bytes); });
+    return taken.ok() && *taken;
+  };
+  Borrow(stop, {assignment_.stripe, gaps, take}, assignment_.peers);
 }
 
 void StripeHost::Stop() {
   store_->journal().StopRetrying();
   control_.stop();
   if (control_thread_.joinable()) control_thread_.join();
+  borrower_ = {};
   readers_.Stop();
   for (asio::thread_pool& queue : queues_) queue.stop();
   for (asio::thread_pool& queue : queues_) queue.join();

@@ -93,6 +93,7 @@ class StripeHost : private Jobs, private StripeView {
   Answer Await(std::future<Answer> answer) const;
   Status OpenMesh();
   [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
+  void BorrowHistory(const std::stop_token& stop);
   void TickAll();
   void Tick();
   void FollowConfig();
@@ -120,6 +121,7 @@ class StripeHost : private Jobs, private StripeView {
   std::unique_ptr<Mesh> mesh_;
   regional::StripeService sites_;
   std::optional<Stripe> stripe_;
+  std::jthread borrower_;
 };
 
 template <typename Message, typename Take>

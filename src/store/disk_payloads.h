@@ -31,6 +31,8 @@ class DiskPayloads final : public PayloadStore {
 
   // Checks every file. With `only_marked`, it sets aside those that don't name this run.
   Status Load(bool only_marked);
+  // Checks one sealed file, in place of Load.
+  Status LoadSealed(const Digest& name) { return LoadFile(PathOf(name, true), false); }
   // Deletes every payload, in place of Load.
   Status Clear();
   // What Load found wrong in sealed payloads.

@@ -98,6 +98,15 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
   return stores;
 }
 
+std::unique_ptr<PayloadStore> InspectPayload(const Path& data_dir, MachineId machine,
+                                             StripeId stripe, const Digest& name) {
+  auto payloads = std::make_unique<DiskPayloads>(
+      FileSystem::Real(), StoreFolder(data_dir, machine, stripe) / kPayloadFolder, Digest(),
+      DiskPayloads::Access::kReadOnly);
+  std::ignore = payloads->LoadSealed(name);
+  return payloads;
+}
+
 Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId region,
                                       MachineId machine, Path data_dir, Path runtime_dir,
                                       FileSystem& files, const DiskOrigin& origin) {

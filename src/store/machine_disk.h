@@ -27,6 +27,11 @@ struct FoundStore {
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir,
                                                FileSystem& files = FileSystem::Real());
 
+// Holds the good shards of that payload, if the machine has it from when it held the stripe. It
+// takes no lock, and writes nothing.
+std::unique_ptr<PayloadStore> InspectPayload(const Path& data_dir, MachineId machine,
+                                             StripeId stripe, const Digest& name);
+
 // For one thread at a time.
 class MachineDisk {
  public:

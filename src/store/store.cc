@@ -8,8 +8,6 @@
 namespace headwater {
 namespace {
 
-constexpr std::string_view kPayloadFolder = "payloads";
-
 struct ClaimedFolder {
   std::unique_ptr<File> lock;
   JournalScan scan;

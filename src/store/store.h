@@ -13,6 +13,8 @@
 
 namespace headwater {
 
+inline constexpr std::string_view kPayloadFolder = "payloads";
+
 // A stopped hub's disk, as it lies. No hub can start on the folder while this exists.
 struct StoppedDisk {
   std::unique_ptr<File> lock;

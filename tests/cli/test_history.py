@@ -37,6 +37,42 @@ def pin_newest(hubs):
     return version
 
 
+@pytest.mark.parametrize("stripes", [1, 2])
+def test_a_pin_that_only_a_replaced_machine_has_comes_back_to_every_hub(tmp_path, stripes):
+    def payloads():
+        return set(tmp_path.glob("[ew]*/data/*/payloads/*.sealed"))
+
+    settings = "beat = 0.1\ncheckpoint_every = 4\nhistory = 0\ntakeover_s = 2"
+    with Hubs(tmp_path, settings, stripes, spares=1) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north", 6)
+        pinned = pin_newest(hubs)
+        digest = export(hubs, pinned)
+        for region in REGIONS:
+            eventually(lambda own=region: history(hubs, "--region", own)["kept"][0]["here"])
+        old = payloads()
+        hubs.advance("west", 30)
+        last = stripes - 1
+        hubs.kill(hubs.machine("north", last), *hubs.machines("east"), *hubs.machines("west"))
+        for file in old & payloads():
+            file.unlink()
+
+        hubs.serve_all("east", "west")
+        hubs.serve("north", stripes)
+        hubs.logs(hubs.machine("north", stripes), f"holding stripe {last}")
+        hubs.advance("north")
+        eventually(lambda: hubs.status("north").get("voting"))
+        hubs.advance("north")
+        assert not history(hubs, "--region=north")["kept"][0]["here"]
+
+        hubs.serve("north", last)
+        hubs.logs(hubs.machine("north", last), "it is a spare")
+        for region in REGIONS:
+            eventually(lambda own=region: history(hubs, "--region", own)["kept"][0]["here"])
+            assert export(hubs, pinned, "--region", region) == digest
+
+
 def test_history_thins_out_and_a_pin_outlasts_it_and_a_lost_disk(hubs):
     pinned = pin_newest(hubs)
     digest = export(hubs, pinned)

@@ -169,6 +169,28 @@ void Stripe::Fetch() {
   fetcher_.Pursue(wanted);
 }
 
+std::vector<Stripe::Gap> Stripe::Gaps() const {
+  std::vector<Gap> gaps;
+  for (const WantedPayload& lost : chain_.LostHistory()) {
+    const Archive::Entry* entry = archive_.Find(lost.id.name);
+    Gap gap{lost.id};
+    for (std::uint32_t shard = 0; shard < lost.id.shards; ++shard) {
+      if (entry == nullptr || (shard < entry->present.size() && !entry->present[shard]))
+        gap.shards.push_back(shard);
+    }
+    if (!gap.shards.empty() && lost.id.version < applier_.next_step())
+      gaps.push_back(std::move(gap));
+  }
+  return gaps;
+}
+
+bool Stripe::Fill(const PayloadId& id, std::uint32_t shard, Blob bytes) {
+  const auto is_it = [&id](const WantedPayload& lost) { return lost.id.name == id.name; };
+  if (archive_.failing() || std::ranges::none_of(chain_.LostHistory(), is_it)) return false;
+  archive_.Add(id, shard, std::move(bytes), Archive::Source::kVouched);
+  return true;
+}
+
 void Stripe::Report() {
   proto::StripeReport report;
   report.set_course(course_.serial());

@@ -55,6 +55,16 @@ class Stripe {
   // Acts on what has happened. Call after the receivers above, and after a job's `done`.
   void Settle();
 
+  // The shards of a kept version that it can get only from another disk.
+  struct Gap {
+    PayloadId id;
+    std::vector<std::uint32_t> shards;
+  };
+  [[nodiscard]] std::vector<Gap> Gaps() const;
+  // Takes one from a machine of its own region, and checks it as it does what it fetches. Returns
+  // whether it wants more of that version now.
+  bool Fill(const PayloadId& id, std::uint32_t shard, Blob bytes);
+
   [[nodiscard]] const Fetcher& fetcher() const { return fetcher_; }
   [[nodiscard]] const Applier& applier() const { return applier_; }
   [[nodiscard]] const Sketch& sketch() const { return region_work_.sketch(); }

@@ -40,6 +40,7 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   Frame frame;
   *frame.mutable_stance()->mutable_files() = files;
   frame.mutable_stance()->set_start(start);
+  frame.mutable_stance()->set_lends(true);
   frame.mutable_stance()->set_willing(stance.willing);
   frame.mutable_stance()->set_cut_off(stance.cut_off);
   if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
@@ -163,7 +164,7 @@ void Peers::HearStrangers() {
 
 void Peers::Follow(MachineId machine, Followed& followed) {
   if (!followed.link) {
-    if (Clock::now() >= followed.dial_at) followed.link = Dial(machine, std::nullopt);
+    if (Clock::now() >= followed.dial_at) followed.link = Dial(machine);
     return;
   }
   while (const std::optional<Frame> frame = followed.link->Next()) {
@@ -173,6 +174,7 @@ void Peers::Follow(MachineId machine, Followed& followed) {
     }
     Hear(machine, frame->stance());
     followed.files = frame->stance().files();
+    followed.lends = frame->stance().lends();
     if (!std::exchange(followed.complaint, "").empty())
       spdlog::info("machine {} is heard", machine);
   }
@@ -230,6 +232,11 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
   if (const std::string mismatch = Mismatch(hello); !mismatch.empty()) {
     return Refuse(*link, mismatch + "; give every machine the same file, and restart it");
   }
+  if (hello.has_loan()) {
+    const Loan before = std::exchange(loans_[hello.from()], {hello.loan(), link});
+    if (before.link) before.link->End(Dropped());
+    return;
+  }
   if (!hello.has_link()) {
     link->Receive([](const Frame& /*frame*/) {
       return Error{ErrorCode::kInvalid, "a follower has nothing to say"};
@@ -273,25 +280,46 @@ void Peers::Announce() {
   for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, own_start_, files_));
 }
 
-std::shared_ptr<PeerLink> Peers::Dial(MachineId machine, std::optional<StripeId> stripe) {
-  Frame frame;
-  Frame::Hello& hello = *frame.mutable_hello();
+std::shared_ptr<PeerLink> Peers::Dial(MachineId machine, Frame::Hello hello) {
   hello.set_from(self_);
   hello.set_to(machine);
   hello.set_stripes(config_.stripes);
-  if (stripe) {
-    hello.mutable_link()->set_stripe(*stripe);
-    const auto settings = SharedSettings(config_);
-    hello.mutable_link()->mutable_settings()->insert(settings.begin(), settings.end());
-  }
+  Frame frame;
+  *frame.mutable_hello() = std::move(hello);
   auto link = PeerLink::Dial(io_, tls_, listed()[machine].peer_address, silence_);
   link->Send(frame);
   return link;
 }
 
 std::shared_ptr<PeerLink> Peers::LinkTo(MachineId worker, StripeId stripe) {
+  Frame::Hello hello;
+  hello.mutable_link()->set_stripe(stripe);
+  const auto settings = SharedSettings(config_);
+  hello.mutable_link()->mutable_settings()->insert(settings.begin(), settings.end());
   const std::scoped_lock lock(mutex_);
-  return Dial(worker, stripe);
+  return Dial(worker, std::move(hello));
+}
+
+std::vector<MachineId> Peers::lenders() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<MachineId> lenders;
+  for (const auto& [machine, followed] : followed_) {
+    if (followed.lends && placement_.StanceOf(machine)) lenders.push_back(machine);
+  }
+  return lenders;
+}
+
+std::shared_ptr<PeerLink> Peers::AskForLoan(MachineId lender, StripeId stripe) {
+  Frame::Hello hello;
+  hello.set_loan(stripe);
+  const std::scoped_lock lock(mutex_);
+  return Dial(lender, std::move(hello));
+}
+
+std::optional<Peers::Loan> Peers::TakeLoan() {
+  const std::scoped_lock lock(mutex_);
+  if (loans_.empty()) return std::nullopt;
+  return std::move(loans_.extract(loans_.begin()).mapped());
 }
 
 bool Peers::has_offer() const {

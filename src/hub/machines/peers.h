@@ -71,12 +71,22 @@ class Peers {
   };
   std::optional<Offer> TakeOffer();
 
+  // As in hub/machines/loans.h.
+  struct Loan {
+    StripeId stripe = 0;
+    std::shared_ptr<PeerLink> link;
+  };
+  [[nodiscard]] std::vector<MachineId> lenders() const;
+  std::shared_ptr<PeerLink> AskForLoan(MachineId lender, StripeId stripe);
+  std::optional<Loan> TakeLoan();
+
  private:
   struct Followed {
     std::shared_ptr<PeerLink> link;
     Instant dial_at;
     std::string complaint;  // The last one that was logged.
     proto::MachineFiles files;
+    bool lends = false;
   };
   struct Conflict {
     std::string cause;
@@ -101,7 +111,7 @@ class Peers {
   void NoteConflict(const std::string& cause);
   void DropOffer();
   [[nodiscard]] std::string Mismatch(const proto::PeerFrame::Hello& hello) const;
-  std::shared_ptr<PeerLink> Dial(MachineId machine, std::optional<StripeId> stripe);
+  std::shared_ptr<PeerLink> Dial(MachineId machine, proto::PeerFrame::Hello hello = {});
 
   [[nodiscard]] const std::vector<MachineConfig>& listed() const {
     return config_.regions[region_].machines;
@@ -127,6 +137,7 @@ class Peers {
   std::map<MachineId, Followed> followed_;
   std::map<MachineId, std::shared_ptr<PeerLink>> followers_;
   std::optional<Offer> offer_;
+  std::map<MachineId, Loan> loans_;  // That wait, by borrower.
   Stance announced_;
   proto::MachineFiles files_;
   Instant announce_at_;

@@ -1,0 +1,28 @@
+// A machine that has lost a stripe may have the last copy of a kept version. So the stripe's new
+// holder asks the region's other machines for those that it lacks, as well as the other regions.
+#pragma once
+
+#include <functional>
+#include <stop_token>
+#include <vector>
+
+#include "global/stripe/stripe.h"
+#include "hub/hub.h"
+#include "hub/machines/peers.h"
+
+namespace headwater {
+
+// Each of these runs on a thread of its own until it is stopped, since it waits for disks.
+
+// Only reads the machine's disk.
+void Lend(const std::stop_token& stop, const HubOptions& options, Peers& peers);
+
+struct Borrower {
+  StripeId stripe = 0;
+  std::function<std::vector<Stripe::Gap>()> gaps;
+  // Returns whether it wants more.
+  std::function<bool(const PayloadId& id, std::uint32_t shard, Blob bytes)> take;
+};
+void Borrow(const std::stop_token& stop, const Borrower& borrower, Peers& peers);
+
+}  // namespace headwater
