@@ -87,7 +87,8 @@ struct LedgerEntry {
 struct Model {
   Version version;
   std::vector<TensorSpec> tensors;
-  std::vector<std::vector<float>> values;  // One for each tensor.
+  std::vector<std::vector<float>>
+      values;  // One for each tensor, with a value's floats side by side.
 };
 
 // One connection, for one thread. A hub that has not recovered answers kUnavailable to all but

@@ -180,7 +180,8 @@ class Site {
   // then. If another rank is still busy after its last Step, the library hands in that one's part.
   virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
 
-  // SiteOptions::constants of the run's first site that had any.
+  // SiteOptions::constants of the run's first site. If that had none, each of this site's names has
+  // those of the first site that had it.
   [[nodiscard]] virtual Fingerprints constants() const = 0;
 
   // The newest version seen. It never goes back. These three may be called from any thread.

@@ -79,11 +79,11 @@ enum class DType {
   kFloat32,
   kBFloat16,
   kFloat16,
-  // A count that is averaged, to 24 bits. A buffer becomes a kExactInt64 if the run's first site
-  // has one rank and values that need more. Sites may give either type, and get the run's.
+  // A count that is averaged. A buffer becomes a kWideInt64, unless its run began under an earlier
+  // release, and holds it to 24 bits. Sites may give any type of int64, and get the run's.
   kInt64,
-  // The rest are only for buffers. All but kFloat64 aren't averaged: each value is its last
-  // writer's. Hubs hold these three as sums of 3, 3 and 2 floats.
+  // The rest are only for buffers. All but kFloat64 and kWideInt64 aren't averaged: each value is
+  // its last writer's. Hubs hold these three as sums of 3, 3 and 2 floats.
   kExactInt64,
   kFloat64,
   kInt32,
@@ -93,6 +93,7 @@ enum class DType {
   kBool,
   kFloat8E4M3,  // These two travel as bytes, so all sites must give such a buffer the same type.
   kFloat8E5M2,
+  kWideInt64,  // A sum of 3 floats.
 };
 
 // Which matrices a tensor holds. The update rule evens out the directions of each matrix's update,

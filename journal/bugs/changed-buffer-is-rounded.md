@@ -12,4 +12,4 @@ the model differs from it only by the rounding of the last difference.
 
 **Tests.** `test_a_lone_sites_buffers_stay_as_it_left_them_however_far_they_move` and `test_a_float64_buffer_keeps_its_digits_far_from_its_first_value`.
 
-**Cost.** A float64 value that several sites write at once is [averaged to about 24 bits](float64-buffer-leaves-its-values.md). Other sites still see the rounding of a huge fall for a round.
+**Cost.** It spoiled [the mean of several writers](float64-buffer-leaves-its-values.md), and left [the rounding of a huge fall](differences-round-buffers.md), until those were fixed too.

@@ -1,16 +1,17 @@
-# A float64 buffer of several writers leaves the values that they gave it
+# A float64 buffer of several writers left the values that they gave it (partly open)
 
-**Open. Found by** an independent test of the fixes.
+**Found by** an independent test of the fixes.
 
 **How it showed.** Two sites wrote values from 1e9 + 31 to 1e9 + 34. They read 1e9 - 30 to 1e9 + 95, and the export had 1e9 + 72. The error is about one step of fp32, which is 64 there.
-With values that all have the same nearest fp32, it stayed in range.
 
-**Cause.** Since [an earlier fix](changed-buffer-is-rounded.md), `Rewrite` splits a changed value anew into a high and a low float. Each is averaged over the sites that changed it.
-If only one site's high float changed, the pair is no mean.
+**Cause.** A wide value is a sum of three floats, and each was averaged over the sites that changed it. If only one site's high float changed, the sum was no mean.
 
-**Not fixed,** and no fix was tried. The earlier split kept such values in range, but turned a value that fell from 1e9 to 20 into 0 for good, which is worse.
-A fix must treat a value's floats as one wherever a change is noticed, averaged or rebased.
+**Fix.** A value's floats are written together, and are summed before they are averaged or rebased (`base/terms.h`).
 
-**Test.** `test_a_float64_buffer_of_two_writers_stays_within_their_values` is expected to fail.
+**Tests.** `test_a_wide_buffer_of_two_writers_stays_within_their_values` and `SliceMixer.AFloat64IsAveragedAsOneValue`.
 
-**How to avoid it.** Keep such a buffer `local`, or store its distance from a constant.
+**What remains.** Shards have at least 1,024 floats, and different owners. Where one ends after a value's first float, that float's mean is rounded, and the other owner can't make up for it.
+That is at most one value in 1,024, and none in a model whose buffers have under 1,024 floats. Its mean of 1e9 + 31 and 1e9 + 33 was off by 19. A lone writer's is exact.
+`SliceMixer.KnownBugSoIsOneWhoseFirstFloatEndsAShard` is expected to fail.
+
+**Not built.** Giving such a value to its last writer would be further from the mean than the rounding is. A layout with four aligned floats would end it, but only for new runs, and in a new format.

@@ -41,7 +41,9 @@ proto::ModelSpec ToProto(const std::vector<TensorSpec>& tensors) {
     proto::TensorSpec& added = *out.add_tensors();
     added.set_name(tensor.name);
     added.mutable_shape()->Add(tensor.shape.begin(), tensor.shape.end());
-    added.set_dtype(static_cast<std::uint32_t>(tensor.dtype));
+    added.set_averaged(tensor.dtype == DType::kWideInt64);
+    added.set_dtype(
+        static_cast<std::uint32_t>(added.averaged() ? DType::kExactInt64 : tensor.dtype));
     added.set_buffer(tensor.buffer);
     added.set_kind(static_cast<std::uint32_t>(tensor.kind));
     added.mutable_fingerprint()->Add(tensor.fingerprint.begin(), tensor.fingerprint.end());
@@ -70,13 +72,14 @@ Progress FromProto(const proto::Progress& progress) {
 std::vector<TensorSpec> FromProto(const proto::ModelSpec& model) {
   std::vector<TensorSpec> out;
   for (const proto::TensorSpec& tensor : model.tensors()) {
-    out.push_back({.name = tensor.name(),
-                   .shape = {tensor.shape().begin(), tensor.shape().end()},
-                   .dtype = static_cast<DType>(tensor.dtype()),
-                   .buffer = tensor.buffer(),
-                   .aliases = {tensor.aliases().begin(), tensor.aliases().end()},
-                   .kind = static_cast<TensorKind>(tensor.kind()),
-                   .fingerprint = {tensor.fingerprint().begin(), tensor.fingerprint().end()}});
+    out.push_back(
+        {.name = tensor.name(),
+         .shape = {tensor.shape().begin(), tensor.shape().end()},
+         .dtype = tensor.averaged() ? DType::kWideInt64 : static_cast<DType>(tensor.dtype()),
+         .buffer = tensor.buffer(),
+         .aliases = {tensor.aliases().begin(), tensor.aliases().end()},
+         .kind = static_cast<TensorKind>(tensor.kind()),
+         .fingerprint = {tensor.fingerprint().begin(), tensor.fingerprint().end()}});
   }
   return out;
 }

@@ -18,7 +18,7 @@ struct TypeFacts {
 };
 
 // In the order of DType, whose numbers are stored.
-inline constexpr std::array<TypeFacts, 13> kTypes{{{"F32", 4},
+inline constexpr std::array<TypeFacts, 14> kTypes{{{"F32", 4},
                                                    {"BF16", 2},
                                                    {"F16", 2},
                                                    {"I64", 8},
@@ -30,13 +30,20 @@ inline constexpr std::array<TypeFacts, 13> kTypes{{{"F32", 4},
                                                    {"U8", 1},
                                                    {"BOOL", 1},
                                                    {"F8_E4M3", 1},
-                                                   {"F8_E5M2", 1}}};
+                                                   {"F8_E5M2", 1},
+                                                   {"I64", 8, 3}}};
 
 inline const TypeFacts& FactsOf(DType dtype) { return kTypes.at(static_cast<std::size_t>(dtype)); }
 
 // Tables, flags and positions. A mean of such values may be no valid one, so a buffer takes its
 // last writer's.
-inline bool IsDiscrete(DType dtype) { return dtype > DType::kInt64 && dtype != DType::kFloat64; }
+inline bool IsDiscrete(DType dtype) {
+  return dtype > DType::kInt64 && dtype != DType::kFloat64 && dtype != DType::kWideInt64;
+}
+
+inline bool IsInt64(DType dtype) {
+  return dtype == DType::kInt64 || dtype == DType::kExactInt64 || dtype == DType::kWideInt64;
+}
 
 // How many of a model's parameters are fp32.
 inline std::uint32_t CountFp32(const std::vector<TensorSpec>& tensors) {

@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "base/dtypes.h"
+#include "base/terms.h"
 
 namespace headwater {
 namespace {
@@ -67,17 +68,6 @@ bool KindFits(const TensorSpec& tensor) {
   return tensor.kind >= TensorKind::kByShape && tensor.kind < TensorKind::kTiles;
 }
 
-// What some ascending ranges have of `window`, counted from its start.
-std::vector<Range> Within(const std::vector<Range>& ranges, const Range& window) {
-  std::vector<Range> found;
-  auto range = std::ranges::upper_bound(ranges, window.first, {}, &Range::end);
-  for (; range != ranges.end() && range->first < window.end(); ++range) {
-    const std::uint64_t first = std::max(range->first, window.first);
-    found.push_back({first - window.first, std::min(range->end(), window.end()) - first});
-  }
-  return found;
-}
-
 Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
 
 }  // namespace
@@ -98,7 +88,7 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
     if (!names.insert(tensor.name).second) {
       return Invalid(fmt::format("the model has two tensors named \"{}\"", tensor.name));
     }
-    const DType last = tensor.buffer ? DType::kFloat8E5M2 : DType::kInt64;
+    const DType last = tensor.buffer ? DType::kWideInt64 : DType::kInt64;
     if (tensor.dtype < DType::kFloat32 || tensor.dtype > last) {
       return Invalid(fmt::format(
           "tensor \"{}\" has an unknown type, or one that is only for buffers", tensor.name));
@@ -121,7 +111,9 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
       if (tensors[index].buffer != buffers) continue;
       layout.ranges_[index] = {values, CountValues(tensors[index])};
       if (!buffers && layout.ranges_[index].count > 0) layout.seams_.push_back(values);
-      if (IsDiscrete(tensors[index].dtype)) layout.discrete_.push_back(layout.ranges_[index]);
+      if (const DType dtype = tensors[index].dtype; dtype > DType::kInt64) {
+        layout.typed_.push_back({layout.ranges_[index], dtype});
+      }
       values = layout.ranges_[index].end();
     }
     values = WholeBlocks(values);
@@ -140,12 +132,25 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
   return layout;
 }
 
-std::vector<bool> Layout::DiscreteIn(const Range& run) const {
-  std::vector<bool> discrete(run.count);
-  for (const Range& range : Within(discrete_, run)) {
-    std::fill_n(discrete.begin() + static_cast<std::ptrdiff_t>(range.first), range.count, true);
+std::vector<Layout::Typed> Layout::TypedIn(const Range& window) const {
+  std::vector<Typed> found;
+  auto each = std::ranges::upper_bound(typed_, window.first, {},
+                                       [](const Typed& typed) { return typed.range.end(); });
+  for (; each != typed_.end() && each->range.first < window.end(); ++each) {
+    const std::uint64_t first = std::max(each->range.first, window.first);
+    found.push_back({{first - window.first, each->range.end() - first}, each->dtype});
   }
-  return discrete;
+  return found;
+}
+
+std::vector<Term> Layout::TermsIn(const Range& run) const {
+  std::vector<Term> terms(run.count);
+  for (const auto& [range, dtype] : TypedIn(run)) {
+    for (std::uint64_t at = range.first; at < std::min(range.end(), run.count); ++at) {
+      terms[at] = Term::Of(dtype, range.end() - 1 - at);
+    }
+  }
+  return terms;
 }
 
 Status Layout::FitsStripes(std::uint32_t stripes) const {
@@ -173,7 +178,7 @@ Layout Layout::Stripe(StripeId stripe, std::uint32_t stripes) const {
   for (const std::uint64_t seam : seams_) {
     if (values.first <= seam && seam < values.end()) part.seams_.push_back(seam - values.first);
   }
-  part.discrete_ = Within(discrete_, values);
+  part.typed_ = TypedIn(values);
   part.parameter_values_ = std::clamp(parameter_values_, values.first, values.end()) - values.first;
   return part;
 }
@@ -191,7 +196,7 @@ bool Layout::MatchesInAnyOrder(const Layout& other) const {
     std::vector<TensorSpec> sorted(held.begin(), held.end());
     std::ranges::sort(sorted, {}, &TensorSpec::name);
     for (TensorSpec& tensor : sorted) {
-      if (tensor.dtype == DType::kExactInt64) tensor.dtype = DType::kInt64;
+      if (IsInt64(tensor.dtype)) tensor.dtype = DType::kInt64;
     }
     return sorted;
   };

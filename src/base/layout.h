@@ -14,6 +14,8 @@ namespace headwater {
 // The codec's unit. The vector's length and every shard's are multiples of it.
 inline constexpr std::uint64_t kBlockValues = 128;
 
+struct Term;
+
 struct Range {
   std::uint64_t first = 0;
   std::uint64_t count = 0;
@@ -53,8 +55,8 @@ class Layout {
   // Where the parameters begin, ascending. A stripe's layout has them too.
   [[nodiscard]] std::span<const std::uint64_t> seams() const { return seams_; }
 
-  // Which values of `run` are those of a buffer that IsDiscrete. A stripe's layout knows it too.
-  [[nodiscard]] std::vector<bool> DiscreteIn(const Range& run) const;
+  // As in base/terms.h. A stripe's layout knows them too.
+  [[nodiscard]] std::vector<Term> TermsIn(const Range& run) const;
 
   [[nodiscard]] std::uint32_t shards() const { return static_cast<std::uint32_t>(shards_.size()); }
   [[nodiscard]] Range shard(std::uint32_t index) const { return shards_[index]; }
@@ -75,16 +77,24 @@ class Layout {
   // Fails with the first tensor of `other` whose name, shape or role differs. Types may differ if
   // they take equal room. Fingerprints are for the sites to compare.
   [[nodiscard]] Status Matches(const std::vector<TensorSpec>& other) const;
-  // Also with the other of the two types of int64, since a site can take on both from the run.
+  // Also with another of the types of int64, since a site can take on any from the run.
   [[nodiscard]] bool MatchesInAnyOrder(const Layout& other) const;
 
  private:
+  // A buffer that is discrete or wide. In a stripe's layout its start is cut off, but not its end.
+  struct Typed {
+    Range range;
+    DType dtype;
+  };
+
   Layout() = default;
+  // Those that overlap `window`, as a stripe that begins there has them.
+  [[nodiscard]] std::vector<Typed> TypedIn(const Range& window) const;
 
   std::vector<TensorSpec> tensors_;
   std::vector<Range> ranges_;
   std::vector<std::uint64_t> seams_;
-  std::vector<Range> discrete_;  // Ascending.
+  std::vector<Typed> typed_;  // Ascending.
   std::vector<Range> shards_;
   std::uint64_t parameter_values_ = 0;
 };

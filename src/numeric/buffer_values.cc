@@ -17,8 +17,8 @@ namespace {
 using Exact = long double;
 static_assert(std::numeric_limits<Exact>::digits >= 64);
 
-// An integer that changes is cut into digits. Models travel as differences, and those of digits are
-// exact.
+// An integer that changes is cut into digits. If a shard ends among them, a site may have two
+// writers' for a round, and their high digits are mostly the same.
 constexpr int kDigitBits = 22;
 
 struct StandIn {
@@ -43,6 +43,7 @@ auto WithType(DType dtype, const Use& use) {
       return use(double{});
     case DType::kInt64:
     case DType::kExactInt64:
+    case DType::kWideInt64:
       return use(std::int64_t{});
     case DType::kInt32:
       return use(std::int32_t{});

@@ -174,7 +174,7 @@ def greet_as(stack, port, credential):
     context.check_hostname = False
     context.load_verify_locations(credential)
     context.load_cert_chain(credential)
-    context.set_alpn_protocols(["headwater/3"])
+    context.set_alpn_protocols(["headwater/4"])
     return stack.enter_context(context.wrap_socket(dial(stack, port)))
 
 

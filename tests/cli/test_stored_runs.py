@@ -4,6 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
+from safetensors import safe_open
+
 HERE = Path(__file__).resolve().parent
 HEADWATER = HERE.parents[1] / "build" / "bin" / "headwater"
 
@@ -51,3 +53,14 @@ def test_format_3_opens_whole():
     found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
     assert (found["ledger_size"], found["version"]) == (16, 10)
     assert found["digest"] == "1ceedaad26d7af3a7c0be0b7421d03e4"
+
+
+def test_a_run_with_a_wide_count_opens_whole(tmp_path):
+    """Its int64 buffer is averaged as three floats. Another hub's disk gave the digest."""
+    out = tmp_path / "out.safetensors"
+    command = [HEADWATER, "verify", HERE / "stored" / "wide-count", "--json", "--export", out]
+    found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert (found["version"], found["digest"]) == (5, "3483d48a036a84e08dfa931d97c5881a")
+    with safe_open(out, "numpy") as model:
+        assert model.get_tensor("count").tolist() == [2**24 + 1, 2**60 + 1]
+        assert '"exact"' not in model.metadata()["headwater.tensors"]

@@ -222,7 +222,7 @@ TEST(Weights, IntegersKeepTheirFractionsAndTheirLowBits) {
   Rank rank({Whole("count", x, DType::kInt64, true)});
   rank.weights.Reset();
   for (int round = 0; round < 8; ++round) {
-    rank.weights.TakeDifference(rank.Model({0.25F}), 0);
+    rank.weights.TakeDifference(rank.Model({0.25F * static_cast<float>(round + 1)}), 0);
     rank.weights.Merge();
   }
   EXPECT_THAT(x, testing::ElementsAre(2, kLarge));
@@ -270,12 +270,31 @@ TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
   ExpectItArrivesBitForBit<std::uint16_t>({0xFC00, 0x8000, 0x0001, 0x7BFF}, DType::kFloat16);
 }
 
-TEST(Weights, KnownBugACountOfTypeInt64ThatGrowsPast24BitsIsSentExactly) {
+TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
   std::vector<std::int64_t> count{0};
-  Rank rank({Whole("count", count, DType::kInt64, true)});
+  Rank rank({Whole("count", count, DType::kWideInt64, true)});
   count[0] = (1 << 24) + 1;
   const std::vector<float> terms = rank.Seal();
   EXPECT_EQ(std::accumulate(terms.begin(), terms.end(), 0.0), count[0]);
+}
+
+TEST(Weights, ALostWriteToATableIsSentAgainAndAnAppliedOneGivesWay) {
+  std::vector<std::int8_t> table{1, 1};
+  Rank rank({Whole("table", table, DType::kInt8, true)});
+  const auto merge = [&](std::vector<float> writes, OpenFates fates) {
+    rank.weights.TakeDifference(rank.Model(std::move(writes)), rank.updates);
+    rank.weights.Merge(fates);
+  };
+  table[0] = 5;
+  rank.Seal();
+  merge({}, {.oldest = 1});
+  EXPECT_THAT(table, testing::ElementsAre(5, 1));
+  merge({}, {.oldest = 2, .losses = 1});
+  EXPECT_EQ(rank.Seal()[0], 5);
+  merge({7, 3}, {.oldest = 3, .losses = 1});
+  EXPECT_THAT(table, testing::ElementsAre(7, 3));
+  merge({}, {.oldest = 3, .losses = 2});
+  EXPECT_THAT(rank.Seal(), Each(0));
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {
@@ -308,7 +327,7 @@ TEST(Weights, ABufferMayLeaveInfinityButIsNamedIfItGetsThere) {
 TEST(Weights, ABufferKeepsItsSignWhateverItsName) {
   std::vector<float> value{1};
   Rank rank({Whole("state_var", value, DType::kFloat32, true)});
-  rank.weights.TakeDifference(rank.Model({-1.25F}), 0);
+  rank.weights.TakeDifference(rank.Model({-0.25F}), 0);
   rank.weights.Merge();
   EXPECT_EQ(value[0], -0.25F);
   EXPECT_EQ(rank.Seal()[0], 0);

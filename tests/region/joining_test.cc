@@ -268,5 +268,23 @@ TEST_P(Joining, ASiteJoinsWholeWhileRoundsGoOn) {
   EXPECT_GT(second.values[0][0], 1);
 }
 
+TEST_P(Joining, RanksTakeTheNarrowCountOfARunFromAnEarlierRelease) {
+  const TensorSpec spec{"count", {}, DType::kInt64, true};
+  std::vector<TensorSpec> model = TestModel();
+  model.push_back(spec);
+  TestHub hub = MakeHub();
+  hub.layout = std::make_shared<Layout>(*Layout::Of(model));
+  hub.Begin(7);
+  std::int64_t count = 0;
+  std::deque<TestSite> ranks;
+  for (std::uint32_t rank = 0; rank < 2; ++rank) {
+    TestSite& each = ranks.emplace_back(hub, "site", 0, rank, 2);
+    each.options.tensors.push_back({spec, &count, 0, rank});
+    each.StartJoin();
+  }
+  for (TestSite& rank : ranks) ASSERT_TRUE(rank.FinishJoin().ok());
+  EXPECT_EQ(count, 7);
+}
+
 }  // namespace
 }  // namespace headwater::regional

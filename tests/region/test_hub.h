@@ -218,7 +218,7 @@ class TestHub {
     return {};
   }
 
-  const std::shared_ptr<const Layout> layout = std::make_shared<Layout>(*Layout::Of(TestModel()));
+  std::shared_ptr<const Layout> layout = std::make_shared<Layout>(*Layout::Of(TestModel()));
   std::atomic<int> readers = 0;
   std::atomic<bool> readers_block = false;  // Each then holds one of the threads that read sockets.
   std::atomic<int> wakes = 0;

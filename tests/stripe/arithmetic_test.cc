@@ -5,6 +5,7 @@
 
 #include "global/stripe/predictor.h"
 #include "global/stripe/slice_mixer.h"
+#include "numeric/buffer_values.h"
 #include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 #include "numeric/samples.h"
@@ -204,6 +205,38 @@ TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {
   EXPECT_THAT(Decode(*left, kValues), Each(testing::FloatNear(0, 1e-6)));
 }
 
+// Two regions write 1e9 + 31 and 1e9 + 33, whose nearest floats differ, to a whole float64 buffer.
+std::vector<double> MixWideWrites(std::uint64_t values) {
+  const Layout layout = *Layout::Of({{"x", {values}, DType::kFloat64, true}});
+  Floats mixed(layout.values());
+  for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    const Range range = layout.shard(shard);
+    Shards pieces;
+    for (const double value : {1e9 + 31, 1e9 + 33}) {
+      const std::vector<double> buffer(values, value);
+      Floats terms(layout.values());
+      ToTerms(DType::kFloat64, std::as_bytes(std::span(buffer)).data(), layout.tensor(0).Of(terms));
+      ToWrites(Floats(terms.size(), 1), terms);
+      pieces.push_back(MakeBlob(Encode(kLossless, range.Of(terms))));
+    }
+    const Blob slice =
+        SliceMixer::MixWrites(layout.TermsIn(range), pieces, std::vector{0.7F, 0.3F}).slice;
+    ApplyWrites(Decode(*slice, range.count), range.Of(mixed));
+  }
+  std::vector<double> means(values);
+  FromTerms(layout.tensor(0).Of(mixed), DType::kFloat64,
+            std::as_writable_bytes(std::span(means)).data());
+  return means;
+}
+
+TEST(SliceMixer, AFloat64IsAveragedAsOneValue) {
+  EXPECT_THAT(MixWideWrites(300), testing::Each(testing::DoubleNear(1e9 + 31.6, 1e-6)));
+}
+
+TEST(SliceMixer, KnownBugSoIsOneWhoseFirstFloatEndsAShard) {
+  EXPECT_THAT(MixWideWrites(400), testing::Each(testing::DoubleNear(1e9 + 31.6, 1e-6)));
+}
+
 TEST(SliceMixer, ABufferBecomesTheMeanOfItsWritersWhateverTheirSharesAddUpTo) {
   const auto piece = [](Floats values, Floats changes) {
     values.resize(kBlockValues);
@@ -214,11 +247,11 @@ TEST(SliceMixer, ABufferBecomesTheMeanOfItsWritersWhateverTheirSharesAddUpTo) {
   const Shards pieces{piece({0.1F, 2, 9, 0, 9}, {1, 1, 0, 1, 0}),
                       piece({0.1F, 6, 3, 0, 9}, {1, 1, 1, 1, 0})};
   const Blob slice =
-      SliceMixer::MixWrites(std::vector<bool>(kBlockValues), pieces, std::vector{1.2F, 0.4F}).slice;
+      SliceMixer::MixWrites(std::vector<Term>(kBlockValues), pieces, std::vector{1.2F, 0.4F}).slice;
   Floats values(kBlockValues, 1);
   ApplyWrites(Decode(*slice, kBlockValues), values);
   EXPECT_THAT(std::span(values).first(5), testing::ElementsAre(0.1F, FloatEq(3), 3, 0, 1));
-  EXPECT_EQ(SliceMixer::MixWrites(std::vector<bool>(kBlockValues), {pieces[0], Constant(1)},
+  EXPECT_EQ(SliceMixer::MixWrites(std::vector<Term>(kBlockValues), {pieces[0], Constant(1)},
                                   std::vector{1.F, 1.F})
                 .bad_piece,
             1);

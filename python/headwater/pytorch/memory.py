@@ -46,6 +46,8 @@ class Slot:
             self.kept.copy_(self.holding.read())
 
     def push(self) -> None:
+        if self.is_buffer:
+            self.holding.tensor.make_writable()
         if self._is_apart():
             self.holding.write(self.kept)
 

@@ -85,6 +85,14 @@ class ModelTensor:
         buffer = buffers[self.attribute] if self.attribute in buffers else None  # noqa: SIM401
         return self.found if buffer is None else buffer
 
+    def make_writable(self) -> None:
+        """A buffer that was assigned under inference_mode, or expanded, takes no write in place."""
+        value = self.value
+        steps = zip(value.shape, value.stride(), strict=True)
+        is_fixed = value.is_inference() or any(size > 1 and not step for size, step in steps)
+        if is_fixed and self.attribute in self.owner._buffers:
+            self.owner._buffers[self.attribute] = value.clone()
+
     @property
     def sent_type(self) -> tuple[torch.dtype, str]:
         """In torch's terms, and in the library's."""
@@ -155,6 +163,7 @@ class Inventory:
         for name, master in masters.items():
             self._take_master(name, master)
         _check_apart(self.shared)
+        self._links = self._find_links()
 
     @property
     def shared(self) -> list[ModelTensor]:
@@ -180,7 +189,8 @@ class Inventory:
 
     def follow(self) -> None:
         """Cheap enough for every step. Pruning and parametrizing take a parameter's name away."""
-        if any(each.attribute not in each.owner._parameters for each in self._parameters):
+        is_renamed = any(each.attribute not in each.owner._parameters for each in self._parameters)
+        if is_renamed or any(held.get(name) is not each for held, name, each in self._links):
             self.refresh()
         if not all(self._is_tied(*each) for each in self._ties.items()):
             self.refresh()  # The loop may have replaced a module, and tied it again.
@@ -194,6 +204,7 @@ class Inventory:
 
     def refresh(self) -> None:
         """Follows tensors that were replaced by others of the same name, as a load may do."""
+        self._links = self._find_links()
         missing = set(self._by_name)
         for each in _walk(self.model, ""):
             is_first = each.name in missing
@@ -236,6 +247,16 @@ class Inventory:
             return True
         is_trained = alias.role is Role.PARAMETER or other.requires_grad
         return not is_trained and torch.equal(plain(one), plain(other).to(one.device))
+
+    def _find_links(self) -> list[tuple[Mapping[str, object], str, object]]:
+        """What leads to the shared tensors that no optimizer holds, which a loop may replace."""
+        untrained = self.having(Role.STATISTIC, Role.DISCRETE)
+        modules = list(self.model.modules()) if untrained else []
+        holders: list[Mapping[str, object]] = [module._modules for module in modules]
+        if any(isinstance(each.found, nn.Parameter) for each in untrained):
+            holders += [module._parameters for module in modules]
+        plain_holders = (held for held in holders if isinstance(held, dict))  # Not TorchScript's.
+        return [(held, name, each) for held in plain_holders for name, each in held.items()]
 
     def _take_master(self, name: str, master: torch.Tensor) -> None:
         tensor = self._by_name.get(name)

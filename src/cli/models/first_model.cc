@@ -68,8 +68,8 @@ Result<Layout> LayoutOfExport(const SavedModel& checkpoint, const std::string& l
     tensor.shape = entry->shape;
     // Layout refuses the index of a type that isn't found.
     tensor.dtype = entry->dtype.value_or(static_cast<DType>(kTypes.size()));
-    if (tensor.dtype == DType::kInt64 && listed.value("exact", false)) {
-      tensor.dtype = DType::kExactInt64;
+    if (tensor.dtype == DType::kInt64 && tensor.buffer) {
+      tensor.dtype = listed.value("exact", false) ? DType::kExactInt64 : DType::kWideInt64;
     }
   }
   auto layout = Layout::Of(std::move(tensors));

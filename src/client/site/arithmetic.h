@@ -14,6 +14,7 @@
 #include "base/floats.h"
 #include "base/layout.h"
 #include "client/site/coded_vector.h"
+#include "client/site/open_fates.h"
 
 namespace headwater {
 
@@ -22,6 +23,7 @@ struct Changes {
   std::vector<std::shared_ptr<CodedVector>> models;
   std::vector<std::shared_ptr<const CodedVector>> updates;
   std::shared_ptr<const Floats> buffers;  // Those of P, after the last of `models`.
+  OpenFates fates;                        // Only for a Merge.
 };
 
 class Arithmetic {
@@ -31,7 +33,7 @@ class Arithmetic {
   // Layout::DigestOfModel of P, if that is cheap. A run's first site then needs no download.
   [[nodiscard]] virtual std::optional<Digest> DigestOfModel(const Layout& layout) const = 0;
 
-  // P += difference.
+  // P += difference. For buffers it has writes, as in numeric/buffer_writes.h.
   virtual void AddToModel(const std::shared_ptr<const CodedVector>& difference) = 0;
   // P = model, and `model`, which is lossless, becomes what P has changed by.
   virtual void ReplaceModel(CodedVector& model) = 0;

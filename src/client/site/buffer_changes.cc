@@ -2,56 +2,64 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <utility>
 
 #include "base/check.h"
-#include "base/layout.h"
 #include "numeric/buffer_writes.h"
 
 namespace headwater {
 
 void BufferChanges::Reset(std::span<const float> values) {
   last_.assign(values.begin(), values.end());
-  model_ = last_;
   unsent_.assign(values.size(), 0);
+  unsent_ends_.resize(values.size());
   unsettled_.clear();
+  unconfirmed_.assign(std::ranges::any_of(terms_, &Term::discrete) ? values.size() : 0, 0);
 }
 
 void BufferChanges::Seal(std::span<float> values) {
   Notice(values);
   ToWrites(unsent_, values);
+  ++updates_;
+  for (std::size_t at = 0; at < unconfirmed_.size(); ++at) {
+    if (terms_[at].discrete && unsent_[at] != 0) unconfirmed_[at] = updates_;
+  }
   unsettled_.push_back(std::exchange(unsent_, Floats(values.size())));
 }
 
-void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
+void BufferChanges::Merge(std::span<const float> model, std::size_t settled, OpenFates fates,
                           std::span<float> values) {
   HW_CHECK(settled <= unsettled_.size() && model.size() == values.size());
   Notice(values);
+  Follow(fates);
   unsettled_.erase(unsettled_.begin(), unsettled_.begin() + static_cast<std::ptrdiff_t>(settled));
-  for (std::size_t at = 0; at < values.size(); ++at) {
-    float change = unsent_[at];
-    for (const Floats& update : unsettled_) change += update[at];
-    // The difference that brought the model was rounded, and only the next one makes up for that.
-    const float before = std::exchange(model_[at], model[at]);
-    const float rounding = std::numeric_limits<float>::epsilon() * std::abs(model[at] - before);
-    if (std::abs(values[at] - model[at]) <= rounding) continue;
-    last_[at] = values[at] = Rebased(values[at], model[at], change, discrete_[at] > 0);
+  Floats change(values.size());
+  Floats sizes(values.size());
+  AddToChange(unsent_, change, sizes);
+  for (const Floats& update : unsettled_) AddToChange(update, change, sizes);
+  for (std::size_t at = 0; at < unconfirmed_.size(); ++at) {
+    if (unconfirmed_[at] != 0) change[at] = 1;
   }
+  RebaseAll(terms_, model, change, sizes, values);
+  last_.assign(values.begin(), values.end());
 }
 
 void BufferChanges::Notice(std::span<const float> values) {
   HW_CHECK(values.size() == last_.size());
-  for (Range value; value.end() < values.size();) {
-    const std::size_t at = value.end();
-    value = {at, std::max<std::uint64_t>(1, discrete_[at])};
-    if (discrete_[at] == 0) {
-      unsent_[at] += values[at] - last_[at];
-    } else if (!std::ranges::equal(value.Of(values), value.Of(last_))) {
-      std::ranges::fill(value.Of(unsent_), 1.0F);
-    }
-  }
+  ForEachValue(terms_, [&](const Range& value) {
+    if (std::ranges::equal(value.Of(values), value.Of(last_))) return;
+    AddChange(terms_[value.first], value.Of(last_), value.Of(values), value.Of(unsent_ends_),
+              value.Of(unsent_));
+  });
   last_.assign(values.begin(), values.end());
+}
+
+void BufferChanges::Follow(OpenFates fates) {
+  const bool lost = std::exchange(losses_, fates.losses) != fates.losses;
+  for (std::size_t at = 0; at < unconfirmed_.size(); ++at) {
+    if (lost && unconfirmed_[at] != 0) unsent_[at] = 1;
+    if (unconfirmed_[at] < fates.oldest) unconfirmed_[at] = 0;
+  }
 }
 
 }  // namespace headwater

@@ -2,6 +2,9 @@
 //
 // Updates have the buffers' new values, as in numeric/buffer_writes.h, so their codes can't tell
 // that. Each call takes all the buffers' terms.
+//
+// A discrete value stays the loop's own until a version has its write, and is sent again if that is
+// lost. A table would otherwise keep later writes without the earlier ones that they rest on.
 #pragma once
 
 #include <cstddef>
@@ -12,29 +15,37 @@
 #include <vector>
 
 #include "base/floats.h"
+#include "base/terms.h"
+#include "client/site/open_fates.h"
+#include "numeric/buffer_writes.h"
 
 namespace headwater {
 
 class BufferChanges {
  public:
-  // For each term, how many its value has if that is discrete, or zero.
-  explicit BufferChanges(std::vector<std::uint8_t> discrete) : discrete_(std::move(discrete)) {}
+  explicit BufferChanges(std::vector<Term> terms) : terms_(std::move(terms)) {}
 
   // Forgets all changes up to `values`.
   void Reset(std::span<const float> values);
   // Turns `values` into the next update's writes.
   void Seal(std::span<float> values);
   // Moves `values` onto `model`, which has settled the oldest `settled` updates.
-  void Merge(std::span<const float> model, std::size_t settled, std::span<float> values);
+  void Merge(std::span<const float> model, std::size_t settled, OpenFates fates,
+             std::span<float> values);
 
  private:
   void Notice(std::span<const float> values);
+  void Follow(OpenFates fates);
 
-  std::vector<std::uint8_t> discrete_;
-  Floats model_;  // As of the last Merge or Reset.
-  Floats last_;   // The values, as the last call left them.
+  std::vector<Term> terms_;
+  Floats last_;  // The values, as the last call left them.
   Floats unsent_;
+  std::vector<Ends> unsent_ends_;
   std::deque<Floats> unsettled_;
+  std::uint64_t updates_ = 0;
+  std::uint64_t losses_ = 0;
+  // For a discrete term, the update with its last write, while that has no fate. Else zero.
+  std::vector<std::uint64_t> unconfirmed_;
 };
 
 }  // namespace headwater

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/runs.h"
+#include "numeric/buffer_writes.h"
+#include "numeric/tiles.h"
 
 namespace headwater {
 namespace {
@@ -28,6 +30,13 @@ CodedVector::CodedVector(std::span<const Range> runs, std::uint64_t parameter_va
 
 ByteView CodedVector::run(std::size_t index) const {
   return ByteView(bytes_).subspan(offsets_[index], offsets_[index + 1] - offsets_[index]);
+}
+
+void CodedVector::Apply(std::size_t index, std::span<float> model) const {
+  if (!holds_buffers(index)) return AddDecoded(run(index), 1, model);
+  const TileScratch writes(model.size());
+  AddDecoded(run(index), 1, *writes);
+  ApplyWrites(*writes, model);
 }
 
 void CodedVector::Set(std::size_t index, std::span<float> values) {

@@ -33,6 +33,9 @@ class CodedVector {
     return {places_[index], runs_[index].count};
   }
 
+  // For a model's difference: adds a run of parameters to `model`, or writes one of buffers.
+  void Apply(std::size_t index, std::span<float> model) const;
+
   // Uses up `values`.
   void Set(std::size_t index, std::span<float> values);
   // RoomForBlocks and BlocksIn of numeric/codec.h, for a run of parameters.

@@ -145,7 +145,7 @@ class DeviceArithmetic final : public HostArithmetic {
 
   void AddToModel(const std::shared_ptr<const CodedVector>& difference) override {
     ForEach(difference->runs(), /*hurry=*/true, [&](std::size_t index) {
-      AddDecoded(difference->run(index), 1, difference->range(index).Of(model()));
+      difference->Apply(index, difference->range(index).Of(model()));
     });
     const std::optional<Staging> room = arrivals_.Claim(difference);
     if (room && !Stage(*difference, *room)) DoneOf(arrivals_.Take(*difference).value()) = 1;

@@ -78,7 +78,7 @@ void PartialModel::Add(const CodedVector& difference) const {
       for (std::size_t index = runs.first; index < runs.end(); ++index) {
         const TileScratch sum(codes_->run(index).size() / sizeof(float));
         AddDecoded(codes_->run(index), 1, *sum);
-        AddDecoded(difference.run(index), 1, *sum);
+        difference.Apply(index, *sum);
         codes_->Set(index, *sum);
       }
     }

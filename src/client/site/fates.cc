@@ -145,6 +145,15 @@ void Fates::Describe(proto::Hello& hello) const {
   }
 }
 
+OpenFates Fates::open() const {
+  std::uint64_t oldest = newest_ + 1;
+  for (const auto* updates : {&orphans_, &unanswered_}) {
+    if (!updates->empty()) oldest = std::min(oldest, updates->begin()->first);
+  }
+  for (const Carried& updates : carried_) oldest = std::min(oldest, updates.first_update);
+  return {oldest, losses_};
+}
+
 std::optional<Status> Fates::Outcome(bool durable) const {
   if (newest_fate_ && newest_fate_->verdict != Verdict::kApplied) {
     const bool lost = newest_fate_->verdict == Verdict::kRefusedClosed;
@@ -179,6 +188,7 @@ void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
 }
 
 void Fates::Tell(Fate fate) {
+  if (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale) ++losses_;
   if (fate.last_update == newest_) newest_fate_ = fate;
   news_.emplace_back(std::move(fate));
 }

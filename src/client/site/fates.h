@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "client/site/open_fates.h"
 #include "headwater/result.h"
 #include "headwater/site.h"
 #include "proto/site.pb.h"
@@ -40,6 +41,7 @@ class Fates {
   std::vector<News> TakeNews() { return std::exchange(news_, {}); }
 
   [[nodiscard]] bool unanswered(std::uint64_t update) const { return unanswered_.contains(update); }
+  [[nodiscard]] OpenFates open() const;
   // How the newest update ended, once that is known: its receipt, or if `durable` its fate.
   [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
 
@@ -68,6 +70,7 @@ class Fates {
   std::deque<Carried> carried_;                      // They have receipts, and await verdicts.
   std::map<DeltaId, std::uint64_t> refused_tokens_;  // By the unjudged delta that books them.
   std::uint64_t lost_tokens_ = 0;
+  std::uint64_t losses_ = 0;
   std::uint64_t incarnation_ = 0;  // As in proto::Hello.
   std::vector<News> news_;
 };

@@ -24,9 +24,7 @@ void AddChanges(const Changes& changes, std::size_t run, std::span<float> sum) {
 }  // namespace
 
 HostArithmetic::HostArithmetic(LocalTensors tensors)
-    : tensors_(std::move(tensors)),
-      model_(tensors_.values()),
-      buffer_changes_(tensors_.discrete()) {
+    : tensors_(std::move(tensors)), model_(tensors_.values()), buffer_changes_(tensors_.terms()) {
   tensors_.Read(tensors_.here(), tensors_.here().Of(model_));
   buffer_changes_.Reset(ReadBuffers());
 }
@@ -47,7 +45,7 @@ void HostArithmetic::AddToModel(const std::shared_ptr<const CodedVector>& differ
 void HostArithmetic::AddWaiting() {
   const std::shared_ptr<const CodedVector> difference = std::exchange(waiting_, nullptr);
   for (std::size_t index = 0; difference && index < difference->runs(); ++index) {
-    AddDecoded(difference->run(index), 1, difference->range(index).Of(model_));
+    difference->Apply(index, difference->range(index).Of(model_));
   }
 }
 
@@ -77,7 +75,7 @@ Floats HostArithmetic::BuffersOfModel() const {
   Floats buffers(held.begin(), held.end());
   for (std::size_t index = 0; waiting_ && index < waiting_->runs(); ++index) {
     const std::span<float> values = BuffersIn(waiting_->range(index), buffers);
-    if (!values.empty()) AddDecoded(waiting_->run(index), 1, values);
+    if (!values.empty()) waiting_->Apply(index, values);
   }
   tensors_.ZeroOthers(tensors_.buffers(), buffers);
   return buffers;
@@ -101,7 +99,7 @@ void HostArithmetic::Seal(const Changes& known, bool hurry, CodedVector& update)
   const std::shared_ptr<const CodedVector> difference = std::exchange(waiting_, nullptr);
   ForEach(update.runs(), hurry, [&](std::size_t index) {
     const Range range = update.range(index);
-    if (difference) AddDecoded(difference->run(index), 1, range.Of(model_));
+    if (difference) difference->Apply(index, range.Of(model_));
     if (range.first < tensors_.here().first) return;
     if (const std::span<float> own = BuffersIn(range, writes); !own.empty()) {
       return EncodeRun(index, own, update);
@@ -137,7 +135,7 @@ void HostArithmetic::Merge(const Changes& changes, std::span<const float> growth
     tensors_.Add(range, *change);
   });
   Floats buffers = ReadBuffers();
-  buffer_changes_.Merge(*changes.buffers, changes.updates.size(), buffers);
+  buffer_changes_.Merge(*changes.buffers, changes.updates.size(), changes.fates, buffers);
   tensors_.Write(tensors_.buffers(), buffers);
   tensors_.CopyBuffersOut();
 }

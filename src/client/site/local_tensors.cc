@@ -74,7 +74,7 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
   LocalTensors local;
   local.values_ = packing.values();
   local.first_buffer_ = packing.parameter_values();
-  local.discrete_.resize(local.buffers().count);
+  local.terms_.resize(local.buffers().count);
   if (parameters == Parameters::kElsewhere) local.first_here_ = packing.parameter_values();
   for (std::size_t index = 0; index < tensors.size(); ++index) {
     const Tensor& tensor = tensors[index];
@@ -94,9 +94,9 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
     packing.place(index).ForEach([&](const Range& range) {
       local.parts_.push_back(all.Cut({done, range.count}, range));
       done += range.count;
-      if (!IsDiscrete(tensor.spec.dtype)) return;
-      const Range terms{range.first - local.first_buffer_, range.count};
-      std::ranges::fill(terms.Of(local.discrete_), FactsOf(tensor.spec.dtype).terms);
+      for (std::uint64_t at = range.first; tensor.spec.buffer && at < range.end(); ++at) {
+        local.terms_[at - local.first_buffer_] = Term::Of(tensor.spec.dtype, range.end() - 1 - at);
+      }
     });
   }
   std::ranges::sort(local.parts_, {}, [](const Part& part) { return part.range.first; });

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/floats.h"
 #include "base/layout.h"
+#include "base/terms.h"
 #include "client/site/buffer_copy.h"
 #include "client/site/packing.h"
 #include "headwater/site.h"
@@ -34,8 +35,8 @@ class LocalTensors {
   // They come last, and are always here.
   [[nodiscard]] Range buffers() const { return {first_buffer_, values_ - first_buffer_}; }
 
-  // For each of their terms, as BufferChanges takes it.
-  [[nodiscard]] const std::vector<std::uint8_t>& discrete() const { return discrete_; }
+  // For each of their floats.
+  [[nodiscard]] const std::vector<Term>& terms() const { return terms_; }
 
   // A forward pass writes to buffers, so the calls below work on a private copy of them.
   void CopyBuffersIn();
@@ -76,7 +77,7 @@ class LocalTensors {
   std::uint64_t values_ = 0;
   std::uint64_t first_here_ = 0;
   std::uint64_t first_buffer_ = 0;
-  std::vector<std::uint8_t> discrete_;
+  std::vector<Term> terms_;
   std::vector<Part> parts_;          // In order.
   std::vector<Floats> remainders_;   // One for each tensor of a narrow type.
   std::vector<BufferCopy> buffers_;  // A buffer's parts are the terms of one of these.

@@ -10,6 +10,7 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "base/dtypes.h"
 #include "base/try.h"
 #include "client/site/device_arithmetic.h"
 #include "client/site/exchange.h"
@@ -169,7 +170,7 @@ class TrainingSite final : public Site {
     }
     if (plan.merge) {
       merged_version_ = AppliedVersion();
-      weights_->Merge();
+      weights_->Merge(exchange_->With([](const View& view) { return view.session.open_fates(); }));
     }
     if (work_.tokens == 0) work_.base_version = merged_version_;
     if (plan.seal && work_.tokens > 0) Seal(overlap_);
@@ -444,21 +445,7 @@ void PutInOrderOf(const std::vector<TensorSpec>& run, std::vector<TensorSpec>& s
   });
 }
 
-bool IsInt64Buffer(const TensorSpec& spec) {
-  return spec.buffer && (spec.dtype == DType::kInt64 || spec.dtype == DType::kExactInt64);
-}
-
-// For a run's first site. The others take the run's type.
-void WidenWhatWouldBeRounded(std::vector<Tensor>& tensors) {
-  const auto is_rounded = [](std::int64_t value) {
-    return static_cast<long double>(static_cast<float>(value)) != static_cast<long double>(value);
-  };
-  for (Tensor& tensor : tensors) {
-    if (!IsInt64Buffer(tensor.spec) || tensor.data == nullptr) continue;
-    const std::span values(static_cast<const std::int64_t*>(tensor.data), tensor.count);
-    if (std::ranges::any_of(values, is_rounded)) tensor.spec.dtype = DType::kExactInt64;
-  }
-}
+bool IsInt64Buffer(const TensorSpec& spec) { return spec.buffer && IsInt64(spec.dtype); }
 
 void TakeTypeOf(const std::vector<TensorSpec>& run, TensorSpec& spec) {
   if (!IsInt64Buffer(spec)) return;
@@ -472,7 +459,10 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* devic
                  fmt::format("rank is {}, but must be less than ranks, which is {}", options.rank,
                              options.ranks)};
   }
-  if (options.ranks == 1) WidenWhatWouldBeRounded(options.tensors);
+  for (Tensor& tensor : options.tensors) {
+    if (tensor.spec.buffer && tensor.spec.dtype == DType::kInt64)
+      tensor.spec.dtype = DType::kWideInt64;
+  }
   std::vector<TensorSpec> specs;
   specs.reserve(options.tensors.size());
   for (const Tensor& tensor : options.tensors) specs.push_back(tensor.spec);

@@ -56,7 +56,7 @@ class Weights {
   std::shared_ptr<const CodedVector> CopyOfModel();
 
   // For the training thread. Merge reads only x and codes, and never waits for the other thread.
-  void Merge();
+  void Merge(OpenFates fates = {});
   // x = P, which drops all work that P doesn't hold.
   void Reset();
   // Comes before a Seal.

@@ -139,16 +139,34 @@ const proto::OuterRule& Predictor::Foresee(const Tile& tile, std::span<float> we
   return previews.empty() ? rule_ : previews.back()->step.rule;
 }
 
-void Predictor::AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
-                           std::span<float> sum) const {
-  AddScaled(progress, share, sum);
+void Predictor::ForEachInFlight(const Tile& tile,
+                                const std::function<void(const TiledRun&)>& visit) const {
   const Basis& basis = shown_[tile.shard];
   const bool is_discounted = !model_.layout()->holds_buffers(tile.shard);
   for (const InFlight& delta : in_flight_) {
     if (delta.sequence <= basis.settled_sequence) continue;
     if (is_discounted && delta.sequence <= basis.stale_sequence) continue;
-    delta.pieces[tile.shard].AddDecoded(tile.index, share, sum);
+    visit(delta.pieces[tile.shard]);
   }
+}
+
+void Predictor::AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
+                           std::span<float> sum) const {
+  AddScaled(progress, share, sum);
+  ForEachInFlight(tile, [&](const TiledRun& piece) { piece.AddDecoded(tile.index, share, sum); });
+}
+
+void Predictor::RebaseBuffers(const Tile& tile, std::span<const float> progress,
+                              std::span<const float> theirs, std::span<float> own) const {
+  const TileScratch change(own.size());
+  const TileScratch sizes(own.size());
+  AddToChange(progress, *change, *sizes);
+  ForEachInFlight(tile, [&](const TiledRun& piece) {
+    const TileScratch more(own.size());
+    piece.AddDecoded(tile.index, 1, *more);
+    AddToChange(*more, *change, *sizes);
+  });
+  RebaseAll(model_.layout()->TermsIn(tile.values), theirs, *change, *sizes, own);
 }
 
 // The guess is G + look-ahead * M + beta * (A + the deltas in flight). Buffers are rebased onto G.
@@ -158,12 +176,8 @@ void Predictor::Predict(const Tile& tile, float hold, std::span<const float> pro
   const TileScratch momentum(tile.values.count);
   const proto::OuterRule& rule = Foresee(tile, regional, *momentum);
   if (model_.layout()->holds_buffers(tile.shard)) {
-    const TileScratch change(tile.values.count);
-    AddOwnWork(tile, progress, 1, *change);
-    const std::vector<bool> discrete = model_.layout()->DiscreteIn(tile.values);
-    for (std::size_t at = 0; at < regional.size(); ++at) {
-      regional[at] = Rebased((*gap)[at], regional[at], (*change)[at], discrete[at]);
-    }
+    RebaseBuffers(tile, progress, regional, *gap);
+    std::ranges::copy(*gap, regional.begin());
     return;
   }
   AddScaled(*momentum, rule.look_ahead(), regional);

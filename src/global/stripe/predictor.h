@@ -87,6 +87,10 @@ class Predictor {
   // Gives G and M as the previews leave them, and returns the rule of the last step in them.
   const proto::OuterRule& Foresee(const Tile& tile, std::span<float> weights,
                                   std::span<float> momentum) const;
+  // Visits the deltas that the tile's guess counts on.
+  void ForEachInFlight(const Tile& tile, const std::function<void(const TiledRun&)>& visit) const;
+  void RebaseBuffers(const Tile& tile, std::span<const float> progress,
+                     std::span<const float> theirs, std::span<float> own) const;
   // sum += share * (A + the deltas in flight).
   void AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
                   std::span<float> sum) const;

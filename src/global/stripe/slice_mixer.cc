@@ -44,15 +44,15 @@ SliceMixer::Mixed SliceMixer::Mix(const Digest& step, std::uint32_t shard, std::
   return {.slice = (changes_[step][shard] = std::move(change)).slice};
 }
 
-SliceMixer::Mixed SliceMixer::MixWrites(const std::vector<bool>& discrete, const Shards& pieces,
+SliceMixer::Mixed SliceMixer::MixWrites(const std::vector<Term>& terms, const Shards& pieces,
                                         std::span<const float> shares) {
-  const std::size_t values = discrete.size();
+  const std::size_t values = terms.size();
   Floats means(values);
   Floats writers(values);
   for (std::size_t index = 0; index < pieces.size(); ++index) {
     Floats writes(values);
     if (!AddIfValid(*pieces[index], 1, writes)) return {.bad_piece = index};
-    WriteMeans{means, writers, discrete}.Add(writes, shares[index]);
+    WriteMeans{means, writers, terms}.Add(writes, shares[index]);
   }
   ToWrites(writers, means);
   return {.slice = MakeBlob(Encode(kLossless, means))};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/floats.h"
+#include "base/terms.h"
 #include "global/stripe/global_model.h"
 
 namespace headwater {
@@ -24,7 +25,7 @@ class SliceMixer {
   Mixed Mix(const Digest& step, std::uint32_t shard, std::uint64_t values, Codec codec,
             const Shards& pieces, std::span<const float> shares, Seams seams = {});
   // For a shard of buffers: the mean of each value's writers. It is exact, so it has no E.
-  static Mixed MixWrites(const std::vector<bool>& discrete, const Shards& pieces,
+  static Mixed MixWrites(const std::vector<Term>& terms, const Shards& pieces,
                          std::span<const float> shares);
   // Forgets the step's change to E, after undoing it unless the step was `chosen`.
   void Settle(const Digest& step, bool chosen);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/dtypes.h"
 #include "base/limits.h"
 #include "base/median.h"
 #include "work/size_limit.h"
@@ -32,7 +33,7 @@ double BeyondCounters(double length, const Layout& layout) {
   double counters = 0;
   for (std::size_t index = 0; index < layout.tensors().size(); ++index) {
     const TensorSpec& tensor = layout.tensors()[index];
-    if (tensor.buffer && (tensor.dtype == DType::kInt64 || tensor.dtype == DType::kExactInt64)) {
+    if (tensor.buffer && IsInt64(tensor.dtype)) {
       counters += static_cast<double>(layout.tensor(index).count);
     }
   }

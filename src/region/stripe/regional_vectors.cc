@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <utility>
 
 #include "base/digest.h"
@@ -25,7 +26,8 @@ RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uin
       published_(range_.count),
       steps_(layout, {range_.first, shared_.layout().parameter_values()}, rule),
       written_(range_.count - shared_.layout().parameter_values()),
-      writers_(written_.size()) {}
+      writers_(written_.size()),
+      progress_ends_(written_.size()) {}
 
 void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
   steps_.Gather(updates);
@@ -53,9 +55,9 @@ void RegionalVectors::GatherWrites(
   const std::uint64_t first = range_.end() - written_.size();
   const std::span runs(std::ranges::lower_bound(runs_, first, {}, &Range::first), runs_.end());
   const auto gather = [&](std::size_t index) {
-    const Range own{runs[index].first - first, runs[index].count};
+    const Range own = InBuffers(runs[index]);
     const WriteMeans means{own.Of(written_), own.Of(writers_),
-                           shared_.layout().DiscreteIn(Local(runs[index]))};
+                           shared_.layout().TermsIn(Local(runs[index]))};
     const TileScratch writes(own.count);
     for (const WeightedUpdate& update : updates) {
       Decode(update, runs[index], *writes);
@@ -74,15 +76,23 @@ void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
   const SharedVectors::Locks locks = shared_.Lock(local);
   const std::span<float> regional = local.Of(shared_.regional());
   const std::span<float> progress = local.Of(shared_.progress());
-  for (std::size_t at = 0; at < run.count; ++at) {
-    if (std::exchange(means.weights[at], 0) == 0) continue;
-    const float mean = means.values[at];
-    const bool discrete = means.discrete[at];
-    const float change = discrete ? 1 : mean - published_[local.first + at];
-    const float value = Rebased(mean, regional[at], change, discrete);
-    progress[at] += discrete ? change : value - regional[at];
-    regional[at] = value;
-  }
+  const std::span<const float> told = local.Of(published_);
+  const std::span<Ends> ends = InBuffers(run).Of(progress_ends_);
+  const TileScratch change(run.count);
+  const TileScratch sizes(run.count);
+  ForEachValue(means.terms, [&](const Range& value) {
+    if (std::ranges::max(value.Of(means.weights)) == 0) return;
+    const Term term = means.terms[value.first];
+    for (std::size_t at = value.first; at < value.end(); ++at) {
+      if (std::exchange(means.weights[at], 0) == 0) means.values[at] = told[at];
+      (*change)[at] = term.discrete ? 1 : means.values[at] - told[at];
+      (*sizes)[at] = std::abs((*change)[at]);
+    }
+    const std::span<float> mean = value.Of(means.values);
+    Rebase(term, value.Of(regional), value.Of(*change), value.Of(*sizes), mean);
+    AddChange(term, value.Of(regional), mean, value.Of(ends), value.Of(progress));
+    std::ranges::copy(mean, value.Of(regional).begin());
+  });
 }
 
 EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
@@ -104,6 +114,8 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
   return EncodeRuns(
       runs_, codec_, [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
         const Range local = Local(run);
+        if (local.first >= shared_.layout().parameter_values())
+          return PublishWrites(local, sum, codes);
         {
           const SharedVectors::Locks locks = shared_.Lock(local);
           Subtract(local.Of(shared_.regional()), local.Of(published_), sum);
@@ -112,6 +124,19 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
         // The same arithmetic as a site's, so that both hold the same bits.
         AddDecoded(codes, 1, local.Of(published_));
       });
+}
+
+void RegionalVectors::PublishWrites(const Range& local, std::span<float> writes,
+                                    std::span<std::byte> codes) {
+  const TileScratch changes(local.count);
+  {
+    const SharedVectors::Locks locks = shared_.Lock(local);
+    std::ranges::copy(local.Of(shared_.regional()), writes.begin());
+  }
+  Subtract(writes, local.Of(published_), *changes);
+  ToWrites(*changes, writes);
+  ApplyWrites(writes, local.Of(published_));
+  Encode(kLossless, writes, codes);
 }
 
 EncodedModel RegionalVectors::EncodePublished(std::uint32_t portion, std::uint32_t portions) const {

@@ -30,7 +30,7 @@ class RegionalVectors {
   void AddRoundings(std::span<const WeightedUpdate> roundings);
 
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
-  // For buffers, s takes R to the mean of the round's writes.
+  // For buffers, s takes R to the mean of the round's writes, and P = R, by writes too.
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
                     std::span<const float> decay);
   // P = R.
@@ -55,11 +55,16 @@ class RegionalVectors {
   void GatherWrites(std::span<const WeightedUpdate> updates,
                     const std::function<void(const Range&, const WriteMeans&)>& use);
   void FoldWrites(const Range& run, const WriteMeans& means);
+  // P = R for a run of buffers. `writes` is scratch space.
+  void PublishWrites(const Range& local, std::span<float> writes, std::span<std::byte> codes);
   [[nodiscard]] Codec CodecOf(Codec codec, const Range& run) const;
   [[nodiscard]] EncodedModel EncodeRuns(std::span<const Range> runs, Codec codec,
                                         const RunWork& work) const;
   [[nodiscard]] Range Local(const Range& run) const {
     return {run.first - range_.first, run.count};
+  }
+  [[nodiscard]] Range InBuffers(const Range& run) const {
+    return {run.first - (range_.end() - written_.size()), run.count};
   }
 
   SharedVectors shared_;
@@ -70,6 +75,7 @@ class RegionalVectors {
   RoundSteps steps_;  // Of the parameters.
   Floats written_;    // These two are the WriteMeans of the buffers.
   Floats writers_;
+  std::vector<Ends> progress_ends_;  // Of the buffers, for AddChange.
 };
 
 }  // namespace headwater::regional

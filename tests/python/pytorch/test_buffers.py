@@ -282,6 +282,81 @@ def test_an_averaged_count_begins_exactly_and_sites_take_the_runs_type(run, firs
     assert loop.finish()["count"] == first
 
 
+def test_an_averaged_count_that_begins_small_stays_exact(any_run):
+    loop = Climber(any_run, holding(count=torch.tensor(0)), buffers=["count"])
+    pass_versions(loop, after=lambda: loop.model.count.add_(10**12 + 1))
+    loop.climb(1)
+    count = (loop.site._steps - 1) * (10**12 + 1)
+    assert loop.finish()["count"] == loop.model.count == count
+
+
+def test_a_lone_writers_values_stay_exact_however_they_jump(any_run):
+    generator = torch.Generator().manual_seed(0)
+
+    def draw():
+        powers = torch.randint(-9, 10, (64,), generator=generator)
+        return torch.randn(64, generator=generator) * 10.0**powers
+
+    loop = Climber(any_run, holding(x=draw()))
+
+    def step():
+        loop.model.x.copy_(written := draw())
+        loop.climb(1)
+        assert torch.equal(loop.model.x, written)
+
+    step_until(lambda: loop.site.version.number > 8, step)
+    assert torch.equal(loop.finish()["x"], loop.model.x)
+
+
+def test_a_reader_of_a_table_gets_only_keys_that_were_written(run):
+    first, later = torch.randint(2**63 - 1, (2, 300), generator=torch.Generator().manual_seed(0))
+    reader, writer = (Climber(run, holding(ids=first.clone())) for _ in range(2))
+    later //= 2 ** (torch.arange(300) % 40)
+    writer.model.ids.copy_(later)
+
+    def read():
+        reader.climb(1)
+        assert (reader.model.ids.eq(first) | reader.model.ids.eq(later)).all()
+
+    step_until(lambda: reader.model.ids.eq(later).all(), read, lambda: writer.climb(1))
+
+
+def test_a_table_has_no_holes_after_its_hub_has_crashed(run):
+    loop = Climber(run, holding(rows=torch.zeros(20_000, dtype=torch.int32)))
+
+    def fill():
+        loop.model.rows[loop.site._steps % 20_000] = 1
+
+    pass_versions(loop, after=fill)
+    run.crash()
+    run.start()
+    pass_versions(loop, after=fill)
+    steps = loop.site._steps
+    pass_versions(loop)
+    assert loop.finish()["rows"].sum() == loop.model.rows.sum() == min(steps, 20_000)
+
+
+def test_a_module_in_buffers_may_be_replaced_by_a_copy(run):
+    model = nn.ModuleDict({"online": nn.Linear(8, 8), "target": nn.Linear(8, 8)})
+    loop = Climber(run, model, torch.optim.SGD(model.online.parameters(), RATE), buffers=["target"])
+    loop.climb(17)
+    model["target"] = copy.deepcopy(model.online)
+    loop.climb(2)
+    model.target.bias = nn.Parameter(torch.ones(8))
+    loop.climb(2)
+    assert_same_bits(loop.finish(), model.target.state_dict(prefix="target."))
+
+
+def test_a_buffer_may_be_assigned_a_tensor_that_takes_no_write(run):
+    loop = Climber(run, holding(best=torch.zeros(()), level=torch.zeros(4)))
+    with torch.inference_mode():
+        loop.model.best = loop.model.best + 2
+    loop.model.level = torch.tensor(3.0).expand(4)
+    pass_versions(loop)
+    weights = loop.finish()
+    assert (weights["best"], weights["level"].tolist()) == (2, [3] * 4)
+
+
 def test_a_float64_buffer_keeps_its_digits_far_from_its_first_value(any_run):
     loop = Climber(any_run, holding(best=torch.tensor(1e9, dtype=torch.float64)))
     for value in (20, 1 / 3):
@@ -292,19 +367,23 @@ def test_a_float64_buffer_keeps_its_digits_far_from_its_first_value(any_run):
     assert loop.finish()["best"].item() == pytest.approx(1 / 3, rel=1e-13)
 
 
-@pytest.mark.xfail(reason="a float64's high and low floats are averaged apart", strict=False)
-def test_a_float64_buffer_of_two_writers_stays_within_their_values(run):
+@pytest.mark.parametrize("region", ["north", "south"])
+@pytest.mark.parametrize("dtype", [torch.float64, torch.int64])
+def test_a_wide_buffer_of_two_writers_stays_within_their_values(run, dtype, region):
     """The nearest fp32 to 1e9 + 31 is 1e9, and to 1e9 + 33 it is 1e9 + 64."""
-    firsts = [torch.tensor(1e9 + low, dtype=torch.float64) for low in (31, 33)]
-    loops = [Climber(run, holding(x=first.clone())) for first in firsts]
+    firsts = [torch.tensor(10**9 + low, dtype=dtype) for low in (30, 33)]
+    loops = [
+        Climber(run, holding(x=first.clone()), buffers=["x"], region=where)
+        for first, where in zip(firsts, ["north", region], strict=True)
+    ]
     seen = []
 
     def step():
         for loop, first in zip(loops, firsts, strict=True):
-            loop.model.x.copy_(first + torch.rand(()))
+            loop.model.x.copy_(first + (2 * torch.rand(())).to(dtype))
             loop.climb(1)
             seen.append(loop.model.x.item() - 1e9)
 
     step_until(lambda: loops[0].site.version.number >= 12, step)
     seen += [loop.finish()["x"].item() - 1e9 for loop in loops]
-    assert 30.99 <= min(seen) <= max(seen) <= 34.01
+    assert 29.99 <= min(seen) <= max(seen) <= 35.01
