@@ -139,6 +139,21 @@ TEST_F(PastVersions, ACheckpointHoldsUpNoVersionAndHasTheBitsOfItsOwn) {
   EXPECT_TRUE(IsVersion(kEvery, Stored(kEvery)));
 }
 
+// The flip is in a buffer's momentum, which no weight ever shows.
+TEST_F(PastVersions, AReplayWithWrongMomentumBecomesNoCheckpoint) {
+  ChooseSteps(kEvery);
+  MoveTo(kEvery);
+  Shards base = *Stored(kEvery);
+  Bytes flipped = *base.back();
+  flipped.back() ^= std::byte{0x20};
+  base.back() = MakeBlob(std::move(flipped));
+  archive_.Drop(book_.Checkpoint(kEvery).name);
+  archive_.AddAll(book_.Checkpoint(kEvery), base);
+  ChooseSteps(2 * kEvery + 3);
+  MoveTo(2 * kEvery + 3);
+  EXPECT_FALSE(archive_.Sealed(book_.Checkpoint(2 * kEvery).name));
+}
+
 TEST_F(PastVersions, AnOpenVersionStaysReadableHoweverFarTheModelMoves) {
   ChooseSteps(kEvery + 2);
   MoveTo(kEvery + 2);

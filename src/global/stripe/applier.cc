@@ -67,17 +67,18 @@ void Applier::Move(const PayloadId& payload) {
   context_.jobs.Run(
       Queue::kModel,
       [this, payload, intact, layout = context_.book.layout(),
-       rule = context_.book.Rule(payload.version)]() -> Result<std::vector<Digest>> {
+       rule = context_.book.Rule(payload.version)]() -> Result<Checkpointer::Held> {
         *intact = !IsStep(payload) || model_.Intact();
         if (*intact) HW_TRY(Take(payload, layout, rule));
-        return model_.shard_digests();
+        return Checkpointer::Held{payload.version, model_.shard_digests(),
+                                  model_.momentum_digests()};
       },
-      [this, payload, intact](Result<std::vector<Digest>> digests) {
+      [this, payload, intact](Result<Checkpointer::Held> digests) {
         busy_ = false;
         context_.wake();
         if (!*intact) return Reload();
         if (digests.ok()) {
-          held_ = {payload.version, *std::move(digests)};
+          held_ = *std::move(digests);
           // The ledger has the digest of a restore's payload, as it has a step's.
           const StepBook& book = context_.book;
           const bool checked =

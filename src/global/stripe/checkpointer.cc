@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
 
+bool Fits(const Checkpointer::Held& held, std::uint32_t shard, ByteView both) {
+  return held.shard_digests.empty() ||
+         (DigestOfWeights(both) == held.shard_digests[shard] &&
+          DigestOf(both.last(both.size() / 2)) == held.momentum_digests[shard]);
+}
+
 }  // namespace
 
 // With many bits a value, a few steps are more to fetch than a checkpoint. A power of two keeps the
@@ -74,8 +80,8 @@ void Checkpointer::Begin(const Held& due, bool from_memory) {
   const PayloadId id = context_.book.Checkpoint(due.version);
   archive_.Abandon(id.name);
   distrusts_disk_ = false;
-  writing_ = std::make_shared<const Writing>(
-      Writing{id, due.shard_digests, *source_.Open(due.version), from_memory});
+  writing_ =
+      std::make_shared<const Writing>(Writing{id, due, *source_.Open(due.version), from_memory});
   WriteFrom(0);
 }
 
@@ -93,15 +99,14 @@ void Checkpointer::Check(std::uint32_t first, const Shards& shards) {
       Queue::kCheckpoints,
       [writing = writing_, first, shards] {
         std::uint32_t shard = first;
-        return writing->shard_digests.empty() || std::ranges::all_of(shards, [&](const Blob& both) {
-                 return DigestOfWeights(*both) == writing->shard_digests[shard++];
-               });
+        return std::ranges::all_of(
+            shards, [&](const Blob& both) { return Fits(writing->held, shard++, *both); });
       },
       [this, writing = writing_, first, shards](bool same) {
         if (writing != writing_) return;
         const PayloadId& id = writing->id;
         if (!same) {
-          context_.log.error("the disk gives other weights for version {} than the hub computed",
+          context_.log.error("the disk gives other values for version {} than the hub computed",
                              id.version);
           distrusts_disk_ = true;
         }

@@ -19,6 +19,7 @@ class Checkpointer {
     std::uint64_t version = 0;
     // Empty for an older version that is to be kept. A majority's copies must then be alike.
     std::vector<Digest> shard_digests;
+    std::vector<Digest> momentum_digests;
   };
 
   Checkpointer(const StripeContext& context, Archive& archive, const Chain& chain,
@@ -37,7 +38,7 @@ class Checkpointer {
  private:
   struct Writing {
     PayloadId id;
-    std::vector<Digest> shard_digests;
+    Held held;
     std::shared_ptr<const VersionSource::Recipe> recipe;
     bool from_memory = false;
   };

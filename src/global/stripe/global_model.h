@@ -68,6 +68,7 @@ class GlobalModel {
 
   [[nodiscard]] const std::optional<Version>& version() const { return version_; }
   [[nodiscard]] const std::vector<Digest>& shard_digests() const { return shard_digests_; }
+  [[nodiscard]] const std::vector<Digest>& momentum_digests() const { return momentum_digests_; }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
   [[nodiscard]] const Floats& weights() const { return weights_; }
   [[nodiscard]] const Floats& momentum() const { return momentum_; }
