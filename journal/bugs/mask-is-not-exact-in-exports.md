@@ -1,12 +1,26 @@
-# A mask that follows every step leaves small values in the export (open)
+# A mask that follows every step left small values in the export (partly open)
 
 **Found by** an independent trial of training code.
 
-**How it shows.** Two sites masked 80% of a matrix after each step of AdamW. In the export those values had a root mean square of 0.0003, beside 0.1 for the others, after 300 steps and after 1,500.
-Masking the export once more changed its loss from 0.00927 to 0.00932, where the site had 0.00927.
+**How it showed.** Two sites masked 80% of a matrix after each step of AdamW. In the export those values had a root mean square of 0.0003, beside 0.1 for the others.
+Masking the export once more changed its loss from 0.00927 to 0.00932.
 
-**Cause.** The site reads its weights as the optimizer leaves them, which is before the mask. Their steps are then coded and averaged, and hubs can't know which small values are meant as zeros.
+**Cause.** A PyTorch site read its weights as the optimizer left them, which is before the mask. So it sent a step for each masked value, and took it back in the next update.
 
-**What was tried.** Nothing was built. The manual says to apply the mask to the export once more.
+**Fix.** In a tensor where the loop has just set values to zero, the library reads zeros wherever the step began at one (`zeros.py`). The loop still sees its whole step. If that
+stays, it is sent with the next. Hubs leave a value that no site moved as it is, so a model that was pruned before version 0 keeps exact zeros.
 
-**Test,** expected to fail: `test_a_mask_that_follows_every_step_leaves_exact_zeros_in_the_export`.
+**Tests.** `test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros`, and `test_a_value_that_a_clamp_has_held_at_zero_may_rise`.
+
+**Cost.** Such a loop pays a few more passes over the masked tensors in each step, and a copy of them. Its very last step is not sent for values that began it at zero.
+The edit is noticed by samples, so a mask of only a few values may be missed.
+
+**What remains.** A mask that begins after version 0 has to move values to zero, through codecs and momentum that only come near it. Two NumPy sites, which mask before the library
+reads, made 1,500 steps:
+
+| The mask began | Masked values that weren't zero | Their root mean square |
+|---|---|---|
+| Before version 0 | None | 0 |
+| At step 1 | All | 0.00004, and 0.0001 at 1.2 bits |
+
+Only sending the mask itself would end that. `test_a_mask_that_begins_after_joining_leaves_exact_zeros_in_the_export` is expected to fail.

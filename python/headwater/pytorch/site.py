@@ -31,6 +31,7 @@ from headwater.pytorch.safeguards import Masks, Masters, RateSearches, UnseenSte
 from headwater.pytorch.schedules import Schedulers
 from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
+from headwater.pytorch.zeros import MaskedZeros
 from headwater.records import Place, Plan
 from headwater.settings import FilePath, Settings, find_settings, read_state
 from headwater.site import Site, checked_unit, token_count
@@ -90,6 +91,7 @@ class TorchSite(Site):
             self._run_is_new = ranks.most(self.version.number) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
             self._masks = Masks(inventory)
+            self._zeros = MaskedZeros(self._edits, self._holdings)
             self._masters = Masters(self._edits)
             self._own_weights = OwnWeights(self._edits)
             self._searches = RateSearches(self._edits)
@@ -167,7 +169,9 @@ class TorchSite(Site):
             self._mend_broken_step()
             if not self._run_is_new:
                 self._edits.expect_load()
+            left = self._edits.latest
             self._edits.look(may_have_changed=not self._memory.is_as_kept())
+            self._zeros.before_step(left)
             self._searches.check(optimizer, self.version.number)
             self._masters.before_step()
 
@@ -204,6 +208,7 @@ class TorchSite(Site):
             self._has_trained = not is_skipped or (self._has_trained and self._is_mid_step)
             self._is_mid_step = not is_last
             if is_last:
+                scope.callback(self._zeros.end_step)
                 self._end_step(tokens)
             self._is_writing = False
 
@@ -244,6 +249,7 @@ class TorchSite(Site):
         if agreed.trust_breached:
             self._release(was_load=False)
             self._spread()
+        self._zeros.hide_step()
         self._memory.pull(edits.is_suspect)
         self._report_steps()
         if (batch := self._inputs.take_digest()) is not None:
@@ -265,6 +271,7 @@ class TorchSite(Site):
     def _carry_out(self, tokens: int, plan: Plan) -> None:
         if plan.refused_update:  # The next gradients must already come from clean weights.
             self._optimizers.mend()
+            self._zeros.drop_step()
         if plan.touches:
             self._memory.hand_over()
         try:
@@ -281,6 +288,7 @@ class TorchSite(Site):
         if plan.writes:
             own = None if plan.refused_update else self._memory.own_buffers()
             self._memory.take()
+            self._zeros.show_step()
             self._spread()
             if own:
                 own.rebase()

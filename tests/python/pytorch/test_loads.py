@@ -535,8 +535,36 @@ def test_a_distributed_checkpoint_may_be_loaded_any_number_of_times(run):
     assert_climbed(run, loop.finish()["w"], 46)
 
 
-@pytest.mark.xfail(reason="an export is a mean of coded steps, and knows of no mask", strict=True)
-def test_a_mask_that_follows_every_step_leaves_exact_zeros_in_the_export(tmp_path):
+def test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros(tmp_path, device):
+    mask = (torch.arange(256) % 5 == 0).to(device)
+    with LocalRun(tmp_path / "run", "") as run:
+        models = [nn.ParameterDict({"w": first_weights().to(device) * mask}) for _ in range(2)]
+        loops = [Climber(run, x, region=at) for x, at in zip(models, run.addresses, strict=True)]
+
+        def step():
+            for loop in loops:
+                loop.climb(1)
+                assert loop.model["w"].data[~mask].eq(RATE).all()  # The loop sees its whole step.
+                loop.model["w"].data.mul_(mask)
+
+        step_until(lambda: loops[0].site.version.number > 4 and loops[0].site._steps > 40, step)
+        weights = [loop.finish()["w"] for loop in loops][-1]
+    assert not weights[~mask.cpu()].any()
+    assert (weights - first_weights())[mask.cpu()].min() > 10 * RATE
+
+
+def test_a_value_that_a_clamp_has_held_at_zero_may_rise(run):
+    loop = Climber(run, nn.ParameterDict({"w": torch.zeros(2, 256)}))
+    for step in range(60):
+        loop.model["w"].grad = torch.ones(2, 256)
+        loop.model["w"].grad[1] = 1 if step < 20 else -1
+        loop.optimizer.step()
+        loop.model["w"].data.clamp_(min=0)
+    assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([40] * 256, abs=0.1)
+
+
+@pytest.mark.xfail(reason="coded steps bring a value near zero, and never to it", strict=True)
+def test_a_mask_that_begins_after_joining_leaves_exact_zeros_in_the_export(tmp_path):
     mask = torch.arange(256) % 5 == 0
     with LocalRun(tmp_path / "run", "", regions=["north"]) as run:
         loop = Climber(run)
