@@ -140,9 +140,9 @@ class Site {
   Status Step(std::uint64_t tokens) { return PlanAndStep(tokens); }
 
   // The two halves of Step, for a site of several ranks or with its weights on a device. With an
-  // empty plan, Step doesn't write to the weights, and reads them only if there are several ranks.
-  // A mirror of a device's weights may then be left as it is, and must be refreshed before Leave.
-  // Carry out an agreed plan before asking for the next.
+  // empty plan, Step doesn't write to the weights, and reads them only if there are several ranks
+  // or BeforeUpdate is used. A mirror of a device's weights may then be left as it is, and must be
+  // refreshed before Leave. Carry out an agreed plan before asking for the next.
   [[nodiscard]] virtual StepPlan Plan() = 0;
   virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
 
@@ -169,8 +169,9 @@ class Site {
   virtual void ReportBatch(std::uint64_t hash) = 0;
 
   // Begins a step. Whatever has changed the parameters since the last Step, as a checkpoint's load
-  // does, is undone with a warning. A loop that never calls it sends such a change as work. With
-  // `overlap` nothing is undone, and the call belongs right before each optimizer step.
+  // does, is undone with a warning. So is an earlier step that was begun and not ended. A loop that
+  // never calls it sends such a change as work. With `overlap` nothing is undone, and the call
+  // belongs right before each optimizer step.
   virtual void BeforeUpdate() = 0;
 
   // Hands in the last work and leaves the region. Waits up to `durable_within` for that work to be

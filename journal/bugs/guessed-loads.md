@@ -26,7 +26,11 @@ An independent test then broke it both ways, and it was taken out too:
 A projection, a restart from a mean and Lookahead all jump back to near where the weights were, so landing there doesn't show a load.
 
 **The exact rule.** The library now [keeps a copy](cpp-rank-ends-late.md) of each step's end, and the loop marks each beginning with `BeforeUpdate` or `before_update`. A parameter that differs from the copy by then is put back, whatever the
-size of the change. The manual's loops make that call. With or without it, a load after the last step is not sent, unless that was a `Step` with an empty plan of the loop's own, or the site has `overlap` and one rank.
+size of the change. The manual's loops make that call. With or without it, a load after the last step is not sent, unless the site has `overlap` and one rank, or its tensors may be a stale mirror.
+They may after a `Step` with an empty plan of the loop's own, if the loop doesn't make the call or that step changed no parameter.
+
+An independent test found two holes, both mended. A step that was begun and given up for a load hid it from the next call, so each call now begins anew. That would undo the first of two optimizers if each made the call, which
+is therefore an error in the first step. And after an empty plan the copy counted as stale, so nothing was compared.
 
 **Tests.** `test_a_load_never_moves_the_run[True]`, `test_a_load_of_one_value_is_undone_and_a_buffers_is_not`, `test_a_load_into_a_new_run_is_an_error` and `Leaving.SendsNoLoadThatFollowedTheLastStepOrCameBeforeOne`.
 `test_a_projection_now_and_then_is_no_load`, `test_a_rate_that_jumps_is_no_load` and `test_a_few_values_that_move_far_are_no_load` guard against the guesses.

@@ -54,6 +54,8 @@ class Ending:
         return not dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
 
     def _end(self) -> None:
+        if self._pool_worker:
+            self._pool_worker.end_if_between_tasks()
         has_failed, loop = self._has_failed(), self._thread
         # A worker runs its finalizers first. Only then does it stop its executors' threads, and
         # wait for all that are no daemons.

@@ -30,6 +30,15 @@ class PoolWorker:
         frame = next((x for x in frames if pool and x.f_code is pool.worker.__code__), None)
         return frame and _worker_of(frame)
 
+    def end_if_between_tasks(self) -> None:
+        """For a worker that ends by itself. The signal may follow, and then has to wait."""
+        if self._is_between_tasks:
+            self._end()
+
+    @property
+    def _is_between_tasks(self) -> bool:
+        return signal.getsignal(signal.SIGTERM) == self._on_signal
+
     def _send_result(self, result: bytes) -> None:
         if signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
             signal.signal(signal.SIGTERM, self._on_signal)
@@ -37,9 +46,7 @@ class PoolWorker:
 
     def _receive_task(self) -> bytes:
         task: bytes = self._receive()
-        if signal.getsignal(signal.SIGTERM) == self._on_signal:
-            if task == pickle.dumps(None):  # The worker is told to end, and the signal may follow.
-                self._end()
+        if self._is_between_tasks and task != pickle.dumps(None):  # That tells the worker to end.
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
         return task
 

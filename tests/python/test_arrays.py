@@ -338,10 +338,18 @@ def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
     site.before_update()
     assert (weights[7], mean[7]) == (1, 2)
     weights[8] = 2
-    site.before_update()  # The step has begun already.
-    assert weights[8] == 2
+    site.before_update()  # The step was given up, as for a bad batch.
+    assert weights[8] == 1
     site.leave()
     assert "'w' was changed between one step and the beginning of the next" in caplog.text
+
+
+def test_a_loop_that_begins_its_step_for_each_of_two_optimizers_is_stopped(run):
+    loop = Walker(run, marks_steps=True)
+    loop.site.before_update()
+    loop.weights += 1
+    with pytest.raises(headwater.HeadwaterError, match="Begin a step once"):
+        loop.walk(1)
 
 
 def test_a_load_into_a_new_run_is_an_error(run):

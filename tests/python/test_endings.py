@@ -73,7 +73,7 @@ def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(run, tmp_path, met
 
 
 IN_A_POOL = """
-import ctypes
+import ctypes, signal
 
 def hang():
     train()
@@ -82,6 +82,10 @@ def hang():
     for _ in range(2):  # No signal's handler ends this wait.
         ctypes.CDLL(None).pthread_mutex_lock(mutex)
 
+def signalled_while_leaving():
+    train()
+    site._before_leaving = lambda: (began.set(), signal.raise_signal(signal.SIGTERM))
+
 def keep(event):
     global began
     began = event
@@ -89,9 +93,10 @@ def keep(event):
 if __name__ == "__main__":
     context = multiprocessing.get_context(sys.argv[1])
     keep(context.Event())
-    with context.Pool(1, keep, [began]) as pool:
+    tasks = 1 if sys.argv[2] == "signalled_while_leaving" else None
+    with context.Pool(1, keep, [began], tasks) as pool:
         task = pool.apply_async(globals()[sys.argv[2]])
-        began.wait() if sys.argv[2] == "hang" else task.wait()
+        task.wait() if sys.argv[2] in ("train", "fail") else began.wait()
 """
 
 
@@ -99,7 +104,8 @@ if __name__ == "__main__":
 def test_a_pools_idle_workers_hand_in_their_whole_steps_when_it_ends(run, tmp_path, method):
     program = tmp_path / "program.py"
     program.write_text(PROGRAM + IN_A_POOL)
-    for target, expected in (("train", 1), ("fail", 2), ("hang", 2)):
+    sums = {"train": 1, "fail": 2, "hang": 2, "signalled_while_leaving": 3}
+    for target, expected in sums.items():
         output_of(run.python(program, method, target))
         assert weights_after_one_more_step(run) == pytest.approx(expected, abs=0.05), target
 

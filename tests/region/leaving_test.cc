@@ -71,6 +71,26 @@ TEST_F(Leaving, SendsNoLoadThatFollowedTheLastStepOrCameBeforeOne) {
   EXPECT_EQ(delta_[0], 2);
 }
 
+TEST_F(Leaving, SendsNoLoadThatFollowedAnEmptyPlanInALoopThatMarksItsSteps) {
+  for (int step = 0; step < 2; ++step) {
+    site_.site->BeforeUpdate();
+    site_.Step(1, 10, {});
+    site_.values[0][0] = 7;
+  }
+  EXPECT_TRUE(site_.site->Leave(0s).ok());
+  JudgeAll();
+  EXPECT_EQ(delta_[0], 2);
+}
+
+TEST_F(Leaving, ReadsAMirrorThatWasStaleAtTheLastStep) {
+  site_.site->BeforeUpdate();
+  site_.Step(0, 10, {});
+  site_.values[0][0] = 1;
+  EXPECT_TRUE(site_.site->Leave(0s).ok());
+  JudgeAll();
+  EXPECT_EQ(delta_[0], 1);
+}
+
 TEST_F(Leaving, IsLeftToTheParentByAForkedChildThatDestroysItsSite) {
   site_.Step(1, 10, {});
   const pid_t child = ::fork();

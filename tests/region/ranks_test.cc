@@ -116,6 +116,14 @@ TEST_F(Ranks, OneWithAStaleMirrorHandsInNothingUntilItLeaves) {
   EXPECT_EQ(delta[299'999], 1);
 }
 
+TEST_F(Ranks, OneWhosePieceSatOutTheLastStepUndoesALoadToo) {
+  high_.site->BeforeUpdate();
+  high_.Step(0, 10, {});
+  high_.values[0][0] = 7;
+  high_.site->BeforeUpdate();
+  EXPECT_TRUE(high_.Holds(0));
+}
+
 TEST_F(Ranks, OneThatIsSlowToCarryOutAPlanIsLeftAlone) {
   StepToASeal();
   for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});

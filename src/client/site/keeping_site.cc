@@ -78,14 +78,18 @@ class KeepingSite final : public Site {
 
   void BeforeUpdate() override {
     const std::scoped_lock lock(mutex_);
-    if (std::exchange(is_updating_, true) || overlap_ || copy_ == Copy::kStale) return;
-    if (const std::optional<std::string> name = kept_.ChangedParameter()) UndoChange(*name);
+    if (overlap_ || is_leaving_ || !failure_.ok()) return;
+    const bool is_again = std::exchange(marks_steps_, true);
+    // Until now the loop may have had a mirror, which Step didn't read.
+    if (!is_again && !has_peers_ && copy_ == Copy::kStale) return Pull();
+    if (const std::optional<std::string> name = kept_.ChangedParameter()) {
+      UndoChange(*name, is_again);
+    }
   }
 
   Status Leave(std::chrono::milliseconds durable_within) override {
     if (!std::exchange(is_leaving_, true)) {
       lingering_.reset();
-      is_updating_ = true;
       if (copy_ != Copy::kCurrent) Pull();
     }
     return site_->Leave(durable_within);
@@ -110,15 +114,17 @@ class KeepingSite final : public Site {
     HW_TRY(failure_);
     if (is_leaving_) return site_->Step(tokens, plan);
     const bool writes = plan.merge || plan.refused_update != 0;
+    const bool reads = has_peers_ || marks_steps_;
     if (writes || plan.seal || mirroring == Mirroring::kNever || !kept_.has_parameters()) {
       copy_ = Copy::kCurrent;
-    } else if (has_peers_ && kept_.ChangedParameter()) {
-      copy_ = Copy::kChanged;
-    } else if (!has_peers_ || tokens > 0 || copy_ == Copy::kStale) {
+    } else if (reads && kept_.ChangedParameter()) {
+      copy_ = marks_steps_ ? Copy::kCurrent : Copy::kChanged;
+    } else if (!reads || tokens > 0) {
       copy_ = Copy::kStale;
     }
     if (copy_ != Copy::kStale) Pull();
-    run_is_new_ = step_is_due_ = is_updating_ = false;
+    has_stepped_ = true;
+    step_is_due_ = false;
     HW_TRY(site_->Step(tokens, plan));
     if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
     return {};
@@ -129,9 +135,14 @@ class KeepingSite final : public Site {
     AsLibrary(*site_, [this] { kept_.Pull(); });
   }
 
-  void UndoChange(const std::string& name) {
+  void UndoChange(const std::string& name, bool is_again) {
     kept_.PushParameters();
-    if (run_is_new_) {
+    if (!has_stepped_ && is_again) {
+      failure_ = Error{ErrorCode::kInvalid,
+                       fmt::format("the first step was begun again after '{}' had changed, which "
+                                   "undid that. Begin a step once, however many optimizers it has",
+                                   name)};
+    } else if (!has_stepped_ && run_is_new_) {
       failure_ = LoadedIntoNewRun(name);
     } else if (std::has_single_bit(++undone_) && log_) {
       log_(true,
@@ -152,8 +163,9 @@ class KeepingSite final : public Site {
 
   std::mutex mutex_;  // Keeps Lingering out of the loop's calls.
   Copy copy_ = Copy::kCurrent;
-  bool run_is_new_;           // Until the first step.
-  bool is_updating_ = false;  // From BeforeUpdate to Step.
+  const bool run_is_new_;
+  bool has_stepped_ = false;
+  bool marks_steps_ = false;  // By BeforeUpdate.
   bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
   bool is_leaving_ = false;
   std::uint64_t undone_ = 0;
