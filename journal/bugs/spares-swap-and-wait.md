@@ -16,5 +16,5 @@ calls of 30 s. The limit is high since a spare often has the same kind of disk.
 **Tests.** `Placement.HeadsThatCannotHearEachOtherSettleForGood`, `Placement.OfHeadsThatCannotHearEachOtherTheOneWithTheSitesStays`, `test_a_head_that_only_other_regions_reach_yields_to_the_spare_that_has_the_sites` and
 `Placement.ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute`. The first has gained the other regions' answer, which its model of a region lacked.
 
-**What stays.** The first takeover still happened, until [ranks](rivals-take-each-others-sessions.md) ended it. A paused worker holds up its head's votes until its link ends, after at most 5 s. Not waiting is
+**What stays.** The first takeover still happened, until [ranks](rivals-take-each-others-sessions.md) ended it. They have also replaced the ten minutes. A paused worker holds up its head's votes until its link ends, after at most 5 s. Not waiting is
 `NO_WAIT` in `vouch.pml`, which fails.

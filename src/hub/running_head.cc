@@ -60,7 +60,11 @@ class RunningHead final : private HubView, public StripeHost {
 
   std::optional<std::string> Poll() override {
     WeighCandidacy();
-    if (superseded_ || candidacy_.withdraws()) {
+    if (candidacy_.withdraws()) {
+      assignment().peers.Withdraw(assignment().stint);
+      return "the other regions work with another head of this one";
+    }
+    if (superseded_) {
       assignment().peers.Supersede(assignment().stint);
       return "another process has taken over this region";
     }
@@ -111,6 +115,9 @@ class RunningHead final : private HubView, public StripeHost {
         .granted = incarnation_};
     if (wan.outranked_by != 0) facts.outranked_by = Standing::OfRank(wan.outranked_by);
     candidacy_.Advance(facts, Clock::now());
+    if (const bool aside = wan.outranked_by != 0; std::exchange(aside_, aside) != aside) {
+      region_->SetAside(aside);
+    }
   }
 
   // Why the other hubs will never work with this process. Empty if they may.
@@ -419,6 +426,7 @@ class RunningHead final : private HubView, public StripeHost {
   const std::vector<RegionId> replicas_ = assignment().options.config.replicas();
   Candidacy candidacy_{assignment().options.machine, assignment().options.config.takeover,
                        Clock::now()};
+  bool aside_ = false;
   std::pair<std::uint64_t, std::uint64_t> told_;  // The incarnation and the rank.
   std::optional<std::pair<Shown, bool>> told_shown_;
   std::optional<VersionNumber> timed_version_;

@@ -77,7 +77,6 @@ class SocketMesh final : public Mesh {
   void Cancel(std::uint64_t group) override { Submit(group); }
   void SetShare(double share) override { Submit(Sessions::Share{share}); }
   void SetRank(std::uint64_t rank) override { Submit(Sessions::Rank{rank}); }
-  void SetWorking(std::uint64_t regions) override { Submit(Sessions::Working{regions}); }
 
   [[nodiscard]] LinkState link() const override {
     return {bytes_per_s_, live_backlog_bytes_, cut_off_, no_route_};

@@ -96,8 +96,6 @@ void Sessions::Submit(std::vector<Request> requests) {
       } else if (const Rank* rank = std::get_if<Rank>(&request)) {
         greeter_.SetRank(rank->value);
         if (peers_[self_].has_spares) traffic_.SetRank(rank->value);
-      } else if (const Working* working = std::get_if<Working>(&request)) {
-        working_ = *working;
       } else {
         Reconfigure(*std::get<std::shared_ptr<const ClusterConfig>>(request));
       }
@@ -276,12 +274,13 @@ void Sessions::Brief(RegionId peer, wire::Hello& hello) {
   const PeerConnections& connections = peers_[peer].connections;
   hello.set_stands_aside(aside_);
   if (!peers_[peer].has_spares) return;
-  hello.set_head_works(connections.outbound() > 0 && (working_.regions >> peer.value()) % 2 == 1);
   Handle([&] {
     const Rivals::Holder holder =
         rivals_.HolderOf(peer, connections.outbound() > 0, connections.inbound() > 0, now_);
     hello.set_holder(holder.machine);
     hello.set_holder_rank(holder.rank);
+    const Standing standing = Standing::OfRank(holder.rank);
+    hello.set_head_works(standing.able && standing.fit && standing.has_sites);
     // An idle session outlasts a holder that is paused or gone.
     traffic_.CheckOn(peer);
   });

@@ -22,15 +22,12 @@ class Sessions final : private Carrier {
   struct Share {
     double of_budget = 0;
   };
-  struct Working {
-    std::uint64_t regions = 0;  // As in Wan::SetWorking.
-  };
   struct Rank {
     std::uint64_t value = 0;  // As in Mesh::SetRank.
   };
-  // An item to send, a group to cancel, news of the regions, or a new share, rank or cluster file.
+  // An item to send, a group to cancel, or a new share, rank or cluster file.
   using Request =
-      std::variant<Item, std::uint64_t, Share, Rank, Working, std::shared_ptr<const ClusterConfig>>;
+      std::variant<Item, std::uint64_t, Share, Rank, std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
     std::function<void(Item)> on_item;
@@ -102,7 +99,6 @@ class Sessions final : private Carrier {
   std::deque<Peer> peers_;
   Rivals rivals_;
   bool aside_ = false;
-  Working working_;
   asio::steady_timer timer_;
   Instant now_;
   Instant wake_at_ = Instant::max();

@@ -51,9 +51,6 @@ class Wan {
   virtual void Cancel(std::uint64_t group) = 0;
   // Of the region's budget, each way. It starts as an equal share among the hub's stripes.
   virtual void SetShare(double /*share*/) {}
-  // At stripe 0: a bit for each region whose present head has lately had work judged. A machine
-  // that can't hear that head asks, before it takes its place.
-  virtual void SetWorking(std::uint64_t /*regions*/) {}
 
   [[nodiscard]] virtual LinkState link() const = 0;
 };

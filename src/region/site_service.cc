@@ -114,6 +114,10 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant now) { region_.SetIntake(intake, now); });
   }
 
+  void SetAside(bool aside) override {
+    Tell([&](Instant now) { region_.SetAside(aside, now); });
+  }
+
   [[nodiscard]] bool at_rest() const override {
     const std::scoped_lock lock(mutex_);
     return region_.at_rest(Clock::now());

@@ -69,6 +69,8 @@ class SiteService : public RegionalTier {
 
   // Takes sites from now on.
   virtual void Serve() = 0;
+  // While the run counts another head, this one calls for no updates, so sites keep their steps.
+  virtual void SetAside(bool aside) = 0;
   // Never waits for a pass. Fails if the report isn't due, and the link must then end.
   virtual Status OnReport(StripeId from, const proto::RegionReport& report) = 0;
 

@@ -165,7 +165,7 @@ def test_a_spare_that_cannot_hear_a_working_head_replaces_it_only_once_it_is_dea
     serve_unheard_spare(cluster)
     cluster.advances()
     cluster.logs(1, "can't be heard here, but it works")
-    assert "taken over" not in cluster.log(0)
+    assert "the hub stops here" not in cluster.log(0)
     assert "serving from" not in cluster.log(1)
 
     cluster.signal(0, signal.SIGKILL)
@@ -190,7 +190,7 @@ def test_a_head_that_only_other_regions_reach_yields_to_the_spare_that_has_the_s
     cluster = make(1, 1, votes=votes)
     cluster.train(spares=False)
     serve_unheard_spare(cluster, gets_the_site=True)
-    cluster.logs(0, "another process has taken over")
+    cluster.logs(0, "work with another head")
     cluster.logs(0, "it is a spare")
     cluster.advances()
     eventually(lambda: cluster.log(0).count("can't be heard here, but it works") >= 2)

@@ -373,6 +373,18 @@ TEST(Placement, HeadsThatCannotHearEachOtherSettleForGood) {
   EXPECT_EQ(region.grants(), before + 1);
 }
 
+TEST(Placement, AHeadThatOnlyStoodAsideTriesAgainEachMinute) {
+  Region region(1, 1);
+  region.Kill(0);
+  for (int time = 0; time < 4; ++time) {
+    region.Run(63s);
+    ASSERT_EQ(region.Stripes()[1], 0);
+    region[1].placement.value().Withdraw();
+    region.Run(5s);
+    ASSERT_EQ(region.Stripes()[1], kSpare);
+  }
+}
+
 TEST(Placement, OfHeadsThatCannotHearEachOtherTheOneWithTheSitesStays) {
   Region region(1, 1);
   region[0].has_sites = true;

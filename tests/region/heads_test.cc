@@ -24,6 +24,21 @@ TEST(Heads, ASiteLeavesOneThatIsAdriftForOneThatTheRunCounts) {
   TrainAt(new_head, site);
 }
 
+TEST(Heads, OneThatStandsAsideLeavesItsSitesTheirSteps) {
+  TestHub hub;
+  hub.Begin(0);
+  hub->SetAside(true);
+  TestSite site(hub, "site");
+  ASSERT_TRUE(site.Join().ok());
+  for (int step = 0; step < 50; ++step) {
+    site.Step(1);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  EXPECT_EQ(hub->status().updates, 0);
+  hub->SetAside(false);
+  TrainAt(hub, site);
+}
+
 TEST(Heads, OneThatWasGrantedALaterIncarnationThanItPromisedFoldsNoMoreOfThatWork) {
   TestHub hub;
   hub.Adopt(0, 0);

@@ -132,8 +132,6 @@ void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
     if (agreement_.leader()) led_at_ = context_.now();
-    if (const auto mask = working_.Mask(context_.ledger, context_.now()); mask != working_mask_)
-      wan_.SetWorking(working_mask_ = mask);
     LogDamage();
     SeekFirstWeights();
     MoveModel();
@@ -255,7 +253,6 @@ void Head::OnLoaded(const proto::Manifest& manifest) {
 void Head::OnChosen(const proto::Manifest& manifest) {
   tenancy_.Follow(manifest);
   contributor_.OnChosen(manifest);
-  working_.OnChosen(manifest, context_.now());
   awake_ = true;
 }
 

@@ -17,7 +17,6 @@
 #include "global/head/shown.h"
 #include "global/head/site_claims.h"
 #include "global/head/tenancy.h"
-#include "global/head/working_regions.h"
 #include "global/leader/coordinator.h"
 #include "mesh/wan.h"
 
@@ -182,8 +181,6 @@ class Head : private AgreementHost {
   std::deque<Version> agreed_;  // The last that a majority reported to this hub as their leader.
   std::uint64_t logged_damage_ = 0;
 
-  std::uint64_t working_mask_ = 0;  // As the WAN was last told.
-  WorkingRegions working_;
   std::optional<RegionId> leader_;
   ReportPacer pacer_;
 };

@@ -358,6 +358,11 @@ void Peers::Supersede(std::uint64_t serial) {
   if (serial == placement_.stint()) placement_.Supersede();
 }
 
+void Peers::Withdraw(std::uint64_t serial) {
+  const std::scoped_lock lock(mutex_);
+  if (serial == placement_.stint()) placement_.Withdraw();
+}
+
 void Peers::NoteShown(std::uint64_t serial, const Shown& shown, bool serves) {
   const std::scoped_lock lock(mutex_);
   placement_.NoteShown(shown, serves && serial == placement_.stint());

@@ -40,9 +40,10 @@ class Peers {
   [[nodiscard]] std::uint64_t start() const;
   // Whether this is a spare, and machine 0 is of a later start.
   [[nodiscard]] bool outlived() const;
-  // These two do nothing once that stint is over.
+  // These three do nothing once that stint is over.
   void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation);
   void Supersede(std::uint64_t serial);
+  void Withdraw(std::uint64_t serial);
   // As in Placement.
   void NoteShown(std::uint64_t serial, const Shown& shown, bool serves);
   [[nodiscard]] std::optional<Shown> ShownElsewhere() const;

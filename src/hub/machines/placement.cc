@@ -125,6 +125,11 @@ void Placement::Supersede() {
   for (Other& other : others_) other.stance.reset();
 }
 
+void Placement::Withdraw() {
+  backoff_ = rules_.takeover;
+  Supersede();
+}
+
 // The other head is alive though unheard, so taking the stripe back soon would only swap them
 // again.
 void Placement::Yield() {

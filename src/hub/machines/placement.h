@@ -67,7 +67,7 @@ class Placement {
   void OnWan(bool isolated);
   // Whether this spare reached the stripe that StripeToScout named.
   void OnScouted(StripeId stripe, bool reached);
-  // Another region is linked to a head of this one that hands in work.
+  // Another region is linked to a sound head of this one that has sites.
   void OnHeadWorks();
   void Advance(Instant now);
 
@@ -78,6 +78,8 @@ class Placement {
   // Agreement or the ledger has put another head in its place. That one may since have given way to
   // this machine's claim, so it listens before it lets go.
   void Supersede();
+  // Likewise, for a head that only stood aside. That cost nothing, so its next wait is no longer.
+  void Withdraw();
 
   [[nodiscard]] Stance stance() const;
   // Whether it has listened for long enough to act on its claim.

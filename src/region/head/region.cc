@@ -49,9 +49,15 @@ Instant Region::Advance(Instant now) {
 }
 
 void Region::SetIntake(Intake intake, Instant now) {
-  rounds_.SetIntake(intake, now);
+  intake_ = intake;
+  SetAside(aside_, now);
   // Sites learn of a stop when their connections end.
   if (intake != Intake::kNone) membership_.SetDrained(intake == Intake::kLeavingSites);
+}
+
+void Region::SetAside(bool aside, Instant now) {
+  aside_ = aside;
+  rounds_.SetIntake(aside && intake_ == Intake::kAll ? Intake::kLeavingSites : intake_, now);
 }
 
 void Region::SetStanding(std::uint64_t incarnation, bool has_leader) {

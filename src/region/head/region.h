@@ -41,6 +41,7 @@ class Region : private Membership::Listener {
   // From the global tier, as in RegionalTier.
   void WantFirstWeights() { membership_.WantFirstWeights(); }
   void SetIntake(Intake intake, Instant now);
+  void SetAside(bool aside, Instant now);
   [[nodiscard]] bool at_rest(Instant now) const { return rounds_.at_rest(now); }
   [[nodiscard]] bool has_sites() const { return !roster_.sites().empty(); }
   void Hold() { passes_.Hold(); }
@@ -109,6 +110,8 @@ class Region : private Membership::Listener {
   Collector collector_;
   Suspects suspects_{rounds_, model_};
   PassQueue passes_;
+  Intake intake_ = Intake::kAll;
+  bool aside_ = false;
   bool has_leader_ = false;
   std::optional<Instant> in_touch_at_;  // From the first Advance.
   bool model_due_ = false;  // A version was adopted, which sites must get even if none works.
