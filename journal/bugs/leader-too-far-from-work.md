@@ -1,14 +1,20 @@
-# No versions came while the only working region was three hops from the leader (partly open)
+# No versions came while the only working region was three hops from the leader
 
 **Found by** an independent test of the core.
 
-**How it showed.** Links failed so that a chain was left: the leader, two more replicas, and the only region with a site. No version came in 50 s, though either of those two could have led.
+**How it showed.** Links failed so that a chain was left: the leader, two more replicas, and the only region with a site. No version came in 50 s.
 
-**Cause.** A relay has one hop, and a leader that heard a majority never gave way.
+**Cause.** An item was relayed at most once.
 
-**Fix.** A leader invites a replica that has for 10 s reached all the regions that it does, and more. Each such handover gains a region, so they end. It gives up after five invitations, since it makes no cut meanwhile.
+**The first fix** made a leader invite a replica that has for 10 s been within one relay of all the regions that it is, and more. That failed if the leader alone reached some other region: in a chain of six, no version came in 80 s.
+It stays, since it shortens the leader's routes.
 
-**Test.** `Pace.ALeaderThatCannotReachARegionGivesWayToAReplicaThatCan`.
+**Fix.** A hub tells its neighbours of its detours, and how many relays each takes. Each relay lowers the number that an item may still pass, so none circles. A detour is offered only once it has lasted 3 s:
+otherwise hubs would offer each other ever longer routes to one that has died. Nothing is relayed twice through an earlier release, which would close the session.
 
-**What stays.** If each replica lacks a route that the leader has, the leader stays, whichever regions have the work.
-`Pace.KnownBugALeaderGivesWayThoughOnlyItReachesAnIdleRegion` shows it.
+With real hubs, that chain of six made 34 versions in every 10 s. With 500K values on links of 5 Mbit/s, and work at both ends, it made 17, and no work was refused.
+
+**Cost.** Each further relay takes 3 s to be found, and carries the traffic within its own budget.
+
+**Tests.** `TrafficTest.AChainOfHubsCarriesTrafficFromEndToEnd`, `NoRouteOutlastsTheHubAtTheEndOfAChain`, `OutboxTest.PassesOnWhatWasRelayedOnlyToANeighbourThatIsNearer`, and `Pace.ALeader*GivesWay*`.
+The simulator has no relays, so its test of the open case is gone.

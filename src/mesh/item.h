@@ -27,7 +27,8 @@ struct Item {
   std::uint64_t order = 0;
   std::optional<std::uint64_t> group;
   std::string header;
-  Blob body;  // Never null.
+  Blob body;                 // Never null.
+  std::uint32_t onward = 0;  // How many more relays it may pass, once it has left its origin.
 
   [[nodiscard]] bool is_message() const {
     return priority == wire::SMALL_MESSAGE || priority == wire::LARGE_MESSAGE;

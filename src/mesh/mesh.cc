@@ -35,7 +35,8 @@ class SocketMesh final : public Mesh {
                          const std::scoped_lock lock(mutex_);
                          was_linked_ = was_linked_ || !report.isolated;
                          cut_off_ = was_linked_ && report.isolated;
-                         no_route_ = MaskOf(report.unreachable) & ~MaskOf(report.relayed);
+                         no_route_ = MaskOf(report.unreachable) &
+                                     (~MaskOf(report.relayed) | MaskOf(report.far));
                          report_ = std::move(report);
                        }}) {}
 

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "mesh/item.h"
 #include "mesh/link_estimator.h"
 #include "mesh/packing.h"
+#include "mesh/routes.h"
 #include "mesh/watchdog.h"
 
 namespace headwater {
@@ -26,8 +26,8 @@ class OutboundSession {
   bool OnGrant(std::uint64_t granted_bytes);
   // The receiver can't see what was lost on the way in, so that is spent too.
   void Meter(std::uint64_t retransmitted_bytes, Duration elapsed);
-  // Whether the peer is to be told of these cuts now. It is then not told again for `gap`.
-  bool TellsCuts(const std::set<RegionId>& cuts, Instant now, Duration gap);
+  // Whether the peer is to be told of this now. It is then not told again for `gap`.
+  bool TellsCuts(const Reach& reach, Instant now, Duration gap);
   void RetellCuts() { told_cuts_.reset(); }
 
   [[nodiscard]] bool HasCredit(std::uint64_t bytes) const {
@@ -59,7 +59,7 @@ class OutboundSession {
   Instant sent_at_;
   DelayFloor round_trip_;
   Watchdog watchdog_;
-  std::optional<std::set<RegionId>> told_cuts_;
+  std::optional<Reach> told_cuts_;
   Instant tell_cuts_at_;
   Packer packer_;
 };

@@ -22,17 +22,19 @@ bool Outbox::Add(Item item, Instant now) {
   return Place(position, {.item = std::move(item)}, now);
 }
 
-std::optional<RegionId> Outbox::Route(const Item& item) {
+// Each relay leaves an item fewer relays to pass, so that none goes round in circles.
+std::optional<RegionId> Outbox::Route(Entry& entry) {
+  const Item& item = entry.item;
   if (routes_.direct(item.target)) return item.target;
-  if (item.origin != self_) return std::nullopt;
-  const std::vector<RegionId> relays = routes_.Relays(item.target);
-  if (relays.empty()) return std::nullopt;
+  const auto [relays, onward] = routes_.RelaysTo(item.target, item.origin);
+  if (relays.empty() || (item.origin != self_ && onward >= item.onward)) return std::nullopt;
+  entry.onward = onward;
   // Parcels are spread, so that no one relay's link pays for the whole cut.
   return item.is_message() ? relays.front() : relays[relay_turn_++ % relays.size()];
 }
 
 bool Outbox::Place(Position position, Entry entry, Instant now) {
-  const std::optional<RegionId> hop = Route(entry.item);
+  const std::optional<RegionId> hop = Route(entry);
   entry.stranded_at = hop ? std::nullopt : std::optional(entry.stranded_at.value_or(now));
   Queue& queue = queues_[hop.value_or(entry.item.target)][entry.item.priority];
   const bool fits = queue.bytes + Weight(entry) <= max_bytes_ && queue.entries.size() < kMaxItems;
@@ -163,6 +165,7 @@ Outgoing Outbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instan
     if (item.target != hop) {
       out.chunk.set_target(item.target);
       out.chunk.set_order(item.order);
+      out.chunk.set_onward(entry.onward);
     }
   }
   entry.sent_bytes += out.body.size();

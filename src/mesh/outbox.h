@@ -62,6 +62,7 @@ class Outbox {
     Item item;
     std::uint64_t sent_bytes = 0;
     std::optional<Instant> stranded_at;  // Since when it has had no route.
+    std::uint32_t onward = 0;            // As in Relays, for the neighbour that it is queued for.
   };
   using Position = std::pair<std::uint64_t, std::uint64_t>;  // Order, then the item's number.
   struct Queue {
@@ -79,7 +80,7 @@ class Outbox {
     return entry.item.body->size() - entry.sent_bytes + entry.item.header.size() + 1;
   }
 
-  std::optional<RegionId> Route(const Item& item);
+  std::optional<RegionId> Route(Entry& entry);
   bool Place(Position position, Entry entry, Instant now);
   std::vector<std::pair<Position, Entry>> Extract(RegionId hop,
                                                   const std::function<bool(const Entry&)>& wanted);

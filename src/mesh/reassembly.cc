@@ -63,8 +63,9 @@ Result<Item> Reassembly::Describe(const wire::Chunk& first) const {
   };
   if (!wire::Priority_IsValid(first.priority())) return Malformed("unknown priority");
   if (first.header().size() > kMaxParcelHeaderBytes) return Malformed("oversized header");
-  if ((first.has_origin() && (first.has_target() || !third_party(first.origin()))) ||
-      (first.has_target() && !third_party(first.target()))) {
+  if ((first.has_origin() && !third_party(first.origin())) ||
+      (first.has_target() && !third_party(first.target())) || first.onward() >= kMaxRegions ||
+      (first.has_origin() && first.has_target() && first.origin() == first.target())) {
     return Malformed("impossible route");
   }
   if (first.priority() == wire::SMALL_MESSAGE && first.item_bytes() > kSmallMessageBytes) {
@@ -74,7 +75,8 @@ Result<Item> Reassembly::Describe(const wire::Chunk& first) const {
               .target = first.has_target() ? RegionId(first.target()) : self_,
               .priority = first.priority(),
               .order = first.order(),
-              .header = first.header()};
+              .header = first.header(),
+              .onward = first.onward()};
 }
 
 // Joining a large item only at its end would hold this thread up until the peers gave up on it.

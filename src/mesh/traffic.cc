@@ -211,7 +211,10 @@ MeshReport Traffic::report() const {
   report.budget_bytes_per_s = budget_bytes_per_s();
   for (const RegionId peer : routes_.Cuts()) {
     report.unreachable.push_back(peer);
-    if (!routes_.Relays(peer).empty()) report.relayed.push_back(peer);
+    const Relays relays = routes_.RelaysTo(peer, self_);
+    if (relays.neighbours.empty()) continue;
+    report.relayed.push_back(peer);
+    if (relays.onward > 0) report.far.push_back(peer);
   }
   return report;
 }
@@ -321,22 +324,25 @@ void Traffic::AdvertiseCuts() {
   advertise_at_ = now_ + kAdvertiseGap;
   // Doubts count too. Then, by the time that a hub gives up on a dead peer, the others have checked
   // and said so, and it wastes nothing on relays.
-  std::set<RegionId> cuts = routes_.Cuts();
+  Reach reach{routes_.Cuts(), peers_.size(), routes_.SteadyDetours(now_), /*chains=*/true};
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     auto& out = peers_[peer].out;
     if (out && out->watchdog().Overdue(awake_.now(), out->round_trip() + 2 * lag_))
-      cuts.insert(peer);
+      reach.cuts.insert(peer);
   }
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     auto& out = peers_[peer].out;
     // When many peers come or go, every hub has news for every other at once.
     if (!out || !egress_.AllowsUrgent() || !carrier_.HasRoom(peer, Path::kControl) ||
-        !out->TellsCuts(cuts, now_, handshakes_.TimeFor(peer, kSmallFrameBytes))) {
+        !out->TellsCuts(reach, now_, handshakes_.TimeFor(peer, kSmallFrameBytes))) {
       continue;
     }
     wire::Frame frame;
-    frame.mutable_reach()->mutable_unreachable()->Add(cuts.begin(), cuts.end());
-    frame.mutable_reach()->set_regions(peers_.size());
+    wire::Reach& told = *frame.mutable_reach();
+    told.mutable_unreachable()->Add(reach.cuts.begin(), reach.cuts.end());
+    told.set_regions(reach.regions);
+    for (const auto& [region, relays] : reach.detours) (*told.mutable_detours())[region] = relays;
+    told.set_chains(reach.chains);
     Emit(peer, Path::kControl, std::move(frame));
   }
 }
@@ -387,15 +393,19 @@ Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
 }
 
 Status Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
-  std::set<RegionId> cuts;
+  Reach heard{.regions = reach.has_regions() ? reach.regions() : peers_.size(),
+              .chains = reach.chains()};
   for (const RegionId cut : reach.unreachable()) {
     if (cut >= kMaxRegions) return Error{ErrorCode::kInvalid, "malformed frame: no such region"};
-    cuts.insert(cut);
+    heard.cuts.insert(cut);
+    if (const auto detour = reach.detours().find(cut); detour != reach.detours().end()) {
+      heard.detours[cut] = std::clamp<std::uint32_t>(detour->second, 1, kMaxRegions - 1);
+    }
     if (cut >= peers_.size()) continue;
     const auto& out = peers_[cut].out;
     if (out && now_ - out->sent_at() >= kRecheckGap) SendPing(cut, Path::kControl);
   }
-  routes_.SetCuts(peer, std::move(cuts), reach.has_regions() ? reach.regions() : peers_.size());
+  routes_.SetReach(peer, std::move(heard));
   cuts_changed_ = true;
   return {};
 }

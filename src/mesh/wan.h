@@ -33,7 +33,7 @@ struct LinkState {
   double bytes_per_s = 0;
   std::uint64_t live_backlog_bytes = 0;  // Queued in kLive for peers that can be reached.
   bool cut_off = false;                  // It had links to other regions, and has lost them all.
-  std::uint64_t no_route = 0;  // A bit for each region that it can't reach, even by a relay.
+  std::uint64_t no_route = 0;            // A bit for each region that one relay doesn't reach.
 };
 
 // Sends never block, and never address this hub itself. A message or parcel arrives whole, at most

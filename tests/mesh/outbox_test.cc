@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
-using ::testing::IsEmpty;
 
 constexpr std::uint64_t kChunk = 1000;
 
@@ -131,15 +130,15 @@ TEST_F(OutboxTest, DropsWhatHadNoRouteForTooLong) {
 }
 
 TEST_F(OutboxTest, SpreadsParcelsOverRelaysAndSendsMessagesByTheNearest) {
-  routes_.SetCuts(2, {}, 4);
-  routes_.SetCuts(3, {}, 4);
+  routes_.SetReach(2, {{}, 4});
+  routes_.SetReach(3, {{}, 4});
   SetDirect(1, false);
   Add(1, "m", 0, wire::SMALL_MESSAGE);
   Add(1, "n", 0, wire::SMALL_MESSAGE);
   Add(1, "a");
   Add(1, "b");
   EXPECT_THAT(Drain(), ElementsAre("m>2", "n>2", "a>2", "b>3"));
-  routes_.SetCuts(2, {1}, 4);
+  routes_.SetReach(2, {{1}, 4});
   Add(1, "c");
   EXPECT_THAT(Drain(), ElementsAre("c>3"));
   Add(1, "d");
@@ -147,11 +146,27 @@ TEST_F(OutboxTest, SpreadsParcelsOverRelaysAndSendsMessagesByTheNearest) {
   EXPECT_THAT(Drain(), ElementsAre("d>1"));
 }
 
-TEST_F(OutboxTest, NeverRelaysTwice) {
-  routes_.SetCuts(2, {}, 4);
+TEST_F(OutboxTest, PassesOnWhatWasRelayedOnlyToANeighbourThatIsNearer) {
+  const auto relay = [&](std::uint32_t onward) {
+    outbox_.Add({.origin = 3,
+                 .target = 1,
+                 .priority = wire::SMALL_MESSAGE,
+                 .body = MakeBlob({}),
+                 .onward = onward},
+                now_);
+    return Next();
+  };
   SetDirect(1, false);
-  outbox_.Add({.origin = 3, .target = 1, .body = MakeBlob({})}, now_);
-  EXPECT_THAT(Drain(), IsEmpty());
+  routes_.SetReach(3, {.regions = 4, .chains = true});
+  EXPECT_FALSE(relay(1)) << "back to its origin";
+  routes_.SetReach(2, {.regions = 4});
+  EXPECT_FALSE(relay(1)) << "to an earlier release";
+  routes_.SetReach(2, {.regions = 4, .chains = true});
+  EXPECT_FALSE(relay(0));
+  EXPECT_EQ(relay(1).value().hop, 2);
+  routes_.SetReach(2, {.cuts = {1}, .regions = 4, .detours = {{1, 1}}, .chains = true});
+  EXPECT_FALSE(relay(1));
+  EXPECT_EQ(relay(3).value().chunk.onward(), 1);
 }
 
 TEST_F(OutboxTest, AnEmptyQueueTakesAnItemOfAnySize) {
@@ -167,8 +182,8 @@ TEST_F(OutboxTest, AFullQueueRefusesOnlyItsOwnTraffic) {
 }
 
 TEST_F(OutboxTest, AThinRelayIsUsedOnlyIfThereIsNoWiderOne) {
-  routes_.SetCuts(2, {}, 4);
-  routes_.SetCuts(3, {}, 4);
+  routes_.SetReach(2, {{}, 4});
+  routes_.SetReach(3, {{}, 4});
   routes_.SetWidth(2, 40e3);
   routes_.SetWidth(3, 2500e3);
   SetDirect(1, false);
@@ -176,7 +191,7 @@ TEST_F(OutboxTest, AThinRelayIsUsedOnlyIfThereIsNoWiderOne) {
   Add(1, "a");
   Add(1, "b");
   EXPECT_THAT(Drain(), ElementsAre("m>3", "a>3", "b>3"));
-  routes_.SetCuts(3, {1}, 4);
+  routes_.SetReach(3, {{1}, 4});
   Add(1, "c");
   EXPECT_THAT(Drain(), ElementsAre("c>2"));
 }

@@ -63,6 +63,10 @@ TEST_F(ReassemblyTest, RefusesImpossibleRoutes) {
     wire::Chunk to = At(0, 1, ++item);
     to.set_target(region);
     EXPECT_EQ(Add(to, "a").ok(), region == 2);
+    wire::Chunk both = At(0, 1, ++item);
+    both.set_origin(2);
+    both.set_target(region);
+    EXPECT_FALSE(Add(both, "a").ok());
   }
 }
 

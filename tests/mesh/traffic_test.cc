@@ -117,6 +117,18 @@ class TrafficTest : public ::testing::Test {
     return bytes / ToSeconds(duration) / kBudgetBytesPerS;
   }
 
+  // Only each hub and the next stay linked.
+  void LeaveAChain() {
+    Run(2s);
+    for (Hub& hub : hubs_) {
+      for (RegionId peer = 0; peer < regions_; ++peer) {
+        if (peer + 1 >= hub.self && peer <= hub.self + 1) continue;
+        hub.traffic.CloseOutbound(peer);
+        hub.traffic.CloseInbound(peer);
+      }
+    }
+  }
+
   void Land(Flight flight) {
     Hub& hub = hubs_[flight.to];
     hub.in.Add(now_, StreamBytes(flight.frame, flight.body.size()));
@@ -225,6 +237,32 @@ TEST_F(TrafficTest, KeepsToItsShareOfTheBudgetWithinASecond) {
     EXPECT_LT(hubs_[0].in.share(), share);
   }
   for (const Hub& hub : hubs_) EXPECT_TRUE(hub.gave_up_at.empty());
+}
+
+TEST_F(TrafficTest, AChainOfHubsCarriesTrafficFromEndToEnd) {
+  LeaveAChain();
+  Run(10s);
+  for (const Hub& hub : hubs_) {
+    EXPECT_EQ(hub.traffic.report().relayed, hub.traffic.report().unreachable);
+  }
+  EXPECT_EQ(hubs_[0].traffic.report().far, (std::vector<RegionId>{3, 4}));
+  Flood(4, 0);
+  Run(3s);
+  EXPECT_GT(Run(5s), 0.8);
+}
+
+TEST_F(TrafficTest, NoRouteOutlastsTheHubAtTheEndOfAChain) {
+  LeaveAChain();
+  Run(10s);
+  hubs_[4].paused = true;
+  hubs_[3].traffic.CloseOutbound(4);
+  Run(2s);
+  for (int step = 0; step < 100; ++step) {
+    Run(100ms);
+    for (RegionId hub = 0; hub < 4; ++hub) {
+      ASSERT_EQ(std::ranges::count(hubs_[hub].traffic.report().relayed, 4), 0) << hub;
+    }
+  }
 }
 
 TEST_F(TrafficTest, APausedPeerIsNoticedAndHoldsUpNoOther) {
