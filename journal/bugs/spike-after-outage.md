@@ -44,7 +44,7 @@ A region now also ages a long update by an outage that it missed, as the leader 
 
 **Open.** After one hub was killed for 160 steps, its sites' loss rose 14 times for five steps in one run of 23, and at most 1.8 times in the others. It wasn't traced. A likely cause is that
 a region adds a long update in full up to an age of 2 S, until the next version takes it back: `OpenDeltaTest.KnownBugALongUpdate*`.
-An independent test also saw a rise of 3 to 5 times when two outages were 2 s apart, since the second's work got the momentum. No fix was tried for either.
+[Two outages in a row](second-outage-gets-momentum.md) have their own page.
 
 **A mistake.** At first a delta was long by its steps alone. The first deltas of a region with far faster steps then passed for an outage, and were applied in full.
 It must now also have taken four times the usual period, and over 2 s.

@@ -43,11 +43,13 @@ struct Prospect {
 // For a region's work of this length and base, if it is to follow version `parent`.
 inline Prospect ProspectOf(RegionId region, double length, VersionNumber base, VersionNumber parent,
                            const Outage& last, std::uint64_t max_staleness) {
-  const bool missed =
-      base < last.version && last.version <= parent && !last.regions.contains(region);
+  const bool follows = base < last.version && last.version <= parent;
+  const bool missed = follows && !last.regions.contains(region);
   const std::uint64_t age =
       AgeOf(base, parent) + (missed ? static_cast<std::uint64_t>(last.length) : 0);
-  if (length > 2 * static_cast<double>(age + 1)) return {.ends_outage = true};
+  // If that version holds the region's earlier work, this work goes on from there.
+  const std::uint64_t passed = follows && !missed ? AgeOf(last.version, parent) : age;
+  if (length > 2 * static_cast<double>(passed + 1)) return {.ends_outage = true};
   return {.discount = missed && length > 0 ? Discount(age, max_staleness) : 1};
 }
 

@@ -18,11 +18,12 @@ constexpr std::uint64_t kRoundsRecalled = 16;
 
 }  // namespace
 
-void Weigher::Recall(const std::string& member, double size, double steps, double limit) {
-  Member& known = members_[member];
-  known.size = StepSize::Of(size, steps);
+void Weigher::Recall(const Contribution& work, double limit) {
+  Member& known = members_[work.member];
+  known.stride = work.stride;
+  known.size = StepSize::Of(work.size, work.steps);
   known.recalled = true;
-  known.limit.Recall(size, steps, limit);
+  known.limit.Recall(work.size, work.steps, limit);
 }
 
 std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Expected& expected,
@@ -44,13 +45,13 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
     member.recalled = false;
   }
   DropIdle(expected, now);
-  const std::vector<Stride> strides = OfWorking(&Member::stride);
+  const std::size_t working = OfWorking(&Member::unit).size();
   // A first piece may be tiny, as when only one of a site's optimizers has stepped. It must not be
   // all that another member is measured by.
   for (Member* member : newcomers) {
-    if (strides.size() < 3) member->size = {};
+    if (working < 3) member->size = {};
   }
-  const Say say(strides, noise_);
+  const Say say(Strides(expected), noise_);
   const std::vector<const Member*> witnesses = Witnesses(expected);
   std::vector<StepSize> sizes;
   sizes.reserve(witnesses.size());
@@ -80,6 +81,18 @@ std::vector<const Weigher::Member*> Weigher::Witnesses(const Expected& expected)
   return witnesses;
 }
 
+std::vector<Stride> Weigher::Strides(const Expected& expected) const {
+  std::vector<Stride> strides = OfWorking(&Member::stride);
+  if (strides.empty() || round_ >= kPatience) return strides;
+  const Stride like = strides.front();
+  for (const auto& [name, member] : members_) {
+    if (!member.recalled || !expected(name)) continue;
+    const double tokens = member.stride.step_tokens;
+    strides.push_back({tokens, like.step_s, like.batch * tokens / like.step_tokens, like.noise});
+  }
+  return strides;
+}
+
 std::vector<bool> Weigher::FindSuspects(std::span<const Contribution> work,
                                         const Expected& expected, Instant now) const {
   std::vector<bool> suspects;
@@ -101,11 +114,11 @@ std::vector<std::string> Weigher::Working() const {
 
 std::optional<Say> Weigher::Close(const Expected& expected, Instant now) {
   DropIdle(expected, now);
+  const std::vector<Stride> strides = Strides(expected);
   ++round_;
   std::erase_if(members_, [this](const auto& entry) {
     return !entry.second.working && round_ - entry.second.round > kRoundsRemembered;
   });
-  const std::vector<Stride> strides = OfWorking(&Member::stride);
   if (strides.empty()) return std::nullopt;
   const Say say(strides, noise_);
   noise_ = say.together().noise;

@@ -39,7 +39,8 @@ class Weigher {
   using Expected = std::function<bool(const std::string&)>;
 
   // Before the first round, in order: work that an earlier Weigher had, and its Weight::limit.
-  void Recall(const std::string& member, double size, double steps, double limit);
+  // Of the stride, only the tokens are known.
+  void Recall(const Contribution& work, double limit);
   // Adds work to the open round.
   std::vector<Weight> Enter(std::span<const Contribution> work, const Expected& expected,
                             Instant now);
@@ -64,12 +65,14 @@ class Weigher {
     Instant due_by;
     std::uint64_t round = 0;  // Of its last work.
     bool working = false;
-    bool recalled = false;  // It has only a size and a limit.
+    bool recalled = false;  // It has only a size, a limit and its tokens in a step.
     SizeLimit limit;
   };
 
   // Those whose sizes count.
   [[nodiscard]] std::vector<const Member*> Witnesses(const Expected& expected) const;
+  // Of all who work now, or did under the last Weigher and have yet to be late.
+  [[nodiscard]] std::vector<Stride> Strides(const Expected& expected) const;
   Stride InCommonUnit(const Contribution& work);
   void ForgetOtherUnits();
   void DropIdle(const Expected& expected, Instant now);

@@ -83,6 +83,8 @@ class Weighing : public testing::Test {
   [[nodiscard]] VersionNumber version() const { return ledger_.version().value(); }
 
   proto::Agenda agenda_;
+  Instant now_{1h};
+  std::map<RegionId, Instant> silent_until_;
 
  private:
   void Append(proto::Manifest manifest) {
@@ -92,6 +94,7 @@ class Weighing : public testing::Test {
   }
 
   void Report(RegionId region) {
+    if (now_ < silent_until_[region]) return;
     proto::Report report;
     report.set_nonce(1);
     report.set_serial(++serial_);
@@ -113,7 +116,6 @@ class Weighing : public testing::Test {
 
   ClusterConfig config_;
   Ledger ledger_;
-  Instant now_{1h};
   std::uint64_t ballot_ = 0;
   std::uint64_t serial_ = 0;
   std::optional<Coordinator> leader_;
@@ -132,8 +134,14 @@ TEST_F(Weighing, ALimitOutlastsAFailover) {
   }
   Elect();
   Seal(2, 50);
-  EXPECT_THAT(SharesOf(Next()), ElementsAre(0, 0, FloatNear(0.02, 1e-4)));
+  EXPECT_THAT(SharesOf(Next()), ElementsAre(0, 0, FloatNear(0.02 / 3, 1e-4)));
   EXPECT_THAT(SharesOf(Usual()), testing::Each(kThird));
+}
+
+TEST_F(Weighing, ANewLeaderLeavesRoomForRegionsThatWorkAndHaveYetToDeliver) {
+  Elect();
+  Seal(1);
+  EXPECT_THAT(SharesOf(Next()), ElementsAre(0, kThird, 0));
 }
 
 TEST_F(Weighing, AChangeThatOneRegionMakesTwoVersionsEarlyLimitsNobody) {
@@ -175,6 +183,22 @@ TEST_F(Weighing, ARegionThatMissesTheEndOfAnOutageDoesNotAddItsProgressAgain) {
   Seal(1, 1, 4, 1);
   Seal(2, 100, 1000, 1);
   EXPECT_THAT(SharesOf(Next()), ElementsAre(kThird, kThird, FloatNear(5.0F / 252 / 3, 1e-4)));
+}
+
+TEST_F(Weighing, TheEndOfAnOutageWaitsForARegionThatIsHeardASecondLater) {
+  Elect();
+  silent_until_[2] = now_ + 2s;
+  for (RegionId region = 0; region < kRegions; ++region) Seal(region, 100, 1000);
+  EXPECT_THAT(SharesOf(Next()), testing::Each(kThird));
+}
+
+TEST_F(Weighing, ASecondOutageLeavesNoRoomForARegionThatMissedTheFirst) {
+  Seal(0, 100, 1000);
+  Seal(1, 100, 1000);
+  Next();
+  Seal(0, 100, 1000, 1);
+  Seal(1, 100, 1000, 1);
+  EXPECT_THAT(SharesOf(Next()), ElementsAre(0.5F, 0.5F, 0));
 }
 
 TEST_F(Weighing, ARegionThatWasCutOffAloneIsOnlyDiscounted) {

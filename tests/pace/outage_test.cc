@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "pace/paced_run.h"
+#include "work/cutback.h"
 
 namespace headwater::sim {
 namespace {
@@ -31,6 +32,36 @@ float GainAfterAnOutage(double cut_s) {
 }
 
 TEST(Outage, ALongOneEndsWithNoGain) { EXPECT_NEAR(GainAfterAnOutage(70), 1, 0.1); }
+
+class TwoOutages : public testing::TestWithParam<double> {};
+
+TEST_P(TwoOutages, AFewSecondsApartGiveNoMomentumToTheWorkOfEither) {
+  constexpr double kCutS = 15;
+  constexpr double kStepS = 0.1;
+  PacedRun run(5);
+  for (RegionId region = 0; region < 5; ++region) {
+    run.SetLink(region, 6);
+    run.SetStep(region, kStepS);
+  }
+  double at_s = 8;
+  for (const double healed_s : {GetParam(), 10.0}) {
+    run.RunUntil(at_s);
+    for (RegionId region = 0; region < 5; ++region) run.CutOff(region, kCutS);
+    at_s += kCutS + healed_s;
+  }
+  run.RunUntil(at_s);
+  ASSERT_GT(run.ledger().last_outage().version, 0);
+  for (std::uint64_t index = 1; index <= run.ledger().size(); ++index) {
+    const proto::Manifest manifest = run.ledger().at(index);
+    if (manifest.rule().momentum() == 0) continue;
+    for (const proto::Judgement& judgement : manifest.judgements()) {
+      const double counted = judgement.steps() * FromProto(judgement.cutback()).discount;
+      EXPECT_LT(counted, 0.8 * kCutS / kStepS) << manifest.version();
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(HealsOfSeconds, TwoOutages, testing::Values(2, 3, 5));
 
 TEST(Outage, KnownBugOneOfUnder45StepsEndsWithNoGain) {
   EXPECT_NEAR(GainAfterAnOutage(30), 1, 0.1);

@@ -5,6 +5,12 @@
 #include "global/leader/reunion.h"
 
 namespace headwater {
+namespace {
+
+// Outages that follow each other must not become the usual, but a new pace must.
+constexpr std::size_t kDeltasOfANewPace = 3;
+
+}  // namespace
 
 VersionNumber BaseOfMost(const ClosedDelta& delta) {
   const bool is_rebased = !delta.rebased.empty() && delta.counted_steps < 0.75 * delta.steps;
@@ -25,7 +31,8 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
 LongWork::Work LongWork::OnSeal(const ClosedDelta& delta) {
   Work work{Length(delta.counted_steps, delta.stride.step_s), delta.base,
             delta.counted_steps * delta.stride.step_s, delta.sequence};
-  own_steps_ = UsualAfter(delta.counted_steps, work.length);
+  if (own_steps_.size() == kDeltasOfANewPace) own_steps_.pop_front();
+  own_steps_.push_back(delta.counted_steps);
   const VersionNumber of_most = BaseOfMost(delta);
   if (work.length > 0 && of_most < work.base &&
       RunWentOn(context_.ledger, of_most, delta.steps * delta.stride.step_s)) {
@@ -71,7 +78,8 @@ Prospect LongWork::Of(const Work& work, VersionNumber parent) const {
 // steps, but in the usual time.
 double LongWork::Length(double steps, double step_s) const {
   if (!context_.config.whitens() || !TookLong(steps * step_s)) return 0;
-  return LengthOf(steps, std::max<double>({drift_.version_steps(), own_steps_,
+  const double own_steps = own_steps_.empty() ? 0 : std::ranges::min(own_steps_);
+  return LengthOf(steps, std::max<double>({drift_.version_steps(), own_steps,
                                            drift_.version_seconds() / step_s}));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "global/head/head_context.h"
@@ -47,11 +48,11 @@ class LongWork {
   RegionalTier& region_;
   VersionNumber adopted_ = 0;
   VersionNumber newest_ = 0;
-  VersionNumber reached_ = 0;   // About as far as the region had got when it heard of the others.
-  VersionNumber missed_ = 0;    // It ended an outage in which the region trained on.
-  proto::Drift drift_;          // Of the run.
-  double own_steps_ = 0;        // A region's deltas may usually have more than a version.
-  std::optional<Work> sealed_;  // The newest long delta, until it is settled.
+  VersionNumber reached_ = 0;     // About as far as the region had got when it heard of the others.
+  VersionNumber missed_ = 0;      // It ended an outage in which the region trained on.
+  proto::Drift drift_;            // Of the run.
+  std::deque<double> own_steps_;  // Of its last deltas, which may usually have more than a version.
+  std::optional<Work> sealed_;    // The newest long delta, until it is settled.
 };
 
 }  // namespace headwater

@@ -229,9 +229,17 @@ void Coordinator::CutIfDue(Instant now) {
     const bool of_outage = ProspectOf(*NextDelta(region), next_version() - 1).ends_outage;
     (of_outage ? due.of_outage : due.others).push_back(region);
   }
-  due.some_are_missing = std::ranges::any_of(roster_.live_regions(), [&](RegionId region) {
-    return Works(region) && std::ranges::count(ready, region) == 0;
-  });
+  if (!due.of_outage.empty()) {
+    // Links and hubs come back one by one, so a region that isn't heard yet may be about to be.
+    const std::uint64_t base = NextDelta(due.of_outage.front())->base();
+    const std::set<RegionId> worked =
+        WorkedSince(ledger_, base - std::min(base, config_.max_staleness));
+    for (RegionId region = 0; region < roster_.size(); ++region) {
+      if (policy_.terms().hubs[region].left_behind) continue;
+      const bool expected = roster_.live(region) ? Works(region) : worked.contains(region);
+      due.some_are_missing |= expected && std::ranges::count(ready, region) == 0;
+    }
+  }
   const std::vector<RegionId> regions = reunion_.Pick(due, policy_.version_s(), now);
   if (!regions.empty()) Cut(regions, now);
 }
@@ -308,11 +316,7 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
     const auto working = std::bind_front(&Coordinator::Works, this);
     std::vector<float> shares = sharer_.Deal(work, cut.version() - 1, working, now, LastOutage());
     if (ProspectOf(work.front(), cut.version() - 1).ends_outage) {
-      // The rest of a region's work, from sites that came back later, gets no more than its share.
-      const auto is_rest = [last = LastOutage()](const proto::DeltaHeader& delta) {
-        return FollowsOutage(delta.base(), last);
-      };
-      if (std::ranges::none_of(work, is_rest)) MakeMean(work, shares);
+      if (IsWholeOutage(work, LastOutage())) MakeMean(work, shares);
       *cut.mutable_rule() = OutageRule(last_rule(), work, shares);
     } else {
       *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(work, shares), run);

@@ -9,6 +9,16 @@ constexpr double kPatienceS = 2;
 
 }  // namespace
 
+bool IsWholeOutage(std::span<const proto::DeltaHeader> work, const Outage& last) {
+  std::set<RegionId> absent = last.regions;
+  bool follows = false;
+  for (const proto::DeltaHeader& delta : work) {
+    absent.erase(delta.id().region());
+    follows = follows || FollowsOutage(delta.base(), last);
+  }
+  return !follows || absent.empty();
+}
+
 bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s) {
   const VersionNumber newest = ledger.version().value();
   // An outage that has ended since is for ProspectOf to judge.
@@ -18,6 +28,18 @@ bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s) {
   const proto::Drift usual = ledger.at(ledger.IndexOf(newest)).drift();
   return 2 * (ledger.progress().steps - then->steps) * usual.version_seconds() >
          took_s * usual.version_steps();
+}
+
+std::set<RegionId> WorkedSince(const Ledger& ledger, VersionNumber first) {
+  std::set<RegionId> regions;
+  for (VersionNumber version = first; version <= ledger.version(); ++version) {
+    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
+    if (!manifest.ok()) continue;
+    for (const proto::Judgement& judgement : manifest->judgements()) {
+      if (judgement.applied()) regions.insert(judgement.delta().region());
+    }
+  }
+  return regions;
 }
 
 std::vector<RegionId> Reunion::Pick(const Due& due, double version_s, Instant now) {

@@ -3,11 +3,14 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
 #include "ledger/ledger.h"
+#include "proto/global.pb.h"
 
 namespace headwater {
 
@@ -16,9 +19,16 @@ namespace headwater {
 // next.
 inline bool FollowsOutage(VersionNumber base, const Outage& last) { return base < last.version; }
 
+// Whether this work is to count as if no other region had any. The rest of one region's work, from
+// sites that came back later, gets no more than its share.
+bool IsWholeOutage(std::span<const proto::DeltaHeader> work, const Outage& last);
+
 // Whether the versions since `base` hold training for half of the time that some work took. It then
 // ends no outage, whatever its region's pace and however long those versions were.
 bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s);
+
+// The regions with work in the versions from `first` on.
+std::set<RegionId> WorkedSince(const Ledger& ledger, VersionNumber first);
 
 class Reunion {
  public:
@@ -26,7 +36,7 @@ class Reunion {
   struct Due {
     std::vector<RegionId> of_outage;
     std::vector<RegionId> others;
-    bool some_are_missing = false;  // Other regions work, and have no delta yet.
+    bool some_are_missing = false;  // Other regions work, or did, and have no delta yet.
   };
 
   // Those to cut now. `version_s` is what a version usually takes.

@@ -74,8 +74,12 @@ void Sharer::Recall(const Ledger& ledger) {
     if (!manifest.ok()) continue;
     for (const proto::Judgement& judgement : manifest->judgements()) {
       if (!(judgement.size() > 0)) continue;
-      weigher_.Recall(std::to_string(judgement.delta().region()), judgement.size(),
-                      std::max(1.0F, judgement.steps()), FromProto(judgement.cutback()).limit);
+      proto::DeltaHeader delta;
+      *delta.mutable_id() = judgement.delta();
+      delta.set_tokens(judgement.tokens());
+      delta.set_steps(judgement.steps());
+      delta.set_drift(judgement.size());
+      weigher_.Recall(ContributionOf(delta), FromProto(judgement.cutback()).limit);
     }
   }
 }
