@@ -15,7 +15,7 @@ after five tries at one version, and after an hour.
 
 **Tests.** `test_a_stop_waits_for_as_long_as_its_data_moves`, `StopLimit.*` and `Stops.AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged`.
 
-The simulator still allows a stop 60 s, so `--uneven` fails a seed now and then whose stop is only slow, such as 40050.
+The simulator allows a stop 60 s, unless its links need longer for the bytes of four versions (`tests/sim/link_need.h`). So `--uneven` still fails a seed now and then whose stop takes more versions.
 
 **Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
 doesn't wait for another whose own link is far thinner.
