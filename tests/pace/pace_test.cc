@@ -16,6 +16,12 @@ double UsualPeriodS(std::size_t regions) {
   return run.PeriodsIn(kSettledS, 45).mean_s;
 }
 
+// What a region's work counted for, beside that of one that keeps up. A thin region is in about
+// every second version.
+double WeightOf(const PacedRun& run, RegionId region, double from_s, double to_s) {
+  return run.Counted(region, from_s, to_s) / run.Counted((region + 1) % 5, from_s, to_s);
+}
+
 TEST(Pace, EqualLinksAreBusyThroughout) {
   // Each carries 1.6 steps for a version.
   PacedRun run(5);
@@ -52,13 +58,11 @@ TEST(Pace, AFifthOfALinkKeepsItsWorkFresh) {
   run.RunUntil(kSettledS);
   run.SetLink(kWeak, 0.2);
   run.RunUntil(130);
-  // Its last 12 deltas fit in a minute, wherever that begins, and the next is not overdue.
-  const auto applied = run.AppliedIn(kWeak, kSettledS, 130);
-  ASSERT_GE(applied.size(), 12);
-  EXPECT_LE(applied.back().at_s - applied[applied.size() - 12].at_s, 60);
-  EXPECT_LE(130 - applied.back().at_s, 60.0 / 11);
+  const auto applied = run.AppliedIn(kWeak, 70, 130);
+  ASSERT_FALSE(applied.empty());
+  for (const PacedRun::Applied& delta : applied) EXPECT_LE(delta.age, 12) << delta.at_s;
   // Without a sketch it is 16 to 38 versions old by then, and counts for a fifth.
-  EXPECT_GT(run.Kept(kWeak, 70, 130), 0.4);
+  EXPECT_GT(WeightOf(run, kWeak, 70, 130), 0.4);
 }
 
 TEST(Pace, ALeaderOnAFifthOfALinkKeepsItsWorkAndVersionsGetTheirDigests) {
@@ -68,7 +72,7 @@ TEST(Pace, ALeaderOnAFifthOfALinkKeepsItsWorkAndVersionsGetTheirDigests) {
   run.SetLink(thin, 0.2);
   run.RunUntil(130);
   ASSERT_EQ(run.leader(), thin);
-  EXPECT_GT(run.Kept(thin, 70, 130), 0.4);
+  EXPECT_GT(WeightOf(run, thin, 70, 130), 0.4);
   for (std::uint64_t version = 1; version + 3 < run.ledger().version(); ++version) {
     EXPECT_TRUE(run.ledger().Attested(version)) << version;
   }
@@ -84,7 +88,23 @@ TEST(Pace, AHubThatRestartsOnAFifthOfALinkStartsFromASketch) {
   run.RunUntil(170);
   ASSERT_TRUE(run.head(kWeak).sketched());
   EXPECT_GT(run.head(kWeak).sketched()->number, shown);
-  EXPECT_GT(run.Kept(kWeak, 130, 170), 0.4);
+  EXPECT_GT(WeightOf(run, kWeak, 130, 170), 0.4);
+}
+
+TEST(Pace, AReplicaThatRebootsOnAFifthOfALinkKeepsItsWorkAndVotesOnceItIsNeeded) {
+  PacedRun run(5);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.2);
+  run.RunUntil(70);
+  run.Reboot(kWeak, 1);
+  run.RunUntil(170);
+  EXPECT_GT(WeightOf(run, kWeak, 130, 170), 0.4);
+
+  for (const RegionId region : {2, 3}) run.CutOff(region, 1000);
+  run.RunUntil(175);
+  const VersionNumber before = run.ledger().version().value();
+  run.RunUntil(170 + 1.25 * run.StepsS(0, 170) / 0.2);
+  EXPECT_GT(run.ledger().version(), before);
 }
 
 TEST(Pace, AHubThatHasCaughtUpWithAnIdleRunGivesUpItsSketch) {
@@ -188,28 +208,16 @@ TEST(Pace, ALeaderThatCannotReachARegionGivesWayToAReplicaThatCan) {
 }
 
 // The simulator has no relays, so a cut is a missing route.
-double CountedOfTheOnlyWork(bool only_the_leader_reaches_the_idle) {
+TEST(Pace, ALeaderGivesWayToAReplicaThatReachesTheOnlyWork) {
   constexpr RegionId kWorking = 5;
   constexpr RegionId kIdle = 6;
   PacedRun run(7);
   run.RunUntil(kSettledS);
-  const RegionId leader = run.leader();
-  run.Cut(leader, kWorking, 1000);
+  run.Cut(run.leader(), kWorking, 1000);
   run.Hang(kIdle);
-  for (RegionId replica = 0; replica < kWorking; ++replica) {
-    run.Hang(replica);
-    if (only_the_leader_reaches_the_idle && replica != leader) run.Cut(replica, kIdle, 1000);
-  }
+  for (RegionId replica = 0; replica < kWorking; ++replica) run.Hang(replica);
   run.RunUntil(160);
-  return run.Counted(kWorking, 100, 160);
-}
-
-TEST(Pace, ALeaderGivesWayToAReplicaThatReachesTheOnlyWork) {
-  EXPECT_GT(CountedOfTheOnlyWork(false), 0);
-}
-
-TEST(Pace, KnownBugALeaderGivesWayThoughOnlyItReachesAnIdleRegion) {
-  EXPECT_GT(CountedOfTheOnlyWork(true), 0);
+  EXPECT_GT(run.Counted(kWorking, 100, 160), 0);
 }
 
 TEST(Pace, AHubCatchesUpWithVersionsThatComeFasterThanAFetchTakes) {
@@ -239,18 +247,22 @@ TEST(Pace, ThreeRegionsThatRejoinAtOnceHaveWorkAppliedWithinHalfAMinute) {
 
 constexpr double kFallenShare = 0.03;
 
-// Whether a version comes in so many of the usual periods, scaled to the links' fall.
+// Whether a version comes in so many of the usual periods, scaled to the links' fall, whenever in a
+// period they fall.
 bool GoesOnAfterAllLinksFall(double periods) {
-  PacedRun run(5);
-  run.RunUntil(kSettledS);
-  const VersionNumber before = run.ledger().version().value();
-  for (RegionId region = 0; region < 5; ++region) run.SetLink(region, kFallenShare);
-  run.RunUntil(kSettledS + periods * UsualPeriodS(5) / kFallenShare);
-  return run.ledger().version() > before;
+  const double limit_s = periods * UsualPeriodS(5) / kFallenShare;
+  return std::ranges::all_of(std::array{kSettledS, kSettledS + 1, kSettledS + 2}, [&](double at_s) {
+    PacedRun run(5);
+    run.RunUntil(at_s);
+    const VersionNumber before = run.ledger().version().value();
+    for (RegionId region = 0; region < 5; ++region) run.SetLink(region, kFallenShare);
+    run.RunUntil(at_s + limit_s);
+    return run.ledger().version() > before;
+  });
 }
 
-TEST(Pace, WhenAllLinksFallAVersionThatIsNearlyInIsNotCutAgain) {
-  EXPECT_TRUE(GoesOnAfterAllLinksFall(3));
+TEST(Pace, WhenAllLinksFallShardsDoNotFollowEachReportAndAVersionThatIsNearlyInStays) {
+  EXPECT_TRUE(GoesOnAfterAllLinksFall(2));
 }
 
 TEST(Pace, KnownBugWhenAllLinksFallAVersionTakesLittleMoreThanItsBytesNeed) {

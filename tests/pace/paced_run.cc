@@ -97,6 +97,11 @@ void PacedRun::Restart(RegionId region, double after_s) {
   world_.After(FromSeconds(after_s), [this, region] { Start(region); });
 }
 
+void PacedRun::Reboot(RegionId region, double after_s) {
+  Restart(region, after_s);
+  world_.machine(region).disk.LosePower(0);
+}
+
 void PacedRun::EditModel(RegionId region, const std::function<void(std::span<float>)>& edit) {
   RegionalStripe& stripe = this->region(region).stripe(0);
   stripe.Edit(TilesOf(*layout_), [&](const Tile& /*tile*/, std::span<float> /*progress*/,

@@ -39,6 +39,7 @@ class PacedRun {
   // Its sites stay, and take no more steps.
   void Hang(RegionId region) { world_.machine(region).hung_until = Instant::max(); }
   void Restart(RegionId region, double after_s);
+  void Reboot(RegionId region, double after_s);
   // Calls `edit` on each tile of the model that its sites train from.
   void EditModel(RegionId region, const std::function<void(std::span<float>)>& edit);
 

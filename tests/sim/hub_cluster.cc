@@ -153,8 +153,6 @@ class HubCluster : public Cluster {
     bool any_works = false;
     for (RegionId region = 0; region < world_.regions(); ++region) {
       if (!world_.holder(region).process || !plans_[region].sites) continue;
-      // A sketch keeps a thin region's work, unless the steps are hardly larger than it.
-      if (FollowerOf(region) == nullptr && config_.wan_bits < 32) continue;
       any_works = true;
       if (model_checker_.contributed(region) < marked_version_ + 3) return false;
     }

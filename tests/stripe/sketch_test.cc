@@ -50,6 +50,7 @@ class SketchTest : public testing::Test, Wan, Jobs {
     proto::HubMessage message;
     message.ParseFromString(bytes);
     want_ = message.want_sketch();
+    longest_silence_ = std::max(longest_silence_, now_ - std::exchange(sent_at_, now_));
   }
   void Send(RegionId /*to*/, Parcel /*parcel*/) override {}
   void Cancel(std::uint64_t /*group*/) override {}
@@ -68,6 +69,8 @@ class SketchTest : public testing::Test, Wan, Jobs {
   proto::Agenda agenda_;
   proto::WantSketch want_;
   float other_shards_pace_ = 1;
+  Instant sent_at_ = now_;
+  Duration longest_silence_{};
 };
 
 TEST_F(SketchTest, LeavesMostOfTheLinkToAHubThatCanCatchUp) {
@@ -88,6 +91,33 @@ TEST_F(SketchTest, ShardsWithLargeStepsHideNoOthersError) {
   other_shards_pace_ = 1000;
   Run(20s, 100);
   EXPECT_FALSE(sketch_.newest());
+}
+
+TEST_F(SketchTest, KeepsTheLinkWhileVersionsGoOnThoughItsFramesAreSlow) {
+  agenda_.set_left_behind(true);
+  const auto wait = [this](std::uint64_t versions) {
+    now_ += 20s;
+    agenda_.set_chosen_version(agenda_.chosen_version() + versions);
+    sketch_.Advance(agenda_);
+  };
+  wait(1);
+  wait(1);
+  EXPECT_TRUE(sketch_.needs_the_link());
+  wait(0);
+  EXPECT_FALSE(sketch_.needs_the_link());
+}
+
+TEST_F(SketchTest, ASourceHearsFromItThroughoutAPassOfMinutes) {
+  sketch_.Advance(agenda_);
+  const Blob body = MakeBlob(Bytes());
+  for (std::uint32_t shard = 0; shard + 1 < book_.layout()->shards(); ++shard) {
+    now_ += 10s;
+    proto::SketchFrame frame;
+    frame.set_name(1);
+    sketch_.OnFrame(1, frame, shard, body);
+    sketch_.Advance(agenda_);
+  }
+  EXPECT_LT(std::max(longest_silence_, now_ - sent_at_), kSketchKeptFor / 2);
 }
 
 TEST_F(SketchTest, TakesAllTheLinkOfAHubThatIsLeftBehind) {

@@ -115,8 +115,9 @@ void CutPolicy::Review(const RunFacts& run, Instant now) {
   if (LiveHubs(run) == 0) return;
   minds_routes_ = minds_routes_ && std::ranges::max(MissingRoutes(run)) > 0;
   AssignRoles(run, now);
-  const bool replanned = Replan(run, kWorthMovingAnyTime);
-  if (std::exchange(was_current_, current) == current && !replanned) return;
+  const bool replanned = Replan(run, kWorthMovingAnyTime, now);
+  if (std::exchange(was_current_, current) == current && !replanned && !PaceIsStale(run, now))
+    return;
   SetPace(run, now);
   AssignRoles(run, now);
   // A pause that has ended, or was cut short, doesn't begin again.
@@ -175,8 +176,7 @@ void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
     Terms::Hub& terms = terms_.hubs[region];
     const std::uint64_t least_lag =
         terms.left_behind ? 0 : kLagWorthASketch / (terms.sketches ? 2 : 1);
-    const bool recovering = config_.regions[region].replica && !hub.votes;
-    terms.sketches = far && !recovering && hub.applied_version + least_lag < run.next_version;
+    terms.sketches = far && hub.applied_version + least_lag < run.next_version;
   }
 }
 
@@ -200,8 +200,32 @@ std::vector<double> CutPolicy::OwnerRates(const RunFacts& run) const {
   return rates;
 }
 
-bool CutPolicy::Replan(const RunFacts& run, double worth_moving) {
+bool CutPolicy::HasTheSameOwners(std::span<const double> rates) const {
+  if (rates.size() != planned_rates_.size()) return false;
+  for (RegionId region = 0; region < rates.size(); ++region) {
+    const bool is_new = rates[region] > 0 && planned_rates_[region] == 0;
+    const bool is_unfit = rates[region] == 0 && std::ranges::count(terms_.owners, region) > 0;
+    if (is_new || is_unfit) return false;
+  }
+  return true;
+}
+
+// A move sends pieces again, and residuals. When many links change, their reports come one by one,
+// and a plan that followed each would leave the links time for nothing else.
+bool CutPolicy::Rests(std::span<const double> rates, Instant now) const {
+  return moved_at_ && ToSeconds(now - *moved_at_) < version_s_ && HasTheSameOwners(rates);
+}
+
+bool CutPolicy::PaceIsStale(const RunFacts& run, Instant now) const {
   const std::vector<double> rates = OwnerRates(run);
+  const double seconds = SecondsPerByte(terms_.owners, rates, LiveHubs(run), config_.stripes);
+  return LiveHubs(run) > 1 && !Rests(rates, now) &&
+         seconds_per_byte_ < kWorthMovingAnyTime * seconds;
+}
+
+bool CutPolicy::Replan(const RunFacts& run, double worth_moving, Instant now) {
+  const std::vector<double> rates = OwnerRates(run);
+  if (Rests(rates, now)) return false;
   const auto seconds_per_byte = [&](const SlicePlan& plan) {
     return SecondsPerByte(plan, rates, LiveHubs(run), config_.stripes);
   };
@@ -211,7 +235,9 @@ bool CutPolicy::Replan(const RunFacts& run, double worth_moving) {
   if (!owners.empty() && seconds_per_byte(plan) > worth_moving * seconds_per_byte(owners)) {
     return false;
   }
+  moved_at_ = HasTheSameOwners(rates) ? std::optional(now) : std::nullopt;
   owners = std::move(plan);
+  planned_rates_ = rates;
   return true;
 }
 
@@ -221,6 +247,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   const double round_s = step_s * config_.round_steps;
   const double seconds_per_byte =
       hubs > 1 ? SecondsPerByte(terms_.owners, OwnerRates(run), hubs, config_.stripes) : 0;
+  seconds_per_byte_ = seconds_per_byte;
   const double plain_bytes_per_bit = static_cast<double>(run.values) / 8;
   const double bits = ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s);
   const double bytes_per_bit = Typical(run, &HubFacts::bytes_per_bit);
@@ -337,7 +364,7 @@ std::vector<RegionId> CutPolicy::Due(const RunFacts& run, Instant now) {
 
 void CutPolicy::OnCut(const RunFacts& run, Instant now) {
   waiting_since_.reset();
-  Replan(run, kWorthMovingAfterCut);
+  Replan(run, kWorthMovingAfterCut, now);
   SetPace(run, now);
   const Duration period = FromSeconds(period_s_);
   beat_at_ = std::clamp(terms_.seal_at, now - period / 2, now);

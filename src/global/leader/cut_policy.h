@@ -7,6 +7,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -77,7 +78,13 @@ class CutPolicy {
   [[nodiscard]] std::uint64_t NearLag(const Terms::Hub& hub) const;
   void AssignRoles(const RunFacts& run, Instant now);
   // Takes a new plan if it would cut a version's time to `worth_moving` of what it is.
-  bool Replan(const RunFacts& run, double worth_moving);
+  bool Replan(const RunFacts& run, double worth_moving, Instant now);
+  // Whether the owners' links have become much slower since the pace was set.
+  [[nodiscard]] bool PaceIsStale(const RunFacts& run, Instant now) const;
+  // Whether no hub has become fit to own shards since they were dealt, and no owner unfit.
+  [[nodiscard]] bool HasTheSameOwners(std::span<const double> rates) const;
+  // Whether the plan is too new to change for these rates.
+  [[nodiscard]] bool Rests(std::span<const double> rates, Instant now) const;
   void SetPace(const RunFacts& run, Instant now);
   [[nodiscard]] bool Awaits(const RunFacts& run, RegionId region) const;
   [[nodiscard]] Duration Patience(const RunFacts& run, const std::vector<RegionId>& missing) const;
@@ -87,6 +94,9 @@ class CutPolicy {
   SlicePlan former_owners_;
   Terms terms_;
 
+  std::vector<double> planned_rates_;  // Those that the owners were dealt by.
+  std::optional<Instant> moved_at_;    // When that was, if only the rates had changed.
+  double seconds_per_byte_ = 0;        // As the pace was set for.
   UsualPace usual_;
   double version_s_ = 0;
   double slack_ = 1;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "base/median.h"
 #include "global/leader/beat.h"
@@ -70,6 +71,9 @@ void Sketch::Advance(const proto::Agenda& agenda) {
   }
   if (!wanted) return;
   left_behind_ = agenda.left_behind();
+  if (std::exchange(newest_chosen_, agenda.chosen_version()) != newest_chosen_) {
+    chosen_at_ = context_.now();
+  }
   if (!values_) {
     values_ = std::make_shared<Floats>();
     shards_.assign(context_.book.layout()->shards(), {});
@@ -77,6 +81,7 @@ void Sketch::Advance(const proto::Agenda& agenda) {
   if (std::ranges::all_of(shards_, [](const Shard& each) { return each.stage == Stage::kIdle; })) {
     BeginPass(agenda.sketch_bits());
   }
+  if (context_.now() >= remind_at_) RemindSources();
   if (pass_is_asked_) {
     if (context_.now() > std::max(heard_at_, asked_at_) + kAskAgain) Ask(agenda);
   } else if (urgent() || context_.now() >= paid_at_) {
@@ -84,6 +89,22 @@ void Sketch::Advance(const proto::Agenda& agenda) {
     paid_at_ = context_.now();
     Ask(agenda);
   }
+}
+
+// On a thin link a pass takes minutes, and a source that forgot would start again from zeros.
+void Sketch::RemindSources() {
+  remind_at_ = context_.now() + kSketchKeptFor / 4;
+  std::set<RegionId> sources;
+  for (const Shard& shard : shards_) {
+    if (shard.source) sources.insert(*shard.source);
+  }
+  proto::HubMessage reminder;
+  reminder.mutable_want_sketch();
+  for (const RegionId source : sources) Tell(source, reminder);
+}
+
+void Sketch::Tell(RegionId source, const proto::HubMessage& message) const {
+  if (source != context_.self && source < context_.regions()) context_.Send(source, message);
 }
 
 double Sketch::Allowed(const proto::SketchFrame& frame) const {
@@ -147,9 +168,7 @@ void Sketch::Ask(const proto::Agenda& agenda) {
     want.add_shards(index);
     want.add_held(shard.held ? shard.held->name() : 0);
   }
-  for (const auto& [source, request] : requests) {
-    if (source != context_.self && source < context_.regions()) context_.Send(source, request);
-  }
+  for (const auto& [source, request] : requests) Tell(source, request);
 }
 
 void Sketch::OnExact(std::uint64_t version) {
@@ -163,8 +182,11 @@ bool Sketch::urgent() const {
   return left_behind_ || (refining_ && refinements_ <= kMostUrgentRefinements);
 }
 
+// While versions go on, steps gain a hub that is left behind nothing. They would only hold up the
+// frames, and so seem to be needed for ever.
 bool Sketch::needs_the_link() const {
-  return wanted_ && urgent() && context_.now() - heard_at_ < kLongestQuiet;
+  const Instant useful_at = left_behind_ ? std::max(heard_at_, chosen_at_) : heard_at_;
+  return wanted_ && urgent() && context_.now() - useful_at < kLongestQuiet;
 }
 
 }  // namespace headwater

@@ -15,6 +15,9 @@
 
 namespace headwater {
 
+// A source forgets its copy if the peer says nothing for this long.
+inline constexpr Duration kSketchKeptFor = std::chrono::seconds(60);
+
 // It is off by no more than S + 1 times what a version moves the model.
 struct Sketched {
   std::uint64_t version = 0;  // No shard is of an older one.
@@ -51,6 +54,8 @@ class Sketch {
   [[nodiscard]] bool urgent() const;
   void BeginPass(double bits);
   void Ask(const proto::Agenda& agenda);
+  void RemindSources();
+  void Tell(RegionId source, const proto::HubMessage& message) const;
 
   const StripeContext& context_;
   std::vector<Shard> shards_;
@@ -66,6 +71,9 @@ class Sketch {
   Instant paid_at_;  // When the frames so far have taken no more than their share of the link.
   Instant heard_at_;
   Instant asked_at_;
+  Instant remind_at_;
+  std::uint64_t newest_chosen_ = 0;
+  Instant chosen_at_;
 };
 
 }  // namespace headwater

@@ -6,13 +6,12 @@
 
 #include "base/digest.h"
 #include "base/parallel.h"
+#include "global/stripe/sketch.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
 namespace {
 
-// A peer that still wants frames asks far more often.
-constexpr Duration kKeptFor = std::chrono::seconds(60);
 // Values that no version moves count as moving by this share of their size.
 constexpr double kLeastPace = 1e-5;
 // And by this share of what the rest of their shard does.
@@ -122,6 +121,9 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
 }
 
 void SketchSource::OnWant(RegionId from, const proto::WantSketch& want) {
+  if (const auto known = peers_.find(from); known != peers_.end()) {
+    known->second.asked_at = context_.now();
+  }
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   const auto& shards = want.shards();
   if (!layout || shards.empty() || shards.size() != want.held_size() ||
@@ -137,7 +139,7 @@ void SketchSource::OnWant(RegionId from, const proto::WantSketch& want) {
 
 void SketchSource::Advance(std::optional<std::uint64_t> sound) {
   std::erase_if(peers_, [this](const auto& each) {
-    return context_.now() - each.second.asked_at > kKeptFor;
+    return context_.now() - each.second.asked_at > kSketchKeptFor;
   });
   for (auto& [region, peer] : peers_) {
     if (sound && peer.waiting && peer.waiting->least_version() <= *sound) {
