@@ -44,7 +44,7 @@ TEST_P(TwoOutages, AFewSecondsApartGiveNoMomentumToTheWorkOfEither) {
     run.SetStep(region, kStepS);
   }
   double at_s = 8;
-  for (const double healed_s : {GetParam(), 10.0}) {
+  for (const double healed_s : {GetParam(), 20.0}) {
     run.RunUntil(at_s);
     for (RegionId region = 0; region < 5; ++region) run.CutOff(region, kCutS);
     at_s += kCutS + healed_s;

@@ -305,9 +305,8 @@ void Contributor::Seal() {
   sealed_at_ = adopted_->number;
   const VersionNumber parent = agenda_.next_version() - 1;
   // What the codec leaves of an outage's work would be as large as many versions.
-  const bool in_full = open_base_ ? long_work_.Of(long_work_.Open(), parent).ends_outage &&
-                                        !FollowsOutage(*open_base_, context_.ledger.last_outage())
-                                  : agenda_.closing() == proto::Agenda::NOW;
+  const bool in_full =
+      open_base_ ? long_work_.OpenIsAnOutage(parent) : agenda_.closing() == proto::Agenda::NOW;
   // So that a stop takes no further version, its last delta leaves no rest.
   const bool is_last =
       !open_base_ || (intake_ == Intake::kNone && region_.at_rest() && !agenda_.left_behind());

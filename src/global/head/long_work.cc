@@ -74,6 +74,12 @@ Prospect LongWork::Of(const Work& work, VersionNumber parent) const {
                     context_.config.max_staleness);
 }
 
+bool LongWork::OpenIsAnOutage(VersionNumber parent) const {
+  const Work open = Open();
+  return Of(open, parent).ends_outage && !(sealed_ && Of(*sealed_, parent).ends_outage) &&
+         !FollowsOutage(open.base, context_.ledger.last_outage());
+}
+
 // A user's own rule holds for every version. A region that is faster than the run also makes many
 // steps, but in the usual time.
 double LongWork::Length(double steps, double step_s) const {

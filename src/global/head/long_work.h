@@ -35,6 +35,8 @@ class LongWork {
 
   [[nodiscard]] Work Open() const;
   [[nodiscard]] Prospect Of(const Work& work, VersionNumber parent) const;
+  // Whether the open delta ends an outage, and follows no other that is ending or has just ended.
+  [[nodiscard]] bool OpenIsAnOutage(VersionNumber parent) const;
   // Whether the hub is catching up through this version, and the region got further by itself.
   [[nodiscard]] bool Outran(VersionNumber version) const {
     return version < missed_ ||
