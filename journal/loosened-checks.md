@@ -7,7 +7,7 @@ Up to 98bbdac, some checks gave way when they failed, and each then hid a bug. T
 |---|---|
 | The plain Python tests use `lan_bits = 32` and S = 30 | The default `lan_bits` is back, since a leaving site's [last rounding](bugs/last-rounding-is-not-sent.md) is now sent. S = 30 stays, and hides no bug: at a beat of 0.1 s a busy machine makes work old, and its discount is right |
 | One test made its idle site leave, and another polled for the closing version | Both restored |
-| The matrix replay's allowances for a restore and for what the codec holds back | Not restored, and `test_hosts.py` still ignores that replay's notes. A restore or a reboot [still drops](bugs/crash-drops-residuals.md) the codec's errors, and [the rest takes another share](bugs/rest-takes-the-next-share.md) |
+| The matrix replay's allowances for a restore and for what the codec holds back | In part. What is held back may now have only its own share, or that of a later delta of the same process until [that is made up for](bugs/rest-takes-the-next-share.md). `test_hosts.py` requires that replay to judge most deltas, and it judged 1,056 of 1,077. The allowances for a restore and for work that never arrives stay, since a restore or a reboot [still drops](bugs/crash-drops-residuals.md) the codec's errors |
 | P3 allowed 1.6 to 2 times the discount | The lab, the audit and the simulator require the exact discount. The audit and the simulator also work out each share, so the discount must be in it. The lab only bounds a share by 1.6 times its discount |
 | A thin region need never rejoin | In part. With 32 bits the simulator now requires its work in new versions, and that held in 1,500 uneven seeds. At 4 bits it failed in 12 of 2,000: see below. The lab still excuses a thin region whose sites are told of their loss |
 | `--uneven` waits 900 s, not 90 | Not restored. About one seed in 20 needs over 90 s, and one needed 784. Often the [majority needs a thin replica](bugs/majority-needs-a-thin-replica.md) |

@@ -14,14 +14,22 @@ owner, and are discounted if they come over S versions late. The data folder was
 
 **Tests.** `test_what_crashed_hubs_held_back_of_an_applied_delta_arrives_once`, and those of `HandoverTest` that name a crash.
 
-**Cost.** Only below 8 bits: one more pass of the block codec for each delta and slice, and up to 2 bytes a value in the runtime folder. A hub that restarts sends 4 bits a value once.
+**Cost.** Only below 8 bits: one more pass of the block codec for each delta and slice, and up to 2 bytes a value in the runtime folder, or 4 with [arrears](rest-takes-the-next-share.md). A hub that restarts sends 4 bits a value once.
 
 ## Still open
 
 A reboot or a spare's takeover drops the copies, and so does a connection or an heir that fails while one is on its way. A restore goes back to a version's own bytes, which lack
-what later versions carried for it. To keep these would take a copy in another region: 4 bits a value from each hub, beside the 1.2 of the delta itself.
+what later versions carried for it.
 
-We tried instead to leave none of a delta in the residual, which would then be mere noise. These are 16 versions of Gaussian deltas at 1.2 bits, with shares of 0.9 and 0.1.
+**No codec can mend a lost machine.** At b bits a value, any code misses at least 2^(-2b) of a Gaussian delta's squares: 0.19 at 1.2 bits. That part is in nothing that has left the machine. So it takes a second
+copy on another machine, at 4 bits a value beside the 1.2 of the delta itself. A restore would take such copies for every version that can be restored. A copy on the hub's spare, over the network
+inside the region, would cover takeovers. That was not built.
+
+**The data folder was tried for reboots**, with an fsync for each copy and each removal. The test below then passes. But a disk that is rolled back, which P1 allows, hands in what a version has
+already taken in: the model was off by the whole residual, where today it is exact. To tell such a disk, the ledger would have to record each shard's owner and each handover.
+It also writes over three times the bytes of the steps. With 10M values in three regions, the period rose from 0.8 s to 1.4 s, in one run each on a busy machine. It was not kept.
+
+We also tried to leave none of a delta in the residual, which would then be mere noise. These are 16 versions of Gaussian deltas at 1.2 bits, with shares of 0.9 and 0.1.
 
 | The owner's codec | Held back of the small delta | Three versions later | The residuals' energy, over a version's |
 |---|---|---|---|

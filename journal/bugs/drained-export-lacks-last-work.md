@@ -14,4 +14,17 @@ Choosing by the run's own evidence was tried too, on 37 runs in virtual time:
 - **A last phase on new data** is where the prediction gains most: 3.16 against 3.68 after 20 steps of Python. The alignment is then still 0.01, and drift rises by only a fifth to a third.
   The sites' loss shows it, but shows a passing instability in the same way. That wasn't built.
 
+Two more ways were tried, on runs of 1,300 steps at a constant rate, in virtual time, with one seed.
+
+**Adding only the parts of the look-ahead that stand out** in their tensor, by value or by row. It gains a fifth of what the prediction gains on new data, and spoils a job with little noise:
+
+| Job | The mean | The prediction | Values over 2 deviations | Rows above the median |
+|---|---|---|---|---|
+| `transformer` | 1.770 | 1.815 | 1.771 | 1.770 |
+| The same, ending on 20 steps of Python, judged on Python | 3.903 | 2.972 | 3.748 | 3.729 |
+| `curves` | 6.3e-5 | 4.6e-4 | 3.4e-4 | 3.1e-4 |
+
+**Choosing by how well the regions' last 20 steps agree.** Their correlation was 0.42 to 0.63 after a last phase on new data, and 0.11 to 0.30 in most other runs. But it was 0.55 with 12 sites in a region and
+0.90 to 0.95 with a momentum of 0.98, and there the mean was better by 0.06 to 0.10. A run of one region has no such number.
+
 **Test.** `Limits.KnownBugTheExportOfALongRunHoldsItsLastSteps`.

@@ -37,6 +37,9 @@ In virtual time, with a copy of this arithmetic, each region's share was multipl
 
 So being exact gains no loss, and with wild shares it costs a job with little noise some. Sites have by then undone part of the error themselves.
 
+**A check had to change.** The lab's replay let what is held back have the factor, share times gain, of any later delta of its region. But it gets its own share and a later version's gain. `chaos --seed 12` once held a delta
+0.41 times for 0.305, where the region's share then fell and the next two versions' gains were 1.31 and 1.44 times its own. The replay now allows that, and no longer the factor of a later process's delta.
+
 **Tests.** `test_the_rest_of_a_delta_keeps_its_share_when_its_region_gets_a_larger_one`, and `tests/stripe/arrears_test.cc`.
 
 **Cost.** Only below 8 bits: 3 bytes of memory a value, and up to 3 more while shares change, with half of that in the runtime folder. A seal makes two more passes of the block codec, or about seven while shares change.

@@ -11,12 +11,15 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 import pytest
+from headwater_lab.checks.matrices import Replay
+from headwater_lab.checks.weights import snapshot_version
 from headwater_lab.errors import UsageError
 from headwater_lab.hosts.packs import Pack
 from headwater_lab.hosts.placement import place, read_hosts
 from headwater_lab.hosts.wire import HEADER_BYTES, WireMeter
+from headwater_lab.records.folder import RunFolder
 from headwater_lab.records.lines import read_lines
-from headwater_lab.records.record import only
+from headwater_lab.records.record import Record, only
 from headwater_lab.running.network import PORTS_PER_MACHINE
 from headwater_lab.running.ports import reserve_ports
 from headwater_lab.scenarios.scenario_file import load_scenario
@@ -163,9 +166,13 @@ class TestARun:
     def test_every_promise_is_checked_and_holds(self, run, packs):
         result, report = merged(run, packs)
         assert result.returncode == 0, result.stdout + result.stderr
-        # The marks must judge every delta. The replay of matrices can't at a coarse codec.
+        # The marks must judge every delta. The replay of matrices can't judge the newest, which
+        # momentum has hardly paid out, or those beside an update that lost its receipt.
         notes = [note for note in report["unchecked"] if "P2 in the matrices" not in note]
         assert not [note for note in notes if note.startswith(("P2", "P8"))]
+        record = Record.load(RunFolder(packs.parent / "merged"))
+        replay = Replay(record, snapshot_version(record))
+        assert len(replay.unjudged()) < len(replay.deltas) / 2
         assert (report["network"], report["hosts"]["count"]) == ("hosts", HOSTS)
         assert all(0 < link["peak_budget_share"] <= 1 for link in report["wan"].values())
         actions = read_lines(packs.parent / "merged/record/lab.jsonl")

@@ -100,9 +100,9 @@ class Replay:
         if delta in self._in_doubt or not matrix.any():
             return ""
         first = self._record.carried[delta][0]
-        most = self._weights.most(first)
+        most = self._weights.most_if_late(delta)
         rounding = EXACT if is_lossless(self._record) else LOSSY
-        # What a codec holds back gets a later delta's factor, or none if the run ends first.
+        # What a codec holds back gets another factor, or none if the run ends first.
         late = max(map(_held_back, self._codecs[first.steps[0]["version"] if first.steps else 0]))
         low = factor * (1 - late) * (1 - rounding)
         high = (factor + late * max(0, most - factor)) * (1 + rounding)

@@ -58,11 +58,14 @@ class Weights:
         gain = gains(record, version)
         self.of_delta: dict[str, float] = {}  # Those that the version holds, in the ledger's order.
         self._times: dict[int, list[float]] = defaultdict(list)
+        self._gain, self._record = gain, record
+        self._of_process: dict[tuple[int, int], list[tuple[int, float]]] = defaultdict(list)
         factors = defaultdict(list)
         for delta, judgement in reversed(record.judgements.items()):
             if judgement.applied and (made_in := judgement.entry["version"]) in gain:
                 self.of_delta[delta] = judgement.line["share"] * gain[made_in]
-                region = delta_parts(delta)[0]
+                region, incarnation, sequence = delta_parts(delta)
+                self._of_process[region, incarnation].append((sequence, self.of_delta[delta]))
                 self._times[region].append(record.acknowledged[made_in])
                 factors[region].append(self.of_delta[delta])
         self._largest_from = {
@@ -76,6 +79,18 @@ class Weights:
         began = update.steps[0]["began"] if update.steps else math.inf
         first = bisect.bisect(self._times[region], began)
         return self._largest_from[region][first] if first < len(self._times[region]) else 0
+
+    def most_if_late(self, delta: str) -> float:
+        """The largest factor on a part of a delta that a codec held back. It gets its own share and
+        a later version's gain. Until its region has made up for that, it has the share of a later
+        delta of the same process."""
+        region, incarnation, sequence = delta_parts(delta)
+        factors = [factor for at, factor in self._of_process[region, incarnation] if at >= sequence]
+        if delta in self.of_delta:
+            judgement = self._record.judgements[delta]
+            later = (gain for at, gain in self._gain.items() if at >= judgement.entry["version"])
+            factors.append(judgement.line["share"] * max(later))
+        return max(factors, default=0)
 
     def bounds(self, update: Update) -> tuple[float, float]:
         if not update.receipts:
