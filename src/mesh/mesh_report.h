@@ -34,6 +34,7 @@ struct MeshReport {
   std::vector<RegionId> unreachable;  // The peers with no direct path.
   std::vector<RegionId> relayed;      // Those of them that other hubs reach.
   std::vector<RegionId> far;          // Those of these that take more than one relay.
+  std::vector<RegionId> lingering;    // The removed peers that are still in reach.
   bool isolated = false;  // There are other regions, and it reaches none, or none reaches it.
   bool twin = false;      // Most peers reach another process at this machine's listed address.
   // The rank of the machine that it stands aside for, or zero. It isn't isolated then.

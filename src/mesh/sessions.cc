@@ -202,6 +202,10 @@ void Sessions::Report() {
     if (direct ? peers_[peer].votes : std::ranges::count(report.relayed, peer) > 0) {
       report.voters.push_back(peer);
     }
+    if (peers_[peer].leaves_at && peer != self_ && !greeter_.dismissed(peer) &&
+        (direct || std::ranges::count(report.relayed, peer) > 0)) {
+      report.lingering.push_back(peer);
+    }
   }
   std::erase_if(report.unreachable,
                 [this](RegionId peer) { return peers_[peer].leaves_at.has_value(); });

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "monitor/health_notes.h"
 #include "monitor/summary.h"
@@ -40,6 +41,14 @@ std::string FirstReason(const Picture& picture, const Test& test) {
     }
   }
   return "";
+}
+
+std::set<std::uint32_t> Lingering(const Picture& picture) {
+  std::set<std::uint32_t> ids;
+  for (const Region& region : picture.regions()) {
+    ids.insert(region.hub().lingering().begin(), region.hub().lingering().end());
+  }
+  return ids;
 }
 
 // A deposed leader may still think that it leads, so the one with the longest ledger counts.
@@ -140,7 +149,7 @@ void ExplainState(const Picture& picture, Diagnosis& found) {
   const auto takes_updates = [](const Region& region) {
     return region.hub().recovered() && !region.hub().drained();
   };
-  if (own.drained() && NamesWhere(picture, takes_updates).empty()) {
+  if (own.drained() && NamesWhere(picture, takes_updates).empty() && Lingering(picture).empty()) {
     return Conclude(found, "drained",
                     "`headwater drain` has told the hubs to take no more updates.",
                     "Stop the hubs, or go on with `headwater resume`.");
@@ -247,6 +256,11 @@ Diagnosis Diagnose(const Picture& picture) {
   found.notes = HealthNotes(picture);
   if (found.leader && found.voting < found.replicas && found.voting == found.replicas / 2 + 1) {
     found.notes.push_back({"", "the loss of one more replica would stop the run"});
+  }
+  for (const std::uint32_t id : Lingering(picture)) {
+    found.notes.push_back({NameOf(picture, id),
+                           "it is removed, but still takes part, for up to two minutes; install "
+                           "the cluster file there, or stop its hub"});
   }
   for (const Region& region : picture.regions()) {
     for (std::string& text : NotesOn(picture, region, found)) {

@@ -47,6 +47,7 @@ void AddLink(const HubStatus& status, const Rates& rates, const ClusterConfig& c
   hub.set_control_bytes_in(status.mesh.control_bytes_in);
   hub.mutable_no_direct_path()->Assign(status.mesh.unreachable.begin(),
                                        status.mesh.unreachable.end());
+  hub.mutable_lingering()->Assign(status.mesh.lingering.begin(), status.mesh.lingering.end());
   for (const RefusedPeer& refused :
        std::span(status.mesh.refused)
            .first(std::min(status.mesh.refused.size(), kMostRefusedPeers))) {

@@ -88,6 +88,22 @@ def test_a_region_joins_as_hubs_learn_of_it_and_leaves_with_its_last_work_applie
     assert run.status("north")["waiting_for"] == ""
 
 
+def test_a_removed_region_that_lacks_the_file_is_named_and_the_run_is_not_called_drained(run):
+    run.add_south()
+    run.give(*REGIONS)
+    eventually(lambda: len(run.verdicts(SOUTH)) > 2)
+    output("remove-region", run.folder, "--region=south")
+    run.give(*REGIONS)
+    call("drain", run.folder, "--wait-s=1")
+    eventually(lambda: "this folder's" not in output("status", run.folder))
+    eventually(lambda: all(run.status(region)["drained"] for region in REGIONS))
+    assert "south: it is removed, but still takes part" in output("status", run.folder)
+    assert run.status("north")["cluster"]["state"] != "drained"
+    run.give("south")
+    eventually(lambda: run.status("north")["cluster"]["state"] == "drained")
+    assert "still takes part" not in output("status", run.folder)
+
+
 def test_a_dead_region_is_removed_and_disks_take_the_longer_list(run):
     assert "regions are 0 to 2" in refusal("ledger", run.folder, "--delta", f"{SOUTH}/1/1")
     run.add_south()
