@@ -11,6 +11,13 @@ So we timed the main job against commit 7ea7546, which has none of them. The two
 | 7ea7546, on another machine | 121.7, 111.6, 111.6 | 0.924, 0.962, 0.974 |
 | e22e705, also with the second frame, the copies and the rule for outages | 114.6, 110.8, 112.0 | 0.954, 0.967, 0.975 |
 | 7ea7546, on a third machine | 108.2, 108.2, 109.0 | 0.981, 0.979, 0.982 |
-| ee0b834, with all of them | 113.0, 108.6, 114.8 | 0.960, 0.978, 0.967 |
+| ee0b834, also with the rest of that first batch | 113.0, 108.6, 114.8 | 0.960, 0.978, 0.967 |
 
 The host kept the run of 121.7 s waiting for its cores. The first two comparisons show no difference. In the last, the fixes cost 4% by the median, for a cause that wasn't traced. No run with faults was timed.
+
+A second batch was timed in the same way against b40d10c, which has the code of ee0b834.
+
+| Commit | Seconds to the target | Busy | A hub's memory |
+|---|---|---|---|
+| b40d10c | 109.1, 110.6, 111.4 | 0.974, 0.971, 0.976 | 608 to 619 MB |
+| 81e08f3, in which [a delta's rest keeps its share](bugs/rest-takes-the-next-share.md) | 112.0, 110.4, 111.9 | 0.970, 0.973, 0.972 | 649 to 653 MB |

@@ -15,6 +15,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A change that all regions made was taken for a bad region](change-by-all-is-limited.md)
 - [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
+- [A checkpoint starved a thin hub's sketch for good](checkpoint-starves-sketch.md)
 - [A closing version applied a residual of any age as fresh](closing-applies-ancient-work.md)
 - [A run that went on applied its closing version again](closing-delta-counts-twice.md)
 - [A command acted on another hub than the one that it named](command-reaches-wrong-hub.md)
@@ -22,12 +23,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
+- [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
 - [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
 - [A list of revocations with CRLF line ends was ignored](crlf-revoked-list-ignored.md)
+- [A cut-off hub that had rebooted admitted no newly started site](cut-off-reboot-admits-no-site.md)
 - [A cut-off hub that restarted could serve nothing until the cut ended](cut-off-restart-serves-nothing.md)
 - [A site with weight decay was refused if its frozen tensors weren't the first site's](decay-counts-frozen-tensors.md)
 - [Reported weight decay acted 4 to 5 times](decay-is-amplified.md)
+- [Buffers had values that nobody wrote, after a large change](differences-round-buffers.md)
 - [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
 - [`drain` succeeded with receipted work unjudged](drain-leaves-receipts-pending.md)
 - [The export of a long run holds little of its last steps (open)](drained-export-lacks-last-work.md)
@@ -37,10 +41,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A data folder that was emptied under a running hub was never refilled](emptied-disk-never-refills.md)
 - [An empty disk cleared an old one of doubt](empty-disk-vouches-for-old.md)
 - [A program that trained in a daemon thread crashed at its end](exit-beside-daemon-thread.md)
-- [A program crashed at its exit while another thread's `Join` dialed (partly open)](exit-crashes-while-join-waits.md)
-- [`sys.exit` in the middle of a step hands that half in (partly open)](exit-hands-in-half-a-step.md)
+- [A program crashed at its exit while another thread's `Join` dialed](exit-crashes-while-join-waits.md)
+- [`sys.exit` in the middle of a step handed that half in](exit-hands-in-half-a-step.md)
 - [`export --version` failed for a version that a command had just named](export-asks-a-hub-that-is-behind.md)
 - [An export used another region's hub, outside the WAN budget (partly open)](export-crosses-the-wan-unbudgeted.md)
+- [An export deleted another program's shards](export-deletes-other-shards.md)
 - [`export --parts` destroyed the earlier model, and saved no memory on frozen ones](export-in-parts.md)
 - [An export into another run's folder kept that run's configuration](export-keeps-other-configuration.md)
 - [Exports silently lacked frozen tensors](export-lacks-frozen-tensors.md)
@@ -54,14 +59,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
 - [The last work was dropped if one rank took a minute to save](first-rank-ends-late.md)
 - [A region's first site capped all other regions for a version](first-step-caps-other-regions.md)
-- [A float64 buffer of several writers leaves the values that they gave it](float64-buffer-leaves-its-values.md)
+- [A float64 buffer of several writers left the values that they gave it (partly open)](float64-buffer-leaves-its-values.md)
 - [`ledger` and `members` answered from a cut-off hub without a word](follow-sticks-to-cut-off-hub.md)
 - [A forked child never left the `with` block](forked-child-hangs.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
+- [FTRL undid every merge, and wasn't refused](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (partly open)](guessed-loads.md)
-- [An optimizer that only measures from its first weights was refused (partly open)](harmless-copies-are-refused.md)
+- [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
 - [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
@@ -70,7 +76,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that had begun to serve stopped again](hub-stops-serving.md)
 - [A hub with a good link stayed a few versions behind for good](hub-trails-for-ever.md)
 - [Fresh work was refused as stale after steps with no tokens](idle-steps-age-fresh-work.md)
-- [A buffer of type `kInt64` didn't come back exactly past 24 bits (partly open)](int64-count-is-rounded.md)
+- [A buffer of type `kInt64` didn't come back exactly past 24 bits](int64-count-is-rounded.md)
+- [A site's integer buffers and the run's could differ for good](integers-part-from-the-run.md)
 - [`is_handed_in` was false for applied work](is-handed-in-is-false.md)
 - [Joining again in a new wrapper was refused](join-again-in-new-wrapper.md)
 - [`Join` dialed for ever if a name wasn't UTF-8](join-hangs-on-bad-name.md)
@@ -79,10 +86,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
 - [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
-- [A frozen tensor that the first late fingerprints lack is never compared](late-frozen-tensor-is-never-compared.md)
+- [Thousands of late fingerprints stopped versions on thin links](late-fingerprints-stall-versions.md)
+- [A frozen tensor that the first late fingerprints lacked was never compared](late-frozen-tensor-is-never-compared.md)
 - [An export held another model's frozen tensors](late-init-from.md)
 - [Applied deltas of a small or late region were missing from the model](late-region-work-is-off.md)
-- [No versions came while the only working region was three hops from the leader (partly open)](leader-too-far-from-work.md)
+- [No versions came while the only working region was three hops from the leader](leader-too-far-from-work.md)
+- [`leave` succeeded though the last step had been dropped with a load](leave-confirms-a-step-dropped-with-a-load.md)
 - [`leave` confirmed steps that it had thrown away](leave-confirms-dropped-work.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
@@ -95,13 +104,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)
 - [Versions stop when the majority comes to need a replica that was left behind](majority-needs-a-thin-replica.md)
 - [A site with 33,000 tensors never got an update through](many-tensors-with-decay.md)
-- [A mask that follows every step leaves small values in the export (open)](mask-is-not-exact-in-exports.md)
+- [A mask that follows every step left small values in the export (partly open)](mask-is-not-exact-in-exports.md)
 - [A flipped bit in a hub's memory gave one version two digests](memory-error-is-served.md)
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
+- [A merge overwrote what the library didn't have of a buffer](merge-overwrites-own-buffers.md)
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
 - [SGD with momentum diverges at rates that one site bears (open)](momentum-rings-at-high-rates.md)
 - [A run from a narrow export refused a site that had loaded it](narrow-export-refuses-its-own-weights.md)
-- [A site that joins just after a run's first work learns the unit late (open)](new-site-learns-unit-late.md)
+- [A change of addresses made every head give way to an empty spare](new-address-fences-every-head.md)
+- [A site that joined just after a run's first work learned the unit late](new-site-learns-unit-late.md)
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
@@ -111,14 +122,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
 - [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
+- [With one optimizer for each task, several iterations count as one step (open)](optimizers-in-turn-count-as-one.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
+- [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
 - [Replacing disks one at a time lost pinned versions](pin-lost-as-disks-are-replaced.md)
+- [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)
@@ -134,15 +148,18 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A recent restore couldn't be pinned once its source was released](recent-restore-cannot-be-pinned.md)
 - [After the documented recovery, exports lacked the frozen tensors](recovered-run-lacks-frozen.md)
 - [A refused site's model kept a new start from beginning](refused-site-blocks-new-start.md)
-- [The books lost refused tokens in a hub's crash](refused-tokens-vanish.md)
+- [The books lost refused tokens in a hub's crash (partly open)](refused-tokens-vanish.md)
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
+- [A removed region made versions while `status` said "drained"](removed-region-trains-unseen.md)
 - [A table that one stage renamed was counted twice](renamed-constant-counts-twice.md)
 - [Renewing a striped hub's credential restarted it](renewal-restarts-hub.md)
 - [Fetching kept versions put a thin hub behind again and again](repairs-put-a-thin-hub-behind.md)
 - [Repeating a `restore` let go of the version that undid it](repeated-restore-loses-undo.md)
+- [A buffer that the loop replaced was sent stale, or crashed the step](replaced-buffer-is-not-followed.md)
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
+- [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
-- [What a delta leaves takes the share of the next (open)](rest-takes-the-next-share.md)
+- [What a delta left took the share of the next](rest-takes-the-next-share.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
 - [A start of the head left its workers' stamp too far behind](restart-outruns-witness.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
@@ -152,17 +169,22 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [No hub served again after a restore and a restripe](restripe-after-restore.md)
 - [`restripe` silently left a pinned version out](restripe-drops-pin.md)
 - [Revoked credentials worked again after `restripe`](restripe-forgets-revocations.md)
+- [`serve` refused what `restripe` had made of a spare's disk](restriped-spare-looks-old.md)
 - [A resumed site followed the wrong place in its schedule](resume-forgets-lead.md)
 - [`resume()` sent a data loader to the wrong batch](resume-gives-wrong-position.md)
 - [A resumed fast Trainer made no step](resumed-fast-trainer-quits.md)
 - [One region's return passed for an outage of the whole run](return-passes-for-outage.md)
 - [A worker that came back late dropped work that had receipts](returning-worker-drops-receipts.md)
+- [Open: a worker that wins its stripe back drops the rounds that the spare made](returning-worker-drops-rounds.md)
+- [A `revoke` beside another erased its line, and both said "in force"](revoke-erases-anothers-line.md)
 - [`revoke` missed a credential that was issued on a fast clock](revoke-misses-fast-clock.md)
 - [`revoke --older` brought a void credential back](revoke-older-revives.md)
+- [Two machines of a region took the other regions' sessions from each other](rivals-take-each-others-sessions.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
 - [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
+- [The work of a second outage was applied with momentum](second-outage-gets-momentum.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
 - [A loss that was a DTensor ended the step](sharded-loss.md)
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
@@ -171,7 +193,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Sites accepted a revoked hub (partly open)](sites-accept-a-revoked-hub.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
 - [With sparse updates, a sketch kept a hub on an equal link from catching up](sketch-starves-catch-up.md)
-- [A step that `GradScaler` skipped was counted (partly open)](skipped-step-is-counted.md)
+- [A step that `GradScaler` skipped was counted](skipped-step-is-counted.md)
 - [With slow disks no leader was elected](slow-disk-elects-no-leader.md)
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
@@ -186,12 +208,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A sparse momentum stayed NaN after a refusal](sparse-momentum-stays-nan.md)
 - [An outage ended in a loss spike](spike-after-outage.md)
 - [A spike named a ruined version as the last good one](spike-names-bad-version.md)
+- [A split inside a striped hub stopped a bare majority](split-hub-stops-versions.md)
 - [Hubs that don't vote and can't reach each other stopped all versions](spokes-stop-versions.md)
 - [A run that a pipeline began lost the names of tied tensors](stages-lose-tied-names.md)
 - [A hub that started on a full disk exited](start-on-full-disk-exits.md)
 - [Starting a run over forgot its revocations](starting-over-forgets-revocations.md)
 - [A site in a checkpoint hid a load into a new run](stateful-site-wipes-first-load.md)
 - [`status` blamed the link for an expired credential](status-blames-link-for-credential.md)
+- [`status` called a run "advancing" while no replica could vote](status-ignores-the-votes.md)
 - [`status` showed a change as in force that wasn't](status-misses-a-machines-file.md)
 - [The run counted more steps than its sites made](steps-are-overcounted.md)
 - [A hub that stopped cleanly dropped what its codecs held back](stop-drops-residuals.md)
@@ -199,8 +223,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A run that stopped left a hub's closing delta unjudged](stop-leaves-a-closing-delta.md)
 - [A clean stop lost receipted work when versions were slow](stop-outlasted-by-slow-versions.md)
 - [A stop over very thin links ran out of time, and lost unjudged work](stop-over-thin-links.md)
+- [A stray file among the credentials stopped commands](stray-credential-files.md)
+- [`verify --export` saved nothing from stripes that shared only an old version](stripes-share-an-old-version.md)
 - [Stopping a hub's stripes one by one waited 60 s for each](stripes-stop-one-by-one.md)
 - [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
+- [Three takeovers left a pinned version on no hub](takeovers-strand-a-pin.md)
 - [A tensor's name could write a line into a hub's log](tensor-name-forges-log-line.md)
 - [A test of poisoned updates crashed now and then](test-reads-an-empty-list.md)
 - [Very thin budgets were overspent](thin-budgets-are-overspent.md)
@@ -210,6 +237,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A thin hub that started without a running site never admitted one](thin-hub-never-admits-a-site.md)
 - [After a thin hub's restart, none of its region's work counted](thin-hub-restart-ends-its-work.md)
 - [A thin region that led lost all its work, and versions got no digests](thin-leader-gets-no-sketch.md)
+- [A replica that rebooted on a thin link lost all its region's work](thin-replica-reboots.md)
 - [One array under two names trained a far worse model](tied-arrays-diverge.md)
 - [A counter of tokens had a slow site's every update refused](token-counter-stops-site.md)
 - [Work older than the bound was applied](too-old-work-is-applied.md)
@@ -217,19 +245,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A Trainer that had begun alone died at its first checkpoint](trainer-from-own-checkpoint.md)
 - [A Trainer died in a race at the run's start](trainer-meets-unit-mid-step.md)
 - [Two exports to one folder both succeeded, and left no model](two-exports-empty-a-folder.md)
+- [A spare that couldn't hear its head ended the work of a region that doesn't vote](two-heads-starve-a-non-voter.md)
 - [Two replicas with spares could choose two histories](two-replicas-fork.md)
 - [A search for the rate, or a write to a few rows, can pass as work (partly open)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
 - [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
+- [A tensor that was untied after `join` was trained but never sent](untied-tensor-is-never-sent.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
 - [An upgraded run's export said that it lacked tensors which no file needs (partly open)](upgraded-export-warns-of-buffers.md)
 - [A run from the first release never compared frozen weights](upgraded-run-admits-other-frozen.md)
 - [`verify --export` saved an earlier run's model](verify-mixes-runs.md)
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
-- [`verify` passes a disk from which a whole file was deleted (open)](verify-passes-deleted-file.md)
+- [`verify` passed a disk from which a whole file was deleted](verify-passes-deleted-file.md)
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
@@ -237,5 +267,5 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
-- [A restart in a run's first rounds may be told that the run is new (open)](young-run-looks-new.md)
+- [A restart in a run's first rounds could be told that the run was new](young-run-looks-new.md)
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)
