@@ -33,6 +33,7 @@ void Acceptor::Load(const JournalContents& contents) {
   if (former_size > ledger_.size()) {
     record_.set_doubtful_index(std::max(record_.doubtful_index(), former_size));
   }
+  if (record_.recovered()) record_.clear_outlived();
   if (contents.trust != DiskTrust::kCurrent) record_.set_recovered(false);
   record_.mutable_crash_vector()->Resize(static_cast<int>(quorum_.size()), 0);
 }
@@ -142,6 +143,7 @@ void Acceptor::SaveTenure(std::uint64_t tenure) {
   RaiseTenure(voter_id(), tenure);
   record_.set_tenure(tenure);
   record_.set_blank(false);
+  record_.clear_outlived();
   Write(/*whole=*/true);
 }
 

@@ -77,7 +77,12 @@ void Recovery::NoticeOwnPast(bool has_served) {
     if (!rival) acceptor_.Edit().set_blank(true);
     Begin(Stage::kLearning);
   }
-  if (stage_ == Stage::kLearning) return TakeEpoch(newest);
+  // The epoch that it takes now hides this from the next process.
+  if (!rival && !intact_) acceptor_.Edit().set_outlived(true);
+  if (stage_ == Stage::kLearning) {
+    TakeEpoch(newest);
+    return acceptor_.Save();
+  }
   // A spare may have voted in this one's place, which makes its disk an old copy.
   intact_ = false;
   if (rival && (has_served || announced_)) return Yield();
@@ -143,7 +148,7 @@ void Recovery::Advance(Instant now) {
     TakeEpoch(kFirstEpoch);
     Finish();
   }
-  if (stage_ == Stage::kLearning && MayBeHead() && Shortfall(reports()) == 0) {
+  if (stage_ == Stage::kLearning && MayBeHead() && MayAnnounce()) {
     Announce();
     InspectOwnDisk();
   }
@@ -156,6 +161,14 @@ void Recovery::Advance(Instant now) {
   Message request;
   request.mutable_recover()->set_round(round_);
   acceptor_.SendToReplicas(request);
+}
+
+// An announcement ends the vote of another machine, which may yet return with a current disk. So it
+// waits for the long part of a takeover, the fetch.
+bool Recovery::MayAnnounce() const {
+  if (!machine_ || MachineOfEpoch(acceptor_.newest_epoch(acceptor_.voter_id())) == *machine_)
+    return Shortfall(reports()) == 0;
+  return Shortfall(acceptor_.Usable(reports())) == 0 && acceptor_.Holds(nullptr);
 }
 
 void Recovery::TryToAdopt() {
@@ -181,6 +194,7 @@ void Recovery::ClaimTenure() {
 
 void Recovery::Finish() {
   acceptor_.Edit().set_blank(false);
+  acceptor_.Edit().clear_outlived();
   acceptor_.Edit().set_recovered(true);
   acceptor_.Save();
   intact_ = true;
@@ -195,7 +209,8 @@ const char* Recovery::AgainstVouching() const {
                                      DiskOf(acceptor_.voter_id()) == Message::Testimony::BLANK)) {
     return "its disk is empty, damaged or replaced";
   }
-  if (outlived_) return "another replica has heard from it since this disk was last written";
+  if (outlived_ || acceptor_.record().outlived())
+    return "another replica has heard from it since this disk was last written";
   // A spare may be claiming the replica, and only a quorum can settle that.
   if (machine_ && announced_) {
     return "it has begun to recover from the other replicas. If `headwater status` says that it "
@@ -206,6 +221,9 @@ const char* Recovery::AgainstVouching() const {
 
 void Recovery::Vouch() {
   HW_CHECK(AgainstVouching() == nullptr);
+  // A spare that had only announced itself could still finish, and both would vote.
+  const std::uint64_t newest = acceptor_.newest_epoch(acceptor_.voter_id());
+  if (machine_ && MachineOfEpoch(newest) != *machine_) TakeEpoch(EpochAfter(newest, machine_));
   Finish();
 }
 

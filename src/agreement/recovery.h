@@ -63,6 +63,7 @@ class Recovery {
   // Leaves out the superseded.
   [[nodiscard]] std::vector<Report> reports() const;
   [[nodiscard]] bool MayBeHead() const;
+  [[nodiscard]] bool MayAnnounce() const;
   [[nodiscard]] DiskCount Count(std::span<const Report> reports) const;
   [[nodiscard]] std::uint32_t Shortfall(const DiskCount& count) const;
   [[nodiscard]] std::uint32_t Shortfall(std::span<const Report> reports) const {

@@ -83,6 +83,9 @@ TEST(Recovery, NoWordIsTakenForADiskThatIsKnownToBeEmptyOrOld) {
   cluster.Run(2);
   EXPECT_THAT(cluster[1].Vouch(cluster.now()).error().message,
               HasSubstr("has heard from it since"));
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  cluster.Run(2);
+  EXPECT_FALSE(cluster[1].Vouch(cluster.now()).ok());
   cluster.Start(1, DiskTrust::kNone);
   EXPECT_THAT(cluster[1].Vouch(cluster.now()).error().message, HasSubstr("empty"));
   EXPECT_FALSE(cluster[1].voting());
@@ -135,6 +138,62 @@ TEST(Recovery, AReplacedHeadIsAnOldCopyWhateverItsCounterSays) {
   cluster.Run(5);
   EXPECT_TRUE(cluster[1].voting());
   EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+}
+
+TEST(Recovery, AHeadThatReturnsWhileItsSpareStillFetchesVotesAtOnce) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  const JournalContents own = cluster.hub(1).disk;
+  cluster.hub(1).holds_base = false;
+  cluster.Start(1, DiskTrust::kNone, 1);
+  cluster.Run(3);
+  EXPECT_THAT(cluster[1].waiting_for(), HasSubstr("fetching"));
+
+  cluster.Stop(2);
+  cluster.hub(1).disk = own;
+  cluster.hub(1).holds_base = true;
+  cluster.Start(1, DiskTrust::kCurrent, 0);
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].voting());
+}
+
+// Returns the disk of hub 1's own head.
+JournalContents LetASpareOnlyAnnounceItself(ScriptedCluster& cluster) {
+  cluster.Boot();
+  JournalContents own = cluster.hub(1).disk;
+  cluster.loses = [](RegionId from, RegionId /*to*/, const ScriptedCluster::Message& message) {
+    return from == 2 && message.crash_vector(1) > 1;
+  };
+  cluster.Start(1, DiskTrust::kNone, 1);
+  cluster.Run(3);
+  return own;
+}
+
+TEST(Recovery, KnownBugAHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesInABareMajority) {
+  ScriptedCluster cluster(3, 3);
+  cluster.hub(1).disk = LetASpareOnlyAnnounceItself(cluster);
+  cluster.Stop(2);
+  cluster.Start(1, DiskTrust::kCurrent, 0);
+  cluster.Run(60);
+  EXPECT_TRUE(cluster[1].voting());
+}
+
+TEST(Recovery, ASpareThatHadOnlyAnnouncedItselfNeverVotesBesideAHeadThatWasVouchedFor) {
+  ScriptedCluster cluster(3, 3);
+  const JournalContents own = LetASpareOnlyAnnounceItself(cluster);
+  std::unique_ptr<Agreement> spare = std::move(cluster.hub(1).agreement);
+
+  cluster.hub(1).disk = own;
+  for (int start = 0; start < 2; ++start) {
+    cluster.Start(1, DiskTrust::kMaybeOld, 0);
+    cluster.Run(2);
+  }
+  ASSERT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+  cluster.Run(2);
+  cluster.loses = nullptr;
+  cluster.hub(1).agreement = std::move(spare);
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].displaced());
 }
 
 TEST(Recovery, AHeadThatWakesToFindASpareInItsPlaceYields) {
