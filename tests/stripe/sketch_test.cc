@@ -104,6 +104,9 @@ TEST_F(SketchTest, KeepsTheLinkWhileVersionsGoOnThoughItsFramesAreSlow) {
   wait(1);
   EXPECT_TRUE(sketch_.needs_the_link());
   wait(0);
+  EXPECT_TRUE(sketch_.needs_the_link()) << "between the versions of a slow beat";
+  wait(0);
+  wait(0);
   EXPECT_FALSE(sketch_.needs_the_link());
 }
 

@@ -64,6 +64,12 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
 }
 
 void Sketch::Advance(const proto::Agenda& agenda) {
+  if (agenda.chosen_version() != newest_chosen_) {
+    const Duration period = newest_chosen_ > 0 ? context_.now() - chosen_at_ : Duration();
+    newest_chosen_ = agenda.chosen_version();
+    chosen_at_ = context_.now();
+    overdue_at_ = chosen_at_ + 2 * period;
+  }
   const bool wanted = agenda.sketch_bits() > 0 && !agenda.owners().empty();
   if (!std::exchange(wanted_, wanted)) {
     heard_at_ = context_.now();
@@ -71,9 +77,6 @@ void Sketch::Advance(const proto::Agenda& agenda) {
   }
   if (!wanted) return;
   left_behind_ = agenda.left_behind();
-  if (std::exchange(newest_chosen_, agenda.chosen_version()) != newest_chosen_) {
-    chosen_at_ = context_.now();
-  }
   if (!values_) {
     values_ = std::make_shared<Floats>();
     shards_.assign(context_.book.layout()->shards(), {});
@@ -185,7 +188,7 @@ bool Sketch::urgent() const {
 // While versions go on, steps gain a hub that is left behind nothing. They would only hold up the
 // frames, and so seem to be needed for ever.
 bool Sketch::needs_the_link() const {
-  const Instant useful_at = left_behind_ ? std::max(heard_at_, chosen_at_) : heard_at_;
+  const Instant useful_at = left_behind_ ? std::max(heard_at_, overdue_at_) : heard_at_;
   return wanted_ && urgent() && context_.now() - useful_at < kLongestQuiet;
 }
 
