@@ -14,6 +14,6 @@ the run's type, as it takes the run's order of tensors. The ledger has the new t
 **Tests.** `test_an_averaged_count_that_begins_small_stays_exact`, `Joining.RanksTakeTheNarrowCountOfARunFromAnEarlierRelease` and `test_a_run_with_a_wide_count_opens_whole`.
 
 **What can't change.** A run's layout is fixed, so one that an earlier release began keeps 24 bits. A run started from its export is exact. An error at 2^24 was rejected: no site could
-go on in that run, since `local` changes the layout too.
+go on in that run, since `local` changes the layout too. `Weights.KnownBugSoIsTheNarrowCountOfARunFromAnEarlierRelease` shows it.
 
 **Cost.** A `Reader` gets three floats for each such value. A site dials twice to join an earlier run that has one.

@@ -17,4 +17,4 @@ With real hubs, that chain of six made 34 versions in every 10 s. With 500K valu
 **Cost.** Each further relay takes 3 s to be found, and carries the traffic within its own budget.
 
 **Tests.** `TrafficTest.AChainOfHubsCarriesTrafficFromEndToEnd`, `NoRouteOutlastsTheHubAtTheEndOfAChain`, `OutboxTest.PassesOnWhatWasRelayedOnlyToANeighbourThatIsNearer`, and `Pace.ALeader*GivesWay*`.
-The simulator has no relays, so its test of the open case is gone.
+The simulator has no relays, so its test of the open case became `test_work_at_both_ends_of_a_chain_of_hubs_is_applied_whichever_leads`, with real hubs.

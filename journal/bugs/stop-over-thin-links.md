@@ -15,7 +15,8 @@ after five tries at one version, and after an hour.
 
 **Tests.** `test_a_stop_waits_for_as_long_as_its_data_moves`, `StopLimit.*` and `Stops.AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged`.
 
-The simulator allows a stop 60 s, unless its links need longer for the bytes of four versions (`tests/sim/link_need.h`). So `--uneven` still fails a seed now and then whose stop takes more versions.
+The simulator still allows a stop 60 s, so `--uneven` fails a seed now and then whose stop takes longer. `test_a_simulated_stop_on_uneven_links_ends_within_a_minute` has four, and is expected to fail.
+They took 61 to 146 s, where the bytes of four versions need 13 to 46 s. Why they take so much longer wasn't traced.
 
 **Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
 doesn't wait for another whose own link is far thinner.

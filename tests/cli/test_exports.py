@@ -84,11 +84,14 @@ def test_an_export_leaves_a_folder_alone_while_another_writes_there(tmp_path):
         output("export", hubs.folder, out, SHARDED)
         under_way = out / "model-v1-00001-of-00002.safetensors"
         shutil.copy(out / shards_of(out)["a"], under_way)
+        unfinished = out / f"model-v1-{'0' * 16}-00001-of-00002.safetensors"
+        unfinished.touch()
         other = os.open(out, os.O_RDONLY)
         fcntl.flock(other, fcntl.LOCK_EX)
         for words in ([out, SHARDED], [out], [out / "model.safetensors"]):
             assert "another export is writing" in refusal("export", hubs.folder, *words)
         assert under_way.exists()
+        assert unfinished.exists()
         assert values_in(out) == {"a": 1, "b": 1}
         output("export", hubs.folder, out / "beside.safetensors")
         os.close(other)

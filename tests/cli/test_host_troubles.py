@@ -10,12 +10,14 @@ import signal
 import socket
 import subprocess
 import threading
+import tomllib
 
 import pytest
 from command import BIN, REGIONS, eventually, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs, SufferingHub
 from test_credentials import greet_as
+from test_stripes import patient
 
 
 @pytest.fixture
@@ -173,10 +175,10 @@ def move_hub_addresses(cluster, regions):
 
 
 def test_versions_go_on_while_new_addresses_wait_for_their_restart(tmp_path):
-    with SufferingHub(tmp_path, 1, 1) as cluster:
+    with patient(SufferingHub(tmp_path, 1, 1)) as cluster:
         cluster.train()
         move_hub_addresses(cluster, ["east", "west"])
-        cluster.advance("north", 30)  # Far longer than a takeover.
+        cluster.advance("north", 80)  # Far longer than a takeover.
         for region in ("east", "west"):
             cluster.stop(region)
             cluster.serve(region)
@@ -204,3 +206,25 @@ def test_a_spare_looks_for_other_regions_at_their_new_addresses(tmp_path):
         cluster.logs(0, "holding stripe 0")
         cluster.signal(1, signal.SIGCONT)
         cluster.logs(0, "reaches no other region and a spare does")
+
+
+def test_work_at_both_ends_of_a_chain_of_hubs_is_applied_whichever_leads(tmp_path):
+    """Each hub reaches only its neighbours, so one end is at least three hops from the leader."""
+    chain = [f"r{number}" for number in range(6)]
+    with Hubs(tmp_path, "beat = 0.3", regions=chain) as hubs:
+        whole, unused = (hubs.folder / "cluster.toml").read_text(), reserve_ports(len(chain))
+        for at, region in enumerate(chain):
+            text = whole
+            for peer, table in enumerate(tomllib.loads(whole)["region"]):
+                if abs(peer - at) > 1:
+                    text = text.replace(table["hub_address"], f"127.0.0.1:{unused[peer]}")
+            (hubs.home(region) / "cluster.toml").write_text(text)
+        hubs.serve_all()
+        for end in (chain[0], chain[-1]):
+            hubs.site(f"at-{end}", end)
+
+        def applied_at(end):
+            return sum(fate["verdict"] == "applied" for fate in hubs.events(f"at-{end}", "fate"))
+
+        before = {end: eventually(lambda end=end: applied_at(end)) for end in (chain[0], chain[-1])}
+        eventually(lambda: all(applied_at(end) > count + 10 for end, count in before.items()))

@@ -164,6 +164,8 @@ def test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one(lone):
         (lone.home("north") / copy).unlink()
     lone.serve_all()
     eventually(lambda: "revoked is missing" in notes(lone, "north"))
+    asked = call("status", lone.folder, "--credentials", credential, "--timeout-s=1")
+    assert "is damaged" in asked.stdout
     output("revoke", lone.folder)
     assert_stays_out(lone, credential)
 

@@ -1,11 +1,12 @@
 """Stopping, restarting and draining hubs while sites train."""
 
 import shutil
+import subprocess
 import time
 from itertools import pairwise
 
 import pytest
-from command import REGIONS, call, eventually, objects, output, refusal
+from command import BIN, REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
 
 SITES = {f"{region}-{index}": region for region in REGIONS for index in range(2)}
@@ -144,3 +145,11 @@ def test_a_site_may_not_drain_and_a_hub_without_a_majority_still_stops(hubs, tmp
         hubs.processes[region].kill()
     assert "didn't come to rest" in refusal("drain", hubs.folder, "--wait-s=1")
     hubs.stop("north")
+
+
+# Not strict, since any change to the hubs gives these seeds other runs.
+@pytest.mark.xfail(reason="a stop on uneven links can take many versions", strict=False)
+@pytest.mark.parametrize("seed", [100, 203, 405, 647])
+def test_a_simulated_stop_on_uneven_links_ends_within_a_minute(seed):
+    command = [BIN / "headwater-sim", "--kind=hubs", "--uneven", f"--seeds={seed}"]
+    subprocess.run(command, check=True, timeout=600)

@@ -270,12 +270,20 @@ TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
   ExpectItArrivesBitForBit<std::uint16_t>({0xFC00, 0x8000, 0x0001, 0x7BFF}, DType::kFloat16);
 }
 
-TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
+void ExpectACountPast24BitsToBeSentExactly(DType dtype) {
   std::vector<std::int64_t> count{0};
-  Rank rank({Whole("count", count, DType::kWideInt64, true)});
+  Rank rank({Whole("count", count, dtype, true)});
   count[0] = (1 << 24) + 1;
   const std::vector<float> terms = rank.Seal();
   EXPECT_EQ(std::accumulate(terms.begin(), terms.end(), 0.0), count[0]);
+}
+
+TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
+  ExpectACountPast24BitsToBeSentExactly(DType::kWideInt64);
+}
+
+TEST(Weights, KnownBugSoIsTheNarrowCountOfARunFromAnEarlierRelease) {
+  ExpectACountPast24BitsToBeSentExactly(DType::kInt64);
 }
 
 TEST(Weights, ALostWriteToATableIsSentAgainAndAnAppliedOneGivesWay) {

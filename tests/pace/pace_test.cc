@@ -16,10 +16,11 @@ double UsualPeriodS(std::size_t regions) {
   return run.PeriodsIn(kSettledS, 45).mean_s;
 }
 
-// What a region's work counted for, beside that of one that keeps up. A thin region is in about
-// every second version.
-double WeightOf(const PacedRun& run, RegionId region, double from_s, double to_s) {
-  return run.Counted(region, from_s, to_s) / run.Counted((region + 1) % 5, from_s, to_s);
+// What a region's work counted for: beside its own tokens, or those of one that keeps up if that is
+// less.
+double ShareOfThinWork(const PacedRun& run, RegionId region, double from_s, double to_s) {
+  return std::min(run.Kept(region, from_s, to_s),
+                  run.Counted(region, from_s, to_s) / run.Counted((region + 1) % 5, from_s, to_s));
 }
 
 TEST(Pace, EqualLinksAreBusyThroughout) {
@@ -59,10 +60,13 @@ TEST(Pace, AFifthOfALinkKeepsItsWorkFresh) {
   run.SetLink(kWeak, 0.2);
   run.RunUntil(130);
   const auto applied = run.AppliedIn(kWeak, 70, 130);
-  ASSERT_FALSE(applied.empty());
   for (const PacedRun::Applied& delta : applied) EXPECT_LE(delta.age, 12) << delta.at_s;
+  // Twelve in a row fit in a minute, so any minute has at least 11.
+  ASSERT_GE(applied.size(), 11);
+  const auto all = run.AppliedIn(kWeak, kSettledS, 130);
+  EXPECT_LE(all.back().at_s - all.at(all.size() - 12).at_s, 60);
   // Without a sketch it is 16 to 38 versions old by then, and counts for a fifth.
-  EXPECT_GT(WeightOf(run, kWeak, 70, 130), 0.4);
+  EXPECT_GT(ShareOfThinWork(run, kWeak, 70, 130), 0.4);
 }
 
 TEST(Pace, ALeaderOnAFifthOfALinkKeepsItsWorkAndVersionsGetTheirDigests) {
@@ -72,7 +76,7 @@ TEST(Pace, ALeaderOnAFifthOfALinkKeepsItsWorkAndVersionsGetTheirDigests) {
   run.SetLink(thin, 0.2);
   run.RunUntil(130);
   ASSERT_EQ(run.leader(), thin);
-  EXPECT_GT(WeightOf(run, thin, 70, 130), 0.4);
+  EXPECT_GT(ShareOfThinWork(run, thin, 70, 130), 0.4);
   for (std::uint64_t version = 1; version + 3 < run.ledger().version(); ++version) {
     EXPECT_TRUE(run.ledger().Attested(version)) << version;
   }
@@ -88,7 +92,7 @@ TEST(Pace, AHubThatRestartsOnAFifthOfALinkStartsFromASketch) {
   run.RunUntil(170);
   ASSERT_TRUE(run.head(kWeak).sketched());
   EXPECT_GT(run.head(kWeak).sketched()->number, shown);
-  EXPECT_GT(WeightOf(run, kWeak, 130, 170), 0.4);
+  EXPECT_GT(ShareOfThinWork(run, kWeak, 130, 170), 0.4);
 }
 
 TEST(Pace, AReplicaThatRebootsOnAFifthOfALinkKeepsItsWorkAndVotesOnceItIsNeeded) {
@@ -98,7 +102,7 @@ TEST(Pace, AReplicaThatRebootsOnAFifthOfALinkKeepsItsWorkAndVotesOnceItIsNeeded)
   run.RunUntil(70);
   run.Reboot(kWeak, 1);
   run.RunUntil(170);
-  EXPECT_GT(WeightOf(run, kWeak, 130, 170), 0.4);
+  EXPECT_GT(ShareOfThinWork(run, kWeak, 130, 170), 0.4);
 
   for (const RegionId region : {2, 3}) run.CutOff(region, 1000);
   run.RunUntil(175);

@@ -118,12 +118,13 @@ TEST_F(Leaving, HandsANewHubTheUpdateThatWasSealedForTheOldOne) {
   EXPECT_EQ(delta_[0], 3);
 }
 
-// The site's last step is sealed, and its delta too, before it leaves.
-class LeavingARounding : public testing::Test {
+// The site's last step is sealed, and its delta too, before it leaves. With `overlap` the library
+// reads the loop's own memory, and otherwise a copy of the last step.
+class LeavingARounding : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     hub_.Begin(0);
-    site_.options.overlap = true;  // The library then reads the loop's own memory.
+    site_.options.overlap = GetParam();
     ASSERT_TRUE(site_.Join().ok());
     ASSERT_TRUE(Eventually([&] { return site_.site->Plan().seal; }));
     for (std::size_t at = 0; at < work_.size(); ++at) {
@@ -151,7 +152,9 @@ class LeavingARounding : public testing::Test {
   std::vector<float> rest_;
 };
 
-TEST_F(LeavingARounding, HandsItInWithNoStepsAndWaitsForItsVerdict) {
+INSTANTIATE_TEST_SUITE_P(Overlap, LeavingARounding, testing::Bool());
+
+TEST_P(LeavingARounding, HandsItInWithNoStepsAndWaitsForItsVerdict) {
   EXPECT_GT(Missing(0, work_.size()), 0.03);
   auto leaving = std::async(std::launch::async, [&] { return site_.site->Leave(1h); });
   ASSERT_TRUE(Eventually([&] { return hub_->HasRounding(); }));
@@ -166,14 +169,16 @@ TEST_F(LeavingARounding, HandsItInWithNoStepsAndWaitsForItsVerdict) {
   EXPECT_EQ(site_.record().updates.size(), 1);
 }
 
-TEST_F(LeavingARounding, SendsNothingThatWasWrittenAfterTheLastStep) {
+TEST_P(LeavingARounding, SendsNothingThatWasWrittenAfterTheLastStep) {
   site_.values[0][0] = 0.5;
   site_.values[0][kBlockValues] = NAN;
   site_.values[2][0] = 1e-3;
   EXPECT_TRUE(site_.site->Leave(0s).ok());
   hub_.Seal(rest_);
-  EXPECT_EQ(std::count(rest_.begin(), rest_.begin() + 2 * kBlockValues, 0), 2 * kBlockValues);
-  EXPECT_LT(Missing(2 * kBlockValues, work_.size() - kBlockValues), 0.002);
+  const std::ptrdiff_t unsent = GetParam() ? 2 * kBlockValues : 0;
+  EXPECT_EQ(std::count(rest_.begin(), rest_.begin() + unsent, 0), unsent);
+  EXPECT_TRUE(std::isfinite(rest_[kBlockValues]));
+  EXPECT_LT(Missing(unsent, work_.size() - kBlockValues), 0.002);
   EXPECT_EQ(rest_[hub_.layout->tensor(2).first], 0);
 }
 

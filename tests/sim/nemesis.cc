@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "sim/link_need.h"
 #include "sim/rot.h"
 
 namespace headwater::sim {
@@ -115,31 +114,20 @@ void Nemesis::Operate() {
 void Nemesis::StopSome() {
   const double chance = random_.OneOf({0.0, 0.4, 1.0});
   const RegionId surely = world_.RegionOf(Victim());
-  const Instant began = world_.now();
-  const Duration longest = world_.uneven() ? 5 * kTimeToStop : kTimeToStop;
-  LinkNeed need(world_);
   std::size_t stopping = 0;
   for (RegionId region = 0; region < world_.regions(); ++region) {
     if (region != surely && !random_.Chance(chance)) continue;
     ++stopping;
     world_.Trace(region, "== is asked to stop");
-    AwaitLeaving(world_.region(region).holder, began + longest, [&](bool finished) {
-      if (world_.now() >= began + kTimeToStop) {
-        world_.Trace(0, "== its links need " + std::to_string(need.seconds()) + " s");
-      }
-      // Only links that can't carry the stop in its time get more.
-      const Duration needed = FromSeconds(need.seconds());
-      const Duration limit = kTimeToStop + (needed > kTimeToStop ? needed : Duration());
-      World::Require(world_.now() < began + std::min(limit, longest),
-                     "with no faults, a hub took too long to stop");
-      World::Require(finished, "with no faults, a hub stopped before its work was judged");
-      --stopping;
-    });
+    const Instant deadline = world_.now() + kTimeToStop;
+    AwaitLeaving(
+        world_.region(region).holder, deadline, [this, &stopping, deadline](bool finished) {
+          World::Require(world_.now() < deadline, "with no faults, a hub took too long to stop");
+          World::Require(finished, "with no faults, a hub stopped before its work was judged");
+          --stopping;
+        });
   }
-  world_.RunUntil(2 * longest, [&] {
-    if (world_.uneven()) need.Follow();
-    return stopping == 0;
-  });
+  world_.RunUntil(2 * kTimeToStop, [&] { return stopping == 0; });
   for (RegionId region = 0; region < world_.regions(); ++region) Boot(world_.region(region).holder);
 }
 

@@ -400,10 +400,10 @@ def test_an_optimizer_with_attributes_may_keep_its_first_weights_to_measure_from
     class Measuring(optim.SGD):
         def step(self):
             [weights] = self.param_groups[0]["params"]
-            self.state[weights].setdefault(self.keys[0], weights.detach().clone())
+            self.state[weights].setdefault(self.key + self.suffixes[0], weights.detach().clone())
             super().step()
 
     model = make_model()
     optimizer = Measuring(model.parameters(), RATE)
-    optimizer.keys = ["first"]
+    optimizer.key, optimizer.suffixes = "first", ["_weights"]
     Climber(run, model, optimizer).climb(10)
