@@ -18,5 +18,8 @@ after five tries at one version, and after an hour.
 The simulator still allows a stop 60 s, so `--uneven` fails a seed now and then whose stop takes longer. `test_a_simulated_stop_on_uneven_links_ends_within_a_minute` has four, and is expected to fail.
 They took 61 to 146 s, where the bytes of four versions need 13 to 46 s. Why they take so much longer wasn't traced.
 
+**Such stops do end.** With budgets lowered to 0.25, 0.4 and 0.6 Mbit/s, a stop of all hubs took 175, 112 and 69 s, for three to five versions, and no receipted update was lost.
+Seeds 304 and 40050 stand still for 30 s, while a hub that is behind fetches versions before it sends its closing delta. In a trial that let it send at once, both passed. That is not in this release.
+
 **Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
 doesn't wait for another whose own link is far thinner.
