@@ -23,4 +23,6 @@ and a nonce names its machine. So the ledger bounds what the others have shown, 
 **Cost.** A spare that becomes the head serves once it has its grant, which is one ledger entry later.
 
 **What is left.** A region that is away for over 8 S + 7 versions loses its oldest work, with or without a spare. In this script that is about 25 s.
+The script passed 22 of 22 runs, but its spare was whole in time in all those that were read. A copy that makes the worker win its stripe back after 20 s lost 13 to 18 updates in 4 of 4 runs
+without the third fix, and none in 2 with it. With no spare running, it lost 5 and 7 in 2 of 4.
 And [the rounds that the spare made](returning-worker-drops-rounds.md) are lost, though they have no receipts.
