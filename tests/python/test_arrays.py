@@ -344,12 +344,22 @@ def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
     assert "'w' was changed between one step and the beginning of the next" in caplog.text
 
 
-def test_a_loop_that_begins_its_step_for_each_of_two_optimizers_is_stopped(run):
+@pytest.mark.parametrize(("idle_steps", "warned_steps"), [(0, 0), (1, 3)])
+def test_a_loop_that_begins_its_step_for_each_of_two_optimizers_is_stopped(
+    run, idle_steps, warned_steps
+):
     loop = Walker(run, marks_steps=True)
-    loop.site.before_update()
-    loop.weights += 1
-    with pytest.raises(headwater.HeadwaterError, match="Begin a step once"):
+
+    def step_both():
+        loop.site.before_update()
+        loop.weights += 1
         loop.walk(1)
+
+    loop.walk(idle_steps, rate=0)
+    for _ in range(warned_steps):
+        step_both()
+    with pytest.raises(headwater.HeadwaterError, match="Begin a step once"):
+        step_both()
 
 
 def test_a_load_into_a_new_run_is_an_error(run):

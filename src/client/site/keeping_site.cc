@@ -15,6 +15,9 @@
 namespace headwater {
 namespace {
 
+// In a row. More are no rollbacks, but a loop that begins each step several times.
+constexpr int kMostRedoneSteps = 3;
+
 class KeepingSite final : public Site {
  public:
   KeepingSite(const SiteOptions& options, Mirroring mirroring, KeptTensors kept,
@@ -79,9 +82,10 @@ class KeepingSite final : public Site {
   void BeforeUpdate() override {
     const std::scoped_lock lock(mutex_);
     if (overlap_ || is_leaving_ || !failure_.ok()) return;
-    const bool is_again = std::exchange(marks_steps_, true);
+    const bool is_first = !std::exchange(marks_steps_, true);
+    const bool is_again = std::exchange(is_begun_, true);
     // Until now the loop may have had a mirror, which Step didn't read.
-    if (!is_again && !has_peers_ && copy_ == Copy::kStale) return Pull();
+    if (is_first && !has_peers_ && copy_ == Copy::kStale) return Pull();
     if (const std::optional<std::string> name = kept_.ChangedParameter()) {
       UndoChange(*name, is_again);
     }
@@ -124,7 +128,8 @@ class KeepingSite final : public Site {
     }
     if (copy_ != Copy::kStale) Pull();
     has_stepped_ = true;
-    step_is_due_ = false;
+    redone_steps_ = is_redone_ ? redone_steps_ + 1 : 0;
+    step_is_due_ = is_begun_ = is_redone_ = false;
     HW_TRY(site_->Step(tokens, plan));
     if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
     return {};
@@ -137,9 +142,10 @@ class KeepingSite final : public Site {
 
   void UndoChange(const std::string& name, bool is_again) {
     kept_.PushParameters();
-    if (!has_stepped_ && is_again) {
+    is_redone_ = is_redone_ || is_again;
+    if (is_again && (!has_stepped_ || redone_steps_ >= kMostRedoneSteps)) {
       failure_ = Error{ErrorCode::kInvalid,
-                       fmt::format("the first step was begun again after '{}' had changed, which "
+                       fmt::format("a step was begun again after '{}' had changed, which "
                                    "undid that. Begin a step once, however many optimizers it has",
                                    name)};
     } else if (!has_stepped_ && run_is_new_) {
@@ -165,6 +171,9 @@ class KeepingSite final : public Site {
   Copy copy_ = Copy::kCurrent;
   const bool run_is_new_;
   bool has_stepped_ = false;
+  bool is_begun_ = false;   // From BeforeUpdate to Step.
+  bool is_redone_ = false;  // This step was begun again after a change.
+  int redone_steps_ = 0;
   bool marks_steps_ = false;  // By BeforeUpdate.
   bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
   bool is_leaving_ = false;
