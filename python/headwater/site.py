@@ -87,6 +87,7 @@ class Site:
             raise
         self._joined_at = time.monotonic()
         self._last_step = self._joined_at, self._inside_s
+        self._step_began = self._joined_at
         self._ending = Ending(self._on_end)
         version, steps = self.version, self.progress.steps
         self._record.add(
@@ -301,24 +302,28 @@ class Site:
         self._ending.note_step()
         self._steps += 1
         self._tokens += tokens
-        (began, inside_before_s), now = self._last_step, time.monotonic()
+        (before, inside_before_s), now = self._last_step, time.monotonic()
         self._last_step = now, self._inside_s
         client_s = self._inside_s - inside_before_s
-        times = {"began": began, "nominal_s": now - began - client_s, "client_s": client_s}
+        nominal_s = now - before - client_s
+        times = {"began": self._step_began, "nominal_s": nominal_s, "client_s": client_s}
         self._record.add(
             "step", step=self._steps, tokens=tokens, version=self.version.number, **times
         )
 
     @contextmanager
     def _timed(self) -> Iterator[None]:
-        started = time.monotonic()
+        started, steps = time.monotonic(), self._steps
         try:
             with self._lock:
                 if self._is_leaving and not self._final:
                     raise HeadwaterError("this site has left; join again to train on")
                 yield
         finally:
-            self._inside_s += time.monotonic() - started
+            now = time.monotonic()
+            self._inside_s += now - started
+            if self._steps > steps:  # The next step begins from what this call has merged.
+                self._step_began = now
 
     def _on_end(self, has_failed: bool) -> None:
         try:

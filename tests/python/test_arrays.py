@@ -1,5 +1,6 @@
 """Joining, leaving and bad input, through the NumPy site."""
 
+import json
 import logging
 import signal
 import subprocess
@@ -242,6 +243,24 @@ def test_a_credential_of_another_run_is_refused(run, tmp_path):
 def test_bad_input_is_named_at_once(tmp_path, arrays, options, complaint):
     with pytest.raises(headwater.HeadwaterError, match=complaint):
         LocalRun(tmp_path / "run").join(ArraySite, arrays, **options)
+
+
+def test_a_recorded_step_begins_after_the_merge_before_it(run, tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADWATER_RECORD", str(tmp_path / "record"))
+    site = run.join(ArraySite, {"w": filled(1)})
+    native, merged_at = site._native, []
+
+    def plan_and_step(*arguments):
+        native.plan_and_step(*arguments)
+        merged_at.append(time.monotonic())
+
+    site._native = Mock(wraps=native, plan_and_step=plan_and_step)
+    site.step(1)
+    site.step(1)
+    site.leave(PATIENCE_S)
+    lines = map(json.loads, (tmp_path / "record").read_text().splitlines())
+    _, second = (line for line in lines if line["event"] == "step")
+    assert merged_at[0] <= second["began"] <= merged_at[1]
 
 
 def test_a_step_reports_the_weight_decay_of_each_array(run):
