@@ -146,11 +146,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Open: a rebooted replica in a bare majority needs an operator](rebooted-replica-needs-an-operator.md)
 - [One log line that couldn't be written ended the receipts](receipts-stop-after-failed-log.md)
 - [A recent restore couldn't be pinned once its source was released](recent-restore-cannot-be-pinned.md)
+- [A Python site's record dated a step before the merge that it began from](recorded-step-begins-too-early.md)
 - [After the documented recovery, exports lacked the frozen tensors](recovered-run-lacks-frozen.md)
 - [A refused site's model kept a new start from beginning](refused-site-blocks-new-start.md)
 - [The books lost refused tokens in a hub's crash (partly open)](refused-tokens-vanish.md)
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
 - [A removed region made versions while `status` said "drained"](removed-region-trains-unseen.md)
+- [After a reboot without its spare, a hub's peers counted the spare as its head](removed-spare-counted-as-head.md)
 - [A table that one stage renamed was counted twice](renamed-constant-counts-twice.md)
 - [Renewing a striped hub's credential restarted it](renewal-restarts-hub.md)
 - [Fetching kept versions put a thin hub behind again and again](repairs-put-a-thin-hub-behind.md)
@@ -161,10 +163,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
 - [What a delta left took the share of the next](rest-takes-the-next-share.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
+- [After a restart, `vouch` took a disk that it had refused as old](restart-hides-old-disk.md)
 - [A start of the head left its workers' stamp too far behind](restart-outruns-witness.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
 - [Restoring a version with a flipped bit ended a healthy run](restore-of-rotten-version.md)
 - [Restoring the version that ended an outage counted as another outage](restore-repeats-an-outage.md)
+- [Open: `restore` waits for a bare majority's follower that is behind in applying](restore-waits-for-a-slow-follower.md)
 - [A budget that was put right stayed dead for minutes](restored-budget-stays-dead.md)
 - [No hub served again after a restore and a restripe](restripe-after-restore.md)
 - [`restripe` silently left a pinned version out](restripe-drops-pin.md)
@@ -174,6 +178,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`resume()` sent a data loader to the wrong batch](resume-gives-wrong-position.md)
 - [A resumed fast Trainer made no step](resumed-fast-trainer-quits.md)
 - [One region's return passed for an outage of the whole run](return-passes-for-outage.md)
+- [Partly open: a head that returned during its spare's takeover couldn't vote in a bare majority](returning-head-cannot-vote.md)
 - [A worker that came back late dropped work that had receipts](returning-worker-drops-receipts.md)
 - [Open: a worker that wins its stripe back drops the rounds that the spare made](returning-worker-drops-rounds.md)
 - [A `revoke` beside another erased its line, and both said "in force"](revoke-erases-anothers-line.md)
