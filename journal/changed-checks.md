@@ -132,3 +132,50 @@ No check of P3 looks at the outer rate. The version that ends an outage may have
 | `trust_test`: an early record is trusted after a restart | Only on the same boot. The test now reboots too |
 | `session_test`, `receipt_book_test`, `joining_test`, `arithmetic_test`, `weights_test`, `diagnosis_test`, `books_test`, `beat_test` | They follow fixes, with exact values as before. Tests of `resume()` went with it |
 | The models in spec/, the simulator's spares, ranks and sketches, and the tests of swapped payloads and of `restripe` | Stricter |
+
+## After b40d10c
+
+A reader who wrote none of them read every changed assertion, limit, workload and seed since b40d10c, and the two changes just before it.
+
+### Weaker, and strict again
+
+| Check | What it let through | Now, and what that showed |
+|---|---|---|
+| The simulator's limit on a stop, with `--uneven` | 60 s more than the links needed for four versions, if that was over 60 s. The hubs' own payloads set that need | 60 s again. None of 900 seeds used the allowance, not even the one that it was made for. [Five fail](bugs/stop-over-thin-links.md) with or without it, and four of them are in a test that is expected to fail |
+| `AFifthOfALinkKeepsItsWorkFresh` | Any rate of deltas | Twelve in a row must fit in a minute, and a fixed minute must hold 11. One comes every 5.3 s, so the old 12 in a fixed minute passed by its phase. The new bound on age stays |
+| That test and two other thin ones had dropped `Kept` | A region in fewer than half of the versions | They require both `Kept` and the new comparison with a peer, and pass |
+| `KnownBugALeaderGivesWayThoughOnlyItReachesAnIdleRegion` was deleted | Tests of the mesh replaced it, so none required that far work is applied | `test_work_at_both_ends_of_a_chain_of_hubs_is_applied_whichever_leads`, with six real hubs. It fails on b40d10c |
+| `LeavingARounding` turned `overlap` on | Any fault of the default, which now reads a copy | It runs both ways, and passes |
+| The test of a count past 24 bits took the new wide type | A run of an earlier release [still rounds](bugs/int64-count-is-rounded.md), and no test showed it | The old case is back, and expected to fail |
+| The test of an export under way had a whole shard for an empty one | That an unfinished shard is removed later | It has both. The empty one has a name of today's exports: under an older name it may be another program's, and stays |
+| The test of an optimizer's own attributes had a list for a string | The string | It has both |
+
+Two new tests were mended. `test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one` never asked the hub before it had a list.
+`test_versions_go_on_while_new_addresses_wait_for_their_restart` forbids a takeover, which a stall of 2 s rightly starts. It now has a `takeover_s` of 10, and waits 80 versions.
+
+### Weaker, and left so
+
+| Check | Why |
+|---|---|
+| The simulator lets a hub with no leader and an unproven disk give its region an older version than an earlier process did | That is [the fix](bugs/cut-off-reboot-admits-no-site.md), and the old form fails 10 of 164 seeds. P4 is about each site, and a simulated site still fails the run if it is sent an older version. What a hub serves may never go back, and that new check caught both of its mutants. One of them survives CI's 300 seeds, and shows at seed 633 |
+| The replay lets what a codec held back have its own share times a later version's gain | The old bound was wrong for a region whose share fell while the gain rose. It applies only to the entropy codec, and a later process's factor is no longer allowed. In two records it left 50 of 292 and 27 of 1,069 deltas unjudged, where the old one left 53 and 27 |
+
+### As strict
+
+| Check | Reading |
+|---|---|
+| `PoisonReachesNoModelAndItsSiteRecovers` | It reads the last receipt only once there is one. The conditions are the same |
+| `process_group=0` in `tests/cli` | No assertion or limit changed. A paused hub now stays paused |
+| The tests of a spare that can't hear its head, and the mesh's tests of rivals | The old ones required that a working head be displaced, or drove `SetHeads`, which is gone. Their cases are now in `RivalsTest` and `test_stripes.py`, with voters and others |
+| `test_a_main_program_that_exits_hands_in_only_whole_steps` | Exact values, as before. The whole step now arrives where it was dropped. An edit after the last step is no longer sent, as the manual says |
+| Two tests whose last step is dropped with a load | Stricter: the same weights, and `leave` must fail |
+| `test_a_load_never_moves_the_run`, the few rows loaded through `.data`, and the mask | The old cases stay, and are expected to fail where they still do |
+| `KnownBugLeavesOpenSslStanding...` | It required one remedy, which a library can't give. The new test requires that the threads stop first |
+| The wide buffer of two writers | Its bound is still the writers' range, and it has more cases |
+| `ALimitOutlastsAFailover` | An exact share, as before. The old one was a lone delta's whole say, which was a bug |
+| `WhenAllLinksFall...`, `test_hosts.py`, a new site's unit, and the simulator's thin regions at 4 bits | Stricter |
+| `NeverRelaysTwice`, `weights_test`, `handover_test`, `arithmetic_test` and `KeepsTheLinkWhileVersionsGoOn...` | They follow fixes, with exact values as before |
+| A Python site's record dates a step after its merge | The lab's check is unchanged, and gets the true time |
+
+The new tests of tests/cli, tests/python and tests/region passed on two busy cores: once, twice and five times. That can't show a rare failure.
+`test_a_spare_that_cannot_hear_a_working_head...` keeps a `takeover_s` of 2, since it waits for a back-off of twelve times that. Every mutant still applies to the source, and only two were run.
