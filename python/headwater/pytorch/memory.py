@@ -22,9 +22,11 @@ def _is_on_device(tensor: torch.Tensor) -> bool:
 
 
 def _can_hold(dtype: torch.dtype, tensor: torch.Tensor) -> bool:
-    """A type of floats may round them."""
+    """A type of floats may round them, but not to infinity."""
     values = plain(tensor)
-    return dtype.is_floating_point or torch.equal(values.to(dtype).to(values.dtype), values)
+    if dtype.is_floating_point:
+        return torch.equal(values.to(dtype).double().isfinite(), values.double().isfinite())
+    return torch.equal(values.to(dtype).to(values.dtype), values)
 
 
 class Slot:
@@ -59,6 +61,26 @@ class Slot:
         return True
 
 
+class DiscreteSlot(Slot):
+    """The library looks only at seals and merges, and so misses a position that has come round."""
+
+    def pull(self) -> None:
+        before = self.kept.clone()
+        super().pull()
+        self._is_moved = _comparable(self.kept) != _comparable(before)
+
+    def keep_moved(self) -> None:
+        """No merge takes a value that this step has changed. The library finds it as a write."""
+        own = self.holding.read().to(self.kept.dtype)
+        kept = _comparable(self.kept)
+        kept.copy_(torch.where(self._is_moved, _comparable(own), kept))
+
+
+def _comparable(values: torch.Tensor) -> torch.Tensor:
+    """Torch has few operations on fp8, and its NaN would differ from itself."""
+    return values.view(torch.uint8) if values.is_floating_point() else values
+
+
 class Memory:
     def __init__(self, holdings: list[Holding]) -> None:
         devices = {holding.local.device for holding in holdings if _is_on_device(holding.local)}
@@ -68,7 +90,7 @@ class Memory:
         self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
         self._holdings = holdings
         self.slots = [
-            Slot(each, bool(self.device))
+            (DiscreteSlot if each.tensor.role is Role.DISCRETE else Slot)(each, bool(self.device))
             for each in holdings
             if not self.on_device or each.tensor.role is not Role.PARAMETER
         ]
@@ -97,10 +119,13 @@ class Memory:
         for slot in self.slots if self.device else ():
             slot.host.copy_(slot.kept)
 
-    def take(self) -> None:
+    def take(self, is_merge: bool = False) -> None:
         """Overwrites the model with what the library has written."""
         for slot in self.slots if self.device else ():
             slot.kept.copy_(slot.host)
+        for slot in self.slots if is_merge else ():
+            if isinstance(slot, DiscreteSlot):
+                slot.keep_moved()
         self.push()
 
     def own_buffers(self) -> OwnBuffers:

@@ -9,6 +9,8 @@ import torch.distributed as dist
 
 from headwater.pytorch.holdings import Holding
 
+JOINED_BYTES = 2**16  # Smaller buffers share a broadcast, which takes a copy of them all.
+
 
 class OwnBuffers:
     """Is made before a merge is written to the model, from each buffer and the library's type."""
@@ -20,7 +22,12 @@ class OwnBuffers:
         self._olds = [x.local.to(sent, copy=True).reshape(-1) for x, sent in unlike]
         for group in dict.fromkeys(x.replicas for x in self._holdings if x.replicas):
             pairs = zip(self._holdings, self._olds, strict=True)
-            _take_first_ranks([old for holding, old in pairs if holding.replicas is group], group)
+            olds = [old for holding, old in pairs if holding.replicas is group]
+            if small := [old for old in olds if old.nbytes < JOINED_BYTES]:
+                _take_first_ranks(small, group)
+            for old in olds:
+                if old.nbytes >= JOINED_BYTES:
+                    _take_first_ranks([old], group)
 
     def rebase(self) -> None:
         """Comes when every rank's model has the library's new values."""

@@ -287,7 +287,7 @@ class TorchSite(Site):
         self._held_tokens *= not tokens
         if plan.writes:
             own = None if plan.refused_update else self._memory.own_buffers()
-            self._memory.take()
+            self._memory.take(is_merge=not plan.refused_update)
             self._zeros.show_step()
             self._spread()
             if own:

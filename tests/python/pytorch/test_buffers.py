@@ -1,6 +1,7 @@
 """Buffers stay valid at the sites and in exports."""
 
 import copy
+from unittest.mock import MagicMock
 
 import headwater
 import pytest
@@ -91,6 +92,31 @@ def test_positions_stay_the_loops_own_and_counters_reach_the_export(any_run):
         weights = loop.finish()
     assert weights["position"] % 8 == 0
     assert 40 <= weights["count"] <= 70
+
+
+def test_a_position_that_comes_round_between_merges_stays_the_loops_own(run):
+    loop, other = (Climber(run, holding(position=torch.tensor(0))) for _ in range(2))
+    native = loop.site._native
+    loop.site._native = MagicMock(wraps=native)
+    loop.site._native.plan = lambda: native.plan() if loop.site._steps % 2 else (False, False, 0)
+    other.model.position.fill_(7)
+    other.climb(1)
+    other.finish()
+    version = other.site.version.number
+
+    def step():
+        loop.model.position.fill_(position := 1 - loop.site._steps % 2)
+        loop.climb(1)
+        assert loop.model.position == position
+
+    step_until(lambda: loop.site.version.number > version + 3, step)
+
+
+def test_a_widened_buffer_that_outgrows_its_first_type_is_named(run):
+    loop = Climber(run, holding(total=torch.zeros((), dtype=torch.float16)))
+    loop.model.total = torch.tensor(1e5)
+    with pytest.raises(headwater.HeadwaterError, match=r"'total' was torch\.float16 at joining"):
+        loop.climb(1)
 
 
 def test_a_mask_is_not_averaged_unless_the_loop_asks(any_run):
