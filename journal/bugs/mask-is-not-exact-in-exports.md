@@ -10,7 +10,10 @@ Masking the export once more changed its loss from 0.00927 to 0.00932.
 **Fix.** In a tensor where the loop has just set values to zero, the library reads zeros wherever the step began at one (`zeros.py`). The loop still sees its whole step. If that
 stays, it is sent with the next. Hubs leave a value that no site moved as it is, so a model that was pruned before version 0 keeps exact zeros.
 
-**Tests.** `test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros`, and `test_a_value_that_a_clamp_has_held_at_zero_may_rise`.
+**What failed.** At first a step that moved nothing, as at a rate of 0, let the next one through. Now a tensor counts as masked until a step at its zeros has stayed, and the first step
+that moves them is not sealed.
+
+**Tests.** `test_steps_that_move_nothing_let_none_through_a_mask`, `test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros`, and `test_a_value_that_a_clamp_has_held_at_zero_may_rise`.
 
 In six runs of a small masked network with BatchNorm on two sites, the export's mean loss was 0.0027 before and 0.0026 after.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The wrapper looked for replaced modules only at its audits, up to 256 steps apart. And it wrote in place to whatever a buffer had become.
 
-**Fix.** Each step checks that the modules and parameters are the same objects, if the model shares any untrained tensor. A buffer that takes no write is replaced by a copy.
+**Fix.** Each step checks that the modules and parameters are the same objects, if the model shares any untrained tensor. A buffer that takes no write is replaced by a copy. That at first missed frozen parameters in `buffers`.
 
 **Tests.** `test_a_module_in_buffers_may_be_replaced_by_a_copy` and `test_a_buffer_may_be_assigned_a_tensor_that_takes_no_write`.
 

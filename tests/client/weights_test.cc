@@ -291,7 +291,8 @@ TEST(Weights, ALostWriteToATableIsSentAgainAndAnAppliedOneGivesWay) {
   Rank rank({Whole("table", table, DType::kInt8, true)});
   const auto merge = [&](std::vector<float> writes, OpenFates fates) {
     rank.weights.TakeDifference(rank.Model(std::move(writes)), rank.updates);
-    rank.weights.Merge(fates);
+    rank.weights.Follow(fates);
+    rank.weights.Merge();
   };
   table[0] = 5;
   rank.Seal();
@@ -303,6 +304,17 @@ TEST(Weights, ALostWriteToATableIsSentAgainAndAnAppliedOneGivesWay) {
   EXPECT_THAT(table, testing::ElementsAre(7, 3));
   merge({}, {.oldest = 3, .losses = 2});
   EXPECT_THAT(rank.Seal(), Each(0));
+}
+
+TEST(Weights, KnownBugALostWriteOfFloatsIsSentAgainWithItsFlag) {
+  std::vector<float> table{0};
+  Rank rank({Whole("table", table, DType::kFloat32, true)});
+  table[0] = 5;
+  rank.Seal();
+  rank.weights.TakeDifference(rank.Model({}), rank.updates);
+  rank.weights.Follow({.oldest = 2, .losses = 1});
+  rank.weights.Merge();
+  EXPECT_EQ(rank.Seal()[0], 5);
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {

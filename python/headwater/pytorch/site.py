@@ -230,7 +230,8 @@ class TorchSite(Site):
         edits.readings.use_earlier()
         self._finish_seal()
         plan = Plan(*self._native.plan())
-        if self._steps == 0:  # Sent alone, it would make a clamp that follows it look huge.
+        # A first step that is sent alone would make a clamp that follows it look huge.
+        if self._zeros.may_be_undone() or self._steps == 0:
             plan = plan._replace(seal=False)
         frozen_changed = self._constants.changed(edits.readings)
         flags = frozen_changed, edits.was_trust_breached, self._has_trained

@@ -92,6 +92,8 @@ class ModelTensor:
         is_fixed = value.is_inference() or any(size > 1 and not step for size, step in steps)
         if is_fixed and self.attribute in self.owner._buffers:
             self.owner._buffers[self.attribute] = value.clone()
+        elif is_fixed:
+            value.data = value.data.clone()
 
     @property
     def sent_type(self) -> tuple[torch.dtype, str]:

@@ -8,7 +8,7 @@ import torch
 
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import Holding
-from headwater.pytorch.samples import Values
+from headwater.pytorch.samples import Flags, Values
 
 
 class MaskedZeros:
@@ -18,16 +18,27 @@ class MaskedZeros:
         self._holdings = [by_tensor[parameter] for parameter in edits.parameters]
         self._zeros: dict[int, torch.Tensor] = {}  # Where each parameter began this step at zero.
         self._hidden: list[tuple[Holding, torch.Tensor]] = []
+        self._masked: set[int] = set()
+        self._tried: set[int] = set()  # A step has moved some of their zeros.
+        self._began = edits.latest
 
     def before_step(self, left: Values) -> None:
         """`left` is the sample from before the edits' last look."""
         now = self._edits.latest
-        if now is left or not (zeroed := (now == 0) & (left != 0)).any():
-            return
-        flags = zeroed.astype(float)
-        for index, holding in enumerate(self._holdings):
-            if self._edits.sampler.of(index, flags).any():
-                self._zeros[index] = holding.local == 0
+        if self._masked:  # A step that moved no zero says nothing.
+            self._masked -= self._having((self._began == 0) & (now != 0))
+        if now is not left:
+            self._masked |= self._having((now == 0) & (left != 0))
+        self._began = now
+        for index in self._masked:
+            if index not in self._zeros:
+                self._zeros[index] = self._holdings[index].local == 0
+
+    def may_be_undone(self) -> bool:
+        """Whether this step is the first to move a tensor's zeros. Only the next shows a mask."""
+        moved = self._having((self._began == 0) & (self._edits.latest != 0)) - self._tried
+        self._tried |= moved
+        return bool(moved and (moved - self._masked) & self._having(self._began != 0))
 
     def hide_step(self) -> None:
         for index, zeros in self._zeros.items():
@@ -48,3 +59,10 @@ class MaskedZeros:
     def end_step(self) -> None:
         self.show_step()
         self._zeros.clear()
+
+    def _having(self, places: Flags) -> set[int]:
+        """The parameters that have any of these places of a sample."""
+        if not places.any():
+            return set()
+        flags, sampler = places.astype(float), self._edits.sampler
+        return {index for index in range(len(self._holdings)) if sampler.of(index, flags).any()}

@@ -23,7 +23,6 @@ struct Changes {
   std::vector<std::shared_ptr<CodedVector>> models;
   std::vector<std::shared_ptr<const CodedVector>> updates;
   std::shared_ptr<const Floats> buffers;  // Those of P, after the last of `models`.
-  OpenFates fates;                        // Only for a Merge.
 };
 
 class Arithmetic {
@@ -50,6 +49,8 @@ class Arithmetic {
   virtual void BeginSeal(Codec codec, std::span<const float> growth) = 0;
   // x += growth x + changes, which have a model. Buffers are rebased onto it.
   virtual void Merge(const Changes& changes, std::span<const float> growth) = 0;
+  // Comes before a Merge or a BeginSeal.
+  virtual void Follow(OpenFates fates) = 0;
   // x = P.
   virtual void Reset() = 0;
 

@@ -27,11 +27,10 @@ void BufferChanges::Seal(std::span<float> values) {
   unsettled_.push_back(std::exchange(unsent_, Floats(values.size())));
 }
 
-void BufferChanges::Merge(std::span<const float> model, std::size_t settled, OpenFates fates,
+void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
                           std::span<float> values) {
   HW_CHECK(settled <= unsettled_.size() && model.size() == values.size());
   Notice(values);
-  Follow(fates);
   unsettled_.erase(unsettled_.begin(), unsettled_.begin() + static_cast<std::ptrdiff_t>(settled));
   Floats change(values.size());
   Floats sizes(values.size());

@@ -29,13 +29,12 @@ class BufferChanges {
   void Reset(std::span<const float> values);
   // Turns `values` into the next update's writes.
   void Seal(std::span<float> values);
+  void Follow(OpenFates fates);
   // Moves `values` onto `model`, which has settled the oldest `settled` updates.
-  void Merge(std::span<const float> model, std::size_t settled, OpenFates fates,
-             std::span<float> values);
+  void Merge(std::span<const float> model, std::size_t settled, std::span<float> values);
 
  private:
   void Notice(std::span<const float> values);
-  void Follow(OpenFates fates);
 
   std::vector<Term> terms_;
   Floats last_;  // The values, as the last call left them.

@@ -106,6 +106,7 @@ void Fates::OnPast(const proto::Past& past) {
 }
 
 void Fates::Abandon() {
+  ++losses_;  // A site may leave before it learns which.
   // The hub only expected that incarnation, and its successor may be granted it.
   std::erase_if(refused_tokens_, [this](const auto& booked) {
     const bool lost = booked.first.incarnation > incarnation_;

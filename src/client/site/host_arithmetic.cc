@@ -135,7 +135,7 @@ void HostArithmetic::Merge(const Changes& changes, std::span<const float> growth
     tensors_.Add(range, *change);
   });
   Floats buffers = ReadBuffers();
-  buffer_changes_.Merge(*changes.buffers, changes.updates.size(), changes.fates, buffers);
+  buffer_changes_.Merge(*changes.buffers, changes.updates.size(), buffers);
   tensors_.Write(tensors_.buffers(), buffers);
   tensors_.CopyBuffersOut();
 }

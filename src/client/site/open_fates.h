@@ -7,7 +7,7 @@ namespace headwater {
 
 struct OpenFates {
   std::uint64_t oldest = UINT64_MAX;  // That has no fate yet.
-  std::uint64_t losses = 0;           // How often sound work has reached no version.
+  std::uint64_t losses = 0;           // How often sound work may have reached no version.
 };
 
 }  // namespace headwater

@@ -170,7 +170,8 @@ class TrainingSite final : public Site {
     }
     if (plan.merge) {
       merged_version_ = AppliedVersion();
-      weights_->Merge(exchange_->With([](const View& view) { return view.session.open_fates(); }));
+      FollowFates();
+      weights_->Merge();
     }
     if (work_.tokens == 0) work_.base_version = merged_version_;
     if (plan.seal && work_.tokens > 0) Seal(overlap_);
@@ -291,7 +292,12 @@ class TrainingSite final : public Site {
     StartNewWork();
   }
 
+  void FollowFates() {
+    weights_->Follow(exchange_->With([](const View& view) { return view.session.open_fates(); }));
+  }
+
   void Seal(bool overlap) {
+    FollowFates();
     weights_->BeginSeal({static_cast<double>(Widths().first)});
     work_.noise = noise_;
     work_.unit = unit_;

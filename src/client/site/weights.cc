@@ -97,10 +97,9 @@ std::shared_ptr<const CodedVector> Weights::CopyOfModel() {
   return codes;
 }
 
-void Weights::Merge(OpenFates fates) {
-  Changes changes = TakeUnmerged();
+void Weights::Merge() {
+  const Changes changes = TakeUnmerged();
   if (changes.models.empty()) return;
-  changes.fates = fates;
   arithmetic_->Merge(changes, decay_.Growth());
   decay_.Clear();
 }

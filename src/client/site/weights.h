@@ -56,7 +56,9 @@ class Weights {
   std::shared_ptr<const CodedVector> CopyOfModel();
 
   // For the training thread. Merge reads only x and codes, and never waits for the other thread.
-  void Merge(OpenFates fates = {});
+  void Merge();
+  // Comes before a Merge or a BeginSeal.
+  void Follow(OpenFates fates) { arithmetic_->Follow(fates); }
   // x = P, which drops all work that P doesn't hold.
   void Reset();
   // Comes before a Seal.

@@ -118,8 +118,8 @@ def end_apart_mid_step():
 def count_apart():
     """Each rank counts for itself, and follows the run in the buffers that all ranks have alike."""
     inner, rank = Sum(), dist.get_rank()
-    for name, dtype in {"count": torch.int64, "sum": torch.float32}.items():
-        inner.register_buffer(name, torch.zeros(10_000, dtype=dtype))
+    inner.register_buffer("count", torch.zeros(10_000, dtype=torch.int64))
+    inner.register_buffer("sum", torch.zeros(2))
     inner.register_buffer("news", torch.zeros(()))
     site, step = join_sum(nn.parallel.DistributedDataParallel(inner, broadcast_buffers=False))
     while not inner.news:

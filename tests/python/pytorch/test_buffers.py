@@ -362,6 +362,32 @@ def test_a_table_has_no_holes_after_its_hub_has_crashed(run):
     assert loop.finish()["rows"].sum() == loop.model.rows.sum() == min(steps, 20_000)
 
 
+def test_a_site_that_leaves_as_its_hub_returns_sends_its_unconfirmed_writes_again(tmp_path):
+    with LocalRun(tmp_path / "run", "beat = 30", regions=["north"]) as run:
+        loop = Climber(run, holding(rows=torch.zeros(1000, dtype=torch.int32)))
+        for row in range(60):
+            if row == 50:
+                run.crash()
+            loop.model.rows[row] = 1
+            loop.climb(1)
+        run.start()
+        loop.site.leave()
+        step_until(lambda: exported(run)["rows"][59])
+        assert exported(run)["rows"].sum() == 60
+
+
+@pytest.mark.parametrize("by_copy", [False, True])
+def test_a_module_in_buffers_may_be_renewed_under_inference_mode(run, by_copy):
+    model = nn.ModuleDict({"online": nn.Linear(8, 8), "target": nn.Linear(8, 8)})
+    model.target.requires_grad_(False)
+    loop = Climber(run, model, torch.optim.SGD(model.online.parameters(), RATE), buffers=["target"])
+    with torch.inference_mode():
+        model["target"] = copy.deepcopy(model.target) if by_copy else model.target
+        model.target.bias.data = torch.ones(8)
+    pass_versions(loop)
+    assert loop.finish()["target.bias"].eq(1).all()
+
+
 def test_a_module_in_buffers_may_be_replaced_by_a_copy(run):
     model = nn.ModuleDict({"online": nn.Linear(8, 8), "target": nn.Linear(8, 8)})
     loop = Climber(run, model, torch.optim.SGD(model.online.parameters(), RATE), buffers=["target"])

@@ -553,6 +553,15 @@ def test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros(tmp
     assert (weights - first_weights())[mask.cpu()].min() > 10 * RATE
 
 
+def test_steps_that_move_nothing_let_none_through_a_mask(run):
+    mask = torch.arange(256) % 5 == 0
+    loop = Climber(run, nn.ParameterDict({"w": first_weights() * mask}))
+    for step in range(90):
+        loop.optimizer.param_groups[0]["lr"] = RATE * (step > 20 and step % 3 != 0)
+        loop.climb(1, after=lambda: loop.model["w"].mul_(mask))
+    assert not loop.finish()["w"][~mask].any()
+
+
 def test_a_value_that_a_clamp_has_held_at_zero_may_rise(run):
     loop = Climber(run, nn.ParameterDict({"w": torch.zeros(2, 256)}))
     for step in range(60):
