@@ -16,3 +16,4 @@ It doesn't between a `Plan` that asks for a seal and its `Step`, where the peer 
 **Cost.** One more copy of a rank's tensors, and a pass over them at each step. A site of one rank with `overlap` has neither.
 
 **What is left.** A loop whose tensors only mirror a device's may leave them stale at an empty plan. Its last steps are then on the device alone, so a rank whose last `Step` found no parameter changed must still call `Leave` in time.
+`Ranks.KnownBugABusyOneHandsInItsPartThoughItsLastStepChangedNothing` shows it.

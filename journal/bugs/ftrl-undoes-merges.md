@@ -9,4 +9,5 @@
 **Considered.** Trying [a twin](harmless-copies-are-refused.md) of every optimizer would find such ones under any name. But it would run unknown code, with collectives and destructors of its own, in every job.
 Watching whether steps take merges back can't tell FTRL from an honest solver that converges in one step.
 
-**Test.** `test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped`. It cost nothing. One that does the same under another name still passes.
+**Test.** `test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped`. It cost nothing. One that does the same under another name still passes,
+as `test_such_an_optimizer_is_stopped_or_keeps_merges_under_any_name` shows. That test is expected to fail.

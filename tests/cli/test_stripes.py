@@ -276,8 +276,8 @@ def test_a_cut_off_hub_that_cannot_prove_its_disk_admits_a_new_site(make, spares
     assert eventually(lambda: cluster.events("bergen", "fate"))[0]["verdict"] == "applied"
 
 
-def test_a_cut_off_hub_with_an_old_disk_leaves_its_sites_their_newer_model(make, tmp_path):
-    cluster = make(1, 0)
+def cut_off_with_an_old_disk(cluster, tmp_path):
+    """Leaves north's hub down, and its site running."""
     cluster.train()
     cluster.kill("north")
     shutil.copytree(cluster.disk(0), tmp_path / "copy")
@@ -288,13 +288,31 @@ def test_a_cut_off_hub_with_an_old_disk_leaves_its_sites_their_newer_model(make,
     cluster.kill("north")
     shutil.rmtree(cluster.disk(0))
     (tmp_path / "copy").rename(cluster.disk(0))
+    return cluster
 
+
+def test_a_cut_off_hub_with_an_old_disk_leaves_its_sites_their_newer_model(make, tmp_path):
+    cluster = cut_off_with_an_old_disk(make(1, 0), tmp_path)
     cluster.serve("north")
     cluster.logs(0, "resumed rounds")
     cluster.site("bergen", "north")
     cluster.logs(0, "held up")
     trains_on(cluster, "oslo")
     assert not versions_at(cluster, "bergen")
+
+
+@pytest.mark.xfail(reason="the region has gone on from the disk's older version", strict=False)
+def test_a_site_that_is_late_to_such_a_hub_trains_with_its_region(make, tmp_path):
+    cluster = cut_off_with_an_old_disk(make(1, 0), tmp_path)
+    cluster.processes["oslo"].send_signal(signal.SIGSTOP)
+    cluster.serve("north")
+    cluster.site("bergen", "north")
+    trains_on(cluster, "bergen")
+    rounds = len(versions_at(cluster, "oslo"))
+    cluster.processes["oslo"].send_signal(signal.SIGCONT)
+    end = len(versions_at(cluster, "bergen")) + 40
+    eventually(lambda: len(versions_at(cluster, "bergen")) >= end)
+    assert len(versions_at(cluster, "oslo")) >= rounds + 10
 
 
 def test_a_disk_that_a_spare_replaced_takes_no_word_while_that_spare_is_down(make):

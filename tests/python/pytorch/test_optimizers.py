@@ -396,6 +396,32 @@ def test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped(run):
         Climber(run, model, FTRL(model.parameters(), RATE)).climb(1)
 
 
+@pytest.mark.xfail(reason="only its name gives FTRL away", raises=AssertionError, strict=True)
+def test_such_an_optimizer_is_stopped_or_keeps_merges_under_any_name(run):
+    class DualAveraging(optim.SGD):
+        def step(self):
+            [weights] = self.param_groups[0]["params"]
+            total = self.state[weights].setdefault("sum", -weights.detach() / RATE)
+            weights.data.copy_(-RATE * total.add_(weights.grad))
+
+    model = make_model()
+    loop = Climber(run, model, DualAveraging(model.parameters(), RATE))
+    other = Climber(run, region="south")
+    other.climb(100)
+    other.finish()
+
+    def merged_steps():
+        return ((model["w"] - first_weights()) / RATE).min().item() - loop.site._steps
+
+    try:
+        step_until(lambda: merged_steps() > 50, lambda: loop.climb(1))
+        loop.climb(1)
+    except headwater.HeadwaterError as error:
+        assert "undo every merge" in str(error)
+    else:
+        assert merged_steps() > 25
+
+
 def test_an_optimizer_with_attributes_may_keep_its_first_weights_to_measure_from(run):
     class Measuring(optim.SGD):
         def step(self):
