@@ -9,4 +9,4 @@
 **Why it stays.** No fix was tried. Versions that went on meanwhile would be undone by the restore, and to skip the digest would leave the undo unchecked. The wait ends when the follower
 has caught up, or the third replica is back.
 
-**Test.** None. It needs a slow disk under a real hub.
+**Test.** `Wishes.KnownBugNorDoesItInABareMajority`, which is expected to fail. `Wishes.ARestoreDoesNotStopVersionsForASlowFollower` is the same with all replicas up.

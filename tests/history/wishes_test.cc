@@ -173,5 +173,31 @@ TEST(Wishes, ALeaderThatIsFarBehindStillRestores) {
   EXPECT_TRUE(run.Advance(3));
 }
 
+// Asks for a restore while a follower stores each version, and applies them ever later.
+void ExpectVersionsAfterARestore(bool bare_majority) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(4));
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, 3).ok());
+  const RegionId leader = run.head(0).agreement().leader().value();
+  const RegionId slow = (leader + 1) % 3;
+  if (bare_majority) run.Kill((leader + 2) % 3);
+  run.world().machine(slow).model_job_delay = FromSeconds(3);
+  ASSERT_TRUE(run.Advance(40));
+  ASSERT_LT(run.head(slow).applied().value().number + 15, run.version());
+  Wish restore;
+  restore.set_kind(Wish::RESTORE);
+  restore.set_version(3);
+  const auto goes_on = [&, end = run.version() + 5] {
+    // As the command does, since a wish that isn't repeated lapses.
+    if (run.ledger().tip().restored_at == 0) std::ignore = run.head(leader).history().Ask(restore);
+    return run.version() >= end;
+  };
+  EXPECT_TRUE(run.Until(goes_on, 30)) << "versions have stopped";
+}
+
+TEST(Wishes, ARestoreDoesNotStopVersionsForASlowFollower) { ExpectVersionsAfterARestore(false); }
+
+TEST(Wishes, KnownBugNorDoesItInABareMajority) { ExpectVersionsAfterARestore(true); }
+
 }  // namespace
 }  // namespace headwater::sim

@@ -241,7 +241,9 @@ void SimJobs::Post(Queue queue, std::function<void()> job, std::function<void()>
     waiting.pop_front();
     first();
   };
-  place_.After(place_.WorkTime(), [this, &line, run_first](WanProcess&) {
+  Duration wait = place_.WorkTime();
+  if (queue == Queue::kModel) wait += place_.world.machine(place_.host).model_job_delay;
+  place_.After(wait, [this, &line, run_first](WanProcess&) {
     run_first(line.jobs);
     place_.After(place_.WorkTime(), [this, &line, run_first](WanProcess& process) {
       run_first(line.dones);

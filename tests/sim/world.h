@@ -49,7 +49,8 @@ struct Machine {
   Instant paused_until;
   Instant hung_until;  // Its sites' loops, while the hub runs on.
   std::array<Instant, kMostStripes> stripe_paused_until;
-  MachineId head = 0;                            // Whose disk stripe 0 is.
+  Duration model_job_delay{};  // It then applies versions more slowly than it stores them.
+  MachineId head = 0;          // Whose disk stripe 0 is.
   std::array<bool, kMostStripes> stripe_gone{};  // It has joined a newer hub of the region.
   bool rivalled = false;                         // Another of its region has run in this life.
   bool bad_disk = false;                         // Lost or rolled back, and not yet recovered.
