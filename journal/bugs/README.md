@@ -4,6 +4,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 [The known issues](../../README.md#known-issues) list those that are open.
 
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
+- [The audit's checker missed a planted lie on starved cores (open)](audit-fails-on-starved-cores.md)
 - [One bad handshake ended a running site](bad-handshake-ends-site.md)
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
 - [The adaptive beat slowed at a constant learning rate](beat-slows-at-a-constant-rate.md)
@@ -77,6 +78,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that had begun to serve stopped again](hub-stops-serving.md)
 - [A hub with a good link stayed a few versions behind for good](hub-trails-for-ever.md)
 - [Fresh work was refused as stale after steps with no tokens](idle-steps-age-fresh-work.md)
+- [Steps at a rate of zero can make a quiet job's export worse (open)](idle-steps-worsen-a-quiet-job.md)
 - [A buffer of type `kInt64` didn't come back exactly past 24 bits](int64-count-is-rounded.md)
 - [A site's integer buffers and the run's could differ for good](integers-part-from-the-run.md)
 - [`is_handed_in` was false for applied work](is-handed-in-is-false.md)
