@@ -21,3 +21,5 @@ A second batch was timed in the same way against b40d10c, which has the code of 
 |---|---|---|---|
 | b40d10c | 109.1, 110.6, 111.4 | 0.974, 0.971, 0.976 | 608 to 619 MB |
 | 81e08f3, in which [a delta's rest keeps its share](bugs/rest-takes-the-next-share.md) | 112.0, 110.4, 111.9 | 0.970, 0.973, 0.972 | 649 to 653 MB |
+| b40d10c, on another machine | 112.4, 109.7, 113.8 | 0.966, 0.972, 0.974 | 611 to 634 MB |
+| 4bac219, with all of them | 111.7, 111.2, 113.5 | 0.967, 0.970, 0.969 | 646 to 648 MB |

@@ -70,6 +70,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (partly open)](guessed-loads.md)
 - [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
+- [A voting head stands aside for a spare that can't recover (open)](head-stands-aside-for-stuck-spare.md)
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
 - [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
@@ -269,6 +270,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
 - [`verify` passed a disk from which a whole file was deleted](verify-passes-deleted-file.md)
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
+- [`vouch` calls a sound disk "empty, damaged or replaced" (open)](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)

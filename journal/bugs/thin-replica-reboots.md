@@ -11,3 +11,6 @@
 **Cost.** On a link that can catch up, a recovery from over 16 versions behind shares that link with the sketch.
 
 **Test.** `Pace.AReplicaThatRebootsOnAFifthOfALinkKeepsItsWorkAndVotesOnceItIsNeeded`. The region kept none of its work before.
+
+That cost shows on real hubs too. A hub that was down for 10 s, with equal links of 1.5 Mbit/s, took about 80 s or more to catch up in 2 of 3 runs of three reboots each.
+Before the fix it did so in 0 of 2. The machine was busy, and that this fix is the cause wasn't isolated.
