@@ -82,6 +82,8 @@ class RegionalTier {
   // The region's newest incarnation in the ledger, whoever has it, and whether the hub has a
   // leader.
   virtual void SetStanding(std::uint64_t /*incarnation*/, bool /*has_leader*/) {}
+  // The run's newest version that the hub has heard of, which the region may be far behind.
+  virtual void SetNewest(std::uint64_t /*version*/) {}
   // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
   // they may have been told that their work is lost, so the region's model must be given up.
   [[nodiscard]] virtual std::uint64_t promised() const { return 0; }

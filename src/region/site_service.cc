@@ -73,6 +73,10 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.SetStanding(incarnation, has_leader); });
   }
 
+  void SetNewest(std::uint64_t version) override {
+    Tell([&](Instant) { region_.SetNewest(version); });
+  }
+
   [[nodiscard]] std::uint64_t promised() const override {
     const std::scoped_lock lock(mutex_);
     return region_.promised();

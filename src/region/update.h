@@ -112,6 +112,7 @@ struct UpdateOutcome {
   std::uint64_t tokens = 0;
   std::string refusal;         // Empty if it was folded.
   std::uint64_t sequence = 0;  // Of the delta that holds it, or that books its refused tokens.
+  std::optional<std::uint64_t> base_version;  // Of work that was folded.
   float share = 0;
   proto::Cutback cutback;
   Vitals vitals;

@@ -356,6 +356,31 @@ def test_a_machine_that_wins_its_stripe_back_keeps_the_work_of_the_spares_rounds
     assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 
 
+def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale_work(make):
+    cluster = make(1, 0)
+    cluster.train()
+    cluster.site("riga", "east")
+    cluster.stop("north")
+    too_late = cluster.status("east")["version"] + 45
+    eventually(lambda: cluster.status("east")["version"] > too_late)
+    # Its rounds begin before it hears how far the run is, as they do over a slower link.
+    others = [cluster.processes[name] for name in REGIONS[1:]]
+    for process in others:
+        process.send_signal(signal.SIGSTOP)
+    cluster.serve("north")
+    trains_on(cluster, "oslo")
+    for process in others:
+        process.send_signal(signal.SIGCONT)
+
+    def verdicts():
+        return [fate["verdict"] for fate in cluster.events("oslo", "fate")]
+
+    eventually(lambda: "refused_stale" in verdicts() and verdicts()[-1] == "applied")
+    # A fate names the delta that its receipt named.
+    fates = cluster.events("oslo", "fate")
+    assert {fate["verdict"] for fate in fates if fate["delta"]} == {"applied"}
+
+
 def test_a_machine_with_another_cluster_file_is_refused_with_the_cause(make):
     cluster = make(2, 0)
     cluster.serve("north", 0)

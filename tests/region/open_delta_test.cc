@@ -111,6 +111,17 @@ TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
   EXPECT_THAT(delta_.Close(50).tally.refused_tokens(), testing::ElementsAre(100, 0));
 }
 
+TEST_F(OpenDeltaTest, WorkThatIsTooOldForTheRunDoesNotJoinThatOfARegionThatIsBehind) {
+  delta_.SetNewest(60);
+  const auto outcomes = Round({UpdateOf("hung", 20), UpdateOf("sound", 50)}, 50);
+  EXPECT_THAT(outcomes[0].refusal, HasSubstr("stale"));
+  EXPECT_EQ(outcomes[1].refusal, "");
+  EXPECT_TRUE(delta_.Close(50).rebased.empty());
+  // Its sites still train together when none of their work can count.
+  delta_.SetNewest(100);
+  EXPECT_EQ(Round({UpdateOf("sound", 50)}, 50)[0].refusal, "");
+}
+
 TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
   EXPECT_EQ(Round({UpdateOf("sound", 0, 1e-5), UpdateOf("bad", 0)}, 0)[1].share, 0.5F);
   delta_.SetWeights(0.1);

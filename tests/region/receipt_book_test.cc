@@ -38,6 +38,28 @@ TEST(ReceiptBook, HoldsReceiptsButNotRefusalsBackUntilTheGrant) {
   EXPECT_TRUE(TakeReceipts(book).empty());
 }
 
+TEST(ReceiptBook, HoldsThoseOfADeltaWithOldWorkAndAllAfterThemUntilItsVerdict) {
+  for (const bool applied : {true, false}) {
+    ReceiptBook book(0);
+    book.Connect(kRank);
+    book.Settle({.sources = {{kSession, 1}}, .sequence = 1, .base_version = 30}, 1);
+    book.Settle({.sources = {{kSession, 2}}, .sequence = 1, .base_version = 9}, 2);
+    book.Settle({.sources = {{kSession, 3}}, .sequence = 2, .base_version = 30}, 3);
+    book.DoubtWorkBefore(10);
+    book.Grant(1);
+    EXPECT_TRUE(TakeReceipts(book).empty());
+    proto::Judgement judgement;
+    judgement.mutable_delta()->set_sequence(1);
+    judgement.set_applied(applied);
+    book.Judged(judgement, 50);
+    const std::vector<proto::Receipt> due = TakeReceipts(book);
+    ASSERT_EQ(due.size(), 3);
+    EXPECT_EQ(due[0].refusal().empty(), applied);
+    EXPECT_EQ(due[1].refusal().empty(), applied);
+    EXPECT_EQ(due[2].refusal(), "");
+  }
+}
+
 TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {
   ReceiptBook book(0);
   book.Connect(kRank);
@@ -111,9 +133,9 @@ TEST(ReceiptBook, CallsNothingLostWhileAnotherHeadMayStillHandItIn) {
   back.unanswered.set_void_from(50);
   book.Connect(back);
   EXPECT_EQ(TakePast(book, back), "0 so far");
-  book.Judged(49);
+  book.Judged({}, 49);
   EXPECT_EQ(TakePast(book, back), "nothing");
-  book.Judged(50);
+  book.Judged({}, 50);
   EXPECT_EQ(TakePast(book, back), "0");
   EXPECT_EQ(TakePast(book, back), "nothing");
 }

@@ -32,6 +32,7 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   void SetStanding(std::uint64_t incarnation, bool has_leader) override {
     region_.SetStanding(incarnation, has_leader);
   }
+  void SetNewest(std::uint64_t version) override { region_.SetNewest(version); }
   [[nodiscard]] std::uint64_t promised() const override { return region_.promised(); }
   void Judged(const proto::Judgement& judgement, std::uint64_t parent) override;
   void SetIntake(Intake intake) override { region_.SetIntake(intake, world().now()); }

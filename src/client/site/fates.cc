@@ -42,13 +42,16 @@ void Fates::OnReceipt(const proto::Receipt& receipt) {
     updates.unbooked_tokens += sent->second.unbooked_tokens;
   }
   unanswered_.erase(begin, end);
-  news_.emplace_back(Receipt{.first_update = updates.first_update,
-                             .last_update = updates.last_update,
-                             .delta = receipt.has_delta() ? updates.delta : std::nullopt,
-                             .refusal = receipt.refusal(),
-                             .share = receipt.share(),
-                             .cutback = FromProto(receipt.cutback()),
-                             .round = receipt.round()});
+  Receipt news{.first_update = updates.first_update,
+               .last_update = updates.last_update,
+               .refusal = receipt.refusal()};
+  if (receipt.has_delta() && receipt.refusal().empty()) {
+    news.delta = updates.delta;
+    news.share = receipt.share();
+    news.cutback = FromProto(receipt.cutback());
+    news.round = receipt.round();
+  }
+  news_.emplace_back(std::move(news));
   incarnation_ = std::max(incarnation_, receipt.delta().incarnation());
   if (receipt.has_booked_in()) {
     refused_tokens_[FromProto(receipt.booked_in())] += updates.unbooked_tokens;
@@ -57,6 +60,11 @@ void Fates::OnReceipt(const proto::Receipt& receipt) {
     Tell({.first_update = updates.first_update,
           .last_update = updates.last_update,
           .verdict = Verdict::kRefusedUpdate,
+          .refusal = receipt.refusal()});
+  } else if (!receipt.refusal().empty()) {
+    Tell({.first_update = updates.first_update,
+          .last_update = updates.last_update,
+          .verdict = Verdict::kRefusedStale,
           .refusal = receipt.refusal()});
   } else if (!carried_.empty() && carried_.back().delta == updates.delta &&
              carried_.back().last_update + 1 == updates.first_update) {

@@ -91,6 +91,7 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   if (standing.nonce != nonce_) return;
   incarnation_ = standing.incarnation;
   region_.SetBooks(std::exchange(books_, {}));
+  TellNewest();
   region_.Grant(incarnation_);
   orders_.SetSuccession(
       SuccessionOf(context_.self, context_.ledger, context_.config.max_staleness));
@@ -131,10 +132,15 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
   return task_ && task_->adopting;
 }
 
-void Contributor::TellOutlook() {
+void Contributor::TellNewest() {
   const VersionNumber newest =
       std::max<VersionNumber>(context_.ledger.version().value_or(0), agenda_.chosen_version());
-  orders_.SetOutlook(long_work_.Review(newest));
+  if (std::exchange(newest_, newest) != newest) region_.SetNewest(newest);
+}
+
+void Contributor::TellOutlook() {
+  TellNewest();
+  orders_.SetOutlook(long_work_.Review(newest_));
 }
 
 // The newer of the hub's own version and its sketch, but none before the region's. A sketch goes by

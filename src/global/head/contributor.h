@@ -68,6 +68,7 @@ class Contributor {
   };
 
   void AwaitGrant(const proto::Manifest& manifest);
+  void TellNewest();
   void TellOutlook();
   [[nodiscard]] bool more_to_seal() const;
   [[nodiscard]] bool owes_rest() const;
@@ -96,6 +97,7 @@ class Contributor {
   Instant seal_at_;
   std::uint64_t incarnation_ = 0;
   std::pair<std::uint64_t, bool> standing_;  // As the region was last told.
+  VersionNumber newest_ = 0;                 // Likewise.
   Books books_;                              // Until the grant. The region then keeps them.
   std::deque<proto::DeltaHeader> unjudged_;
   // For each version not yet adopted, the last sequence that it or an earlier entry judged.

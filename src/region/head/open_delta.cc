@@ -152,17 +152,20 @@ void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
   const bool missed = IsLong(entry.update) && base < missed_.version && missed_.version <= version;
   const std::uint64_t age =
       AgeOf(base, open_ ? began_at_ : version) + lag_ + (missed ? missed_.length : 0);
+  // A region that is so far behind that no work of its can count trains on, without receipts.
+  const bool is_lost = TooOld(version, newest_ + max_staleness_, max_staleness_);
+  const std::uint64_t newest = is_lost ? version : std::max(version, newest_);
   if (base < restore_.version) {
     entry.refusal = fmt::format(
         "it is from before a restore: it was trained from version {}, and version {} took the run "
         "back to {}",
         base, restore_.version, restore_.from);
-  } else if (TooOld(base, version + max_staleness_, max_staleness_)) {
+  } else if (TooOld(base, newest + max_staleness_, max_staleness_)) {
     // It could become too old while the delta is still fresh, and take the delta with it.
     entry.refusal = fmt::format(
-        "it is stale: it was trained from version {}, the region holds {}, and takes no work that "
-        "is over {} versions behind",
-        base, version, OldestAge(max_staleness_) - max_staleness_);
+        "it is stale: it was trained from version {}, the run is at {}, and the region takes no "
+        "work that is over {} versions behind",
+        base, newest, OldestAge(max_staleness_) - max_staleness_);
   } else if (age > (IsLong(entry.update) ? 2 * max_staleness_ : max_staleness_)) {
     // Only the leader knows if a long update ends an outage, and can make up for its discount.
     entry.discount = Discount(age, max_staleness_);
@@ -279,6 +282,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
           .sources = update.sources,
           .tokens = update.tokens,
           .sequence = sequence_,
+          .base_version = update.base_version,
           .share = share,
           .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit),
           .vitals = VitalsOf(update),

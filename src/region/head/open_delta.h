@@ -40,6 +40,8 @@ class OpenDelta {
   void SetRestore(const Restore& restore) { restore_ = restore; }
   // So is work that was promised to an earlier incarnation.
   void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
+  // The run's, as far as the hub knows.
+  void SetNewest(std::uint64_t version) { newest_ = version; }
   void SetWeights(double size) { weights_ = size; }
   // Long work from before that version is older by `length`.
   void SetMissedOutage(std::uint64_t version, std::uint64_t length) { missed_ = {version, length}; }
@@ -113,6 +115,7 @@ class OpenDelta {
   double weights_ = 0;         // Their root mean square.
   Restore restore_;
   std::uint64_t incarnation_ = 0;
+  std::uint64_t newest_ = 0;
   Screen screen_;
   Weigher weigher_;
   StepCount step_count_;

@@ -61,6 +61,10 @@ void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
   Intake& intake = intakes_[outcome.site];
   if (intake.unsettled > 0) --intake.unsettled;
   if (outcome.refusal.empty()) intake.last_sequence = outcome.sequence;
+  if (const std::optional<std::uint64_t>& base = outcome.base_version) {
+    std::uint64_t& oldest = oldest_work_.try_emplace(outcome.sequence, *base).first->second;
+    oldest = std::min(oldest, *base);
+  }
   for (const UpdateSource& source : outcome.sources) {
     const auto session = sessions_.find(source.session);
     if (session == sessions_.end()) continue;
@@ -70,11 +74,33 @@ void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
   }
 }
 
+void ReceiptBook::Judged(const proto::Judgement& judgement, std::uint64_t parent) {
+  open_until_ = parent;
+  const std::uint64_t sequence = judgement.delta().sequence();
+  oldest_work_.erase(sequence);
+  if (judgement.applied() || judgement.cause() != proto::Judgement::STALE) return;
+  for (auto& [id, session] : sessions_) {
+    for (Entry& entry : session.entries) {
+      if (entry.sequence == sequence && entry.stage == Stage::kDue) entry.stale = true;
+    }
+  }
+}
+
+bool ReceiptBook::InDoubt(std::uint64_t sequence) const {
+  const auto oldest = oldest_work_.find(sequence);
+  return oldest != oldest_work_.end() && oldest->second < doubted_before_;
+}
+
 std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Books& books) {
   Session& session = sessions_.at(rank.session);
   std::vector<proto::ToSite> due;
+  bool held_back = incarnation_ == 0;
   for (Entry& entry : session.entries) {
-    if (entry.stage != Stage::kDue || (entry.refusal.empty() && incarnation_ == 0)) continue;
+    if (entry.stage != Stage::kDue) continue;
+    if (entry.refusal.empty()) {
+      held_back = held_back || InDoubt(entry.sequence);
+      if (held_back) continue;
+    }
     entry.stage = Stage::kSent;
     const proto::Receipt& receipt = *due.emplace_back().mutable_receipt() = ReceiptOf(entry);
     if (receipt.has_delta()) session.awaits.insert(FromProto(receipt.delta()));
@@ -166,6 +192,7 @@ proto::Receipt ReceiptBook::ReceiptOf(const Entry& entry) const {
     return receipt;
   }
   *receipt.mutable_delta() = ToProto(DeltaId{region_, incarnation_, entry.sequence});
+  if (entry.stale) receipt.set_refusal("it is stale: the run had gone on too far without it");
   receipt.set_share(entry.share);
   if (entry.first_update == entry.last_update) receipt.set_round(entry.round);
   if (IsCutBack(entry.cutback)) *receipt.mutable_cutback() = entry.cutback;

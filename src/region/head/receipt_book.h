@@ -38,7 +38,10 @@ class ReceiptBook {
   // The ledger has granted the region this one, to any process.
   void NoteIncarnation(std::uint64_t incarnation) { known_ = std::max(known_, incarnation); }
   // One of this process's deltas was judged against this version.
-  void Judged(std::uint64_t parent) { open_until_ = parent; }
+  void Judged(const proto::Judgement& judgement, std::uint64_t parent);
+  // A delta with work from before this version may become too old, so its receipts wait for its
+  // verdict.
+  void DoubtWorkBefore(std::uint64_t version) { doubted_before_ = version; }
   // proto::Credit's incarnation. Before the grant, the first call fixes it.
   std::uint64_t Promise();
   // Zero unless one was made before the grant.
@@ -64,6 +67,7 @@ class ReceiptBook {
     std::string refusal;
     proto::Cutback cutback;
     Stage stage = Stage::kDue;
+    bool stale = false;  // Its delta was refused for that before any receipt named it.
   };
   struct Session {
     int connections = 0;  // More than one only if a peer reuses a session under two names.
@@ -83,6 +87,7 @@ class ReceiptBook {
   };
 
   void Promote(std::uint64_t session, Stage from, Stage to);
+  [[nodiscard]] bool InDoubt(std::uint64_t sequence) const;
   bool IntakeIsJudged(const Applicant& rank, const Books& books);
   void TellPast(const Applicant& rank, const Books& books, std::vector<proto::ToSite>& due);
   static void Trim(std::deque<Entry>& entries);
@@ -93,6 +98,8 @@ class ReceiptBook {
   std::uint64_t known_ = 0;        // The region's highest incarnation, by its ledger or a site.
   std::uint64_t promised_ = 0;
   std::uint64_t open_until_ = 0;  // No later incarnation has work in the versions up to this one.
+  std::uint64_t doubted_before_ = 0;
+  std::map<std::uint64_t, std::uint64_t> oldest_work_;  // Of each unjudged delta, by sequence.
   std::map<std::uint64_t, Session> sessions_;
   std::map<std::string, Intake> intakes_;
   std::deque<std::uint64_t> departed_;

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/try.h"
+#include "work/lateness.h"
 
 namespace headwater::regional {
 namespace {
@@ -19,7 +20,8 @@ using Pass = proto::RegionPass;
 
 Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_nonce,
                RegionDriver& driver)
-    : codec_{static_cast<double>(config.lan_bits)},
+    : max_staleness_(config.max_staleness),
+      codec_{static_cast<double>(config.lan_bits)},
       takeover_(config.regions[self].machines.size() > config.stripes
                     ? std::optional(config.takeover)
                     : std::nullopt),
@@ -65,6 +67,12 @@ void Region::SetStanding(std::uint64_t incarnation, bool has_leader) {
   has_leader_ = has_leader;
 }
 
+void Region::SetNewest(std::uint64_t version) {
+  model_.SetNewest(version);
+  // Work that has half of its time left will be judged in time, if the hub stays in touch.
+  mail_.book().DoubtWorkBefore(version - std::min(version, OldestAge(max_staleness_) / 2));
+}
+
 void Region::Vouch(const Version& version, bool ours) {
   for (const Launch& stranger : membership_.Revise().Vouch(version, ours)) model_.Disown(stranger);
 }
@@ -75,7 +83,7 @@ void Region::OnGranted(std::uint64_t incarnation) {
 }
 
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
-  mail_.book().Judged(parent);
+  mail_.book().Judged(judgement, parent);
   model_.Judged(parent);
   mail_.OnJudged(judgement);
 }

@@ -66,6 +66,7 @@ class Region : private Membership::Listener {
     model_.SetMissedOutage(version, length);
   }
   void SetStanding(std::uint64_t incarnation, bool has_leader);
+  void SetNewest(std::uint64_t version);
   void OnGranted(std::uint64_t incarnation);
   [[nodiscard]] std::uint64_t promised() const { return mail_.book().promised(); }
   void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
@@ -96,6 +97,7 @@ class Region : private Membership::Listener {
   void CopyModel();
   void OnPublished(const Publication& publication);
 
+  std::uint64_t max_staleness_;
   Codec codec_;                       // Of updates.
   std::optional<Duration> takeover_;  // If the region has spares.
   RegionDriver& driver_;

@@ -51,6 +51,7 @@ class RegionalModel {
 
   // As in RegionalTier.
   void Grant(std::uint64_t incarnation) { delta_.Grant(incarnation); }
+  void SetNewest(std::uint64_t version) { delta_.SetNewest(version); }
   void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
   void SetMissedOutage(std::uint64_t version, std::uint64_t length) {
     delta_.SetMissedOutage(version, length);
