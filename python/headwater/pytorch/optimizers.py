@@ -240,7 +240,10 @@ def _decay_of(optimizer: Optimizer, group: dict[str, Any]) -> float:
     is_decoupled = all(group.get(key, True) for key in DECOUPLING_KEYS)
     if not group.get("weight_decay") or not is_decoupled or isinstance(optimizer, COUPLED):
         return 0
-    share = float(group.get("lr") or 0) * float(group["weight_decay"])
+    if group.get("scale_parameter"):  # Its rate is no fixed share, but follows each tensor's size.
+        return 0
+    rate = float(group.get("lr") or 0) * float(group.get("d", 1))  # Prodigy and its kind learn d.
+    share = rate * float(group["weight_decay"])
     if isinstance(optimizer, optim.SGD) and 0 < group["momentum"] < 1:  # It adds up there.
         share *= (1 - group["dampening"]) / (1 - group["momentum"])
     return min(max(share, 0), 1)

@@ -315,6 +315,16 @@ def test_decoupled_weight_decay_is_found_for_each_parameter_that_steps(kind, opt
     assert found == {0: 0, 1: pytest.approx(share)}
 
 
+@pytest.mark.parametrize(("own", "share"), [({"d": 0.003}, 6e-4), ({"scale_parameter": True}, 0)])
+def test_the_decay_of_an_optimizer_that_scales_its_own_rate_is_not_overstated(own, share):
+    """The groups are as Prodigy's, and as those of the Adafactor in transformers."""
+    model = nn.ParameterList([torch.ones(4, 4)])
+    optimizer = optim.Optimizer(model.parameters(), {"lr": 1, "weight_decay": 0.2} | own)
+    model[0].sum().backward()
+    found = Optimizers(Inventory(model, (), (), {}, {}), [optimizer]).stepped(optimizer)
+    assert found == {0: pytest.approx(share)}
+
+
 def test_weight_decay_reaches_the_library_in_the_order_of_its_tensors(run):
     model = nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False))
     loop = Climber(run, model, optim.AdamW([model[1].weight], 0.5, weight_decay=0.25))
