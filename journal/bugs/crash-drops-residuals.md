@@ -10,7 +10,7 @@ energy of a version's work. And beside a delta three times its size, a small one
 
 **Fix.** A stripe writes both to its runtime folder, at 4 bits, before the delta or the slice leaves. The next process waits for its grant. The ledger then says which
 copies count: the rest of the region's last applied delta, and for each shard what the last chosen step left. They go the way of any residual, to the shard's
-owner, and are discounted if they come over S versions late. The data folder wasn't used, since a disk that is rolled back would hand in a residual a second time.
+owner, unless they are too old for any version. The data folder wasn't used, since a disk that is rolled back would hand in a residual a second time.
 
 **Tests.** `test_what_crashed_hubs_held_back_of_an_applied_delta_arrives_once`, and those of `HandoverTest` that name a crash.
 

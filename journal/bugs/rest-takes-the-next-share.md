@@ -17,8 +17,8 @@ remembered in the same way. A closing delta's share is known beforehand, so it p
 | Send the difference to the owners | It costs 4 bits a value from every region at each change of share |
 | Use the 4-bit copy that is kept for a crash | It leaves a ninth of the error, or a quarter with heavy tails |
 
-**Result.** The restart is off by 0.17 to 0.18 typical deltas. After the cut, deltas are held 0.98 to 1.01 times once the hub has caught up. That export is still off by one typical delta, probably
-since P3 discounts what the cut-off hub held back as an owner.
+**Result.** The restart is off by 0.17 to 0.18 typical deltas. After the cut, deltas are held 0.98 to 1.01 times once the hub has caught up. That export was still off by one typical delta, for
+[another reason](cut-discounts-applied-work.md).
 
 **Losses.** The example's GPT through three real hubs at 1.2 bits, for 600 steps on a busy machine:
 

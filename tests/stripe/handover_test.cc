@@ -304,13 +304,13 @@ TEST_F(HandoverTest, TheRestOfACrashedRegionsLastAppliedDeltaArrivesWithItsShare
   EXPECT_LT(DeliverAndFlush(), 0.02);
 }
 
-TEST_F(HandoverTest, WhatComesLateAfterACrashIsDiscountedOnce) {
+TEST_F(HandoverTest, WhatComesLateAfterACrashArrivesWhole) {
   Step(0, 1.2, owed_);
   held_back_ = SumOfSquares(owed_);
   hubs_[0].Restart(std::nullopt);
   while (agenda_.chosen_version() < 2 * (kMaxStaleness + 1)) Step(1, 1.2);
   Crash();
-  EXPECT_NEAR(DeliverAndFlush(), 0.25, 0.02);
+  EXPECT_LT(DeliverAndFlush(), 0.02);
 }
 
 TEST_F(HandoverTest, NothingFollowsARestore) {
@@ -320,10 +320,10 @@ TEST_F(HandoverTest, NothingFollowsARestore) {
   EXPECT_DOUBLE_EQ(DeliverAndFlush(), 1);
 }
 
-TEST_F(HandoverTest, AStaleResidualIsDiscounted) {
+TEST_F(HandoverTest, WhatACutOffOwnerHandsOverLateArrivesWhole) {
   MixAndMove(0.4);
   while (agenda_.chosen_version() < 2 * (kMaxStaleness + 1)) Step(1, 0.4);
-  EXPECT_NEAR(DeliverAndFlush(), 0.25, 0.02);
+  EXPECT_LT(DeliverAndFlush(), 0.02);
 }
 
 TEST_F(HandoverTest, NothingComesLaterThanStaleWorkMay) {

@@ -215,8 +215,9 @@ void Combiner::Succeed(const proto::Succession& succession) {
   }
 }
 
-// What is left of a version must not follow a restore, and ages as any work does. If the shard is
-// another hub's, it is passed on, and that hub discounts it.
+// What is left of a version must not follow a restore, or come later than any work may. Until then
+// it counts in full, since the ledger has given its deltas their shares. If the shard is another
+// hub's, it is passed on.
 void Combiner::Inherit(std::uint64_t version, std::uint32_t shard, double weight,
                        std::function<Blob()> fetch) {
   const std::uint64_t parent = agenda_.chosen_version();
@@ -228,16 +229,13 @@ void Combiner::Inherit(std::uint64_t version, std::uint32_t shard, double weight
   }
   context_.log.debug("shard {} comes with what was held back of version {}", shard, version);
   residuals_[shard] = std::max(residuals_[shard], version);
-  const double discount =
-      Heir(shard) == context_.self ? Discount(AgeOf(version, parent), max_staleness) : 1;
-  context_.jobs.Run(Queue::kCombine,
-                    [this, version, shard, weight, discount, layout, fetch = std::move(fetch)] {
-                      const Blob bytes = fetch();
-                      if (!bytes) return;
-                      keeper_.KeepInherited(version, shard, weight, *bytes);
-                      mixer_.Inherit(shard, layout->shard(shard).count, *bytes,
-                                     static_cast<float>(weight * discount));
-                    });
+  context_.jobs.Run(
+      Queue::kCombine, [this, version, shard, weight, layout, fetch = std::move(fetch)] {
+        const Blob bytes = fetch();
+        if (!bytes) return;
+        keeper_.KeepInherited(version, shard, weight, *bytes);
+        mixer_.Inherit(shard, layout->shard(shard).count, *bytes, static_cast<float>(weight));
+      });
 }
 
 void Combiner::Advance(const std::vector<Digest>& needed) {
