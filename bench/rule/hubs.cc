@@ -1,5 +1,6 @@
 // Lets hubs.py run the product's update rule, in the virtual time of lab/study.
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/panels.h"
@@ -92,6 +93,7 @@ extern "C" {
   for (std::size_t region = 0; region < hubs.steps.size(); ++region) {
     MakeRegionsStep(hubs, region, updates + region * hubs.sites * hubs.values, decay);
   }
+  hubs.rule.SetStepSize(std::sqrt(SumOfSquares(std::span(updates, hubs.values))));
   hubs.rule.CloseRound(now, hubs.steps);
   for (std::size_t region = 0; region < hubs.steps.size(); ++region) {
     std::copy_n(hubs.rule.regional(region).begin(), hubs.values, models + region * hubs.values);

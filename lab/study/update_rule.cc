@@ -103,7 +103,11 @@ void UpdateRule::Rejoin(Region& region) {
 
 void UpdateRule::Seal(double now, bool closing) {
   const double steps = now - std::exchange(sealed_at_, now);
-  const double bits = closing ? std::max(settings_.bits, kClosingBits) : settings_.bits;
+  const double usual_bits =
+      settings_.bits == kFewestBits
+          ? ChooseBits(settings_.hub, settings_.version_steps / kFewestBits, 0, run_.drift)
+          : settings_.bits;
+  const double bits = closing ? std::max(usual_bits, kClosingBits) : usual_bits;
   const double sending_steps = settings_.version_steps * bits / settings_.bits;
   const auto values = static_cast<double>(weights_.size());
   const float missing_share = CutOff(0, now) ? regions_[0].share : 0;
@@ -134,10 +138,10 @@ void UpdateRule::Seal(double now, bool closing) {
   SetArithmetic(++versions_, last_rule_, flight.rule);
   last_rule_ = flight.rule;
   const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
-  flight.run = {
-      before.steps + steps,
-      FollowDrift(before.drift, {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_}),
-      settings_.bits};
+  flight.run = {before.steps + steps,
+                FollowDrift(before.drift,
+                            {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_, 1}),
+                settings_.bits};
   flights_.push_back(std::move(flight));
   bits_ += bits;
 }

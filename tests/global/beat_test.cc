@@ -34,6 +34,18 @@ TEST(Beat, DoesNotStretchAtAConstantRateAfterLongerVersions) {
   EXPECT_EQ(BeatS({}, 10, drift), 0);
 }
 
+// At the fewest bits a version takes 8 steps, of a second each.
+TEST(Beat, SpendsItsStretchOnBitsWhileTheStepsRunOut) {
+  proto::Drift drift;
+  const auto after = [&](double level, int versions) {
+    for (; versions > 0; --versions) drift = FollowDrift(drift, {level, 8, 0, level, 1});
+    return std::pair(BeatS({}, 8, drift), ChooseBits({}, 8 / kFewestBits, 2, drift));
+  };
+  after(1, 100);
+  EXPECT_EQ(after(0.1, 100), std::pair(24.0, kFewestBits));
+  EXPECT_EQ(after(0, 5), std::pair(0.0, 3.5));
+}
+
 TEST(Beat, IgnoresABriefPeak) {
   proto::Drift drift;
   for (int version = 0; version < 50; ++version) {

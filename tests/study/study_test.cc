@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "numeric/samples.h"
 #include "study/update_rule.h"
 
 namespace headwater::lab {
@@ -99,6 +100,45 @@ TEST(UpdateRuleTest, SitesWithMomentumSettleAtAnyPeriodAndDelayButRingWithoutThe
 // One site alone bears 3.8.
 TEST(UpdateRuleTest, KnownBugSitesWithMomentumSettleAtTheRateThatOneBears) {
   EXPECT_LT(ErrorLeftWithMomentum({.bits = 32}, 3), 0.01);
+}
+
+// Each pair of values wanders along a flat valley, and is pulled back from its sides, at a rate
+// that decays to zero. So only the codecs cause a loss. Returns that of the closing version.
+double LossInAValley(BeatKind beat, int idle_steps) {
+  constexpr int kSteps = 1500;
+  constexpr std::size_t kValues = 32 * kBlockValues;
+  const auto side = [](const Floats& values, std::size_t at) {
+    return 0.6F * values[at] - 0.8F * values[at + 1];
+  };
+  UpdateRule rule({.version_steps = 16, .delay_steps = 18.7, .hub = {.beat = beat}},
+                  Floats(kValues, 0.0F), {0.5F, 0.5F}, 1);
+  std::vector changes(2, Floats(kValues));
+  for (int now = 1; now <= kSteps + idle_steps; ++now) {
+    const float rate = std::max(0.0F, 1 - static_cast<float>(now) / kSteps);
+    const std::vector<float> noise = Gaussian(kValues, now);
+    for (std::size_t region = 0; region < 2; ++region) {
+      for (std::size_t at = 0; at < kValues; at += 2) {
+        const float pull = 0.2F * side(rule.regional(region), at);
+        changes[region][at] = rate * (0.8F * noise[at + region] - 0.6F * pull);
+        changes[region][at + 1] = rate * (0.6F * noise[at + region] + 0.8F * pull);
+      }
+    }
+    rule.SetStepSize(rate);
+    rule.CloseRound(now, changes);
+  }
+  rule.Close();
+  double loss = 0;
+  for (std::size_t at = 0; at < kValues; at += 2)
+    loss += std::pow(side(rule.acknowledged(), at), 2);
+  return loss;
+}
+
+TEST(UpdateRuleTest, StepsAtARateOfZeroLeaveLessLossThanFewBitsHadBeforeThem) {
+  EXPECT_LT(LossInAValley(BeatKind::kAdaptive, 900), LossInAValley(BeatKind::kFastest, 0));
+}
+
+TEST(UpdateRuleTest, KnownBugStepsAtARateOfZeroKeepTheLossAtTheFastestBeat) {
+  EXPECT_LT(LossInAValley(BeatKind::kFastest, 900), 1.2 * LossInAValley(BeatKind::kFastest, 0));
 }
 
 TEST(StudyTest, LearnsAndDoesNotDependOnTheThreads) {

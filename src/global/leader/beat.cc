@@ -16,6 +16,8 @@ constexpr double kStretchBelow = 0.8;
 // Steep, because over half of a linear decay has passed before drift gets there.
 constexpr double kStretchPower = 3;
 constexpr double kMostStretch = 3;
+// The share of their size that the sites' steps may lose in a stretched period of few bits.
+constexpr double kMostShrinking = 0.06;
 
 // journal/ringing.md has the measurements.
 constexpr double kUndoingBelow = -0.01;
@@ -29,6 +31,19 @@ double Stretch(const proto::Drift& drift) {
   if (drift.step_recent() > 0)
     fall = std::min<double>(fall, drift.step_peak() / drift.step_recent());
   return std::clamp(std::pow(kStretchBelow * fall, kStretchPower), 1.0, kMostStretch);
+}
+
+double StretchedS(const ClusterConfig& config, double fastest_s, const proto::Drift& drift) {
+  const double stretch = Stretch(drift);
+  return config.beat == BeatKind::kAdaptive && stretch > 1 ? stretch * fastest_s : 0;
+}
+
+// Sites make up for what the codecs hold back, and must take that back once it has arrived. Steps
+// that have shrunk meanwhile can't, and the model keeps the error.
+bool StepsRunOut(const proto::Drift& drift, double period_s) {
+  if (drift.step_lasting() <= 0 || drift.version_seconds() <= 0) return false;
+  const double steps = period_s * drift.version_steps() / drift.version_seconds();
+  return (1 - drift.step_recent() / drift.step_lasting()) * steps / kLastingSteps > kMostShrinking;
 }
 
 double Usual(double before, double length) {
@@ -66,10 +81,14 @@ proto::Drift FollowDrift(const proto::Drift& before, const TypicalDelta& delta) 
 
 bool UndoesNoise(const proto::Drift& drift) { return drift.alignment() < kUndoingBelow; }
 
-double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s) {
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,
+                  const proto::Drift& drift) {
   if (config.wan_bits) return *config.wan_bits;
+  const double stretched_s =
+      StretchedS(config, std::max(round_s, kFewestBits * seconds_per_bit), drift);
   const double free_s =
-      std::max(round_s, config.beat == BeatKind::kFixed ? ToSeconds(config.beat_period) : 0);
+      std::max({round_s, config.beat == BeatKind::kFixed ? ToSeconds(config.beat_period) : 0,
+                StepsRunOut(drift, stretched_s) ? stretched_s : 0});
   // The block codecs take a little more than their names say, and far less CPU.
   for (const double bits : {8.0, 4.0}) {
     if ((bits + 0.25) * seconds_per_bit <= free_s) return bits;
@@ -82,9 +101,9 @@ double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double ro
 
 double BeatS(const ClusterConfig& config, double fastest_s, const proto::Drift& drift) {
   if (config.beat == BeatKind::kFixed) return ToSeconds(config.beat_period);
+  const double stretched_s = StretchedS(config, fastest_s, drift);
   // Longer periods are what makes the codec's noise matter.
-  const double stretch = UndoesNoise(drift) ? 1 : Stretch(drift);
-  return config.beat == BeatKind::kAdaptive && stretch > 1 ? stretch * fastest_s : 0;
+  return UndoesNoise(drift) || StepsRunOut(drift, stretched_s) ? 0 : stretched_s;
 }
 
 }  // namespace headwater

@@ -29,8 +29,10 @@ inline constexpr double kFewestBits = 1.2;
 bool UndoesNoise(const proto::Drift& drift);
 
 // The bits a value for the next version, given what each one costs the links and the time that
-// there is anyway: a round, or the period of a fixed beat.
-double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s);
+// there is anyway: a round, or the period of a fixed beat. While the sites' steps shrink fast, the
+// adaptive beat spends its longer period on bits, and leaves no pause.
+double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,
+                  const proto::Drift& drift = {});
 
 // The least time from one seal to the next, where a version takes `fastest_s` with no pause. With
 // zero, the links alone set the pace.

@@ -249,7 +249,8 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
       hubs > 1 ? SecondsPerByte(terms_.owners, OwnerRates(run), hubs, config_.stripes) : 0;
   seconds_per_byte_ = seconds_per_byte;
   const double plain_bytes_per_bit = static_cast<double>(run.values) / 8;
-  const double bits = ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s);
+  const double bits =
+      ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s, run.drift);
   const double bytes_per_bit = Typical(run, &HubFacts::bytes_per_bit);
   const double bytes = bits * (bytes_per_bit > 0 ? bytes_per_bit : plain_bytes_per_bit);
   const auto buffer_bytes = static_cast<double>(run.buffer_values * sizeof(float));
