@@ -26,7 +26,7 @@ bool Outbox::Add(Item item, Instant now) {
 std::optional<RegionId> Outbox::Route(Entry& entry) {
   const Item& item = entry.item;
   if (routes_.direct(item.target)) return item.target;
-  const auto [relays, onward] = routes_.RelaysTo(item.target, item.origin);
+  const auto [relays, onward, width] = routes_.RelaysTo(item.target, item.origin);
   if (relays.empty() || (item.origin != self_ && onward >= item.onward)) return std::nullopt;
   entry.onward = onward;
   // Parcels are spread, so that no one relay's link pays for the whole cut.

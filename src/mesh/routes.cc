@@ -1,6 +1,7 @@
 #include "mesh/routes.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace headwater {
@@ -9,6 +10,8 @@ namespace {
 // Longer than all need to notice that a hub has died, and to say so. Otherwise they would offer
 // each other ever longer routes to it.
 constexpr Duration kSteadyFor = std::chrono::seconds(3);
+// What makes a route worth one more relay's budget.
+constexpr double kFarWider = 3;
 
 }  // namespace
 
@@ -20,33 +23,45 @@ std::set<RegionId> Routes::Cuts() const {
   return cuts;
 }
 
-std::optional<std::uint32_t> Routes::Onward(RegionId peer, RegionId target) const {
+std::optional<Detour> Routes::Onward(RegionId peer, RegionId target) const {
   const Reach& reach = neighbours_[peer].reach;
   if (peer == target || !direct(peer) || target >= reach.regions) return std::nullopt;
-  if (!reach.cuts.contains(target)) return 0;
+  if (!reach.cuts.contains(target)) return Detour{0, width(peer)};
   const auto detour = reach.detours.find(target);
-  return detour == reach.detours.end() ? std::nullopt : std::optional(detour->second);
+  if (detour == reach.detours.end()) return std::nullopt;
+  return Detour{detour->second.relays, std::min(detour->second.width, width(peer))};
 }
 
-Relays Routes::RelaysTo(RegionId target, RegionId origin) const {
+Relays Routes::Shortest(RegionId target, RegionId origin, std::uint32_t least) const {
   Relays best;
   std::vector<RegionId>& relays = best.neighbours;
   for (RegionId peer = 0; peer < neighbours_.size(); ++peer) {
-    const std::optional<std::uint32_t> onward = Onward(peer, target);
-    if (!onward || peer == origin || (origin != self_ && !neighbours_[peer].reach.chains)) continue;
-    if (relays.empty() || *onward < best.onward) best = {.onward = *onward};
-    if (*onward == best.onward) relays.push_back(peer);
+    const std::optional<Detour> onward = Onward(peer, target);
+    if (!onward || onward->relays < least || peer == origin) continue;
+    if (origin != self_ && !neighbours_[peer].reach.chains) continue;
+    if (relays.empty() || onward->relays < best.onward) best = {.onward = onward->relays};
+    if (onward->relays > best.onward) continue;
+    relays.push_back(peer);
+    best.width = std::max(best.width, onward->width);
   }
-  double widest = 0;
-  for (const RegionId peer : relays) widest = std::max(widest, neighbours_[peer].bytes_per_s);
-  std::erase_if(relays, [&](RegionId peer) { return neighbours_[peer].bytes_per_s < widest / 2; });
+  std::erase_if(relays,
+                [&](RegionId peer) { return Onward(peer, target).value().width < best.width / 2; });
   std::ranges::sort(relays, {}, [&](RegionId peer) { return round_trip(peer); });
   return best;
 }
 
-std::map<RegionId, std::uint32_t> Routes::SteadyDetours(Instant now) {
-  std::map<RegionId, std::uint32_t> steady;
-  const std::map<RegionId, Detour> before = std::exchange(detours_, {});
+// A neighbour that is one relay farther is as far as this hub, so its route doesn't lead back here.
+Relays Routes::RelaysTo(RegionId target, RegionId origin) const {
+  Relays shortest = Shortest(target, origin, 0);
+  if (origin != self_) return shortest;
+  Relays longer = Shortest(target, origin, shortest.onward + 1);
+  const bool pays = longer.onward == shortest.onward + 1 && longer.width > kFarWider * shortest.width;
+  return pays ? longer : shortest;
+}
+
+std::map<RegionId, Detour> Routes::SteadyDetours(Instant now) {
+  std::map<RegionId, Detour> steady;
+  const std::map<RegionId, Lasting> before = std::exchange(detours_, {});
   for (const RegionId target : Cuts()) {
     // As for any other hub's item, since the target is no relay anyway.
     const Relays relays = RelaysTo(target, /*origin=*/target);
@@ -54,8 +69,9 @@ std::map<RegionId, std::uint32_t> Routes::SteadyDetours(Instant now) {
     if (relays.neighbours.empty() || count + 2 >= neighbours_.size()) continue;
     const auto known = before.find(target);
     const bool same = known != before.end() && known->second.relays == count;
-    const Detour& detour = detours_[target] = same ? known->second : Detour{count, now};
-    if (now - detour.since >= kSteadyFor) steady[target] = count;
+    const Lasting& detour = detours_[target] = same ? known->second : Lasting{count, now};
+    if (now - detour.since < kSteadyFor) continue;
+    steady[target] = {count, std::exp2(std::logb(std::max(1.0, relays.width)))};
   }
   return steady;
 }

@@ -1,6 +1,7 @@
 // Which neighbour carries traffic for which region.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -12,21 +13,30 @@
 
 namespace headwater {
 
+struct Detour {
+  std::uint32_t relays = 0;
+  // Of the thinnest relay's link, in bytes a second. A power of two, so that it is seldom news.
+  double width = std::numeric_limits<double>::infinity();
+
+  friend bool operator==(const Detour&, const Detour&) = default;
+};
+
 // What a hub tells its neighbours of its routes.
 struct Reach {
   std::set<RegionId> cuts;  // The regions that it can't reach directly,
   std::size_t regions = 0;  // of so many. None until it has said.
-  // Those of them that it reaches by relays, and by how many.
-  std::map<RegionId, std::uint32_t> detours;
+  // Those of them that it reaches by relays.
+  std::map<RegionId, Detour> detours;
   bool chains = false;  // It relays what has been relayed before, as earlier releases don't.
 
   friend bool operator==(const Reach&, const Reach&) = default;
 };
 
-// The neighbours that are the fewest relays from a region, nearest first.
+// Neighbours that are equally many relays from a region, nearest first.
 struct Relays {
   std::vector<RegionId> neighbours;
   std::uint32_t onward = 0;  // How many relays follow them.
+  double width = 0;          // Of the widest of these routes, at its thinnest.
 };
 
 class Routes {
@@ -50,11 +60,12 @@ class Routes {
   [[nodiscard]] double width(RegionId peer) const { return neighbours_[peer].bytes_per_s; }
   // The peers that this hub can't reach directly.
   [[nodiscard]] std::set<RegionId> Cuts() const;
-  // For an item from `origin`. A step needs every parcel, so those with a far thinner link than the
-  // widest are left out.
+  // For an item from `origin`: the shortest routes, but a hub's own items take one relay more to
+  // get round a thin link. A step needs every parcel, so routes far thinner than the widest are
+  // left out.
   [[nodiscard]] Relays RelaysTo(RegionId target, RegionId origin) const;
   // As in Reach. Call it often: it has only those that have stayed the same for a while.
-  std::map<RegionId, std::uint32_t> SteadyDetours(Instant now);
+  std::map<RegionId, Detour> SteadyDetours(Instant now);
 
  private:
   struct Neighbour {
@@ -62,17 +73,20 @@ class Routes {
     Reach reach;
     double bytes_per_s = 0;
   };
-  struct Detour {
+  struct Lasting {
     std::uint32_t relays = 0;
     Instant since;
   };
 
-  // How many relays `peer` needs for `target`. Empty if it has no route.
-  [[nodiscard]] std::optional<std::uint32_t> Onward(RegionId peer, RegionId target) const;
+  // The relays after `peer` on the way to `target`, and the width with its own link. Empty if it
+  // has no route.
+  [[nodiscard]] std::optional<Detour> Onward(RegionId peer, RegionId target) const;
+  // Of the routes that have at least so many relays after the neighbour.
+  [[nodiscard]] Relays Shortest(RegionId target, RegionId origin, std::uint32_t least) const;
 
   RegionId self_;
   std::vector<Neighbour> neighbours_;
-  std::map<RegionId, Detour> detours_;
+  std::map<RegionId, Lasting> detours_;
 };
 
 }  // namespace headwater

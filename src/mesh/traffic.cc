@@ -341,7 +341,10 @@ void Traffic::AdvertiseCuts() {
     wire::Reach& told = *frame.mutable_reach();
     told.mutable_unreachable()->Add(reach.cuts.begin(), reach.cuts.end());
     told.set_regions(reach.regions);
-    for (const auto& [region, relays] : reach.detours) (*told.mutable_detours())[region] = relays;
+    for (const auto& [region, detour] : reach.detours) {
+      (*told.mutable_detours())[region] = detour.relays;
+      (*told.mutable_detour_widths())[region] = std::ilogb(detour.width);
+    }
     told.set_chains(reach.chains);
     Emit(peer, Path::kControl, std::move(frame));
   }
@@ -399,7 +402,10 @@ Status Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
     if (cut >= kMaxRegions) return Error{ErrorCode::kInvalid, "malformed frame: no such region"};
     heard.cuts.insert(cut);
     if (const auto detour = reach.detours().find(cut); detour != reach.detours().end()) {
-      heard.detours[cut] = std::clamp<std::uint32_t>(detour->second, 1, kMaxRegions - 1);
+      Detour& route = heard.detours[cut];
+      route.relays = std::clamp<std::uint32_t>(detour->second, 1, kMaxRegions - 1);
+      const auto& widths = reach.detour_widths();
+      if (widths.contains(cut)) route.width = std::exp2(widths.at(cut));
     }
     if (cut >= peers_.size()) continue;
     const auto& out = peers_[cut].out;

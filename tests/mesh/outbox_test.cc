@@ -164,7 +164,7 @@ TEST_F(OutboxTest, PassesOnWhatWasRelayedOnlyToANeighbourThatIsNearer) {
   routes_.SetReach(2, {.regions = 4, .chains = true});
   EXPECT_FALSE(relay(0));
   EXPECT_EQ(relay(1).value().hop, 2);
-  routes_.SetReach(2, {.cuts = {1}, .regions = 4, .detours = {{1, 1}}, .chains = true});
+  routes_.SetReach(2, {.cuts = {1}, .regions = 4, .detours = {{1, {.relays = 1}}}, .chains = true});
   EXPECT_FALSE(relay(1));
   EXPECT_EQ(relay(3).value().chunk.onward(), 1);
 }
@@ -194,6 +194,32 @@ TEST_F(OutboxTest, AThinRelayIsUsedOnlyIfThereIsNoWiderOne) {
   routes_.SetReach(3, {{1}, 4});
   Add(1, "c");
   EXPECT_THAT(Drain(), ElementsAre("c>2"));
+}
+
+TEST_F(OutboxTest, OneMoreRelayIsTakenToGetRoundAThinOne) {
+  routes_.SetReach(2, {.regions = 4, .chains = true});
+  routes_.SetWidth(2, 40e3);
+  routes_.SetWidth(3, 2500e3);
+  SetDirect(1, false);
+  const auto way = [&](Detour of_the_wide_one) {
+    routes_.SetReach(3, {{1}, 4, {{1, of_the_wide_one}}, true});
+    Add(1, "m", 0, wire::SMALL_MESSAGE);
+    const Outgoing next = Next().value();
+    return std::pair(next.hop, next.chunk.onward());
+  };
+  EXPECT_THAT(way({1, 2500e3}), ::testing::Pair(3, 1));
+  EXPECT_THAT(way({1, 40e3}), ::testing::Pair(2, 0)) << "its own route is as thin";
+  EXPECT_THAT(way({2, 2500e3}), ::testing::Pair(2, 0)) << "its route may lead back here";
+}
+
+TEST(Routes, ADetourIsOfferedWithTheWidthOfItsThinnestRelay) {
+  Routes routes(0, 6);
+  routes.SetDirect(1, 100ms);
+  routes.SetWidth(1, 2500e3);
+  routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}, true});
+  routes.SteadyDetours({});
+  EXPECT_EQ(routes.SteadyDetours(Instant() + 3s),
+            (std::map<RegionId, Detour>{{2, {1, 2097152}}, {3, {2, 32768}}}));
 }
 
 }  // namespace
