@@ -40,12 +40,13 @@ wire::Frame Greeter::HelloFrame(std::uint32_t session) const {
   return frame;
 }
 
-asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer, MachineId machine, const Gate* gate) {
+asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer, MachineId machine, const Gate* gate,
+                                               Packets packets) {
   // Copies, since the file may be read again while this waits.
   const std::string name = config_.regions[peer].name;
   const std::string address = config_.regions[peer].machines[machine].hub_address;
   const Instant began = Clock::now();
-  const auto channel = co_await Channel::Dial(tls_, address, kTimeout, gate);
+  const auto channel = co_await Channel::Dial(tls_, address, kTimeout, gate, packets);
   if (!channel.ok()) {
     const ErrorCode code = channel.error().code;
     if (code == ErrorCode::kUnavailable || code == ErrorCode::kCancelled) co_return channel.error();

@@ -34,7 +34,8 @@ class Greeter {
 
   // The caller must send HelloFrame first on the channel. `gate` is as in Channel::Dial. Fails
   // with kNotFound if the machine holds another stripe, or stands aside.
-  asio::awaitable<Result<Greeted>> Dial(RegionId peer, MachineId machine, const Gate* gate);
+  asio::awaitable<Result<Greeted>> Dial(RegionId peer, MachineId machine, const Gate* gate,
+                                        Packets packets = Packets::kLargest);
   // `brief` adds to the hello what the dialer is to know of its own region.
   using Brief = std::function<void(RegionId peer, wire::Hello& hello)>;
   asio::awaitable<Result<Greeted>> Accept(std::shared_ptr<Channel> channel, Brief brief);

@@ -55,7 +55,8 @@ Relays Routes::RelaysTo(RegionId target, RegionId origin) const {
   Relays shortest = Shortest(target, origin, 0);
   if (origin != self_) return shortest;
   Relays longer = Shortest(target, origin, shortest.onward + 1);
-  const bool pays = longer.onward == shortest.onward + 1 && longer.width > kFarWider * shortest.width;
+  const bool pays =
+      longer.onward == shortest.onward + 1 && longer.width > kFarWider * shortest.width;
   return pays ? longer : shortest;
 }
 

@@ -149,6 +149,7 @@ void Sessions::Poll() {
   std::vector<std::size_t> missing(peers_.size());
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     uses[peer] = peers_[peer].connections.TakeUse();
+    peers_[peer].stuck = uses[peer].outbound.stuck;
     if (peer == self_ || greeter_.dismissed(peer)) continue;
     if (!HasLeft(peer)) {
       DialMissing(peer);
@@ -222,6 +223,7 @@ void Sessions::CloseOutbound(RegionId peer, const std::string& cause) {
   Peer& state = peers_[peer];
   if (state.connections.outbound() == 0) return;
   spdlog::info("lost the direct path to the hub of '{}': {}", state.name, cause);
+  state.packets = state.stuck ? Packets::kSmall : Packets::kLargest;
   state.connections.CloseOutbound();
   traffic_.CloseOutbound(peer);
 }
@@ -262,7 +264,7 @@ asio::awaitable<void> Sessions::Dial(RegionId peer, MachineId machine,
                                                 WantedConnections(peer));
     return counted ? AdmitHandshake() : Turn::kNever;
   };
-  const Result<Greeted> greeted = co_await greeter_.Dial(peer, machine, &gate);
+  const Result<Greeted> greeted = co_await greeter_.Dial(peer, machine, &gate, state.packets);
   if (counted) finder->EndHandshake(machine);
   if (finder != state.finder || greeter_.dismissed(peer)) co_return;
   Handle([&] { OnDialled(peer, machine, greeted); });
@@ -303,6 +305,9 @@ void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>
   Peer& state = peers_[peer];
   if (!greeted.ok()) {
     const ErrorCode code = greeted.error().code;
+    if (state.connections.outbound() == 0 && machine == state.finder->favourite()) {
+      state.packets = Packets::kLargest;
+    }
     if (code == ErrorCode::kRefused || code == ErrorCode::kNotFound)
       state.finder->Avoid(machine, now_);
     return;

@@ -59,6 +59,9 @@ class Sessions final : private Carrier {
     std::uint64_t out_boot = 0;
     std::uint32_t in_session = 0;
     std::uint64_t in_boot = 0;
+    // A path that loses a session's packets, and yet answers the next dial, may drop large ones.
+    bool stuck = false;
+    Packets packets = Packets::kLargest;
   };
 
   [[nodiscard]] bool HasRoom(RegionId peer, Path path) const override;

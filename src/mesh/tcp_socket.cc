@@ -64,6 +64,7 @@ WireUse& WireUse::operator+=(const WireUse& other) {
   acknowledged_bytes += other.acknowledged_bytes;
   received_bytes += other.received_bytes;
   unsent_bytes += other.unsent_bytes;
+  stuck = stuck || other.stuck;
   return *this;
 }
 
@@ -81,7 +82,8 @@ WireUse WireMeter::Take(int socket) {
                                         all_data_segments_acknowledged_, info.tcpi_bytes_acked),
           .received_bytes = BytesOf(Growth(data_segments_in_, info.tcpi_data_segs_in),
                                     all_data_segments_in_, info.tcpi_bytes_received),
-          .unsent_bytes = info.tcpi_notsent_bytes};
+          .unsent_bytes = info.tcpi_notsent_bytes,
+          .stuck = info.tcpi_retransmits > 1};
 }
 
 }  // namespace headwater

@@ -20,6 +20,7 @@ struct WireUse {
   std::uint64_t acknowledged_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t unsent_bytes = 0;  // Left in the kernel at the end.
+  bool stuck = false;              // At the end, a packet had been sent again and again in vain.
 
   [[nodiscard]] std::uint64_t bytes_out() const { return stream_bytes_out + header_bytes_out; }
   [[nodiscard]] std::uint64_t bytes_in() const { return stream_bytes_in + header_bytes_in; }

@@ -236,14 +236,14 @@ Status CheckAddress(const std::string& address) {
 }
 
 asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(TlsContext tls, std::string address,
-                                                                Duration timeout,
-                                                                const Gate* gate) {
-  return DialFor(kProtocol, std::move(tls), std::move(address), timeout, gate);
+                                                                Duration timeout, const Gate* gate,
+                                                                Packets packets) {
+  return DialFor(kProtocol, std::move(tls), std::move(address), timeout, gate, packets);
 }
 
 asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view protocol, TlsContext tls,
                                                           std::string address, Duration timeout,
-                                                          const Gate* gate) {
+                                                          const Gate* gate, Packets packets) {
   const auto to = HostPort::Parse(address);
   if (!to.ok()) co_return to.error();
   std::ignore = tls.Refresh();  // If the file is half copied, say, the credential in hand serves.
@@ -255,7 +255,7 @@ asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view proto
     co_return failure({ErrorCode::kUnavailable, list.error().message + "; copy that file again"});
   }
   const Instant deadline = Clock::now() + timeout;
-  auto socket = co_await ConnectTcp(Names::System(), *to, deadline);
+  auto socket = co_await ConnectTcp(Names::System(), *to, deadline, packets);
   if (!socket.ok()) co_return failure(socket.error());
   const auto channel = std::make_shared<TlsChannel>(tls, *std::move(socket));
   if (gate != nullptr) {

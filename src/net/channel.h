@@ -34,6 +34,9 @@ inline constexpr std::size_t kMaxConnectionsOfNamedSite = 5'000;
 enum class Turn { kNow, kLater, kNever };
 using Gate = std::function<Turn()>;
 
+// Small packets pass any path that can carry IPv6, also one that drops larger ones without a word.
+enum class Packets { kLargest, kSmall };
+
 // Use a Channel only on its executor, with at most one Read and one Write under way. After any
 // failure it is closed, and every later call fails. It fails at its next frame, either way, once
 // the peer's credential is revoked or has expired. A side that takes a renewed credential proves it
@@ -43,9 +46,9 @@ class Channel {
   // Connects to "host:port". Fails with kRefused if either side rejects the other's credential or
   // protocol version, and with kUnavailable if trying again may work. The peer must be a hub.
   // If `gate` is given, it is asked once TCP has connected, and kNever fails with kCancelled.
-  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(TlsContext tls, std::string address,
-                                                                Duration timeout,
-                                                                const Gate* gate = nullptr);
+  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(
+      TlsContext tls, std::string address, Duration timeout, const Gate* gate = nullptr,
+      Packets packets = Packets::kLargest);
 
   virtual ~Channel() = default;
 

@@ -1,6 +1,7 @@
 #include "net/connect.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 
 #include <charconv>
 #include <list>
@@ -14,15 +15,20 @@ using Tcp = asio::ip::tcp;
 
 // As RFC 8305 recommends.
 constexpr Duration kHeadStart = std::chrono::milliseconds(250);
+constexpr int kSmallSegmentBytes = 1200;
 
 // The attempts to reach one host. Their handlers keep it alive.
 struct Race : std::enable_shared_from_this<Race> {
   explicit Race(const asio::any_io_executor& executor) : wake(executor) {}
 
-  void Begin(const Tcp::endpoint& endpoint) {
+  void Begin(const Tcp::endpoint& endpoint, Packets packets) {
     Tcp::socket& socket = sockets.emplace_back(wake.get_executor());
     if (socket.open(endpoint.protocol(), error)) return;
     CloseOnExec(socket.native_handle());
+    if (packets == Packets::kSmall) {
+      ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &kSmallSegmentBytes,
+                   sizeof kSmallSegmentBytes);
+    }
     ++running;
     socket.async_connect(endpoint, [self = shared_from_this(), &socket](std::error_code outcome) {
       --self->running;
@@ -69,7 +75,8 @@ Result<HostPort> HostPort::Parse(const std::string& address) {
 
 void CloseOnExec(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
 
-asio::awaitable<Result<Tcp::socket>> ConnectTcp(Names& names, HostPort to, Instant deadline) {
+asio::awaitable<Result<Tcp::socket>> ConnectTcp(Names& names, HostPort to, Instant deadline,
+                                                Packets packets) {
   const auto executor = co_await asio::this_coro::executor;
   const auto race = std::make_shared<Race>(executor);
   std::optional<Result<Names::Addresses>> found = names.Find(to.host);
@@ -83,7 +90,7 @@ asio::awaitable<Result<Tcp::socket>> ConnectTcp(Names& names, HostPort to, Insta
 
   const Names::Addresses& addresses = **found;
   for (std::size_t next = 0; race->winner == nullptr && Clock::now() < deadline;) {
-    if (next < addresses.size()) race->Begin({addresses[next++], to.port});
+    if (next < addresses.size()) race->Begin({addresses[next++], to.port}, packets);
     const bool more = next < addresses.size();
     if (race->running == 0 && !more) co_return Unavailable(race->error.message());
     if (race->running == 0) continue;

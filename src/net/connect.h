@@ -17,7 +17,8 @@ struct HostPort {
 // If the host has several addresses, each gets a short head start on the next, and the first to
 // answer wins. So one whose machine is off costs little. Every failure is kUnavailable.
 asio::awaitable<Result<asio::ip::tcp::socket>> ConnectTcp(Names& names, HostPort to,
-                                                          Instant deadline);
+                                                          Instant deadline,
+                                                          Packets packets = Packets::kLargest);
 
 // Asio opens sockets without this, and a child process would keep them alive.
 void CloseOnExec(int descriptor);

@@ -127,6 +127,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
 // Channel::Dial, for either of the protocols in net/openssl.h.
 asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view protocol, TlsContext tls,
                                                           std::string address, Duration timeout,
-                                                          const Gate* gate);
+                                                          const Gate* gate,
+                                                          Packets packets = Packets::kLargest);
 
 }  // namespace headwater

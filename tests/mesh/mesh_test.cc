@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 
 #include <condition_variable>
+#include <filesystem>
 #include <map>
 #include <mutex>
 #include <random>
@@ -11,6 +13,7 @@
 
 #include "mesh/item.h"
 #include "net/channel.h"
+#include "net/connect.h"
 #include "net/credentials.h"
 
 namespace headwater {
@@ -169,6 +172,38 @@ TEST_F(MeshTest, RelaysAroundACutPair) {
   meshes_[0]->Send(2, Parcel{"far", body});
   ASSERT_TRUE(Arrives({0, 2, "far"}));
   EXPECT_TRUE(*BodyOf({0, 2, "far"}) == *body);
+}
+
+// The sockets that this process accepts at `address` from now on lose longer packets.
+void DropLongPackets(const std::string& address, std::uint32_t most_bytes) {
+  std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                   BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, most_bytes, 0, 1),
+                                   BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, ~0U)}};
+  const sock_fprog filter{code.size(), code.data()};
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(entry.path().filename());
+    asio::ip::tcp::endpoint own;
+    auto size = static_cast<socklen_t>(own.capacity());
+    if (::getsockname(socket, own.data(), &size) == 0 &&
+        own.port() == HostPort::Parse(address)->port) {
+      ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+    }
+  }
+}
+
+TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {
+  Start(1, config_);
+  DropLongPackets(config_.regions[1].machines[0].hub_address, 1400);
+  Start(0, config_);
+  ASSERT_TRUE(Reaches(0, 1));
+  const Blob body = RandomBlob(2000);
+  const auto arrives = [&] {
+    meshes_[0]->Send(1, Parcel{"long", body});
+    return Arrives({0, 1, "long"}, 1s);
+  };
+  ASSERT_FALSE(arrives());
+  int attempts = 1;
+  while (!arrives()) ASSERT_LT(++attempts, 60);
 }
 
 TEST_F(MeshTest, RefusesAConflictingClusterFile) {
