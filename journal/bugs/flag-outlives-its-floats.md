@@ -1,14 +1,18 @@
-# A lost write of floats isn't sent again, though a flag beside it is (open)
+# A lost write of floats wasn't sent again, though a flag beside it was
 
-**Found by** an independent test of [the fix for integers](integers-part-from-the-run.md). The last release has it too.
+**Found by** an independent test of [the fix for integers](integers-part-from-the-run.md). The first release has it too.
 
-**How it shows.** A lone site filled a codebook once, and set `initted` in the same step. Its hub's machine rebooted before a version had them. The flag stayed, and the codebook went back to
-zeros, at the site and in the export. So the loop never filled it again.
+**How it showed.** A lone site filled a codebook once, and set `initted` in the same step. Its hub's machine rebooted before a version had them. The flag stayed, and the codebook went back to
+zeros, at the site and in the export. So the loop never filled it again. A codebook that the loop went on to average kept only those small changes.
 
 **Cause.** A site holds an integer until a version has it, and sends it again if it is lost. It can't hold a float so long, since it would then get no means meanwhile.
 
-**Not fixed,** and nothing was built. The site would have to keep a copy of each unconfirmed float that it wrote, and write that again once it knows of the loss.
+**Fix.** A site notes which update has the last write of every value. It holds a float only from its hub's restart until it knows that update's fate, and sends a lost one again.
 
-**Test.** `Weights.KnownBugALostWriteOfFloatsIsSentAgainWithItsFlag`.
+**Wrong guess.** That sending it again would do. A restarted hub begins from a site's model, which still has the lost write, and takes a float's write for a change of that model. That change is zero,
+and goes when the hub adopts a version. So the update is marked, and the region keeps such values whole until their delta is judged.
 
-**How to avoid it.** Fill such a buffer before `join`.
+**Tests.** `test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag`, `test_a_site_that_leaves_as_its_hub_returns_sends_its_unconfirmed_writes_again`,
+`Weights.ALostWriteOfFloatsIsSentAgainWithItsFlag` and the two after it.
+
+**Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores.

@@ -104,7 +104,7 @@ void AddChange(Term term, std::span<const float> before, std::span<const float> 
 
 void Rebase(Term term, std::span<const float> theirs, std::span<const float> change,
             std::span<const float> sizes, std::span<float> own) {
-  if (term.discrete && Sum<double>(change) != 0) return;
+  if (Sum<double>(sizes) >= kFirmChange || (term.discrete && Sum<double>(change) != 0)) return;
   const double rounding = 4 * std::numeric_limits<float>::epsilon() * Sum<double>(sizes);
   if (own.size() == 1) return RebaseAs<double>(theirs, change[0], rounding, own);
   RebaseAs<long double>(theirs, Sum<long double>(change), rounding, own);

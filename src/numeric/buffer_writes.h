@@ -15,6 +15,10 @@
 
 namespace headwater {
 
+// Stands for a change whose start is unknown, as that of a write that is sent again. It is so large
+// that later ones leave it as it is. A rebase doesn't move a value that has one among its `sizes`.
+inline constexpr float kFirmChange = 0x1p100F;
+
 // Turns `values` into writes of those whose change isn't zero.
 void ToWrites(std::span<const float> changes, std::span<float> values);
 

@@ -67,6 +67,7 @@ struct WeightedUpdate {
   // As in proto::RegionPass::Weighted.
   bool plain = false;
   bool is_rounding = false;
+  bool resends = false;
 };
 
 // An update as its sender numbers it.
@@ -94,7 +95,8 @@ struct SiteUpdate {
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;
   std::uint64_t incarnation = 0;  // As in proto::Credit.
-  bool is_rounding = false;       // As in proto::Offer.
+  bool is_rounding = false;       // These two are as in proto::Offer.
+  bool resends = false;
 };
 
 // Past these, a site's figures are a mistake that would take all the say, and overflow the books.

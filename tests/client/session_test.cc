@@ -252,6 +252,26 @@ TEST_F(SessionTest, LearnsFromThePastWhatBecameOfUpdatesWithNoReceipt) {
   EXPECT_EQ(session_.reset_due(), 0);
 }
 
+TEST_F(SessionTest, DoubtsWhatAnOldHubTookUntilItIsToldOrGivesUp) {
+  Upload();
+  Upload();
+  Offer();
+  Connect("hub_nonce: 2");
+  session_.OnPast(
+      Text{"updates { session: 9 first_update: 1 last_update: 1 judged { verdict: 1 } }"});
+  const OpenFates waiting = session_.TakeOpenFates(/*give_up=*/false);
+  EXPECT_TRUE(waiting.in_doubt);
+  EXPECT_FALSE(waiting.has_loss());
+  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/true).first_lost, 2);
+  EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/true).has_loss());
+
+  Connect("hub_nonce: 3");
+  EXPECT_TRUE(session_.in_doubt());
+  session_.OnPast(Text{"complete: true"});
+  EXPECT_FALSE(session_.in_doubt());
+  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).first_lost, 2);
+}
+
 TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {
   session_.OnCrew(5);
   Offer();

@@ -298,23 +298,56 @@ TEST(Weights, ALostWriteToATableIsSentAgainAndAnAppliedOneGivesWay) {
   rank.Seal();
   merge({}, {.oldest = 1});
   EXPECT_THAT(table, testing::ElementsAre(5, 1));
-  merge({}, {.oldest = 2, .losses = 1});
+  merge({}, {.oldest = 2, .first_lost = 1});
   EXPECT_EQ(rank.Seal()[0], 5);
-  merge({7, 3}, {.oldest = 3, .losses = 1});
+  merge({7, 3}, {.oldest = 3});
   EXPECT_THAT(table, testing::ElementsAre(7, 3));
-  merge({}, {.oldest = 3, .losses = 2});
+  merge({}, {.oldest = 3, .first_lost = 3});
   EXPECT_THAT(rank.Seal(), Each(0));
 }
 
-TEST(Weights, KnownBugALostWriteOfFloatsIsSentAgainWithItsFlag) {
+TEST(Weights, ALostWriteOfFloatsIsSentAgainWithItsFlag) {
   std::vector<float> table{0};
   Rank rank({Whole("table", table, DType::kFloat32, true)});
   table[0] = 5;
   rank.Seal();
   rank.weights.TakeDifference(rank.Model({}), rank.updates);
-  rank.weights.Follow({.oldest = 2, .losses = 1});
+  rank.weights.Follow({.oldest = 2, .first_lost = 1});
   rank.weights.Merge();
   EXPECT_EQ(rank.Seal()[0], 5);
+}
+
+TEST(Weights, SoIsOneThatAModelTookBackBeforeItsLossWasKnown) {
+  std::vector<float> table{0};
+  Rank rank({Whole("table", table, DType::kFloat32, true)});
+  table[0] = 5;
+  rank.Seal();
+  rank.weights.TakeWhole(rank.Model({0}), rank.updates);
+  rank.weights.Follow({.oldest = 1});
+  rank.weights.Merge();
+  rank.weights.Follow({.oldest = 2, .first_lost = 1});
+  EXPECT_EQ(rank.Seal()[0], 5);
+}
+
+TEST(Weights, AFloatStaysWhileItsWriteIsInDoubtAndOnlyALostOneIsSentAgain) {
+  std::vector<float> table{0, 0};
+  Rank rank({Whole("table", table, DType::kFloat32, true)});
+  const auto merge = [&](std::vector<float> model, OpenFates fates) {
+    rank.weights.TakeWhole(rank.Model(std::move(model)), rank.updates);
+    rank.weights.Follow(fates);
+    rank.weights.Merge();
+    return table;
+  };
+  for (float& value : table) {
+    value = 5;
+    rank.Seal();
+  }
+  table[1] = 6;
+  EXPECT_THAT(merge({7, 0}, {.oldest = 1, .in_doubt = true}), testing::ElementsAre(5, 6));
+  EXPECT_THAT(merge({7, 0}, {.oldest = 3, .first_lost = 2}), testing::ElementsAre(7, 6));
+  const std::vector<float> writes = rank.Seal();
+  EXPECT_THAT(std::span(writes).first(2), testing::ElementsAre(0, 6));
+  EXPECT_THAT(merge({7, 3}, {.oldest = 3}), testing::ElementsAre(7, 3));
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {

@@ -14,16 +14,18 @@ void BufferChanges::Reset(std::span<const float> values) {
   unsent_.assign(values.size(), 0);
   unsent_ends_.resize(values.size());
   unsettled_.clear();
-  unconfirmed_.assign(std::ranges::any_of(terms_, &Term::discrete) ? values.size() : 0, 0);
+  unconfirmed_.assign(values.size(), 0);
 }
 
 void BufferChanges::Seal(std::span<float> values) {
   Notice(values);
-  ToWrites(unsent_, values);
   ++updates_;
   for (std::size_t at = 0; at < unconfirmed_.size(); ++at) {
-    if (terms_[at].discrete && unsent_[at] != 0) unconfirmed_[at] = updates_;
+    if (unsent_[at] != 0) unconfirmed_[at] = updates_;
+    // A model that lacks the write may have come before the news of its loss.
+    if (unsent_[at] == kFirmChange) values[at] = unsent_ends_[at].last;
   }
+  ToWrites(unsent_, values);
   unsettled_.push_back(std::exchange(unsent_, Floats(values.size())));
 }
 
@@ -37,7 +39,7 @@ void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
   AddToChange(unsent_, change, sizes);
   for (const Floats& update : unsettled_) AddToChange(update, change, sizes);
   for (std::size_t at = 0; at < unconfirmed_.size(); ++at) {
-    if (unconfirmed_[at] != 0) change[at] = 1;
+    if (unconfirmed_[at] != 0 && (terms_[at].discrete || in_doubt_)) sizes[at] = kFirmChange;
   }
   RebaseAll(terms_, model, change, sizes, values);
   last_.assign(values.begin(), values.end());
@@ -54,9 +56,9 @@ void BufferChanges::Notice(std::span<const float> values) {
 }
 
 void BufferChanges::Follow(OpenFates fates) {
-  const bool lost = std::exchange(losses_, fates.losses) != fates.losses;
+  in_doubt_ = fates.in_doubt;
   for (std::size_t at = 0; at < unconfirmed_.size(); ++at) {
-    if (lost && unconfirmed_[at] != 0) unsent_[at] = 1;
+    if (unconfirmed_[at] >= fates.first_lost) unsent_[at] = kFirmChange;
     if (unconfirmed_[at] < fates.oldest) unconfirmed_[at] = 0;
   }
 }

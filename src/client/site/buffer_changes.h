@@ -3,8 +3,9 @@
 // Updates have the buffers' new values, as in numeric/buffer_writes.h, so their codes can't tell
 // that. Each call takes all the buffers' terms.
 //
-// A discrete value stays the loop's own until a version has its write, and is sent again if that is
-// lost. A table would otherwise keep later writes without the earlier ones that they rest on.
+// A write that is lost is sent again, or a table would keep later writes without the earlier ones
+// that they rest on. A discrete value stays the loop's own until a version has its write. Others
+// need the means meanwhile, so they do only while that write is in doubt or is being sent again.
 #pragma once
 
 #include <cstddef>
@@ -42,8 +43,8 @@ class BufferChanges {
   std::vector<Ends> unsent_ends_;
   std::deque<Floats> unsettled_;
   std::uint64_t updates_ = 0;
-  std::uint64_t losses_ = 0;
-  // For a discrete term, the update with its last write, while that has no fate. Else zero.
+  bool in_doubt_ = false;
+  // For each term, the update with its last write, while that has no fate. Else zero.
   std::vector<std::uint64_t> unconfirmed_;
 };
 

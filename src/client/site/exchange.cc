@@ -53,6 +53,11 @@ void Exchange::OnPlan() {
   if (session_.OnPlan()) link_.Post([this] { OfferIfDue(); });
 }
 
+OpenFates Exchange::TakeOpenFates(bool give_up) {
+  const std::scoped_lock lock(mutex_);
+  return session_.TakeOpenFates(give_up);
+}
+
 std::future<void> Exchange::Seal(const Work& work, bool hurry) {
   // Queued under the lock, so that any model that settles this update is queued behind it.
   return Update([&](Session& session) {

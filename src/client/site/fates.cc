@@ -114,7 +114,6 @@ void Fates::OnPast(const proto::Past& past) {
 }
 
 void Fates::Abandon() {
-  ++losses_;  // A site may leave before it learns which.
   // The hub only expected that incarnation, and its successor may be granted it.
   std::erase_if(refused_tokens_, [this](const auto& booked) {
     const bool lost = booked.first.incarnation > incarnation_;
@@ -130,6 +129,7 @@ void Fates::Abandon() {
       Lose(update, sent, kLostWithHub);
     }
   }
+  doubted_ = newest_ - unanswered_.size();
 }
 
 void Fates::DropNewest(const std::string& reason) {
@@ -154,13 +154,21 @@ void Fates::Describe(proto::Hello& hello) const {
   }
 }
 
-OpenFates Fates::open() const {
+OpenFates Fates::TakeOpen(bool give_up) {
+  if (give_up && in_doubt()) {
+    first_lost_ = std::min(first_lost_, oldest_open());
+    doubted_ = 0;
+  }
+  return {oldest_open(), std::exchange(first_lost_, UINT64_MAX), in_doubt()};
+}
+
+std::uint64_t Fates::oldest_open() const {
   std::uint64_t oldest = newest_ + 1;
   for (const auto* updates : {&orphans_, &unanswered_}) {
     if (!updates->empty()) oldest = std::min(oldest, updates->begin()->first);
   }
   for (const Carried& updates : carried_) oldest = std::min(oldest, updates.first_update);
-  return {oldest, losses_};
+  return oldest;
 }
 
 std::optional<Status> Fates::Outcome(bool durable) const {
@@ -197,7 +205,9 @@ void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
 }
 
 void Fates::Tell(Fate fate) {
-  if (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale) ++losses_;
+  if (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale) {
+    first_lost_ = std::min(first_lost_, fate.first_update);
+  }
   if (fate.last_update == newest_) newest_fate_ = fate;
   news_.emplace_back(std::move(fate));
 }

@@ -41,7 +41,9 @@ class Fates {
   std::vector<News> TakeNews() { return std::exchange(news_, {}); }
 
   [[nodiscard]] bool unanswered(std::uint64_t update) const { return unanswered_.contains(update); }
-  [[nodiscard]] OpenFates open() const;
+  [[nodiscard]] bool in_doubt() const { return oldest_open() <= doubted_; }
+  // With `give_up`, the updates that are in doubt count as lost.
+  OpenFates TakeOpen(bool give_up);
   // How the newest update ended, once that is known: its receipt, or if `durable` its fate.
   [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
 
@@ -59,6 +61,7 @@ class Fates {
     std::uint64_t unbooked_tokens = 0;
   };
 
+  [[nodiscard]] std::uint64_t oldest_open() const;
   void Lose(std::uint64_t update, const Sent& sent, const std::string& reason);
   void Finish(const Carried& updates, const proto::Judged& judged);
   void Tell(Fate fate);
@@ -70,7 +73,8 @@ class Fates {
   std::deque<Carried> carried_;                      // They have receipts, and await verdicts.
   std::map<DeltaId, std::uint64_t> refused_tokens_;  // By the unjudged delta that books them.
   std::uint64_t lost_tokens_ = 0;
-  std::uint64_t losses_ = 0;
+  std::uint64_t first_lost_ = UINT64_MAX;  // As in OpenFates.
+  std::uint64_t doubted_ = 0;              // The newest update that went to a hub that is gone.
   std::uint64_t incarnation_ = 0;  // As in proto::Hello.
   std::vector<News> news_;
 };

@@ -136,6 +136,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
                                          : share);
   }
   offer.set_noise(work.noise);
+  offer.set_resends(work.resends);
   offer.set_unit(static_cast<std::uint32_t>(work.unit));
   if (work.losses > 0) {
     offer.set_loss(static_cast<float>(work.loss_sum / static_cast<double>(work.losses)));

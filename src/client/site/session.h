@@ -25,8 +25,9 @@ struct Work {
   Unit unit = Unit::kTokens;
   double loss_sum = 0;
   std::uint64_t losses = 0;
-  std::vector<float> decay;  // These two are as in proto::Offer.
+  std::vector<float> decay;  // These three are as in proto::Offer.
   std::vector<std::uint32_t> batches;
+  bool resends = false;
 };
 
 // A call that fails means that the hub broke the protocol, and the connection must end.
@@ -112,7 +113,8 @@ class Session {
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] Fingerprints constants() const;
-  [[nodiscard]] OpenFates open_fates() const { return fates_.open(); }
+  [[nodiscard]] bool in_doubt() const { return fates_.in_doubt(); }
+  OpenFates TakeOpenFates(bool give_up) { return fates_.TakeOpen(give_up); }
   // Empty unless the hub has refused this site's model.
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
 

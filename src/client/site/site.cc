@@ -31,6 +31,8 @@ constexpr Duration kReceiptWithin = std::chrono::minutes(1);
 // And then for the hub to let it go, which a hub that lacks one of the ranks never does.
 constexpr Duration kDismissalWithin = std::chrono::seconds(3);
 constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
+// A restarted hub soon knows what its last process lost, unless it is cut off.
+constexpr Duration kFatesWithin = std::chrono::seconds(3);
 // A rank that has taken the run's order may be refused once more, with one that hasn't yet.
 constexpr int kMostTries = 4;
 constexpr std::string_view kWhyReset =
@@ -74,6 +76,7 @@ class TrainingSite final : public Site {
                Packing packing, std::unique_ptr<Arithmetic> arithmetic)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
+        has_buffers_(layout.values() > layout.parameter_values()),
         tensors_(options.tensors.size()) {
     for (std::size_t index = 0; index < tensors_; ++index) {
       in_layout_.push_back(packing.index_in_layout(index));
@@ -142,11 +145,12 @@ class TrainingSite final : public Site {
 
   StepPlan Plan() override {
     exchange_->OnPlan();
-    return exchange_->With([this](const View& view) {
+    const bool may_seal = !AwaitsFates();
+    return exchange_->With([&](const View& view) {
       // After long work alone, the site has much the same progress as its peers, whose model would
       // add it a second time. So that waits until it holds this work too.
       return StepPlan{.merge = Length() == 0 && weights_->can_merge(long_update_),
-                      .seal = view.session.wants_seal(),
+                      .seal = may_seal && view.session.wants_seal(),
                       .refused_update = view.session.reset_due()};
     });
   }
@@ -170,7 +174,7 @@ class TrainingSite final : public Site {
     }
     if (plan.merge) {
       merged_version_ = AppliedVersion();
-      FollowFates();
+      FollowFates(/*give_up=*/false);
       weights_->Merge();
     }
     if (work_.tokens == 0) work_.base_version = merged_version_;
@@ -292,12 +296,26 @@ class TrainingSite final : public Site {
     StartNewWork();
   }
 
-  void FollowFates() {
-    weights_->Follow(exchange_->With([](const View& view) { return view.session.open_fates(); }));
+  // The next update has to repeat the writes to buffers that are in doubt. One that a version did
+  // get would then overwrite what another site has written since.
+  bool AwaitsFates() {
+    if (!has_buffers_ ||
+        !exchange_->With([](const View& view) { return view.session.in_doubt(); })) {
+      give_up_at_.reset();
+      return false;
+    }
+    if (!give_up_at_) give_up_at_ = Clock::now() + kFatesWithin;
+    return Clock::now() < *give_up_at_;
+  }
+
+  void FollowFates(bool give_up) {
+    const OpenFates fates = exchange_->TakeOpenFates(give_up);
+    work_.resends = work_.resends || fates.has_loss();
+    weights_->Follow(fates);
   }
 
   void Seal(bool overlap) {
-    FollowFates();
+    FollowFates(/*give_up=*/true);
     weights_->BeginSeal({static_cast<double>(Widths().first)});
     work_.noise = noise_;
     work_.unit = unit_;
@@ -321,12 +339,13 @@ class TrainingSite final : public Site {
         std::min<std::chrono::milliseconds>(durable_within, std::chrono::years(1));
     const Instant deadline = Clock::now() + (durable ? limit : kReceiptWithin);
     exchange_->AnnounceLeaving();
-    HW_TRY(WaitUntil(deadline, [this] {
+    HW_TRY(WaitUntil(deadline, [&] {
       const auto [reset_due, called] = exchange_->With([](const View& view) {
         return std::pair(view.session.reset_due() != 0, view.session.called());
       });
       if (reset_due) DropWork();
-      if (work_.tokens > 0 && called) Seal(/*overlap=*/false);
+      const bool waits = AwaitsFates() && give_up_at_ < deadline - kFatesWithin;
+      if (work_.tokens > 0 && called && !waits) Seal(/*overlap=*/false);
       return work_.tokens == 0;
     }));
     exchange_->OnLastWorkSealed();
@@ -375,6 +394,7 @@ class TrainingSite final : public Site {
 
   const SiteEvents events_;
   const bool overlap_;
+  const bool has_buffers_;
   const std::size_t tensors_;
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
@@ -386,6 +406,7 @@ class TrainingSite final : public Site {
   Work work_;
   Status dropped_;  // Why steps that came after the newest update will be in none.
   std::future<void> seal_;
+  std::optional<Instant> give_up_at_;  // On the fates that are in doubt.
   std::uint64_t merged_version_ = 0;
   std::uint64_t updates_ = 0;
   std::uint64_t long_update_ = 0;  // The newest.

@@ -23,6 +23,7 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   update_.base_version =
       counted_rank_ ? std::min(update_.base_version, offer.base_version()) : offer.base_version();
   update_.is_rounding = offer.is_rounding() && (update_.sources.empty() || update_.is_rounding);
+  update_.resends = update_.resends || offer.resends();
   rounding_follows_ = rounding_follows_ || offer.rounding_follows();
   update_.sources.push_back({rank.session, offer.update()});
   // A rank may know the decay of only the tensors that it holds.

@@ -27,6 +27,7 @@ RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uin
       steps_(layout, {range_.first, shared_.layout().parameter_values()}, rule),
       written_(range_.count - shared_.layout().parameter_values()),
       writers_(written_.size()),
+      resent_(written_.size()),
       progress_ends_(written_.size()) {}
 
 void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
@@ -62,6 +63,9 @@ void RegionalVectors::GatherWrites(
     for (const WeightedUpdate& update : updates) {
       Decode(update, runs[index], *writes);
       means.Add(*writes, update.weight);
+      for (std::size_t at = 0; update.resends && update.weight > 0 && at < own.count; ++at) {
+        if ((*writes)[at] != 0) resent_[own.first + at] = 1;
+      }
     }
     use(runs[index], means);
   };
@@ -70,7 +74,8 @@ void RegionalVectors::GatherWrites(
 }
 
 // Sites wrote onto P. What R has had from other regions since then must stay, or they would never
-// be told of it.
+// be told of it. But P may hold a lost write that R has dropped, or will drop, so one that is sent
+// again is no change of P.
 void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
   const Range local = Local(run);
   const SharedVectors::Locks locks = shared_.Lock(local);
@@ -78,6 +83,7 @@ void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
   const std::span<float> progress = local.Of(shared_.progress());
   const std::span<const float> told = local.Of(published_);
   const std::span<Ends> ends = InBuffers(run).Of(progress_ends_);
+  const std::span<char> resent = InBuffers(run).Of(resent_);
   const TileScratch change(run.count);
   const TileScratch sizes(run.count);
   ForEachValue(means.terms, [&](const Range& value) {
@@ -86,12 +92,15 @@ void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
     for (std::size_t at = value.first; at < value.end(); ++at) {
       if (std::exchange(means.weights[at], 0) == 0) means.values[at] = told[at];
       (*change)[at] = term.discrete ? 1 : means.values[at] - told[at];
-      (*sizes)[at] = std::abs((*change)[at]);
+      (*sizes)[at] = resent[at] != 0 ? kFirmChange : std::abs((*change)[at]);
     }
     const std::span<float> mean = value.Of(means.values);
     Rebase(term, value.Of(regional), value.Of(*change), value.Of(*sizes), mean);
     AddChange(term, value.Of(regional), mean, value.Of(ends), value.Of(progress));
     std::ranges::copy(mean, value.Of(regional).begin());
+    for (std::size_t at = value.first; at < value.end(); ++at) {
+      if (std::exchange(resent[at], 0) != 0) progress[at] = kFirmChange;
+    }
   });
 }
 

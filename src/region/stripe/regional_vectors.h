@@ -75,6 +75,7 @@ class RegionalVectors {
   RoundSteps steps_;  // Of the parameters.
   Floats written_;    // These two are the WriteMeans of the buffers.
   Floats writers_;
+  std::vector<char> resent_;         // Whether one of those writers resends.
   std::vector<Ends> progress_ends_;  // Of the buffers, for AddChange.
 };
 
