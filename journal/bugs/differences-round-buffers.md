@@ -11,6 +11,6 @@ in the export too: 0 read as 0.001. An infinity that a restore brought back read
 
 **What failed.** Adding changes up in doubles. Values that went from 1e8 to 1e-8 were still wrong in 8 of 24 runs.
 
-**Tests.** `test_a_lone_writers_values_stay_exact_however_they_jump` and `test_a_reader_of_a_table_gets_only_keys_that_were_written`. The infinity has no test of its own.
+**Tests.** `test_a_lone_writers_values_stay_exact_however_they_jump` and `test_a_reader_of_a_table_gets_only_keys_that_were_written`. The infinity has `test_a_restore_brings_back_a_buffers_first_infinity`, which came later.
 
 **Cost.** The protocol is `headwater/4`. A hub needs 8 bytes more for each float of a buffer, and a site up to 14.

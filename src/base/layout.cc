@@ -47,9 +47,11 @@ bool IsBytes(const TensorSpec& tensor) {
 }
 
 bool IsSameTensor(const TensorSpec& left, const TensorSpec& right) {
+  // Only some types of int64 are averaged. A site that is refused for its type takes the run's.
+  const bool are_counts = left.buffer && IsInt64(left.dtype) && IsInt64(right.dtype);
   return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer &&
          CountValues(left) == CountValues(right) &&
-         (left.dtype == right.dtype || !(IsBytes(left) || IsBytes(right)));
+         (left.dtype == right.dtype || !(are_counts || IsBytes(left) || IsBytes(right)));
 }
 
 std::string Describe(std::span<const TensorSpec> tensors, std::size_t index) {

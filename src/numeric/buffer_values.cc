@@ -85,7 +85,7 @@ void Store(Exact value, DType dtype, std::byte* to) {
 }
 
 Exact Sum(std::span<const float> terms) {
-  return std::accumulate(terms.begin(), terms.end(), Exact{0});
+  return std::accumulate(terms.begin(), terms.end(), -Exact{0});  // Adding to it keeps a -0.
 }
 
 void Split(Exact value, std::span<float> terms) {
@@ -118,6 +118,15 @@ void FromTerms(std::span<const float> terms, DType dtype, std::byte* values) {
   const TypeFacts& type = FactsOf(dtype);
   for (std::size_t at = 0; at < terms.size(); at += type.terms, values += type.bytes) {
     Store(Join(terms.subspan(at, type.terms)), dtype, values);
+  }
+}
+
+void RevealStandIns(DType dtype, std::span<float> terms) {
+  const std::size_t count = FactsOf(dtype).terms;
+  for (std::size_t at = 0; at < terms.size(); at += count) {
+    const std::span<float> value = terms.subspan(at, count);
+    const auto* stand_in = std::ranges::find(kStandIns, Sum(value), &StandIn::term);
+    if (stand_in != kStandIns.end()) std::ranges::fill(value, static_cast<float>(stand_in->value));
   }
 }
 

@@ -16,6 +16,9 @@ void ToTerms(DType dtype, const std::byte* values, std::span<float> terms);
 // Integers are rounded, and kept within their type.
 void FromTerms(std::span<const float> terms, DType dtype, std::byte* values);
 
+// Puts the values in place of their stand-ins. FromTerms takes the result too.
+void RevealStandIns(DType dtype, std::span<float> terms);
+
 // Makes one value's terms those of `now`, which the loop has written. A value that has ceased to be
 // finite gets no stand-in, so that the hub refuses it.
 void Rewrite(DType dtype, const std::byte* now, std::span<float> terms);

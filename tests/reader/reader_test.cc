@@ -1,11 +1,14 @@
 // Readers and the hub's service, over real connections.
 #include "headwater/reader.h"
 
+#include <cmath>
 #include <future>
 #include <random>
 
 #include "client/reader/blocking_channel.h"
+#include "client/reader/model_builder.h"
 #include "net/relay.h"
+#include "numeric/buffer_values.h"
 #include "proto/reader.pb.h"
 #include "reader/fake_hub.h"
 
@@ -31,6 +34,21 @@ TEST_F(ReaderTest, ReadsTheModelTensorByTensor) {
   EXPECT_THAT(model->values.at(0), testing::ElementsAre(150'023, 150'024, 150'025));
   EXPECT_EQ(model->values.at(1).size(), 150'000);
   EXPECT_EQ(model->values.at(1).back(), 150'006);
+}
+
+TEST(ModelBuilder, GivesABuffersInfinitiesAndNotTheirStandIns) {
+  const std::vector<double> given{INFINITY, -INFINITY, -0.0, 0.1};
+  const Layout layout = *Layout::Of({{"least", {given.size()}, DType::kFloat64, true}});
+  std::vector<float> vector(layout.values());
+  ToTerms(DType::kFloat64, std::as_bytes(std::span(given)).data(), layout.tensor(0).Of(vector));
+  ModelBuilder builder(layout, {true});
+  ModelBuilder::Part(builder, 0, 1).Add(std::as_bytes(std::span(vector)));
+  const std::vector<float> terms = std::move(builder).Finish({}).values.at(0);
+  for (std::size_t at = 0; at < given.size(); ++at) {
+    const double sum = double{terms[3 * at]} + terms[3 * at + 1] + terms[3 * at + 2];
+    EXPECT_EQ(sum, given[at]);
+    EXPECT_EQ(std::signbit(sum), std::signbit(given[at]));
+  }
 }
 
 TEST_F(ReaderTest, WaitsForAFrameThatTakesLongerThanTheTimeoutToFlowIn) {

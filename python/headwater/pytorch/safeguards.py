@@ -159,11 +159,14 @@ def _base_rate(group: dict[str, Any]) -> float:
 
 
 class Masks:
-    """Float buffers of zeros and ones. An average of their changes would be no mask."""
+    """Float buffers of zeros and ones. An average of their changes would be no mask.
+
+    A zero may become a one, as in a count or a flag. Sites that make no other change all agree.
+    """
 
     def __init__(self, inventory: Inventory) -> None:
         self._masks = {
-            tensor: tensor.value.bool()
+            tensor: tensor.value == 1
             for tensor in inventory.having(Role.STATISTIC)
             if tensor.value.numel() >= FEWEST_VALUES and not inventory.is_named_buffer(tensor)
             if _is_mask(tensor.value)
@@ -172,13 +175,20 @@ class Masks:
     def check(self) -> None:
         flags = [(tensor.value != mask).any() for tensor, mask in self._masks.items()]
         for tensor in list(itertools.compress(self._masks, flags)):
-            if _is_mask(tensor.value):
+            if not _is_mask(tensor.value):
+                del self._masks[tensor]  # A statistic that only began at zero or one.
+            elif (tensor.value >= self._masks[tensor]).all():
+                self._masks[tensor] = tensor.value == 1
+            else:
                 raise HeadwaterError(
                     f"the loop changed the mask {tensor.name!r}, and the sites' average would be "
                     "no mask. Prune before headwater.join, in a new run. Or pass "
                     f"local=[{tensor.name!r}] to keep it here, or buffers= to average it anyway"
                 )
-            del self._masks[tensor]  # A statistic that only began at zero or one.
+
+    def after_writing(self) -> None:
+        """The run may take a one back, as by a restore."""
+        self._masks = {tensor: tensor.value == 1 for tensor in self._masks}
 
 
 def _is_mask(tensor: torch.Tensor) -> bool:

@@ -1,6 +1,7 @@
 """A few values of each tensor: enough to tell what happened to it, and cheap at every step."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 import numpy.typing as npt
@@ -34,7 +35,11 @@ def plain(tensor: torch.Tensor) -> torch.Tensor:
 
 def in_memory_order(tensor: torch.Tensor) -> torch.Tensor:
     """It is contiguous unless the tensor has gaps."""
-    return tensor.permute(sorted(range(tensor.ndim), key=tensor.stride, reverse=True))
+    return tensor.permute(_order_of(tensor))
+
+
+def _order_of(tensor: torch.Tensor) -> list[int]:
+    return sorted(range(tensor.ndim), key=tensor.stride, reverse=True)
 
 
 def spread_over(tensor: torch.Tensor) -> torch.Tensor:
@@ -74,6 +79,8 @@ class Sampler:
         self._groups: list[list[torch.Tensor]] = []
         self._order = torch.zeros(0, dtype=torch.int64, device="cpu")
         self._tensor_of = np.zeros(0, np.intp)
+        self._first_orders: dict[tuple[int, torch.Size], list[int]] = {}
+        self._takes: list[Callable[[], object]] = []  # These refill the samples that are no views.
 
     def take(self, tensors: Sequence[torch.Tensor]) -> Values:
         return as_values(self.gather(tensors))
@@ -82,8 +89,10 @@ class Sampler:
         """The sample as float64, where the first tensor is. Nothing waits for a device."""
         addresses = addresses_of(tensors)
         if addresses != self._addresses:
-            self._addresses = addresses
-            self._aim([spread_over(tensor) for tensor in tensors])
+            self._addresses, self._takes = addresses, []
+            self._aim([self._sample_of(*each) for each in enumerate(tensors)])
+        for take in self._takes:
+            take()
         groups = [torch.cat(views).double() for views in self._groups]
         if len(groups) == 1:
             return groups[0]
@@ -94,6 +103,20 @@ class Sampler:
     def of(self, index: int, values: Values) -> Values:
         first, end = np.searchsorted(self._tensor_of, [index, index + 1])
         return values[first:end]
+
+    def _sample_of(self, index: int, tensor: torch.Tensor) -> torch.Tensor:
+        """It keeps its places in a tensor that gets another layout, such as channels_last."""
+        values, key = plain(tensor), (index, plain(tensor).shape)
+        if in_memory_order(values).is_contiguous():
+            self._first_orders.setdefault(key, _order_of(values))
+        as_before = values.permute(self._first_orders.get(key, _order_of(values)))
+        if key not in self._first_orders or as_before.is_contiguous():
+            return spread_over(as_before)
+        count = values.numel()
+        places = torch.arange(0, count, sample_stride(count), device=values.device)
+        sample = values.new_empty(len(places))
+        self._takes.append(partial(torch.take, as_before, places, out=sample))
+        return sample
 
     def _aim(self, views: list[torch.Tensor]) -> None:
         groups: dict[object, list[int]] = {}

@@ -293,6 +293,7 @@ class TorchSite(Site):
             self._spread()
             if own:
                 own.rebase()
+            self._masks.after_writing()
 
     def _differs_from_copy(self, parameter: ModelTensor) -> bool:
         return self._memory.differs(parameter)

@@ -165,7 +165,7 @@ class Inventory:
         for name, master in masters.items():
             self._take_master(name, master)
         _check_apart(self.shared)
-        self._links = self._find_links()
+        self._note_form()
 
     @property
     def shared(self) -> list[ModelTensor]:
@@ -192,7 +192,8 @@ class Inventory:
     def follow(self) -> None:
         """Cheap enough for every step. Pruning and parametrizing take a parameter's name away."""
         is_renamed = any(each.attribute not in each.owner._parameters for each in self._parameters)
-        if is_renamed or any(held.get(name) is not each for held, name, each in self._links):
+        is_moved = any(held.get(name) is not each for held, name, each in self._links)
+        if is_renamed or is_moved or sum(map(len, self._holders)) != self._entries:
             self.refresh()
         if not all(self._is_tied(*each) for each in self._ties.items()):
             self.refresh()  # The loop may have replaced a module, and tied it again.
@@ -206,7 +207,7 @@ class Inventory:
 
     def refresh(self) -> None:
         """Follows tensors that were replaced by others of the same name, as a load may do."""
-        self._links = self._find_links()
+        self._note_form()
         missing = set(self._by_name)
         for each in _walk(self.model, ""):
             is_first = each.name in missing
@@ -250,15 +251,23 @@ class Inventory:
         is_trained = alias.role is Role.PARAMETER or other.requires_grad
         return not is_trained and torch.equal(plain(one), plain(other).to(one.device))
 
-    def _find_links(self) -> list[tuple[Mapping[str, object], str, object]]:
-        """What leads to the shared tensors that no optimizer holds, which a loop may replace."""
+    def _note_form(self) -> None:
+        """Links lead to the shared tensors that no optimizer holds, which a loop may replace, and
+        to the saved buffers that are still None. A tensor that is added changes a holder's size."""
+        modules = [each for each in self.model.modules() if isinstance(each._buffers, dict)]
+        self._holders = [held for x in modules for held in (x._modules, x._parameters, x._buffers)]
+        self._entries = sum(map(len, self._holders))
         untrained = self.having(Role.STATISTIC, Role.DISCRETE)
-        modules = list(self.model.modules()) if untrained else []
-        holders: list[Mapping[str, object]] = [module._modules for module in modules]
+        linked: list[Mapping[str, object]] = [module._modules for module in modules if untrained]
         if any(isinstance(each.found, nn.Parameter) for each in untrained):
-            holders += [module._parameters for module in modules]
-        plain_holders = (held for held in holders if isinstance(held, dict))  # Not TorchScript's.
-        return [(held, name, each) for held in plain_holders for name, each in held.items()]
+            linked += [module._parameters for module in modules]
+        self._links = [(held, name, each) for held in linked for name, each in held.items()]
+        self._links += [
+            (module._buffers, name, None)
+            for module in modules
+            for name, each in module._buffers.items()
+            if each is None and name not in module._non_persistent_buffers_set
+        ]
 
     def _take_master(self, name: str, master: torch.Tensor) -> None:
         tensor = self._by_name.get(name)

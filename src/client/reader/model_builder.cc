@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "numeric/buffer_values.h"
+
 namespace headwater {
 
 ModelBuilder::Part::Part(ModelBuilder& builder, StripeId stripe, std::uint32_t stripes)
@@ -33,6 +35,14 @@ ModelBuilder::ModelBuilder(const Layout& layout, const std::vector<bool>& wanted
     if (wanted[index] && layout.tensor(index).count > 0) order_.push_back(index);
   }
   std::ranges::sort(order_, {}, [&](std::size_t index) { return layout.tensor(index).first; });
+}
+
+Model ModelBuilder::Finish(const Version& version) && {
+  for (const std::size_t index : order_) {
+    const TensorSpec& tensor = layout_.tensors()[index];
+    if (tensor.buffer) RevealStandIns(tensor.dtype, values_[index]);
+  }
+  return {version, layout_.tensors(), std::move(values_)};
 }
 
 void ModelBuilder::Store(Range range, ByteView values) {

@@ -34,9 +34,7 @@ class ModelBuilder {
 
   // Both require that every part is complete.
   [[nodiscard]] Digest digest() const { return DigestOfParts(shard_digests_); }
-  Model Finish(const Version& version) && {
-    return {version, layout_.tensors(), std::move(values_)};
-  }
+  Model Finish(const Version& version) &&;
 
  private:
   void Store(Range range, ByteView values);

@@ -1,12 +1,14 @@
 """Buffers stay valid at the sites and in exports."""
 
 import copy
+import os
+import signal
 from unittest.mock import MagicMock
 
 import headwater
 import pytest
 import torch
-from local_run import LocalRun, headwater_command, step_until
+from local_run import LocalRun, headwater_command, output_of, step_until
 from loops import RATE, Climber, exported, make_model
 from safetensors import safe_open
 from torch import nn
@@ -132,6 +134,41 @@ def test_a_mask_is_not_averaged_unless_the_loop_asks(any_run):
     assert loop.finish()["mask"][7] < 0.5
 
 
+def test_a_float_count_may_begin_with_zeros_and_ones(run):
+    loop = Climber(run, holding(counts=torch.zeros(100)))
+    pass_versions(loop)
+    good = str(loop.site.version.number)
+    headwater_command("pin", run.folder, good)
+    loop.model.counts[:5] += 1
+    pass_versions(loop)
+    headwater_command("restore", run.folder, good)
+    step_until(lambda: loop.site.progress.restored_at, lambda: loop.climb(1))
+    for labels in ([1, 2], [3], [2, 4]):
+        loop.model.counts[labels] += 1
+        loop.climb(1)
+    assert loop.finish()["counts"][:6].tolist() == [0, 1, 2, 1, 1, 0]
+
+
+def test_a_mask_that_began_as_zeros_is_not_averaged_either(run):
+    loop = Climber(run, holding(mask=torch.zeros(100)))
+    loop.model.mask[:50] = 1
+    loop.climb(1)
+    loop.model.mask[7] = 0
+    with pytest.raises(headwater.HeadwaterError, match="changed the mask 'mask'"):
+        loop.climb(1)
+
+
+@pytest.mark.parametrize("declared", [{"late": None}, {}])
+def test_a_saved_buffer_that_comes_late_is_named_at_once(run, declared):
+    loop = Climber(run, holding(**declared))
+    loop.climb(5)
+    loop.model.register_buffer("cache", torch.ones(4), persistent=False)
+    loop.climb(1)
+    loop.model.register_buffer("late", torch.ones(4))
+    with pytest.raises(headwater.HeadwaterError, match="'late' was added after joining"):
+        loop.climb(1)
+
+
 def test_a_local_buffer_is_left_alone(any_run):
     loops = [Climber(any_run, holding(queue=torch.ones(n)), local=["queue"]) for n in (3, 5)]
     loops[1].model.queue = torch.zeros(9)
@@ -253,6 +290,24 @@ def test_a_restore_reaches_a_table_that_the_loop_has_changed(run):
     assert loop.finish()["active"].all()
 
 
+def test_a_restore_brings_back_a_buffers_first_infinity(run):
+    loop = Climber(run, holding(least=torch.tensor(torch.inf)))
+    pass_versions(loop)
+    good = str(loop.site.version.number)
+    headwater_command("pin", run.folder, good)
+    loop.model.least.fill_(3)
+    pass_versions(loop)
+    headwater_command("restore", run.folder, good)
+
+    def step():
+        loop.climb(1)
+        assert loop.model.least.item() in (3, torch.inf)
+
+    step_until(lambda: loop.site.progress.restored_at, step)
+    pass_versions(loop)
+    assert loop.finish()["least"] == loop.model.least == torch.inf
+
+
 def test_a_site_that_writes_the_same_mask_again_is_its_last_writer(run):
     def start(mask):
         loop = Climber(run, holding(active=torch.zeros(4, dtype=torch.bool)))
@@ -306,6 +361,20 @@ def test_an_averaged_count_begins_exactly_and_sites_take_the_runs_type(run, firs
         assert loop.model.count == first
     loop.climb(1)
     assert loop.finish()["count"] == first
+
+
+def test_a_site_that_would_average_a_position_takes_the_runs_exact_type(run):
+    first = Climber(run, holding(position=torch.tensor(0)))
+    second = Climber(run, holding(position=torch.tensor(0)), buffers=["position"])
+
+    def step():
+        first.model.position.fill_(-800 - first.site._steps)
+        first.climb(1)
+        second.model.position.fill_(position := 1 + second.site._steps)
+        second.climb(1)
+        assert second.model.position == position
+
+    step_until(lambda: second.site.version.number > 8, step)
 
 
 def test_an_averaged_count_that_begins_small_stays_exact(any_run):
@@ -362,18 +431,82 @@ def test_a_table_has_no_holes_after_its_hub_has_crashed(run):
     assert loop.finish()["rows"].sum() == loop.model.rows.sum() == min(steps, 20_000)
 
 
-def test_a_site_that_leaves_as_its_hub_returns_sends_its_unconfirmed_writes_again(tmp_path):
+@pytest.mark.parametrize("is_averaged", [False, True])
+def test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag(tmp_path, is_averaged):
+    with LocalRun(tmp_path / "run", "beat = 2", regions=["north"]) as run:
+        loop = Climber(run, holding(codebook=torch.zeros(8), filled=torch.tensor(False)))
+
+        def step():
+            loop.climb(1)
+            loop.model.codebook.add_(is_averaged * 2**-20)
+            assert loop.model.codebook.min() >= 5
+
+        step_until(lambda: loop.site.version.number > 0, lambda: loop.climb(1))
+        loop.model.codebook.fill_(5)
+        loop.model.filled.fill_(True)
+        receipts = len(loop.site.receipts)
+        step_until(lambda: len(loop.site.receipts) > receipts + 3, step)
+        run.crash()
+        run.start()
+        version = loop.site.version.number
+        step_until(lambda: loop.site.version.number > version + 1, step)
+        weights = loop.finish()
+    assert weights["filled"]
+    assert weights["codebook"].tolist() == pytest.approx([5] * 8, abs=0.1)
+
+
+WRITER = """
+import os, signal, time, numpy as np, headwater
+arrays = {"w": np.ones(256, np.float32), "owner": np.zeros(1, np.int64)}
+site = headwater.ArraySite(arrays, buffers=["owner"], name="writer")
+
+def step_until(done):
+    while not done():
+        site.step()
+        time.sleep(0.003)
+
+step_until(lambda: site.version.number > 0)
+arrays["owner"][0], receipts = 5, len(site.receipts)
+step_until(lambda: len(site.receipts) > receipts + 3)
+os.kill(os.getpid(), signal.SIGSTOP)
+version = site.version.number
+step_until(lambda: site.version.number > version)
+site.leave(60)
+"""
+
+
+def test_a_write_that_a_version_got_is_not_sent_again_over_a_later_one(tmp_path):
+    with LocalRun(tmp_path / "run", "beat = 3", regions=["north"], silence_s=1) as run:
+        other = Climber(run, holding(owner=torch.zeros(1, dtype=torch.int64)))
+        writer = run.python("-c", WRITER)
+        try:
+            step_until(lambda: other.model.owner == 5, lambda: other.climb(1))
+            os.waitpid(writer.pid, os.WUNTRACED)
+            other.model.owner.fill_(7)
+            other.climb(1)
+            assert other.finish()["owner"] == 7
+            run.crash()
+            run.start()
+            step_until(lambda: exported(run))
+        finally:
+            writer.send_signal(signal.SIGCONT)
+        output_of(writer)
+        assert exported(run)["owner"] == 7
+
+
+@pytest.mark.parametrize("dtype", [torch.int32, torch.float32])
+def test_a_site_that_leaves_as_its_hub_returns_sends_its_unconfirmed_writes_again(tmp_path, dtype):
     with LocalRun(tmp_path / "run", "beat = 30", regions=["north"]) as run:
-        loop = Climber(run, holding(rows=torch.zeros(1000, dtype=torch.int32)))
+        loop = Climber(run, holding(rows=torch.zeros(1000, dtype=dtype)))
         for row in range(60):
             if row == 50:
                 run.crash()
-            loop.model.rows[row] = 1
+            loop.model.rows[row] = 2
             loop.climb(1)
         run.start()
         loop.site.leave()
         step_until(lambda: exported(run)["rows"][59])
-        assert exported(run)["rows"].sum() == 60
+        assert exported(run)["rows"].sum() == 120
 
 
 @pytest.mark.parametrize("by_copy", [False, True])

@@ -239,6 +239,22 @@ def test_rows_that_a_forward_pass_rescales_are_no_load(run, caplog):
     assert "replaced" not in caplog.text
 
 
+@pytest.mark.parametrize("steps_before", [0, 5])
+def test_another_layout_of_the_same_weights_is_no_edit(run, steps_before):
+    model = nn.Sequential(nn.Conv2d(8, 16, 3), nn.Conv2d(16, 16, 1))
+    first = copy.deepcopy(model.state_dict())
+    loop = Climber(run, model)
+    loop.climb(steps_before)
+    for layout in (torch.channels_last, torch.contiguous_format, torch.channels_last):
+        model.to(memory_format=layout)
+        loop.climb(10)
+    model.load_state_dict(first)
+    loop.climb(2)
+    moved = (loop.finish()["0.weight"] - first["0.weight"]) / RATE
+    assert moved.min() > 0.8 * (steps_before + 31)
+    assert moved.max() < 1.2 * (steps_before + 31)
+
+
 def test_a_joined_model_can_be_copied_and_pickled(run):
     loop = Climber(run)
     loop.climb(1)
