@@ -1,14 +1,16 @@
 """P2, judged on the model's bytes: each step's mark is there once, at its share, or not at all."""
 
+import math
 from collections import defaultdict, namedtuple
 from itertools import pairwise
 
 from record import region_of
 
 # `receipt` is None if the site never got one, and then the update may or may not have arrived.
-Update = namedtuple("Update", "life cells tokens poisoned receipt t seen")
+Update = namedtuple("Update", "life cells tokens poisoned receipt t seen fates")
 EXACT = 1e-5
 CALM_S = 8
+LOST = ("refused_closed", "refused_stale")
 
 
 def by_update(lines):
@@ -24,16 +26,22 @@ def updates_of(life):
     """Yields the updates of a site's life, and a sentence where its ranks were told otherwise."""
     steps = {line["step"]: line for line in life.events["mark"]}
     receipts = by_update(life.events["receipt"])
-    by_steps = defaultdict(list)
+    fates = by_update(life.events["fate"])
+    by_steps, ends = defaultdict(list), defaultdict(list)
     for line in life.events["update"]:
         key = line["first_step"], line["last_step"], line["tokens"]
         by_steps[key] += receipts[line.get("rank"), line["update"]]
+        ends[key] += fates[line.get("rank"), line["update"]] or [None]
     for (first, last, tokens), told in by_steps.items():
         held = [steps[step] for step in range(first, last + 1)]
         poisoned = any(step["poisoned"] for step in held)
         cells = [step["cell"] for step in held]
         receipt = told[0] if told else None
-        yield Update(life, cells, tokens, poisoned, receipt, held[-1]["t"], held[0]["seen"]), told
+        t, seen = held[-1]["t"], held[0]["seen"]
+        yield (
+            Update(life, cells, tokens, poisoned, receipt, t, seen, ends[first, last, tokens]),
+            told,
+        )
 
 
 def check(record, count):
@@ -163,6 +171,10 @@ def check_values(record, updates, reader, kind, count):
     for update in updates:
         if update.receipt and record.applied(update.receipt["delta"]):
             due[record.judged[update.receipt["delta"]].version] += update.cells
+    resends = resends_of(record, updates) if kind == "writes" else {}
+    for cell, (_, owed) in resends.items():
+        if owed:
+            due[record.judged[owed].version].append(cell)
     values, previous = defaultdict(float), 0
     for line in reader.events["values"]:
         version = line["version"]
@@ -184,6 +196,11 @@ def check_values(record, updates, reader, kind, count):
             least, most = allowed(record, update, low, version, old, values)
             if kind == "writes":  # Its one writer's value counts whole, at any share.
                 least, most = (float(bound > EXACT) for bound in (least, most))
+            if cell in resends:
+                carriers, owed = resends[cell]
+                least = float(record.holds(version, owed) or (old > EXACT and version > low))
+                count["lost writes owed again"] += record.holds(version, owed)
+                most = max(most, any(may_hold(record, version, each) for each in carriers))
             if not least - EXACT <= values[cell] <= most + EXACT:
                 receipt = update and (update.life.file, update.receipt)
                 yield (
@@ -191,6 +208,33 @@ def check_values(record, updates, reader, kind, count):
                     f"not {least:.6f} to {most:.6f}; {receipt}"
                 )
         previous = version
+
+
+def resends_of(record, updates):
+    """For each write that may have been lost: the site's later updates, which may repeat it, and
+    the delta of the first that must. Nothing is owed once the site has dropped its work."""
+    found = {}
+    for index, update in enumerate(updates):
+        if update.poisoned or any(fate and fate["verdict"] not in LOST for fate in update.fates):
+            continue
+        if update.receipt and record.applied(update.receipt["delta"]):
+            continue
+        later = [each for each in updates[index + 1 :] if each.life is update.life]
+        heard = max(fate["t"] if fate else math.inf for fate in update.fates)
+        owed = None
+        for each in later:
+            if any(fate and fate["verdict"] == "refused_update" for fate in each.fates):
+                break
+            if each.t > heard and each.receipt and record.applied(delta := each.receipt["delta"]):
+                version = record.judged[delta].version
+                owed = None if any(update.seen < at <= version for at in record.restores) else delta
+                break
+        found |= dict.fromkeys(update.cells, (later, owed))
+    return found
+
+
+def may_hold(record, version, update):
+    return not update.receipt or record.holds(version, update.receipt["delta"])
 
 
 def allowed(record, update, since, version, old, values):
