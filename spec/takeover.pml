@@ -11,6 +11,9 @@
 #ifndef STARTS
 #define STARTS 3       /* Each begins a recovery, on either disk of any replica. */
 #endif
+#ifndef WORDS
+#define WORDS 0        /* How often an operator vouches, truthfully, for a disk that recovers. */
+#endif
 
 #define HEADS (2 * N)  /* Head h belongs to replica h % N. */
 #define MAJORITY (N / 2 + 1)
@@ -39,6 +42,7 @@ typedef Head {
   byte tenure;
   bool blank;
   bool voted;
+  bool vouched;
   byte epochs[N];   /* The newest that it knows of each replica. */
   byte tenures[N];
   Note heard[N]
@@ -47,12 +51,21 @@ typedef Head {
 Head head[HEADS];
 byte newest[N];           /* The first round is left out: a start knows a higher epoch. */
 byte starts;
+byte words;
+byte voted_under[N];      /* The highest tenure of a disk that has voted. Only operators know it. */
 bool chosen;
 hidden byte x, y, count, doubtful, blanks, pick, team, digit;
 hidden byte sure, any;
 
 inline begin_round(whose, next) {
   head[whose].stage = next;
+  head[whose].vouched = head[whose].vouched && next == claiming;
+#if WORDS > 0
+  if
+  :: next == voting -> voted_under[whose % N] = MAX(voted_under[whose % N], head[whose].tenure)
+  :: else
+  fi;
+#endif
   for (x : 0 .. N - 1) {
     head[whose].heard[x].epoch = 0; head[whose].heard[x].tenure = 0; head[whose].heard[x].intact = false;
     head[whose].heard[x].blank = false; head[whose].heard[x].voted = false
@@ -64,6 +77,7 @@ inline hear(hearer, speaker) {
     head[hearer].epochs[x] = MAX(head[hearer].epochs[x], head[speaker].epochs[x]);
     head[hearer].tenures[x] = MAX(head[hearer].tenures[x], head[speaker].tenures[x])
   }
+  head[hearer].vouched = head[hearer].vouched && head[hearer].tenure >= head[hearer].tenures[hearer % N];
   if
   :: head[hearer].epochs[hearer % N] > head[hearer].epoch -> begin_round(hearer, stopped)
   :: else
@@ -73,8 +87,9 @@ inline hear(hearer, speaker) {
 inline note(asker, asked) {
   head[asker].heard[asked % N].epoch = head[asked].epoch;
   head[asker].heard[asked % N].tenure = head[asked].tenure;
-  head[asker].heard[asked % N].intact = head[asked].stage == voting;
-  head[asker].heard[asked % N].blank = head[asked].blank || (asked == asker && head[asker].stage == claiming);
+  head[asker].heard[asked % N].intact = head[asked].stage == voting || head[asked].vouched;
+  head[asker].heard[asked % N].blank =
+      head[asked].blank || (asked == asker && head[asker].stage == claiming && !head[asker].vouched);
   head[asker].heard[asked % N].voted = head[asked].voted
 }
 
@@ -148,7 +163,7 @@ init {
       head[h].stage = (h < N -> voting : stopped);
 #ifdef OLD_SPARES
 #ifndef NO_TENURES
-      head[h].tenure = h < N;
+      head[h].tenure = h < N; voted_under[h % N] = WORDS > 0;
       for (x : 0 .. N - 1) { head[h].tenures[x] = h < N }
 #endif
 #else
@@ -189,7 +204,27 @@ init {
           d_step {
             starts++; newest[h % N]++;
             head[h].epoch = newest[h % N]; head[h].epochs[h % N] = newest[h % N];
+#ifdef OUTBID
+            /* A head whose counter proves its disk needs no word. */
+            any = head[h].stage == voting && head[h].tenure >= head[h].tenures[h % N];
             begin_round(h, announcing);
+            head[h].vouched = any;
+#else
+            begin_round(h, announcing);
+#endif
+            skip
+          }
+       :: words < WORDS && (head[h].stage == announcing || head[h].stage == claiming) &&
+          !head[h].blank && head[h].tenure >= MAX(head[h].tenures[h % N], voted_under[h % N]) &&
+          !head[h].vouched && !head[(h + N) % HEADS].vouched ->
+          d_step {
+            words++;
+            /* Rule: with spares, a word doesn't end the rounds. */
+#ifdef VOUCH_AT_ONCE
+            begin_round(h, voting); check();
+#else
+            head[h].vouched = true;
+#endif
             skip
           }
        :: else

@@ -1,9 +1,11 @@
-# `vouch` calls a sound disk "empty, damaged or replaced" (open)
+# `vouch` called a sound disk "empty, damaged or replaced"
 
 **Found by** an independent test of recovery.
 
-**How it shows.** A head with spares reboots, and the third replica dies while it fetches. `vouch` is refused with those words, in 2 of 2 runs. After a restart of that hub it works, which `status` doesn't say.
+**How it showed.** A head with spares rebooted, and the third replica died while it fetched. `vouch` was refused with those words, in 2 of 2 runs. After a restart of that hub it worked, which `status` didn't say.
 
-**Cause,** by reading. A head that has begun to claim its epoch counts its own disk as blank, and `vouch` reports that as a fact.
+**Cause.** A head that claims its tenure counts its own disk as blank, and `vouch` reported that as a fact.
 
-No fix was tried, and no test shows it.
+**Fix.** Since [a word no longer ends the rounds](vouched-head-forks-history.md), it is taken in any of them, and no restart is needed.
+
+**Test.** `Recovery.AHubWithSparesTakesAWordInEveryRound`.

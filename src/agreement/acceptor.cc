@@ -35,6 +35,7 @@ void Acceptor::Load(const JournalContents& contents) {
   }
   if (record_.recovered()) record_.clear_outlived();
   if (contents.trust != DiskTrust::kCurrent) record_.set_recovered(false);
+  if (contents.old_copy && replica()) Edit().set_outlived(true);
   record_.mutable_crash_vector()->Resize(static_cast<int>(quorum_.size()), 0);
 }
 

@@ -156,7 +156,7 @@ class Agreement::Roles {
       case Message::kRecover:
         return recovery.OnRecover(from, message.recover());
       case Message::kTestimony:
-        return recovery.OnTestimony(voter_id, message);
+        return recovery.OnTestimony(voter_id, message, now);
       default:
         return;
     }
@@ -237,7 +237,11 @@ bool Agreement::TrustOwnLedger() {
   return roles_->recovered = roles_->recovered || roles_->DiskIsWhole();
 }
 
-bool Agreement::may_be_vouched_for() const { return roles_->recovery.AgainstVouching() == nullptr; }
+bool Agreement::may_be_vouched_for() const {
+  return roles_->recovery.AgainstVouching() == nullptr && !roles_->recovery.vouched();
+}
+
+bool Agreement::unanswered() const { return roles_->recovery.unanswered(); }
 
 const Ledger& Agreement::ledger() const { return roles_->acceptor.ledger(); }
 

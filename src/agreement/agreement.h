@@ -64,10 +64,13 @@ class Agreement {
   void HandOver(RegionId successor);
 
   // An operator says that this replica's disk is the one that it last ran on, so it votes without
-  // recovering. If that is untrue, acknowledged versions may be lost.
+  // recovering, or with spares needs only a bare majority for that. If it is untrue, acknowledged
+  // versions may be lost.
   Status Vouch(Instant now);
-  // Whether Vouch would succeed.
+  // Whether Vouch would succeed, and has not yet.
   [[nodiscard]] bool may_be_vouched_for() const;
+  // Whether it recovers, and too few replicas answer for that.
+  [[nodiscard]] bool unanswered() const;
   // No other machine of the region has shown more of the ledger than this one holds. So it recovers
   // as one without spares would, and returns whether it has.
   bool TrustOwnLedger();

@@ -68,10 +68,13 @@ void Recovery::NoticeOwnPast(bool has_served) {
   if (!acceptor_.replica() || displaced_) return;
   const bool replaced = NoticeLostTenure();
   if (!acceptor_.Superseded(acceptor_.voter_id(), acceptor_.record().epoch())) return;
-  outlived_ = true;
   const std::uint64_t newest = acceptor_.newest_epoch(acceptor_.voter_id());
   const bool rival =
       replaced || (machine_ && newest > kFirstEpoch && newest % kMachines != *machine_);
+  if (!rival) {
+    outlived_ = true;
+    vouched_ = false;
+  }
   if (stage_ == Stage::kIntroducing) {
     // Formatted by mistake, in a run that it has been part of, unless a spare was only quicker.
     if (!rival) acceptor_.Edit().set_blank(true);
@@ -105,6 +108,7 @@ bool Recovery::NoticeLostTenure() {
 // That machine came after this process, and outbidding it would go on for ever.
 void Recovery::Yield() {
   displaced_ = true;
+  vouched_ = false;
   acceptor_.Edit().set_recovered(false);
   acceptor_.Save();
   Begin(Stage::kDone);
@@ -125,7 +129,7 @@ void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
   acceptor_.Send(from, reply);
 }
 
-void Recovery::OnTestimony(VoterId from, const Message& message) {
+void Recovery::OnTestimony(VoterId from, const Message& message, Instant now) {
   const Message::Testimony& testimony = message.testimony();
   if (stage_ == Stage::kDone || testimony.round() != round_) return;
   const bool known = std::exchange(processes_[from], testimony.process()) == testimony.process();
@@ -138,11 +142,19 @@ void Recovery::OnTestimony(VoterId from, const Message& message) {
   if (stage_ == Stage::kAnnouncing) acceptor_.Promise(message.promised());
   witnesses_[from] = {{from, message.epoch(), message.ledger_size(), testimony.accepted()},
                       testimony.disk(),
-                      testimony.tenure()};
+                      testimony.tenure(),
+                      now};
 }
 
 void Recovery::Advance(Instant now) {
   if (stage_ == Stage::kDone) return;
+  // The ledger that it now fetches would hide this from the next process.
+  if (acceptor_.record().outlived()) acceptor_.Save();
+  // A replica may die during the fetch, and the second round would then wait for it.
+  if (stage_ == Stage::kLearning && machine_) {
+    std::erase_if(witnesses_,
+                  [now](const auto& each) { return now > each.second.heard_at + kAnswerLasts; });
+  }
   InspectOwnDisk();
   if (stage_ == Stage::kIntroducing && reports().size() >= acceptor_.quorum().majority()) {
     TakeEpoch(kFirstEpoch);
@@ -188,6 +200,7 @@ void Recovery::TryToAdopt() {
 // replaces may have been the only one that did.
 void Recovery::ClaimTenure() {
   acceptor_.SaveTenure(acceptor_.record().epoch());
+  outlived_ = false;
   Begin(Stage::kClaiming);
   InspectOwnDisk();
 }
@@ -198,6 +211,7 @@ void Recovery::Finish() {
   acceptor_.Edit().set_recovered(true);
   acceptor_.Save();
   intact_ = true;
+  vouched_ = false;
   Begin(Stage::kDone);
 }
 
@@ -205,26 +219,24 @@ const char* Recovery::AgainstVouching() const {
   if (acceptor_.mending()) return "its ledger is damaged";
   if (stage_ == Stage::kDone) return "it isn't recovering";
   if (stage_ == Stage::kIntroducing) return "its disk is newly formatted";
-  if (acceptor_.record().blank() || (witnesses_.contains(acceptor_.voter_id()) &&
-                                     DiskOf(acceptor_.voter_id()) == Message::Testimony::BLANK)) {
+  const auto own = witnesses_.find(acceptor_.voter_id());
+  if (acceptor_.record().blank() ||
+      (own != witnesses_.end() && own->second.disk == Message::Testimony::BLANK)) {
     return "its disk is empty, damaged or replaced";
   }
-  if (outlived_ || acceptor_.record().outlived())
-    return "another replica has heard from it since this disk was last written";
-  // A spare may be claiming the replica, and only a quorum can settle that.
-  if (machine_ && announced_) {
-    return "it has begun to recover from the other replicas. If `headwater status` says that it "
-           "waits for an operator, restart this hub, and vouch again";
+  if (outlived_ || acceptor_.record().outlived()) {
+    return "that is an old copy: another replica has heard from it since this disk was last "
+           "written, or its own machines remember a longer ledger";
   }
   return nullptr;
 }
 
+// No operator can know how far a spare has got with a claim. So with spares the word only lets this
+// disk count as intact, and the rounds go on, for which a bare majority is then enough.
 void Recovery::Vouch() {
   HW_CHECK(AgainstVouching() == nullptr);
-  // A spare that had only announced itself could still finish, and both would vote.
-  const std::uint64_t newest = acceptor_.newest_epoch(acceptor_.voter_id());
-  if (machine_ && MachineOfEpoch(newest) != *machine_) TakeEpoch(EpochAfter(newest, machine_));
-  Finish();
+  if (!machine_) return Finish();
+  vouched_ = true;
 }
 
 // A vote whose payload is gone shows that the disk is damaged. If it counted, recovery could wait
@@ -232,19 +244,23 @@ void Recovery::Vouch() {
 void Recovery::InspectOwnDisk() {
   const proto::Proposal* vote = acceptor_.open_vote();
   Witness& own = witnesses_[acceptor_.voter_id()] = {
-      acceptor_.OwnReport(), intact_ ? Message::Testimony::INTACT : Message::Testimony::RESTARTED,
+      acceptor_.OwnReport(),
+      intact_ || vouched_ ? Message::Testimony::INTACT : Message::Testimony::RESTARTED,
       acceptor_.record().tenure()};
   if (acceptor_.record().blank() || (vote != nullptr && !acceptor_.Holds(&vote->manifest()))) {
     own.disk = Message::Testimony::BLANK;
     own.report.accepted.Clear();
+    vouched_ = false;
   }
 }
 
+// A claim must outlive the disk that makes it.
+bool Recovery::DiscountsOwnDisk() const { return stage_ == Stage::kClaiming && !vouched_; }
+
 Recovery::Disk Recovery::DiskOf(VoterId voter_id) const {
   const Witness& witness = witnesses_.at(voter_id);
-  // A claim must outlive the disk that makes it.
-  const bool own_claim = stage_ == Stage::kClaiming && voter_id == acceptor_.voter_id();
-  if (own_claim || witness.tenure < acceptor_.newest_tenure(voter_id))
+  if ((voter_id == acceptor_.voter_id() && DiscountsOwnDisk()) ||
+      witness.tenure < acceptor_.newest_tenure(voter_id))
     return Message::Testimony::BLANK;
   return witness.disk;
 }
@@ -283,6 +299,8 @@ std::uint32_t Recovery::Shortfall(const DiskCount& count) const {
   return machine_ ? std::max(usual, quorum.TenureShortfall(count)) : usual;
 }
 
+bool Recovery::unanswered() const { return stage_ != Stage::kDone && Shortfall(reports()) > 0; }
+
 std::string Recovery::waiting_for() const {
   if (stage_ == Stage::kDone) return {};
   const Quorum& quorum = acceptor_.quorum();
@@ -298,16 +316,14 @@ std::string Recovery::waiting_for() const {
   const std::size_t missing = std::min<std::size_t>(Shortfall(heard), quorum.size() - heard.size());
   if (missing > 0) {
     return "recovery needs to hear from at least " + MoreReplicas(missing) +
-           ", since a restarted disk may be an old copy";
+           (vouched_ ? ", to be sure that no spare has taken its place"
+                     : ", since a restarted disk may be an old copy");
   }
-  // A claim's own disk counts as empty, and is a restarted one at the next start.
   const DiskCount count = Count(heard);
-  const DiskCount vouched{count.intact + count.restarted + (stage_ == Stage::kClaiming ? 1 : 0)};
+  const DiskCount vouched{count.intact + count.restarted + (DiscountsOwnDisk() ? 1 : 0)};
   if (Shortfall(count) > 0 && Shortfall(vouched) == 0) {
-    return std::string(
-               "recovery waits for an operator: a replica's disk is empty, and the restarted ones "
-               "may be old copies. Run `headwater vouch` for each of those that is not") +
-           (machine_ && announced_ ? ", after restarting this hub if it is one of them" : "");
+    return "recovery waits for an operator: a replica's disk is empty, and the restarted ones may "
+           "be old copies. Run `headwater vouch` for each of those that is not";
   }
   if (Shortfall(heard) > 0 && machine_ && acceptor_.record().blank()) {
     return "recovery can't finish: too many replicas have empty or replaced disks. If another "

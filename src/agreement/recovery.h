@@ -20,7 +20,7 @@ class Recovery {
   // has been known to be the hub.
   void NoticeOwnPast(bool has_served);
   void OnRecover(RegionId from, const Message::Recover& request);
-  void OnTestimony(VoterId from, const Message& message);
+  void OnTestimony(VoterId from, const Message& message, Instant now);
   void Advance(Instant now);
 
   // Why an operator's word that the disk is current can't end this recovery. Null if it can.
@@ -29,6 +29,10 @@ class Recovery {
   void Vouch();
 
   [[nodiscard]] bool displaced() const { return displaced_; }
+  // Whether it has an operator's word, and still recovers.
+  [[nodiscard]] bool vouched() const { return vouched_; }
+  // Whether the replies to the present round are too few.
+  [[nodiscard]] bool unanswered() const;
   // Empty once this replica votes.
   [[nodiscard]] std::string waiting_for() const;
 
@@ -46,6 +50,7 @@ class Recovery {
     Report report;
     Disk disk = Message::Testimony::BLANK;
     std::uint64_t tenure = 0;
+    Instant heard_at;
   };
 
   void Begin(Stage stage);
@@ -59,6 +64,7 @@ class Recovery {
   void ClaimTenure();
   void Finish();
 
+  [[nodiscard]] bool DiscountsOwnDisk() const;
   [[nodiscard]] Disk DiskOf(VoterId voter_id) const;
   // Leaves out the superseded.
   [[nodiscard]] std::vector<Report> reports() const;
@@ -76,7 +82,8 @@ class Recovery {
   Stage stage_ = Stage::kDone;
   bool intact_;  // Whether this process has voted, or proved its disk, and no other has since.
   bool announced_ = false;
-  bool outlived_ = false;  // Another replica knows of a later life of this one.
+  bool vouched_ = false;   // With spares, until it votes or its disk proves old.
+  bool outlived_ = false;  // Another replica knows of a later life of this machine's.
   bool displaced_ = false;
   std::uint64_t round_ = 0;
   Instant poll_at_;

@@ -31,6 +31,8 @@ inline constexpr int kMostPatience = 8;
 inline constexpr Duration kPatienceLasts = std::chrono::seconds(60);
 
 inline constexpr Duration kRecoveryPoll = std::chrono::milliseconds(500);
+// How long a machine that waits to announce itself believes that a replica will answer again.
+inline constexpr Duration kAnswerLasts = std::chrono::seconds(2);
 inline constexpr Duration kFetchTimeout = std::chrono::seconds(1);
 
 }  // namespace headwater::paxos

@@ -38,7 +38,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   Status Start(JournalContents journal) {
     const HubOptions& options = assignment().options;
-    CallWitnesses(journal.trust);
+    CallWitnesses(journal);
     HW_TRY(OpenRegion());
     head_.emplace(config(),
                   HeadOptions{.self = options.self,
@@ -108,6 +108,7 @@ class RunningHead final : private HubView, public StripeHost {
     Candidacy::Facts facts{
         .votes = may_vote_,
         .could_vote = !is_replica(options.self) || std::cmp_greater(voters, replicas_.size() / 2),
+        .unanswered = unanswered_,
         .disk_works = !Stall() && !disk_failing_,
         .isolated = wan.isolated,
         .has_sites = region_->has_sites(),
@@ -131,17 +132,21 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   // Call before anything else is posted to the control thread.
-  void CallWitnesses(DiskTrust& trust) {
+  void CallWitnesses(JournalContents& contents) {
     const HubOptions& options = assignment().options;
     if (!options.config.regions[options.self].replica) return;
     DiskJournal& journal = store().journal();
     const std::size_t spares = options.machines().size() - options.config.stripes;
-    if (trust == DiskTrust::kMaybeOld && witnesses_.VouchFor(journal, spares)) {
+    if (contents.trust == DiskTrust::kMaybeOld && witnesses_.VouchFor(journal, spares)) {
       spdlog::info("the hub's other machines vouch that this disk is current");
       journal.TrustAsCurrent();
-      trust = DiskTrust::kCurrent;
+      contents.trust = DiskTrust::kCurrent;
     }
-    Control([&] { journal.SetWitness(std::bind_front(&Witnesses::Tell, &witnesses_)); });
+    contents.old_copy = contents.trust == DiskTrust::kMaybeOld &&
+                        (contents.old_copy || witnesses_.KnowOfMore(journal));
+    Control([&] {
+      journal.SetWitness([&](std::uint64_t stamp) { witnesses_.Tell(stamp, journal.entries()); });
+    });
   }
 
   Status OpenRegion() {
@@ -211,11 +216,13 @@ class RunningHead final : private HubView, public StripeHost {
     if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
     superseded_ = head_->superseded();
     may_vote_ = head_->agreement().may_vote();
+    unanswered_ = head_->unanswered();
     disk_failing_ = head_->disk_failing();
     left_cleanly_ = head_->at_rest();
     left_ = head_->left();
-    // Until a hub is whole, the machines that it replaced keep the better claims.
-    if (whole()) incarnation_ = head_->incarnation();
+    // Until a hub is whole, the machines that it replaced keep the better claims. With spares, it
+    // asks for no grant before that.
+    if (whole() || assignment().options.has_spares()) incarnation_ = head_->incarnation();
     HubStatus status = ControlStatus();
     const std::scoped_lock lock(status_mutex_);
     status_ = std::move(status);
@@ -422,6 +429,7 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<bool> left_cleanly_ = false;
   std::atomic<std::uint64_t> incarnation_ = 0;
   std::atomic<bool> may_vote_ = false;
+  std::atomic<bool> unanswered_ = false;
   std::atomic<bool> disk_failing_ = false;
   const std::vector<RegionId> replicas_ = assignment().options.config.replicas();
   Candidacy candidacy_{assignment().options.machine, assignment().options.config.takeover,

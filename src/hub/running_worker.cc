@@ -28,6 +28,7 @@ class RunningWorker final : public StripeHost {
     Frame ready;
     ready.mutable_ready()->set_first_weights(options.first_weights.name);
     ready.mutable_ready()->set_witnessed(WitnessedStamp(options.runtime_dir));
+    ready.mutable_ready()->set_witnessed_entries(WitnessedEntries(options.runtime_dir, head_));
     link_->Send(ready);
     link_->Receive(std::bind_front(&RunningWorker::OnFrame, this));
     Run();
@@ -76,7 +77,7 @@ class RunningWorker final : public StripeHost {
         return Relay(std::move(*frame.mutable_global_orders()),
                      [this](const auto& orders) { global().OnOrders(orders); });
       case Frame::kStamp:
-        HW_TRY(Witness(assignment().options.runtime_dir, head_, frame.stamp()));
+        HW_TRY(Witness(assignment().options.runtime_dir, head_, frame.stamp(), frame.entries()));
         link_->Send(frame);
         return {};
       case Frame::kIncarnation:

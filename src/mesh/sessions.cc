@@ -313,7 +313,8 @@ void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>
     return;
   }
   const wire::Hello& answer = greeted->hello;
-  state.votes = Standing::OfRank(answer.rank()).votes;
+  const Standing standing = Standing::OfRank(answer.rank());
+  state.votes = standing.votes && standing.fit;
   rivals_.OnAnswer(peer, answer.holder() == place_.machine ? 0 : answer.holder_rank(), now_);
   MindRivals();
   if (aside_) return state.finder->Rest(machine, now_ + Rivals::kAskEvery);

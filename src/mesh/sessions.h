@@ -52,7 +52,7 @@ class Sessions final : private Carrier {
     std::optional<Instant> leaves_at;  // Set once it is removed.
     Instant reached_at;
     bool has_spares = false;
-    bool votes = false;  // By its last answer to a dial.
+    bool votes = false;  // With a disk that works, by its last answer to a dial.
 
     PeerConnections connections;
     std::uint32_t out_session = 0;

@@ -20,8 +20,8 @@ constexpr Duration kLongestPause = std::chrono::seconds(1);
 DiskTrust TrustOf(const DiskHead& head, std::optional<std::uint64_t> counter) {
   if (head.standing == DiskStanding::kFormatted) return DiskTrust::kFormatted;
   if (head.standing != DiskStanding::kInUse) return DiskTrust::kNone;
-  return counter == head.stamp || counter == head.previous_stamp ? DiskTrust::kCurrent
-                                                                 : DiskTrust::kMaybeOld;
+  const bool matches = counter != 0 && (counter == head.stamp || counter == head.previous_stamp);
+  return matches ? DiskTrust::kCurrent : DiskTrust::kMaybeOld;
 }
 
 JournalContents ContentsOf(JournalScan scan, DiskTrust trust) {
@@ -54,9 +54,12 @@ Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
   head_ = scan.head;
   if (trust != DiskTrust::kNone) acceptor_ = scan.acceptor;
 
-  // A counter that doesn't match goes, or a later swap of disks could make it match.
+  // A stamp that doesn't match goes, or a later swap of disks could make it match.
+  const std::uint64_t had = counter ? ValueOf<std::uint64_t>(counter->detail).value_or(0) : 0;
+  const bool old_copy = trust == DiskTrust::kMaybeOld && had > head_.entries;
   if (trust != DiskTrust::kCurrent) {
-    for (const Path& path : {counter_, shown_}) HW_TRY(files_.Remove(path));
+    HW_TRY(old_copy ? WriteCounter(files_, counter_, 0, ViewOf(had)) : files_.Remove(counter_));
+    HW_TRY(files_.Remove(shown_));
   }
   counting_ = trust == DiskTrust::kCurrent || trust == DiskTrust::kFormatted;
 
@@ -74,6 +77,7 @@ Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
   if (trust != DiskTrust::kMaybeOld && (trust != DiskTrust::kCurrent || grown)) Restamp();
   HW_TRY(WriteHead());
   JournalContents contents = ContentsOf(std::move(scan), trust);
+  contents.old_copy = old_copy;
   contents.read_back = std::bind_front(&LedgerFile::Read, &ledger_);
   if (const std::optional<Counter> shown = ReadCounter(files_, shown_)) {
     if (const auto digest = ValueOf<Digest>(shown->detail))
@@ -122,7 +126,7 @@ void DiskJournal::Mend(const LedgerEntries& entries) {
 }
 
 bool DiskJournal::HasStamp(std::uint64_t stamp) const {
-  return stamp != 0 && TrustOf(head_, stamp) == DiskTrust::kCurrent;
+  return TrustOf(head_, stamp) == DiskTrust::kCurrent;
 }
 
 void DiskJournal::SetWitness(std::function<void(std::uint64_t)> witness) {
@@ -140,7 +144,7 @@ void DiskJournal::Restamp() { head_.previous_stamp = std::exchange(head_.stamp, 
 
 Status DiskJournal::WriteHead() {
   HW_TRY(ReplaceFile(files_, folder_ / kAcceptorFile, AcceptorFile(owner_, head_, acceptor_)));
-  return counting_ ? WriteCounter(files_, counter_, head_.stamp) : Status();
+  return counting_ ? WriteCounter(files_, counter_, head_.stamp, ViewOf(head_.entries)) : Status();
 }
 
 void DiskJournal::Persist(const std::function<Status()>& write) {

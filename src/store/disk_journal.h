@@ -39,7 +39,9 @@ class DiskJournal final : public Journal {
 
   // Whether a counter with this stamp would prove the disk current.
   [[nodiscard]] bool HasStamp(std::uint64_t stamp) const;
-  // Other machines have proved that.
+  // How many entries of the ledger the disk has fsynced.
+  [[nodiscard]] std::uint64_t entries() const { return head_.entries; }
+  // Other machines have proved it current.
   void TrustAsCurrent() { counting_ = true; }
   // `witness` is called now, and before each later write returns, with what the counter holds, or
   // with zero if the disk isn't known to be current. It may throw WriteAbandoned.

@@ -70,6 +70,7 @@ struct JournalContents {
   LedgerEntries salvaged;
   std::vector<std::string> damage;  // A sentence for each file that failed its checks.
   std::optional<Version> shown;     // The last that was noted, if the disk is current.
+  bool old_copy = false;            // A machine's memory has a longer ledger for this disk.
 };
 
 enum class PayloadKind : std::uint8_t {

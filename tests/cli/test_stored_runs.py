@@ -1,6 +1,7 @@
 """Hubs' disks as released versions wrote them. Never rewrite one: every release must open them."""
 
 import json
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -53,6 +54,17 @@ def test_format_3_opens_whole():
     found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
     assert (found["ledger_size"], found["version"]) == (16, 10)
     assert found["digest"] == "1ceedaad26d7af3a7c0be0b7421d03e4"
+
+
+def test_disks_that_expect_a_file_open_whole_and_miss_it(tmp_path):
+    """Two stripes with a list of revocations. Another hub's disks gave the digest."""
+    run = shutil.copytree(HERE / "stored" / "outlived", tmp_path / "run")
+    command = [HEADWATER, "verify", run / "head", run / "worker", "--json"]
+    found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert (found["version"], found["digest"]) == (4, "3f5fd1c373be12fdd0a3e98cfe9e6f57")
+    (run / "worker" / "revoked").unlink()
+    found = json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+    assert f"{run / 'worker' / 'revoked'} is missing" in " ".join(found["problems"])
 
 
 def test_a_run_with_a_wide_count_opens_whole(tmp_path):

@@ -123,19 +123,22 @@ def test_a_fenced_head_stops_before_it_notes_that_on_its_disk(make):
     eventually(lambda: not (cluster.root / "north.run" / "counter.hw").exists())
 
 
-@pytest.mark.parametrize("make_obstacle", [os.mkdir, os.mkfifo], ids=["fails", "hangs"])
-def test_a_machine_gives_its_stripe_to_a_spare_if_its_disk(make, make_obstacle):
-    cluster = make(2, 1)
-    cluster.train()
-
-    def obstruct():
+def obstruct(disk, make_obstacle):
+    def is_placed():
         try:
-            make_obstacle(cluster.disk(0) / "acceptor.hw.new")
+            make_obstacle(disk / "acceptor.hw.new")
         except FileExistsError:
             return False
         return True
 
-    eventually(obstruct)
+    eventually(is_placed)
+
+
+@pytest.mark.parametrize("make_obstacle", [os.mkdir, os.mkfifo], ids=["fails", "hangs"])
+def test_a_machine_gives_its_stripe_to_a_spare_if_its_disk(make, make_obstacle):
+    cluster = make(2, 1)
+    cluster.train()
+    obstruct(cluster.disk(0), make_obstacle)
     assert cluster.process(0).wait(90) != 0
     assert "has hung or refused writes for 24 s" in cluster.log(0)
     cluster.serve("north", 0)  # As a supervisor would.
@@ -202,6 +205,18 @@ def test_a_spare_that_cannot_recover_leaves_a_bare_majority_alone_though_it_has_
     cluster = make(1, 1)
     cluster.train(spares=False)
     cluster.kill("east")
+    serve_unheard_spare(cluster, gets_the_site=True)
+    cluster.site("riga", "west")
+    cluster.advance("west", 30)
+    assert "stands aside" not in cluster.log(0)
+
+
+@pytest.mark.parametrize("make_obstacle", [os.mkdir, os.mkfifo], ids=["fails", "hangs"])
+def test_nor_does_it_count_on_a_replica_whose_disk(make, make_obstacle):
+    cluster = make(1, 1)
+    cluster.train(spares=False)
+    obstruct(cluster.disk(0, "east"), make_obstacle)
+    eventually(lambda: "disk" in cluster.status("east").get("waiting_for", ""))
     serve_unheard_spare(cluster, gets_the_site=True)
     cluster.site("riga", "west")
     cluster.advance("west", 30)
@@ -330,6 +345,18 @@ def test_a_disk_that_a_spare_replaced_takes_no_word_while_that_spare_is_down(mak
     assert "start all of the region's machines" in refusal(
         "vouch", cluster.folder, "--region=north"
     )
+
+
+def test_a_head_with_spares_votes_in_a_bare_majority_once_it_is_vouched_for(make):
+    cluster = patient(make(1, 1))
+    cluster.train()
+    cluster.kill("east")
+    cluster.signal(0, signal.SIGKILL)
+    shutil.rmtree(cluster.root / "north.run")
+    cluster.serve("north", 0)
+    cluster.waits_for("headwater vouch")
+    assert "majority" in output("vouch", cluster.folder, "--region=north")
+    cluster.advance("north")
 
 
 def test_the_only_copy_of_a_stripe_wins_it_back_from_a_spare(make):

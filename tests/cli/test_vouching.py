@@ -2,7 +2,7 @@
 
 import shutil
 
-from command import REGIONS, call, eventually, output
+from command import REGIONS, call, eventually, output, refusal
 from hubs import Hubs
 
 STAYS, REBOOTS, GOES = REGIONS
@@ -32,6 +32,12 @@ def asks_for_a_word(hubs):
     return f"headwater vouch DIR --region {REBOOTS}" in hubs.status(REBOOTS).get("waiting_for", "")
 
 
+def takes_no_word(hubs):
+    eventually(lambda: "recovery needs to hear" in hubs.status(REBOOTS).get("waiting_for", ""))
+    eventually(lambda: "an old copy" in refusal("vouch", hubs.folder, "--region", REBOOTS))
+    assert not asks_for_a_word(hubs)
+
+
 def test_an_operator_vouches_for_a_hub_of_one_machine(tmp_path):
     with Hubs(tmp_path) as hubs:
         lose_the_third(hubs)
@@ -58,8 +64,26 @@ def test_workers_vouch_for_the_current_disk_and_for_no_older_one(tmp_path):
         hubs.advance(STAYS, versions=5)
 
         reboot(hubs, put_the_copy_back)
-        eventually(lambda: asks_for_a_word(hubs))
+        takes_no_word(hubs)
         assert hubs.log(REBOOTS).count("other machines vouch") == 1
+
+
+def test_no_word_is_taken_for_a_copy_that_was_put_back_with_no_reboot(tmp_path):
+    disk, copy = tmp_path / REBOOTS / "data" / REBOOTS, tmp_path / "copy"
+    with Hubs(tmp_path) as hubs:
+        lose_the_third(hubs)
+        kill(hubs, REBOOTS)
+        shutil.copytree(disk, copy)
+        hubs.serve(REBOOTS)
+        hubs.advance(STAYS, versions=5)
+
+        kill(hubs, REBOOTS)
+        shutil.rmtree(disk)
+        copy.rename(disk)
+        hubs.serve(REBOOTS)
+        takes_no_word(hubs)
+        reboot(hubs)
+        takes_no_word(hubs)
 
 
 def test_after_a_power_cut_that_destroys_a_disk_the_survivors_need_a_word(tmp_path):

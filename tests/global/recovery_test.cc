@@ -2,6 +2,7 @@
 
 #include "agreement/quorum.h"
 #include "global/scripted_cluster.h"
+#include "store/disk_journal.h"
 
 namespace headwater {
 namespace {
@@ -89,6 +90,16 @@ TEST(Recovery, NoWordIsTakenForADiskThatIsKnownToBeEmptyOrOld) {
   cluster.Start(1, DiskTrust::kNone);
   EXPECT_THAT(cluster[1].Vouch(cluster.now()).error().message, HasSubstr("empty"));
   EXPECT_FALSE(cluster[1].voting());
+}
+
+// A released hub wrote it, on a backup whose later life another replica knew of.
+TEST(Recovery, NorForAStoredDiskThatWasFoundOld) {
+  const Path stored = Path(HW_SOURCE_DIR) / "tests/cli/stored/outlived/head";
+  ScriptedCluster cluster(3, 3);
+  cluster.hub(1).disk = ContentsOf(*ScanJournal(FileSystem::Real(), stored), DiskTrust::kMaybeOld);
+  cluster.Start(1, DiskTrust::kMaybeOld);
+  EXPECT_EQ(cluster[1].ledger().size(), 10);
+  EXPECT_THAT(cluster[1].Vouch(cluster.now()).error().message, HasSubstr("an old copy"));
 }
 
 TEST(Recovery, AnOldDiskBesideAnIgnorantReplicaWaitsRatherThanForgets) {
@@ -194,6 +205,104 @@ TEST(Recovery, ASpareThatHadOnlyAnnouncedItselfNeverVotesBesideAHeadThatWasVouch
   cluster.hub(1).agreement = std::move(spare);
   cluster.Run(5);
   EXPECT_TRUE(cluster[1].displaced());
+}
+
+// A spare of hub 1 is paused with its tenure on its own disk alone, and hub 1's head reboots.
+struct PausedClaim {
+  explicit PausedClaim(ScriptedCluster& cluster) {
+    cluster.Boot();
+    const JournalContents own = cluster.hub(1).disk;
+    cluster.loses = [](RegionId from, RegionId, const Message& message) {
+      return from == 1 && message.tenures_size() > 0;
+    };
+    cluster.Start(1, DiskTrust::kNone, 1);
+    cluster.Run(3);
+    cluster.loses = nullptr;
+    Swap(cluster);
+    cluster.hub(1).disk = own;
+    cluster.Stop(2);
+    for (int start = 0; start < 2; ++start) {
+      cluster.Start(1, DiskTrust::kMaybeOld, 0);
+      cluster.Run(2);
+    }
+  }
+  // Pauses the machine that runs, and wakes the other.
+  void Swap(ScriptedCluster& cluster) {
+    std::swap(paused, cluster.hub(1).agreement);
+    std::swap(disk, cluster.hub(1).disk);
+  }
+
+  std::unique_ptr<Agreement> paused;
+  JournalContents disk;
+};
+
+auto Between(RegionId one, RegionId other) {
+  return [=](RegionId from, RegionId to, const Message&) { return from + to != one + other; };
+}
+
+TEST(Recovery, AHeadThatWasVouchedForNeverVotesBesideASpareThatFinishedItsClaim) {
+  ScriptedCluster cluster(3, 3);
+  PausedClaim machines(cluster);
+  cluster.loses = [](RegionId, RegionId, const Message&) { return true; };
+  ASSERT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+  cluster.Run(1);
+
+  machines.Swap(cluster);
+  cluster.loses = nullptr;
+  cluster.Start(2, DiskTrust::kCurrent);
+  cluster.Run(5);
+  cluster.loses = Between(1, 2);
+  cluster.Run(10);
+  cluster.Propose(cluster[1].leader().value(), 7);
+  cluster.Run(1);
+  ASSERT_THAT(cluster.Names(2), ElementsAre(7));
+
+  machines.Swap(cluster);
+  cluster.loses = Between(0, 1);
+  cluster.Run(30);
+  if (const std::optional<RegionId> leader = cluster[0].leader()) cluster.Propose(*leader, 8);
+  cluster.Run(1);
+  EXPECT_THAT(cluster.Names(0), testing::IsEmpty());
+}
+
+TEST(Recovery, AClaimThatNeverEndedDoesNotMakeAVouchedDiskCountAsReplaced) {
+  ScriptedCluster cluster(3, 3);
+  PausedClaim machines(cluster);
+  machines.Swap(cluster);
+  cluster.loses = Between(1, 2);
+  cluster.Start(2, DiskTrust::kCurrent);
+  cluster.Run(2);
+  cluster.Stop(2);
+  cluster.Run(1);
+
+  machines.Swap(cluster);
+  cluster.loses = nullptr;
+  ASSERT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+  cluster.Run(5);
+  ASSERT_TRUE(cluster[1].voting());
+  cluster.Start(2, DiskTrust::kCurrent);
+  cluster.Run(5);
+  cluster.Start(0, DiskTrust::kMaybeOld);
+  cluster.Run(10);
+  EXPECT_TRUE(cluster[0].voting()) << cluster[0].waiting_for();
+}
+
+TEST(Recovery, ASpareDoesNotAnnounceItselfOnTheWordOfAReplicaThatHasSinceDied) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  const JournalContents own = cluster.hub(1).disk;
+  cluster.hub(1).holds_base = false;
+  cluster.Start(1, DiskTrust::kNone, 1);
+  cluster.Run(3);
+  cluster.Stop(2);
+  cluster.Run(3);
+  cluster.hub(1).holds_base = true;
+  cluster.Run(3);
+
+  cluster.hub(1).disk = own;
+  cluster.Start(1, DiskTrust::kCurrent, 0);
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].voting());
 }
 
 TEST(Recovery, AHeadThatWakesToFindASpareInItsPlaceYields) {
@@ -351,20 +460,21 @@ TEST(Recovery, SurvivesAPowerCutThatDestroysOneDiskOfThree) {
   EXPECT_THAT(cluster.Names(0), ElementsAre(7));
 }
 
-TEST(Recovery, AHubWithSparesThatTakesNoWordSaysHowItWill) {
-  ScriptedCluster cluster(3, 3);
-  cluster.Boot();
-  // The first round is answered, and the second is not.
-  cluster.loses = [answers = 0](RegionId, RegionId, const Message& message) mutable {
-    return message.has_testimony() && ++answers > 2;
-  };
-  cluster.Start(1, DiskTrust::kMaybeOld, 0);
-  cluster.Run(0.5);
-  const Status refused = cluster[1].Vouch(cluster.now());
-  ASSERT_FALSE(refused.ok());
-  EXPECT_THAT(refused.error().message, HasSubstr("restart this hub"));
-  cluster.Start(1, DiskTrust::kMaybeOld, 0);
-  EXPECT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+TEST(Recovery, AHubWithSparesTakesAWordInEveryRound) {
+  for (int rounds = 0; rounds < 3; ++rounds) {
+    ScriptedCluster cluster(3, 3);
+    cluster.Boot();
+    cluster.loses = [left = rounds](RegionId from, RegionId, const Message& message) mutable {
+      return from == 2 && message.has_testimony() && --left < 0;
+    };
+    cluster.Start(1, DiskTrust::kMaybeOld, 0);
+    cluster.Run(5);
+    ASSERT_FALSE(cluster[1].voting());
+    EXPECT_TRUE(cluster[1].may_be_vouched_for()) << rounds;
+    ASSERT_TRUE(cluster[1].Vouch(cluster.now()).ok()) << rounds;
+    cluster.Run(5);
+    EXPECT_TRUE(cluster[1].voting()) << rounds;
+  }
 }
 
 TEST(Recovery, EmptyDisksNeverStartANewRun) {

@@ -22,6 +22,38 @@ TEST(Restarts, WithSparesAHubGivesNoReceiptsUntilItHasFetchedItsStripes) {
   EXPECT_EQ(early, 0);
 }
 
+// The head that it replaces may be alive, and show every version until then.
+TEST(Restarts, ASpareServesNoVersionFromBeforeItsGrant) {
+  ScriptedRun run({.regions = 4, .spares = true});
+  ASSERT_TRUE(run.Advance(12));
+  run.world().machine(3).head = 1;
+  run.world().machine(3).model_job_delay = FromSeconds(1.5);
+  run.ReplaceDisk(3);
+  std::optional<VersionNumber> granted_at;
+  std::optional<VersionNumber> first;
+  run.Watch([&](RegionId /*region*/) {
+    const Head& spare = run.head(3);
+    if (!granted_at && spare.incarnation() != 0) granted_at = spare.agreement().ledger().version();
+    if (!first && spare.serving()) first = spare.served()->number;
+  });
+  ASSERT_TRUE(run.Until([&] { return first.has_value(); }));
+  EXPECT_GE(first, granted_at.value());
+}
+
+TEST(Restarts, AHubWhoseCurrentDiskIsOfAnotherHistoryShowsNothing) {
+  for (const RegionId region : {2, 3}) {
+    ScriptedRun former({.regions = 4, .seed = 2});
+    ScriptedRun run({.regions = 4});
+    ASSERT_TRUE(former.Advance(3) && run.Advance(8));
+    run.Kill(region);
+    run.world().machine(region).disk = former.world().machine(region).disk;
+    run.Start(region);
+    run.Pass(10);
+    EXPECT_TRUE(run.head(region).agreement().outvoted());
+    EXPECT_FALSE(run.head(region).serving() || run.adopted(region));
+  }
+}
+
 void CutOff(ScriptedRun& run, RegionId region) {
   for (RegionId peer = 0; peer < 3; ++peer) {
     run.world().link(region, peer).cut_until = Instant::max();

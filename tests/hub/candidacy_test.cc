@@ -72,6 +72,16 @@ TEST_F(CandidacyTest, AHeadWhoseDiskHangsYieldsOnlyToASpareThatCanRecover) {
   EXPECT_FALSE(HeadLeadsAfter(1s));
 }
 
+TEST_F(CandidacyTest, ASpareThatIsNotAnsweredLeavesTheHeadAWhile) {
+  spare_.facts.has_sites = spare_.facts.unanswered = true;
+  EXPECT_FALSE(HeadLeadsAfter(9s));
+  EXPECT_TRUE(HeadLeadsAfter(2s));
+  EXPECT_TRUE(HeadLeadsAfter(55s));
+  EXPECT_FALSE(HeadLeadsAfter(6s));
+  spare_.facts.unanswered = false;
+  EXPECT_FALSE(HeadLeadsAfter(30s));
+}
+
 TEST_F(CandidacyTest, AHeadThatWasCutOffLeavesTheSpareAWhile) {
   head_.facts.has_sites = head_.facts.isolated = true;
   EXPECT_TRUE(HeadLeadsAfter(4s));

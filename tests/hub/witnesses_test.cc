@@ -11,12 +11,14 @@ TEST(Witness, OnlyTheHeadThatGaveAStampCanTakeItBack) {
   const Path folder = Path(testing::TempDir()) / ("witness-" + std::to_string(RandomNonce()));
   std::filesystem::create_directories(folder);
   const auto tell = [&](MachineId head, std::uint64_t stamp) {
-    EXPECT_TRUE(Witness(folder, head, stamp).ok());
+    EXPECT_TRUE(Witness(folder, head, stamp, 10 * stamp).ok());
     return WitnessedStamp(folder);
   };
   EXPECT_EQ(tell(0, 7), 7);
   EXPECT_EQ(tell(3, 0), 7);  // A spare that can't recover.
   EXPECT_EQ(tell(0, 0), 0);
+  EXPECT_EQ(WitnessedEntries(folder, 0), 70);
+  EXPECT_EQ(WitnessedEntries(folder, 3), 0);
   EXPECT_EQ(tell(0, 8), 8);
   EXPECT_EQ(tell(3, 9), 9);  // One that has.
   EXPECT_EQ(tell(0, 0), 9);

@@ -9,6 +9,8 @@ add_test(NAME sim.stripes COMMAND headwater-sim --kind stripes --seeds 1..300 --
 add_test(NAME sim.sites COMMAND headwater-sim --kind sites --seeds 1..150 --jobs 2)
 add_test(NAME sim.spares.agreement
          COMMAND headwater-sim --kind agreement --spares --seeds 1..3000 --jobs 2)
+add_test(NAME sim.spares.vouching
+         COMMAND headwater-sim --kind agreement --spares --vouching --seeds 1..4000 --jobs 2)
 add_test(NAME sim.spares.hubs COMMAND headwater-sim --kind hubs --spares --seeds 1..300 --jobs 2)
 add_test(NAME sim.spares.stripes
          COMMAND headwater-sim --kind stripes --spares --seeds 1..200 --jobs 2)
@@ -18,4 +20,4 @@ add_test(NAME sim.rot.stripes COMMAND headwater-sim --kind stripes --rot --seeds
 add_test(NAME sim.uneven COMMAND headwater-sim --kind hubs --uneven --seeds 1..60 --jobs 2)
 add_test(NAME sim.placement COMMAND headwater-sim --kind placement --seeds 1..300 --jobs 2)
 set_tests_properties(sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
-                     sim.spares.stripes sim.spares.sites PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+                     sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)

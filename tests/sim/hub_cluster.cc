@@ -119,6 +119,7 @@ class HubCluster : public Cluster {
     World::Require(!head.serving() || head.served()->number >= shown_before_[host],
                    "a hub serves an older version than its region has had");
     if (head.applied() && !world_.rot()) model_checker_.OnComputed(*head.applied());
+    if (head.serving()) CheckAgainstRivals(host, head);
   }
 
   bool Tidy() override {
@@ -168,6 +169,20 @@ class HubCluster : public Cluster {
   }
 
  private:
+  // A head that has lost the grant may not know it yet. The one that has it knows how far that got.
+  void CheckAgainstRivals(HostId host, const Head& head) {
+    const VersionNumber version = head.served().value().number;
+    const RegionId region = world_.RegionOf(host);
+    if (std::exchange(served_[host], version) == version ||
+        head.incarnation() != ledger_checker_.chosen().standing(region).incarnation) {
+      return;
+    }
+    for (const HostId other : world_.HostsOf(region)) {
+      World::Require(served_[other] <= version,
+                     "a head serves an older version than its rival did");
+    }
+  }
+
   // As the region's other machines do, while none of them is a head.
   void TellOfOtherHeads(HostId host, Head& head) {
     const RegionId region = world_.RegionOf(host);
@@ -248,6 +263,7 @@ class HubCluster : public Cluster {
   ModelChecker model_checker_;
   std::optional<Sites> sites_;
   std::map<HostId, std::uint64_t> shown_before_;  // Its running process started.
+  std::map<HostId, VersionNumber> served_;
   std::uint64_t marked_version_ = 0;
   std::set<std::uint64_t> wiped_;  // Kept versions.
 };

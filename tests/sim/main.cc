@@ -32,6 +32,7 @@ struct Options {
   bool spares = false;
   bool rot = false;
   bool uneven = false;
+  bool vouching = false;
   bool trace = false;
 };
 
@@ -65,7 +66,7 @@ void RequireProgress(World& world, Cluster& cluster, const char* otherwise,
 void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
   World world(seed,
               {options.kind == "stripes" || (options.kind == "sites" && seed % 3 == 0),
-               options.spares, options.rot, options.uneven},
+               options.spares, options.rot, options.uneven, options.vouching},
               options.trace);
   if (make == nullptr) return RunPlacement(world);
   const std::unique_ptr<Cluster> cluster = make(world);
@@ -111,8 +112,9 @@ int Run(const Options& options, ClusterMaker make) {
       ++ran;
       const std::uint64_t seed = options.first + index;
       replay = "headwater-sim --kind " + options.kind + (options.spares ? " --spares" : "") +
-               (options.rot ? " --rot" : "") + (options.uneven ? " --uneven" : "") + " --seeds " +
-               std::to_string(seed) + " --trace\n";
+               (options.rot ? " --rot" : "") + (options.uneven ? " --uneven" : "") +
+               (options.vouching ? " --vouching" : "") + " --seeds " + std::to_string(seed) +
+               " --trace\n";
       try {
         RunSeed(make, seed, options);
       } catch (const Violation& violation) {
@@ -161,6 +163,8 @@ int Main(int argc, char** argv) {
       ->capture_default_str();
   CLI::Option* spares = app.add_flag("--spares", options.spares,
                                      "Let spares take over, even from machines that run on");
+  app.add_flag("--vouching", options.vouching, "Vouch for heads in the middle of takeovers")
+      ->needs(spares);
   app.add_flag("--rot", options.rot,
                "Damage every replica's disk at once, but no record's last good copy");
   app.add_flag("--uneven", options.uneven, "Up to 32 unequal regions, and faults that repeat")

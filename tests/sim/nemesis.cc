@@ -41,8 +41,9 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
     faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 0, 2, 6}), fault);
   }
   if (faults_.empty() || random_.Chance(0.3)) faults_.push_back(&Nemesis::RestartEverything);
-  // With spares, nobody could be sure that no other machine has been the replica.
   if (!world.spares() && random_.Chance(0.3)) faults_.push_back(&Nemesis::RebootAndVouch);
+  if (world.vouching()) faults_.insert(faults_.end(), 10, &Nemesis::RebootAndVouch);
+  if (world.vouching()) faults_.insert(faults_.end(), 10, &Nemesis::TakeBackAndVouch);
   if (world.uneven()) {
     for (const Fault fault : {&Nemesis::CrashLoop, &Nemesis::HangLoops, &Nemesis::ChangeRoutes}) {
       faults_.insert(faults_.end(), random_.OneOf<std::size_t>({1, 3}), fault);
@@ -102,12 +103,7 @@ void Nemesis::Operate() {
   if (world_.now() - asked_since_ < kOperatorsDelay) return;
   for (const RegionId region : replicas) {
     const HostId host = world_.region(region).holder;
-    if (world_.machine(host).bad_disk || !HasNewestTenure(host)) continue;
-    if (asks(region, "after restarting this hub")) {
-      world_.Kill(host);
-      Boot(host);
-    }
-    world_.AfterOn(host, {}, [](Process& process) { process.Vouch(); });
+    if (HasNewestTenure(host)) VouchIfTrue(host, {});
   }
 }
 
@@ -322,15 +318,28 @@ void Nemesis::ForgeCheckpoint() {
   Crash(host, Loss::kProcess);
 }
 
-// The operator tells the truth.
+// What spares are doing meanwhile, short of voting, no operator can know.
+void Nemesis::VouchIfTrue(HostId host, Duration delay) {
+  world_.After(delay, [this, host] {
+    world_.AfterOn(host, {}, [this, host](Process& process) {
+      const Machine& machine = world_.machine(host);
+      Region& region = world_.region(world_.RegionOf(host));
+      if (machine.bad_disk || machine.disk.Record().tenure() < region.voted_under) return;
+      // Nor does one give that word to two machines.
+      for (const HostId other : world_.HostsOf(world_.RegionOf(host))) {
+        if (other != host && world_.machine(other).vouched) return;
+      }
+      world_.Trace(host, "== is vouched for");
+      world_.machine(host).vouched = true;
+      process.Vouch();
+    });
+  });
+}
+
 void Nemesis::RebootAndVouch() {
   const HostId host = Victim();
   Crash(host, Loss::kPower);
-  world_.After(Outage(), [this, host] {
-    world_.AfterOn(host, {}, [this, host](Process& process) {
-      if (!world_.machine(host).bad_disk) process.Vouch();
-    });
-  });
+  VouchIfTrue(host, Outage());
 }
 
 void Nemesis::CrashLoop() { KeepCrashing(Victim(), random_.Seconds(0.5, 8)); }

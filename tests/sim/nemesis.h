@@ -50,6 +50,7 @@ class Nemesis {
   void FlipBit();
   void RestartEverything();
   void RebootAndVouch();
+  void VouchIfTrue(HostId host, Duration delay);
   void CrashLoop();
   void HangLoops();
   void ChangeRoutes();
@@ -62,6 +63,7 @@ class Nemesis {
   void TakeOver();
   void TakeOverEverywhere();
   void TakeOverAcrossAPartition();
+  void TakeBackAndVouch();
   void TakeOverIn(RegionId region);
   // Makes a spare the holder, without starting it. Empty if the region may not be impaired.
   std::optional<HostId> CallSpare(RegionId region);

@@ -38,6 +38,25 @@ void Nemesis::TakeOverAcrossAPartition() {
   Split(sides, random_.Seconds(5, 25));
 }
 
+// The head comes back at some point of its spare's takeover, and the spare runs on.
+void Nemesis::TakeBackAndVouch() {
+  const HostId head = Victim();
+  const RegionId region = world_.RegionOf(head);
+  if (!world_.sound_disks() || world_.stripes() > 1) return;
+  const std::optional<HostId> spare = CallSpare(region);
+  if (!spare) return;
+  world_.Kill(head);
+  world_.machine(head).disk.LosePower(0);
+  Boot(*spare);
+  world_.After(random_.Seconds(0, 2), [this, head, region, spare = *spare] {
+    if (!active_ || world_.region(region).holder != spare) return;
+    MoveHub(head, 0);
+    Strand(spare, head);
+    Boot(head);
+    for (int word = 0; word < 3; ++word) VouchIfTrue(head, Outage());
+  });
+}
+
 void Nemesis::TakeOverIn(RegionId region) {
   const HostId old = world_.region(region).holder;
   const std::optional<HostId> spare = CallSpare(region);

@@ -44,6 +44,7 @@ World::World(std::uint64_t seed, Shape shape, bool trace)
       machines_(regions_.size() * (shape.spares ? random_.OneOf<std::size_t>({2, 2, 3}) : 1)),
       sound_disks_(shape.spares && random_.Chance(0.5)),
       rot_(shape.rot),
+      vouching_(shape.vouching),
       quorum_(DrawReplicas(random_, regions_.size(), shape.replicas)),
       links_(machines_.size() * machines_.size()),
       now_(kEpoch) {
@@ -128,6 +129,7 @@ void World::Kill(HostId host) {
   machine.stripe_paused_until = {};
   machine.stripe_gone = {};
   machine.rivalled = false;
+  machine.vouched = false;
   machine.fuse.reset();
   if (machine.last_disk) machine.disk = *std::move(machine.last_disk);
   machine.last_disk.reset();
@@ -208,8 +210,9 @@ void SimJournal::SaveAcceptor(const std::string& record, bool recovered) {
   if (!world_.spares() || !world_.alive(host_)) return;
   proto::AcceptorRecord saved;
   saved.ParseFromString(record);
-  std::uint64_t& newest = world_.region(world_.RegionOf(host_)).newest;
-  newest = std::max(newest, saved.epoch());
+  Region& region = world_.region(world_.RegionOf(host_));
+  region.newest = std::max(region.newest, saved.epoch());
+  if (saved.recovered()) region.voted_under = std::max(region.voted_under, saved.tenure());
 }
 
 }  // namespace headwater::sim

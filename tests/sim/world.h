@@ -53,6 +53,7 @@ struct Machine {
   MachineId head = 0;          // Whose disk stripe 0 is.
   std::array<bool, kMostStripes> stripe_gone{};  // It has joined a newer hub of the region.
   bool rivalled = false;                         // Another of its region has run in this life.
+  bool vouched = false;                          // By an operator, in this life.
   bool bad_disk = false;                         // Lost or rolled back, and not yet recovered.
   bool rotten = false;  // A flipped bit or a lost stripe is not yet made good.
 
@@ -64,10 +65,11 @@ struct Machine {
 };
 
 struct Region {
-  HostId holder = 0;         // The host that is started again when it is down.
-  bool changing = false;     // A takeover has begun, and the holder isn't yet the only voter.
-  std::uint64_t newest = 0;  // The highest epoch that any of its heads has saved.
-  double bytes_per_s = 0;    // Its link's, each way.
+  HostId holder = 0;              // The host that is started again when it is down.
+  bool changing = false;          // A takeover has begun, and the holder isn't yet the only voter.
+  std::uint64_t newest = 0;       // The highest epoch that any of its heads has saved.
+  std::uint64_t voted_under = 0;  // The highest tenure of a disk that has voted.
+  double bytes_per_s = 0;         // Its link's, each way.
   // When each stripe's share of the link has taken in all that is on its way.
   std::array<Instant, kMostStripes> received_at;
 };
@@ -75,8 +77,9 @@ struct Region {
 struct Shape {
   bool striped = false;
   bool spares = false;
-  bool rot = false;     // Any number of disks may be damaged, while each record has a good copy.
-  bool uneven = false;  // Up to 32 regions, whose links and rounds are far apart.
+  bool rot = false;       // Any number of disks may be damaged, while each record has a good copy.
+  bool uneven = false;    // Up to 32 regions, whose links and rounds are far apart.
+  bool vouching = false;  // With spares: an operator vouches for heads in the middle of takeovers.
   std::size_t regions = 0;   // Drawn if zero.
   std::size_t replicas = 0;  // The first regions. Drawn if zero.
 };
@@ -113,6 +116,7 @@ class World {
   [[nodiscard]] bool spares() const { return hosts() > regions(); }
   // Whether no disk is ever lost or damaged. Then any number of takeovers may be under way.
   [[nodiscard]] bool sound_disks() const { return sound_disks_; }
+  [[nodiscard]] bool vouching() const { return vouching_; }
   [[nodiscard]] bool rot() const { return rot_; }
   [[nodiscard]] RegionId RegionOf(HostId host) const { return host % regions(); }
   [[nodiscard]] std::vector<HostId> HostsOf(RegionId region) const;
@@ -169,6 +173,7 @@ class World {
   std::vector<Machine> machines_;
   bool sound_disks_;
   bool rot_;
+  bool vouching_;
   paxos::Quorum quorum_;
   std::vector<Link> links_;
   Weather weather_;

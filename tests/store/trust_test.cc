@@ -41,6 +41,20 @@ TEST_F(StoreTest, TheCounterVouchesOnlyOnTheSameBoot) {
   EXPECT_EQ(Restart().trust, DiskTrust::kMaybeOld);
 }
 
+TEST_F(StoreTest, TheCounterKnowsACopyWithAShorterLedger) {
+  Populate();
+  const auto old = disk_.Copy(kData);
+  store_->journal().AppendManifests(Manifests(1));
+  const auto newest = disk_.Copy(kData);
+  disk_.Restore(kData, old);
+  EXPECT_TRUE(Restart().old_copy);
+  EXPECT_TRUE(Restart().old_copy);
+  disk_.Restore(kData, newest);
+  const JournalContents contents = Restart();
+  EXPECT_EQ(contents.trust, DiskTrust::kMaybeOld);
+  EXPECT_FALSE(contents.old_copy);
+}
+
 TEST_F(StoreTest, AWitnessHoldsOnlyTheStampOfTheCurrentDisk) {
   Populate();
   std::uint64_t witnessed = 0;

@@ -22,7 +22,10 @@ Status RunVouch(const ReaderArguments& arguments) {
   proto::Question question;
   question.set_vouch(true);
   HW_TRY(hub.Ask(question, proto::Answer::kVouched));
-  fmt::print("{} votes again.\n", arguments.region);
+  const ClusterConfig& config = cluster->config;
+  const bool has_spares = config.regions[selected->front()].machines.size() > config.stripes;
+  fmt::print("{} votes again{}.\n", arguments.region,
+             has_spares ? " as soon as it has heard from a majority of the replicas" : "");
   return {};
 }
 

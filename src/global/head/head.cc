@@ -251,7 +251,11 @@ void Head::OnLoaded(const proto::Manifest& manifest) {
 }
 
 void Head::OnChosen(const proto::Manifest& manifest) {
+  const bool had_grant = tenancy_.may_show();
   tenancy_.Follow(manifest);
+  // Another machine may have gone on showing versions while this one caught up.
+  if (must_reach_ && !had_grant && tenancy_.may_show())
+    must_reach_ = std::max(*must_reach_, tenancy_.shown_by_others());
   contributor_.OnChosen(manifest);
   awake_ = true;
 }
@@ -294,7 +298,7 @@ void Head::ServeIfCaughtUp() {
     must_reach_ = shown_ ? std::max<VersionNumber>(shown_->number, tenancy_.shown_by_others())
                          : context_.ledger.version();
   }
-  if (!caught_up() || !tenancy_.may_show()) return;
+  if (!caught_up() || !tenancy_.may_show() || (!served_ && !belongs())) return;
   if (!served_) context_.log.info("serving from version {}", applied()->number);
   NoteShown(applied());
   served_ = applied();
@@ -303,6 +307,11 @@ void Head::ServeIfCaughtUp() {
 }
 
 bool Head::leaderless() const { return context_.now() >= led_at_ + kLeaderWait; }
+
+// A disk may be current, and yet be from before the run was started over. Only other hubs can tell.
+bool Head::belongs() const {
+  return agreement_.leader() || (leaderless() && agreement_.strangers().empty());
+}
 
 // Without a leader, a hub may never learn whether its disk is an old copy. But even that holds only
 // chosen versions, and each site knows the newest that it has seen. So the region trains from the

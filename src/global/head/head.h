@@ -99,6 +99,8 @@ class Head : private AgreementHost {
   [[nodiscard]] bool superseded() const {
     return contributor_.superseded() || agreement_.displaced();
   }
+  // As Agreement::unanswered, once the hub has begun to ask.
+  [[nodiscard]] bool unanswered() const { return reports_.complete() && agreement_.unanswered(); }
   [[nodiscard]] Instant applied_at() const { return applied_at_; }
   [[nodiscard]] double link_bytes_per_s() const { return dealer_.bytes_per_s(context_.now()); }
   [[nodiscard]] proto::Damage damage() const;
@@ -124,6 +126,7 @@ class Head : private AgreementHost {
   [[nodiscard]] bool caught_up() const;
   void ServeIfCaughtUp();
   [[nodiscard]] bool leaderless() const;
+  [[nodiscard]] bool belongs() const;
   std::optional<Version> OfferToRegion();
   void NoteShown(const std::optional<Version>& version);
   [[nodiscard]] bool serves_applied() const { return served_ && served_ == applied(); }

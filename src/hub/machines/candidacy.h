@@ -15,6 +15,7 @@ class Candidacy {
   struct Facts {
     bool votes = false;
     bool could_vote = false;  // It reaches enough replicas for a takeover, or is no replica.
+    bool unanswered = false;  // Its recovery has too few replies, whatever the replicas say.
     bool disk_works = false;
     bool isolated = false;  // As in MeshReport.
     bool has_sites = false;
@@ -24,7 +25,11 @@ class Candidacy {
   };
 
   Candidacy(MachineId self, Duration takeover, Instant now)
-      : takeover_(takeover), standing_{.head = self}, linked_at_(now), unrivalled_at_(now) {}
+      : takeover_(takeover),
+        standing_{.head = self},
+        linked_at_(now),
+        answered_at_(now),
+        unrivalled_at_(now) {}
 
   void Advance(const Facts& facts, Instant now);
 
@@ -36,7 +41,9 @@ class Candidacy {
   Standing standing_;
   bool withdraws_ = false;
   Instant linked_at_;
+  Instant answered_at_;
   Instant unrivalled_at_;
+  Instant unable_until_;
   Instant cut_off_until_;
   Instant has_sites_until_;
 };

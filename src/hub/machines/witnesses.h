@@ -15,7 +15,9 @@ namespace headwater {
 
 // At a worker. Zero is no stamp.
 std::uint64_t WitnessedStamp(const Path& runtime_dir);
-Status Witness(const Path& runtime_dir, MachineId head, std::uint64_t stamp);
+// The length of that machine's ledger at its last stamp.
+std::uint64_t WitnessedEntries(const Path& runtime_dir, MachineId head);
+Status Witness(const Path& runtime_dir, MachineId head, std::uint64_t stamp, std::uint64_t entries);
 
 // At the head.
 class Witnesses {
@@ -24,9 +26,11 @@ class Witnesses {
 
   // Whether the workers, by what they said when they were linked, prove the journal current.
   [[nodiscard]] bool VouchFor(const DiskJournal& journal, std::size_t spares) const;
+  // Whether one of them proves it an old copy.
+  [[nodiscard]] bool KnowOfMore(const DiskJournal& journal) const;
 
   // Returns once every worker has the stamp. Throws WriteAbandoned if that can no longer happen.
-  void Tell(std::uint64_t stamp);
+  void Tell(std::uint64_t stamp, std::uint64_t entries);
   // These two are for any thread.
   void OnAnswer();
   void Stop();

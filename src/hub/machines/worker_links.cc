@@ -54,6 +54,7 @@ void WorkerLinks::Dial(StripeId stripe, Worker& worker) {
     worker.ready = true;
     worker.first_weights = first->ready().first_weights();
     worker.witnessed = first->ready().witnessed();
+    worker.witnessed_entries = first->ready().witnessed_entries();
     worker.refusal.clear();
   }
 }

@@ -20,6 +20,7 @@ class WorkerLinks {
     bool ready = false;
     std::string first_weights;
     std::uint64_t witnessed = 0;
+    std::uint64_t witnessed_entries = 0;
     std::string refusal;  // The last one, until a link works.
     Instant dial_at;
   };
