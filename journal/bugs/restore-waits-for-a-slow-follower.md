@@ -1,12 +1,15 @@
-# Open: `restore` waits for a bare majority's follower that is behind in applying
+# `restore` waited for a bare majority's follower that was behind in applying
 
 **Found by** an independent test of the core.
 
-**How it shows.** One of three replicas was down, and each read of the follower's disk took 20 ms, so it was 66 versions behind. After `restore`, no version came for the 45 s that were watched.
+**How it showed.** One of three replicas was down, and each read of the follower's disk took 20 ms, so it was 66 versions behind. After `restore`, no version came for the 45 s that were watched.
 
-**Cause.** A restore ends all cuts, and waits until a majority has the digest of the version that it replaces, since the undo is checked against that. The follower must first apply it.
+**Cause.** A restore ends all cuts, and waited until a majority had the digest of the version that it replaces. The follower must first apply it.
 
-**Why it stays.** No fix was tried. Versions that went on meanwhile would be undone by the restore, and to skip the digest would leave the undo unchecked. The wait ends when the follower
-has caught up, or the third replica is back.
+**Fix.** After 5 s, if no majority is within two versions of it, the ledger records the digest under which the hubs that have that version serve it. They must all have the same.
 
-**Test.** `Wishes.KnownBugNorDoesItInABareMajority`, which is expected to fail. `Wishes.ARestoreDoesNotStopVersionsForASlowFollower` is the same with all replicas up.
+**Not taken.** To let versions go on until the follower has caught up, which it may never do. To record no digest, which brings back [an earlier bug](undo-version-has-no-digest.md).
+
+**Test.** `Wishes.NorDoesItInABareMajority`, which also undoes the restore.
+
+**Cost.** Such an undo is still checked against damage, but a fault in the arithmetic of the only hub that computed it would go unseen. That hub had served it so already.

@@ -193,11 +193,21 @@ void ExpectVersionsAfterARestore(bool bare_majority) {
     return run.version() >= end;
   };
   EXPECT_TRUE(run.Until(goes_on, 30)) << "versions have stopped";
+  const VersionNumber restored_at = run.ledger().tip().restored_at;
+  ASSERT_GT(restored_at, 0);
+  const std::optional<Digest> undo = run.ledger().Attested(restored_at - 1);
+  ASSERT_TRUE(undo);
+
+  run.world().machine(slow).model_job_delay = {};
+  ASSERT_TRUE(run.Wish(leader, Wish::RESTORE, restored_at - 1).ok());
+  const VersionNumber undone_at = run.ledger().tip().restored_at;
+  ASSERT_TRUE(run.Until([&] { return run.ledger().Attested(undone_at).has_value(); }));
+  EXPECT_EQ(run.ledger().Attested(undone_at), undo);
 }
 
 TEST(Wishes, ARestoreDoesNotStopVersionsForASlowFollower) { ExpectVersionsAfterARestore(false); }
 
-TEST(Wishes, KnownBugNorDoesItInABareMajority) { ExpectVersionsAfterARestore(true); }
+TEST(Wishes, NorDoesItInABareMajority) { ExpectVersionsAfterARestore(true); }
 
 }  // namespace
 }  // namespace headwater::sim

@@ -177,6 +177,10 @@ std::optional<Digest> Head::AgreedDigest(VersionNumber version) const {
 // Reports pass over some versions, so a leader that keeps up goes by those that it has applied.
 std::vector<Version> Head::Attestable() const {
   const std::uint64_t first = context_.ledger.tip().attested;
+  if (const std::optional<Version> newest = coordinator_.value().DigestOfTheFew(context_.now());
+      newest && newest->number >= first) {
+    return {*newest};
+  }
   std::vector<Version> versions = lockstep_.Matched(first);
   const bool far_behind = std::ranges::count(agenda_.far_behind(), self_) > 0;
   // A restore must not wait for a leader that is behind to compute it too.

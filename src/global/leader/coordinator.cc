@@ -16,6 +16,9 @@ namespace {
 // One is being stored and chosen while the next one fills the links.
 constexpr std::size_t kMostOpenCuts = 2;
 constexpr Duration kResendAgenda = std::chrono::seconds(1);
+// A restore waits so long for any majority's digest, and on for one that is at most so far behind.
+constexpr Duration kWaitForDigest = std::chrono::seconds(5);
+constexpr std::uint64_t kMostVersionsToWaitFor = 2;
 
 // Whether the step may have more bits than the links usually allow.
 bool IsFine(const proto::OuterRule& rule) { return rule.closing() || rule.outage() > 0; }
@@ -71,7 +74,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
     ListLateDeltas();
   }
   MindLeavers(now);
-  if (can_propose) effects_.proposal = NextManifest();
+  if (can_propose) effects_.proposal = NextManifest(now);
   if (can_propose && !effects_.proposal && cuts_.empty() && leavers_.handing_over()) {
     effects_.successor = leavers_.NextSuccessor(now);
   }
@@ -336,10 +339,11 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
 }
 
 // No manifest is open, so no cut is proposed. Their deltas are refused afterwards.
-std::optional<proto::Manifest> Coordinator::BeginRestore() {
+std::optional<proto::Manifest> Coordinator::BeginRestore(Instant now) {
   std::optional<proto::Manifest> manifest = historian_.Restore();
   const RestoreStage stage = manifest ? RestoreStage::kAwaitsDigest : RestoreStage::kNone;
   if (std::exchange(restore_, stage) == RestoreStage::kNone && manifest) {
+    restore_began_ = now;
     cuts_.clear();
     policy_.OnAbandoned();
     ++revision_;
@@ -353,8 +357,26 @@ std::optional<proto::Manifest> Coordinator::BeginRestore() {
   return manifest;
 }
 
-std::optional<proto::Manifest> Coordinator::NextManifest() {
-  if (std::optional<proto::Manifest> restore = BeginRestore()) return restore;
+// It is the digest under which those hubs already serve the version.
+std::optional<Version> Coordinator::DigestOfTheFew(Instant now) const {
+  if (!awaits_digest() || now < restore_began_ + kWaitForDigest) return std::nullopt;
+  const std::uint64_t newest = ledger_.version().value();
+  const auto is_near = [newest](const proto::Report& report) {
+    return report.applied().number() + kMostVersionsToWaitFor >= newest;
+  };
+  if (roster_.MajorityHas(is_near)) return std::nullopt;
+  std::optional<Version> found;
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::Report& report = roster_.report(region);
+    if (!report.current() || report.applied().number() != newest) continue;
+    if (found && found != FromProto(report.applied())) return std::nullopt;
+    found = FromProto(report.applied());
+  }
+  return found;
+}
+
+std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
+  if (std::optional<proto::Manifest> restore = BeginRestore(now)) return restore;
   proto::Manifest manifest;
   if (!ledger_.version()) {
     manifest = first_.Ready(roster_).value_or(proto::Manifest());

@@ -51,6 +51,8 @@ class Coordinator {
   [[nodiscard]] const std::optional<Version>& agreed() const { return roster_.agreed(); }
   // Whether versions wait for the ledger to record the newest one's digest.
   [[nodiscard]] bool awaits_digest() const { return restore_ == RestoreStage::kAwaitsDigest; }
+  // That digest by the hubs that have it, if a majority is too far behind to be waited for.
+  [[nodiscard]] std::optional<Version> DigestOfTheFew(Instant now) const;
 
  private:
   enum class RestoreStage { kNone, kAwaitsDigest, kProposed };
@@ -81,8 +83,8 @@ class Coordinator {
   void Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now);
   void Cut(const std::vector<RegionId>& regions, Instant now);
 
-  std::optional<proto::Manifest> BeginRestore();
-  std::optional<proto::Manifest> NextManifest();
+  std::optional<proto::Manifest> BeginRestore(Instant now);
+  std::optional<proto::Manifest> NextManifest(Instant now);
 
   [[nodiscard]] proto::Agenda MakeAgenda(RegionId to, Instant now) const;
   void SendAgendas(Instant now);
@@ -96,6 +98,7 @@ class Coordinator {
   FirstVersion first_;
   Historian historian_{config_, ledger_, roster_};
   RestoreStage restore_ = RestoreStage::kNone;  // Meanwhile no cut can know its version.
+  Instant restore_began_;
   CutPolicy policy_;
   Reunion reunion_;
   Sharer sharer_{config_.max_staleness};
