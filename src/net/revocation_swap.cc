@@ -54,13 +54,11 @@ asio::awaitable<Status> SwapRevocations(TlsContext tls, std::string address, Dur
   if (!channel.ok()) co_return channel.error();
   const asio::steady_timer deadline = Limit(*channel);
   UInt64Value digest = DigestHeader(tls.revocations());
-  const std::uint64_t asked = digest.value();
   Status status = co_await (*channel)->Write(digest, ByteView());
   Bytes theirs;
   if (status.ok()) status = co_await (*channel)->Read(digest, theirs);
   const Identity& hub = (*channel)->peer();
-  const bool whole = (!theirs.empty() || asked == digest.value()) && !tls.IsRevoked(hub);
-  if (status.ok()) status = Take(tls, theirs, whole);
+  if (status.ok()) status = tls.AddRevocations(TextOf(theirs));
   const std::string ours = tls.revocations();
   if (status.ok() && DigestHeader(ours).value() != digest.value()) {
     status = co_await Give(**channel, ours);
@@ -81,11 +79,12 @@ asio::awaitable<Status> AnswerSwap(TlsContext tls, std::shared_ptr<Channel> chan
   const bool of_operator = channel->peer().role == Role::kOperator;
   if (tls.in_doubt() && !of_operator) co_return status;
   if (digest.value() == DigestHeader("").value()) std::ignore = Take(tls, {}, of_operator);
+  const std::string ours = tls.revocations();
   // A list that isn't saved must not pass for saved, so claim none.
-  const std::string ours = !tls.in_doubt() && tls.AddRevocations("").ok() ? tls.revocations() : "";
-  const UInt64Value our_digest = DigestHeader(ours);
-  const ByteView list = our_digest.value() == digest.value() ? ByteView() : AsBytes(ours);
-  status = co_await channel->Write(our_digest, list);
+  const bool saved = !tls.in_doubt() && tls.AddRevocations("").ok();
+  const UInt64Value claim = DigestHeader(saved ? ours : "");
+  const ByteView list = DigestHeader(ours).value() == digest.value() ? ByteView() : AsBytes(ours);
+  status = co_await channel->Write(claim, list);
   if (status.ok()) status = co_await channel->Read(digest, theirs);
   if (!status.ok()) co_return status;
   StringValue complaint;

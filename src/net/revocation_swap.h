@@ -11,7 +11,7 @@ namespace headwater {
 
 // Succeeds once the hub at `address` has saved all that `tls` knows, and `tls` has all of the
 // hub's. Lists that are equal cost only a handshake. `tls` must keep all revocations.
-// A side whose list is in doubt gets it mended, by the hub that it dials or by the operator.
+// A hub whose list is in doubt answers only the operator, whose list ends that doubt.
 asio::awaitable<Status> SwapRevocations(TlsContext tls, std::string address, Duration timeout);
 
 // The listener's half.

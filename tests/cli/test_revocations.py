@@ -1,6 +1,7 @@
 """A revocation or a removal holds on every machine for good, and a renewal restarts nothing."""
 
 import shutil
+import signal
 
 import pytest
 from command import BIN, call, eventually, objects, output, refusal
@@ -168,6 +169,46 @@ def test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one(lone):
     assert "is damaged" in asked.stdout
     output("revoke", lone.folder)
     assert_stays_out(lone, credential)
+
+
+def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revocation(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "west")
+        hubs.advance("west")
+        hubs.kill("west")
+        credential = hubs.issue("gone", "north")
+        assert "not confirmed by west" in refusal("revoke", hubs.folder, *GONE)
+        hubs.kill("north", "east")
+        for copy in ("data/north/revoked", "formatted/north@revoked"):
+            (hubs.home("north") / copy).unlink()
+        hubs.serve_all("north", "west")
+        hubs.advance("north", 10)
+        asked = ("--region=north", "--credentials", credential, "--timeout-s=1")
+        assert "is damaged" in call("status", hubs.folder, *asked).stdout
+        hubs.serve("east")
+        assert_stays_out(hubs, credential)
+
+
+def test_revoke_hands_every_hub_the_lines_that_it_learns_from_another(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2", regions=["north", "east"]) as hubs:
+        for region, other in (("north", "east"), ("east", "north")):
+            file, port = hubs.home(region) / "cluster.toml", hubs.site_port(other) - 1
+            file.write_text(file.read_text().replace(f':{port}"', f':{reserve_ports(1)[0]}"'))
+        second = shutil.copytree(hubs.folder, tmp_path / "second")
+        credential = hubs.issue("gone", "north")
+        east = hubs.serve("east")
+        eventually(lambda: "east: in force" in call("revoke", hubs.folder, *GONE).stdout)
+        hubs.serve("north")
+        eventually(lambda: hubs.status("north").get("run"))
+        east.send_signal(signal.SIGSTOP)
+        words = ("revoke", second, "--region=east", "--shared", "--timeout-s=100")
+        command = hubs.start("revoke", BIN / "headwater", *words)
+        hubs.logs("north", "in force for 1 holders")
+        east.send_signal(signal.SIGCONT)
+        assert command.wait(120) == 0
+        asked = ("--region=north", "--credentials", credential, "--timeout-s=1")
+        assert "was revoked" in call("status", hubs.folder, *asked).stdout
 
 
 def test_a_list_of_an_earlier_release_holds(lone):

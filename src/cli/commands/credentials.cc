@@ -314,9 +314,13 @@ Status RunRevoke(const Arguments& arguments) {
   const auto deliver = [&]() -> Result<std::vector<Delivery>> {
     const auto authority = Authority::Open(*cluster);
     HW_TRY(authority);
-    auto deliveries = Deliver(cluster->config, authority->tls, FromSeconds(arguments.timeout_s));
-    HW_TRY(SaveRevocations(*cluster, authority->tls.revocations()));
-    return deliveries;
+    // A line that one machine gives is still to be delivered to those that were quicker.
+    for (;;) {
+      const std::string given = authority->tls.revocations();
+      auto deliveries = Deliver(cluster->config, authority->tls, FromSeconds(arguments.timeout_s));
+      HW_TRY(SaveRevocations(*cluster, authority->tls.revocations()));
+      if (authority->tls.revocations() == given) return deliveries;
+    }
   };
   if (HoldersNamed(arguments) == 0 && !arguments.older && arguments.region.empty()) {
     const auto deliveries = deliver();

@@ -282,7 +282,8 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
   }
 
   HW_TRY(CheckKnownRegions(options->data_dir, options->config));
-  CredentialKeeper keeper(options->tls, options->live, options->data_dir,
+  CredentialKeeper keeper(options->tls, options->live, options->self, options->machine,
+                          options->data_dir,
                           cluster.revocations_copy(options->self, options->machine));
   std::once_flag once;
   Status outcome;

@@ -6,6 +6,7 @@
 #include "base/try.h"
 #include "cli/commands/credentials.h"
 #include "cli/disks/kept_text.h"
+#include "net/coroutines.h"
 #include "net/revocation_swap.h"
 #include "store/expected_files.h"
 
@@ -20,34 +21,33 @@ constexpr Duration kDialTimeout = 4s;
 constexpr Duration kWarningGap = 24h;
 // A machine that starts may have missed something. Its sites wait this long for it to ask.
 constexpr Duration kLongestHold = 2s;
-// After a failure it tries this many more machines without a pause.
-constexpr std::size_t kEagerTries = 8;
+// Of one region, it tries this many machines.
+constexpr std::size_t kMostTries = 8;
+// No budget counts a swap, so swaps keep to a share that lies within the mesh's headroom.
+constexpr double kSwapBits = 8 * 2500;
+constexpr double kSwapShare = 0.0025;
 
-struct Machine {
-  std::string address;
-  bool of_other_region = false;
-};
-
-// A few at random. If `away`, those of other regions come first, since its own may have been away
-// with it. Spares don't answer there, so they come last.
-std::vector<Machine> MachinesToAsk(const ClusterConfig& config, const std::string& own_region,
-                                   bool away) {
-  std::array<std::vector<Machine>, 3> ranks;
-  for (const RegionConfig& region : config.regions) {
-    const bool own = region.name == own_region;
-    if (region.removed || (own && region.machines.size() == 1)) continue;
-    for (std::size_t id = 0; id < region.machines.size(); ++id) {
-      const std::size_t rank = id >= config.stripes ? 2 : static_cast<int>(own && away);
-      ranks.at(rank).push_back({region.machines[id].hub_address, !own});
-    }
+// In random order. Spares don't answer there, so they come last.
+std::vector<std::string> AddressesToAsk(const ClusterConfig& config, RegionId region,
+                                        RegionId own_region, MachineId own_machine) {
+  const std::vector<MachineConfig>& machines = config.regions[region].machines;
+  std::array<std::vector<std::string>, 2> ranks;
+  for (MachineId id = 0; !config.regions[region].removed && id < machines.size(); ++id) {
+    if (region == own_region && id == own_machine) continue;
+    ranks.at(id < config.stripes ? 0 : 1).push_back(machines[id].hub_address);
   }
-  std::vector<Machine> machines;
-  for (std::vector<Machine>& rank : ranks) {
+  std::vector<std::string> addresses;
+  for (std::vector<std::string>& rank : ranks) {
     std::ranges::shuffle(rank, std::mt19937_64(RandomNonce()));
-    machines.insert(machines.end(), rank.begin(), rank.end());
+    addresses.insert(addresses.end(), rank.begin(), rank.end());
   }
-  machines.resize(std::min(machines.size(), kEagerTries));
-  return machines;
+  addresses.resize(std::min(addresses.size(), kMostTries));
+  return addresses;
+}
+
+Duration TimeForSwap(const ClusterConfig& config, RegionId region) {
+  const double bits_per_s = config.regions[region].budget_mbit_s * 1e6 / config.stripes;
+  return std::min(kSwapGap, FromSeconds(kSwapBits / (kSwapShare * bits_per_s)));
 }
 
 // A second copy that can't be made is done without, as where DIR is read-only. One that is out of
@@ -64,9 +64,12 @@ Status Save(const Path& first, const Path& second, const std::string& text) {
 }  // namespace
 
 CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live,
-                                   Path data_dir, const Path& second_copy)
+                                   RegionId region, MachineId machine, Path data_dir,
+                                   const Path& second_copy)
     : tls_(std::move(tls)),
       live_(std::move(live)),
+      region_(region),
+      machine_(machine),
       data_dir_(std::move(data_dir)),
       last_(tls_.health()) {
   const Path first_copy = data_dir_ / kRevokedFile;
@@ -84,8 +87,8 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
   if (sound) damage_.clear();
   if (!damage_.empty()) {
     tls_.DoubtRevocations(fmt::format(
-        "it admits no site, as its list of revocations is damaged ({}). It mends that from another "
-        "hub, or from `headwater revoke DIR`",
+        "it admits no site, as its list of revocations is damaged ({}). It mends that once every "
+        "other region has answered, or from `headwater revoke DIR`",
         damage_));
   }
   if (IsExposed(tls_.file())) {
@@ -112,9 +115,7 @@ void CredentialKeeper::Start() {
 }
 
 asio::awaitable<void> CredentialKeeper::Watch() {
-  if (const Status saved = damage_.empty() ? tls_.TrustRevocations() : Status(); !saved.ok()) {
-    Warn(saved.error().message);
-  }
+  if (damage_.empty()) Trust();
   for (asio::steady_timer pause(io_);;) {
     Keep();
     pause.expires_after(kLookGap);
@@ -139,29 +140,82 @@ void CredentialKeeper::Keep() {
   noted_ = config;
 }
 
-// A machine counts as away from its start, and from a failure, until another region has answered.
-// It then asks as soon as one connects.
-asio::awaitable<void> CredentialKeeper::Spread() {
-  asio::steady_timer pause(io_);
-  bool away = true;
-  for (;;) {
-    const std::uint64_t met = tls_.other_hubs_met();
-    const std::vector<Machine> machines =
-        MachinesToAsk(*live_->get(), tls_.identity().region, away);
-    for (const Machine& machine : machines) {
-      const Status swapped = co_await SwapRevocations(tls_, machine.address, kDialTimeout);
-      if (machine.of_other_region) away = !swapped.ok();
-      if (swapped.ok()) break;
-    }
-    tls_.HoldSitesUntil(Clock::now());
-    const Instant due = Clock::now() + kSwapGap;
-    bool is_back = false;
-    while (!is_back && Clock::now() < due) {
-      pause.expires_after(kLookGap);
-      co_await pause.async_wait(asio::use_awaitable);
-      is_back = away && tls_.other_hubs_met() != met;
+std::vector<RegionId> CredentialKeeper::Regions(bool heard) const {
+  const std::shared_ptr<const ClusterConfig> config = live_->get();
+  std::vector<RegionId> regions;
+  for (RegionId id = 0; id < config->regions.size(); ++id) {
+    if (heard_.contains(id) == heard && !AddressesToAsk(*config, id, region_, machine_).empty()) {
+      regions.push_back(id);
     }
   }
+  std::ranges::shuffle(regions, std::mt19937_64(RandomNonce()));
+  // Its own may have been away with it.
+  std::stable_partition(regions.begin(), regions.end(),
+                        [this](RegionId id) { return id != region_; });
+  return regions;
+}
+
+bool CredentialKeeper::HeardAllOthers() const {
+  return std::ranges::all_of(Regions(/*heard=*/false), [&](RegionId id) { return id == region_; });
+}
+
+asio::awaitable<bool> CredentialKeeper::Ask(RegionId region) {
+  const std::vector<std::string> addresses =
+      AddressesToAsk(*live_->get(), region, region_, machine_);
+  for (const std::string& address : addresses) {
+    const Status swapped = co_await SwapRevocations(tls_, address, kDialTimeout);
+    if (!swapped.ok()) continue;
+    heard_.insert(region);
+    if (tls_.in_doubt() && HeardAllOthers()) Trust();
+    co_return true;
+  }
+  co_return false;
+}
+
+// One that is silent doesn't hold the others up.
+asio::awaitable<void> CredentialKeeper::AskUnheard() {
+  const std::vector<RegionId> regions = Regions(/*heard=*/false);
+  std::size_t asking = 0;
+  Instant paid_at = Clock::now();
+  asio::steady_timer news(io_);
+  for (const RegionId region : regions) {
+    while (Clock::now() < paid_at) co_await Wait(news, paid_at - Clock::now());
+    const Duration cost = region == region_ ? Duration() : TimeForSwap(*live_->get(), region_);
+    paid_at = Clock::now() + cost;
+    ++asking;
+    asio::co_spawn(io_, Ask(region), [&, cost](const std::exception_ptr& thrown, bool answered) {
+      Rethrow(thrown);
+      if (!answered) paid_at -= cost;
+      --asking;
+      news.cancel();
+    });
+  }
+  while (asking > 0) co_await Wait(news, kSwapGap);
+}
+
+// Any one machine may have missed a line. So after its start, and after a failure that may be a
+// cut of its own, it asks each region until that has answered, and at once when a hub connects.
+asio::awaitable<void> CredentialKeeper::Spread() {
+  asio::steady_timer pause(io_);
+  for (;;) {
+    const std::uint64_t met = tls_.other_hubs_met();
+    co_await AskUnheard();
+    tls_.HoldSitesUntil(Clock::now());
+    const auto is_back = [&] { return tls_.other_hubs_met() != met && !HeardAllOthers(); };
+    const Instant due = Clock::now() + kSwapGap;
+    while (Clock::now() < due) {
+      co_await Wait(pause, kLookGap);
+      if (is_back()) break;
+    }
+    const std::vector<RegionId> heard = Regions(/*heard=*/true);
+    if (Clock::now() < due || heard.empty()) continue;
+    const bool answered = co_await Ask(heard.front());
+    if (!answered) heard_.clear();
+  }
+}
+
+void CredentialKeeper::Trust() {
+  if (const Status saved = tls_.TrustRevocations(); !saved.ok()) Warn(saved.error().message);
 }
 
 void CredentialKeeper::Look() {

@@ -21,8 +21,8 @@ class CredentialKeeper {
  public:
   // The revocations on disk are in force when this returns. It keeps them in `data_dir`, and in
   // `second_copy`, which outlasts that disk.
-  CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live, Path data_dir,
-                   const Path& second_copy);
+  CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live, RegionId region,
+                   MachineId machine, Path data_dir, const Path& second_copy);
   ~CredentialKeeper();
 
   // Call once the data folder is known to be this machine's. Nothing is written before.
@@ -35,7 +35,14 @@ class CredentialKeeper {
   // Fails if the file is there, and isn't sound.
   Status Load(const Path& file);
   asio::awaitable<void> Watch();
+  // Those that have a machine to ask, in the order for that.
+  [[nodiscard]] std::vector<RegionId> Regions(bool heard) const;
+  [[nodiscard]] bool HeardAllOthers() const;
+  // Whether it has swapped lists with one of that region's machines.
+  asio::awaitable<bool> Ask(RegionId region);
+  asio::awaitable<void> AskUnheard();
   asio::awaitable<void> Spread();
+  void Trust();
   void Look();
   void Keep();
   // Logs each text at most once a day.
@@ -43,8 +50,11 @@ class CredentialKeeper {
 
   TlsContext tls_;
   std::shared_ptr<const LiveConfig> live_;
+  RegionId region_;
+  MachineId machine_;
   Path data_dir_;
-  std::string damage_;  // If no copy of the list was sound at the start.
+  std::string damage_;        // If no copy of the list was sound at the start.
+  std::set<RegionId> heard_;  // They have answered since it may last have been away.
   std::shared_ptr<const ClusterConfig> noted_;
   std::set<RegionId> in_ledger_;
   std::atomic<bool> awaits_regions_ = false;
