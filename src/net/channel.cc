@@ -131,7 +131,7 @@ class Door : public std::enable_shared_from_this<Door> {
     const std::size_t most_borrowed = std::max<std::size_t>(ReservedDescriptors() / 8, 2);
     const bool borrows = IsReserved(socket.native_handle());
     const std::size_t most = std::min(borrows ? most_borrowed : SIZE_MAX, kMaxPendingHandshakes);
-    if (pending_.size() >= most) Drop(LeastDeserving());
+    while (pending_.size() >= most) Drop(LeastDeserving());
     const auto channel = std::make_shared<TlsChannel>(tls_, std::move(socket));
     pending_.push_back({channel, SourceOf(from)});
     asio::co_spawn(channel->executor(), Greet(shared_from_this(), channel, from), asio::detached);

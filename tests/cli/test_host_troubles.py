@@ -122,6 +122,22 @@ def test_sites_leave_a_hub_the_descriptors_for_its_disk_its_peers_and_its_operat
     assert "Too many open files" not in hubs.log("north")
 
 
+@pytest.mark.parametrize("port", [0, -1], ids=["for-sites", "for-hubs"])
+def test_silent_connections_leave_a_hub_the_descriptors_for_its_disk(hubs, port):
+    hubs.serve("north", under=("prlimit", "--nofile=200"))
+    hubs.serve("east")
+    hubs.site("oslo", "north")
+    hubs.advance("north")
+    with contextlib.ExitStack() as crowd:
+        for _ in range(300):
+            silent = crowd.enter_context(socket.socket())
+            silent.setblocking(False)
+            silent.connect_ex(("127.0.0.1", hubs.site_port("north") + port))
+        hubs.advance("east", 20)
+        hubs.advance("north")
+    assert "Too many open files" not in hubs.log("north")
+
+
 def test_a_model_too_large_for_a_hub_is_refused_and_a_smaller_one_trains(hubs):
     hubs.serve("north", under=("prlimit", f"--data={768 << 20}"))
     hubs.serve("east")
