@@ -153,7 +153,7 @@ struct TlsContext::State {
   Status list_beside;
   std::uint64_t other_hubs_met = 0;
   std::string doubt;
-  std::atomic<Instant> sites_held_until;
+  std::atomic<Instant> held_until;
   std::list<Identity> peers;
 };
 
@@ -301,12 +301,16 @@ bool TlsContext::in_doubt() const {
   return !state_->doubt.empty();
 }
 
-void TlsContext::HoldSitesUntil(Instant until) const { state_->sites_held_until = until; }
+void TlsContext::HoldUntil(Instant until) const { state_->held_until = until; }
 
 Status TlsContext::AdmitsSites() const {
   const std::scoped_lock lock(state_->mutex);
   if (!state_->doubt.empty()) return Error{ErrorCode::kUnavailable, state_->doubt};
-  if (Clock::now() >= state_->sites_held_until.load()) return {};
+  return AdmitsOperator();
+}
+
+Status TlsContext::AdmitsOperator() const {
+  if (Clock::now() >= state_->held_until.load()) return {};
   return Error{ErrorCode::kUnavailable, "it has just started, and asks the others who is revoked"};
 }
 

@@ -64,9 +64,10 @@ class TlsContext {
   // Ends the doubt, and saves the list.
   Status TrustRevocations() const;
   [[nodiscard]] bool in_doubt() const;
-  // Sites and readers wait until then too, in case another machine has news of them.
-  void HoldSitesUntil(Instant until) const;
-  // kUnavailable while they must wait for either.
+  // They and the operator wait until then, in case another machine has news of them.
+  void HoldUntil(Instant until) const;
+  // Both are kUnavailable while that caller must wait.
+  Status AdmitsOperator() const;
   Status AdmitsSites() const;
   [[nodiscard]] std::string revocations() const;
   // The holder's credentials that were issued before this are void.

@@ -148,6 +148,7 @@ Status TlsChannel::Admit(const SiteQuotas& quotas) {
   if (!quotas.closed.empty() && protocol() == kProtocol) {
     return Error{ErrorCode::kUnavailable, quotas.closed};
   }
+  if (peer_->role == Role::kOperator && protocol() == kProtocol) return tls_.AdmitsOperator();
   if (MayOperate(*peer_)) return {};
   if (protocol() != kProtocol) {
     return Error{ErrorCode::kRefused, kOnlyOperators};

@@ -8,6 +8,7 @@ import signal
 import socket
 import ssl
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,16 @@ from command import BIN, REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
 
 MIB = 1 << 20
+FAST_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  const int result = syscall(SYS_clock_gettime, clock, now);
+  if (clock == CLOCK_REALTIME) now->tv_sec += 7200;
+  return result;
+}
+"""
 
 
 @pytest.fixture
@@ -147,6 +158,33 @@ def test_a_folder_is_used_despite_an_expired_credential_and_an_archivers_hidden_
     eventually(lambda: states(hubs)["early"] == "expired")
     assert [one["state"] for one in objects("credentials", folder)] == ["expired", "valid"]
     output("status", folder)
+
+
+def test_credentials_fails_on_an_unreadable_file_only_in_a_holders_place(hubs):
+    folder = hubs.home("north") / "credentials"
+    (folder / "ca.pem").write_text("not of this run")
+    listed = call("credentials", hubs.home("north"))
+    assert (listed.returncode, listed.stdout.split()[0]) == (0, "valid")
+    assert "ca.pem" in listed.stderr
+    (hubs.folder / "credentials/hub-east.pem").write_text("half a copy")
+    listed = call("credentials", hubs.folder)
+    assert listed.returncode == 1
+    assert "hub-east.pem" in listed.stderr
+    assert 'hub of "west"' in listed.stdout
+
+
+def test_revoke_works_after_the_operators_credential_was_revoked_by_a_fast_clock(hubs, tmp_path):
+    source, library = tmp_path / "fast.c", tmp_path / "fast.so"
+    source.write_text(FAST_CLOCK)
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    hubs.serve_all()
+    second = shutil.copytree(hubs.folder, tmp_path / "second")
+    issue = ["env", f"LD_PRELOAD={library}", BIN / "headwater", "issue", hubs.folder, "--operator"]
+    subprocess.run(issue, check=True)
+    eventually(lambda: call("revoke", hubs.folder).returncode == 0)
+    output("revoke", hubs.folder, "--operator", "--older")
+    for folder in (hubs.folder, second):
+        output("revoke", folder, "--region=north", "--shared")
 
 
 def test_keys_are_private_and_only_the_authority_makes_or_voids_them(hubs):

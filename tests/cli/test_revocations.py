@@ -190,6 +190,23 @@ def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revoc
         assert_stays_out(hubs, credential)
 
 
+def test_a_new_machine_admits_nobody_until_another_has_given_it_the_list(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "east")
+        hubs.advance("north")
+        credential = revoke(hubs)
+        hubs.kill(*hubs.regions)
+        for folder in ("data", "formatted"):
+            shutil.rmtree(hubs.home("north") / folder)
+        hubs.serve("north")
+        eventually(lambda: hubs.status("north").get("run"))
+        asked = ("--region=north", "--credentials", credential, "--timeout-s=5")
+        assert "who is revoked" in call("status", hubs.folder, *asked).stdout
+        hubs.serve_all("east", "west")
+        assert_stays_out(hubs, credential)
+
+
 def test_revoke_hands_every_hub_the_lines_that_it_learns_from_another(tmp_path):
     with Hubs(tmp_path, "beat = 0.2", regions=["north", "east"]) as hubs:
         for region, other in (("north", "east"), ("east", "north")):

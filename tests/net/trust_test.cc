@@ -245,11 +245,13 @@ TEST_F(TrustTest, ASiteWhoseCopyOfTheListIsDamagedDialsNobodyAndSaysWhy) {
   EXPECT_TRUE(Dial(site).ok());
 }
 
-TEST_F(TrustTest, SitesWaitWhileTheyAreHeldAndTheOperatorDoesNot) {
-  hub_.HoldSitesUntil(Instant::max());
+TEST_F(TrustTest, SitesAndTheOperatorWaitWhileTheyAreHeldAndRevocationsDoNot) {
+  hub_.HoldUntil(Instant::max());
   EXPECT_EQ(Dial(Issue(kSite)).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(Dial(Operator()).error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(Swap(Operator()).ok());
+  hub_.HoldUntil(Clock::now());
   EXPECT_TRUE(Dial(Operator()).ok());
-  hub_.HoldSitesUntil(Clock::now());
   EXPECT_TRUE(Dial(Issue(kSite)).ok());
 }
 

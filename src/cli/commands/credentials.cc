@@ -64,8 +64,10 @@ struct Authority {
                                "authority is kept",
                                pem.error().message)};
     }
-    // It never leaves this process, and works even if the operator's own has been revoked.
-    const auto credential = IssueCredential(TextOf(*pem), {cluster.config.run, Role::kOperator});
+    // It never leaves this process. No revocation of the operator's may void it, whatever its date.
+    const auto credential = IssueCredential(
+        TextOf(*pem),
+        {.run = cluster.config.run, .role = Role::kOperator, .issued_at = WallTime::max()});
     HW_TRY(credential);
     const auto tls = TlsContext::FromPem(*credential);
     HW_TRY(tls);
@@ -245,6 +247,19 @@ std::string Misfit(const ClusterFolder& cluster, const Path& file, const TlsCont
   return "";
 }
 
+// Whether commands or hubs look for a credential there.
+bool IsHoldersPlace(const ClusterFolder& cluster, const Path& file) {
+  const std::string name = file.stem();
+  std::vector<Identity> holders{{.role = Role::kOperator}, {.role = Role::kReader, .name = name}};
+  for (const RegionConfig& region : cluster.config.regions) {
+    holders.push_back({.role = Role::kHub, .region = region.name});
+    holders.push_back({.region = region.name});
+    holders.push_back({.region = region.name, .name = name});
+  }
+  return std::ranges::any_of(
+      holders, [&](const Identity& each) { return cluster.credential(each) == file; });
+}
+
 std::string StateOf(const Identity& holder, const TlsContext& judge, const Path& file) {
   if (judge.IsRevoked(holder)) return "revoked";
   if (!judge.JudgeMember(holder).ok()) return "region removed";
@@ -374,12 +389,19 @@ Status RunCredentials(const Arguments& arguments) {
     return Error{ErrorCode::kNotFound, fmt::format("{} holds no credential",
                                                    cluster->authority().parent_path().string())};
   }
-  const auto judge = JudgeIn(*cluster, files.front());
+  const auto judge = JudgeIn(*cluster, cluster->BestCredential(0));
   HW_TRY(judge);
   std::string misfits;
   for (const Path& file : files) {
     const auto held = TlsContext::Load(file);
-    HW_TRY(held);
+    if (!held.ok()) {
+      if (IsHoldersPlace(*cluster, file)) {
+        misfits += "\n  " + held.error().message;
+      } else {
+        fmt::print(stderr, "warning: {}\n", held.error().message);
+      }
+      continue;
+    }
     const Identity holder = held->identity();
     const std::string misfit = Misfit(*cluster, file, *held, judge->authority());
     if (!misfit.empty()) misfits += fmt::format("\n  {} {}", file.string(), misfit);

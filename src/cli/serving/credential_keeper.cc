@@ -9,6 +9,7 @@
 #include "net/coroutines.h"
 #include "net/revocation_swap.h"
 #include "store/expected_files.h"
+#include "store/machine_disk.h"
 
 namespace headwater {
 namespace {
@@ -17,9 +18,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLookGap = 200ms;
 constexpr Duration kSwapGap = 20s;
+constexpr Duration kGapInDoubt = 1s;
 constexpr Duration kDialTimeout = 4s;
 constexpr Duration kWarningGap = 24h;
-// A machine that starts may have missed something. Its sites wait this long for it to ask.
+// A machine that starts may have missed something. Its callers wait this long for it to ask.
 constexpr Duration kLongestHold = 2s;
 // Of one region, it tries this many machines.
 constexpr std::size_t kMostTries = 8;
@@ -91,6 +93,13 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
         "other region has answered, or from `headwater revoke DIR`",
         damage_));
   }
+  // It may stand in for one that confirmed a revocation, and has nothing to serve by itself.
+  is_new_ = !sound && damage_.empty() && !Exists(data_dir_ / kLedgerFile) &&
+            !Exists(data_dir_ / kClaimFile);
+  if (is_new_) {
+    tls_.DoubtRevocations("its disk is new, and no other machine has told it yet who is revoked");
+  }
+  tls_.HoldUntil(Clock::now() + kLongestHold);
   if (IsExposed(tls_.file())) {
     Warn(fmt::format("others may read the key in {0}: run `chmod 600 {0}`", tls_.file().string()));
   }
@@ -108,14 +117,14 @@ Status CredentialKeeper::Load(const Path& file) {
 }
 
 void CredentialKeeper::Start() {
-  tls_.HoldSitesUntil(Clock::now() + kLongestHold);
+  tls_.HoldUntil(Clock::now() + kLongestHold);
   asio::co_spawn(io_, Watch(), asio::detached);
   asio::co_spawn(io_, Spread(), asio::detached);
   thread_ = std::jthread([this] { io_.run(); });
 }
 
 asio::awaitable<void> CredentialKeeper::Watch() {
-  if (damage_.empty()) Trust();
+  if (damage_.empty() && !is_new_) Trust();
   for (asio::steady_timer pause(io_);;) {
     Keep();
     pause.expires_after(kLookGap);
@@ -166,7 +175,7 @@ asio::awaitable<bool> CredentialKeeper::Ask(RegionId region) {
     const Status swapped = co_await SwapRevocations(tls_, address, kDialTimeout);
     if (!swapped.ok()) continue;
     heard_.insert(region);
-    if (tls_.in_doubt() && HeardAllOthers()) Trust();
+    if (tls_.in_doubt() && (is_new_ || HeardAllOthers())) Trust();
     co_return true;
   }
   co_return false;
@@ -200,15 +209,16 @@ asio::awaitable<void> CredentialKeeper::Spread() {
   for (;;) {
     const std::uint64_t met = tls_.other_hubs_met();
     co_await AskUnheard();
-    tls_.HoldSitesUntil(Clock::now());
+    tls_.HoldUntil(Clock::now());
     const auto is_back = [&] { return tls_.other_hubs_met() != met && !HeardAllOthers(); };
-    const Instant due = Clock::now() + kSwapGap;
+    const Duration soon = std::max(kGapInDoubt, TimeForSwap(*live_->get(), region_));
+    const Instant due = Clock::now() + (tls_.in_doubt() ? soon : kSwapGap);
     while (Clock::now() < due) {
       co_await Wait(pause, kLookGap);
       if (is_back()) break;
     }
     const std::vector<RegionId> heard = Regions(/*heard=*/true);
-    if (Clock::now() < due || heard.empty()) continue;
+    if (Clock::now() < due || heard.empty() || tls_.in_doubt()) continue;
     const bool answered = co_await Ask(heard.front());
     if (!answered) heard_.clear();
   }

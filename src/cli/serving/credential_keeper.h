@@ -53,7 +53,8 @@ class CredentialKeeper {
   RegionId region_;
   MachineId machine_;
   Path data_dir_;
-  std::string damage_;        // If no copy of the list was sound at the start.
+  std::string damage_;  // If no copy of the list was sound at the start.
+  bool is_new_ = false;
   std::set<RegionId> heard_;  // They have answered since it may last have been away.
   std::shared_ptr<const ClusterConfig> noted_;
   std::set<RegionId> in_ledger_;
