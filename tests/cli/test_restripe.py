@@ -1,10 +1,12 @@
 """`headwater restripe`: a drained run goes on with another number of stripes."""
 
+import os
 import re
 import shutil
+import signal
 
 import pytest
-from command import REGIONS, eventually, objects, output, refusal
+from command import REGIONS, call, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from headwater_lab.running.rot import flip
 from hubs import Hubs
@@ -146,6 +148,70 @@ def test_a_run_that_ends_with_a_restore_goes_on_though_one_hub_missed_it(tmp_pat
         hubs.advance("west")
         output("restore", hubs.folder, undo)
         assert "damage" not in output("status", hubs.folder)
+
+
+@pytest.mark.parametrize("lacks", ["verdict", "bytes"])
+def test_a_hub_that_stopped_in_the_midst_of_a_version_is_restriped_after_another(tmp_path, lacks):
+    def restripe_beside(region):
+        return ("restripe", hubs.home(region), *disks(hubs, region), "--out", tmp_path / "new")
+
+    def paused_with_open_vote():
+        west = hubs.processes["west"]
+        west.send_signal(signal.SIGSTOP)
+        os.waitpid(west.pid, os.WUNTRACED)
+        shutil.rmtree(tmp_path / "copy", ignore_errors=True)
+        found = objects("verify", shutil.copytree(disk, tmp_path / "copy"))[0]["undecided"]
+        if not found:
+            west.send_signal(signal.SIGCONT)
+        return found
+
+    with Hubs(tmp_path, "beat = 0.01\nhistory = 0\ncheckpoint_every = 4") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("west")
+        [disk] = disks(hubs, "west")
+        if lacks == "verdict":
+            eventually(paused_with_open_vote)
+            hubs.kill("west")
+        else:
+            output("drain", hubs.folder)
+            hubs.stop("west")
+            for payload in (disk / "payloads").iterdir():
+                payload.unlink()
+            output("resume", hubs.folder, "--region=north")
+            output("resume", hubs.folder, "--region=east")
+        hubs.advance("north")
+        hubs.stop("oslo")
+        call("drain", hubs.folder)
+        version = hubs.status("north")["version"]
+        digest = digest_of(hubs, version, "north")
+        stop_all(hubs)
+        set_stripes(hubs, 2)
+        assert "with the same --out" in refusal(*restripe_beside("west"))
+        for region in REGIONS:
+            output(*restripe_beside(region))
+            shutil.rmtree(hubs.home(region) / "data")
+            (hubs.home(region) / "data").mkdir()
+        for region in REGIONS:
+            for name in hubs.machines(region):
+                shutil.move(tmp_path / "new" / name, hubs.home(region) / "data" / name)
+
+        hubs.serve_all()
+        eventually(lambda: hubs.status("west").get("version") == version)
+        assert digest_of(hubs, version, "west") == digest
+        hubs.site("bergen", "north")
+        hubs.advance("west")
+        assert "damage" not in output("status", hubs.folder)
+
+
+def test_a_disk_that_has_yet_to_fetch_the_run_is_not_called_a_run_without_versions(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        shutil.rmtree(hubs.home("north") / "data")
+        hubs.serve("north")
+        eventually(lambda: hubs.status("north").get("role") == "recovering")
+        stop_all(hubs)
+        set_stripes(hubs, 2)
+        assert "has yet to fetch the run" in refusal(*restripe(hubs, "north"))
 
 
 @pytest.mark.parametrize("old_head", [True, False], ids=["with-old-head", "spare-alone"])

@@ -4,6 +4,9 @@
 // need only the same ledger and the same shards, dealt otherwise. Steps do depend on it, by the
 // digests of their parts in the ledger. So they are left behind, and the newest version becomes a
 // checkpoint, unless it is a restore: then it has one.
+//
+// A hub that stopped in the midst of a version may hold bytes that the run needs, and that no new
+// disk could. So it is copied only once another hub's new disks have come at least as far.
 #include "base/convert.h"
 #include "base/digest.h"
 #include "base/try.h"
@@ -35,7 +38,9 @@ struct OldHub {
   std::vector<std::string> folders;
   std::vector<FoundStore> stripes;
   std::vector<FoundStore> replaced;  // A spare may have yet to fetch what these hold.
+  std::vector<std::string> manifests;
   Ledger ledger;
+  std::uint64_t entries_elsewhere = 0;  // In the ledger of another hub's new disks.
 
   [[nodiscard]] const StoppedDisk& head() const { return stripes.front().disk; }
 };
@@ -73,30 +78,61 @@ Status FindStripes(OldHub& hub) {
   return {};
 }
 
-Status ReadLedger(OldHub& hub) {
+Error NotAtRest(const std::string& cause) {
+  return Refused(
+      cause +
+      ". If the run was drained without this hub, first restripe one that took part, with the "
+      "same --out. Otherwise serve the run with the old cluster file, and `headwater drain` it");
+}
+
+// The longest ledger in `out` that begins with `own`.
+std::vector<std::string> LedgerElsewhere(const ClusterFolder& cluster, const Path& out,
+                                         const std::vector<std::string>& own) {
+  std::vector<std::string> longest;
+  for (RegionId region = 0; region < cluster.config.regions.size(); ++region) {
+    Result<LedgerScan> scan = ScanLedger(FileSystem::Real(), out / cluster.MachineName(region, 0));
+    if (scan.ok() && scan->owner && scan->owner->stripes == cluster.config.stripes &&
+        scan->manifests.size() > longest.size() &&
+        std::ranges::mismatch(own, scan->manifests).in1 == own.end()) {
+      longest = std::move(scan->manifests);
+    }
+  }
+  return longest;
+}
+
+Status ReadLedger(const ClusterFolder& cluster, const Path& out, OldHub& hub) {
   const JournalContents& journal = hub.head().contents;
-  const auto read_back = [&journal](std::uint64_t first_index, std::uint64_t count) {
-    const auto wanted = std::span(journal.manifests).subspan(first_index - 1, count);
+  hub.manifests = journal.manifests;
+  const auto read_back = [&hub](std::uint64_t first_index, std::uint64_t count) {
+    const auto wanted = std::span(hub.manifests).subspan(first_index - 1, count);
     return std::vector(wanted.begin(), wanted.end());
   };
   proto::AcceptorRecord record;
-  if (!journal.damage.empty() || !hub.ledger.Load(journal.manifests, read_back).ok() ||
+  if (!journal.damage.empty() || !hub.ledger.Load(hub.manifests, read_back).ok() ||
       !record.ParseFromString(journal.acceptor)) {
     return Error{
         ErrorCode::kCorrupt,
         "the hub's ledger is damaged; serve it with the old cluster file, which repairs it"};
   }
   if (hub.ledger.version().value_or(0) == 0) {
-    return Refused("the run has made no version yet, so start a new one with `headwater init`");
+    return Refused(fmt::format(
+        "{} has no trained version. If it is a spare's or a new disk that has yet to fetch the "
+        "run, serve it with the old cluster file, and `headwater drain` the run. If no hub has "
+        "one, start a new run with `headwater init`",
+        hub.stripes.front().folder.string()));
   }
-  // Agreement could still choose that step, and no new disk would hold it.
+  const std::vector<std::string> elsewhere = LedgerElsewhere(cluster, out, hub.manifests);
+  hub.entries_elsewhere = elsewhere.size();
   const proto::Manifest& vote = record.accepted().manifest();
-  if (vote.has_payload() && hub.ledger.Admits(vote).ok()) {
-    return Refused(
-        fmt::format("the hub stopped while version {} was being chosen; serve the run "
-                    "with the old cluster file, and `headwater drain` it first",
-                    vote.version()));
+  if (!vote.has_payload() || !hub.ledger.Admits(vote).ok()) return {};
+  proto::Manifest chosen;
+  if (elsewhere.size() <= hub.manifests.size() ||
+      !chosen.ParseFromString(elsewhere[hub.manifests.size()]) || !hub.ledger.Admits(chosen).ok()) {
+    return NotAtRest(
+        fmt::format("the hub stopped while version {} was being chosen", vote.version()));
   }
+  hub.manifests.push_back(elsewhere[hub.manifests.size()]);
+  hub.ledger.Append(chosen);
   return {};
 }
 
@@ -158,10 +194,10 @@ class NewHub {
     return {};
   }
 
-  Status WriteJournal(const JournalContents& old) try {
+  Status WriteJournal(const std::vector<std::string>& manifests, const JournalContents& old) try {
     DiskJournal& journal = stores_.front()->journal();
     journal.StopRetrying();
-    journal.AppendManifests(old.manifests);
+    journal.AppendManifests(manifests);
     journal.SaveAcceptor(old.acceptor, old.trust == DiskTrust::kMaybeOld);
     return {};
   } catch (const WriteAbandoned&) {
@@ -187,19 +223,18 @@ Status CheckDigest(const Ledger& ledger, const Version& version) {
       fmt::format("these disks give another version {} than the ledger names", version.number)};
 }
 
-// One old stripe's vectors are in memory at a time.
-Result<Version> CopyNewest(const OldHub& old, NewHub& hub) {
+// One old stripe's vectors are in memory at a time. Empty if the hub is to fetch it.
+Result<std::optional<Version>> CopyNewest(const OldHub& old, NewHub& hub) {
   const std::uint64_t newest = old.ledger.version().value();
+  for (const FoundStore& store : old.stripes) {
+    if (StripeReplay(store.disk, old.ledger).versions().end() == newest + 1) continue;
+    if (old.entries_elsewhere >= old.ledger.size()) return std::optional<Version>();
+    return NotAtRest(fmt::format("{} can't rebuild version {}", store.folder.string(), newest));
+  }
   const bool is_restore = old.ledger.tip().restored_at == newest;
   std::vector<Digest> digests;
   for (const FoundStore& store : old.stripes) {
     const StripeReplay replay(store.disk, old.ledger);
-    if (replay.versions().end() != newest + 1) {
-      return Refused(
-          fmt::format("{} can't rebuild version {}; serve the run with the old cluster "
-                      "file, and `headwater drain` it first",
-                      store.folder.string(), newest));
-    }
     Status written;
     HW_TRY(replay.Run([&](const GlobalModel& model) {
       if (model.version().value().number != newest) return;
@@ -214,7 +249,7 @@ Result<Version> CopyNewest(const OldHub& old, NewHub& hub) {
   const Version version{newest, DigestOfParts(digests)};
   HW_TRY(CheckDigest(old.ledger, version));
   if (!is_restore) HW_TRY(hub.Seal(newest));
-  return version;
+  return std::optional(version);
 }
 
 Status CopyCheckpoint(const Ledger& ledger, std::uint64_t version, const CheckpointParts& parts,
@@ -232,8 +267,9 @@ Status CopyCheckpoint(const Ledger& ledger, std::uint64_t version, const Checkpo
   return hub.Seal(version);
 }
 
-Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const OldHub& old,
-                           const Checkpoints& checkpoints, const Path& folder) {
+Result<std::optional<Version>> WriteDisks(const ClusterFolder& cluster, RegionId region,
+                                          const OldHub& old, const Checkpoints& checkpoints,
+                                          const Path& folder) {
   DiskOwner owner = old.head().owner;
   owner.stripes = cluster.config.stripes;
   for (const auto* stores : {&old.stripes, &old.replaced}) {
@@ -250,7 +286,7 @@ Result<Version> WriteDisks(const ClusterFolder& cluster, RegionId region, const 
   HW_TRY(version);
   for (const auto& [number, parts] : checkpoints.whole)
     HW_TRY(CopyCheckpoint(old.ledger, number, parts, hub));
-  HW_TRY(hub.WriteJournal(old.head().contents));
+  HW_TRY(hub.WriteJournal(old.manifests, old.head().contents));
   return version;
 }
 
@@ -273,11 +309,11 @@ Status RunRestripe(const Arguments& arguments) {
   }
   const auto region = cluster->FindMember(owner.region);
   HW_TRY(region);
-  HW_TRY(ReadLedger(old));
+  const Path out = arguments.out;
+  HW_TRY(ReadLedger(*cluster, out, old));
   HW_TRY(old.ledger.layout()->FitsStripes(wanted));
   const auto checkpoints = FindCheckpoints(old);
   HW_TRY(checkpoints);
-  const Path out = arguments.out;
   for (MachineId machine = 0; machine < wanted; ++machine) {
     const Path disk = out / cluster->MachineName(*region, machine);
     if (Exists(disk)) return Refused(disk.string() + " exists; give --out a new folder");
@@ -296,7 +332,11 @@ Status RunRestripe(const Arguments& arguments) {
   std::filesystem::remove_all(partial, ignored);
   HW_TRY(version);
   HW_TRY(FileSystem::Real().SyncFolder(out));
-  fmt::print("they hold version {}  {}\n", version->number, version->digest.Hex());
+  if (const std::optional<Version>& held = *version) {
+    fmt::print("they hold version {}  {}\n", held->number, held->digest.Hex());
+  } else {
+    fmt::print("they lack the newest version, which the hub will fetch from another\n");
+  }
   return {};
 }
 
