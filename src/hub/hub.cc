@@ -41,6 +41,16 @@ void NoteFailingDisk(const std::string& failure, HubStatus& status) {
   status.waiting_for = "the hub waits for its disk: " + failure;
 }
 
+void NoteFailingStripes(HubStatus& status) {
+  for (MachineId id = 0; status.head() && !status.stalled && id < status.machines.size(); ++id) {
+    const MachineStatus& machine = status.machines[id];
+    if (!machine.stripe || machine.files.disk_failure().empty()) continue;
+    status.voting = false;
+    status.waiting_for = fmt::format("machine {}, with stripe {}, waits for its disk: {}", id,
+                                     *machine.stripe, machine.files.disk_failure());
+  }
+}
+
 // A hub can't store a step, and so can't vote for it, without every stripe. If all are cut off, the
 // region is, and agreement says so.
 void NoteCutOffStripes(HubStatus& status) {
@@ -113,7 +123,8 @@ class Machine final : public Hub {
     HubStatus status = host_ != nullptr ? host_->status() : MachineStatusOf(options_, *peers_);
     if (host_ == nullptr && waiting_for_ != kSpare) status.waiting_for = waiting_for_;
     status.credentials = credentials;
-    NoteFailingDisk(files_->LastingFailure(Clock::now(), kFailuresStallAfter), status);
+    NoteFailingDisk(DiskFailure(), status);
+    NoteFailingStripes(status);
     NoteCutOffStripes(status);
     status.host_troubles = {DescriptorShortage(), BackgroundLog::Trouble()};
     std::erase(status.host_troubles, "");
@@ -348,7 +359,13 @@ class Machine final : public Hub {
     if (std::exchange(shown_config_, config) != config) monitor_->Reconfigure(*config);
     if (Clock::now() < show_files_at_) return;
     show_files_at_ = Clock::now() + kShowFilesEvery;
-    peers_->Show(FilesOf(*config, options_.live->refused(), options_.tls.health()));
+    proto::MachineFiles files = FilesOf(*config, options_.live->refused(), options_.tls.health());
+    files.set_disk_failure(DiskFailure());
+    peers_->Show(std::move(files));
+  }
+
+  [[nodiscard]] std::string DiskFailure() const {
+    return files_->LastingFailure(Clock::now(), kFailuresStallAfter);
   }
 
   static constexpr const char* kStarting = "it is starting, and checks its disk";

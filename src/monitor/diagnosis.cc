@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <system_error>
 
 #include "monitor/health_notes.h"
 #include "monitor/summary.h"
@@ -41,6 +42,10 @@ std::string FirstReason(const Picture& picture, const Test& test) {
     }
   }
   return "";
+}
+
+bool HasFullDisk(const Region& region) {
+  return region.hub().waiting_for().ends_with(std::generic_category().message(ENOSPC));
 }
 
 std::set<std::uint32_t> Lingering(const Picture& picture) {
@@ -256,6 +261,12 @@ Diagnosis Diagnose(const Picture& picture) {
   found.notes = HealthNotes(picture);
   if (found.leader && found.voting < found.replicas && found.voting == found.replicas / 2 + 1) {
     found.notes.push_back({"", "the loss of one more replica would stop the run"});
+  }
+  if (!NamesWhere(picture, HasFullDisk).empty()) {
+    found.notes.push_back(
+        {"",
+         "a disk is full: give it room. To delete old versions, unpin them, lower "
+         "`history` in every hub's file, and restart the hubs"});
   }
   for (const std::uint32_t id : Lingering(picture)) {
     found.notes.push_back({NameOf(picture, id),

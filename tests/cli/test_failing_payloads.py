@@ -26,3 +26,23 @@ def test_a_disk_that_refuses_only_payloads_is_unhealthy_until_it_takes_them(tmp_
         resource.prlimit(west.pid, resource.RLIMIT_FSIZE, limits)
         hubs.advance("west")
         eventually(lambda: get(address, "/healthz")[0] == 200)
+
+
+def test_a_hub_is_not_counted_as_a_vote_while_a_workers_disk_refuses_payloads(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2\nwan_bits = 32", stripes=2) as hubs:
+        hubs.serve_all("north", "east")
+        hubs.serve("west")
+        worker = hubs.serve("west", 1, under=WITHOUT_SIGNAL)
+        eventually(lambda: hubs.status("west").get("voting"))
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (200_000, limits[1]))
+        hubs.site("oslo", "north", values=200_000)
+        eventually(lambda: "File too large" in hubs.status("west").get("waiting_for", ""))
+        west = hubs.status("west")
+        assert "machine 1, with stripe 1," in west["waiting_for"]
+        assert not west["voting"]
+        seconds = [line[:19] for line in hubs.log("west@1").splitlines() if "can't store" in line]
+        assert len(seconds) == len(set(seconds)) > 0, "at most one line a second"
+
+        resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, limits)
+        eventually(lambda: hubs.status("west").get("voting"))

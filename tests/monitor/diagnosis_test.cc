@@ -81,6 +81,13 @@ TEST_F(DiagnosisTest, ALeaderWhoseMajorityCannotVoteIsStalledThoughNoPeriodIsKno
   EXPECT_THAT(Look().why, HasSubstr("needs 2 of the 3 replicas, and 1 can vote"));
 }
 
+TEST_F(DiagnosisTest, SaysHowToMakeRoomOnAFullDisk) {
+  hubs_[1].waiting_for = "the hub waits for its disk: can't write x: Input/output error";
+  EXPECT_THAT(Look().notes, testing::Not(NoteOn("", "lower `history`")));
+  hubs_[1].waiting_for = "the hub waits for its disk: can't write x: No space left on device";
+  EXPECT_THAT(Look().notes, NoteOn("", "lower `history`"));
+}
+
 TEST_F(DiagnosisTest, TellsANewRunFromOneWithoutSites) {
   for (auto& [id, hub] : hubs_) hub.region.sites.clear();
   EXPECT_EQ(Look().state, "idle");

@@ -11,6 +11,7 @@ namespace headwater {
 namespace {
 
 constexpr Duration kRestAfterFailure = std::chrono::seconds(2);
+constexpr Duration kLogFailureEvery = std::chrono::seconds(10);
 constexpr Duration kRereadAfter = std::chrono::seconds(10);
 constexpr std::uint32_t kMostShards = 1024;
 // What may wait in memory for the disk: this much, and three checkpoints.
@@ -237,8 +238,12 @@ Archive::Entry* Archive::Current(const Digest& name, std::uint64_t generation) {
 void Archive::Fail(const Digest& name, std::uint64_t generation, const Error& error) {
   Entry* entry = Current(name, generation);
   if (entry == nullptr) return;
-  context_.log.error("can't store {}, and will get it again: {}", NameOf(entry->id), error.message);
   failed_at_ = context_.now();
+  if (!logged_at_ || context_.now() - *logged_at_ >= kLogFailureEvery) {
+    logged_at_ = failed_at_;
+    context_.log.error("can't store {}, and will get it again: {}", NameOf(entry->id),
+                       error.message);
+  }
   entry->damaged ? Reload(*entry) : Drop(name);
 }
 

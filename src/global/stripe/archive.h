@@ -101,6 +101,7 @@ class Archive {
   std::uint64_t generations_ = 0;
   std::uint64_t queued_bytes_ = 0;
   std::optional<Instant> failed_at_;
+  std::optional<Instant> logged_at_;  // A full disk fails each shard.
   proto::Damage damage_;
   bool may_have_aside_ = true;
 };
