@@ -6,12 +6,13 @@
 
 **Cause.** Readers come to a hub's site port, which is taken to be on the LAN and isn't paced. `export` took whichever hub held the version first.
 
-**Fix.** With a hub's or a site's credential, `export` asks only that region's hub, unless `--region` names another.
+**Fix.** With a hub's or a site's credential, or in a folder that has only one region's, `export` asks only that region's hub, unless `--region` names another.
 
-**Test.** `test_an_export_from_another_regions_hub_keeps_to_its_budget`.
+**Test.** `test_an_export_from_another_regions_hub_keeps_to_its_budget`, and `test_an_operators_or_a_readers_export_keeps_to_the_budget`.
 
-**What stays.** An operator's or a reader's credential has no region, so nothing can tell whether its holder is far, and the budget's promise leaves readers out.
+**What stays.** An operator's or a reader's credential has no region, so in a folder of no region or of all, nothing can tell whether its holder is far, and the budget's promise leaves readers out.
 Pacing every reader would slow local exports to the WAN's rate, and take that rate from training.
-`test_an_operators_or_a_readers_export_keeps_to_the_budget` shows it, and is expected to fail.
+Demanding `--region` there would break the manual's own command.
+`test_an_export_from_a_folder_of_no_region_keeps_to_the_budget` shows it, and is expected to fail.
 
 **Cost.** An export on a site's machine fails while its hub is down, and names `--region`.

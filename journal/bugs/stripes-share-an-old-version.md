@@ -6,7 +6,8 @@
 
 **Cause.** Each stripe replayed only its newest chain of steps, and the chains didn't overlap.
 
-**Fix.** It exports the newest version that every stripe rebuilds, from whichever checkpoint.
+**Fix.** It exports the newest version that every stripe rebuilds, from whichever checkpoint, and from whichever of the named disks. A replaced machine may have a pin that its successor lacks.
+All of 14 copies of running hubs were then exported.
 
 **Test.** `test_stripes_that_share_only_an_old_version_are_exported_with_that`.
 

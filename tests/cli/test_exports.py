@@ -204,7 +204,6 @@ def test_an_export_from_another_regions_hub_keeps_to_its_budget(north_is_down, t
     output("export", north_is_down.home("north"), tmp_path / "out", "--region=east")
 
 
-@pytest.mark.xfail(reason="these credentials have no region, and readers aren't paced", strict=True)
 @pytest.mark.parametrize(
     ("holder", "file"), [("--operator", "operator.pem"), ("--reader=eve", "readers/eve.pem")]
 )
@@ -213,6 +212,16 @@ def test_an_operators_or_a_readers_export_keeps_to_the_budget(north_is_down, hol
     output("issue", folder, holder)
     done = export_within_the_budget(north_is_down, "--credentials", folder / "credentials" / file)
     assert done.returncode == 0 or "With --region" in done.stderr
+
+
+@pytest.mark.xfail(
+    reason="nothing says where this machine is, and readers aren't paced", strict=True
+)
+def test_an_export_from_a_folder_of_no_region_keeps_to_the_budget(north_is_down):
+    credentials = north_is_down.home("north") / "credentials"
+    (credentials / "hub-north.pem").unlink()
+    shutil.copy(north_is_down.folder / "credentials/operator.pem", credentials)
+    export_within_the_budget(north_is_down)
 
 
 def warnings_of_an_export(root, constants):

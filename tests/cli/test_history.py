@@ -209,6 +209,22 @@ def test_a_pin_is_confirmed_only_once_replaced_disks_have_it_too(tmp_path):
         assert len(list(tmp_path.glob(f"*/data/*/payloads/{entry['digest']}.sealed"))) >= 2
 
 
+def test_unpin_says_when_the_version_still_takes_room(tmp_path):
+    for kept in (0, 10):
+        with Hubs(tmp_path / str(kept), f"beat = 0.1\nhistory = {kept}", regions=["north"]) as hubs:
+            hubs.serve_all()
+            hubs.site("oslo", "north")
+            hubs.advance("north")
+            assert ("is still kept" in output("unpin", hubs.folder, pin_newest(hubs))) == bool(kept)
+
+
+def test_a_pin_does_not_wait_for_a_paused_replica(hubs):
+    output("drain", hubs.folder)
+    version = hubs.status("north")["version"]
+    hubs.processes["west"].send_signal(signal.SIGSTOP)
+    output("pin", hubs.folder, version, "--timeout-s=1000")
+
+
 def test_stripes_that_share_only_an_old_version_are_exported_with_that(tmp_path):
     settings = "beat = 0.1\ncheckpoint_every = 4\nhistory = 0"
     with Hubs(tmp_path, settings, stripes=2, regions=["north"]) as hubs:
@@ -217,6 +233,7 @@ def test_stripes_that_share_only_an_old_version_are_exported_with_that(tmp_path)
         hubs.advance("north")
         pinned = pin_newest(hubs)
         digest = export(hubs, pinned)
+        [entry] = objects("ledger", hubs.folder, "--version", pinned)
         hubs.advance("north", 30)
         head, worker = (hubs.home("north") / "data" / name for name in hubs.machines("north"))
         hubs.stop("north@1")
@@ -228,6 +245,12 @@ def test_stripes_that_share_only_an_old_version_are_exported_with_that(tmp_path)
     with safe_open(tmp_path / "out", "np") as model:
         assert model.metadata()["headwater.version"] == str(pinned)
         assert model.metadata()["headwater.digest"].startswith(digest)
+
+    # The head's machine was replaced, and the new one has yet to fetch the pin.
+    new_head = shutil.copytree(head, tmp_path / "new")
+    (new_head / f"payloads/{entry['digest']}.sealed").unlink()
+    output("verify", new_head, head, behind, "--export", tmp_path / "both")
+    assert (tmp_path / "both").read_bytes() == (tmp_path / "out").read_bytes()
 
 
 def test_a_version_is_exported_from_a_hub_that_has_reached_it(tmp_path):

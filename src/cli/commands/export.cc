@@ -135,12 +135,18 @@ Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptio
                           static_cast<std::uint64_t>(arguments.shard_gb * 1e9));
 }
 
-// Where the credential says that this machine is. An operator's or a reader's doesn't say.
+// Where the chosen credential says that this machine is, or else the folder's. An operator's or a
+// reader's doesn't say, and the operator's folder has those of all regions.
 std::string OwnRegion(const ClusterFolder& cluster) {
+  if (const auto holder = ReadIdentity(cluster.chosen_credential);
+      holder.ok() && !holder->region.empty()) {
+    return holder->region;
+  }
   std::set<std::string> regions;
-  for (RegionId region = 0; region < cluster.config.regions.size(); ++region) {
-    const auto holder = ReadIdentity(cluster.BestCredential(region));
-    regions.insert(holder.ok() ? holder->region : "");
+  for (const Path& file : cluster.CredentialFiles()) {
+    const auto holder = ReadIdentity(file);
+    if (holder.ok() && !holder->region.empty()) regions.insert(holder->region);
+    if (regions.size() > 1) break;
   }
   return regions.size() == 1 ? *regions.begin() : "";
 }
@@ -156,10 +162,11 @@ Status RunExport(const Arguments& given) {
   HW_TRY(dtype);
   const auto source = FindSource(*cluster, arguments);
   if (!source.ok() && !own.empty()) {
-    return Error{source.error().code,
-                 fmt::format("{}\nOnly {} was asked, which is this credential's region. With "
-                             "--region, another hub sends the model, outside its WAN budget",
-                             source.error().message, own)};
+    return Error{
+        source.error().code,
+        fmt::format("{}\nOnly {} was asked, which is the region of the credentials here. With "
+                    "--region, another hub sends the model, outside its WAN budget",
+                    source.error().message, own)};
   }
   HW_TRY(source);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);

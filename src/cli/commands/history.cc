@@ -17,6 +17,7 @@ using Entry = proto::History::Entry;
 
 constexpr Duration kPoll = std::chrono::milliseconds(50);
 constexpr Duration kFetchPoll = std::chrono::milliseconds(200);
+constexpr double kFirstTryS = 1;
 
 struct Arguments : ReaderArguments {
   std::uint64_t version = 0;
@@ -171,8 +172,13 @@ Status AwaitPinOnMajority(const Arguments& arguments, Instant deadline) {
   for (const RegionId replica : replicas) {
     Arguments at_hub = arguments;
     at_hub.region = cluster->config.regions[replica].name;
-    askers.emplace_back([&, at_hub] {
-      while (!HoldsPin(at_hub)) {
+    askers.emplace_back([&, at_hub]() mutable {
+      // The command waits for the last try at a silent replica, so those begin short.
+      at_hub.timeout_s = std::min(kFirstTryS, arguments.timeout_s);
+      for (const Instant began = Clock::now(); !HoldsPin(at_hub);) {
+        const double grown_s =
+            ToSeconds(std::min(2 * (Clock::now() - began), deadline - Clock::now()));
+        at_hub.timeout_s = std::min(std::max(kFirstTryS, grown_s), arguments.timeout_s);
         if (has_majority() || Clock::now() >= deadline) return;
         std::this_thread::sleep_for(kFetchPoll);
       }
@@ -198,10 +204,9 @@ Status SetPin(const Arguments& arguments, bool pin) {
   };
   const auto before = (*desk)->ListCurrent();
   HW_TRY(before);
-  if (!done(*before)) {
-    HW_TRY((*desk)->Until(WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version),
-                          done));
-  }
+  const proto::Wish wish = WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version);
+  const auto after = done(*before) ? before : (*desk)->Until(wish, done);
+  HW_TRY(after);
   if (pin) HW_TRY(AwaitPinOnMajority(arguments, deadline));
   if (done(*before)) {
     return Error{ErrorCode::kInvalid, fmt::format("version {} is {}", arguments.version,
@@ -209,6 +214,10 @@ Status SetPin(const Arguments& arguments, bool pin) {
   }
   fmt::print("Version {} is {}.\n", arguments.version,
              pin ? "pinned, and stored on a majority" : "no longer pinned");
+  if (!pin && Find(*after, arguments.version) != nullptr) {
+    fmt::print(
+        "It is still kept, and takes its room, until newer ones fill the run's `history`.\n");
+  }
   return {};
 }
 

@@ -35,7 +35,8 @@ class Rebuilder {
     }
     std::map<std::uint64_t, std::set<StripeId>> kept_by;
     for (const StoppedDisk* disk : disks) {
-      const StripeReplay replay(*disk, ledger_);
+      const StripeReplay& replay =
+          all_replays_.emplace(disk->owner.stripe, StripeReplay(*disk, ledger_))->second;
       for (const auto& [version, kept] : *kept_) {
         if (replay.Rebuilds(version)) kept_by[version].insert(disk->owner.stripe);
       }
@@ -60,7 +61,7 @@ class Rebuilder {
       const auto take = [&](const GlobalModel& model) { Take(model, to_export); };
       Status status = replay.Run(take);
       if (status.ok() && to_export && *to_export < replay.versions().first)
-        status = replay.Until(*to_export).Run(take);
+        status = Rebuilding(stripe, *to_export)->Until(*to_export).Run(take);
       if (!status.ok()) Note(stripe, status.error().message);
     }
     for (const auto& [number, digests] : shard_digests_) {
@@ -123,12 +124,22 @@ class Rebuilder {
     }
   }
 
+  // A machine that was replaced may have an old version that its successor has yet to fetch.
+  [[nodiscard]] const StripeReplay* Rebuilding(StripeId stripe, std::uint64_t version) const {
+    for (auto [each, end] = all_replays_.equal_range(stripe); each != end; ++each) {
+      if (each->second.Rebuilds(version)) return &each->second;
+    }
+    return nullptr;
+  }
+
   // The newest chosen version that every stripe rebuilds. If one is far behind, that is a kept one.
   [[nodiscard]] std::optional<std::uint64_t> NewestChosen() const {
     if (!result_.chosen_version || !result_.missing.empty()) return std::nullopt;
     std::uint64_t end = *result_.chosen_version + 1;
     for (const auto& [stripe, replay] : replays_) end = std::min(end, replay.versions().end());
-    const auto rebuilds = [&end](const auto& each) { return each.second.Rebuilds(end - 1); };
+    const auto rebuilds = [&](const auto& each) {
+      return Rebuilding(each.first, end - 1) != nullptr;
+    };
     while (end > 0 && !std::ranges::all_of(replays_, rebuilds)) --end;
     return end == 0 ? std::nullopt : std::optional(end - 1);
   }
@@ -144,7 +155,8 @@ class Rebuilder {
   const std::uint32_t stripes_;
   Ledger ledger_;  // With the undecided manifest at its end, if there is one.
   std::shared_ptr<const KeptVersions> kept_ = ledger_.tip().kept;  // Without that manifest.
-  std::map<StripeId, StripeReplay> replays_;
+  std::multimap<StripeId, StripeReplay> all_replays_;
+  std::map<StripeId, StripeReplay> replays_;                    // Those that go furthest.
   std::map<std::uint64_t, std::vector<Digest>> shard_digests_;  // By version.
   Floats weights_;
   Rebuilt result_;
