@@ -67,6 +67,20 @@ TEST_F(SketchCoderTest, AThirdOfABitFollowsTheModelAndKnowsItsError) {
   }
 }
 
+TEST_F(SketchCoderTest, UnderPlainAveragingThePaceIsThatOfTheLastStep) {
+  rule_.Clear();
+  rule_.set_rate(1);
+  rule_.set_arithmetic(proto::OuterRule::FORMAT_3);
+  for (int pass = 0; pass < 10; ++pass) Take(1.2);
+  const double step = std::sqrt(sketch_.size());
+  for (int version = 1; version <= 20; ++version) {
+    Step();
+    const proto::SketchFrame frame = Take(0.35);
+    EXPECT_NEAR(frame.pace(), step, 0.05 * step);
+    EXPECT_LT(frame.error(), 4 * frame.pace()) << version;
+  }
+}
+
 TEST(SketchCoder, ALargeBufferAllowsNoError) {
   const auto layout = std::make_shared<const Layout>(*Layout::Of(
       {{.name = "w", .shape = {100}}, {.name = "count", .shape = {1}, .buffer = true}}));

@@ -110,6 +110,18 @@ TEST_F(SketchTest, KeepsTheLinkWhileVersionsGoOnThoughItsFramesAreSlow) {
   EXPECT_FALSE(sketch_.needs_the_link());
 }
 
+TEST_F(SketchTest, ACutIsNotTakenForTheBeat) {
+  agenda_.set_left_behind(true);
+  for (const Duration gap : {1s, 1s, 1s, 3600s}) {
+    now_ += gap;
+    agenda_.set_chosen_version(agenda_.chosen_version() + 1);
+    sketch_.Advance(agenda_);
+  }
+  EXPECT_TRUE(sketch_.needs_the_link());
+  now_ += 20s;
+  EXPECT_FALSE(sketch_.needs_the_link());
+}
+
 TEST_F(SketchTest, ASourceHearsFromItThroughoutAPassOfMinutes) {
   sketch_.Advance(agenda_);
   const Blob body = MakeBlob(Bytes());

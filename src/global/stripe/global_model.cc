@@ -1,7 +1,9 @@
 #include "global/stripe/global_model.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 #include "base/digest.h"
@@ -89,6 +91,7 @@ bool GlobalModel::Intact(std::uint32_t shard, ByteView copy) const {
 Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t version,
                          const ShardSource& read) {
   version_.reset();
+  moved_.clear();
   layout_ = std::move(layout);
   weights_.resize(layout_->values());
   momentum_.assign(layout_->values(), 0);
@@ -114,11 +117,37 @@ Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t ver
 void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
   HW_CHECK(version_.has_value());
   const std::vector<TiledRun> slices = Tiled(*layout_, step);
-  ForEachTile(TilesOf(*layout_), [&](const Tile& tile) {
+  const std::vector<Tile> tiles = TilesOf(*layout_);
+  moved_.clear();
+  if (rule.momentum() == 0) {
+    for (const Tile& tile : tiles) moved_[tile.values.first] = 0;
+    for (const std::uint64_t seam : layout_->seams()) moved_[seam] = 0;
+  }
+  ForEachTile(tiles, [&](const Tile& tile) {
+    std::optional<TileScratch> before;
+    if (!moved_.empty()) before.emplace(tile.values.Of(std::as_const(weights_)));
     ApplySlice(slices[tile.shard], tile.index, rule, layout_->holds_buffers(tile.shard),
                tile.values.Of(momentum_), tile.values.Of(weights_));
+    if (before) NoteMove(tile.values, **before);
   });
   Become(version_->number + 1);
+}
+
+void GlobalModel::NoteMove(const Range& tile, std::span<float> before) {
+  Subtract(before, tile.Of(weights_), before);
+  for (auto at = moved_.find(tile.first); at != moved_.end() && at->first < tile.end(); ++at) {
+    const auto next = std::next(at);
+    const std::uint64_t end = next == moved_.end() ? tile.end() : std::min(next->first, tile.end());
+    at->second = SumOfSquares(before.subspan(at->first - tile.first, end - at->first));
+  }
+}
+
+double GlobalModel::MovedWithoutMomentum(const Range& range) const {
+  double squares = 0;
+  for (auto at = moved_.lower_bound(range.first); at != moved_.lower_bound(range.end()); ++at) {
+    squares += at->second;
+  }
+  return std::sqrt(squares);
 }
 
 Blob GlobalModel::CopyShard(std::uint32_t shard, Vectors vectors) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -72,10 +73,13 @@ class GlobalModel {
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
   [[nodiscard]] const Floats& weights() const { return weights_; }
   [[nodiscard]] const Floats& momentum() const { return momentum_; }
+  // How far the last step moved whole tensors or shards, if it left no momentum to tell by.
+  [[nodiscard]] double MovedWithoutMomentum(const Range& range) const;
 
  private:
   // The weights are now those of `version`.
   void Become(std::uint64_t version);
+  void NoteMove(const Range& tile, std::span<float> before);
   [[nodiscard]] std::vector<Digest> ShardDigests(const Floats& values) const;
 
   std::shared_ptr<const Layout> layout_;
@@ -84,6 +88,7 @@ class GlobalModel {
   std::vector<Digest> momentum_digests_;
   Floats weights_;
   Floats momentum_;
+  std::map<std::uint64_t, double> moved_;  // Squared, from each tile's or tensor's first value on.
 };
 
 }  // namespace headwater

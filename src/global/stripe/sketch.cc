@@ -65,7 +65,10 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
 
 void Sketch::Advance(const proto::Agenda& agenda) {
   if (agenda.chosen_version() != newest_chosen_) {
-    const Duration period = newest_chosen_ > 0 ? context_.now() - chosen_at_ : Duration();
+    const Duration gap = newest_chosen_ > 0 ? context_.now() - chosen_at_ : Duration();
+    // One long gap may be a cut or a drain, and not the beat.
+    const Duration period = last_gap_ > Duration() ? std::min(gap, last_gap_) : gap;
+    last_gap_ = gap;
     newest_chosen_ = agenda.chosen_version();
     chosen_at_ = context_.now();
     overdue_at_ = chosen_at_ + 2 * period;

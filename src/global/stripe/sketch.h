@@ -74,6 +74,7 @@ class Sketch {
   Instant remind_at_;
   std::uint64_t newest_chosen_ = 0;
   Instant chosen_at_;
+  Duration last_gap_{};
   Instant overdue_at_;  // For the version after it.
 };
 

@@ -25,8 +25,9 @@ constexpr double kSitsOutBelow = 4;
 double PaceOf(const GlobalModel& model, const proto::OuterRule& rule, const Range& range) {
   const double of_momentum =
       rule.rate() + rule.look_ahead() * std::sqrt(1 - std::pow(rule.momentum(), 2));
-  return std::max(of_momentum * std::sqrt(SumOfSquares(range.Of(model.momentum()))),
-                  kLeastPace * std::sqrt(SumOfSquares(range.Of(model.weights()))));
+  return std::max({of_momentum * std::sqrt(SumOfSquares(range.Of(model.momentum()))),
+                   model.MovedWithoutMomentum(range),
+                   kLeastPace * std::sqrt(SumOfSquares(range.Of(model.weights())))});
 }
 
 struct Part {
