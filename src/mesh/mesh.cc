@@ -11,6 +11,9 @@
 namespace headwater {
 namespace {
 
+// Its header, its frame, TLS and the credit for it.
+constexpr double kBytesPerParcel = 175;
+
 std::uint64_t MaskOf(const std::vector<RegionId>& regions) {
   std::bitset<kMaxRegions> mask;
   for (const RegionId region : regions) mask.set(region);
@@ -80,7 +83,7 @@ class SocketMesh final : public Mesh {
   void SetRank(std::uint64_t rank) override { Submit(Sessions::Rank{rank}); }
 
   [[nodiscard]] LinkState link() const override {
-    return {bytes_per_s_, live_backlog_bytes_, cut_off_, no_route_};
+    return {bytes_per_s_, live_backlog_bytes_, cut_off_, no_route_, kBytesPerParcel};
   }
 
   void Reconfigure(const ClusterConfig& config) override {

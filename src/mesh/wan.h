@@ -12,7 +12,6 @@ namespace headwater {
 
 // The most that is left of the wire after headers, acknowledgements and the margin of the budget.
 inline constexpr double kPayloadShare = 0.9;
-
 enum class Lane {
   kLive,     // Pieces and slices of the versions being made.
   kCatchUp,  // Gets a reserved share of the budget, and whatever kLive leaves.
@@ -34,6 +33,7 @@ struct LinkState {
   std::uint64_t live_backlog_bytes = 0;  // Queued in kLive for peers that can be reached.
   bool cut_off = false;                  // It had links to other regions, and has lost them all.
   std::uint64_t no_route = 0;            // A bit for each region that one relay doesn't reach.
+  double bytes_per_parcel = 0;           // What each takes of the link, beside its body.
 };
 
 // Sends never block, and never address this hub itself. A message or parcel arrives whole, at most

@@ -37,9 +37,10 @@ class SketchTest : public testing::Test, Wan, Jobs {
         frame.set_error(error);
         frame.set_pace(want.shards(index) == 0 ? 1 : other_shards_pace_);
         std::vector<float> values(book_.layout()->shard(want.shards(index)).count, 1);
-        const Blob body = MakeBlob(Encode(kLossless, values));
-        bytes += static_cast<double>(body->size());
-        now_ += FromSeconds(static_cast<double>(body->size()) / kLinkBytesPerS);
+        const Blob body = MakeBlob(Encode(codec_, values));
+        const double on_wire = static_cast<double>(body->size()) + link().bytes_per_parcel;
+        bytes += on_wire;
+        now_ += FromSeconds(on_wire / kLinkBytesPerS);
         sketch_.OnFrame(1, frame, want.shards(index), body);
       }
     }
@@ -54,7 +55,9 @@ class SketchTest : public testing::Test, Wan, Jobs {
   }
   void Send(RegionId /*to*/, Parcel /*parcel*/) override {}
   void Cancel(std::uint64_t /*group*/) override {}
-  [[nodiscard]] LinkState link() const override { return {kLinkBytesPerS}; }
+  [[nodiscard]] LinkState link() const override {
+    return {.bytes_per_s = kLinkBytesPerS, .bytes_per_parcel = 175};
+  }
   void Post(Queue /*queue*/, std::function<void()> job, std::function<void()> done) override {
     job();
     done();
@@ -68,6 +71,7 @@ class SketchTest : public testing::Test, Wan, Jobs {
   Sketch sketch_{context_};
   proto::Agenda agenda_;
   proto::WantSketch want_;
+  Codec codec_ = kLossless;
   float other_shards_pace_ = 1;
   Instant sent_at_ = now_;
   Duration longest_silence_{};
@@ -77,6 +81,11 @@ TEST_F(SketchTest, LeavesMostOfTheLinkToAHubThatCanCatchUp) {
   EXPECT_NEAR(Run(100s, 1), 0.25, 0.05);
   EXPECT_GT(sketch_.newest().value().version, 20);
   EXPECT_FALSE(sketch_.needs_the_link());
+}
+
+TEST_F(SketchTest, LeavesAsMuchIfItsFramesAreSmallerThanTheirHeaders) {
+  codec_ = {.bits = 0.25};
+  EXPECT_NEAR(Run(100s, 1), 0.25, 0.05);
 }
 
 TEST_F(SketchTest, OneThatNeverComesCloseTakesTheLinkOnlyAtFirst) {

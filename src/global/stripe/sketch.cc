@@ -43,8 +43,9 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
   own.stage = Stage::kDecoding;
   heard_at_ = context_.now();
   if (!urgent()) {
-    paid_at_ += FromSeconds(static_cast<double>(bytes->size()) /
-                            (kMostShare * context_.wan.link().bytes_per_s));
+    const LinkState link = context_.wan.link();
+    paid_at_ += FromSeconds((static_cast<double>(bytes->size()) + link.bytes_per_parcel) /
+                            (kMostShare * link.bytes_per_s));
   }
   context_.jobs.Run(
       Queue::kModel,
