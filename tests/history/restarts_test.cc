@@ -54,6 +54,22 @@ TEST(Restarts, AHubWhoseCurrentDiskIsOfAnotherHistoryShowsNothing) {
   }
 }
 
+TEST(Restarts, WithSparesAReplicaHandsInWorkBeforeItVotesAgain) {
+  ScriptedRun run({.spares = true});
+  ASSERT_TRUE(run.Advance(5));
+  run.world().region(2).bytes_per_s /= 30;
+  ASSERT_TRUE(run.Advance(20));
+  run.Kill(2);
+  run.world().machine(2).disk.LosePower(0);
+  const std::uint64_t before = run.ledger().standing(2).incarnation;
+  run.Start(2);
+  EXPECT_TRUE(run.Until([&] {
+    const RegionStanding standing = run.ledger().standing(2);
+    return standing.incarnation > before && standing.judged >= 3;
+  }));
+  EXPECT_FALSE(run.head(2).agreement().voting());
+}
+
 void CutOff(ScriptedRun& run, RegionId region) {
   for (RegionId peer = 0; peer < 3; ++peer) {
     run.world().link(region, peer).cut_until = Instant::max();

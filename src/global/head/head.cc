@@ -415,10 +415,13 @@ proto::Report Head::MakeReport() {
   if (reports_.disk_failing()) report.clear_unclosed();
   history_.Describe(report);
   claims_.Describe(config_, report);
-  // Otherwise a head that loses in agreement could win in the ledger, and both would stop.
-  if (has_spares_ && config_.regions[self_].replica && !agreement_.voting())
+  // A head that loses in agreement could otherwise win in the ledger, and both would stop. But one
+  // that has the newest grant takes it from nobody, and one that is left behind may never vote.
+  if (config_.regions[self_].replica && !agreement_.voting() && !tenancy_.may_show() &&
+      !left_behind()) {
     report.clear_wants_incarnation();
-  // Until the hub is whole, a machine that returns wins its stripe back. That ends this
+  }
+  // Until the hub is whole, a machine that returns may win its stripe back. That ends this
   // incarnation, and would drop the work that had receipts.
   if (has_spares_ && context_.ledger.version() && !serving() && !caught_up())
     report.clear_wants_incarnation();
