@@ -262,7 +262,10 @@ bool Contributor::RestIsDue() const {
     return owes_rest() && (intake_ == Intake::kNone || region_.at_rest() ||
                            (region_.HasRounding() && context_.now() >= seal_at_));
   }
-  return agenda_.closing() == proto::Agenda::NOW && owes_closing() && adopted_->number == version;
+  // The rest doesn't depend on the versions that a stopping hub still lacks.
+  const std::uint64_t may_lack = intake_ == Intake::kNone ? kLittleBehind : 0;
+  return agenda_.closing() == proto::Agenda::NOW && owes_closing() &&
+         adopted_->number + may_lack >= version;
 }
 
 bool Contributor::SealIsDue() const {

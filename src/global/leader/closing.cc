@@ -9,15 +9,14 @@ namespace {
 // momentum, which a run that goes on still needs.
 constexpr Duration kTimeToReturn = std::chrono::seconds(5);
 
-// A hub that lacks no more versions than this soon has them, once no new ones come.
-constexpr std::uint64_t kLittleBehind = 8;
-
-// A run that stops has no later version for what a hub that is behind still holds.
+// A run that stops has no later version for what a hub that is behind still holds. It waits for
+// that hub's deltas in any case, and each would otherwise call for another closing version.
 bool LastChanceFor(const proto::Report& behind, const HubRoster& roster) {
   return behind.unclosed() && std::ranges::all_of(roster.live_regions(), [&](RegionId region) {
            const proto::Report& report = roster.report(region);
            return report.leaving() &&
-                  report.applied().number() <= behind.applied().number() + kLittleBehind;
+                  (!behind.deltas().empty() ||
+                   report.applied().number() <= behind.applied().number() + kLittleBehind);
          });
 }
 
@@ -44,10 +43,7 @@ proto::Agenda::Closing Closer::Review(Instant now) {
       return proto::Agenda::NOT_DUE;
     }
     // Exports wait for the closing version, so that doesn't wait for a hub that is behind.
-    if (!report.current()) {
-      if (LastChanceFor(report, roster_)) owed = work_is_left = true;
-      continue;
-    }
+    if (!report.current() && !LastChanceFor(report, roster_)) continue;
     owed = owed || report.unclosed();
     work_is_left = work_is_left || report.has_open_base() ||
                    !std::ranges::all_of(report.deltas(), &proto::DeltaHeader::has_closing_share);

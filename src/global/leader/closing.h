@@ -10,6 +10,9 @@
 
 namespace headwater {
 
+// A run that stops waits for the last deltas of a hub that lacks no more versions than this.
+inline constexpr std::uint64_t kLittleBehind = 8;
+
 // Whether the newest version holds work, and is no closing version.
 bool AwaitsClosing(const Ledger& ledger);
 
