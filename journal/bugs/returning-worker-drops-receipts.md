@@ -30,4 +30,4 @@ A delta with work of over half the oldest age gets no receipts until its verdict
 **What is left.** A region that is away for over 8 S + 7 versions loses its oldest work, as P3 requires, though that now has no receipts. In this script that is about 20 s.
 The script passed 22 of 22 runs, but its spare was whole in time in all those that were read. A copy that makes the worker win its stripe back after 20 s lost 13 to 18 updates in 4 of 4 runs
 without the third fix, and none in 2 with it. With no spare running, it lost receipted updates in 5 of 7 runs before the fourth.
-And [the rounds that the spare made](returning-worker-drops-rounds.md) are lost, though they have no receipts.
+[The rounds that the spare made](returning-worker-drops-rounds.md) were another bug.

@@ -1,13 +1,20 @@
-# Open: a worker that wins its stripe back drops the rounds that the spare made
+# A worker that won its stripe back dropped the rounds that the spare had made
 
 **Found by** the tracing of [a loss of receipted work](returning-worker-drops-receipts.md).
 
-**How it shows.** A worker returns after `takeover_s`, and before the spare has fetched its stripe. The updates since the takeover end `refused_closed`: 34 for a worker
+**How it showed.** A worker returned after `takeover_s`, and before the spare had fetched its stripe. The updates since the takeover ended `refused_closed`: 34 for a worker
 that was 20 s late. None had a receipt. Without a spare, the sites would have trained alone, and handed that work in at its discount.
 
 **Cause.** A hub makes rounds while a spare fetches, and a change of machines starts it again. It can't seal before it holds a version, and the spare has its stripe of that work.
 
-**Why it stays.** Each way out makes another case worse, so none was built. To make no rounds until the fetch ends leaves the sites alone for minutes after every real failure.
-To let the spare keep the stripe throws a current disk away, and never ends if that disk has the only copy.
+**Fix.** A new worker keeps its stripe while its hub runs, and copies the returning machine's newest checkpoint and the steps after it over the LAN. So it needs no other region,
+even if that disk has the only copy. The returning machine keeps its claim until the hub is whole, and so still wins if the hub starts again first, or the new worker's disk or WAN fails.
 
-**Test.** `test_a_machine_that_wins_its_stripe_back_keeps_the_work_of_the_spares_rounds`, which is expected to fail.
+**Not chosen.** To make no rounds until the fetch ends leaves the sites alone for minutes after every real failure.
+
+**Tests.** `test_a_machine_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds`, `test_a_spare_takes_the_only_copy_of_a_stripe_from_the_machine_that_returns` and `NewWorker.*`.
+
+**Cost.** The hub is whole one copy over the LAN later than with the old disk.
+
+**What is left.** A *head* that returns before its spare is whole still wins, and the spare's rounds are lost. Its disk has the replica's promises, which can't be lent, and
+[a bare majority may need them at once](returning-head-cannot-vote.md). `test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds` is expected to fail.

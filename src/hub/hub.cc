@@ -321,6 +321,7 @@ class Machine final : public Hub {
       if (leaving_) stopping_ = true;
     }
     peers_->OnWan(false);
+    peers_->OnWork(serving != nullptr);
     stage_ = std::move(next);
   }
 

@@ -104,12 +104,18 @@ void StripeHost::BorrowHistory(const std::stop_token& stop) {
     const Result<Gaps> found = Ask([this]() -> Result<Gaps> { return stripe_->Gaps(); });
     return found.ok() ? *found : Gaps();
   };
+  const auto link_before = [this](std::uint64_t end) {
+    using Link = std::optional<Stripe::Link>;
+    const Result<Link> found =
+        Ask([=, this]() -> Result<Link> { return stripe_->LinkBefore(end); });
+    return found.ok() ? *found : Link();
+  };
   const auto take = [this](const PayloadId& id, std::uint32_t shard, const Blob& bytes) {
     const Result<bool> taken =
         Ask([=, this]() -> Result<bool> { return stripe_->Fill(id, shard, bytes); });
     return taken.ok() && *taken;
   };
-  Borrow(stop, {assignment_.stripe, gaps, take}, assignment_.peers);
+  Borrow(stop, {assignment_.stripe, gaps, link_before, take}, assignment_.peers);
 }
 
 void StripeHost::Stop() {

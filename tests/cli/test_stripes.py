@@ -359,26 +359,54 @@ def test_a_head_with_spares_votes_in_a_bare_majority_once_it_is_vouched_for(make
     cluster.advance("north")
 
 
-def test_the_only_copy_of_a_stripe_wins_it_back_from_a_spare(make):
+@pytest.mark.parametrize("every", [4, 10000], ids=["from a checkpoint", "from version 0"])
+def test_a_spare_takes_the_only_copy_of_a_stripe_from_the_machine_that_returns(make, every):
     cluster = make(2, 1, regions=["north"])
+    cluster.edit("checkpoint_every = 10000", f"checkpoint_every = {every}")
     cluster.train()
+    eventually(lambda: cluster.status()["version"] > 12)
     cluster.signal(1, signal.SIGKILL)
-    cluster.logs(2, "holding stripe 1")
+    cluster.logs(0, "resumed rounds")
     cluster.serve("north", 1)
-    cluster.logs(2, "fenced")
+    cluster.advances()
+    cluster.logs(1, "it is a spare")
+    cluster.signal(1, signal.SIGKILL)
     cluster.advances()
 
 
-@pytest.mark.xfail(reason="the hub starts again, and drops the rounds that it made", strict=True)
-def test_a_machine_that_wins_its_stripe_back_keeps_the_work_of_the_spares_rounds(make):
-    cluster = make(2, 1, regions=["north"])
+def stop_where_no_spare_can_fetch(cluster, stripe):
+    cluster.signal(cluster.stripes, signal.SIGSTOP)
+    cluster.signal(stripe, signal.SIGTERM)
+    assert cluster.process(stripe).wait(120) == 0
+    cut_north_off(cluster)
+    cluster.signal(cluster.stripes, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("regions", [["north"], REGIONS], ids=["alone", "in a bare majority"])
+def test_a_machine_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(make, regions):
+    cluster = make(2, 1, regions=regions)
     cluster.train()
-    cluster.signal(1, signal.SIGTERM)
-    cluster.logs(2, "holding stripe 1")
+    stop_where_no_spare_can_fetch(cluster, 1)
     cluster.logs(0, "resumed rounds")
     trains_on(cluster, "oslo")
     cluster.serve("north", 1)
-    cluster.logs(2, "fenced")
+    cluster.logs(2, "from the disk of machine 1")
+    if "west" in regions:
+        cluster.serve_all("west")
+    cluster.advances()
+    assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
+
+
+@pytest.mark.xfail(reason="the old head wins, and the spare has those rounds", strict=True)
+def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(make):
+    cluster = make(1, 1)
+    cluster.train()
+    stop_where_no_spare_can_fetch(cluster, 0)
+    cluster.logs(1, "resumed rounds")
+    trains_on(cluster, "oslo")
+    cluster.serve("north", 0)
+    cluster.logs(1, "fenced")
+    cluster.serve_all(*REGIONS[1:])
     cluster.advances()
     assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 

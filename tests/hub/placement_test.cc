@@ -395,6 +395,57 @@ TEST(Placement, OfHeadsThatCannotHearEachOtherTheOneWithTheSitesStays) {
   EXPECT_EQ(region.grants(), before + 2);
 }
 
+// Machine 2, of a region of two stripes, once it has taken stripe 1 and works under machine 0.
+class NewWorker : public testing::Test {
+ protected:
+  NewWorker() {
+    Run(6s);
+    placement_.OnWork(true);
+  }
+
+  void Run(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end;) {
+      placement_.Advance(now_ += kStep);
+      placement_.OnHeard(0, head_);
+    }
+  }
+
+  bool KeepsItsStripe() {
+    EXPECT_TRUE(placement_.stance().claim);
+    placement_.OnHeard(1, {.claim = Claim{1, 7}});
+    return placement_.stance().claim.has_value();
+  }
+
+  Instant now_{1h};
+  Stance head_{.claim = Claim{0, 7}};
+  Placement placement_{{.self = 2, .machines = 3, .stripes = 2}, std::nullopt, now_};
+};
+
+TEST_F(NewWorker, KeepsItsStripeFromABetterClaimOnlyWhileItsHubRuns) {
+  EXPECT_TRUE(KeepsItsStripe());
+  EXPECT_EQ(placement_.HolderOf(1), MachineId(1));
+  placement_.OnWork(false);
+  EXPECT_FALSE(KeepsItsStripe());
+}
+
+TEST_F(NewWorker, GivesWayIfItLacksTheWanAndItsHeadDoesNot) {
+  placement_.OnWan(true);
+  head_.cut_off = true;
+  Run(6s);
+  EXPECT_TRUE(KeepsItsStripe());
+  head_.cut_off = false;
+  Run(1s);
+  EXPECT_TRUE(KeepsItsStripe()) << "links come back one by one";
+  Run(5s);
+  EXPECT_FALSE(KeepsItsStripe());
+}
+
+TEST_F(NewWorker, GivesWayIfItsDiskFails) {
+  placement_.OnDisk(now_);
+  Run(6s);
+  EXPECT_FALSE(KeepsItsStripe());
+}
+
 TEST(Placement, ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
   Region region(2, 1);
   Placement& placement = region[1].placement.value();

@@ -94,8 +94,11 @@ void CatchUp::Reconsider(std::uint64_t first_missing) {
 
   // A newer checkpoint may always look a little cheaper, and chasing them would never end. The
   // first shard may be slow to come, since it queues behind those that were asked for before.
-  const bool committed = checkpoint_ && (archive_.Find(checkpoint_->id.name) != nullptr ||
-                                         context_.now() - kRenewLease > behind_since_);
+  // Steps that have come meanwhile, as from a machine of its own region, may make it needless.
+  const bool same_gap = std::exchange(first_missing_, first_missing) == first_missing;
+  const bool committed = checkpoint_ && same_gap &&
+                         (archive_.Find(checkpoint_->id.name) != nullptr ||
+                          context_.now() - kRenewLease > behind_since_);
   double least = on_offer(first_missing) ? MissingStepBytes(first_missing)
                                          : std::numeric_limits<double>::infinity();
   std::optional<WantedPayload> best;

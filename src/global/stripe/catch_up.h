@@ -40,6 +40,7 @@ class CatchUp {
   const Chain& chain_;
   std::map<RegionId, Stock> stocks_;
   std::optional<WantedPayload> checkpoint_;
+  std::uint64_t first_missing_ = 0;  // When it was chosen.
   std::optional<Instant> behind_since_;
   Instant lease_at_;
   Instant reconsider_at_;

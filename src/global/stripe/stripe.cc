@@ -14,6 +14,11 @@ bool Lists(const std::vector<WantedPayload>& wanted, const WantedPayload& payloa
   });
 }
 
+PayloadId IdOf(const proto::NeededPart& needed) {
+  return StepId(FromProto(needed.part().name()), needed.version(), needed.restores(),
+                needed.shards());
+}
+
 }  // namespace
 
 Stripe::Stripe(const ClusterConfig& config, StripeOptions options, const StripePorts& ports,
@@ -153,9 +158,7 @@ void Stripe::Fetch() {
   }
   for (const proto::NeededPart& each : course_.needed()) {
     if (archive_.Holds(each.part()) || catch_up_.StillArriving(each.version())) continue;
-    wanted.push_back(
-        {StepId(FromProto(each.part().name()), each.version(), each.restores(), each.shards()),
-         each.part()});
+    wanted.push_back({IdOf(each), each.part()});
   }
   // A hub that is behind wants nothing while slices trickle in, but it has no link to spare.
   const bool busy = !wanted.empty() || applier_.next_step() + kStepsOnTheWay <= book_.version();
@@ -169,24 +172,49 @@ void Stripe::Fetch() {
   fetcher_.Pursue(wanted);
 }
 
+Stripe::Gap Stripe::GapIn(const PayloadId& id) const {
+  const Archive::Entry* entry = archive_.Find(id.name);
+  Gap gap{id};
+  for (std::uint32_t shard = 0; shard < id.shards; ++shard) {
+    if (entry == nullptr || (shard < entry->present.size() && !entry->present[shard]))
+      gap.shards.push_back(shard);
+  }
+  return gap;
+}
+
 std::vector<Stripe::Gap> Stripe::Gaps() const {
   std::vector<Gap> gaps;
   for (const WantedPayload& lost : chain_.LostHistory()) {
-    const Archive::Entry* entry = archive_.Find(lost.id.name);
-    Gap gap{lost.id};
-    for (std::uint32_t shard = 0; shard < lost.id.shards; ++shard) {
-      if (entry == nullptr || (shard < entry->present.size() && !entry->present[shard]))
-        gap.shards.push_back(shard);
-    }
+    Gap gap = GapIn(lost.id);
     if (!gap.shards.empty() && lost.id.version < applier_.next_step())
       gaps.push_back(std::move(gap));
   }
   return gaps;
 }
 
+std::optional<Stripe::Link> Stripe::LinkBefore(std::uint64_t end) const {
+  const std::optional<std::uint64_t> newest = book_.version();
+  if (!newest || end == 0) return std::nullopt;
+  Link link{std::min(*newest, end - 1)};
+  if (link.version == *newest) {
+    for (const proto::NeededPart& each : course_.needed()) link.steps.push_back(GapIn(IdOf(each)));
+  }
+  if (link.version < applier_.next_step()) {
+    return link.steps.empty() ? std::nullopt : std::optional(link);
+  }
+  const Gap step = GapIn(book_.Step(link.version).id);
+  const bool is_whole = link.version == 0 || book_.at(link.version).restores != 0;
+  link.base = is_whole ? step : GapIn(book_.Checkpoint(link.version));
+  if (!is_whole) link.steps.push_back(step);
+  return link;
+}
+
 bool Stripe::Fill(const PayloadId& id, std::uint32_t shard, Blob bytes) {
   const auto is_it = [&id](const WantedPayload& lost) { return lost.id.name == id.name; };
-  if (archive_.failing() || std::ranges::none_of(chain_.LostHistory(), is_it)) return false;
+  const std::optional<std::uint64_t> newest = book_.version();
+  const bool for_chain = newest && (id.version > *newest || !chain_.Rebuilds(*newest));
+  if (archive_.failing() || (!for_chain && std::ranges::none_of(chain_.LostHistory(), is_it)))
+    return false;
   archive_.Add(id, shard, std::move(bytes), Archive::Source::kVouched);
   return true;
 }

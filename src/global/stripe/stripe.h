@@ -55,12 +55,20 @@ class Stripe {
   // Acts on what has happened. Call after the receivers above, and after a job's `done`.
   void Settle();
 
-  // The shards of a kept version that it can get only from another disk.
+  // The shards that it lacks of a payload.
   struct Gap {
     PayloadId id;
     std::vector<std::uint32_t> shards;
   };
+  // Of the kept versions that it can get only from another disk.
   [[nodiscard]] std::vector<Gap> Gaps() const;
+  // What it lacks of one version, on the way back from the newest to one that it can rebuild.
+  struct Link {
+    std::uint64_t version = 0;
+    std::optional<Gap> base;  // With this, it needs nothing else up to this version.
+    std::vector<Gap> steps;   // Its own, and at the newest those that a vote needs.
+  };
+  [[nodiscard]] std::optional<Link> LinkBefore(std::uint64_t end) const;
   // Takes one from a machine of its own region, and checks it as it does what it fetches. Returns
   // whether it wants more of that version now.
   bool Fill(const PayloadId& id, std::uint32_t shard, Blob bytes);
@@ -77,6 +85,7 @@ class Stripe {
   void Advance();
   void Tidy(std::vector<Digest> needed);
   void Fetch();
+  [[nodiscard]] Gap GapIn(const PayloadId& id) const;
   [[nodiscard]] bool lacks_first_weights() const;
   void Report();
 

@@ -68,18 +68,41 @@ Blob BorrowShard(const std::stop_token& stop, PeerLink& link, const Digest& name
   }
 }
 
-void BorrowFrom(const std::stop_token& stop, const Borrower& borrower, Peers& peers,
+// Returns whether the gap is closed.
+bool Close(const std::stop_token& stop, const Borrower& borrower, PeerLink& link,
+           const Stripe::Gap& gap) {
+  return std::ranges::all_of(gap.shards, [&](std::uint32_t shard) {
+    const Blob bytes = BorrowShard(stop, link, gap.id.name, shard);
+    return bytes && borrower.take(gap.id, shard, bytes);
+  });
+}
+
+void BorrowKept(const std::stop_token& stop, const Borrower& borrower, Peers& peers,
                 MachineId lender) {
   const std::vector<Stripe::Gap> gaps = borrower.gaps();
   if (gaps.empty()) return;
   const std::shared_ptr<PeerLink> link = peers.AskForLoan(lender, borrower.stripe);
-  for (const auto& [id, shards] : gaps) {
-    for (const std::uint32_t shard : shards) {
-      const Blob bytes = BorrowShard(stop, *link, id.name, shard);
-      if (!bytes || !borrower.take(id, shard, bytes)) break;
-      if (shard == shards.back())
-        spdlog::info("took version {} from the disk of machine {}", id.version, lender);
+  for (const Stripe::Gap& gap : gaps) {
+    if (Close(stop, borrower, *link, gap))
+      spdlog::info("took version {} from the disk of machine {}", gap.id.version, lender);
+  }
+  link->End({ErrorCode::kCancelled, "the loan is over"});
+}
+
+// Backwards, since only the lender knows which checkpoints it has.
+void BorrowNewest(const std::stop_token& stop, const Borrower& borrower, Peers& peers,
+                  MachineId lender) {
+  std::optional<Stripe::Link> lacking = borrower.link_before(UINT64_MAX);
+  if (!lacking) return;
+  const std::shared_ptr<PeerLink> link = peers.AskForLoan(lender, borrower.stripe);
+  for (; lacking && !link->ended(); lacking = borrower.link_before(lacking->version)) {
+    for (const Stripe::Gap& step : lacking->steps) Close(stop, borrower, *link, step);
+    if (!lacking->base || !Close(stop, borrower, *link, *lacking->base)) continue;
+    if (!lacking->base->shards.empty()) {
+      spdlog::info("took version {} and the steps after it from the disk of machine {}",
+                   lacking->version, lender);
     }
+    break;
   }
   link->End({ErrorCode::kCancelled, "the loan is over"});
 }
@@ -95,11 +118,17 @@ void Lend(const std::stop_token& stop, const HubOptions& options, Peers& peers) 
 void Borrow(const std::stop_token& stop, const Borrower& borrower, Peers& peers) {
   std::vector<MachineId> asked;
   Duration rest = kShortestRest;
+  Instant newest_due;
   for (Instant due; !stop.stop_requested(); std::this_thread::sleep_for(kIdlePoll)) {
     const std::vector<MachineId> lenders = peers.lenders();
+    const std::optional<MachineId> best = peers.HolderOf(borrower.stripe);
+    if (best && std::ranges::count(lenders, *best) > 0 && Clock::now() >= newest_due) {
+      BorrowNewest(stop, borrower, peers, *best);
+      newest_due = Clock::now() + kShortestRest;
+    }
     if (Clock::now() < due && lenders == asked) continue;
     const bool in_vain = std::exchange(asked, lenders) == lenders;
-    for (const MachineId lender : lenders) BorrowFrom(stop, borrower, peers, lender);
+    for (const MachineId lender : lenders) BorrowKept(stop, borrower, peers, lender);
     rest = in_vain && !borrower.gaps().empty() ? std::min(2 * rest, kLongestRest) : kShortestRest;
     due = Clock::now() + rest;
   }

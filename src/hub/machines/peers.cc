@@ -394,6 +394,11 @@ void Peers::OnWan(bool isolated) {
   placement_.OnWan(isolated);
 }
 
+void Peers::OnWork(bool at_work) {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnWork(at_work);
+}
+
 void Peers::Show(proto::MachineFiles files) {
   const std::scoped_lock lock(mutex_);
   files_ = std::move(files);

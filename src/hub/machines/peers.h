@@ -51,8 +51,9 @@ class Peers {
   // Takes the state of its disk, as Placement::OnDisk does.
   [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since);
   [[nodiscard]] bool HearsWillingSpare() const;
-  // As Placement::OnWan.
+  // As in Placement.
   void OnWan(bool isolated);
+  void OnWork(bool at_work);
 
   // Passes it on to the others, for the head's status.
   void Show(proto::MachineFiles files);

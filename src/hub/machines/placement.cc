@@ -33,9 +33,18 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
     unwilling_until_ = {};
   }
   if (claim_ && claim_->stripe == stance.claim->stripe &&
-      Outranks(from, *stance.claim, rules_.self, *claim_)) {
+      Outranks(from, *stance.claim, rules_.self, *claim_) && !HoldsOn()) {
     Become(std::nullopt);
   }
+}
+
+// A new worker has its part of the rounds that the hub has made since the takeover, and no other
+// machine has. So it stays while it can work, and borrows what the better claim has on its disk.
+bool Placement::HoldsOn() const {
+  const Claim& claim = claim_.value();
+  if (!at_work_ || claim.stripe == 0 || claim.incarnation != 0) return false;
+  const auto lasted = [this](Duration since) { return clock_.now() - since >= rules_.takeover; };
+  return !lasted(as_linked_at_) && !(trouble_ && lasted(troubled_at_));
 }
 
 void Placement::OnLost(MachineId machine) { others_.at(machine) = {.tried = true}; }
@@ -91,6 +100,8 @@ void Placement::Advance(Instant now) {
   if (superseded_at_ && HearsAll()) superseded_at_.reset();
   if (superseded_at_ && clock_.now() - *superseded_at_ >= kListenFirst) Yield();
   GiveWayIfCutOff();
+  const std::optional<MachineId> head = HolderOf(0);
+  if (!isolated_at_ || (head && StanceOf(*head).value().cut_off)) as_linked_at_ = clock_.now();
   if (claim_) vacant_since_[claim_->stripe] = clock_.now();
   // A machine that is cut off would see every stripe as vacant, also just after it returns.
   if (!HearsEnoughStripes() && !HearsAll()) std::ranges::fill(vacant_since_, clock_.now());
@@ -202,7 +213,7 @@ void Placement::Become(std::optional<Claim> claim) {
   superseded_at_.reset();
   isolated_at_.reset();
   scouted_.reset();
-  serves_ = false;
+  serves_ = at_work_ = false;
   ++stint_;
 }
 

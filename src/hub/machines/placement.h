@@ -65,6 +65,8 @@ class Placement {
   void OnDisk(std::optional<Instant> trouble_since);
   // Whether its stripe is at work, and has no link to any other region.
   void OnWan(bool isolated);
+  // Whether its stripe runs, as part of a hub.
+  void OnWork(bool at_work) { at_work_ = at_work; }
   // Whether this spare reached the stripe that StripeToScout named.
   void OnScouted(StripeId stripe, bool reached);
   // Another region is linked to a sound head of this one that has sites.
@@ -113,6 +115,7 @@ class Placement {
   void Yield();
   void GiveWayIfCutOff();
   void Become(std::optional<Claim> claim);
+  [[nodiscard]] bool HoldsOn() const;
   [[nodiscard]] bool HearsAll() const;
   [[nodiscard]] bool HearsEnoughStripes() const;
   [[nodiscard]] bool StandsBack() const;
@@ -123,6 +126,7 @@ class Placement {
   std::optional<Claim> claim_;
   std::uint64_t stint_ = 0;
   bool settled_ = false;
+  bool at_work_ = false;
   std::optional<Duration> superseded_at_;  // While it listens.
 
   AwakeClock clock_;  // Of all times below.
@@ -135,6 +139,7 @@ class Placement {
   Duration overdue_{};  // The time in troubles past their first `takeover`, less all other time.
   std::optional<Duration> isolated_at_;
   Duration unrivalled_at_{};  // When no spare was last known to do better on the WAN.
+  Duration as_linked_at_{};   // When its head was last known to do no better there.
   Duration rests_until_{};    // After it gave way for that.
   std::optional<StripeId> scouted_;
   Shown shown_;               // By this process.
