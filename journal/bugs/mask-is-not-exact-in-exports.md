@@ -18,7 +18,9 @@ that moves them is not sealed.
 In six runs of a small masked network with BatchNorm on two sites, the export's mean loss was 0.0027 before and 0.0026 after.
 
 **Cost.** Such a loop pays a few more passes over the masked tensors in each step, and a copy of them. Its very last step is not sent for values that began it at zero.
-The edit is noticed by samples, so a mask of only a few values may be missed.
+
+**A thin mask.** The edit is noticed by samples, and another independent test found that they missed a mask of 1%. Where a parameter has zeros at `join` and its sample has none, up to 16 of them are now watched too,
+until a step there has stayed. That is two small reads a step. The test is `test_a_mask_that_no_sample_meets_leaves_exact_zeros_too`.
 
 **What remains.** A mask that begins after version 0 has to move values to zero, through codecs and momentum that only come near it. Two NumPy sites, which mask before the library
 reads, made 1,500 steps:

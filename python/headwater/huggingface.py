@@ -81,7 +81,8 @@ class HeadwaterCallback(TrainerCallback):
             )
         # A member that starts again with no checkpoint must not repeat its first batches.
         self._first_step = saved.get("first_step", 0) if state.global_step else site.first_step
-        reshuffle(given["train_dataloader"], hash((site.seed, self._first_step)))
+        seed = hash((site.seed, self._first_step))
+        reshuffle(given["train_dataloader"], seed, site._ranks.gather)
         self._wrap("training_step", self._training_step)
         self._wrap("_finalize_training", partial(self._finalize_training, loop))
         if not has_length(given["train_dataloader"]):

@@ -26,6 +26,8 @@ if TYPE_CHECKING:
 
 LONGEST_WAIT_S = 365 * 86_400
 
+_joined: dict[tuple[str, str, int], "Site"] = {}  # By hub, name and rank.
+
 
 def token_count(tokens: SupportsIndex | None) -> int:
     """Takes NumPy's and torch's integers too, such as `attention_mask.sum()`."""
@@ -54,6 +56,9 @@ class Site:
     def __init__(
         self, native: _native.Site, settings: Settings, overlap: bool, rank: int = 0, ranks: int = 1
     ) -> None:
+        self._place = settings.hub, settings.name, rank
+        if (earlier := _joined.get(self._place)) and not earlier._is_forked:
+            earlier._give_way()
         self.name = settings.name
         self.seed = digest_of([settings.region.encode(), self.name.encode()]) % 2**31
         self.unit = "tokens"
@@ -89,6 +94,7 @@ class Site:
         self._last_step = self._joined_at, self._inside_s
         self._step_began = self._joined_at
         self._ending = Ending(self._on_end)
+        _joined[self._place] = self
         version, steps = self.version, self.progress.steps
         self._record.add(
             "join", version=version.number, digest=version.digest, progress_steps=steps
@@ -194,6 +200,7 @@ class Site:
         if self._final or self._is_forked:
             return
         self._ending.cancel()
+        _joined.pop(self._place, None)
         self._final = self.version, self.progress
         self._stop()
 
@@ -216,6 +223,12 @@ class Site:
     def _is_forked(self) -> bool:
         """A forked child has none of the library's threads, and the site is its parent's."""
         return os.getpid() != self._pid
+
+    def _give_way(self) -> None:
+        """To a later site of this process with its name, as when a loop builds its model anew."""
+        say(logging.WARNING, f"this process joins again as {self.name}, so its earlier site leaves")
+        with suppress(HeadwaterError):
+            self.leave()
 
     def _hand_in(self, within_ms: int) -> None:
         try:

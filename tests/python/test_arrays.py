@@ -370,15 +370,28 @@ def test_a_loop_that_begins_its_step_for_each_of_two_optimizers_is_stopped(
     loop = Walker(run, marks_steps=True)
 
     def step_both():
-        loop.site.before_update()
-        loop.weights += 1
-        loop.walk(1)
+        for half in np.split(loop.weights, 2):
+            loop.site.before_update()
+            half += 1
+        loop.site.step()
 
     loop.walk(idle_steps, rate=0)
     for _ in range(warned_steps):
         step_both()
     with pytest.raises(headwater.HeadwaterError, match="Begin a step once"):
         step_both()
+
+
+def test_a_line_search_may_begin_every_step_anew(run):
+    weights = filled(1)
+    site = run.join(ArraySite, {"w": weights})
+    for _ in range(8):
+        for rate in (1, 2**-4, 2**-8):
+            site.before_update()
+            weights += rate
+        site.step()
+    site.leave(PATIENCE_S)
+    assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
 
 
 def test_a_load_into_a_new_run_is_an_error(run):

@@ -3,7 +3,7 @@
 import itertools
 import logging
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
@@ -18,6 +18,8 @@ OFFSETS = range(2**24, 2**30)
 # What skip, take and shard make of a stream of the package `datasets`.
 BY_POSITION = ("SkipExamplesIterable", "TakeExamplesIterable", "StepExamplesIterable")
 
+Parts = set[tuple[int, int]]  # Of the data: each is a rank, and the number of ranks.
+
 
 class _Rotated(SequentialSampler):
     """Keeps the order of the data, but begins somewhere in it and goes round."""
@@ -29,20 +31,25 @@ class _Rotated(SequentialSampler):
         return itertools.chain(range(first, len(self)), range(first))
 
 
-def reshuffle(loader: object, seed: int) -> None:
+def reshuffle(loader: object, seed: int, gather: Callable[[Parts], list[Parts]]) -> None:
     """Whatever shuffles takes its order from the epoch, a generator or the process's own seeds.
 
-    The last also pick dropout and masks. Ranks that had equal seeds keep equal ones.
+    The last also pick dropout and masks. Ranks that had equal seeds keep equal ones. `gather` gives
+    a thing of each of the site's ranks.
     """
     offset = OFFSETS[seed % len(OFFSETS)]
-    is_split = _picks_by_position(getattr(loader, "dataset", None), set())
+    streams = list(_streams_in(getattr(loader, "dataset", None), set()))
+    is_split = any(map(_picks_by_position, streams))
+    # Members that shuffle the data and then take a part each must all shuffle it alike.
+    parts = set[tuple[int, int]]().union(*gather(_parts_taken([*_sources(loader), *streams])))
+    is_shared = any((rank, count) not in parts for _, count in parts for rank in range(count))
     if is_split:
         say(
             logging.WARNING,
             "the stream picks its rows by position, so another order would be another split. It "
             "keeps its order in every epoch: give each member other files",
         )
-    for source in _sources(loader):
+    for source in _sources(loader) if is_split or not is_shared else ():
         if hasattr(type(source), "set_epoch"):
             source.set_epoch = partial(_set_epoch, source, None if is_split else offset)
             source.set_epoch(0)
@@ -64,17 +71,32 @@ def _sources(holder: object, depth: int = 4) -> Iterator[Any]:
             yield from _sources(source, depth - 1)
 
 
-def _picks_by_position(part: object, seen: set[int]) -> bool:
-    """Whether a stream has such a part. Its epoch would shuffle the rows that it picks from."""
+def _streams_in(part: object, seen: set[int]) -> Iterator[object]:
+    """A stream, and all that it is made of."""
     is_stream = isinstance(part, IterableDataset) or type(part).__module__.startswith("datasets.")
     if not is_stream or id(part) in seen:
-        return False
+        return
     seen.add(id(part))
-    held = getattr(part, "__dict__", {})
-    if type(part).__name__ in BY_POSITION or held.get("with_indices"):
-        return True
-    lists = (each if isinstance(each, list | tuple) else [each] for each in held.values())
-    return any(_picks_by_position(each, seen) for each in itertools.chain.from_iterable(lists))
+    yield part
+    for held in getattr(part, "__dict__", {}).values():
+        for each in held if isinstance(held, list | tuple) else [held]:
+            yield from _streams_in(each, seen)
+
+
+def _picks_by_position(stream: object) -> bool:
+    """An epoch would shuffle the rows that it picks from."""
+    held = getattr(stream, "__dict__", {})
+    return type(stream).__name__ in BY_POSITION or bool(held.get("with_indices"))
+
+
+def _parts_taken(sources: list[object]) -> Parts:
+    """By a DistributedSampler, by split_dataset_by_node, and by their like."""
+    found = [
+        (getattr(each, "rank", None), getattr(each, name, None))
+        for each in sources
+        for name in ("num_replicas", "world_size")
+    ]
+    return {(at, count) for at, count in found if isinstance(at, int) and isinstance(count, int)}
 
 
 def _set_epoch(source: Any, offset: int | None, epoch: int) -> None:

@@ -65,6 +65,10 @@ class Optimizers:
                 "model.parameters() after the model is copied or sharded"
             )
 
+    @property
+    def followed(self) -> list[Optimizer]:
+        return list(self._order)
+
     def listen(self, follower: Follower) -> None:
         _hook_all_optimizers()
         _listeners[self] = follower

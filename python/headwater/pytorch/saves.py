@@ -19,7 +19,8 @@ class Saves:
         self._met: dict[tuple[int, int], int] = {}
 
     def note(self, sample: Values, sums: list[int], step: int) -> None:
-        self._met[digest_of([sample.tobytes()]), _digest_of_sums(sums)] = step
+        """Weights that are saved again may have just been loaded, which `is_back` has to find."""
+        self._met.setdefault((digest_of([sample.tobytes()]), _digest_of_sums(sums)), step)
         if len(self._met) > MOST_SAVES:
             del self._met[next(iter(self._met))]
 

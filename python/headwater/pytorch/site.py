@@ -398,6 +398,22 @@ class TorchSite(Site):
             self._held_tokens = 0
         self._memory.hand_over()
 
+    def _give_way(self) -> None:
+        """Steps on this model would go nowhere with no word, unless it has joined again."""
+        super()._give_way()
+        name = self.name
+
+        def refuse(optimizer: Optimizer, *_: object) -> None:
+            trained = [each for group in optimizer.param_groups for each in group["params"]]
+            if not any(inventory.find(each) for inventory in _sites for each in trained):
+                raise HeadwaterError(
+                    f"this model's site left when the process joined with another as {name}; give "
+                    "each of a process's sites its own name="
+                )
+
+        for optimizer in self._optimizers.followed:
+            optimizer.register_step_pre_hook(refuse)
+
     def _is_in_step(self) -> bool:
         return self._is_writing and self._stopped_by is None
 

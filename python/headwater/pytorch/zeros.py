@@ -4,11 +4,40 @@ The library reads the weights before a mask that follows the optimizer's step. S
 has just set values to zero, it reads zeros, and gets their step with the next one if that stays.
 """
 
+from functools import partial
+
+import numpy as np
 import torch
 
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.samples import Flags, Values
+
+WATCHED_ZEROS = 16
+
+
+class FewZeros:
+    """Watches some zeros of a parameter that had a few at joining, but none in its sample."""
+
+    def __init__(self, holding: Holding) -> None:
+        self._holding = holding
+        places = (holding.local == 0).nonzero()
+        self._places = places[:: len(places) // WATCHED_ZEROS + 1].clone().unbind(1)
+        self.began = self.left = np.zeros(len(self._places[0]))  # The last step, at those places.
+        self.is_masked = False
+
+    def read(self) -> torch.Tensor:
+        return self._holding.local[self._places]
+
+    def use(self, has_stepped: bool, now: Values) -> None:
+        if not has_stepped:
+            self.is_masked |= bool(((now == 0) & (self.left != 0)).any())
+            self.began = now
+        self.left = now
+
+    @property
+    def is_in_doubt(self) -> bool:
+        return not self.is_masked and bool(((self.began == 0) & (self.left != 0)).any())
 
 
 class MaskedZeros:
@@ -21,6 +50,10 @@ class MaskedZeros:
         self._masked: set[int] = set()
         self._tried: set[int] = set()  # A step has moved some of their zeros.
         self._began = edits.latest
+        unseen = set(range(len(self._holdings))) - self._having(edits.latest == 0)
+        self._few = {
+            at: FewZeros(self._holdings[at]) for at in unseen if self._holdings[at].local.ndim
+        }
 
     def before_step(self, left: Values) -> None:
         """`left` is the sample from before the edits' last look."""
@@ -30,13 +63,19 @@ class MaskedZeros:
         if now is not left:
             self._masked |= self._having((now == 0) & (left != 0))
         self._began = now
-        for index in self._masked:
+        self._few = {at: few for at, few in self._few.items() if not few.began.all()}
+        self._read_few(has_stepped=False)
+        thinly = (at for at, few in self._few.items() if few.is_masked and not few.began.all())
+        for index in self._masked.union(thinly):
             if index not in self._zeros:
                 self._zeros[index] = self._holdings[index].local == 0
 
     def may_be_undone(self) -> bool:
         """Whether this step is the first to move a tensor's zeros. Only the next shows a mask."""
-        moved = self._having((self._began == 0) & (self._edits.latest != 0)) - self._tried
+        self._read_few(has_stepped=True)
+        moved = self._having((self._began == 0) & (self._edits.latest != 0))
+        moved |= {at for at, few in self._few.items() if few.is_in_doubt}
+        moved -= self._tried
         self._tried |= moved
         return bool(moved and (moved - self._masked) & self._having(self._began != 0))
 
@@ -59,6 +98,10 @@ class MaskedZeros:
     def end_step(self) -> None:
         self.show_step()
         self._zeros.clear()
+
+    def _read_few(self, has_stepped: bool) -> None:
+        for few in self._few.values():
+            self._edits.readings.read(few.read(), partial(few.use, has_stepped))
 
     def _having(self, places: Flags) -> set[int]:
         """The parameters that have any of these places of a sample."""

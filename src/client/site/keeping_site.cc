@@ -15,8 +15,8 @@
 namespace headwater {
 namespace {
 
-// In a row. More are no rollbacks, but a loop that begins each step several times.
-constexpr int kMostRedoneSteps = 3;
+// In a row. More are no rollbacks, but a loop that begins a step for each of its optimizers.
+constexpr int kMostHalvedSteps = 3;
 
 class KeepingSite final : public Site {
  public:
@@ -117,6 +117,7 @@ class KeepingSite final : public Site {
     const std::scoped_lock lock(mutex_);
     HW_TRY(failure_);
     if (is_leaving_) return site_->Step(tokens, plan);
+    HW_TRY(failure_ = CheckTries());
     const bool writes = plan.merge || plan.refused_update != 0;
     const bool reads = has_peers_ || marks_steps_;
     if (writes || plan.seal || mirroring == Mirroring::kNever || !kept_.has_parameters()) {
@@ -128,8 +129,7 @@ class KeepingSite final : public Site {
     }
     if (copy_ != Copy::kStale) Pull();
     has_stepped_ = true;
-    redone_steps_ = is_redone_ ? redone_steps_ + 1 : 0;
-    step_is_due_ = is_begun_ = is_redone_ = false;
+    step_is_due_ = is_begun_ = false;
     HW_TRY(site_->Step(tokens, plan));
     if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
     return {};
@@ -140,14 +140,24 @@ class KeepingSite final : public Site {
     AsLibrary(*site_, [this] { kept_.Pull(); });
   }
 
+  // A new try, as in a line search, writes where the one before it did. Another optimizer doesn't.
+  Status CheckTries() {
+    const std::optional<std::string> name = kept_.Untouched(std::exchange(given_up_, {}));
+    halved_steps_ = name && kept_.ChangedParameter() ? halved_steps_ + 1 : 0;
+    if (!name || halved_steps_ <= (has_stepped_ ? kMostHalvedSteps : 0)) return {};
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("a step was begun again after '{}' had changed, which undid that. "
+                             "Begin a step once, however many optimizers it has",
+                             *name)};
+  }
+
   void UndoChange(const std::string& name, bool is_again) {
-    kept_.PushParameters();
-    is_redone_ = is_redone_ || is_again;
-    if (is_again && (!has_stepped_ || redone_steps_ >= kMostRedoneSteps)) {
-      failure_ = Error{ErrorCode::kInvalid,
-                       fmt::format("a step was begun again after '{}' had changed, which "
-                                   "undid that. Begin a step once, however many optimizers it has",
-                                   name)};
+    std::vector<KeptTensors::Written> undone = kept_.PushParameters();
+    if (is_again) {
+      given_up_ = std::move(undone);
+      if (std::has_single_bit(++redone_) && log_) {
+        log_(true, fmt::format("a step was begun again, which undid its change to '{}'", name));
+      }
     } else if (!has_stepped_ && run_is_new_) {
       failure_ = LoadedIntoNewRun(name);
     } else if (std::has_single_bit(++undone_) && log_) {
@@ -171,13 +181,14 @@ class KeepingSite final : public Site {
   Copy copy_ = Copy::kCurrent;
   const bool run_is_new_;
   bool has_stepped_ = false;
-  bool is_begun_ = false;   // From BeforeUpdate to Step.
-  bool is_redone_ = false;  // This step was begun again after a change.
-  int redone_steps_ = 0;
+  bool is_begun_ = false;                       // From BeforeUpdate to Step.
+  std::vector<KeptTensors::Written> given_up_;  // By this step's last try but one.
+  int halved_steps_ = 0;
   bool marks_steps_ = false;  // By BeforeUpdate.
   bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
   bool is_leaving_ = false;
   std::uint64_t undone_ = 0;
+  std::uint64_t redone_ = 0;
   Status failure_;
   std::unique_ptr<Lingering> lingering_;
 };

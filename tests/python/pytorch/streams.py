@@ -2,8 +2,9 @@
 
 import datasets
 from accelerate import Accelerator
+from datasets.distributed import split_dataset_by_node
 from headwater.pytorch.loaders import reshuffle
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 
 def rows_in(files):
@@ -27,9 +28,9 @@ def shuffled():
     return stream.shuffle(seed=42, buffer_size=200)
 
 
-def read(stream, seed, epoch=0):
-    loader = Accelerator(cpu=True).prepare(DataLoader(stream, 4))
-    reshuffle(loader, seed)
+def read(stream, seed, epoch=0, sampler=None, others=()):
+    loader = Accelerator(cpu=True).prepare(DataLoader(stream, 4, sampler=sampler))
+    reshuffle(loader, seed, lambda own: [own, *others])
     loader.set_epoch(epoch)
     return [row for batch in loader for row in batch["row"].tolist()]
 
@@ -47,3 +48,14 @@ for split in (
 for whole in shuffled, lambda: Packed(shuffled()):
     one, other = read(whole(), 1), read(whole(), 2)
     assert one[:100] != other[:100] and sorted(one) == sorted(other)
+
+rows = list(rows_in(range(8)))
+for read_half in (
+    lambda rank, seed, **more: read(split_dataset_by_node(shuffled(), rank, 2), seed, **more),
+    lambda rank, seed, **more: read(rows, seed, sampler=DistributedSampler(rows, 2, rank), **more),
+):
+    for epoch in (0, 1):
+        both = read_half(0, 1, epoch=epoch) + read_half(1, 2, epoch=epoch)
+        assert sorted(both) == [*range(800)]
+    # The other half is that of this site's other rank, so the site gets an order of its own.
+    assert read_half(0, 1, others=[{(1, 2)}]) != read_half(0, 2, others=[{(1, 2)}])

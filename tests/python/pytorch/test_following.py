@@ -161,6 +161,19 @@ def test_iterations_that_each_step_one_tasks_optimizer_are_all_counted(run):
     assert loop.site._steps == 10
 
 
+def test_a_process_may_build_its_model_anew_and_join_under_the_same_name(run):
+    run.is_plain, first = True, Climber(run, name="same")
+    first.climb(5)
+    second = Climber(run, name="same")
+    assert first.site.is_handed_in
+    with pytest.raises(headwater.HeadwaterError, match="give each of a process's sites its own"):
+        first.climb(1)
+    second.climb(5)
+    third = Climber(run, first.model, first.optimizer, name="same")
+    third.climb(5)
+    assert_climbed(run, third.finish()["w"], 15)
+
+
 def test_a_loop_may_make_a_new_optimizer_for_every_step_and_keep_them(run):
     loop = Climber(run)
     optimizers = [optim.SGD(loop.model.parameters(), RATE) for _ in range(10)]

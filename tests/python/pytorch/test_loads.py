@@ -450,17 +450,19 @@ UNSEEN_SAVE = pytest.mark.xfail(reason="no hook tells of a save or a load by han
 
 
 @pytest.mark.parametrize(
-    "saved_by", ["join", "state_dict", pytest.param("hand", marks=UNSEEN_SAVE)]
+    "saved_by", ["join", "state_dict", "state_dict, twice", pytest.param("hand", marks=UNSEEN_SAVE)]
 )
 def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run, saved_by):
     loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
     for step in range(61):
         if step == (0 if saved_by == "join" else 10):
-            saved = (loop.model.state_dict() if saved_by == "state_dict" else loop.model)[
+            saved = (loop.model.state_dict() if "state_dict" in saved_by else loop.model)[
                 "w"
             ].clone()
         if step == 40:
             copy_in(loop.model, saved)
+            if "twice" in saved_by:
+                loop.model.state_dict()
         loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
         loop.optimizer.step()
     assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([60] * 8, abs=1.5)
@@ -576,6 +578,28 @@ def test_steps_that_move_nothing_let_none_through_a_mask(run):
         loop.optimizer.param_groups[0]["lr"] = RATE * (step > 20 and step % 3 != 0)
         loop.climb(1, after=lambda: loop.model["w"].mul_(mask))
     assert not loop.finish()["w"][~mask].any()
+
+
+@pytest.mark.parametrize("idle_steps", [0, 3])
+def test_a_mask_that_no_sample_meets_leaves_exact_zeros_too(run, device, idle_steps):
+    mask = torch.ones(64, 64, device=device)
+    mask[0, 1:4] = 0
+    assert spread_over(mask).all()
+    loop = Climber(run, nn.ParameterDict({"w": mask.clone()}))
+    for step in range(40):
+        loop.optimizer.param_groups[0]["lr"] = RATE * (step >= idle_steps)
+        loop.climb(1, after=lambda: loop.model["w"].mul_(mask))
+    weights = loop.finish()["w"]
+    assert not weights[0, 1:4].any()
+    assert weights[1].min() > 1 + 30 * RATE
+
+
+def test_a_few_zeros_that_no_mask_keeps_are_trained(run, device):
+    first = torch.ones(64, 64, device=device)
+    first[0, 1:4] = 0
+    loop = Climber(run, nn.ParameterDict({"w": first}))
+    loop.climb(20)
+    assert (loop.finish()["w"][0, 1:4] / RATE).tolist() == pytest.approx([20] * 3, abs=0.2)
 
 
 def test_a_value_that_a_clamp_has_held_at_zero_may_rise(run):

@@ -1,0 +1,11 @@
+# A save right after a sparse model's load made that load pass as work
+
+**Found by** an independent test of [the fix for such loads](unannounced-changes-pass-as-work.md).
+
+**How it showed.** A loop that trains three rows went back 30 steps through `.data`, and called `state_dict` before its next step. The export lost those 30 steps.
+
+**Cause.** A load counts as one only if the weights have been away from that save for two steps. The second save noted them as just seen.
+
+**Fix.** A save leaves a known entry as it is. It cost nothing.
+
+**Test.** `test_a_load_of_a_few_rows_through_data_never_moves_the_run[state_dict, twice]`.
