@@ -10,7 +10,7 @@ Up to 98bbdac, some checks gave way when they failed, and each then hid a bug. T
 | The matrix replay's allowances for a restore and for what the codec holds back | In part. What is held back may now have only its own share, at a later version's gain, or that of a later delta of the same process until [that is made up for](bugs/rest-takes-the-next-share.md). `test_hosts.py` requires that replay to judge most deltas, and it judged 1,056 of 1,077. The allowances for a restore and for work that never arrives stay, since a restore or a reboot [still drops](bugs/crash-drops-residuals.md) the codec's errors |
 | P3 allowed 1.6 to 2 times the discount | The lab, the audit and the simulator require the exact discount. The audit and the simulator also work out each share, so the discount must be in it. The lab only bounds a share by 1.6 times its discount |
 | A thin region need never rejoin | In part. The simulator now requires its work in new versions with every codec, and that held in 900 uneven seeds, five of which ended early at a slow stop. The lab still excuses a thin region whose sites are told of their loss |
-| `--uneven` waits 900 s, not 90 | Not restored. About one seed in 20 needs over 90 s, and one needed 784. Often the [majority needs a thin replica](bugs/majority-needs-a-thin-replica.md) |
+| `--uneven` waits 900 s, not 90 | In part: 270 s, and 900 only with a bare majority, which may [need a thin replica](bugs/majority-needs-a-thin-replica.md). About one seed in 25 needs over 90 s there, and one needed 784. Elsewhere about one in 100 does, and the most was 210 |
 | The simulator passed a kept version that all hubs had lost | Restored, unless a lost disk took the last copy |
 | Swapped payloads were tested without history, and the mutant `trust-any-checkpoint` was deleted | Both restored. `hub_test` has to catch the mutant |
 | The lab's P5 allows T + 1 s, and sites to join anew at a restore | Unchanged. The 1 s is for a round's model to reach a site, and has been there from the start. The audit has T exactly. Joining anew is how a restore works |
@@ -25,5 +25,5 @@ Ten mutants that guard these and the later checks were run, and each was caught:
 **Thin regions at 4 bits.** The simulator's excuse for them hid two bugs: [a checkpoint starved the sketch](bugs/checkpoint-starves-sketch.md), and
 [a replica that rebooted](bugs/thin-replica-reboots.md) got none. A link can still be [too thin for a sketch](bugs/link-too-thin-for-a-sketch.md).
 
-**Stops on uneven links.** The simulator gives a stop 60 s, and 5 of 900 uneven seeds need more. `serve`
+**Stops on uneven links.** The simulator gives a stop 60 s, and 3 of 900 uneven seeds need more. `serve`
 [waits as long as data moves](bugs/stop-over-thin-links.md). The limit was widened once, and is back. None of those seeds is among CI's, but any change to the hubs draws them anew.

@@ -16,4 +16,6 @@ Only a later version's digest proves a checkpoint, so such a hub replays from th
 **Cost.** On a disk that really is old, in a region with no site that knows better, a new site starts from an old version, and its work is discounted or refused.
 A site that comes back after those 3 s with a later version then trains alone until the cut ends, where it would have given the region its model.
 `test_a_site_that_is_late_to_such_a_hub_trains_with_its_region` shows that, and is expected to fail.
-If a site has seen a later version than the disk rebuilds, as one that trained from a sketch, new sites still wait. A reboot just after a checkpoint may replay `checkpoint_every` more steps.
+If a site has seen a later version than the disk rebuilds, as one that trained from a sketch, new sites still wait. The hub can't tell that site from one of an earlier start of the run, or of the history
+that a backup replaced, so to follow it could give sound sites another run's model. And the work from the old version would be in one delta with the late site's, and could make that too old.
+The late site loses nothing by waiting, as it hands in its steps when the cut ends. So this was left, and no fix was built. A reboot just after a checkpoint may replay `checkpoint_every` more steps.

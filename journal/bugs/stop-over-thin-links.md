@@ -15,11 +15,18 @@ after five tries at one version, and after an hour.
 
 **Tests.** `test_a_stop_waits_for_as_long_as_its_data_moves`, `StopLimit.*` and `Stops.AHubWhoseMajorityNeedsAVeryThinLinkEndsWithItsWorkJudged`.
 
-The simulator still allows a stop 60 s, so `--uneven` fails a seed now and then whose stop takes longer. `test_a_simulated_stop_on_uneven_links_ends_within_a_minute` has four, and is expected to fail.
-They took 61 to 146 s, where the bytes of four versions need 13 to 46 s. Why they take so much longer wasn't traced.
-
 **Such stops do end.** With budgets lowered to 0.25, 0.4 and 0.6 Mbit/s, a stop of all hubs took 175, 112 and 69 s, for three to five versions, and no receipted update was lost.
-Seeds 304 and 40050 stand still for 30 s, while a hub that is behind fetches versions before it sends its closing delta. In a trial that let it send at once, both passed. That is not in this release.
+
+**Two needless waits** made 7 of 900 uneven seeds pass the simulator's 60 s. A hub that was behind fetched versions for 30 s before it sent its closing delta, which doesn't depend on them. And the
+closing version didn't wait for the work of a hub that was far behind, so another followed each of its deltas. Both are gone (`ClosingStage.*`).
+
+**What is left.** 3 of 900 seeds still need over 60 s, and `test_a_simulated_stop_on_uneven_links_ends_within_a_minute` is expected to fail for them. Their links are busy throughout:
+
+- With 32 regions and two shards a version takes 10 s. A stop just after an outage needs six, since the outage's deltas get cuts of their own.
+- Each hub on a tenth of a link has two deltas and a closing one, and each may arrive alone, and get a version.
+
+**What failed.** With one open cut in place of two, so that the last deltas gather, the same seeds failed, and the mean stop took 7.9 s either way. The simulator's links send a parcel again that is
+on the wire, which the mesh doesn't. Without that, three other seeds failed.
 
 **Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
 doesn't wait for another whose own link is far thinner.

@@ -47,10 +47,11 @@ void NameSeed(int signal_number) {
 
 // Without `as_operator`, nobody does what the hubs ask for.
 void RequireProgress(World& world, Cluster& cluster, const char* otherwise,
-                     Nemesis* as_operator = nullptr) {
+                     Nemesis* as_operator = nullptr, bool bare_majority = false) {
   cluster.Mark();
-  // The only majority may be on links of a tenth, and may first have to catch up.
-  const Duration limit = world.uneven() ? 10 * kTimeToProgress : kTimeToProgress;
+  // A version of 32 regions can take 10 s. And a bare majority may be on links of a tenth, which
+  // must first catch up.
+  const Duration limit = kTimeToProgress * (!world.uneven() ? 1 : bare_majority ? 10 : 3);
   const auto progressed = [&] {
     if (as_operator != nullptr) as_operator->Operate();
     return cluster.Progressed();
@@ -98,7 +99,10 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     nemesis.CutOffForLong();
     RequireProgress(world, *cluster, "no progress after a long cut");
   }
-  if (nemesis.KillMinority()) RequireProgress(world, *cluster, "no progress with a bare majority");
+  if (nemesis.KillMinority()) {
+    RequireProgress(world, *cluster, "no progress with a bare majority", nullptr,
+                    /*bare_majority=*/true);
+  }
 }
 
 int Run(const Options& options, ClusterMaker make) {
