@@ -15,4 +15,7 @@ and goes when the hub adopts a version. So the update is marked, and the region 
 **Tests.** `test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag`, `test_a_site_that_leaves_as_its_hub_returns_sends_its_unconfirmed_writes_again`,
 `Weights.ALostWriteOfFloatsIsSentAgainWithItsFlag` and the two after it.
 
+In six runs of four sites whose hubs were killed, stopped and paused about ten times each, every site's table of floats had as many rows in the export as its table of integers. Rows were missing only
+where the hub had refused an update, after which a site takes the regional model. Once a float that was added to at every step lacked 3 of 712 additions, after updates that were reported lost.
+
 **Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores.

@@ -14,4 +14,7 @@
 That is at most one value in 1,024, and none in a model whose buffers have under 1,024 floats. Its mean of 1e9 + 31 and 1e9 + 33 was off by 19. A lone writer's is exact.
 `SliceMixer.KnownBugSoIsOneWhoseFirstFloatEndsAShard` is expected to fail.
 
+**Tried,** in a NumPy model of the two owners, with 200,000 pairs of writes a millionth apart: a first float of only 16 bits, so that near values mostly share it. Means that left their two values
+fell from 13% of such cut values to 0.09%, but the largest error stayed at 6e-8 of the value. Every other wide value's changes would lose 8 bits, so it was not taken.
+
 **Not built.** Giving such a value to its last writer would be further from the mean than the rounding is. A layout with four aligned floats would end it, but only for new runs, and in a new format.

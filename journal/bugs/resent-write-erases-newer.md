@@ -1,4 +1,4 @@
-# A write that a version had was sent again, over a newer one
+# A write that a version had was sent again, over a newer one (partly open)
 
 **Found by** an independent review of [the fix for integers](integers-part-from-the-run.md).
 
@@ -13,4 +13,5 @@
 **Cost.** Such a site's first update after a restart waits for the hub's incarnation, for at most 3 s. It trains meanwhile.
 
 **What remains.** A hub that is also cut off can't tell. After those 3 s the site sends all that is in doubt, since it may leave before it learns more. That write then counts as the last, as
-one does that was really lost, or made during a cut.
+one does that was really lost, or made during a cut. Sending nothing would leave holes in the table of a site that ends meanwhile.
+`test_nor_is_it_if_the_hub_returns_cut_off_and_without_that_version` is expected to fail.

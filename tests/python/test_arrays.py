@@ -394,6 +394,24 @@ def test_a_line_search_may_begin_every_step_anew(run):
     assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
 
 
+def test_a_position_that_comes_round_between_merges_stays_the_loops_own(run):
+    own, theirs = ({"w": filled(1), "at": np.zeros(1, np.int64)} for _ in range(2))
+    site, other = (run.join(ArraySite, arrays, buffers=["at"]) for arrays in (own, theirs))
+    site.step()
+    theirs["at"][0] = 7
+    other.step()
+    other.leave(PATIENCE_S)
+
+    def step_twice():
+        own["at"][0] = 1
+        site._native.step(1, (False, False, 0))
+        own["at"][0] = 0
+        site.step()
+        assert own["at"] == 0
+
+    step_until(lambda: site.version.number > other.version.number + 3, step_twice)
+
+
 def test_a_load_into_a_new_run_is_an_error(run):
     loop = Walker(run, marks_steps=True)
     loop.weights[:] = 2

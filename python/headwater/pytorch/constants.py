@@ -12,7 +12,15 @@ from headwater.pytorch.aliases import aliases_of
 from headwater.pytorch.places import Piece, declared, piece_of
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.readings import Readings
-from headwater.pytorch.samples import Sampler, Values, as_values, differ, plain, spread_over
+from headwater.pytorch.samples import (
+    Sampler,
+    Values,
+    as_values,
+    differ,
+    flat_of,
+    plain,
+    spread_over,
+)
 from headwater.pytorch.tensors import Inventory, ModelTensor, Role
 
 # Machines compute the same table, such as RoPE's, with different last bits.
@@ -58,7 +66,7 @@ def _together(left: Fingerprint, right: Fingerprint) -> Fingerprint:
 
 def _checksum(tensor: torch.Tensor) -> tuple[object, ...]:
     """It is taken where the tensor is, and spares one that hasn't changed its way to the host."""
-    raw = plain(tensor).contiguous().view(-1).view(torch.uint8)
+    raw = flat_of(plain(tensor).contiguous()).view(torch.uint8)
     words = raw if (raw.numel() | int(raw.storage_offset())) % 8 else raw.view(torch.int64)
     return tensor.dtype, tensor.shape, int(words.sum()), as_values(spread_over(tensor)).tobytes()
 

@@ -14,7 +14,7 @@ from headwater.errors import HeadwaterError
 from headwater.pytorch.aliases import aliases_of
 from headwater.pytorch.places import Piece, piece_of
 from headwater.pytorch.ranks import Ranks
-from headwater.pytorch.samples import plain
+from headwater.pytorch.samples import flat_of, plain
 from headwater.pytorch.tensors import ModelTensor, Role
 
 
@@ -51,7 +51,7 @@ class Holding:
 
     def read(self) -> torch.Tensor:
         """The model's values that this rank exchanges. A copy if the tensor isn't contiguous."""
-        return self.local.reshape(-1)[self.mine]
+        return flat_of(self.local)[self.mine]
 
     def write(self, values: torch.Tensor) -> None:
         local = self.local
@@ -102,7 +102,7 @@ def spread(holdings: list[Holding]) -> None:
         if holding.replicas is None:
             continue
         local = holding.local
-        flat = local.contiguous().view(-1)
+        flat = flat_of(local.contiguous())
         for rank, part in enumerate(holding.dealt):
             if part.start < part.stop:
                 raw, group = flat[part].view(torch.uint8), holding.replicas

@@ -8,6 +8,7 @@ import torch
 import torch.distributed as dist
 
 from headwater.pytorch.holdings import Holding
+from headwater.pytorch.samples import flat_of
 
 JOINED_BYTES = 2**16  # Smaller buffers share a broadcast, which takes a copy of them all.
 
@@ -19,7 +20,7 @@ class OwnBuffers:
         unlike = [(x, sent) for x, sent in buffers if x.replicas or x.local.dtype != sent]
         self._holdings = [holding for holding, _ in unlike]
         self._owns = [holding.local.clone() for holding in self._holdings]
-        self._olds = [x.local.to(sent, copy=True).reshape(-1) for x, sent in unlike]
+        self._olds = [flat_of(x.local.to(sent, copy=True)) for x, sent in unlike]
         for group in dict.fromkeys(x.replicas for x in self._holdings if x.replicas):
             pairs = zip(self._holdings, self._olds, strict=True)
             olds = [old for holding, old in pairs if holding.replicas is group]

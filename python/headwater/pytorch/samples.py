@@ -33,6 +33,12 @@ def plain(tensor: torch.Tensor) -> torch.Tensor:
     return torch.view_as_real(tensor) if tensor.is_complex() else tensor
 
 
+def flat_of(tensor: torch.Tensor) -> torch.Tensor:
+    """Torch takes a single value for contiguous whatever its stride, but then shows no bytes."""
+    values = tensor.reshape(-1)
+    return values.as_strided([1], [1]) if len(values) == 1 else values
+
+
 def in_memory_order(tensor: torch.Tensor) -> torch.Tensor:
     """It is contiguous unless the tensor has gaps."""
     return tensor.permute(_order_of(tensor))

@@ -131,7 +131,11 @@ class KeepingSite final : public Site {
     has_stepped_ = true;
     step_is_due_ = is_begun_ = false;
     HW_TRY(site_->Step(tokens, plan));
-    if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
+    if (!writes) return {};
+    AsLibrary(*site_, [&] {
+      if (plan.refused_update == 0) kept_.KeepMoved();
+      kept_.Push();
+    });
     return {};
   }
 

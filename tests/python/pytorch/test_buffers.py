@@ -1,8 +1,12 @@
 """Buffers stay valid at the sites and in exports."""
 
+import contextlib
 import copy
 import os
+import shutil
 import signal
+import subprocess
+import time
 from unittest.mock import MagicMock
 
 import headwater
@@ -475,21 +479,56 @@ site.leave(60)
 """
 
 
+@contextlib.contextmanager
+def overwritten_unheard(run, when_paused=lambda: None):
+    """A site writes 5, and is paused before its verdict, until this ends. Another writes 7."""
+    other = Climber(run, holding(owner=torch.zeros(1, dtype=torch.int64)))
+    writer = run.python("-c", WRITER)
+    try:
+        step_until(lambda: other.model.owner == 5, lambda: other.climb(1))
+        os.waitpid(writer.pid, os.WUNTRACED)
+        when_paused()
+        other.model.owner.fill_(7)
+        other.climb(1)
+        assert other.finish()["owner"] == 7
+        yield writer
+    finally:
+        writer.send_signal(signal.SIGCONT)
+
+
 def test_a_write_that_a_version_got_is_not_sent_again_over_a_later_one(tmp_path):
     with LocalRun(tmp_path / "run", "beat = 3", regions=["north"], silence_s=1) as run:
-        other = Climber(run, holding(owner=torch.zeros(1, dtype=torch.int64)))
-        writer = run.python("-c", WRITER)
-        try:
-            step_until(lambda: other.model.owner == 5, lambda: other.climb(1))
-            os.waitpid(writer.pid, os.WUNTRACED)
-            other.model.owner.fill_(7)
-            other.climb(1)
-            assert other.finish()["owner"] == 7
+        with overwritten_unheard(run) as writer:
             run.crash()
             run.start()
             step_until(lambda: exported(run))
-        finally:
-            writer.send_signal(signal.SIGCONT)
+        output_of(writer)
+        assert exported(run)["owner"] == 7
+
+
+@pytest.mark.xfail(reason="a hub that is cut off can't tell what was lost", strict=False)
+def test_nor_is_it_if_the_hub_returns_cut_off_and_without_that_version(tmp_path):
+    run = LocalRun(tmp_path / "run", "beat = 3", regions=["north", "east", "west"], silence_s=1)
+    disk, earlier = run.folder / "data/north", tmp_path / "earlier"
+
+    def copy_disk():
+        hubs["north"].send_signal(signal.SIGSTOP)
+        shutil.copytree(disk, earlier)
+        hubs["north"].send_signal(signal.SIGCONT)
+
+    with run.served_apart() as hubs:
+        with overwritten_unheard(run, copy_disk) as writer:
+            for region in ("east", "west"):
+                hubs[region].send_signal(signal.SIGSTOP)
+            hubs["north"].kill()
+            hubs["north"].wait()
+            for folder in (disk, run.folder / "north.run"):
+                shutil.rmtree(folder)
+            earlier.rename(disk)
+            hubs["north"] = subprocess.Popen(hubs["north"].args)
+        time.sleep(8)  # The cut outlasts the site's wait for its fates.
+        for hub in hubs.values():
+            hub.send_signal(signal.SIGCONT)
         output_of(writer)
         assert exported(run)["owner"] == 7
 
@@ -540,6 +579,16 @@ def test_a_buffer_may_be_assigned_a_tensor_that_takes_no_write(run):
     pass_versions(loop)
     weights = loop.finish()
     assert (weights["best"], weights["level"].tolist()) == (2, [3] * 4)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_buffer_of_one_value_may_have_a_stride(run, is_saved):
+    model = make_model()
+    model.register_buffer("x", torch.ones(1, 4)[:, 0], persistent=is_saved)
+    loop = Climber(run, model)
+    model.x += 2
+    pass_versions(loop)
+    assert loop.finish().get("x", model.x) == 3
 
 
 def test_a_float64_buffer_keeps_its_digits_far_from_its_first_value(any_run):
