@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_float_count_may_begin_with_zeros_and_ones` and `test_a_mask_that_began_as_zeros_is_not_averaged_either`.
 
-**Cost.** One more pass over such buffers at each merge.
+**Cost.** One more pass over such buffers at each merge. A mask that begins as zeros, and that each site sets once to a pattern of its own, now becomes their union, as flags do. It belongs in `local`.

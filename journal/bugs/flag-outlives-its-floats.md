@@ -18,4 +18,8 @@ and goes when the hub adopts a version. So the update is marked, and the region 
 In six runs of four sites whose hubs were killed, stopped and paused about ten times each, every site's table of floats had as many rows in the export as its table of integers. Rows were missing only
 where the hub had refused an update, after which a site takes the regional model. Once a float that was added to at every step lacked 3 of 712 additions, after updates that were reported lost.
 
+**After a long outage.** A second test killed a hub for 60 versions. The site's next update was refused as stale, which resets its buffers with its weights, so a table that the loop filled by a count of its own had a hole.
+That stays, and nothing was built. Keeping the writes would put a moving average of the dropped weights, and counts that are 60 versions old, over the other sites' values. Keeping only those that nobody else
+has changed would keep a table's rows without its position. The reset gives one state of the run, from which a loop that has its flag or its position in a buffer fills the table again.
+
 **Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores.

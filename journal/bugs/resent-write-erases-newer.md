@@ -10,8 +10,11 @@
 
 **Test.** `test_a_write_that_a_version_got_is_not_sent_again_over_a_later_one`.
 
+A second review found that an update which the site had given up on, and whose fate came many versions later, made it send all later writes again. Such an update now counts as lost only once
+(`SessionTest.AnUpdateThatItGaveUpOn...`).
+
 **Cost.** Such a site's first update after a restart waits for the hub's incarnation, for at most 3 s. It trains meanwhile.
 
-**What remains.** A hub that is also cut off can't tell. After those 3 s the site sends all that is in doubt, since it may leave before it learns more. That write then counts as the last, as
+**What remains.** A hub that is also cut off, or slow to recover, can't tell. After those 3 s the site sends all that is in doubt, since it may leave before it learns more. That write then counts as the last, as
 one does that was really lost, or made during a cut. Sending nothing would leave holes in the table of a site that ends meanwhile.
 `test_nor_is_it_if_the_hub_returns_cut_off_and_without_that_version` is expected to fail.

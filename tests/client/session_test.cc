@@ -265,11 +265,26 @@ TEST_F(SessionTest, DoubtsWhatAnOldHubTookUntilItIsToldOrGivesUp) {
   EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/true).first_lost, 2);
   EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/true).has_loss());
 
+  session_.OnCall({});
+  EXPECT_EQ(session_.TakeOffer().value().update(), 3);
+  EXPECT_TRUE(*session_.OnCredit(Text{"update: 3 site_session: 9 site_update: 3"}));
   Connect("hub_nonce: 3");
   EXPECT_TRUE(session_.in_doubt());
   session_.OnPast(Text{"complete: true"});
   EXPECT_FALSE(session_.in_doubt());
-  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).first_lost, 2);
+  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).first_lost, 3);
+}
+
+TEST_F(SessionTest, AnUpdateThatItGaveUpOnKeepsNoLaterOneOpenAndIsLostOnlyOnce) {
+  Upload();
+  Connect("hub_nonce: 2");
+  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/true).first_lost, 1);
+  Upload();
+  IsNews("first_update: 2 last_update: 2 delta { incarnation: 2 sequence: 1 }");
+  session_.OnJudged(Text{"delta { incarnation: 2 sequence: 1 } verdict: 1"});
+  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).oldest, 3);
+  session_.OnPast(Text{"complete: true"});
+  EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/false).has_loss());
 }
 
 TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {

@@ -157,7 +157,7 @@ void Fates::Describe(proto::Hello& hello) const {
 OpenFates Fates::TakeOpen(bool give_up) {
   if (give_up && in_doubt()) {
     first_lost_ = std::min(first_lost_, oldest_open());
-    doubted_ = 0;
+    given_up_ = doubted_;
   }
   return {oldest_open(), std::exchange(first_lost_, UINT64_MAX), in_doubt()};
 }
@@ -165,9 +165,12 @@ OpenFates Fates::TakeOpen(bool give_up) {
 std::uint64_t Fates::oldest_open() const {
   std::uint64_t oldest = newest_ + 1;
   for (const auto* updates : {&orphans_, &unanswered_}) {
-    if (!updates->empty()) oldest = std::min(oldest, updates->begin()->first);
+    const auto open = updates->upper_bound(given_up_);
+    if (open != updates->end()) oldest = std::min(oldest, open->first);
   }
-  for (const Carried& updates : carried_) oldest = std::min(oldest, updates.first_update);
+  for (const Carried& updates : carried_) {
+    if (updates.last_update > given_up_) oldest = std::min(oldest, updates.first_update);
+  }
   return oldest;
 }
 
@@ -205,7 +208,8 @@ void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
 }
 
 void Fates::Tell(Fate fate) {
-  if (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale) {
+  if (fate.last_update > given_up_ &&
+      (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale)) {
     first_lost_ = std::min(first_lost_, fate.first_update);
   }
   if (fate.last_update == newest_) newest_fate_ = fate;

@@ -75,6 +75,7 @@ class Fates {
   std::uint64_t lost_tokens_ = 0;
   std::uint64_t first_lost_ = UINT64_MAX;  // As in OpenFates.
   std::uint64_t doubted_ = 0;              // The newest update that went to a hub that is gone.
+  std::uint64_t given_up_ = 0;             // OpenFates has counted those up to this one as lost.
   std::uint64_t incarnation_ = 0;          // As in proto::Hello.
   std::vector<News> news_;
 };
