@@ -17,3 +17,6 @@ It doesn't between a `Plan` that asks for a seal and its `Step`, where the peer 
 
 **What is left.** A loop whose tensors only mirror a device's may leave them stale at an empty plan. Its last steps are then on the device alone, so a rank whose last `Step` found no parameter changed must still call `Leave` in time.
 `Ranks.KnownBugABusyOneHandsInItsPartThoughItsLastStepChangedNothing` shows it.
+
+**What failed.** Trusting a rank whose tensors had changed under an earlier empty plan made that test pass. But a mirror that was refreshed a step ago gives the library the same calls and bytes. Its stale part was then handed in, 1 where 2 was right,
+and both `Leave`s succeeded: `Ranks.OneWhoseMirrorWasRefreshedAStepAgoHandsInNothingUntilItLeaves`. No rule passes both, unless loops must declare their mirrors.

@@ -13,5 +13,8 @@
 **What failed.** A head without an incarnation names the one that it expects. If it died and its successor got that number, the first fix still lost those tokens. The site now
 reports them again if it never saw that incarnation granted.
 
-**What is left.** A site reports lost tokens with its next update, through its rank 0. If that ends first, they are in no account. Applied tokens are exact, and no model is affected. When a hub's machine and the site are both gone,
+**Several ranks.** An independent test found 9 refused steps booked where the ranks were told of 11. The hub took all counts from rank 0, which knows nothing of the time before its restart. It now takes lost tokens from the rank
+with the most updates, and an update's from the one with the most steps. The largest count of any rank would book a loss twice if they learn of it an update apart. The tests are `Exchange.Books...`.
+
+**What is left.** A site reports lost tokens with its next update. If all its ranks end first, they are in no account. Applied tokens are exact, and no model is affected. When a hub's machine and the site are both gone,
 nothing that knew the count remains, unless each receipt waits for a disk. Nothing was built for a crash of the process alone. `test_the_books_have_the_lost_tokens_of_a_site_that_ended_with_its_hub` is expected to fail.

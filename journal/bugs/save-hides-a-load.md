@@ -6,6 +6,6 @@
 
 **Cause.** A load counts as one only if the weights have been away from that save for two steps. The second save noted them as just seen.
 
-**Fix.** A save leaves a known entry as it is. It cost nothing.
+**Fix.** [Every step is noted](unannounced-changes-pass-as-work.md), and a `state_dict` no longer matters. That costs a sparse model a pass over its weights at each step.
 
-**Test.** `test_a_load_of_a_few_rows_through_data_never_moves_the_run[state_dict, twice]`.
+**Test.** `test_a_load_of_a_few_rows_through_data_never_moves_the_run[state_dict-True]`.

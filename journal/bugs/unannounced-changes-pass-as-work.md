@@ -13,16 +13,17 @@
 torch-lr-finder, fastai and Lightning call their searches, raises before it is made. The test uses such a function's name: those libraries weren't run. A search by hand gets a warning at the load that
 returns to where its rate began to rise, with the version of that time.
 
-While the samples miss a model's steps, its bits are also summed whenever the loop asks for a `state_dict`. A write that makes every parameter what it was then, or at the join, is a load. No hook tells of a copy made by hand, and
-hashing every step instead would cost a sparse model a pass over all of its rows. A loop on a device that is trusted not to edit isn't covered either, since it would have to wait.
+While the samples miss a model's steps, its bits are also summed after each step. A write that makes every parameter what it was at the join, or at any of the last million steps but the very last, is a load.
+A loop on a device that is trusted not to edit isn't covered, since it would have to wait. Nor is a checkpoint from before the join that is loaded after the first step, unless it [replaces a row](row-edit-overshoots.md).
 
-**What failed.** Both were found by an independent test, and taken out.
+**What failed.** All were found by independent tests, and taken out.
 
+- Summing only at a `state_dict` missed copies made by hand. And one right after the load [hid it](save-hides-a-load.md).
 - Samples that no step had moved went to the places that kept having a gradient. That caught the load. But a loop that normalizes its 19 rows once in 10 steps was ended at step 12, and ranks with
   gradients of their own sampled different places and were refused.
 - An error in place of the warning ended a warm-up that was rolled back to its first weights.
 
 **Tests.** `test_a_restart_may_load_a_few_rows_through_data`, `test_a_load_of_a_few_rows_through_data_never_moves_the_run`, `test_a_librarys_search_for_the_learning_rate_is_stopped_at_its_first_step` and `test_a_few_rows_may_be_normalized`.
-Expected to fail: `test_a_linear_search_for_the_learning_rate_never_moves_the_run` and that load's case `hand`.
+Expected to fail: `test_a_linear_search_for_the_learning_rate_never_moves_the_run`.
 
-**Cost.** One more pass over the weights at a restart, and for a sparse model at each save. Unless its parameters are lent on a CPU, also at each step until a sampled value has moved. A restarted site whose first forward pass edits a few rows loses that step.
+**Cost.** One more pass over the weights at a restart, and for a sparse model at each step, or two if its parameters aren't lent. A restarted site whose first forward pass edits a few rows loses that step.

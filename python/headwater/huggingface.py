@@ -115,8 +115,9 @@ class HeadwaterCallback(TrainerCallback):
         all_rows = self._trainer.get_total_train_batch_size(args)
         replicas = all_rows // (rows * args.gradient_accumulation_steps)
         self._counts = {"samples": len(batches) * rows * replicas, "steps": None}
-        if tokens := [count for _, count in batches if count is not None]:
-            self._counts["tokens"] = int(sum(tokens)) * replicas
+        of_ranks = self.site._ranks.gather([int(n) for _, n in batches if n is not None])
+        if any(of_ranks):  # The ranks of one replica have the same batches.
+            self._counts["tokens"] = sum(map(sum, of_ranks)) * replicas // len(of_ranks)
         self._count_in_runs_unit(self.site)
 
     def on_step_end(

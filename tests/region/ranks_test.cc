@@ -116,6 +116,20 @@ TEST_F(Ranks, OneWithAStaleMirrorHandsInNothingUntilItLeaves) {
   EXPECT_EQ(delta[299'999], 1);
 }
 
+// Until its Leave, the high rank does just what it does in the next test.
+TEST_F(Ranks, OneWhoseMirrorWasRefreshedAStepAgoHandsInNothingUntilItLeaves) {
+  for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
+  low_.Step(1, 10, {});
+  high_.Step(0, 10, {});
+  auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(0ms); });
+  EXPECT_EQ(leaving.wait_for(3s), std::future_status::timeout);
+  for (auto& part : high_.values) std::ranges::fill(part, 2.0F);
+  ASSERT_TRUE(high_.site->Leave(0ms).ok() && leaving.get().ok());
+  std::vector<float> delta;
+  hub_.Seal(delta);
+  EXPECT_EQ(delta[299'999], 2);
+}
+
 TEST_F(Ranks, KnownBugABusyOneHandsInItsPartThoughItsLastStepChangedNothing) {
   for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
   low_.Step(1, 10, {});

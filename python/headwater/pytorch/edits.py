@@ -19,6 +19,7 @@ from torch import jit, nn
 from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
+from headwater.pytorch.rows import RowEdits, Share
 from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
 from headwater.pytorch.saves import Saves
 from headwater.pytorch.tensors import ModelTensor
@@ -39,9 +40,12 @@ class Edits:
         model: nn.Module,
         parameters: list[ModelTensor],
         differs_from_copy: Callable[[ModelTensor], bool],
+        written_shares: Callable[[], dict[int, Share]],
     ) -> None:
         self.parameters = parameters
         self._differs_from_copy = differs_from_copy
+        self._written_shares = written_shares
+        self._rows = RowEdits()
         self._ahead_of_copy: set[int] = set()  # Trained in a site's step that hasn't ended.
         self.sampler = Sampler()
         self.readings = Readings()
@@ -60,18 +64,12 @@ class Edits:
         self._loads = 0
         self._is_loading = False
         self._sums: list[int] = []  # From before a load. Until the first step, from the join.
-        self._saves = Saves(self._sum_bits)
-        self._saved_at = 0
+        self._saves = Saves()
         on_load = Hook(lambda module, *_: self._note_load(module is model))
-        on_save = Hook(lambda *_: self._note_save())
         self._hooks = [
-            hook
+            each.register_load_state_dict_pre_hook(on_load)  # type: ignore[no-untyped-call]
             for each in model.modules()
             if not isinstance(each, jit.ScriptModule)  # It takes no hooks.
-            for hook in (
-                each.register_load_state_dict_pre_hook(on_load),  # type: ignore[no-untyped-call]
-                each.register_state_dict_pre_hook(on_save),  # type: ignore[no-untyped-call]
-            )
         ]
 
     def close(self) -> None:
@@ -108,13 +106,17 @@ class Edits:
             self._is_loading = False
             pairs = enumerate(zip(self._sums, self._sum_bits(), strict=True))
             self._after_load(at for at, (old, new) in pairs if old != new)
-        elif may_have_changed and self._is_blind and self._saves.is_back(self._take(), self._steps):
-            self.judge.before_load(self.latest)
-            self._after_load(range(len(self.parameters)))
+        elif may_have_changed and self._is_blind:
+            self._look_for_save()
         before, use = self._gathered, partial(self._use_look, self._steps)
         if not may_have_changed:
             use(self.latest)
             return
+        shares = {
+            at: x for at, x in self._written_shares().items() if at not in self._ahead_of_copy
+        }
+        if shares:
+            self.judge.after_row_edits(*self._rows.look(shares))
         self._read(use)
         if self.readings.is_late:
             differs = (self._gathered.view(torch.int64) != before.view(torch.int64)).any()
@@ -142,7 +144,7 @@ class Edits:
         self._read(self.judge.after_writing)
         if not self._has_stepped:
             self._sums = self._sum_bits()
-            self._saves.note(self.latest, self._sums, self._steps)
+            self._saves.note(self._sums, self._steps)
 
     def begin_step(self, may_trust: bool) -> None:
         """Comes last in a site's step."""
@@ -151,6 +153,11 @@ class Edits:
         self._clean_steps += 1
         self.is_suspect, self.was_trust_breached = None, False
         self.readings.begin_step(may_trust and self._clean_steps > self._trust_after)
+
+    def note_weights(self) -> None:
+        """Comes when the loop gets them back after a site's step, and may copy them."""
+        if self._is_blind:
+            self._saves.note(self._sum_bits(), self._steps)
 
     def end_step(self, change: Change, echo: Echo, run_is_new: bool) -> bool:
         """Takes what the ranks have agreed on, and returns whether the step counts.
@@ -163,6 +170,7 @@ class Edits:
             self.is_suspect = None
         counts, warning = self.judge.end_step(change, echo, run_is_new)
         self._clean_steps *= counts
+        self._rows.end_step(counts, self._ahead_of_copy)
         if warning:
             say(logging.WARNING, warning)
         return counts
@@ -184,11 +192,13 @@ class Edits:
         known = [at for at in changed if at not in self._ahead_of_copy]
         self.judge.after_load([at for at in known if self._differs_from_copy(self.parameters[at])])
 
-    def _note_save(self) -> None:
-        if self._saved_at < self._steps and self._is_blind:
-            self._saved_at = self._steps
-            sample = Sampler().take([parameter.found for parameter in self.parameters])
-            self._saves.note(sample, self._sum_bits(), self._steps)
+    def _look_for_save(self) -> None:
+        """A clamp that the samples show may bring a tiny model to the same bound again."""
+        sums = self._sum_bits()
+        if self._saves.is_back(sums, self._steps) and (self.are_as_left() or self.have_jumped()):
+            self.judge.before_load(self.latest)
+            self._after_load(range(len(self.parameters)))
+        self._saves.note(sums, self._steps)
 
     @property
     def _is_blind(self) -> bool:

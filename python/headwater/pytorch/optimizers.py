@@ -118,6 +118,11 @@ class Optimizers:
         seen.steps += 1
         return repeats, ends
 
+    @property
+    def turn(self) -> int:
+        """The steps of all optimizers."""
+        return self._turn
+
     def steps_of(self, optimizer: Optimizer) -> int:
         return self._seen[optimizer].steps
 
@@ -241,6 +246,7 @@ def _parts_of(optimizer: object) -> list[object]:
 
 def _decay_of(optimizer: Optimizer, group: dict[str, Any]) -> float:
     """The share of a parameter that one step takes away, whatever its gradient is."""
+    optimizer = getattr(optimizer, "optim", optimizer)  # The one inside ZeRO has the rule.
     is_decoupled = all(group.get(key, True) for key in DECOUPLING_KEYS)
     if not group.get("weight_decay") or not is_decoupled or isinstance(optimizer, COUPLED):
         return 0

@@ -1,39 +1,35 @@
 """Knows a checkpoint when it comes back, in a model whose steps the samples miss.
 
 A write to a few rows may be a load, or a part of training. It is a load if it makes every parameter
-what it was when the site joined, or when the loop asked for the model's `state_dict`.
+what it was at an earlier step. Nothing tells when a loop takes a copy, so every step is noted.
 """
 
-from collections.abc import Callable
+from array import array
+
+import numpy as np
 
 from headwater.batches import digest_of
-from headwater.pytorch.samples import Values
 
-MOST_SAVES = 1024
+MOST_STATES = 2**21
 
 
 class Saves:
-    def __init__(self, sum_bits: Callable[[], list[int]]) -> None:
-        self._sum_bits = sum_bits
-        # By the digests of its sample and of its sums: the last step at which a save was met.
-        self._met: dict[tuple[int, int], int] = {}
+    def __init__(self) -> None:
+        self._digests, self._steps = array("Q"), array("Q")
 
-    def note(self, sample: Values, sums: list[int], step: int) -> None:
-        """Weights that are saved again may have just been loaded, which `is_back` has to find."""
-        self._met.setdefault((digest_of([sample.tobytes()]), _digest_of_sums(sums)), step)
-        if len(self._met) > MOST_SAVES:
-            del self._met[next(iter(self._met))]
+    def note(self, sums: list[int], step: int) -> None:
+        self._digests.append(_digest_of_sums(sums))
+        self._steps.append(step)
+        if len(self._steps) > MOST_STATES:
+            del self._digests[: MOST_STATES // 2], self._steps[: MOST_STATES // 2]
 
-    def is_back(self, sample: Values, step: int) -> bool:
+    def is_back(self, sums: list[int], step: int) -> bool:
         """A clamp may take back each single step, so the weights must have been away for two."""
-        seen = digest_of([sample.tobytes()])
-        if all(seen != saved for saved, _ in self._met):
+        digest = _digest_of_sums(sums)
+        if not self._digests or digest == self._digests[-1]:
             return False
-        key = seen, _digest_of_sums(self._sum_bits())
-        if (met := self._met.get(key)) is None:
-            return False
-        self._met[key] = step
-        return step - met > 1
+        met = np.flatnonzero(np.frombuffer(self._digests, np.uint64) == np.uint64(digest))
+        return len(met) > 0 and step - self._steps[met[-1]] > 1
 
 
 def _digest_of_sums(sums: list[int]) -> int:

@@ -35,20 +35,31 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   if (offer.has_loss() && std::abs(offer.loss()) <= kLargestLoss) {
     update_.loss = std::lerp(update_.loss.value_or(0), double{offer.loss()}, 1 / ++losses_);
   }
+  // A rank that was restarted has fewer steps and updates, and knows of no earlier loss.
+  if (Leads(most_steps_, offer.steps(), rank.rank)) {
+    update_.tokens = offer.tokens();
+    update_.steps = offer.steps();
+  }
+  if (Leads(most_updates_, offer.update(), rank.rank)) {
+    update_.lost_tokens = std::min(offer.lost_tokens(), kMostTokensAStep * kMostSteps);
+  }
   if (!counted_rank_ || rank.rank < *counted_rank_) {
     counted_rank_ = rank.rank;
     update_.fp32_tensors = rank.fp32_tensors;
-    update_.tokens = offer.tokens();
-    update_.steps = offer.steps();
     update_.step_s = offer.step_seconds();
     update_.noise = offer.noise();
     update_.unit = UnitNumbered(offer.unit());
     update_.batches.assign(
         offer.batches().begin(),
         offer.batches().begin() + std::min<int>(offer.batches_size(), kKeptBatches));
-    update_.lost_tokens = std::min(offer.lost_tokens(), kMostTokensAStep * kMostSteps);
     std::swap(update_.sources.front(), update_.sources.back());
   }
+  return true;
+}
+
+bool Exchange::Leads(std::optional<Lead>& lead, std::uint64_t count, std::uint32_t rank) {
+  if (lead && (count == lead->count ? rank > lead->rank : count < lead->count)) return false;
+  lead = {count, rank};
   return true;
 }
 

@@ -44,11 +44,19 @@ class Exchange {
   [[nodiscard]] const SiteUpdate& update() const;
 
  private:
+  // The lowest of the ranks that have the highest count of something.
+  struct Lead {
+    std::uint64_t count = 0;
+    std::uint32_t rank = 0;
+  };
+  static bool Leads(std::optional<Lead>& lead, std::uint64_t count, std::uint32_t rank);
+
   bool last_;
   bool rounding_follows_ = false;
   std::set<std::uint32_t> unanswered_;
   std::map<std::uint32_t, std::uint64_t> due_;
   std::optional<std::uint32_t> counted_rank_;
+  std::optional<Lead> most_steps_, most_updates_;
   std::vector<std::uint64_t> steps_;                          // By rank.
   std::set<std::pair<std::uint64_t, std::uint64_t>> starts_;  // Where the ranks' steps begin.
   double losses_ = 0;                                         // The ranks that have reported one.

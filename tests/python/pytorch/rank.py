@@ -170,6 +170,25 @@ def decay_and_prune():
     site.leave(120)
 
 
+def edit_a_row():
+    """Rank 0's share ends inside row 100. Rescaling that is work, and new values stop both."""
+    model = nn.ParameterDict({"w": torch.ones(201, 64)})
+    optimizer = torch.optim.SGD(model.parameters(), 2**-10)
+    site = headwater.join(model, optimizer)
+    print("joined", flush=True)
+    model["w"].grad = torch.ones(201, 64)
+    for step in range(10):
+        model["w"].data[100] *= 0.1 if step == 5 else 1
+        optimizer.step()
+    assert site._steps == 10
+    model["w"].data[199] = -1
+    with pytest.raises(headwater.HeadwaterError, match="changed outside an optimizer step"):
+        for _ in range(2):
+            optimizer.step()
+    assert model["w"][199].min() > 0.9
+    site.leave(120)
+
+
 def differ():
     """Like two stages of a pipeline, whether or not they start from the same seed."""
     model = Sum()
@@ -226,6 +245,6 @@ if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
     tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
-    tasks |= {"count-apart": count_apart}
+    tasks |= {"count-apart": count_apart, "edit-a-row": edit_a_row}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

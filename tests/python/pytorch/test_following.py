@@ -9,6 +9,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from headwater.pytorch.constants import Constants
+from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.tensors import Inventory
 from local_run import headwater_command, step_until
@@ -121,6 +122,17 @@ def test_zeros_inner_optimizer_is_mended_after_a_refusal(mesh, run):
     assert (loop.finish()["w"] > first_weights()).all()
 
 
+@pytest.mark.parametrize(
+    ("kind", "options", "share"), [(optim.SGD, {"momentum": 0.9}, 0.2), (optim.Adagrad, {}, 0)]
+)
+def test_weight_decay_is_that_of_the_optimizer_inside_zero(mesh, kind, options, share):
+    model = make_model()
+    outer = ZeroRedundancyOptimizer(model.parameters(), kind, lr=0.1, weight_decay=0.2, **options)
+    model["w"].sum().backward()
+    found = Optimizers(Inventory(model, (), (), {}, {}), [outer]).stepped(outer)
+    assert found == {0: pytest.approx(share)}
+
+
 def test_master_weights_inside_zero_are_named(mesh, run):
     class WithMasters(optim.SGD):
         def step(self, closure=None):
@@ -149,6 +161,23 @@ def test_an_optimizer_that_sits_out_adds_no_steps(run, turns, are_given):
         assert_climbed(run, weights[name], "".join(iterations).count(name))
     booked = Climber(run, make_model(*"abc")).site.progress.tokens
     assert booked == pytest.approx(10 * len(iterations), abs=10)
+
+
+@pytest.mark.parametrize("turns", ["a b", "b a a b b", "a c b c", "ab", "a ab c"])
+def test_catching_up_tells_one_iteration_from_the_next(run, turns):
+    model = make_model(*"abc")
+    optimizers = {name: optim.SGD([model[name]], RATE) for name in "abc"}
+    schedulers = [optim.lr_scheduler.ConstantLR(each, 1) for each in optimizers.values()]
+    loop = Climber(run, model, list(optimizers.values()), tokens_per_step=10)
+    iterations = turns.split() * 12
+    for names in iterations:
+        for _ in range(2):  # As for each batch whose gradient is accumulated.
+            loop.site.catch_up(schedulers)
+        for name in names:
+            loop.climb(1, optimizers[name])
+    loop.site.catch_up(schedulers)
+    loop.finish()
+    assert loop.site._steps == len(iterations)
 
 
 @pytest.mark.xfail(reason="two tasks in turn look like one iteration of a GAN", strict=True)

@@ -446,13 +446,9 @@ def test_a_linear_search_for_the_learning_rate_never_moves_the_run(run):
     assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4
 
 
-UNSEEN_SAVE = pytest.mark.xfail(reason="no hook tells of a save or a load by hand", strict=True)
-
-
-@pytest.mark.parametrize(
-    "saved_by", ["join", "state_dict", "state_dict, twice", pytest.param("hand", marks=UNSEEN_SAVE)]
-)
-def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run, saved_by):
+@pytest.mark.parametrize("saves_again", [False, True])
+@pytest.mark.parametrize("saved_by", ["join", "state_dict", "hand"])
+def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run, saved_by, saves_again):
     loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
     for step in range(61):
         if step == (0 if saved_by == "join" else 10):
@@ -461,7 +457,7 @@ def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run, saved_by):
             ].clone()
         if step == 40:
             copy_in(loop.model, saved)
-            if "twice" in saved_by:
+            if saves_again:
                 loop.model.state_dict()
         loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
         loop.optimizer.step()
@@ -504,6 +500,37 @@ def test_a_few_rows_may_be_normalized(run, period):
             table.data[rows] = nn.functional.normalize(table.data[rows])
     assert loop.site._steps == 40
     assert loop.finish()["weight"][rows].norm(dim=1).tolist() == pytest.approx([1, 1], abs=0.05)
+
+
+@pytest.mark.parametrize("value", [0, 1])
+@pytest.mark.parametrize("place", [199, (slice(None), 1)], ids=["row", "column"])
+def test_new_values_for_one_row_are_named_and_not_sent(run, place, value):
+    torch.manual_seed(0)
+    loop = Climber(run, nn.Embedding(200, 320))
+    first = loop.model.weight.data.clone()
+    loop.climb(20)
+    loop.model.weight.data[place] = value
+    with pytest.raises(headwater.HeadwaterError, match="'weight' was changed outside"):
+        loop.climb(2)
+    assert torch.allclose(loop.finish()["weight"], first + 20 * RATE, atol=RATE)
+
+
+def test_rows_may_get_new_values_in_a_table_that_is_edited_after_every_step(run):
+    loop = Climber(run, nn.ParameterDict({"w": torch.ones(5000, 8)}))
+    for step in range(30):
+        loop.climb(1)
+        loop.model["w"].data[1 + step] += RATE if step % 5 else -2
+    assert loop.site._steps == 29  # One is dropped until the edit comes back.
+    assert loop.finish()["w"][26].tolist() == pytest.approx([-1] * 8, abs=0.1)
+
+
+def test_a_clamp_may_bring_a_tiny_model_back_to_its_bound(run):
+    loop = Climber(run, nn.ParameterDict({"w": torch.zeros(1)}))
+    for slope in [-1, 1, 1, 1, -1, -1, 1, 1, 1] * 3:
+        loop.model["w"].grad = torch.full([1], float(slope))
+        loop.optimizer.step()
+        loop.model["w"].data.clamp_(min=0)
+    assert loop.site._steps == 27
 
 
 def sweep_linearly(loop):

@@ -406,7 +406,6 @@ def test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped(run):
         Climber(run, model, FTRL(model.parameters(), RATE)).climb(1)
 
 
-@pytest.mark.xfail(reason="only its name gives FTRL away", raises=AssertionError, strict=True)
 def test_such_an_optimizer_is_stopped_or_keeps_merges_under_any_name(run):
     class DualAveraging(optim.SGD):
         def step(self):
@@ -443,3 +442,24 @@ def test_an_optimizer_with_attributes_may_keep_its_first_weights_to_measure_from
     optimizer = Measuring(model.parameters(), RATE)
     optimizer.key, optimizer.suffixes = "first", ["_weights"]
     Climber(run, model, optimizer).climb(10)
+
+
+@pytest.mark.parametrize(
+    "project",
+    [lambda w: w.clamp(-0.01, 0.01), torch.relu, torch.sign, lambda w: w / w.norm()],
+    ids=["box", "positive", "sign", "sphere"],
+)
+def test_an_optimizer_may_project_the_weights_and_draw_random_numbers(run, project):
+    class Projecting(optim.SGD):
+        def step(self):
+            super().step()
+            [weights] = self.param_groups[0]["params"]
+            weights.data.copy_(project(weights.data))
+            self.state[weights]["draw"] = torch.rand(())
+
+    model = make_model()
+    loop = Climber(run, model, Projecting(model.parameters(), RATE, momentum=0.9))
+    torch.manual_seed(0)
+    loop.climb(5)
+    torch.manual_seed(0)
+    assert loop.optimizer.state[model["w"]]["draw"] == [torch.rand(()) for _ in range(5)][-1]

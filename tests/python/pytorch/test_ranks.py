@@ -86,6 +86,10 @@ def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(run):
     torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
 
 
+def test_replicas_stop_together_at_new_values_for_a_row_in_the_share_of_one(run):
+    output_of(torchrun(run, 2, "none", "edit-a-row"))
+
+
 def test_ranks_with_different_plain_tensors_are_stopped(run):
     output_of(torchrun(run, 2, "none", "differ"))
     assert torch.equal(exported(run)["w"], first_weights())

@@ -224,3 +224,9 @@ def test_the_runs_unit_may_be_set_in_the_middle_of_a_step(run):
 def test_a_stream_keeps_its_split_and_is_shuffled_where_that_is_safe(run):
     python = Path(sys.prefix, "titan/bin/python")  # It has the package `datasets`.
     output_of(run.python(Path(__file__).with_name("streams.py"), python=python))
+
+
+def test_the_tokens_of_all_ranks_are_counted(run):
+    launch = "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"
+    script = Path(__file__).with_name("padded_trainer.py")
+    output_of(run.python(*launch, "--nproc-per-node=2", script, run.folder / "out"))
