@@ -1,5 +1,5 @@
 // The run's training loss, as the ledger tells it, and whether that has spiked. Every hub reads the
-// same from the same ledger, also after a restart. Nothing is decided by it.
+// same from the same ledger, also after a restart. It decides only that a good version stays kept.
 #pragma once
 
 #include <cstdint>

@@ -1,11 +1,12 @@
 """A run's unit, its loss, and sites that send the same work, on real hubs."""
 
 import json
+import time
 
 import headwater
 import numpy as np
 import pytest
-from local_run import PATIENCE_S, headwater_command, step_until
+from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 
 
 class Walker:
@@ -99,6 +100,35 @@ def test_a_spike_on_all_sites_shows_in_status(run):
     step_until(lambda: hubs_of(run)[0]["cluster"]["spike"], lambda: train(walkers, 10))
     assert hubs_of(run)[0]["cluster"]["spike"]["since_version"] > good
     assert "the loss has spiked" in headwater_command("status", run.folder)
+
+
+def test_the_last_good_version_stays_kept_while_a_spike_lasts(tmp_path):
+    settings = LocalRun.PLAIN + "\ncheckpoint_every = 2\nhistory = 3"
+    with LocalRun(tmp_path / "run", settings, regions=["north"]) as run:
+        walker = Walker(run, 1, loss=2.0)
+
+        def good():
+            return (hubs_of(run)[0]["cluster"]["spike"] or {}).get("last_good_kept_version")
+
+        def pass_versions(count):
+            goal = walker.site.version.number + count
+            step_until(lambda: walker.site.version.number >= goal, step_slowly)
+
+        def step_slowly():
+            """A spike of very many steps would be the new normal."""
+            walker.step()
+            time.sleep(0.02)
+
+        train([walker], 40)
+        pass_versions(20)
+        walker.loss = 6.0
+        step_until(good, step_slowly)
+        pass_versions(4)
+        named = good()
+        pass_versions(80)
+        assert good() == named
+        assert len(json.loads(headwater_command("history", run.folder, "--json"))["kept"]) <= 3 + 2
+        headwater_command("restore", run.folder, str(named))
 
 
 def test_a_loss_must_be_one_number(any_run):
