@@ -64,12 +64,13 @@ groups:
           summary: "The hub of {{ $labels.region }} finds no good copy of a damaged record"
           action: "Start the other hubs, and delete no data folder. `headwater status` names the record."
 
+      # A process that keeps dying misses scrapes, which must not start the wait again.
       - alert: HeadwaterNotReady
-        expr: headwater_ready == 0
+        expr: last_over_time(headwater_ready[3m]) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Machine {{ $labels.machine }} in {{ $labels.region }} is cut off or still recovering"
+          summary: "Machine {{ $labels.machine }} in {{ $labels.region }} is cut off, still recovering, or keeps dying"
           action: "Its /readyz has the cause. Don't restart other replicas meanwhile."
 
       # Only the head counts the stripes, so the second half is for when the head is what is missing.

@@ -135,12 +135,13 @@ void Monitor::AskPeers(const HubStatus& status, bool every_site,
     }
   }
   survey_.SetBudget(status.mesh.budget_bytes_per_s, Clock::now());
+  survey_.SetRoutes(status.mesh);
   if (const std::optional<std::string> question = survey_.Begin(peers, every_site, Clock::now())) {
     lock.unlock();
     for (const RegionId peer : peers) ports_.send(peer, *question);
     lock.lock();
   }
-  changed_.wait_for(lock, Survey::kPatience, [this] { return survey_.settled(Clock::now()); });
+  changed_.wait_for(lock, survey_.patience(), [this] { return survey_.settled(Clock::now()); });
 }
 
 proto::Picture Monitor::Look(const proto::Look& look) {

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kShortestGap = std::chrono::milliseconds(200);
 // For this long, one survey's outcome says what to expect of the next.
 constexpr Duration kMemory = std::chrono::seconds(10);
+constexpr std::size_t kMostHops = 7;
 constexpr char kBodyTag = proto::SurveyMessage::kBodyFieldNumber << 3 | 2;
 
 }  // namespace
@@ -21,6 +22,12 @@ void Survey::SetBudget(double bytes_per_s, Instant now) {
   refilled_at_ = now;
   asking_bytes_ = std::min(asking_bytes_ + earned, kBurstBytes);
   replying_bytes_ = std::min(replying_bytes_ + earned, kBurstBytes);
+}
+
+// The longest route passes every far peer.
+void Survey::SetRoutes(const MeshReport& mesh) {
+  const std::size_t hops = mesh.relayed.empty() ? 1 : 2 + mesh.far.size();
+  patience_ = kPatience * static_cast<int>(std::min(hops, kMostHops));
 }
 
 std::optional<std::string> Survey::Begin(const std::vector<RegionId>& peers, bool every_site,
@@ -55,7 +62,7 @@ void Survey::OnReply(RegionId from, const proto::SurveyMessage::Body& reply, Ins
   if (peer == peers_.end() || !IsValid(reply.reply())) return;
   asking_bytes_ -= static_cast<double>(reply.ByteSizeLong()) + kOverheadBytes;
   peer->second.heard = {reply.reply(), now};
-  peer->second.late = reply.serial() != serial_ || now - asked_at_ >= kPatience;
+  peer->second.late = reply.serial() != serial_ || now - asked_at_ >= patience_;
   peer->second.awaited = peer->second.awaited && reply.serial() != serial_;
 }
 
@@ -79,7 +86,7 @@ std::string Survey::Reply(const proto::SurveyMessage::Body& question, proto::Hub
 }
 
 bool Survey::settled(Instant now) const {
-  return now - asked_at_ >= kPatience ||
+  return now - asked_at_ >= patience_ ||
          std::ranges::none_of(peers_, [](const auto& peer) { return peer.second.awaited; });
 }
 

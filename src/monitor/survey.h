@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "headwater/types.h"
+#include "mesh/mesh_report.h"
 #include "proto/status.pb.h"
 
 namespace headwater {
@@ -21,7 +22,7 @@ class Survey {
   static constexpr double kBurstBytes = 64e3;
   // What a small message costs on the wire beyond its bytes: frame, TLS, TCP, IP and an ACK.
   static constexpr double kOverheadBytes = 150;
-  static constexpr Duration kPatience = std::chrono::milliseconds(600);
+  static constexpr Duration kPatience = std::chrono::milliseconds(600);  // For each hop.
   static constexpr int kTroubledSites = 6;
 
   struct Heard {
@@ -33,6 +34,8 @@ class Survey {
   static bool Owns(std::string_view message);
 
   void SetBudget(double bytes_per_s, Instant now);
+  void SetRoutes(const MeshReport& mesh);
+  [[nodiscard]] Duration patience() const { return patience_; }
 
   // The question to send to each of `peers`. Empty if the last survey must do: it has only just
   // been made, or surveys have had their share of the link.
@@ -58,6 +61,7 @@ class Survey {
   std::uint64_t serial_ = 0;
   bool every_site_ = false;
   Instant asked_at_;
+  Duration patience_ = kPatience;
   std::optional<Instant> refilled_at_;
   double asking_bytes_ = kBurstBytes;
   double replying_bytes_ = kBurstBytes;

@@ -42,6 +42,8 @@ void Trends::Add(const HubStatus& status, Instant now) {
   if (const double refused = RateOf(&Point::refused_tokens, kVerdictWindow); refused > 0) {
     rates.refused_share = refused / (refused + RateOf(&Point::applied_tokens, kVerdictWindow));
   }
+  // One stray version doesn't make an outage's pace unknown.
+  if (arrivals_.size() == 1) rates.period_s = point.rates.period_s;
   if (arrivals_.size() < 2) return;
   const Arrival& first = arrivals_.front();
   const Arrival& last = arrivals_.back();

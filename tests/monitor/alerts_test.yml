@@ -75,6 +75,17 @@ tests:
           - {labels: '{alertname="HeadwaterCredentialExpiring",region="bad"}', value: 1}
           - {labels: '{alertname="HeadwaterOverBudget",region="bad"}', value: 1}
 
+  - name: a process that keeps dying before it is ready fires, though some scrapes miss it
+    interval: 1m
+    input_series:
+      - {series: 'headwater_ready{region="bad"}', values: 0x5 stale 0x5 stale 0x5 stale 0x5}
+      - {series: 'headwater_ready{region="good"}', values: 0x5 stale 0x5 stale 0x5 stale 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 23m
+        exp_samples:
+          - {labels: '{alertname="HeadwaterNotReady",region="bad"}', value: 1}
+
   - name: a region without a head pages, and one whose head moved to a spare doesn't
     interval: 1m
     input_series:

@@ -71,6 +71,16 @@ TEST_F(SurveyTest, AHubThatAnswersLateIsShownByItsLastReply) {
   EXPECT_EQ(survey_.heard(1), nullptr);
 }
 
+TEST_F(SurveyTest, AHubBehindRelaysIsWaitedForLonger) {
+  survey_.SetRoutes({.relayed = {2, 3, 4}, .far = {3, 4}});
+  Begin();
+  Answer(1);
+  EXPECT_FALSE(survey_.settled(now_ += 3 * Survey::kPatience));
+  Answer(2);
+  EXPECT_TRUE(survey_.settled(now_));
+  EXPECT_NE(survey_.heard(2), nullptr);
+}
+
 TEST_F(SurveyTest, IgnoresMalformedRepliesAndThoseOfHubsNotAsked) {
   Begin();
   Answer(3);

@@ -36,6 +36,15 @@ TEST_F(TrendsTest, GoodputHoldsBetweenVersionsFallsInAnOutageAndReturns) {
   EXPECT_DOUBLE_EQ(trends_.rates().goodput_tokens_s, 200);
 }
 
+TEST_F(TrendsTest, OneStrayVersionInAnOutageLeavesTheNextOverdue) {
+  Pass(30, 1);
+  Pass(20, 20);
+  Pass(20, 0);
+  EXPECT_TRUE(IsOverdue(20, trends_.rates().period_s));
+  Pass(20, 20);
+  EXPECT_DOUBLE_EQ(trends_.rates().period_s, 40);
+}
+
 TEST_F(TrendsTest, ARegionWhoseWorkIsRefusedNowIsNamed) {
   HubStatus status = SampleStatus(0, 1);
   status.region.sites = {{.name = "site", .state = "training", .refused_tokens = 1'000'000}};
