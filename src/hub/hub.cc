@@ -270,6 +270,7 @@ class Machine final : public Hub {
     HW_TRY(store);
     gathering.store = *std::move(store);
     gathering.journal = gathering.store->TakeContents();
+    if (gathering.journal.trust == DiskTrust::kFormatted) DrainMark::Remove(options_.runtime_dir);
     if (assignment.stripe == 0) gathering.links = std::make_unique<WorkerLinks>(assignment);
     return Advance(stage_.emplace<Gathering>(std::move(gathering)));
   }

@@ -1,6 +1,7 @@
 """A drain ends when the operator says so, and a drain or a stop confirms only what is so."""
 
 import contextlib
+import shutil
 import subprocess
 
 import pytest
@@ -42,6 +43,22 @@ def test_a_drain_does_not_come_back_with_a_head_that_was_down_meanwhile(hub):
     hub.serve("north")
     head_is(hub, 0)
     hub.advances()
+
+
+def test_a_drain_does_not_outlast_starting_over(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2", regions=["north"]) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        output("drain", hubs.folder)
+        hubs.kill(*hubs.processes)
+        shutil.rmtree(hubs.home("north") / "data")
+        output("format", hubs.home("north"), "--region=north", "--again")
+        hubs.serve_all()
+        eventually(lambda: hubs.status("north").get("voting"))
+        assert not hubs.status("north")["drained"]
+        hubs.site("bergen", "north")
+        hubs.advance("north")
 
 
 def test_a_drain_outlasts_crashes_and_resume_says_so(tmp_path):
