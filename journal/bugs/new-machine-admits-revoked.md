@@ -10,6 +10,6 @@
 
 **Test.** `test_a_new_machine_admits_nobody_until_another_has_given_it_the_list`, and `TrustTest.SitesAndTheOperatorWaitWhileTheyAreHeldAndRevocationsDoNot`.
 
-**What stays.** After those 2 s a machine that has heard nobody admits any operator, who needs its `status` to mend it. If it is restarted before it has heard anybody, it only waits the 2 s.
+**What stays.** After those 2 s a machine that has heard nobody shows its `status` to any operator. If it is restarted before it has heard anybody, it only waits the 2 s.
 
 **Cost.** Commands wait up to 2 s for a hub that has just started.

@@ -295,6 +295,27 @@ Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::s
   return finder.Failure(cluster, "no hub can answer; check `headwater status`");
 }
 
+Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout) {
+  const auto regions = cluster.Select("");
+  HW_TRY(regions);
+  const std::optional<proto::Picture> picture =
+      HubFinder(cluster, *regions, timeout).Look(proto::Look::TROUBLED_SITES, /*once=*/true);
+  for (int id = 0; picture && id < picture->regions_size(); ++id) {
+    const proto::Picture::Region& region = picture->regions(id);
+    const std::vector<RegionConfig>& listed = cluster.config.regions;
+    if (region.removed() ||
+        (std::cmp_less(id, listed.size()) &&
+         std::cmp_less_equal(region.hub().machines_size(), listed[id].machines.size()))) {
+      continue;
+    }
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} lacks machines of {}, so they weren't told. Copy a hub's cluster "
+                             "file there, and run this again",
+                             (cluster.dir / kClusterFile).string(), Printable(region.name()))};
+  }
+  return {};
+}
+
 Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout) {
   std::string cause = "it hears no leader";
   if (found.led) {

@@ -85,6 +85,10 @@ class HubFinder {
 Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
                                       Duration timeout, std::uint64_t version = 0);
 
+// Fails if the hubs know of a region or a machine that the folder's cluster file lacks, which a
+// command to every machine has then missed.
+Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout);
+
 // Fails unless a majority confirms that this hub's ledger is current.
 Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout);
 // For an answer that is given all the same.

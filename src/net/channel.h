@@ -67,6 +67,8 @@ class Channel {
   // Fails if the peer is of a removed region. Its hub keeps its links until it has left, but may
   // ask for nothing.
   [[nodiscard]] virtual Status JudgeMember() const = 0;
+  // As TlsContext::AdmitsSites. Until then, operators and hubs too may only ask for the status.
+  [[nodiscard]] virtual Status KnowsWhoIsRevoked() const = 0;
   // A peer with its region's shared credential goes by this name from now on. Fails, with the
   // channel still open, if a site of that name was ever revoked.
   virtual Status GoesBy(const std::string& name) = 0;

@@ -75,10 +75,11 @@ asio::awaitable<Status> AnswerSwap(TlsContext tls, std::shared_ptr<Channel> chan
   Bytes theirs;
   Status status = co_await channel->Read(digest, theirs);
   if (!status.ok()) co_return status;
-  // A hub would take a list in doubt for a whole one. The operator's word ends the doubt.
-  const bool of_operator = channel->peer().role == Role::kOperator;
-  if (tls.in_doubt() && !of_operator) co_return status;
-  if (digest.value() == DigestHeader("").value()) std::ignore = Take(tls, {}, of_operator);
+  // A hub would take a list in doubt for a whole one. Any other operator may be among its lost
+  // lines.
+  const bool of_authority = channel->peer().issued_at == kDateOfAuthority;
+  if (tls.in_doubt() && !of_authority) co_return status;
+  if (digest.value() == DigestHeader("").value()) std::ignore = Take(tls, {}, of_authority);
   const std::string ours = tls.revocations();
   // A list that isn't saved must not pass for saved, so claim none.
   const bool saved = !tls.in_doubt() && tls.AddRevocations("").ok();
@@ -88,7 +89,7 @@ asio::awaitable<Status> AnswerSwap(TlsContext tls, std::shared_ptr<Channel> chan
   if (status.ok()) status = co_await channel->Read(digest, theirs);
   if (!status.ok()) co_return status;
   StringValue complaint;
-  if (const Status added = Take(tls, theirs, of_operator); !added.ok()) {
+  if (const Status added = Take(tls, theirs, of_authority); !added.ok()) {
     complaint.set_value(added.error().message);
   }
   co_return co_await channel->Write(complaint, ByteView());

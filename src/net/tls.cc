@@ -126,8 +126,10 @@ Result<Credential> ReadCredential(const std::filesystem::path& file) {
 }
 
 // A site may move between its region's shared credential and one in its own name.
-bool Renews(const Credential& next, const Credential& last) {
-  return EVP_PKEY_eq(next.authority.get(), last.authority.get()) == 1 &&
+bool Renews(const Credential& next, const Credential& last, const std::string& site_name) {
+  const std::string& name = next.identity.name;
+  return (site_name.empty() || name.empty() || name == site_name) &&
+         EVP_PKEY_eq(next.authority.get(), last.authority.get()) == 1 &&
          next.identity.role == last.identity.role && next.identity.region == last.identity.region;
 }
 
@@ -140,6 +142,7 @@ struct TlsContext::State {
   std::recursive_mutex changing;
   Stamp credential_stamp{};
   Stamp revocations_stamp{};
+  std::string site_name;
   Save save;
   std::optional<std::uint64_t> saved_revision = 0;
 
@@ -212,10 +215,14 @@ Status TlsContext::RefreshCredential() const {
   if (stamp == state_->credential_stamp) return {};
   auto next = ReadCredential(state_->file);
   HW_TRY(next);
-  if (!Renews(*next, state_->credential)) {
+  if (!Renews(*next, state_->credential, state_->site_name)) {
     return InFile(state_->file,
                   {ErrorCode::kRefused, fmt::format("it is not for {} in this run",
                                                     state_->credential.identity.Holder())});
+  }
+  if (const Status usable = Judge(next->identity);
+      !usable.ok() && Judge(state_->credential.identity).ok()) {
+    return InFile(state_->file, usable.error());
   }
   state_->credential_stamp = stamp;
   std::ignore = AddRevocations(next->revoked_hubs);
@@ -223,6 +230,11 @@ Status TlsContext::RefreshCredential() const {
   state_->credential = *std::move(next);
   ++state_->other_changes;
   return {};
+}
+
+void TlsContext::GoBy(std::string site_name) const {
+  const std::scoped_lock changing(state_->changing);
+  state_->site_name = std::move(site_name);
 }
 
 Status TlsContext::RefreshRevocations() const {

@@ -45,6 +45,8 @@ class TlsContext {
   // Reads the credential and the list beside it again, if they have changed. A file that is wrong
   // changes nothing. Each Dial does this by itself.
   Status Refresh() const;
+  // From now on, a credential in another site's name is such a file.
+  void GoBy(std::string site_name) const;
 
   // What Refresh last found wrong with that list.
   Status CheckListBeside() const;

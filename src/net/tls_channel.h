@@ -54,6 +54,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void set_records_per_key(std::uint64_t records) { records_per_key_ = records; }
   [[nodiscard]] const Identity& peer() const override { return *peer_; }
   [[nodiscard]] Status JudgeMember() const override { return tls_.JudgeMember(*peer_); }
+  [[nodiscard]] Status KnowsWhoIsRevoked() const override { return tls_.AdmitsSites(); }
   Status GoesBy(const std::string& name) override;
   [[nodiscard]] asio::any_io_executor executor() override { return socket_.get_executor(); }
   [[nodiscard]] asio::ip::tcp::socket& socket() override { return socket_; }

@@ -104,6 +104,17 @@ def test_a_removed_region_that_lacks_the_file_is_named_and_the_run_is_not_called
     assert "still takes part" not in output("status", run.folder)
 
 
+def test_revoke_reaches_a_removed_region_that_still_takes_part(run):
+    run.add_south()
+    run.give(*REGIONS)
+    eventually(lambda: run.verdicts(SOUTH))
+    output("remove-region", run.folder, "--region=south")
+    assert "south: in force" in output("revoke", run.folder, "--region=south", "--shared")
+    assert run.processes["south-site"].wait(120) == 1
+    run.kill(*run.machines("south"))
+    assert "south: it is removed, and" in output("revoke", run.folder)
+
+
 def test_a_dead_region_is_removed_and_disks_take_the_longer_list(run):
     assert "regions are 0 to 2" in refusal("ledger", run.folder, "--delta", f"{SOUTH}/1/1")
     run.add_south()

@@ -187,6 +187,23 @@ def test_revoke_works_after_the_operators_credential_was_revoked_by_a_fast_clock
         output("revoke", folder, "--region=north", "--shared")
 
 
+@pytest.mark.parametrize("own", ["sites/north/oslo.pem", "site-north.pem"])
+def test_a_running_site_takes_no_other_sites_credential_for_its_own(hubs, own):
+    hubs.serve_all()
+    file = shutil.copy(hubs.issue("oslo", "north"), hubs.root / "held.pem")
+    shutil.copy(hubs.folder / "credentials" / own, file)
+    site = hubs.site("oslo", "north", file)
+    hubs.advance("north")
+    shutil.copy(hubs.issue("bergen", "north"), file)
+    hubs.kill("north")
+    receipts = len(hubs.events("oslo", "receipt"))
+    hubs.serve("north")
+    eventually(
+        lambda: site.poll() is not None or len(hubs.events("oslo", "receipt")) > receipts + 5
+    )
+    assert site.poll() is None, hubs.log("oslo")
+
+
 def test_keys_are_private_and_only_the_authority_makes_or_voids_them(hubs):
     for key in (hubs.folder / "credentials").rglob("*.pem"):
         assert key.stat().st_mode & 0o077 == 0

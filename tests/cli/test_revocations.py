@@ -190,6 +190,48 @@ def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revoc
         assert_stays_out(hubs, credential)
 
 
+def test_a_revoked_operator_can_only_look_at_a_hub_that_has_lost_its_lists(lone):
+    lone.site("oslo", "north")
+    lone.advance("north")
+    void = shutil.copy(lone.folder / "credentials/operator.pem", lone.root)
+    output("revoke", lone.folder, "--operator")
+    output("issue", lone.folder, "--operator")
+    lone.stop("north")
+    for copy in ("data/north/revoked", "formatted/north@revoked"):
+        (lone.home("north") / copy).unlink()
+    lone.serve_all()
+    eventually(lambda: lone.status("north").get("version"))
+    for words in (["drain", "--wait-s=0"], ["export", lone.root / "model"]):
+        done = call(words[0], lone.folder, *words[1:], "--credentials", void, "--timeout-s=1")
+        assert (done.returncode, "is damaged" in done.stdout + done.stderr) == (1, True)
+    assert not lone.status("north")["drained"]
+
+
+def test_a_hub_keeps_its_credential_when_a_revoked_one_is_put_back(lone):
+    file = lone.home("north") / "credentials/hub-north.pem"
+    older = file.read_text()
+    lone.site("oslo", "north")
+    lone.advance("north")
+    output("issue", lone.folder, "--region=north", "--hub")
+    lone.give("north")
+    lone.logs("north", "took a new credential")
+    output("revoke", lone.folder, "--region=north", "--hub", "--older")
+    file.write_text(older)
+    assert [one["state"] for one in objects("credentials", lone.home("north"))] == ["revoked"]
+    eventually(lambda: f"it ignores {file}" in notes(lone, "north"))
+    lone.advance("north")
+
+
+def test_a_folder_that_lacks_a_region_confirms_no_revocation_and_no_drain(lone, tmp_path):
+    second = shutil.copytree(lone.folder, tmp_path / "second")
+    output("add-region", lone.folder, "--region=south", "--budget-mbit-s=100")
+    lone.give("north", "south")
+    lone.serve("south")
+    eventually(lambda: lone.status("south").get("leader"))
+    assert "lacks machines of south" in refusal("revoke", second, "--region=north", "--shared")
+    assert "lacks machines of south" in refusal("drain", second)
+
+
 def test_a_new_machine_admits_nobody_until_another_has_given_it_the_list(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
         hubs.serve_all()

@@ -58,7 +58,7 @@ class TrustTest : public ::testing::Test {
     return *SignRevocation(authority_.pem(), holder, WallNow());
   }
   [[nodiscard]] TlsContext Operator() const {
-    TlsContext tls = Issue({"run", Role::kOperator});
+    TlsContext tls = Issue({.run = "run", .role = Role::kOperator, .issued_at = kDateOfAuthority});
     tls.KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
     return tls;
   }
@@ -306,6 +306,10 @@ TEST_F(TrustTest, AListInDoubtAdmitsNoSiteAndIsPassedToNoHubUntilTheOperatorMend
   EXPECT_THAT(Dial(site).error().message, HasSubstr("the list is damaged"));
   EXPECT_FALSE(Swap(other_hub).ok());
   EXPECT_TRUE(other_hub.in_doubt());
+  const TlsContext maybe_revoked = Issue({"run", Role::kOperator});
+  maybe_revoked.KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
+  EXPECT_FALSE(Swap(maybe_revoked).ok());
+  EXPECT_TRUE(hub_.in_doubt());
 
   const TlsContext the_operator = Operator();
   ASSERT_TRUE(the_operator.AddRevocations(Revocation(kSite)).ok());

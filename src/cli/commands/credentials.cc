@@ -8,6 +8,7 @@
 
 #include "base/try.h"
 #include "cli/commands/commands.h"
+#include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "net/revocation_swap.h"
 #include "store/records.h"
@@ -36,6 +37,7 @@ using Days = std::chrono::duration<double, std::chrono::days::period>;
 
 // For a hub's machines to take a file that was installed just now, and to prove it to each other.
 constexpr Duration kRenewalTime = std::chrono::seconds(1);
+constexpr Duration kForRemoved = std::chrono::seconds(2);
 
 // Another command holds the list only while it writes it.
 constexpr Duration kLongestTurn = std::chrono::seconds(30);
@@ -64,10 +66,9 @@ struct Authority {
                                "authority is kept",
                                pem.error().message)};
     }
-    // It never leaves this process. No revocation of the operator's may void it, whatever its date.
     const auto credential = IssueCredential(
         TextOf(*pem),
-        {.run = cluster.config.run, .role = Role::kOperator, .issued_at = WallTime::max()});
+        {.run = cluster.config.run, .role = Role::kOperator, .issued_at = kDateOfAuthority});
     HW_TRY(credential);
     const auto tls = TlsContext::FromPem(*credential);
     HW_TRY(tls);
@@ -190,17 +191,21 @@ Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
 
 struct Delivery {
   std::string region;
+  bool removed = false;
   std::vector<Status> machines;
 };
 
+// A removed region takes part until its hub has the file, but is most likely gone for good.
 std::vector<Delivery> Deliver(const ClusterConfig& config, const TlsContext& tls,
-                              Duration timeout) {
+                              const Arguments& arguments) {
   asio::io_context io;
   std::vector<Delivery> deliveries;
   deliveries.reserve(config.regions.size());
   for (const RegionConfig& region : config.regions) {
-    if (region.removed) continue;
-    std::vector<Status>& outcomes = deliveries.emplace_back(Delivery{region.name}).machines;
+    Duration timeout = FromSeconds(arguments.timeout_s);
+    if (region.removed && region.name != arguments.region) timeout = std::min(timeout, kForRemoved);
+    std::vector<Status>& outcomes =
+        deliveries.emplace_back(Delivery{region.name, region.removed}).machines;
     outcomes.reserve(region.machines.size());
     for (const MachineConfig& machine : region.machines) {
       asio::co_spawn(
@@ -216,15 +221,20 @@ std::vector<Delivery> Deliver(const ClusterConfig& config, const TlsContext& tls
 }
 
 // Any machine may be the next to admit a site, a spare too.
-Status Report(const ClusterFolder& cluster, const std::vector<Delivery>& deliveries) {
+Status Report(const ClusterFolder& cluster, const std::vector<Delivery>& deliveries,
+              const Arguments& arguments) {
   std::vector<std::string> missed;
-  for (const auto& [region, machines] : deliveries) {
+  for (const auto& [region, removed, machines] : deliveries) {
     const auto failed = std::ranges::find_if_not(machines, &Status::ok);
-    fmt::print("{}: {}\n", region,
-               failed == machines.end() ? "in force" : Printable(failed->error().message));
-    if (failed != machines.end()) missed.push_back(region);
+    if (failed == machines.end()) {
+      fmt::print("{}: in force\n", region);
+      continue;
+    }
+    fmt::print("{}: {}{}\n", region, removed ? "it is removed, and hasn't confirmed: " : "",
+               Printable(failed->error().message));
+    if (!removed) missed.push_back(region);
   }
-  if (missed.empty()) return {};
+  if (missed.empty()) return CheckListsAllMachines(cluster, FromSeconds(arguments.timeout_s));
   return Error{
       ErrorCode::kUnavailable,
       fmt::format("the revocations are saved, but not confirmed by {}. A machine gets them "
@@ -332,7 +342,7 @@ Status RunRevoke(const Arguments& arguments) {
     // A line that one machine gives is still to be delivered to those that were quicker.
     for (;;) {
       const std::string given = authority->tls.revocations();
-      auto deliveries = Deliver(cluster->config, authority->tls, FromSeconds(arguments.timeout_s));
+      auto deliveries = Deliver(cluster->config, authority->tls, arguments);
       HW_TRY(SaveRevocations(*cluster, authority->tls.revocations()));
       if (authority->tls.revocations() == given) return deliveries;
     }
@@ -340,7 +350,7 @@ Status RunRevoke(const Arguments& arguments) {
   if (HoldersNamed(arguments) == 0 && !arguments.older && arguments.region.empty()) {
     const auto deliveries = deliver();
     HW_TRY(deliveries);
-    return Report(*cluster, *deliveries);
+    return Report(*cluster, *deliveries, arguments);
   }
   const auto holder = HolderOf(*cluster, arguments);
   HW_TRY(holder);
@@ -366,7 +376,7 @@ Status RunRevoke(const Arguments& arguments) {
       authority->tls.Judge(shared->identity()).ok()) {
     fmt::print("note: the region's shared credential still admits any other name; see --shared\n");
   }
-  return Report(*cluster, *deliveries);
+  return Report(*cluster, *deliveries, arguments);
 }
 
 // With the folder's revocations and removals. A hub's machine has no authority, only `any` of its
@@ -377,6 +387,12 @@ Result<TlsContext> JudgeIn(const ClusterFolder& cluster, const Path& any) {
   HW_TRY(judge);
   judge->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
   HW_TRY(AddRevocationsFrom(*judge, RevokedFile(cluster)));
+  // A hub's machine has only its own list, which may be damaged or of an earlier run.
+  for (RegionId region = 0; region < cluster.config.regions.size(); ++region) {
+    for (MachineId id = 0; id < cluster.config.regions[region].machines.size(); ++id) {
+      std::ignore = AddRevocationsFrom(*judge, cluster.revocations_copy(region, id));
+    }
+  }
   RefuseRemovedRegions(cluster.config, *judge);
   return judge;
 }

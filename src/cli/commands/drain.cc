@@ -39,22 +39,25 @@ struct Target {
 };
 using Targets = std::vector<Target>;
 
-Result<Targets> TargetsOf(const Arguments& arguments) {
-  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
-  HW_TRY(cluster);
-  const auto selected = cluster->Select(arguments.region);
+Result<Targets> TargetsOf(const ClusterFolder& cluster, const Arguments& arguments) {
+  const auto selected = cluster.Select(arguments.region);
   HW_TRY(selected);
   Targets targets;
   for (const RegionId region : *selected) {
-    const auto tls = cluster->TlsFor(region);
+    const auto tls = cluster.TlsFor(region);
     HW_TRY(tls);
-    auto addresses = AddressBook::Parse(cluster->SiteAddresses(region));
+    auto addresses = AddressBook::Parse(cluster.SiteAddresses(region));
     HW_TRY(addresses);
-    targets.push_back({region, cluster->config.regions[region].name,
+    targets.push_back({region, cluster.config.regions[region].name,
                        std::make_unique<HubChannel>(*tls, *std::move(addresses),
                                                     FromSeconds(arguments.timeout_s))});
   }
   return targets;
+}
+
+Status CheckNoneWasLeftOut(const ClusterFolder& cluster, const Arguments& arguments) {
+  if (!arguments.region.empty()) return {};
+  return CheckListsAllMachines(cluster, FromSeconds(arguments.timeout_s));
 }
 
 // Tells those that answered last time, or those that didn't. The latter may each take a timeout.
@@ -190,7 +193,9 @@ std::string StateOf(const Target& target) {
 }
 
 Status RunDrain(const Arguments& arguments) {
-  auto targets = TargetsOf(arguments);
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  auto targets = TargetsOf(*cluster, arguments);
   HW_TRY(targets);
   const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
   Status rest;
@@ -205,6 +210,7 @@ Status RunDrain(const Arguments& arguments) {
       break;
   }
   for (const Target& target : *targets) fmt::print("{}: {}\n", target.region, StateOf(target));
+  if (rest.ok()) rest = CheckNoneWasLeftOut(*cluster, arguments);
   if (rest.ok()) {
     PrintLackingWork(*targets);
     return {};
@@ -216,7 +222,9 @@ Status RunDrain(const Arguments& arguments) {
 }
 
 Status RunResume(const Arguments& arguments) {
-  auto targets = TargetsOf(arguments);
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  auto targets = TargetsOf(*cluster, arguments);
   HW_TRY(targets);
   Tell(*targets, /*those_that_answered=*/true, /*drained=*/false);
   const auto resumed = [](const Target& target) {
@@ -232,6 +240,7 @@ Status RunResume(const Arguments& arguments) {
                   " didn't resume. A hub that crashed during a drain starts drained, so run "
                   "`headwater resume` again once it is up");
   }
+  HW_TRY(CheckNoneWasLeftOut(*cluster, arguments));
   if (std::ranges::any_of(*targets, resumed)) return {};
   return Error{ErrorCode::kRefused,
                "nothing was drained; `headwater status` says whether the run advances"};

@@ -88,10 +88,11 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
   }
   if (sound) damage_.clear();
   if (!damage_.empty()) {
-    tls_.DoubtRevocations(fmt::format(
-        "it admits no site, as its list of revocations is damaged ({}). It mends that once every "
-        "other region has answered, or from `headwater revoke DIR`",
-        damage_));
+    tls_.DoubtRevocations(
+        fmt::format("it admits no site and takes no command, as its list of revocations is damaged "
+                    "({}). It mends that once every "
+                    "other region has answered, or from `headwater revoke DIR`",
+                    damage_));
   }
   // It may stand in for one that confirmed a revocation, and has nothing to serve by itself.
   is_new_ = !sound && damage_.empty() && !Exists(data_dir_ / kLedgerFile) &&

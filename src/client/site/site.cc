@@ -451,6 +451,7 @@ Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<Tens
     return Error{ErrorCode::kInvalid, "a site of several ranks needs a name, the same for all"};
   }
   if (options.name.empty()) options.name = fmt::format("{}-{}", asio::ip::host_name(), ::getpid());
+  tls->GoBy(options.name);
 
   std::unique_ptr<Arithmetic> arithmetic =
       device == nullptr ? std::make_unique<HostArithmetic>(std::move(*tensors))

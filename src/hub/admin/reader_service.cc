@@ -84,6 +84,9 @@ class Conversation {
   Status Reply(const proto::Question& question) {
     if (const Status member = channel_->JudgeMember(); !member.ok())
       return Send(FailureOf(member.error()));
+    const bool only_looks = question.has_look() || question.kind_case() == proto::Question::kStatus;
+    if (const Status known = channel_->KnowsWhoIsRevoked(); !known.ok() && !only_looks)
+      return Send(FailureOf(known.error()));
     if (question.has_pull()) return SendPart(question.pull());
     if (hub_ == nullptr) return Send(Redirect());
     switch (question.kind_case()) {
