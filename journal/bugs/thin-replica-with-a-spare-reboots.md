@@ -7,7 +7,11 @@
 **Cause.** With spares, a replica asked for its incarnation only once it voted, so that two heads could not each win one contest and both stop. A vote needs the newest version, which a link that is
 left behind never reaches. On a good link, too, the region sealed nothing until it had caught up.
 
-**Fix.** A head also asks if the region's newest grant is its own machine's, since it then displaces nobody, or if the leader says that it is left behind.
+**Fix.** A head also asks if the region's newest grant is its own machine's, since it then displaces nobody, or if its link doesn't follow the run: the leader says that it is left behind,
+or the version that it has fetched is too old for any work. Once it has the grant it gets a sketch, though it doesn't serve yet.
+
+**The first fix was too narrow** for a spare that took over on that link. It still had to reach the version that was the newest when its first checkpoint had come, and then that of its grant, with no sketch.
+Its work didn't count in 4 and in 7 minutes. In one run since, it counted again after 3.
 
 **Test.** `Restarts.WithSparesAReplicaHandsInWorkBeforeItVotesAgain`.
 

@@ -55,19 +55,29 @@ TEST(Restarts, AHubWhoseCurrentDiskIsOfAnotherHistoryShowsNothing) {
 }
 
 TEST(Restarts, WithSparesAReplicaHandsInWorkBeforeItVotesAgain) {
-  ScriptedRun run({.spares = true});
-  ASSERT_TRUE(run.Advance(5));
-  run.world().region(2).bytes_per_s /= 30;
-  ASSERT_TRUE(run.Advance(20));
-  run.Kill(2);
-  run.world().machine(2).disk.LosePower(0);
-  const std::uint64_t before = run.ledger().standing(2).incarnation;
-  run.Start(2);
-  EXPECT_TRUE(run.Until([&] {
-    const RegionStanding standing = run.ledger().standing(2);
-    return standing.incarnation > before && standing.judged >= 3;
-  }));
-  EXPECT_FALSE(run.head(2).agreement().voting());
+  for (const bool is_spare : {false, true}) {
+    SCOPED_TRACE(is_spare);
+    ScriptedRun run({.spares = true});
+    ASSERT_TRUE(run.Advance(5));
+    run.world().region(2).bytes_per_s /= 30;
+    ASSERT_TRUE(run.Advance(20));
+    run.Kill(2);
+    const std::uint64_t before = run.ledger().standing(2).incarnation;
+    if (is_spare) {
+      run.world().machine(2).head = 1;
+      run.ReplaceDisk(2);
+    } else {
+      run.world().machine(2).disk.LosePower(0);
+      run.Start(2);
+    }
+    EXPECT_TRUE(run.Until([&] {
+      const RegionStanding standing = run.ledger().standing(2);
+      return standing.incarnation > before && standing.judged >= 3;
+    }));
+    EXPECT_FALSE(run.head(2).agreement().voting());
+    // A spare needs one checkpoint, and then a sketch.
+    EXPECT_TRUE(!is_spare || !run.head(2).serving());
+  }
 }
 
 void CutOff(ScriptedRun& run, RegionId region) {

@@ -271,8 +271,8 @@ void Head::OnAgenda(const proto::Agenda& agenda) {
     return;
   }
   agenda_ = agenda;
-  // With spares, work counts only once the hub serves, and a sketch would put that off.
-  if (has_spares_ && !serving()) agenda_.clear_sketch_bits();
+  // With spares, work counts only once the hub has its grant, and a sketch would put that off.
+  if (has_spares_ && !serving() && incarnation() == 0) agenda_.clear_sketch_bits();
   orders_.SetAgenda(agenda_);
   contributor_.OnAgenda(agenda);
   awake_ = true;
@@ -392,6 +392,21 @@ bool Head::IsCurrent() const {
   return applied().value().number + (current_ ? kMostVersionsBehind : 0) >= newest;
 }
 
+// With spares, a grant ends the claims of the machines that this hub has replaced.
+bool Head::MayAskForGrant() const {
+  // On a link that doesn't follow the run, it would wait for ever, and lose all its work.
+  if (must_reach_ && left_behind()) return true;
+  if (caught_up() &&
+      TooOld(applied().value().number, agenda_.chosen_version(), config_.max_staleness)) {
+    return true;
+  }
+  // A head that loses in agreement could win in the ledger, and both would stop. But one that has
+  // the newest grant takes it from nobody.
+  if (config_.regions[self_].replica && !agreement_.voting() && !tenancy_.may_show()) return false;
+  // Until the hub is whole, a machine that returns may have to win its stripe back.
+  return !context_.ledger.version() || serving() || caught_up();
+}
+
 proto::Report Head::MakeReport() {
   proto::Report report;
   report.set_nonce(nonce_);
@@ -415,16 +430,7 @@ proto::Report Head::MakeReport() {
   if (reports_.disk_failing()) report.clear_unclosed();
   history_.Describe(report);
   claims_.Describe(config_, report);
-  // A head that loses in agreement could otherwise win in the ledger, and both would stop. But one
-  // that has the newest grant takes it from nobody, and one that is left behind may never vote.
-  if (config_.regions[self_].replica && !agreement_.voting() && !tenancy_.may_show() &&
-      !left_behind()) {
-    report.clear_wants_incarnation();
-  }
-  // Until the hub is whole, a machine that returns may win its stripe back. That ends this
-  // incarnation, and would drop the work that had receipts.
-  if (has_spares_ && context_.ledger.version() && !serving() && !caught_up())
-    report.clear_wants_incarnation();
+  if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();
   return report;
 }
 

@@ -141,6 +141,7 @@ class Head : private AgreementHost {
   void SendOrders();
   void Lead();
   [[nodiscard]] bool IsCurrent() const;
+  [[nodiscard]] bool MayAskForGrant() const;
   proto::Report MakeReport();
   void Report();
 
