@@ -12,3 +12,5 @@ Sites and readers refuse to go back by themselves, so only a new one could have 
 **Tests.** `Restarts.ASpareServesNoVersionFromBeforeItsGrant`, that check, and `spec/grants.pml`, whose `REACH_ONCE` is the old rule.
 
 **Cost.** A spare that becomes the head first applies the versions that were made while it fetched, even if the old head is dead.
+On a link that is left behind, that is about a second fetch. On one that barely follows the run, the vote that comes first takes longer with or without this rule: at 0.35 of 4 Mbit/s, no work counted in the 220 s after a takeover.
+A trial that asked for the grant 30 s after the fetch, without the vote, had work count after about 250 s. It was not kept, since the old head could then no longer return in a bare majority.
