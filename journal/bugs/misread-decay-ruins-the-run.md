@@ -23,3 +23,6 @@ LARS and LAMB scale their rate too, so they get less decay than alone. They were
 
 **Considered.** Measuring the decay on a twin of each unknown optimizer would need no knowledge of its keys. But it would step a stranger's optimizer, which may wait for other ranks, in every job with decay.
 Limiting the share to what the step moved would still have left Prodigy's far too large. So an optimizer that scales its rate under yet another name is still misread.
+
+**What failed.** An independent test found that the first fix also multiplied by the `d` of torch's own Adafactor, which is a threshold for clipping. With `d=10` the export's loss was 0.52 for 0.24.
+That class is now excepted, and is a case of `test_decoupled_weight_decay_is_found_for_each_parameter_that_steps`.

@@ -252,7 +252,9 @@ def _decay_of(optimizer: Optimizer, group: dict[str, Any]) -> float:
         return 0
     if group.get("scale_parameter"):  # Its rate is no fixed share, but follows each tensor's size.
         return 0
-    rate = float(group.get("lr") or 0) * float(group.get("d", 1))  # Prodigy and its kind learn d.
+    rate = float(group.get("lr") or 0)
+    if not isinstance(optimizer, optim.Adafactor):  # Its d is a threshold for clipping.
+        rate *= float(group.get("d", 1))  # Prodigy and its kind learn it.
     share = rate * float(group["weight_decay"])
     if isinstance(optimizer, optim.SGD) and 0 < group["momentum"] < 1:  # It adds up there.
         share *= (1 - group["dampening"]) / (1 - group["momentum"])

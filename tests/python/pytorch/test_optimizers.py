@@ -299,6 +299,7 @@ def test_joining_again_takes_the_place_of_the_earlier_site(any_run):
     [
         (optim.AdamW, {}, 0.02),
         (optim.Muon, {}, 0.02),
+        (optim.Adafactor, {"d": 3}, 0.02),
         (optim.SGD, {}, 0.02),
         (optim.SGD, {"momentum": 0.9}, 0.2),
         (optim.Adam, {"decoupled_weight_decay": True}, 0.02),
