@@ -1,4 +1,4 @@
-# A lost write of floats wasn't sent again, though a flag beside it was
+# A lost write of floats wasn't sent again, though a flag beside it was (partly open)
 
 **Found by** an independent test of [the fix for integers](integers-part-from-the-run.md). The first release has it too.
 
@@ -21,5 +21,6 @@ where the hub had refused an update, after which a site takes the regional model
 **After a long outage.** A second test killed a hub for 60 versions. The site's next update was refused as stale, which resets its buffers with its weights, so a table that the loop filled by a count of its own had a hole.
 That stays, and nothing was built. Keeping the writes would put a moving average of the dropped weights, and counts that are 60 versions old, over the other sites' values. Keeping only those that nobody else
 has changed would keep a table's rows without its position. The reset gives one state of the run, from which a loop that has its flag or its position in a buffer fills the table again.
+`test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale` is expected to fail.
 
 **Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores.

@@ -459,6 +459,26 @@ def test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag(tmp_path,
     assert weights["codebook"].tolist() == pytest.approx([5] * 8, abs=0.1)
 
 
+@pytest.mark.xfail(reason="a stale update resets the buffers with the weights", strict=False)
+def test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale(tmp_path):
+    run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"], silence_s=1)
+    with run.served_apart() as hubs:
+        loop, other = (Climber(run, holding(rows=torch.zeros(2)), region=x) for x in list(hubs)[:2])
+        pass_versions(loop)
+        hubs["north"].kill()
+        hubs["north"].wait()
+        loop.model.rows[0] = 2
+        loop.climb(1)
+        version = loop.site.version.number
+        step_until(lambda: other.site.version.number > version + 60, lambda: other.climb(1))
+        hubs["north"] = subprocess.Popen(hubs["north"].args)
+        step_until(lambda: loop.site.version.number > version + 60, lambda: loop.climb(1))
+        pass_versions(loop)
+        loop.model.rows[1] = 2
+        pass_versions(loop)
+        assert loop.finish()["rows"].tolist() == [2, 2]
+
+
 WRITER = """
 import os, signal, time, numpy as np, headwater
 arrays = {"w": np.ones(256, np.float32), "owner": np.zeros(1, np.int64)}
