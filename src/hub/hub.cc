@@ -134,7 +134,9 @@ class Machine final : public Hub {
   bool Leave() override {
     const std::scoped_lock lock(mutex_);
     if (host_ == nullptr) {
-      stopping_ = true;
+      // A new worker may need this disk to hand in its hub's work.
+      if (!lend_until_) lend_until_ = Clock::now() + options_.config.takeover;
+      if (!peers_->HasBorrower(/*or_may_have=*/Clock::now() < *lend_until_)) stopping_ = true;
     } else if (!std::exchange(leaving_, true)) {
       host_->Leave();
     }
@@ -392,6 +394,7 @@ class Machine final : public Hub {
   std::mutex mutex_;
   StripeHost* host_ = nullptr;
   bool leaving_ = false;
+  std::optional<Instant> lend_until_;  // Unless a loan has begun.
   std::string waiting_for_ = kStarting;
 
   std::atomic<bool> stopping_ = false;

@@ -397,6 +397,19 @@ def test_a_machine_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds
     assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 
 
+def test_a_machine_that_is_stopped_as_it_returns_first_lends_its_disk_to_the_spare(make):
+    cluster = patient(make(2, 1, regions=["north"]))
+    cluster.train()
+    stop_where_no_spare_can_fetch(cluster, 1)
+    cluster.logs(0, "resumed rounds")
+    trains_on(cluster, "oslo")
+    cluster.serve("north", 1)
+    cluster.logs(1, "holding stripe 1")
+    for number in range(3):
+        cluster.signal(number, signal.SIGTERM)
+    assert [cluster.process(number).wait(120) for number in range(3)] == [0, 0, 0]
+
+
 @pytest.mark.xfail(reason="the old head wins, and the spare has those rounds", strict=True)
 def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(make):
     cluster = make(1, 1)

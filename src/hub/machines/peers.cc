@@ -319,7 +319,21 @@ std::shared_ptr<PeerLink> Peers::AskForLoan(MachineId lender, StripeId stripe) {
 std::optional<Peers::Loan> Peers::TakeLoan() {
   const std::scoped_lock lock(mutex_);
   if (loans_.empty()) return std::nullopt;
+  lent_ = loans_.begin()->second.link;
   return std::move(loans_.extract(loans_.begin()).mapped());
+}
+
+bool Peers::HasBorrower(bool or_may_have) const {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<Claim> own = placement_.stance().claim;
+  if (!own || own->stripe == 0 || listed().size() == config_.stripes) return false;
+  if (!placement_.settled()) return or_may_have;
+  const bool has_rival = std::ranges::any_of(followed_, [&](const auto& other) {
+    const std::optional<Claim> claim = placement_.StanceOf(other.first).value_or(Stance()).claim;
+    return claim && claim->stripe == own->stripe;
+  });
+  const std::shared_ptr<PeerLink> loan = lent_.lock();
+  return has_rival && (or_may_have || (loan && !loan->ended()));
 }
 
 bool Peers::has_offer() const {

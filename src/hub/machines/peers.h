@@ -81,6 +81,8 @@ class Peers {
   [[nodiscard]] std::vector<MachineId> lenders() const;
   std::shared_ptr<PeerLink> AskForLoan(MachineId lender, StripeId stripe);
   std::optional<Loan> TakeLoan();
+  // Whether a new worker that keeps this machine's stripe copies it now, or may be about to.
+  [[nodiscard]] bool HasBorrower(bool or_may_have) const;
 
  private:
   struct Followed {
@@ -140,6 +142,7 @@ class Peers {
   std::map<MachineId, std::shared_ptr<PeerLink>> followers_;
   std::optional<Offer> offer_;
   std::map<MachineId, Loan> loans_;  // That wait, by borrower.
+  std::weak_ptr<PeerLink> lent_;     // The loan that was taken last.
   Stance announced_;
   proto::MachineFiles files_;
   Instant announce_at_;
