@@ -424,18 +424,28 @@ def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(ma
     assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 
 
-def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale_work(make):
+FROZEN = pytest.param(True, marks=pytest.mark.xfail(reason="it still has its grant", strict=True))
+
+
+@pytest.mark.parametrize("frozen", [False, FROZEN], ids=["stopped", "frozen"])
+def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale_work(make, frozen):
     cluster = make(1, 0)
     cluster.train()
     cluster.site("riga", "east")
-    cluster.stop("north")
+    if frozen:
+        cluster.signal(0, signal.SIGSTOP)
+    else:
+        cluster.stop("north")
     too_late = cluster.status("east")["version"] + 45
     eventually(lambda: cluster.status("east")["version"] > too_late)
     # Its rounds begin before it hears how far the run is, as they do over a slower link.
     others = [cluster.processes[name] for name in REGIONS[1:]]
     for process in others:
         process.send_signal(signal.SIGSTOP)
-    cluster.serve("north")
+    if frozen:
+        cluster.signal(0, signal.SIGCONT)
+    else:
+        cluster.serve("north")
     trains_on(cluster, "oslo")
     for process in others:
         process.send_signal(signal.SIGCONT)
