@@ -118,6 +118,24 @@ TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortForItsSchedule) {
   }
 }
 
+TEST(OuterRuleTest, AnotherRuleBeginsAtTheLastOnesPredictionWithNoMomentum) {
+  const std::vector<ClusterConfig> configs{{},
+                                           {.outer_rate = 0.02F, .outer_momentum = 0.98F},
+                                           {.outer_rate = 0.02F, .outer_momentum = 0.9F},
+                                           {.outer_rate = 0.7F, .outer_momentum = 0.9F}};
+  for (const ClusterConfig& before : configs) {
+    const proto::OuterRule last = OuterRuleFor(before, EqualShares(8), 2, Aligned(kOld));
+    for (const ClusterConfig& after : configs) {
+      const std::optional<proto::OuterRule> first = ChangeOfRule(after, last);
+      EXPECT_EQ(first.has_value(), &after != &before);
+      if (!first) continue;
+      EXPECT_EQ(first->carry(), last.look_ahead());
+      EXPECT_EQ(first->momentum(), 0);
+      EXPECT_FALSE(ChangeOfRule(after, *first));
+    }
+  }
+}
+
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {
   const proto::OuterRule both =
       OuterRuleFor({.outer_rate = 0.5F, .outer_momentum = 0.5F}, EqualShares(8), 8, Aligned(0));

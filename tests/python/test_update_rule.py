@@ -91,3 +91,28 @@ def test_a_site_that_only_follows_the_run_does_not_keep_it_from_closing(tmp_path
         step_until(lambda: site.progress.tokens, lambda: site.step(0))
         site.leave(PATIENCE_S)
         assert np.linalg.norm(exported(run) - noise(1)) < 0.15 * np.linalg.norm(noise(1))
+
+
+def test_a_change_of_the_rule_keeps_the_work_that_the_momentum_holds(tmp_path):
+    with LocalRun(tmp_path / "run", hub="beat = 0.2", regions=["north"]) as run:
+        weights = np.zeros(SHAPE[0] * SHAPE[1], np.float32)
+        site = run.join(ArraySite, {"w": weights})
+
+        def step():
+            weights[:] += 1
+            site.step(1)
+            time.sleep(0.05)
+
+        step_until(lambda: site.version.number >= 6, step)
+        run.crash()
+        site.close()
+        file = run.folder / "cluster.toml"
+        file.write_text(
+            file.read_text().replace("[hub]", "[hub]\nouter_rate = 1.0\nouter_momentum = 0.0")
+        )
+        run.start()
+        site = run.join(ArraySite, {"w": weights})
+        step()
+        expected = weights.mean()
+        site.leave(PATIENCE_S)
+        assert exported(run).mean() == pytest.approx(expected, rel=0.1)

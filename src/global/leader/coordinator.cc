@@ -322,7 +322,9 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
       if (IsWholeOutage(work, LastOutage())) MakeMean(work, shares);
       *cut.mutable_rule() = OutageRule(last_rule(), work, shares);
     } else {
-      *cut.mutable_rule() = OuterRuleFor(config_, shares, StepsIn(work, shares), run);
+      *cut.mutable_rule() =
+          ChangeOfRule(config_, last_rule())
+              .value_or(OuterRuleFor(config_, shares, StepsIn(work, shares), run));
     }
     sharer_.CountSteps(work, shares, [this](RegionId region) {
       return roster_.live(region) && roster_.report(region).has_sites();

@@ -92,6 +92,13 @@ proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double s
   return RuleOf(rate, momentum, rate * momentum * momentum);
 }
 
+// It takes G to the prediction of the `last` rule, and on by `rate` times the step.
+proto::OuterRule SettlingRule(const proto::OuterRule& last, double rate) {
+  proto::OuterRule rule = RuleOf(rate, 0, 0);
+  rule.set_carry(last.look_ahead());
+  return rule;
+}
+
 }  // namespace
 
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares) {
@@ -140,6 +147,16 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
   return rule;
 }
 
+std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
+                                             const proto::OuterRule& last) {
+  // Only the default rule holds regions back.
+  const bool is_same = config.whitens() == (last.hold() > 0) &&
+                       config.outer_rate.value_or(last.rate()) == last.rate() &&
+                       config.outer_momentum.value_or(last.momentum()) == last.momentum();
+  if (is_same || last.momentum() == 0) return std::nullopt;
+  return SettlingRule(last, 1);
+}
+
 proto::OuterRule RepeatedRule(proto::OuterRule last) {
   last.clear_carry();
   last.clear_outage();
@@ -156,10 +173,7 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
       run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps) &&
       !SettledInFewVersions(run);
   proto::OuterRule rule = RepeatedRule(last);
-  if (!mean_is_better && config.whitens()) {
-    rule = RuleOf(1, 0, 0);
-    rule.set_carry(last.look_ahead());
-  }
+  if (!mean_is_better && config.whitens()) rule = SettlingRule(last, 1);
   rule.set_closing(true);
   return rule;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -45,6 +46,11 @@ struct RunSoFar {
 // For a version that mixes deltas by `shares` and holds `steps` optimizer steps of a typical site.
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning = {});
+
+// For the first version with work after the operator has changed the rule, and empty for any other.
+// Another rule would give M another worth, so this goes to the `last` rule's prediction and ends M.
+std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
+                                             const proto::OuterRule& last);
 
 // For a version that holds no steps while the run goes on, but only what a codec held back.
 proto::OuterRule RepeatedRule(proto::OuterRule last);
