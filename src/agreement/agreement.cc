@@ -80,7 +80,7 @@ class Agreement::Roles {
     acceptor.Observe(message);
     recovery.NoticeOwnPast(recovered);
     sync.OnMessage(from, message);
-    campaign.OnMessage(voter_id, message);
+    campaign.OnMessage(voter_id, message, now);
     if (message.has_ack() && proposer) proposer->OnAck(from, message, now);
     if (voter_id) DeliverFromReplica(from, *voter_id, message, now);
   }

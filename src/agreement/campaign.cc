@@ -9,9 +9,9 @@ namespace headwater::paxos {
 Campaign::Campaign(Acceptor& acceptor, const Follower& follower)
     : acceptor_(acceptor), follower_(follower) {}
 
-void Campaign::OnMessage(std::optional<VoterId> from, const Message& message) {
+void Campaign::OnMessage(std::optional<VoterId> from, const Message& message, Instant now) {
   highest_promise_ = std::max<Ballot>(highest_promise_, message.promised());
-  if (from && id_ != 0 && message.support().campaign() == id_) supporters_.insert(*from);
+  if (from && id_ != 0 && message.support().campaign() == id_) supported_at_[*from] = now;
 }
 
 void Campaign::OnHandover(Ballot ballot) {
@@ -52,12 +52,16 @@ Ballot Campaign::Win() {
 std::optional<Ballot> Campaign::Advance(Instant now) {
   if (invited_) return Win();
   if (!Due(now)) return std::nullopt;
-  if (id_ == 0 || now >= began_at_ + kMajoritySilence) {
+  if (id_ == 0) {
     id_ = acceptor_.Random();
-    began_at_ = canvass_at_ = now;
-    supporters_ = {acceptor_.voter_id()};
+    canvass_at_ = now;
+    supported_at_.clear();
   }
-  if (supporters_.size() >= acceptor_.quorum().majority()) return Win();
+  // Support ages from its arrival, so that any round trip will do.
+  std::erase_if(supported_at_,
+                [now](const auto& each) { return now >= each.second + kMajoritySilence; });
+  supported_at_[acceptor_.voter_id()] = now;
+  if (supported_at_.size() >= acceptor_.quorum().majority()) return Win();
   if (now >= canvass_at_) {
     canvass_at_ = now + kHeartbeat;
     Message message;

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <set>
 
 #include "agreement/acceptor.h"
 #include "agreement/follower.h"
@@ -16,7 +16,7 @@ class Campaign {
   Campaign(Acceptor& acceptor, const Follower& follower);
 
   // Takes every message, since the next ballot must be above its sender's promise.
-  void OnMessage(std::optional<VoterId> from, const Message& message);
+  void OnMessage(std::optional<VoterId> from, const Message& message, Instant now);
   // It counts only for the next Advance, and only if that ballot is still the one followed.
   void OnHandover(Ballot ballot);
   void ForgetHandover() { invited_ = false; }
@@ -35,9 +35,8 @@ class Campaign {
   std::optional<Instant> began_to_vote_at_;
   std::optional<Instant> due_since_;
   std::uint64_t id_ = 0;  // Zero while there is no campaign.
-  Instant began_at_;
   Instant canvass_at_;
-  std::set<VoterId> supporters_;
+  std::map<VoterId, Instant> supported_at_;
 };
 
 }  // namespace headwater::paxos

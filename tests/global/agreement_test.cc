@@ -81,6 +81,25 @@ TEST(Agreement, EightReplicasFarApartElectOnce) {
   EXPECT_EQ(cluster[(first + 1) % 8].ballot(), ballot + 1);
 }
 
+TEST(Agreement, ReplicasThatAreSecondsApartElectALeaderAndKeepIt) {
+  for (const RegionId replicas : {3, 5}) {
+    for (const double round_trip_s : {2.0, 2.4, 3.0, 5.0}) {
+      SCOPED_TRACE(testing::Message() << replicas << " replicas, " << round_trip_s << " s");
+      ScriptedCluster cluster(replicas, replicas);
+      cluster.Boot();
+      for (RegionId region = 0; region < replicas / 2; ++region) cluster.Stop(region);
+      cluster.delay = FromSeconds(round_trip_s / 2);
+      cluster.Run(60);
+      const std::optional<RegionId> leader = cluster[replicas - 1].leader();
+      ASSERT_TRUE(leader.has_value());
+      const Ballot ballot = cluster[*leader].ballot();
+      cluster.Run(120);
+      EXPECT_TRUE(cluster[*leader].can_propose());
+      EXPECT_EQ(cluster[*leader].ballot(), ballot);
+    }
+  }
+}
+
 TEST(Agreement, AnIdleClusterTalksOnlyToAndFromItsLeader) {
   ScriptedCluster cluster(12, 8);
   cluster.Boot();
