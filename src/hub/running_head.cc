@@ -26,7 +26,7 @@ class RunningHead final : private HubView, public StripeHost {
  public:
   RunningHead(const Assignment& assignment, std::unique_ptr<Store> store,
               std::unique_ptr<WorkerLinks> links)
-      : StripeHost(assignment, std::move(store), this),
+      : StripeHost(assignment, assignment.options.config, std::move(store), this),
         links_(std::move(links)),
         witnesses_(*links_) {}
 

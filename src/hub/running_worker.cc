@@ -11,7 +11,7 @@ using Frame = proto::PeerFrame;
 class RunningWorker final : public StripeHost {
  public:
   RunningWorker(const Assignment& assignment, std::unique_ptr<Store> store, Peers::Offer head)
-      : StripeHost(assignment, std::move(store), nullptr),
+      : StripeHost(assignment, head.config, std::move(store), nullptr),
         head_(head.head),
         link_(std::move(head.link)) {}
 

@@ -13,11 +13,13 @@ constexpr Duration kStalled = std::chrono::seconds(5);
 
 }  // namespace
 
-StripeHost::StripeHost(const Assignment& assignment, std::unique_ptr<Store> store, HubView* head)
+StripeHost::StripeHost(const Assignment& assignment, const ClusterConfig& config,
+                       std::unique_ptr<Store> store, HubView* head)
     : assignment_(assignment),
+      settings_(config),
       store_(std::move(store)),
       readers_(head, *this, *config_),
-      sites_(assignment.options.config, assignment.options.self,
+      sites_(config, assignment.options.self,
              {.stripe = assignment.stripe,
               .send = [this](const proto::RegionReport& report) { Report(report); },
               .wake = [this] { Wake(); },
@@ -32,7 +34,8 @@ Status StripeHost::Open(std::vector<std::string> addresses) {
   HW_TRY(first_weights);
   HW_TRY(sites_.Listen(options.tls, options.site_listen()));
   HW_TRY(OpenMesh());
-  stripe_.emplace(*config_,
+  settings_.regions = config_->regions;
+  stripe_.emplace(settings_,
                   StripeOptions{options.self, assignment_.stripe, *std::move(first_weights)},
                   StripePorts{*mesh_, store_->payloads(), store_->residuals(), sites_.vectors(),
                               *this, *spdlog::default_logger(), Clock::now},

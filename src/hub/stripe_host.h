@@ -33,7 +33,9 @@ class StripeHost : private Jobs, private StripeView {
 
  protected:
   // `head` is null at a worker.
-  StripeHost(const Assignment& assignment, std::unique_ptr<Store> store, HubView* head);
+  // The regions are those of the newest file, and not of `config`.
+  StripeHost(const Assignment& assignment, const ClusterConfig& config,
+             std::unique_ptr<Store> store, HubView* head);
 
   // Call these three in order, and Stop in the destructor. `addresses` are as in StripeView.
   Status Open(std::vector<std::string> addresses);
@@ -103,6 +105,7 @@ class StripeHost : private Jobs, private StripeView {
 
   const Assignment assignment_;
   std::shared_ptr<const ClusterConfig> config_ = assignment_.options.live->get();
+  ClusterConfig settings_;  // Of the stripe.
   std::unique_ptr<Store> store_;
   std::atomic<Instant> ticked_at_ = Clock::now();
   std::atomic<bool> woken_ = false;

@@ -463,9 +463,21 @@ def test_a_machine_with_another_cluster_file_is_refused_with_the_cause(make):
     cluster = make(2, 0)
     cluster.serve("north", 0)
     cluster.waits_for("stripe 1 is missing")
-    cluster.edit("# lan_bits = 5", "lan_bits = 32")
+    cluster.edit("[hub]\n", "[hub]\nouter_rate = 0.5\n")
     cluster.serve("north", 1)
-    cluster.waits_for("machine 0 has lan_bits = 5, and that of machine 1 has 32")
+    cluster.waits_for("outer_rate or outer_momentum = unset, and that of machine 1 has set")
+
+
+@pytest.mark.parametrize("stripe", range(2))
+def test_a_machine_that_crashes_after_a_change_is_installed_comes_back(make, stripe):
+    cluster = make(2, 0)
+    cluster.train()
+    cluster.edit("checkpoint_every = 10000", "checkpoint_every = 9000")
+    cluster.edit("# lan_bits = 5", "lan_bits = 8\nmodel_bits = 8\nown_share = 0.55\n#")
+    cluster.signal(stripe, signal.SIGKILL)
+    cluster.serve("north", stripe)
+    cluster.advances()
+    cluster.check_disks()
 
 
 def test_a_disk_is_refused_in_another_place(make):

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "agreement/quorum.h"
 #include "base/try.h"
 
@@ -20,6 +22,29 @@ constexpr std::size_t kMaxStrangers = std::size_t{2} * (kMaxStripes + kMaxSpares
 
 Error Dropped() { return {ErrorCode::kCancelled, "this machine has no use for it"}; }
 
+// These change at one hub after another, while any of its machines may restart with the new file.
+// So a worker goes by its head's.
+void ForEachOfHead(auto& config, const auto& visit) {
+  visit("lan_bits", config.lan_bits);
+  visit("model_bits", config.model_bits);
+  visit("own_share", config.own_share);
+  visit("checkpoint_every", config.checkpoint_every);
+}
+
+// What can't be read or used stays as it is, and is then a mismatch.
+ClusterConfig UnderHead(const ClusterConfig& own, const Frame::Hello& hello) {
+  ClusterConfig config = own;
+  const auto& settings = hello.link().settings();
+  ForEachOfHead(config, [&](const char* key, auto& value) {
+    if (!settings.contains(key)) return;
+    const std::string& text = settings.at(key);
+    std::ignore = std::from_chars(text.data(), text.data() + text.size(), value);
+  });
+  const bool usable = ValidLanBits(config.lan_bits) && ValidModelBits(config.model_bits) &&
+                      config.own_share >= 0 && config.own_share <= 1 && config.checkpoint_every > 0;
+  return usable ? config : own;
+}
+
 // What the stripes of one hub act on together. Regions that don't vote may come and go.
 std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
   std::string voters;
@@ -27,13 +52,13 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
     voters +=
         fmt::format("{}{} (number {})", voters.empty() ? "" : ", ", config.regions[id].name, id);
   }
-  return {{"max_staleness", fmt::to_string(config.max_staleness)},
-          {"lan_bits", fmt::to_string(config.lan_bits)},
-          {"model_bits", fmt::to_string(config.model_bits)},
-          {"own_share", fmt::to_string(config.own_share)},
-          {"outer_rate or outer_momentum", config.whitens() ? "unset" : "set"},
-          {"checkpoint_every", fmt::to_string(config.checkpoint_every)},
-          {"the regions that vote", voters}};
+  std::map<std::string, std::string> settings{
+      {"max_staleness", fmt::to_string(config.max_staleness)},
+      {"outer_rate or outer_momentum", config.whitens() ? "unset" : "set"},
+      {"the regions that vote", voters}};
+  ForEachOfHead(config,
+                [&](const char* key, auto value) { settings[key] = fmt::to_string(value); });
+  return settings;
 }
 
 Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFiles& files) {
@@ -221,7 +246,7 @@ std::string Peers::Mismatch(const Frame::Hello& hello) const {
   }
   if (!hello.has_link()) return "";
   const auto& settings = hello.link().settings();
-  for (const auto& [key, ours] : SharedSettings(config_)) {
+  for (const auto& [key, ours] : SharedSettings(UnderHead(config_, hello))) {
     const std::string theirs = settings.contains(key) ? settings.at(key) : "nothing";
     if (theirs != ours) return differ(key, theirs, ours);
   }
@@ -251,7 +276,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     return link->End(Dropped());
   }
   DropOffer();
-  offer_ = {hello.from(), link};
+  offer_ = {hello.from(), link, UnderHead(config_, hello)};
 }
 
 void Peers::Refuse(PeerLink& link, const std::string& cause) {

@@ -70,6 +70,7 @@ class Peers {
   struct Offer {
     MachineId head = 0;
     std::shared_ptr<PeerLink> link;
+    ClusterConfig config;  // As this process started, but for what the head decides.
   };
   std::optional<Offer> TakeOffer();
 
