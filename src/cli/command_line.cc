@@ -10,6 +10,10 @@ namespace {
 
 constexpr int kUsageError = 2;
 
+std::string NotNegative(const std::string& word) {
+  return word.find('-') == std::string::npos ? "" : fmt::format("{:?} is negative", word);
+}
+
 }  // namespace
 
 Option& Option::Required() {
@@ -70,6 +74,9 @@ Option Command::Add(const std::string& name, Target target, const std::string& m
       return app_->add_flag(name, *value, meaning);
     } else {
       CLI::Option* option = app_->add_option(name, *value, meaning);
+      // The library would take -1 for the largest number.
+      if (std::is_same_v<T, std::uint64_t> || std::is_same_v<T, std::optional<std::uint64_t>>)
+        option->check(NotNegative, "");
       return option->get_positional() ? option : option->allow_extra_args(false);
     }
   };

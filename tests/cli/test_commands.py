@@ -136,6 +136,11 @@ def test_a_refused_init_writes_nothing(tmp_path, options, expected):
     assert not (tmp_path / "run").exists()
 
 
+@pytest.mark.parametrize("words", [["restore", -1], ["pin", -1], ["export", "a", "--version=-1"]])
+def test_a_negative_version_is_not_taken_for_a_huge_one(tmp_path, words):
+    assert '"-1" is negative' in call(words[0], tmp_path, *words[1:]).stderr
+
+
 def test_issue_and_serve_check_names(tmp_path):
     init(tmp_path)
     assert "sites/east/oslo.pem" in output("issue", tmp_path, "--region=east", "--site=oslo")
