@@ -38,6 +38,7 @@ class SocketMesh final : public Mesh {
                          const std::scoped_lock lock(mutex_);
                          was_linked_ = was_linked_ || !report.isolated;
                          cut_off_ = was_linked_ && report.isolated;
+                         relayed_ = !report.relayed.empty();
                          no_route_ = MaskOf(report.unreachable) &
                                      (~MaskOf(report.relayed) | MaskOf(report.far));
                          report_ = std::move(report);
@@ -83,7 +84,7 @@ class SocketMesh final : public Mesh {
   void SetRank(std::uint64_t rank) override { Submit(Sessions::Rank{rank}); }
 
   [[nodiscard]] LinkState link() const override {
-    return {bytes_per_s_, live_backlog_bytes_, cut_off_, no_route_, kBytesPerParcel};
+    return {bytes_per_s_, live_backlog_bytes_, cut_off_, no_route_, kBytesPerParcel, relayed_};
   }
 
   void Reconfigure(const ClusterConfig& config) override {
@@ -127,6 +128,7 @@ class SocketMesh final : public Mesh {
   std::atomic<std::uint64_t> live_backlog_bytes_;
   std::atomic<bool> cut_off_ = false;
   std::atomic<std::uint64_t> no_route_ = 0;
+  std::atomic<bool> relayed_ = false;
   mutable std::mutex mutex_;
   bool was_linked_ = false;
   MeshReport report_;

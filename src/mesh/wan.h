@@ -34,6 +34,7 @@ struct LinkState {
   bool cut_off = false;                  // It had links to other regions, and has lost them all.
   std::uint64_t no_route = 0;            // A bit for each region that one relay doesn't reach.
   double bytes_per_parcel = 0;           // What each takes of the link, beside its body.
+  bool relayed = false;                  // It reaches some region only through others.
 };
 
 // Sends never block, and never address this hub itself. A message or parcel arrives whole, at most

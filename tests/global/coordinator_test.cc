@@ -74,6 +74,47 @@ TEST(Coordinator, ADeadProcessHidesItsSuccessorOnlyBrieflyEvenIfTheMajorityNeeds
   EXPECT_EQ(addressed, kSuccessor);
 }
 
+TEST(Coordinator, AHubThatMayBeARelayStopsAfterOneThatNeedsIt) {
+  const ClusterConfig config{.regions = {{.name = "north", .replica = true},
+                                         {.name = "relay", .replica = false},
+                                         {.name = "far", .replica = false}}};
+  Ledger ledger;
+  proto::Manifest first;
+  first.mutable_payload();
+  *first.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {128}}});
+  AppendGrant(ledger, first, 9);
+  Instant now(1h);
+  Coordinator coordinator(config, ledger, 1, {}, now);
+  std::vector<proto::Report> reports(3);
+  std::vector<bool> may_go(3);
+  const auto run = [&] {
+    for (const Instant until = now + 5s; now < until; now += 100ms) {
+      for (RegionId region = 0; region < reports.size(); ++region) {
+        proto::Report& report = reports[region];
+        report.set_nonce(9);
+        report.set_serial(report.serial() + 1);
+        report.set_current(true);
+        report.set_bytes_per_s(1e6);
+        report.set_leaving(region != 0);
+        report.set_relayed(region != 1);
+        coordinator.OnReport(region, report, now);
+      }
+      for (const auto& [to, agenda] : coordinator.Advance(false, now).agendas) {
+        may_go[to] = agenda.may_go();
+      }
+    }
+  };
+  reports[2].set_working(true);
+  run();
+  EXPECT_THAT(may_go, testing::ElementsAre(false, false, false));
+  reports[2].set_working(false);
+  run();
+  EXPECT_THAT(may_go, testing::ElementsAre(false, false, true));
+  reports.pop_back();
+  run();
+  EXPECT_TRUE(may_go[1]);
+}
+
 // Whether a hub is still on probation 8 s after it restarted twice.
 bool OnProbationAfterTwoRestarts(bool first_asked_for_a_grant) {
   const ClusterConfig config{.regions = {{.name = "north"}, {.name = "east"}, {.name = "west"}}};

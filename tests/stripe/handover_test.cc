@@ -23,7 +23,7 @@ constexpr std::uint64_t kMaxStaleness = 2;
 class Hub : Wan, Jobs {
  public:
   Hub(RegionId self, const Layout& layout)
-      : context_{config_, self, book_, *this, *this, log_, [] { return Instant(); }, [] {}} {
+      : context_{config_, self, book_, *this, *this, log_, [this] { return now; }, [] {}} {
     Restart();
     proto::StripeOrders orders;
     *orders.mutable_model() = ToProto(layout.tensors());
@@ -60,7 +60,9 @@ class Hub : Wan, Jobs {
     jobs_.push_back(std::move(job));
     jobs_.push_back(std::move(done));
   }
-  void Send(RegionId /*to*/, std::string /*message*/) override {}
+  void Send(RegionId /*to*/, std::string message) override {
+    said.emplace_back().ParseFromString(message);
+  }
   void Send(RegionId /*to*/, Parcel parcel) override { sent.push_back(std::move(parcel)); }
   void Cancel(std::uint64_t /*group*/) override {}
   [[nodiscard]] LinkState link() const override { return {.bytes_per_s = 1e9}; }
@@ -79,6 +81,8 @@ class Hub : Wan, Jobs {
   std::optional<ResidualKeeper> keeper;
   std::optional<Combiner> combiner;
   std::vector<Parcel> sent;
+  std::vector<proto::HubMessage> said;
+  Instant now;
 };
 
 class HandoverTest : public testing::Test {
@@ -135,6 +139,7 @@ class HandoverTest : public testing::Test {
   void MixAndMove(double bits) {
     Step(0, bits, owed_);
     held_back_ = SumOfSquares(owed_);
+    for (Hub& hub : hubs_) hub.now += std::chrono::seconds(1);
     Step(1, bits);
   }
 
@@ -161,8 +166,27 @@ class HandoverTest : public testing::Test {
       proto::ParcelHeader header;
       EXPECT_TRUE(header.ParseFromString(parcel.header));
       hubs_[1 - from].combiner->OnPiece(from, FromProto(header.delta()), header.shard(),
-                                        parcel.body);
+                                        parcel.body, header.handover());
     }
+  }
+
+  // Some seconds pass, in which messages arrive.
+  void Talk() {
+    for (Hub& hub : hubs_) {
+      hub.now += std::chrono::seconds(5);
+      hub.combiner->Advance({});
+    }
+    for (const RegionId from : {0, 1}) {
+      for (const proto::HubMessage& message : std::exchange(hubs_[from].said, {})) {
+        if (message.has_handover()) hubs_[1 - from].combiner->OnHandover(from, message.handover());
+      }
+    }
+  }
+
+  bool HandsOver() {
+    proto::StripeReport report;
+    hubs_[0].combiner->Describe(report);
+    return report.hands_over();
   }
 
   // Returns the share of the held back squares that no version gets.
@@ -190,6 +214,34 @@ TEST_F(HandoverTest, AResidualThatArrivesTwiceCountsOnce) {
   const std::vector<Parcel> again = hubs_[0].sent;
   hubs_[0].sent.insert(hubs_[0].sent.end(), again.begin(), again.end());
   EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, AResidualThatIsDroppedOnTheWayIsSentAgain) {
+  MixAndMove(0.4);
+  for (int drop = 0; drop < 3; ++drop) {
+    hubs_[0].sent.clear();
+    Talk();
+    EXPECT_TRUE(HandsOver());
+  }
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+  Talk();
+  EXPECT_FALSE(HandsOver());
+}
+
+TEST_F(HandoverTest, AResidualWhoseAnswerIsLostCountsOnceThoughItsHeirRestarts) {
+  for (const bool restarts : {false, true}) {
+    owed_ = Gaussian(kValues, 1);
+    MixAndMove(0.4);
+    Deliver(std::exchange(hubs_[0].sent, {}), 0);
+    hubs_[1].RunJobs();
+    hubs_[1].said.clear();
+    hubs_[0].now = hubs_[1].now += std::chrono::seconds(1);
+    if (restarts) hubs_[1].Restart();
+    Announce();
+    Talk();
+    EXPECT_FALSE(HandsOver());
+    EXPECT_LT(DeliverAndFlush(), 0.02);
+  }
 }
 
 TEST_F(HandoverTest, ASmallDeltaThatASliceLeftOutWholeIsNotLostAtTheUsualBits) {

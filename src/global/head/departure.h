@@ -10,6 +10,9 @@ namespace headwater {
 
 class Departure {
  public:
+  // What a residual that hasn't arrived adds to the backlog: time to find a route and ask for it.
+  static constexpr double kHandoverS = 3;
+
   // `took_part` is false if no leader has ever counted on this hub, or granted it anything.
   void Begin(Instant now, bool took_part) { end_at_ = took_part ? now + kLeaderWait : now; }
 

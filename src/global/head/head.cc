@@ -139,7 +139,7 @@ void Head::Advance() {
     current_ = IsCurrent();
     Report();
     departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(),
-                    reports_.backlog_s());
+                    reports_.backlog_s() + (reports_.hand_over() ? Departure::kHandoverS : 0));
   }
   SendOrders();
 }

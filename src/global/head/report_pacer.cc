@@ -13,6 +13,7 @@ constexpr Duration kFollowerReportEvery = 600ms;
 std::string NewsIn(proto::Report report) {
   report.clear_bytes_per_s();
   report.clear_no_route();
+  report.clear_relayed();
   report.clear_uptime_s();
   report.clear_applied();
   report.clear_revision();

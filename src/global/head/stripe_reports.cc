@@ -125,6 +125,8 @@ std::optional<std::uint64_t> StripeReports::sketched() const {
   return std::ranges::min_element(reports_, {}, &Report::sketched)->sketched();
 }
 
+bool StripeReports::hand_over() const { return std::ranges::any_of(reports_, &Report::hands_over); }
+
 double StripeReports::backlog_s() const {
   return std::ranges::max_element(reports_, {}, &Report::backlog_s)->backlog_s();
 }
@@ -141,6 +143,7 @@ void StripeReports::Describe(proto::Report& report) const {
   report.set_stripe_cut_off(std::ranges::any_of(reports_, &Report::cut_off) &&
                             !All(&Report::cut_off));
   for (const Report& each : reports_) report.set_no_route(report.no_route() | each.no_route());
+  report.set_relayed(std::ranges::any_of(reports_, &Report::relayed));
   report.set_regions(std::ranges::min_element(reports_, {}, &Report::regions)->regions());
   if (!All([&](const Report& each) { return each.ballot() == report.ballot(); })) return;
   for (const proto::CutProgress& cut : reports_.front().cuts()) {

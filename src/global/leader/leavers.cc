@@ -85,7 +85,11 @@ std::vector<RegionId> Leavers::FreeToGo(const SlicePlan& plan, const std::deque<
   const bool all_finished = std::ranges::all_of(leavers, finished);
   const bool majority_stays =
       roster_.MajorityHas([](const proto::Report& report) { return !report.leaving(); });
+  // Any of them may be another's relay, so one that needs no relay goes last.
+  const auto is_relayed = [&](RegionId region) { return roster_.report(region).relayed(); };
+  const bool some_relayed = majority_stays && std::ranges::any_of(leavers, is_relayed);
   std::erase_if(leavers, [&](RegionId region) {
+    if (some_relayed && !(all_finished && is_relayed(region))) return true;
     if (std::ranges::count(plan, region) > 0 || !majority_stays) return !all_finished;
     return !finished(region) || std::ranges::any_of(cuts, [&](const OpenCut& cut) {
       return cut.Needs(region, roster_);

@@ -66,12 +66,13 @@ bool Combiner::FarBehind(RegionId region) const {
   return std::ranges::count(agenda_.far_behind(), region) > 0;
 }
 
-void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes) {
+void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes,
+                       std::uint64_t handover) {
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   if (delta.region != from || !layout || shard >= layout->shards()) return;
   if (delta.incarnation == kResidualIncarnation) {
-    const Digest digest = DigestOf(*bytes);
-    if (std::exchange(inherited_[{from, shard}], digest) == digest) return;  // It came twice.
+    const std::uint64_t id = handover != 0 ? handover : DigestOf(*bytes).low + shard;
+    if (!handovers_.OnArrival(from, id, delta.sequence)) return;
     return Inherit(delta.sequence, shard, 1, [bytes = std::move(bytes)] { return bytes; });
   }
   if (context_.book.Judged(delta)) return;
@@ -191,17 +192,12 @@ void Combiner::HandOver() {
           return mixer_.Release(shard, {layout->seams(), layout->shard(shard).first});
         },
         [this, shard, heir, version = entry.second](Blob residual) {
-          if (!residual ||
-              TooOld(version, agenda_.chosen_version(), context_.config.max_staleness)) {
-            return;
-          }
+          if (!residual || !StillCounts(version)) return;
           proto::ParcelHeader header;
           *header.mutable_delta() = ToProto(DeltaId{context_.self, kResidualIncarnation, version});
           header.set_shard(shard);
           const std::uint64_t order = ParcelOrder(agenda_.next_version(), shard, /*piece=*/true);
-          context_.wan.Send(heir, Parcel{.header = header.SerializeAsString(),
-                                         .body = std::move(residual),
-                                         .order = order});
+          handovers_.Send(heir, std::move(header), std::move(residual), order);
         });
     return true;
   });
@@ -216,15 +212,17 @@ void Combiner::Succeed(const proto::Succession& succession) {
 }
 
 // What is left of a version must not follow a restore, or come later than any work may. Until then
-// it counts in full, since the ledger has given its deltas their shares. If the shard is another
-// hub's, it is passed on.
+// it counts in full, since the ledger has given its deltas their shares.
+bool Combiner::StillCounts(std::uint64_t version) const {
+  return version > agenda_.restored_at() &&
+         !TooOld(version, agenda_.chosen_version(), context_.config.max_staleness);
+}
+
+// If the shard is another hub's, it is passed on.
 void Combiner::Inherit(std::uint64_t version, std::uint32_t shard, double weight,
                        std::function<Blob()> fetch) {
-  const std::uint64_t parent = agenda_.chosen_version();
-  const std::uint64_t max_staleness = context_.config.max_staleness;
   const std::shared_ptr<const Layout> layout = context_.book.layout();
-  if (version <= agenda_.restored_at() || TooOld(version, parent, max_staleness) || !layout ||
-      shard >= layout->shards()) {
+  if (!StillCounts(version) || !layout || shard >= layout->shards()) {
     return context_.jobs.Run(Queue::kCombine, std::move(fetch));
   }
   context_.log.debug("shard {} comes with what was held back of version {}", shard, version);
@@ -242,6 +240,7 @@ void Combiner::Advance(const std::vector<Digest>& needed) {
   const std::optional<std::uint64_t> newest = context_.book.version();
   if (!newest) return;
   RetireTasks();
+  handovers_.Advance(std::bind_front(&Combiner::StillCounts, this));
   while (!broadcasts_.empty() && broadcasts_.begin()->first + kVersionsBroadcast <= *newest) {
     context_.wan.Cancel(broadcasts_.begin()->second);
     broadcasts_.erase(broadcasts_.begin());
@@ -326,6 +325,7 @@ void Combiner::Repair() {
 
 void Combiner::Describe(proto::StripeReport& report) const {
   report.set_ballot(agenda_.ballot());
+  report.set_hands_over(handovers_.sending());
   if (const std::optional<double> remaining_s = RemainingS(agenda_.next_version() - 1)) {
     report.set_arriving_version(agenda_.next_version() - 1);
     report.set_remaining_s(static_cast<float>(*remaining_s));

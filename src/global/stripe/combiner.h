@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "global/stripe/archive.h"
+#include "global/stripe/handovers.h"
 #include "global/stripe/residual_keeper.h"
 #include "global/stripe/slice_mixer.h"
 
@@ -21,7 +22,10 @@ class Combiner {
   // Agendas must come in order, and be valid for this stripe's layout.
   void OnAgenda(const proto::Agenda& agenda);
   void OnSuccession(const proto::Succession& succession) { succession_ = succession; }
-  void OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes);
+  // `handover` is as in the parcel's header.
+  void OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes,
+               std::uint64_t handover = 0);
+  void OnHandover(RegionId from, const proto::Handover& word) { handovers_.OnMessage(from, word); }
   void OnSlice(RegionId from, const PayloadId& step, std::uint32_t shard, Blob bytes);
   // `needed` names steps that agreement may yet choose, whatever the agenda says.
   void Advance(const std::vector<Digest>& needed);
@@ -46,6 +50,7 @@ class Combiner {
   [[nodiscard]] std::optional<double> RemainingS(std::uint64_t version) const;
   [[nodiscard]] bool FarBehind(RegionId region) const;
   [[nodiscard]] bool Lost(const PayloadId& step) const;
+  [[nodiscard]] bool StillCounts(std::uint64_t version) const;
   [[nodiscard]] RegionId Heir(std::uint32_t shard) const;
   [[nodiscard]] Blob Piece(const DeltaId& delta, std::uint32_t shard) const;
   template <typename Owners>
@@ -71,8 +76,7 @@ class Combiner {
   std::optional<proto::Succession> succession_;  // Until there is an agenda to go by.
   // The shards that may have a residual here, each with the last version that it is the rest of.
   std::map<std::uint32_t, std::uint64_t> residuals_;
-  // The last one that came, by its sender and its shard.
-  std::map<std::pair<RegionId, std::uint32_t>, Digest> inherited_;
+  Handovers handovers_{context_};
   std::map<Digest, Task> tasks_;
   std::map<DeltaId, std::map<std::uint32_t, Blob>> pieces_;
   std::map<std::uint64_t, std::uint64_t> broadcasts_;  // Chosen versions' groups of parcels.

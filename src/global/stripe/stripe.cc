@@ -81,6 +81,8 @@ void Stripe::OnMessage(RegionId from, const proto::HubMessage& message) {
     }
     case proto::HubMessage::kWantSketch:
       return sketch_source_.OnWant(from, message.want_sketch());
+    case proto::HubMessage::kHandover:
+      return combiner_.OnHandover(from, message.handover());
     case proto::HubMessage::kInventory:
       return catch_up_.OnInventory(from, message.inventory());
     default:
@@ -92,7 +94,8 @@ void Stripe::OnParcel(RegionId from, const std::string& header, Blob body) {
   proto::ParcelHeader parcel;
   if (from >= context_.regions() || !parcel.ParseFromString(header)) return;
   if (parcel.has_delta()) {
-    combiner_.OnPiece(from, FromProto(parcel.delta()), parcel.shard(), std::move(body));
+    combiner_.OnPiece(from, FromProto(parcel.delta()), parcel.shard(), std::move(body),
+                      parcel.handover());
   } else if (parcel.has_sketch()) {
     region_work_.sketch().OnFrame(from, parcel.sketch(), parcel.shard(), std::move(body));
   } else if (parcel.fetched()) {
@@ -237,6 +240,7 @@ void Stripe::Report() {
   report.set_bytes_per_s(static_cast<float>(link.bytes_per_s));
   report.set_cut_off(link.cut_off);
   report.set_no_route(link.no_route);
+  report.set_relayed(link.relayed);
   report.set_backlog_s(
       static_cast<float>(static_cast<double>(link.live_backlog_bytes) / link.bytes_per_s));
 
