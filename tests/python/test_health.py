@@ -134,3 +134,23 @@ def test_the_last_good_version_stays_kept_while_a_spike_lasts(tmp_path):
 def test_a_loss_must_be_one_number(any_run):
     with pytest.raises(headwater.HeadwaterError, match="one number"):
         Walker(any_run, 1).site.report_loss(np.ones(3))
+
+
+def test_the_books_have_the_steps_that_were_dropped_with_a_refused_update(tmp_path):
+    with LocalRun(tmp_path / "run", regions=["north"]) as run:
+        weights, tokens = np.zeros(1024, np.float32), []
+        site = run.join(headwater.ArraySite, {"w": weights})
+
+        def step():
+            weights[:] += 0.001
+            tokens.append(100)
+            site.step(100)
+
+        step_until(lambda: site.receipts, step)
+        weights[:] = np.nan
+        step_until(lambda: np.isfinite(weights).all(), step)
+        step()
+        site.leave(PATIENCE_S)
+        books = json.loads(headwater_command("members", run.folder, "--json"))
+        assert books["refused_tokens"] > 0
+        assert books["applied_tokens"] + books["refused_tokens"] == sum(tokens)

@@ -22,7 +22,7 @@ std::string RefusalOf(const DeltaId& delta, Verdict verdict) {
 }  // namespace
 
 void Fates::OnSealed(proto::Offer& offer) {
-  offer.set_lost_tokens(std::exchange(lost_tokens_, 0));
+  offer.set_lost_tokens(offer.lost_tokens() + std::exchange(lost_tokens_, 0));
   newest_ = offer.update();
   newest_fate_.reset();
   unanswered_[newest_] = {offer.tokens() + offer.lost_tokens()};

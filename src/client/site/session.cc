@@ -142,6 +142,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
     offer.set_loss(static_cast<float>(work.loss_sum / static_cast<double>(work.losses)));
   }
   offer.mutable_batches()->Add(work.batches.begin(), work.batches.end());
+  offer.set_lost_tokens(work.dropped_tokens);
   fates_.OnSealed(offer);
   untaken_ = offer;
   sealing_ = true;

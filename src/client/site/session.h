@@ -21,6 +21,7 @@ struct Work {
   std::uint64_t empty_steps = 0;  // Those of them that had no tokens.
   std::uint64_t tokens = 0;
   std::uint64_t base_version = 0;
+  std::uint64_t dropped_tokens = 0;  // Of steps since the last update that a reset undid.
   float noise = 0;
   Unit unit = Unit::kTokens;
   double loss_sum = 0;

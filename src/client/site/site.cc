@@ -285,6 +285,7 @@ class TrainingSite final : public Site {
     if (work_.tokens > 0) {
       dropped_ = Error{ErrorCode::kRefused,
                        fmt::format("the last steps are in no version: {}", kWhyReset)};
+      dropped_tokens_ += work_.tokens;
     }
     StartNewWork();
   }
@@ -319,6 +320,7 @@ class TrainingSite final : public Site {
     weights_->BeginSeal({static_cast<double>(Widths().first)});
     work_.noise = noise_;
     work_.unit = unit_;
+    work_.dropped_tokens = std::exchange(dropped_tokens_, 0);
     work_.batches.assign(batches_.begin(), batches_.end());
     seal_ = exchange_->Seal(work_, /*hurry=*/!overlap);
     ++updates_;
@@ -405,6 +407,7 @@ class TrainingSite final : public Site {
 
   Work work_;
   Status dropped_;  // Why steps that came after the newest update will be in none.
+  std::uint64_t dropped_tokens_ = 0;  // As in Work.
   std::future<void> seal_;
   std::optional<Instant> give_up_at_;  // On the fates that are in doubt.
   std::uint64_t merged_version_ = 0;

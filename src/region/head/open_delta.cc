@@ -297,7 +297,7 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
             .is_rounding = true};
   }
   tally_.AddRefused(LaunchOf(update), update.sources.at(0).update,
-                    update.lost_tokens + (Countable(update) ? update.tokens : 0));
+                    Countable(update) ? update.lost_tokens + update.tokens : 0);
   return {.site = update.site,
           .sources = update.sources,
           .tokens = update.tokens,
