@@ -119,9 +119,10 @@ groups:
           summary: "Training in {{ $labels.region }} has diverged, and its deltas are refused"
           action: "Lower the sites' learning rate, and check the model."
 
-      # Its value is the version to go back to. Only a hub that sees a spike has this series.
+      # Its value is the version to go back to. Only a hub that sees a spike has this series, and one
+      # that is cut off never hears of the restore.
       - alert: HeadwaterLossSpike
-        expr: min by (run) (headwater_last_good_kept_version)
+        expr: min by (run) (headwater_last_good_kept_version unless headwater_has_leader == 0)
         labels: {severity: page}
         annotations:
           summary: "The training loss of {{ $labels.run }} has spiked"
@@ -142,7 +143,7 @@ groups:
         expr: headwater_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "A credential in use in {{ $labels.region }} ends within 30 days"
+          summary: "A credential in use in {{ $labels.region }} has ended, or ends within 30 days"
           action: "`headwater status` names it. Renew it with `headwater issue`; nothing restarts."
 
       - alert: HeadwaterOverBudget

@@ -141,7 +141,8 @@ void AddMachines(const HubStatus& status, const ClusterConfig& config, Families&
   out.Add("spares_up", "Spares that the head hears.", count(false));
 }
 
-void AddLink(const MeshReport& mesh, Families& out) {
+void AddLink(const HubStatus& status, Families& out) {
+  const MeshReport& mesh = status.mesh;
   out.Add("link_budget_bytes_per_second", "This stripe's share of the budget, each way.",
           mesh.budget_bytes_per_s);
   for (const auto& [direction, bytes] :
@@ -157,7 +158,7 @@ void AddLink(const MeshReport& mesh, Families& out) {
   out.Add("peers_without_direct_path", "Regions that this stripe has no connection to.",
           mesh.unreachable.size());
   out.Add("peer_refusals_total", "Peers refused for their credential, protocol or cluster file.",
-          mesh.refusals);
+          mesh.refusals + (status.credentials ? status.credentials->refused_as_expired : 0));
 }
 
 }  // namespace
@@ -175,10 +176,10 @@ std::string MetricsText(const HubStatus& status, const Rates& rates, const Clust
     const WallTime end =
         std::min(health->own.expires_at, health->soonest_peer.value_or(health->own).expires_at);
     out.Add("credential_expiry_timestamp_seconds",
-            "When its own credential, or a connected peer's, first ends.",
+            "When its own credential, or that of a peer that it hears, first ends.",
             std::chrono::duration<double>(end.time_since_epoch()).count());
   }
-  if (stripe) AddLink(status.mesh, out);
+  if (stripe) AddLink(status, out);
   if (status.head()) {
     out.Add("link_pace_bytes_per_second", "Payload that the hub finds its whole link to carry.",
             status.link_mbit_s * 1e6 / 8);

@@ -87,8 +87,9 @@ void AddWarnings(const CredentialHealth& health, proto::HubSummary& hub) {
   if (!health.doubt.empty()) hub.add_warnings(health.doubt);
   for (const std::optional<Identity>& holder : {std::optional(health.own), health.soonest_peer}) {
     if (!holder || holder->expires_at > WallNow() + kExpiryWarning) continue;
-    hub.add_warnings(fmt::format("the credential of {} ends on {}; `headwater issue` renews it",
-                                 holder->Holder(), DateOf(holder->expires_at)));
+    hub.add_warnings(
+        fmt::format("the credential of {} {} on {}; `headwater issue` renews it", holder->Holder(),
+                    holder->expires_at < WallNow() ? "ended" : "ends", DateOf(holder->expires_at)));
   }
 }
 

@@ -158,6 +158,9 @@ struct TlsContext::State {
   std::string doubt;
   std::atomic<Instant> held_until;
   std::list<Identity> peers;
+  Identity expired_peer;  // The last one.
+  Instant expired_peer_until;
+  std::uint64_t refused_as_expired = 0;
 };
 
 Result<TlsContext> TlsContext::Load(const std::filesystem::path& credential) {
@@ -372,6 +375,18 @@ Status TlsContext::Judge(const Identity& peer) const {
                                                     peer.Holder(), DateOf(peer.expires_at), kFix)};
 }
 
+Status TlsContext::JudgeConnected(const Identity& peer) const {
+  // One that still runs dials again well within this.
+  constexpr Duration kRemembered = std::chrono::seconds(30);
+  Status status = Judge(peer);
+  if (status.ok() || status.error().code != ErrorCode::kUnavailable) return status;
+  const std::scoped_lock lock(state_->mutex);
+  state_->expired_peer = peer;
+  state_->expired_peer_until = Clock::now() + kRemembered;
+  ++state_->refused_as_expired;
+  return status;
+}
+
 std::shared_ptr<const Identity> TlsContext::Meet(Identity peer) const {
   std::unique_lock lock(state_->mutex);
   const auto at = state_->peers.insert(state_->peers.end(), std::move(peer));
@@ -452,6 +467,8 @@ CredentialHealth TlsContext::health() const {
                           .doubt = state_->doubt};
   const auto soonest = std::ranges::min_element(state_->peers, {}, &Identity::expires_at);
   if (soonest != state_->peers.end()) health.soonest_peer = *soonest;
+  if (Clock::now() < state_->expired_peer_until) health.soonest_peer = state_->expired_peer;
+  health.refused_as_expired = state_->refused_as_expired;
   return health;
 }
 

@@ -22,8 +22,10 @@ inline constexpr std::string_view kRevokedFile = "revoked";
 
 struct CredentialHealth {
   Identity own;
-  bool revoked = false;                  // Its own credential.
-  std::optional<Identity> soonest_peer;  // Of the connected peers, the first to expire.
+  bool revoked = false;  // Its own credential.
+  // The first to expire, of the peers that are connected or were just refused as expired.
+  std::optional<Identity> soonest_peer;
+  std::uint64_t refused_as_expired = 0;  // Connections.
   std::size_t revoked_holders = 0;
   std::string ignored;  // A file that Refresh last found wrong, and why. Empty if none.
   std::string doubt;    // As given to DoubtRevocations.
@@ -83,6 +85,8 @@ class TlsContext {
   // kRefused if the credential is revoked. kUnavailable if it has expired, since a renewed file
   // cures that.
   Status Judge(const Identity& peer) const;
+  // The same for the other end of a connection, which health() then knows of.
+  Status JudgeConnected(const Identity& peer) const;
   Status JudgeMember(const Identity& peer) const;
   // Counts `peer` in health() while the result lives.
   [[nodiscard]] std::shared_ptr<const Identity> Meet(Identity peer) const;

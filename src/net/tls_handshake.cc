@@ -140,11 +140,12 @@ Status TlsChannel::IdentifyPeer() {
 // A revoked hub is still handed the list, since only it can tell its sites.
 Status TlsChannel::JudgePeer() const {
   const bool hands_list = protocol() == kRevocationsProtocol && SSL_is_server(ssl_.get()) == 0;
-  return hands_list && tls_.IsRevoked(*peer_credential_) ? Status() : tls_.Judge(*peer_credential_);
+  return hands_list && tls_.IsRevoked(*peer_credential_) ? Status()
+                                                         : tls_.JudgeConnected(*peer_credential_);
 }
 
 Status TlsChannel::Admit(const SiteQuotas& quotas) {
-  HW_TRY(tls_.Judge(*peer_));
+  HW_TRY(tls_.JudgeConnected(*peer_));
   if (!quotas.closed.empty() && protocol() == kProtocol) {
     return Error{ErrorCode::kUnavailable, quotas.closed};
   }

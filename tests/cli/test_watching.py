@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import urllib.error
 import urllib.request
 
@@ -75,6 +76,19 @@ def test_one_hub_shows_the_whole_run_through_its_life(hubs):
     eventually(lambda: get(address, "/readyz") == (200, "ok\n"))
     assert metric(address, "acknowledged_tokens_total") > 0
     assert metric(address, "link_bytes_total") > 0
+
+
+@pytest.mark.parametrize("holder", ["site", "hub"])
+def test_a_peer_whose_credential_has_expired_stays_in_the_metrics(hubs, holder):
+    address = eventually(lambda: hubs.status("north").get("metrics_address"))
+    if holder == "site":
+        hubs.site("oslo", "north", hubs.issue("oslo", "north", "--days", 0.00005))
+    else:
+        output("issue", hubs.folder, "--region=east", "--hub", "--days", 0.0001)
+        hubs.give("east")
+    eventually(lambda: metric(address, "peer_refusals_total") > 3)
+    assert metric(address, "credential_expiry_timestamp_seconds") < time.time()
+    assert "ended on" in output("status", hubs.folder, "--region=north")
 
 
 def test_watch_and_follow_go_on_through_the_loss_of_each_hub(hubs):

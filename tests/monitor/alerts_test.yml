@@ -136,6 +136,8 @@ tests:
     input_series:
       - {series: 'headwater_last_good_kept_version{run="r",region="a"}', values: _x5 1234567x5 stale}
       - {series: 'headwater_last_good_kept_version{run="r",region="b"}', values: _x5 1234567x5 stale}
+      - {series: 'headwater_last_good_kept_version{run="r",region="cut"}', values: _x5 1234567x15}
+      - {series: 'headwater_has_leader{run="r",region="cut"}', values: 1x7 0x13}
     promql_expr_test:
       - expr: ALERTS{alertname="HeadwaterLossSpike"}
         eval_time: 4m
