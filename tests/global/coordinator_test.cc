@@ -95,6 +95,7 @@ TEST(Coordinator, AHubThatMayBeARelayStopsAfterOneThatNeedsIt) {
         report.set_serial(report.serial() + 1);
         report.set_current(true);
         report.set_bytes_per_s(1e6);
+        report.set_voting(region == 0);
         report.set_leaving(region != 0);
         report.set_relayed(region != 1);
         coordinator.OnReport(region, report, now);

@@ -17,7 +17,11 @@ void Handovers::Send(RegionId heir, proto::ParcelHeader header, Blob residual,
   const Parcel parcel{
       .header = header.SerializeAsString(), .body = std::move(residual), .order = order};
   const Instant now = context_.now();
-  sent_[header.handover()] = {heir, header.delta().sequence(), parcel, now, now + kAskEvery};
+  // It isn't missed while it waits its turn on this hub's link.
+  const LinkState link = context_.wan.link();
+  const auto queued_bytes = static_cast<double>(link.live_backlog_bytes + parcel.body->size());
+  const Instant ask_at = now + FromSeconds(queued_bytes / link.bytes_per_s) + kAskEvery;
+  sent_[header.handover()] = {heir, header.delta().sequence(), parcel, now, ask_at};
   context_.wan.Send(heir, parcel);
 }
 
