@@ -54,6 +54,26 @@ TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) 
 
 INSTANTIATE_TEST_SUITE_P(CutsOfSeconds, Rejoining, testing::Values(25, 50, 100));
 
+// Its work is too young for a discount, so a guess would have it on top of the others' progress.
+TEST(ShortCut, LeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork) {
+  PacedRun run(5);
+  run.RunUntil(15);
+  run.CutOff(kCut, 12);
+  run.RunUntil(27);
+  RaiseModel(run, kCut, 100 * SumOfModel(run, 0));
+  const double reached = SumOfModel(run, kCut);
+  const auto is_applied = [&](double at_s) {
+    return std::ranges::any_of(run.AppliedIn(kCut, 27, at_s),
+                               [](const auto& delta) { return delta.tokens > 0; });
+  };
+  double at_s = 27;
+  for (; at_s < 60 && !is_applied(at_s); run.RunUntil(at_s += 0.1)) {
+    ASSERT_GE(SumOfModel(run, kCut), reached) << at_s;
+  }
+  run.RunUntil(at_s + 60);
+  EXPECT_LT(SumOfModel(run, kCut), 1.1 * SumOfModel(run, 0));
+}
+
 TEST(LateRegion, DoesNotFallBackToAVersionFromBeforeTheEndOfAnOutage) {
   PacedRun run(5);
   run.RunUntil(15);
