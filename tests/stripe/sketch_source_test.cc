@@ -73,6 +73,8 @@ TEST_F(SketchCoderTest, UnderPlainAveragingThePaceIsThatOfTheLastStep) {
   rule_.set_arithmetic(proto::OuterRule::FORMAT_3);
   for (int pass = 0; pass < 10; ++pass) Take(1.2);
   const double step = std::sqrt(sketch_.size());
+  Step();
+  EXPECT_LT(Take(1.2).pace(), 0.01 * step) << "one such step may end an outage";
   for (int version = 1; version <= 20; ++version) {
     Step();
     const proto::SketchFrame frame = Take(0.35);

@@ -92,6 +92,7 @@ Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t ver
                          const ShardSource& read) {
   version_.reset();
   moved_.clear();
+  had_momentum_ = true;
   layout_ = std::move(layout);
   weights_.resize(layout_->values());
   momentum_.assign(layout_->values(), 0);
@@ -119,7 +120,7 @@ void GlobalModel::Apply(const Shards& step, const proto::OuterRule& rule) {
   const std::vector<TiledRun> slices = Tiled(*layout_, step);
   const std::vector<Tile> tiles = TilesOf(*layout_);
   moved_.clear();
-  if (rule.momentum() == 0) {
+  if (!std::exchange(had_momentum_, rule.momentum() != 0) && !had_momentum_) {
     for (const Tile& tile : tiles) moved_[tile.values.first] = 0;
     for (const std::uint64_t seam : layout_->seams()) moved_[seam] = 0;
   }

@@ -73,7 +73,8 @@ class GlobalModel {
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
   [[nodiscard]] const Floats& weights() const { return weights_; }
   [[nodiscard]] const Floats& momentum() const { return momentum_; }
-  // How far the last step moved whole tensors or shards, if it left no momentum to tell by.
+  // How far the last step moved whole tensors or shards, if steps leave no momentum to tell by.
+  // A single such step, as after an outage, says nothing of the pace, and gives 0.
   [[nodiscard]] double MovedWithoutMomentum(const Range& range) const;
 
  private:
@@ -88,6 +89,7 @@ class GlobalModel {
   std::vector<Digest> momentum_digests_;
   Floats weights_;
   Floats momentum_;
+  bool had_momentum_ = true;               // The last step.
   std::map<std::uint64_t, double> moved_;  // Squared, from each tile's or tensor's first value on.
 };
 
