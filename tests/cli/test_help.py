@@ -1,7 +1,7 @@
 """The examples of --help, run one after another as a single run."""
 
 import re
-import select
+from multiprocessing.connection import wait
 
 from command import call, eventually, objects, output
 from headwater_lab.running.ports import reserve_ports
@@ -36,7 +36,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
     eventually(lambda: all(versions(run)))
     for command in ("status", "ledger"):
         watcher = start("headwater", *example(command))
-        assert select.select([watcher.stdout], [], [], 120)[0]
+        assert wait([watcher.stdout], 120)
         assert watcher.stdout.readline()
         end(watcher)
     eventually(lambda: any(kept["stored"] for kept in objects("history", run)[0]["kept"]))

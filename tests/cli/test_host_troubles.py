@@ -4,13 +4,13 @@ import contextlib
 import fcntl
 import os
 import re
-import select
 import shutil
 import signal
 import socket
 import subprocess
 import threading
 import tomllib
+from multiprocessing.connection import wait
 
 import pytest
 from command import BIN, REGIONS, eventually, output, refusal
@@ -38,7 +38,7 @@ class Nat:
 
     def _accept(self):
         while not self.ended:
-            for server in select.select(list(self.servers), [], [], 0.1)[0]:
+            for server in wait(self.servers, 0.1):
                 arguments = (server.accept()[0], self.servers[server])
                 threading.Thread(target=self._carry, args=arguments, daemon=True).start()
         for server in self.servers:
@@ -50,7 +50,7 @@ class Nat:
             near,
             socket.create_connection(("127.0.0.1", port)) as far,
         ):
-            while data := (ready := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+            while data := (ready := wait([near, far])[0]).recv(1 << 16):
                 (far if ready is near else near).sendall(data)
                 self.writes[near] = self.writes.get(near, 0) + 1
         self.writes.pop(near, None)

@@ -1,6 +1,7 @@
 """Loopback ports that nothing else on this machine will take."""
 
 import random
+import resource
 import socket
 from contextlib import ExitStack, suppress
 
@@ -15,6 +16,8 @@ _reserved = ExitStack()
 
 def reserve_ports(count: int) -> range:
     """Ports in a row, kept until this process ends, also while the hub on one of them is down."""
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # Each port takes one.
     for first in random.sample(PORTS[:-count], TRIES):
         ports = range(first, first + count)
         with suppress(OSError), ExitStack() as holders:
