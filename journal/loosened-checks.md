@@ -27,3 +27,43 @@ Ten mutants that guard these and the later checks were run, and each was caught:
 
 **Stops on uneven links.** The simulator gives a stop 60 s, and 3 of 900 uneven seeds need more. `serve`
 [waits as long as data moves](bugs/stop-over-thin-links.md). The limit was widened once, and is back. None of those seeds is among CI's, but any change to the hubs draws them anew.
+
+## Since ca115bf
+
+A reader who wrote none of them read every change to an existing test, checker or model up to a30867b, and the manual's. New tests got only a glance.
+
+| Weaker, and strict again | Now |
+|---|---|
+| The audit no longer required the buffer writes of an update with no receipt to arrive together | It does. Such updates are rare in a run, so this is little exercised |
+| The test of what ranks count made its integer buffer large | It has a small one too, since those share a broadcast |
+| `trust_test` gave every operator the credential of `revoke` | Only the one that mends a list has it |
+
+| Weaker, and left so | Why |
+|---|---|
+| The test of two optimizers gives each half of the array | If both write the same values, that is [a line search](bugs/line-search-is-refused.md). Such a loop loses the first one's work, and now gets warnings in place of an error |
+| The audit lets a lost write to a buffer come with any later update of its site | That is the fix, and it must come once the site has heard. Nothing is owed after a refused update |
+| The mutant `a-word-ends-the-rounds` | The simulator missed its first form. It catches this one only at seeds beyond CI's 4,000. Spin has the fault as `VOUCH_AT_ONCE` |
+
+| As strict, or rightly changed | Reading |
+|---|---|
+| `AFifthOfALinkKeepsItsWorkFresh` | Twelve deltas in 60 s is the old rate without its phase, `Kept` has its old bound, and the bound on age is new. It is at its limit, and its authors saw other seeds fail |
+| `test_versions_go_on_while_new_addresses...` | It waits 24 s for a takeover of 10, where it waited 9 for 2. The assertions are the same |
+| The seeds of slow stops | The four old ones pass. Of the three new ones, only 582 still fails |
+| The simulator's operator, and `takeover.pml` | The operator restarts nothing, and vouches only truthfully. With no words the model is the old one |
+| Late residuals, `ClosingStage`, a word in every round, the list in doubt, the operator's wait, and a worker that returns | The old expectations were the bugs. The new ones are as exact |
+| The test of another cluster file takes `outer_rate` | A worker now takes `lan_bits` from its head, which has its own test |
+| The study's rule | It chooses its bits as the hub now does. No bound changed |
+| `--uneven`'s 270 s, rivals' versions, vouching for an old copy, a sketch's headers, loads by hand and `streams.py` | Stricter |
+
+**Promises that were made weaker, and not kept by a fix.**
+
+- A write to a buffer that is lost with a hub is sent again, but not if the outage made the update too stale. P2 says so without that exception. A test is expected to fail.
+- A stop took "two or three versions, however thin the links are". It now takes more for each hub that is behind.
+- A site's open connection takes a renewed credential only in the old one's last 30 days, and otherwise dials again.
+- Regions whose addresses change must be restarted together.
+- `members` counts the tokens that a site dropped after a refusal or a restore only if it trains on.
+- A large edit of a few rows or columns is seen only on a CPU, and rescaling rows is work.
+- `version` may be newer than the weights.
+- The digest of a version that a restore replaces need not be a majority's.
+
+P2's new rule on receipts for stale work holds for a hub that was stopped, but not for a frozen one. That test is expected to fail.

@@ -57,8 +57,8 @@ class TrustTest : public ::testing::Test {
   [[nodiscard]] std::string Revocation(const Identity& holder) const {
     return *SignRevocation(authority_.pem(), holder, WallNow());
   }
-  [[nodiscard]] TlsContext Operator() const {
-    TlsContext tls = Issue({.run = "run", .role = Role::kOperator, .issued_at = kDateOfAuthority});
+  [[nodiscard]] TlsContext Operator(WallTime issued_at = {}) const {
+    TlsContext tls = Issue({.run = "run", .role = Role::kOperator, .issued_at = issued_at});
     tls.KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
     return tls;
   }
@@ -306,12 +306,10 @@ TEST_F(TrustTest, AListInDoubtAdmitsNoSiteAndIsPassedToNoHubUntilTheOperatorMend
   EXPECT_THAT(Dial(site).error().message, HasSubstr("the list is damaged"));
   EXPECT_FALSE(Swap(other_hub).ok());
   EXPECT_TRUE(other_hub.in_doubt());
-  const TlsContext maybe_revoked = Issue({"run", Role::kOperator});
-  maybe_revoked.KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
-  EXPECT_FALSE(Swap(maybe_revoked).ok());
+  EXPECT_FALSE(Swap(Operator()).ok()) << "it may have been revoked";
   EXPECT_TRUE(hub_.in_doubt());
 
-  const TlsContext the_operator = Operator();
+  const TlsContext the_operator = Operator(kDateOfAuthority);
   ASSERT_TRUE(the_operator.AddRevocations(Revocation(kSite)).ok());
   ASSERT_TRUE(Swap(the_operator).ok());
   EXPECT_EQ(saved_, the_operator.revocations());

@@ -198,7 +198,7 @@ def check_values(record, updates, reader, kind, count):
                 least, most = (float(bound > EXACT) for bound in (least, most))
             if cell in resends:
                 carriers, owed = resends[cell]
-                least = float(record.holds(version, owed) or (old > EXACT and version > low))
+                least = max(least, record.holds(version, owed), old > EXACT and version > low)
                 count["lost writes owed again"] += record.holds(version, owed)
                 most = max(most, any(may_hold(record, version, each) for each in carriers))
             if not least - EXACT <= values[cell] <= most + EXACT:

@@ -119,14 +119,16 @@ def count_apart():
     """Each rank counts for itself, and follows the run in the buffers that all ranks have alike."""
     inner, rank = Sum(), dist.get_rank()
     inner.register_buffer("count", torch.zeros(10_000, dtype=torch.int64))
+    inner.register_buffer("few", torch.zeros(2, dtype=torch.int64))
     inner.register_buffer("sum", torch.zeros(2))
     inner.register_buffer("news", torch.zeros(()))
     site, step = join_sum(nn.parallel.DistributedDataParallel(inner, broadcast_buffers=False))
     while not inner.news:
         inner.count[rank] += 1
+        inner.few[rank] += 1
         inner.sum[rank] += 1
         step()
-    for own in (inner.count, inner.sum):
+    for own in (inner.count, inner.few, inner.sum):
         assert (own[rank], own[1 - rank]) == (site._steps, 0), own
     site.leave(120)
 

@@ -45,6 +45,7 @@ def test_a_merge_leaves_each_rank_what_it_has_counted_in_a_buffer(run):
     ranks = torchrun(run, 2, "ddp", "count-apart")
     model = Sum()
     model.register_buffer("count", torch.zeros(10_000, dtype=torch.int64))
+    model.register_buffer("few", torch.zeros(2, dtype=torch.int64))
     model.register_buffer("sum", torch.zeros(2))
     model.register_buffer("news", torch.zeros(()))
     other = Climber(run, model, region="south")
