@@ -4,6 +4,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 [The known issues](../../README.md#known-issues) list those that are open.
 
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
+- [Alerts lost sight of a peer once its credential had expired](alerts-lose-an-expired-peer.md)
 - [The audit's checker missed a planted lie on starved cores (open)](audit-fails-on-starved-cores.md)
 - [One bad handshake ended a running site](bad-handshake-ends-site.md)
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
@@ -23,20 +24,26 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Commands ignored `--timeout-s` while the hubs started](commands-do-not-wait.md)
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
+- [A float count that began at zero was refused as a mask](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
 - [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
+- [A hub that kept dying before it was ready fired no alert](crash-loop-fires-no-alert.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
 - [A list of revocations with CRLF line ends was ignored](crlf-revoked-list-ignored.md)
+- [A cut took back part of the other regions' applied work](cut-discounts-applied-work.md)
 - [A cut-off hub that had rebooted admitted no newly started site](cut-off-reboot-admits-no-site.md)
 - [A cut-off hub that restarted could serve nothing until the cut ended](cut-off-restart-serves-nothing.md)
+- [A hub that had lost its revocations obeyed a revoked operator](damaged-list-admits-revoked-operator.md)
 - [A site with weight decay was refused if its frozen tensors weren't the first site's](decay-counts-frozen-tensors.md)
 - [Reported weight decay acted 4 to 5 times](decay-is-amplified.md)
 - [Buffers had values that nobody wrote, after a large change](differences-round-buffers.md)
 - [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
 - [`drain` succeeded with receipted work unjudged](drain-leaves-receipts-pending.md)
+- [A run that was started over began drained](drain-outlasts-starting-over.md)
 - [The export of a long run holds little of its last steps (open)](drained-export-lacks-last-work.md)
 - [A removed region came back with an older cluster file](dropped-region-table.md)
+- [Steps that were dropped with a refused update were in no account](dropped-steps-are-in-no-account.md)
 - [One site's credential could make a stripe hold 8 GiB](early-chunks-fill-a-stripe.md)
 - [A hub that warned as it started could crash](early-warning-crashes-hub.md)
 - [A data folder that was emptied under a running hub was never refilled](emptied-disk-never-refills.md)
@@ -55,22 +62,27 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new leader let a limited region's delta in whole](failover-forgets-the-limit.md)
 - [An applied update was reported as lost, after its hub forgot the session](false-fate-after-many-sessions.md)
 - [An applied update was reported as lost, after a namesake had worked](false-fate-after-namesake.md)
+- [Replicas that were 2 s apart elected nobody](far-replicas-elect-nobody.md)
+- [Long work was added to another model than its own (partly open)](far-work-is-added-elsewhere.md)
 - [In long versions a faster region has less say than its tokens (open)](fast-region-has-less-say.md)
 - [A fast Trainer read its stream again while rows were unread](fast-trainer-rereads-stream.md)
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
 - [The last work was dropped if one rank took a minute to save](first-rank-ends-late.md)
 - [A region's first site capped all other regions for a version](first-step-caps-other-regions.md)
-- [A lost write of floats isn't sent again, though a flag beside it is (open)](flag-outlives-its-floats.md)
+- [A lost write of floats wasn't sent again, though a flag beside it was (partly open)](flag-outlives-its-floats.md)
 - [A float64 buffer of several writers left the values that they gave it (partly open)](float64-buffer-leaves-its-values.md)
 - [`ledger` and `members` answered from a cut-off hub without a word](follow-sticks-to-cut-off-hub.md)
 - [A forked child never left the `with` block](forked-child-hangs.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
-- [FTRL undid every merge, and wasn't refused](ftrl-undoes-merges.md)
+- [Open: a hub that was frozen gives receipts for work that no version can take](frozen-hub-confirms-stale-work.md)
+- [FTRL undid every merge, and wasn't refused (partly open)](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
+- [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (partly open)](guessed-loads.md)
 - [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
-- [A voting head stands aside for a spare that can't recover (open)](head-stands-aside-for-stuck-spare.md)
+- [A new head could serve an older version than the one that it replaced](head-serves-older-than-its-rival.md)
+- [A voting head stood aside for a spare that couldn't recover](head-stands-aside-for-stuck-spare.md)
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
 - [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
@@ -79,7 +91,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that had begun to serve stopped again](hub-stops-serving.md)
 - [A hub with a good link stayed a few versions behind for good](hub-trails-for-ever.md)
 - [Fresh work was refused as stale after steps with no tokens](idle-steps-age-fresh-work.md)
-- [Steps at a rate of zero can make a quiet job's export worse (open)](idle-steps-worsen-a-quiet-job.md)
+- [Steps at a rate of zero made a quiet job's export worse (partly open)](idle-steps-worsen-a-quiet-job.md)
 - [A buffer of type `kInt64` didn't come back exactly past 24 bits](int64-count-is-rounded.md)
 - [A site's integer buffers and the run's could differ for good](integers-part-from-the-run.md)
 - [`is_handed_in` was false for applied work](is-handed-in-is-false.md)
@@ -90,6 +102,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
 - [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
+- [A buffer that was filled late was missing from the export, with no word](late-buffer-is-missing.md)
 - [Thousands of late fingerprints stopped versions on thin links](late-fingerprints-stall-versions.md)
 - [A frozen tensor that the first late fingerprints lacked was never compared](late-frozen-tensor-is-never-compared.md)
 - [An export held another model's frozen tensors](late-init-from.md)
@@ -99,26 +112,36 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`leave` confirmed steps that it had thrown away](leave-confirms-dropped-work.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
+- [A NumPy line search was stopped as a loop of two optimizers](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
 - [A load of a few rows went out as work](load-of-few-rows.md)
 - [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
 - [With little noise and long versions, the export is worse than one site's model (open)](long-versions-end-worse.md)
+- [A hub that had lost its revocations took an incomplete list for whole](lost-list-is-mended-by-one-that-missed.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)
 - [Versions stop when the majority comes to need a replica that was left behind](majority-needs-a-thin-replica.md)
 - [A site with 33,000 tensors never got an update through](many-tensors-with-decay.md)
 - [A mask that follows every step left small values in the export (partly open)](mask-is-not-exact-in-exports.md)
+- [The Trainer's callback undid a split of the data among members](members-split-is-undone.md)
 - [A flipped bit in a hub's memory gave one version two digests](memory-error-is-served.md)
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
 - [A merge overwrote what the library didn't have of a buffer](merge-overwrites-own-buffers.md)
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
+- [Prodigy's weight decay was overstated, and ruined the model](misread-decay-ruins-the-run.md)
 - [SGD with momentum diverges at rates that one site bears (open)](momentum-rings-at-high-rates.md)
 - [A run from a narrow export refused a site that had loaded it](narrow-export-refuses-its-own-weights.md)
+- [A version of -1 was taken for the largest number](negative-version-is-huge.md)
 - [A change of addresses made every head give way to an empty spare](new-address-fences-every-head.md)
+- [A change to `channels_last` after `join` was refused as an edit](new-layout-is-refused.md)
+- [A replaced machine admitted holders whose revocation every machine had confirmed](new-machine-admits-revoked.md)
+- [A process that built its model anew couldn't join again](new-model-meets-own-name.md)
+- [A change of the outer rule gave the momentum another worth](new-rule-misreads-momentum.md)
 - [A site that joined just after a run's first work learned the unit late](new-site-learns-unit-late.md)
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
+- [Under plain averaging a thin region never got a sketch](no-momentum-gets-no-sketch.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
 - [An old drain came back by itself](old-drain-returns.md)
 - [An earlier `unpin` undid a confirmed pin](old-unpin-comes-back.md)
@@ -126,16 +149,19 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
 - [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
-- [With one optimizer for each task, several iterations count as one step (open)](optimizers-in-turn-count-as-one.md)
+- [With one optimizer for each task, several iterations count as one step (partly open)](optimizers-in-turn-count-as-one.md)
+- [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
+- [A path that dropped only large packets cost a region its work, or stopped versions](path-drops-large-packets.md)
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
 - [Replacing disks one at a time lost pinned versions](pin-lost-as-disks-are-replaced.md)
+- [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
@@ -143,7 +169,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A rank's `Leave` blocked though its work was applied](rank-waits-out-its-leave.md)
 - [A site's ranks deadlocked after a restart](ranks-deadlock-after-restart.md)
 - [An update was applied whose ranks held different steps](ranks-fold-different-steps.md)
+- [A Trainer of several ranks counted its first rank's tokens for all](ranks-tokens-are-miscounted.md)
 - [A read error that passed made a hub overwrite its sound files](read-error-wipes-disk.md)
+- [A `Reader` gave a buffer's infinity as a tiny number](reader-gives-stand-ins.md)
 - [A reader could be given an older version than before](reader-goes-back.md)
 - [A slow link was taken for a silent one](reader-times-out-while-data-flows.md)
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
@@ -155,6 +183,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A refused site's model kept a new start from beginning](refused-site-blocks-new-start.md)
 - [The books lost refused tokens in a hub's crash (partly open)](refused-tokens-vanish.md)
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
+- [A residual that was dropped on its way was never sent again](relay-drops-a-residual.md)
+- [A relay stopped before the hub behind it](relay-stops-before-its-hub.md)
 - [A removed region made versions while `status` said "drained"](removed-region-trains-unseen.md)
 - [After a reboot without its spare, a hub's peers counted the spare as its head](removed-spare-counted-as-head.md)
 - [A table that one stage renamed was counted twice](renamed-constant-counts-twice.md)
@@ -165,18 +195,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
+- [A write that a version had was sent again, over a newer one (partly open)](resent-write-erases-newer.md)
 - [What a delta left took the share of the next](rest-takes-the-next-share.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
 - [After a restart, `vouch` took a disk that it had refused as old](restart-hides-old-disk.md)
 - [A start of the head left its workers' stamp too far behind](restart-outruns-witness.md)
+- [A machine that restarted during a change refused its own hub](restarted-machine-refuses-its-hub.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
 - [Restoring a version with a flipped bit ended a healthy run](restore-of-rotten-version.md)
 - [Restoring the version that ended an outage counted as another outage](restore-repeats-an-outage.md)
-- [Open: `restore` waits for a bare majority's follower that is behind in applying](restore-waits-for-a-slow-follower.md)
+- [`restore` waited for a bare majority's follower that was behind in applying](restore-waits-for-a-slow-follower.md)
 - [A budget that was put right stayed dead for minutes](restored-budget-stays-dead.md)
 - [No hub served again after a restore and a restripe](restripe-after-restore.md)
 - [`restripe` silently left a pinned version out](restripe-drops-pin.md)
 - [Revoked credentials worked again after `restripe`](restripe-forgets-revocations.md)
+- [`restripe` refused a hub that had stopped before the drain](restripe-refuses-a-hub-that-missed-the-drain.md)
 - [`serve` refused what `restripe` had made of a spare's disk](restriped-spare-looks-old.md)
 - [A resumed site followed the wrong place in its schedule](resume-forgets-lead.md)
 - [`resume()` sent a data loader to the wrong batch](resume-gives-wrong-position.md)
@@ -184,13 +217,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One region's return passed for an outage of the whole run](return-passes-for-outage.md)
 - [Partly open: a head that returned during its spare's takeover couldn't vote in a bare majority](returning-head-cannot-vote.md)
 - [A worker that came back late dropped work that had receipts](returning-worker-drops-receipts.md)
-- [Open: a worker that wins its stripe back drops the rounds that the spare made](returning-worker-drops-rounds.md)
+- [A worker that won its stripe back dropped the rounds that the spare had made](returning-worker-drops-rounds.md)
 - [A `revoke` beside another erased its line, and both said "in force"](revoke-erases-anothers-line.md)
+- [`revoke` was refused for hours after a renewal by a fast clock](revoke-locks-itself-out.md)
 - [`revoke` missed a credential that was issued on a fast clock](revoke-misses-fast-clock.md)
 - [`revoke --older` brought a void credential back](revoke-older-revives.md)
+- [`revoke` confirmed without telling every machine that admits sites](revoke-skips-machines.md)
 - [Two machines of a region took the other regions' sessions from each other](rivals-take-each-others-sessions.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
+- [One large edit of a row went out as work (partly open)](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
+- [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
 - [The work of a second outage was applied with momentum](second-outage-gets-momentum.md)
@@ -198,9 +235,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A loss that was a DTensor ended the step](sharded-loss.md)
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
 - [A short outage counts as ordinary late work (open)](short-outage-is-late-work.md)
+- [Silent connections used up the descriptors that a hub keeps for its disk](silent-connections-use-the-reserve.md)
+- [A site averaged an int64 buffer that the run holds exactly](site-keeps-its-own-int64.md)
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)
+- [A running site took another site's credential, and ended at its next dial](site-takes-anothers-credential.md)
 - [Sites accepted a revoked hub (partly open)](sites-accept-a-revoked-hub.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
+- [A sketch of a small model took most of the link of a hub that could catch up](sketch-slows-catching-up.md)
 - [With sparse updates, a sketch kept a hub on an equal link from catching up](sketch-starves-catch-up.md)
 - [A step that `GradScaler` skipped was counted](skipped-step-is-counted.md)
 - [With slow disks no leader was elected](slow-disk-elects-no-leader.md)
@@ -216,6 +257,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two heads kept swapping, and a slow disk was never replaced](spares-swap-and-wait.md)
 - [A sparse momentum stayed NaN after a refusal](sparse-momentum-stays-nan.md)
 - [An outage ended in a loss spike](spike-after-outage.md)
+- [A spike's last good version was deleted while its alert fired](spike-loses-its-good-version.md)
 - [A spike named a ruined version as the last good one](spike-names-bad-version.md)
 - [A split inside a striped hub stopped a bare majority](split-hub-stops-versions.md)
 - [Hubs that don't vote and can't reach each other stopped all versions](spokes-stop-versions.md)
@@ -226,6 +268,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`status` blamed the link for an expired credential](status-blames-link-for-credential.md)
 - [`status` called a run "advancing" while no replica could vote](status-ignores-the-votes.md)
 - [`status` showed a change as in force that wasn't](status-misses-a-machines-file.md)
+- [`status` called hubs at the far end of a chain unreachable](status-misses-far-hubs.md)
 - [The run counted more steps than its sites made](steps-are-overcounted.md)
 - [A hub that stopped cleanly dropped what its codecs held back](stop-drops-residuals.md)
 - [Each clean stop of a hub lost a slow site's update](stop-drops-slow-sites-work.md)
@@ -233,20 +276,26 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A clean stop lost receipted work when versions were slow](stop-outlasted-by-slow-versions.md)
 - [A stop over very thin links ran out of time, and lost unjudged work](stop-over-thin-links.md)
 - [A stray file among the credentials stopped commands](stray-credential-files.md)
+- [One stray version made `status` call a stalled run advancing](stray-version-hides-a-stall.md)
+- [A buffer of one value with a stride crashed `join`](strided-value-crashes-join.md)
 - [`verify --export` saved nothing from stripes that shared only an old version](stripes-share-an-old-version.md)
 - [Stopping a hub's stripes one by one waited 60 s for each](stripes-stop-one-by-one.md)
 - [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
 - [Three takeovers left a pinned version on no hub](takeovers-strand-a-pin.md)
 - [A tensor's name could write a line into a hub's log](tensor-name-forges-log-line.md)
 - [A test of poisoned updates crashed now and then](test-reads-an-empty-list.md)
+- [A test failed when one process ran the whole suite](tests-run-out-of-descriptors.md)
 - [Very thin budgets were overspent](thin-budgets-are-overspent.md)
 - [One thin hub that doesn't vote filled every replica's disk](thin-follower-fills-disks.md)
 - [A thin hub was used as a relay, and throttled the run](thin-hub-becomes-relay.md)
+- [A thin hub took a cut for the beat, and fetched nothing for twice as long](thin-hub-idles-after-cut.md)
 - [A hub that was left behind kept a damaged step for good](thin-hub-keeps-damage.md)
 - [A thin hub that started without a running site never admitted one](thin-hub-never-admits-a-site.md)
 - [After a thin hub's restart, none of its region's work counted](thin-hub-restart-ends-its-work.md)
 - [A thin region that led lost all its work, and versions got no digests](thin-leader-gets-no-sketch.md)
+- [A thin hub relayed where a wide route had one relay more](thin-relay-beats-wide-chain.md)
 - [A replica that rebooted on a thin link lost all its region's work](thin-replica-reboots.md)
+- [With a spare, a replica that rebooted on a thin link still lost all its region's work](thin-replica-with-a-spare-reboots.md)
 - [One array under two names trained a far worse model](tied-arrays-diverge.md)
 - [A counter of tokens had a slow site's every update refused](token-counter-stops-site.md)
 - [Work older than the bound was applied](too-old-work-is-applied.md)
@@ -260,6 +309,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
+- [With full disks, nothing said why `unpin` freed no room](unpin-frees-no-room.md)
 - [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
 - [A tensor that was untied after `join` was trained but never sent](untied-tensor-is-never-sent.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
@@ -270,12 +320,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
 - [`verify` passed a disk from which a whole file was deleted](verify-passes-deleted-file.md)
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
-- [`vouch` calls a sound disk "empty, damaged or replaced" (open)](vouch-calls-a-sound-disk-empty.md)
+- [`vouch` called a sound disk "empty, damaged or replaced"](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
+- [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)
+- [A head that was vouched for could vote beside its spare](vouched-head-forks-history.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
 - [A restart in a run's first rounds could be told that the run was new](young-run-looks-new.md)
+- [Weight decay inside ZeRO was reported by AdamW's rule](zero-hides-its-decay.md)
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)
