@@ -227,10 +227,17 @@ TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
   TestSite site(hub, "site");
   ASSERT_TRUE(site.Join().ok());
   site.Step(1, UINT64_MAX);
-  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
+  std::uint64_t sound_tokens = 0;
+  ASSERT_TRUE(Eventually([&] {
+    site.Step(0, 10);
+    sound_tokens += 10;
+    return hub->OpenBase().has_value();
+  }));
   EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("2^32 tokens a step"));
   std::vector<float> delta;
-  EXPECT_EQ(hub.Seal(delta).tally.refused_tokens_size(), 0);
+  // Only the steps that the site dropped when it heard of the refusal are in the books.
+  EXPECT_THAT(hub.Seal(delta).tally.refused_tokens(),
+              testing::ElementsAre(testing::AllOf(testing::Gt(0), testing::Lt(sound_tokens))));
   ExpectAllNear(hub, delta, 0, 0);
 }
 
