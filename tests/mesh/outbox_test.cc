@@ -212,6 +212,18 @@ TEST_F(OutboxTest, OneMoreRelayIsTakenToGetRoundAThinOne) {
   EXPECT_THAT(way({2, 2500e3}), ::testing::Pair(2, 0)) << "its route may lead back here";
 }
 
+// A hub that keeps crashing shortens the route for a moment, each time that it starts.
+TEST(Routes, KnownBugADetourStaysOnOfferWhenAShorterOneAppears) {
+  Routes routes(0, 6);
+  routes.SetDirect(1, 100ms);
+  routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}, true});
+  routes.SteadyDetours({});
+  ASSERT_TRUE(routes.SteadyDetours(Instant() + 3s).contains(3));
+  routes.SetDirect(5, 100ms);
+  routes.SetReach(5, {{}, 6, {}, true});
+  EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3));
+}
+
 TEST(Routes, ADetourIsOfferedWithTheWidthOfItsThinnestRelay) {
   Routes routes(0, 6);
   routes.SetDirect(1, 100ms);
