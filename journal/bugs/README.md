@@ -63,7 +63,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An applied update was reported as lost, after its hub forgot the session](false-fate-after-many-sessions.md)
 - [An applied update was reported as lost, after a namesake had worked](false-fate-after-namesake.md)
 - [Replicas that were 2 s apart elected nobody](far-replicas-elect-nobody.md)
-- [Long work was added to another model than its own (partly open)](far-work-is-added-elsewhere.md)
+- [Long work was added to another model than its own (open)](far-work-is-added-elsewhere.md)
 - [In long versions a faster region has less say than its tokens (open)](fast-region-has-less-say.md)
 - [A fast Trainer read its stream again while rows were unread](fast-trainer-rereads-stream.md)
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)

@@ -1,4 +1,4 @@
-# Long work was added to another model than its own (partly open)
+# Long work was added to another model than its own (open)
 
 **Found by** tracing [what was left of the spikes](spike-after-outage.md), with a small network under Adam whose loss halves in 100 steps. Without a fault it rises at most 1.1 times.
 
@@ -10,12 +10,12 @@
 - A region followed each version with 0.7 of its long work on top, whether or not the version had the same progress.
 - The version that ends an outage is the last prediction plus the regions' work. But they began from R, which trails the prediction. Regions jumped to that version.
 
-**Fix.** One rule, as for sites: whoever has such work keeps its model until a version holds the work, and then moves by the usual pull. It needs no limit in seconds, since a false alarm only delays a pull.
+**The attempt** is commit 83ed04b, which was undone. One rule, as for sites: whoever has such work keeps its model until a version holds the work, and then moves by the usual pull. It needs no limit in seconds, since a false alarm only delays a pull.
 A restarted hub waits 0.8 s for its sites, and what they did without it shares one site's weight, however short that was.
 
 The largest rise at the sites of the affected regions, through real hubs on a busy machine, in one to three runs each:
 
-| Fault | Before | Now |
+| Fault | Without it | With it |
 |---|---|---|
 | One hub is killed for 1.2, 2.2 or 4 s | 22, 3 to 10, 22 | 1.3 to 1.9, 1.2 to 1.4, 1.2 to 1.6 |
 | All links are cut for 2.5 s | 3.4 to 4.5 | 1.5 to 1.9 |
@@ -23,18 +23,19 @@ The largest rise at the sites of the affected regions, through real hubs on a bu
 | Two cuts of 5 s, and one region misses the heal between them | 27 | 8 to 13 |
 | All hubs are killed for 1.2 s | 8 to 18 | 12 |
 
-The example's GPT in three regions, for 500 steps, with one hub and later two killed for 70 steps, ended at 2.247, 2.245 and 2.287 before, and at 2.249, 2.240 and 2.295 now. It showed no spike either way.
+The example's GPT in three regions, for 500 steps, with one hub and later two killed for 70 steps, ended at 2.247, 2.245 and 2.287 without it, and at 2.249, 2.240 and 2.295 with it. It showed no spike either way.
 
-**Tried and undone.** Keeping the sites' model when all hubs had been down cut that rise to 5 to 10 times. But the sites then mended the version's error only after it was made, and the first
+**A variant.** Keeping the sites' model when all hubs had been down cut that rise to 5 to 10 times. But the sites then mended the version's error only after it was made, and the first
 exports had a loss of 0.011 to 0.013 for 0.0077.
 
 **Wrong guess.** We had blamed a long update that is added in full up to an age of 2 S. The spikes came on the hub's old version, at no age at all.
 
-**Cost.** Under the default rule, a restarted hub whose region has had sites serves them up to 0.8 s later, and one of them uploads the model.
+**Why it was undone.** An independent test of it found a wrong answer. A site that had been away for 80 versions gave a restarted hub its model, which the region kept and labelled with each new version.
+A new site then joined at version 110 with the weights of about 22, and work on them had no age (2 of 2 runs). Bounding the wait by the donor's version would narrow that, but a kept model still needs its own version as its label.
 
-**Tests.** `ShortCut`, `PredictorTest.KeepsAModelThatWentFar*`, `Rejoining.AHubThatHasHadSites*` and `ARestartOfUnder2Seconds*`, and `OpenDeltaTest.ARestartedHubAwaits*`.
+**Test.** `ShortCut.KnownBugLeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork`, which is expected to fail. None shows the restarted hub.
 
-## Still open
+## What the attempt left
 
 The version after an outage of the majority is off by what R was ahead of the prediction, and by the work that crashed hubs lost. That error is fixed when the outage begins, so it stands out the more, the further the loss falls meanwhile.
 To mend it, a delta would have to hold R less the prediction, which is no update and may be work that the ledger has refused. No test shows it.

@@ -6,8 +6,7 @@
 
 **Cause.** Work ends an outage only if it has over 45 steps and took over 2 s. Anything less gets the usual gain, and sites that return one by one each add the same progress again.
 
-**Fix.** Partly: [the regional model and a restarted hub's sites](far-work-is-added-elsewhere.md) need no limit in seconds any more. The version's gain still does. Without it a region with fast steps
-passed for an outage, and so would a busy machine's stall, which clears the momentum. After cuts of 40 and 100 steps, a network whose loss halves in 100 rose at most 1.2 times before that, and 1.4 times since.
+**Fix.** None. With no limit in seconds, a region with fast steps passed for an outage, and so would a busy machine's stall.
 
 **Tests.** In `Outage.KnownBugOneOfUnder45StepsEndsWithNoGain`, the version after a cut of 30 steps has a gain of 3.0. In `Rejoining.KnownBugAnOutageOfUnder2SecondsCountsOnce`,
-three sites that were cut off from a running hub for 1.5 s have their progress count 1.8 times. Both give 1 for a longer outage. Neither measures a loss.
+three sites' progress of 1.5 s counts 1.8 times. Both give 1 for a longer outage. Neither measures a loss.

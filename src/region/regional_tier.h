@@ -113,8 +113,6 @@ class RegionalTier {
   [[nodiscard]] virtual double OpenSteps() const = 0;
   // And the time of each.
   [[nodiscard]] virtual double OpenStepS() const = 0;
-  // Whether R is a site's model, and what the sites did without their hub is yet to come.
-  [[nodiscard]] virtual bool AwaitsSites() const { return false; }
   // The newest version that ended an outage without this region, and that outage's length.
   virtual void SetMissedOutage(std::uint64_t /*version*/, std::uint64_t /*length*/) {}
   // Whether a site has handed in the rounding of its last update since the last Close. That opens

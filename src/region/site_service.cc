@@ -105,11 +105,6 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return region_.model().open_step_s();
   }
 
-  [[nodiscard]] bool AwaitsSites() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.model().awaits_sites();
-  }
-
   void SetMissedOutage(std::uint64_t version, std::uint64_t length) override {
     Tell([&](Instant) { region_.SetMissedOutage(version, length); });
   }

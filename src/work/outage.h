@@ -15,16 +15,6 @@ namespace headwater {
 // Fewer steps than the momentum remembers bear its gain.
 inline constexpr double kLongSteps = 45;
 
-// Fewer steps may be added to any model near their own.
-inline constexpr double kFewSteps = 16;
-
-// Whether some work is a way from one place to another, which leads nowhere from a third. Whoever
-// did it keeps the model that it reached, until another holds that work. A false alarm costs
-// nothing but that wait.
-constexpr bool WentFar(double steps, double usual_steps) {
-  return steps > std::max(kFewSteps, 4 * usual_steps);
-}
-
 // The length of some work, in versions of `usual_steps`. Zero unless it is long.
 constexpr double LengthOf(double steps, double usual_steps) {
   return usual_steps > 0 && steps > std::max(kLongSteps, 4 * usual_steps) ? steps / usual_steps : 0;

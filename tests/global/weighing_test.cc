@@ -166,7 +166,6 @@ TEST_F(Weighing, AnOutageEndsInTheMeanOfTheRegionsModelsAndLeavesNoMomentum) {
   EXPECT_FLOAT_EQ(mean.rule().rate(), 1);
   EXPECT_EQ(mean.rule().momentum(), 0);
   EXPECT_GT(mean.rule().carry(), 0);
-  EXPECT_GT(mean.rule().hold(), 0);
   EXPECT_EQ(agenda_.cuts(0).bits(), 8);
 
   const proto::Manifest after = Usual();

@@ -55,7 +55,7 @@ TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) 
 INSTANTIATE_TEST_SUITE_P(CutsOfSeconds, Rejoining, testing::Values(25, 50, 100));
 
 // Its work is too young for a discount, so a guess would have it on top of the others' progress.
-TEST(ShortCut, LeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork) {
+TEST(ShortCut, KnownBugLeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork) {
   PacedRun run(5);
   run.RunUntil(15);
   run.CutOff(kCut, 12);

@@ -164,15 +164,7 @@ TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {
   EXPECT_FLOAT_EQ(Round({LongUpdateOf("late")}, 52)[0].share, 0.05F);
 }
 
-TEST_F(OpenDeltaTest, ARestartedHubAwaitsWhatASiteDidAfterTheUpdateThatItHadSealed) {
-  delta_.Resume();
-  Round({UpdateOf("site", 50)}, 50);
-  EXPECT_TRUE(delta_.awaits_sites());
-  Round({LongUpdateOf("site")}, 50);
-  EXPECT_FALSE(delta_.awaits_sites());
-}
-
-// As when a site was cut off from its hub, or dials a restarted one late.
+// As when a restarted hub has adopted some versions before its sites' work comes.
 TEST_F(OpenDeltaTest, KnownBugALongUpdateIsNotAddedInFullToVersionsThatHaveItsProgress) {
   EXPECT_LT(Round({LongUpdateOf("site")}, 57)[0].share, 0.6);
 }

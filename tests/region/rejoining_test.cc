@@ -23,28 +23,12 @@ TEST(Rejoining, ASiteDoesNotDoubleTheProgressOfAnOutage) {
   EXPECT_LT(most, 1.2);
 }
 
-// A hub often has its version before a site can have dialled again.
-TEST(Rejoining, AHubThatHasHadSitesGivesThemTimeToBringTheirModel) {
-  TallyWriter tally;
-  tally.Add({"site", 1}, 1, 10, 1);
-  proto::Judgement judgement;
-  *judgement.mutable_tally() = tally.Close();
-  Books books;
-  books.Take(judgement);
-  const Instant started = Clock::now();
-  TestHub hub;
-  hub->SetBooks(books);
-  hub.Hold();
-  EXPECT_GT(Clock::now() - started, 2 * 250ms);
-}
-
 // Three sites have each made 1,000 steps alone, and return one by one.
-double TimesThatAnOutageCounts(double outage_s, bool restarted) {
+double TimesThatAnOutageCounts(double outage_s) {
   const auto layout = std::make_shared<const Layout>(*Layout::Of(TestModel()));
   OpenDelta delta{{}, [](const std::string&) { return true; }};
   delta.Reset(layout);
   delta.SetWeights(1);
-  if (restarted) delta.Resume();
   double times = 0;
   for (const std::uint64_t site : {1, 2, 3}) {
     SiteUpdate update{.site = std::to_string(site),
@@ -60,16 +44,10 @@ double TimesThatAnOutageCounts(double outage_s, bool restarted) {
   return times;
 }
 
-TEST(Rejoining, AnOutageOf3SecondsCountsOnce) {
-  EXPECT_NEAR(TimesThatAnOutageCounts(3, false), 1, 0.1);
-}
-
-TEST(Rejoining, ARestartOfUnder2SecondsCountsOnce) {
-  EXPECT_NEAR(TimesThatAnOutageCounts(1.5, true), 1, 0.1);
-}
+TEST(Rejoining, AnOutageOf3SecondsCountsOnce) { EXPECT_NEAR(TimesThatAnOutageCounts(3), 1, 0.1); }
 
 TEST(Rejoining, KnownBugAnOutageOfUnder2SecondsCountsOnce) {
-  EXPECT_NEAR(TimesThatAnOutageCounts(1.5, false), 1, 0.1);
+  EXPECT_NEAR(TimesThatAnOutageCounts(1.5), 1, 0.1);
 }
 
 }  // namespace

@@ -41,7 +41,6 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
   [[nodiscard]] double OpenSteps() const override { return region_.model().open_steps(); }
   [[nodiscard]] double OpenStepS() const override { return region_.model().open_step_s(); }
-  [[nodiscard]] bool AwaitsSites() const override { return region_.model().awaits_sites(); }
   void SetMissedOutage(std::uint64_t version, std::uint64_t length) override {
     region_.SetMissedOutage(version, length);
   }

@@ -108,21 +108,6 @@ TEST_F(PredictorTest, MovesPartOfTheWayForEachVersionButDropsAnAbandonedStepAtOn
   EXPECT_THAT(Revised(0), Each(FloatEq(kBefore)));
 }
 
-TEST_F(PredictorTest, KeepsAModelThatWentFarAndThenLeavesItByStages) {
-  rule_.set_hold(0.75F);
-  proto::Outlook outlook;
-  outlook.set_keeps_model(true);
-  Revised(0);
-  std::ranges::fill(regional_, 100);
-  predictor_.SetOutlook(outlook);
-  predictor_.Expect({{{1, 2}, 1, rule_, /*own_sequence=*/1}}, 0);
-  for (const std::uint32_t shard : {0, 2}) predictor_.AddSlice({{1, 2}, shard, Constant(4)});
-  EXPECT_THAT(Revised(0), Each(100));
-  EXPECT_THAT(Revised(2), Each(4 + 8));
-  predictor_.SetOutlook({});
-  EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * 100 + 0.25F * kAfter)));
-}
-
 TEST_F(PredictorTest, ACorrectionOfABufferThatOthersHaveMadeTooIsNotAddedToTheirs) {
   std::ranges::fill(regional_, 1 + 2 + 8);
   EXPECT_THAT(Revised(2), Each(11));

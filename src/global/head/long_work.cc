@@ -22,8 +22,6 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
   adopted_ = version;
   drift_ = ledger.at(ledger.IndexOf(ledger.version().value())).drift();
   if (sealed_ && sealed_->sequence <= settled_sequence) sealed_.reset();
-  if (far_ <= settled_sequence) far_.reset();
-  ++passed_over_;
   const Outage& last = ledger.last_outage();
   if (last.version > 0 && !last.regions.contains(context_.self)) {
     region_.SetMissedOutage(last.version, static_cast<std::uint64_t>(last.length));
@@ -33,7 +31,6 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
 LongWork::Work LongWork::OnSeal(const ClosedDelta& delta) {
   Work work{Length(delta.counted_steps, delta.stride.step_s), delta.base,
             delta.counted_steps * delta.stride.step_s, delta.sequence};
-  if (IsFar(delta.counted_steps, delta.stride.step_s)) far_ = delta.sequence;
   if (own_steps_.size() == kDeltasOfANewPace) own_steps_.pop_front();
   own_steps_.push_back(delta.counted_steps);
   const VersionNumber of_most = BaseOfMost(delta);
@@ -50,7 +47,6 @@ proto::Outlook LongWork::Review(VersionNumber newest) {
   newest_ = newest;
   const Work work = sealed_.value_or(Open());
   proto::Outlook outlook;
-  MindFarWork(outlook);
   if (work.length == 0) return outlook;
   if (reached_ <= adopted_ && adopted_ + max_staleness < newest) {
     reached_ = work.base + static_cast<VersionNumber>(work.length);
@@ -84,38 +80,13 @@ bool LongWork::OpenIsAnOutage(VersionNumber parent) const {
          !FollowsOutage(open.base, context_.ledger.last_outage());
 }
 
-void LongWork::MindFarWork(proto::Outlook& outlook) {
-  const std::uint64_t max_staleness = context_.config.max_staleness;
-  // If the run stood still while the hub was down, its sites' work is about to become a version. It
-  // must go onto the last one at once, so that they mend what that lacks before it is sealed.
-  if (newest_ <= started_on_ + 1) return;
-  // In this order, since the round that ends the first may begin the second.
-  const bool awaits_sites =
-      region_.AwaitsSites() && !TooOld(started_on_, newest_ + max_staleness, max_staleness);
-  const bool has_far_work = far_ || IsFar(region_.OpenSteps(), region_.OpenStepS());
-  if (!awaits_sites && !has_far_work) passed_over_ = 0;
-  // A region that hears versions, but whose work none takes, follows them in the end.
-  if (passed_over_ > 2 * max_staleness) return;
-  outlook.set_awaits_sites(awaits_sites);
-  outlook.set_keeps_model(has_far_work);
-}
-
-// A region that is faster than the run also makes many steps, but in the usual time.
-double LongWork::UsualSteps(double step_s) const {
-  const double own_steps = own_steps_.empty() ? 0 : std::ranges::min(own_steps_);
-  return std::max<double>({drift_.version_steps(), own_steps, drift_.version_seconds() / step_s});
-}
-
-// A user's own rule holds for every version.
+// A user's own rule holds for every version. A region that is faster than the run also makes many
+// steps, but in the usual time.
 double LongWork::Length(double steps, double step_s) const {
   if (!context_.config.whitens() || !TookLong(steps * step_s)) return 0;
-  return LengthOf(steps, UsualSteps(step_s));
-}
-
-// A restarted hub's first delta holds what its sites did without it. A new run has no usual yet.
-bool LongWork::IsFar(double steps, double step_s) const {
-  return context_.config.whitens() && newest_ > kDeltasOfANewPace &&
-         WentFar(steps, own_steps_.empty() ? 0 : UsualSteps(step_s));
+  const double own_steps = own_steps_.empty() ? 0 : std::ranges::min(own_steps_);
+  return LengthOf(steps, std::max<double>({drift_.version_steps(), own_steps,
+                                           drift_.version_seconds() / step_s}));
 }
 
 }  // namespace headwater

@@ -44,14 +44,10 @@ class LongWork {
   }
 
  private:
-  [[nodiscard]] double UsualSteps(double step_s) const;
   [[nodiscard]] double Length(double steps, double step_s) const;
-  [[nodiscard]] bool IsFar(double steps, double step_s) const;
-  void MindFarWork(proto::Outlook& outlook);
 
   const HeadContext& context_;
   RegionalTier& region_;
-  VersionNumber started_on_ = context_.ledger.version().value_or(0);
   VersionNumber adopted_ = 0;
   VersionNumber newest_ = 0;
   VersionNumber reached_ = 0;     // About as far as the region had got when it heard of the others.
@@ -59,8 +55,6 @@ class LongWork {
   proto::Drift drift_;            // Of the run.
   std::deque<double> own_steps_;  // Of its last deltas, which may usually have more than a version.
   std::optional<Work> sealed_;    // The newest long delta, until it is settled.
-  std::optional<std::uint64_t> far_;  // Likewise, the sequence of the newest that went far.
-  std::uint64_t passed_over_ = 0;     // The versions that R has not followed for such work.
 };
 
 }  // namespace headwater

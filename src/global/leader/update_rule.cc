@@ -193,7 +193,6 @@ proto::OuterRule OutageRule(const proto::OuterRule& last,
   proto::OuterRule rule = RuleOf(std::min(kMostOutageRate, undiscounted / total), 0, 0);
   rule.set_carry(last.look_ahead());
   rule.set_outage(length);
-  rule.set_hold(last.hold());
   return rule;
 }
 

@@ -22,9 +22,8 @@ void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chos
     const Digest& name = entry.second.step.name;
     return entry.first > chosen_version && std::ranges::count(coming, name, &ComingStep::name) == 0;
   });
-  // No trace of such a step may stay in R, since it may have been abandoned for its values. Those
-  // are sound if sites have gone far from them.
-  if (abandoned > 0 && !outlook_.keeps_model()) Forget();
+  // No trace of such a step may stay in R, since it may have been abandoned for its values.
+  if (abandoned > 0) Forget();
   // A hub that is far behind has no use for the newest steps.
   constexpr std::uint64_t kMostAhead = 3;
   for (const ComingStep& step : coming) {
@@ -47,8 +46,9 @@ void Predictor::Follow(const Digest& step, const proto::OuterRule& rule,
   const std::uint64_t version = sketch ? sketch->version : model_.version().value().number;
   sketch_ = sketch ? sketch->values : nullptr;
   const auto preview = previews_.find(version);
-  const bool lost = preview != previews_.end() && preview->second.step.name != step;
-  if (version <= version_ || (lost && !outlook_.keeps_model())) Forget();
+  if (version <= version_ || (preview != previews_.end() && preview->second.step.name != step)) {
+    Forget();
+  }
   version_ = version;
   const Basis before = std::exchange(basis_, {step, version, settled_sequence});
   rule_ = rule;
@@ -78,16 +78,11 @@ void Predictor::Revise(
   // The model has moved on, and Follow is yet to say how.
   if (!sketch_ && (!model_.version() || model_.version()->number != version_)) return;
   const Layout& layout = *model_.layout();
-  const bool all = std::exchange(must_write_all_, false);
-  if (all) shown_.clear();
-  const bool keeps = (outlook_.keeps_model() || outlook_.awaits_sites()) && !all;
-  // A model that was kept is far from the guess, and sites must have time to mend each step there.
-  const bool was_kept = std::exchange(kept_, outlook_.keeps_model() && !all) && !all;
+  const bool all = shown_.empty();
   shown_.resize(layout.shards());
   std::vector<Tile> changed;
   std::vector<float> holds(layout.shards());
   for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
-    if (keeps && !layout.holds_buffers(shard)) continue;
     Basis basis = basis_;
     float hold = rule_.hold();
     for (const Preview* preview : PreviewsOf(shard)) {
@@ -96,13 +91,11 @@ void Predictor::Revise(
                basis.stale_sequence};
       hold = step.rule.hold();
     }
-    const std::optional<Basis> before = std::exchange(shown_[shard], basis);
-    if (before == basis) continue;
-    if (was_kept) {
-      holds[shard] = hold;
-    } else if (before) {
+    const Basis before = std::exchange(shown_[shard], basis);
+    if (before == basis && !all) continue;
+    if (!all) {
       const double versions =
-          static_cast<double>(basis.version) - static_cast<double>(before->version);
+          static_cast<double>(basis.version) - static_cast<double>(before.version);
       holds[shard] = static_cast<float>(std::pow(hold, std::max(1.0, versions)));
     }
     std::ranges::copy(TilesOf(layout, shard), std::back_inserter(changed));
@@ -148,7 +141,7 @@ const proto::OuterRule& Predictor::Foresee(const Tile& tile, std::span<float> we
 
 void Predictor::ForEachInFlight(const Tile& tile,
                                 const std::function<void(const TiledRun&)>& visit) const {
-  const Basis& basis = shown_[tile.shard].value();
+  const Basis& basis = shown_[tile.shard];
   const bool is_discounted = !model_.layout()->holds_buffers(tile.shard);
   for (const InFlight& delta : in_flight_) {
     if (delta.sequence <= basis.settled_sequence) continue;

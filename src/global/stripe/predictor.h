@@ -6,8 +6,7 @@
 // Like the region's own unjudged work, that is only ever part of R. No version holds it until
 // chosen.
 //
-// R moves only part of the way to each new guess, as the rule's `hold` says. While the region
-// has work that went far, as in work/outage.h, it doesn't move at all.
+// R moves only part of the way to each new guess, as the rule's `hold` says.
 #pragma once
 
 #include <cstdint>
@@ -56,7 +55,7 @@ class Predictor {
   [[nodiscard]] double Alignment() const;
   void SetOutlook(const proto::Outlook& outlook) { outlook_ = outlook; }
   // Makes the next Revise write all of R, with no hold.
-  void Forget() { must_write_all_ = true; }
+  void Forget() { shown_.clear(); }
 
   // Writes the shards of R whose guess has changed, given the progress A that no delta holds yet.
   // `edit` is as RegionalStripe::Edit.
@@ -107,9 +106,7 @@ class Predictor {
   proto::Outlook outlook_;
   std::deque<InFlight> in_flight_;
   std::map<std::uint64_t, Preview> previews_;  // By version.
-  std::vector<std::optional<Basis>> shown_;    // For each shard.
-  bool kept_ = false;
-  bool must_write_all_ = false;
+  std::vector<Basis> shown_;                   // For each shard.
 };
 
 }  // namespace headwater

@@ -31,7 +31,6 @@ void RegionWork::OnVerdicts() {
 
 void RegionWork::OnOutlook(const proto::Outlook& outlook) {
   context_.jobs.Run(Queue::kModel, [this, outlook] { maker_.SetOutlook(outlook); });
-  preview_due_ = may_preview_;
 }
 
 void RegionWork::OnTask(const proto::Task& task) {

@@ -73,7 +73,6 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
     RefuseUnseen(*place.site, fault);
   }
   rounds_.Passed(site);
-  model_.OnPassed();
   EndExchange(site);
   return {};
 }

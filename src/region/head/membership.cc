@@ -37,8 +37,6 @@ Membership::Membership(const ClusterConfig& config, std::uint64_t hub_nonce, con
       admission_(kResumeWindow) {}
 
 Instant Membership::Advance(Instant now) {
-  // One window for the first site, and one for the others.
-  if (!sites_due_by_) sites_due_by_ = now + 2 * kResumeWindow;
   const auto has_unread = std::bind_front(&RegionDriver::HasUnread, &driver_);
   for (const SiteId site : roster_.Silent(now, has_unread)) {
     Remove(site, "removed", "it fell silent");

@@ -63,13 +63,10 @@ class Membership {
   }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] const std::vector<TensorSpec>& offered_constants() const { return offered_; }
-  // The region has had sites, which may be about to dial again.
-  void ExpectSites() { expects_sites_ = true; }
-  // Whether a restarted hub's first model is on its way from a site, or may soon be.
+  // Whether a restarted hub's first model is on its way from a site.
   [[nodiscard]] bool resuming(Instant now) const {
     const bool soon = seeding_ || (donation_ && now < donation_->due_at);
-    const bool expected = expects_sites_ && now < sites_due_by_;
-    return !admission_.layout() && (expected || (soon && !givers_.empty()));
+    return !admission_.layout() && soon && !givers_.empty();
   }
   [[nodiscard]] bool asked(SiteId site) const {
     return donation_ && donation_->request.site == site;
@@ -115,8 +112,6 @@ class Membership {
   bool drained_ = false;
   bool adrift_ = false;
   std::optional<Donation> donation_;
-  bool expects_sites_ = false;
-  std::optional<Instant> sites_due_by_;
   bool seeding_ = false;                  // A gift waits for its pass.
   std::vector<ModelFeed::Giver> givers_;  // Of the last gift, unless it is first weights.
   bool has_first_weights_ = false;

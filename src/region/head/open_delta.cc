@@ -19,8 +19,6 @@ constexpr double kLongRounds = 16;
 constexpr double kFarSteps = 128;
 // What a site did in an outage counts for this many steps, if the outage ended without it.
 constexpr double kLateSteps = 16;
-// A site that returns may bring the update that it had sealed, and then one with all steps since.
-constexpr int kUpdatesOfReturn = 2;
 
 Vitals VitalsOf(const SiteUpdate& update) {
   const double size = update.squares.finite ? SizeOf(update).parameters : 0;
@@ -70,7 +68,7 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   open_.reset();
   closed_at_.reset();
   last_updates_.clear();
-  has_rounding_ = awaits_sites_ = false;
+  has_rounding_ = false;
   tally_.RefuseAll();
   vitals_.clear();
 }
@@ -198,11 +196,7 @@ void OpenDelta::MindOutage(Entry& entry, Instant now) const {
 
 bool OpenDelta::IsLong(const SiteUpdate& update) const {
   const auto steps = static_cast<double>(update.steps);
-  const auto returned = returned_.find(update.site);
-  const bool returns =
-      resumed_ && (returned == returned_.end() || returned->second < kUpdatesOfReturn);
-  return (returns && WentFar(steps, 0)) ||
-         (whitens_ && steps > long_steps_ && TookLong(steps * update.step_s));
+  return whitens_ && steps > long_steps_ && TookLong(steps * update.step_s);
 }
 
 // Whether it has long work from before the reunion began. If all of its site's updates are long,
@@ -231,7 +225,6 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
       last_was_long_.erase(entry.update.site);
     }
     last_updates_.erase(entry.update.site);
-    if (resumed_) CountReturn(entry.update.site);
     if (!entry.refusal.empty()) {
       round.outcomes.push_back(Refuse(entry.update, std::move(entry.refusal)));
     } else {
@@ -247,12 +240,6 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   // Whitening gives the mean the size of one update, as if one optimizer had all the sites' tokens.
   stride.batch *= std::pow(stride.step_tokens / stride.batch, whitened_share_);
   return round;
-}
-
-void OpenDelta::CountReturn(const std::string& site) {
-  int& updates = returned_[site];
-  updates = std::min(updates + 1, kUpdatesOfReturn);
-  if (updates == kUpdatesOfReturn) awaits_sites_ = false;
 }
 
 ClosedDelta& OpenDelta::Open(std::uint64_t version) {

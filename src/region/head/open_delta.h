@@ -42,10 +42,6 @@ class OpenDelta {
   void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
   // The run's, as far as the hub knows.
   void SetNewest(std::uint64_t version) { newest_ = version; }
-  // The hub has restarted, and its sites have trained alone meanwhile.
-  void Resume() { awaits_sites_ = resumed_ = whitens_; }
-  // A site had nothing to hand in.
-  void OnPassed() { awaits_sites_ = false; }
   void SetWeights(double size) { weights_ = size; }
   // Long work from before that version is older by `length`.
   void SetMissedOutage(std::uint64_t version, std::uint64_t length) { missed_ = {version, length}; }
@@ -73,8 +69,6 @@ class OpenDelta {
   [[nodiscard]] std::optional<std::uint64_t> base() const;
   [[nodiscard]] double counted_steps() const { return open_ ? open_->counted_steps : 0; }
   [[nodiscard]] double step_s() const { return open_ ? open_->stride.step_s : 1; }
-  // Since Resume, no site has handed that in.
-  [[nodiscard]] bool awaits_sites() const { return awaits_sites_; }
   [[nodiscard]] bool has_rounding() const { return has_rounding_; }
 
  private:
@@ -108,7 +102,6 @@ class OpenDelta {
   void Age(Entry& entry, std::uint64_t version) const;
   void WeighRounding(Entry& entry) const;
   void MindOutage(Entry& entry, Instant now) const;
-  void CountReturn(const std::string& site);
   ClosedDelta& Open(std::uint64_t version);
   UpdateOutcome TakeRounding(const Entry& entry);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
@@ -129,9 +122,6 @@ class OpenDelta {
   std::vector<Entry> round_;
   std::map<std::string, LastUpdate> last_updates_;  // By site.
   bool has_rounding_ = false;
-  bool resumed_ = false;
-  bool awaits_sites_ = false;
-  std::map<std::string, int> returned_;  // Each site's updates since Resume.
   std::set<std::string> last_was_long_;  // Sites.
   std::optional<Reunion> reunion_;       // The last.
   struct {

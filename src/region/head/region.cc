@@ -21,7 +21,6 @@ using Pass = proto::RegionPass;
 Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_nonce,
                RegionDriver& driver)
     : max_staleness_(config.max_staleness),
-      whitens_(config.whitens()),
       codec_{static_cast<double>(config.lan_bits)},
       takeover_(config.regions[self].machines.size() > config.stripes
                     ? std::optional(config.takeover)
@@ -49,12 +48,6 @@ Instant Region::Advance(Instant now) {
   SeatSites(now);
   RunRounds(now);
   return std::min(wake, rounds_.next_wake(now).value_or(Instant::max()));
-}
-
-// With a user's own rule, R becomes the version whatever it was before.
-void Region::SetBooks(const Books& books) {
-  mail_.SetBooks(books);
-  if (whitens_ && !books.names().empty()) membership_.ExpectSites();
 }
 
 void Region::SetIntake(Intake intake, Instant now) {

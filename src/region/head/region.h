@@ -50,7 +50,7 @@ class Region : private Membership::Listener {
   ClosedDelta Close(std::optional<Codec> codec);
   void OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                  const Progress& progress);
-  void SetBooks(const Books& books);
+  void SetBooks(const Books& books) { mail_.SetBooks(books); }
   [[nodiscard]] std::vector<Version> unvouched() const {
     return membership_.admission().unvouched();
   }
@@ -98,7 +98,6 @@ class Region : private Membership::Listener {
   void OnPublished(const Publication& publication);
 
   std::uint64_t max_staleness_;
-  bool whitens_;
   Codec codec_;                       // Of updates.
   std::optional<Duration> takeover_;  // If the region has spares.
   RegionDriver& driver_;

@@ -52,7 +52,6 @@ Pass RegionalModel::Resume(const SiteUpdate& weights, const RegionalLabel& label
   if (anew) Reset(weights.layout);
   HW_CHECK(weights.layout->values() == layout_->values());
   Hold(label.version, label.progress);
-  delta_.Resume();
   Pass pass = Publish(Pass::RESUME);
   if (anew) *pass.mutable_model() = ToProto(layout_->tensors());
   AddUpdate(pass, weights, 1);

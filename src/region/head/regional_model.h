@@ -65,9 +65,6 @@ class RegionalModel {
   ClosedDelta Close();
   void Judged(std::uint64_t parent) { delta_.Judged(parent); }
 
-  // A site has answered a call with nothing. It may come during a pass.
-  void OnPassed() { delta_.OnPassed(); }
-
   // For an update that is never uploaded. It may come during a pass.
   UpdateOutcome Refuse(const SiteUpdate& update, std::string reason) {
     return delta_.Refuse(update, std::move(reason));
@@ -81,7 +78,6 @@ class RegionalModel {
 
   [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }
   [[nodiscard]] double open_step_s() const { return delta_.step_s(); }
-  [[nodiscard]] bool awaits_sites() const { return delta_.awaits_sites(); }
   [[nodiscard]] bool has_rounding() const { return delta_.has_rounding(); }
   // How far the newest P is behind R.
   [[nodiscard]] std::uint64_t versions_unpublished() const {
