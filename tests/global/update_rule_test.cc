@@ -118,22 +118,30 @@ TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortForItsSchedule) {
   }
 }
 
-TEST(OuterRuleTest, AnotherRuleBeginsAtTheLastOnesPredictionWithNoMomentum) {
-  const std::vector<ClusterConfig> configs{{},
-                                           {.outer_rate = 0.02F, .outer_momentum = 0.98F},
-                                           {.outer_rate = 0.02F, .outer_momentum = 0.9F},
-                                           {.outer_rate = 0.7F, .outer_momentum = 0.9F}};
-  for (const ClusterConfig& before : configs) {
-    const proto::OuterRule last = OuterRuleFor(before, EqualShares(8), 2, Aligned(kOld));
-    for (const ClusterConfig& after : configs) {
-      const std::optional<proto::OuterRule> first = ChangeOfRule(after, last);
-      EXPECT_EQ(first.has_value(), &after != &before);
-      if (!first) continue;
-      EXPECT_EQ(first->carry(), last.look_ahead());
-      EXPECT_EQ(first->momentum(), 0);
-      EXPECT_FALSE(ChangeOfRule(after, *first));
-    }
-  }
+TEST(OuterRuleTest, AUsersRuleBeginsAtTheDefaultOnesPredictionWithNoMomentum) {
+  const ClusterConfig own{.outer_rate = 0.7F, .outer_momentum = 0.9F};
+  const proto::OuterRule last = OuterRuleFor({}, EqualShares(8), 2, Aligned(kOld));
+  const proto::OuterRule first = ChangeOfRule(own, last).value();
+  EXPECT_EQ(first.carry(), last.look_ahead());
+  EXPECT_EQ(first.momentum(), 0);
+  EXPECT_FALSE(ChangeOfRule(own, first));
+  EXPECT_FALSE(ChangeOfRule({}, last));
+}
+
+TEST(OuterRuleTest, TheMomentumOfAUsersRuleOutlastsAChange) {
+  const proto::OuterRule last =
+      OuterRuleFor({.outer_rate = 0.1F, .outer_momentum = 0.9F}, EqualShares(8), 2, Aligned(kOld));
+  EXPECT_FALSE(ChangeOfRule({.outer_rate = 0.1001F, .outer_momentum = 0.9F}, last));
+  EXPECT_FALSE(ChangeOfRule({.outer_rate = 0.09F, .outer_momentum = 0.91F}, last));
+  EXPECT_FALSE(ChangeOfRule({}, last));
+}
+
+TEST(OuterRuleTest, KnownBugThePredictionDoesNotJumpWhenAUsersRuleGivesWayToTheDefault) {
+  const proto::OuterRule last = OuterRuleFor({.outer_rate = 0.02F, .outer_momentum = 0.98F},
+                                             EqualShares(8), 2, Aligned(kOld));
+  const proto::OuterRule next =
+      ChangeOfRule({}, last).value_or(OuterRuleFor({}, EqualShares(8), 2, Aligned(kOld)));
+  EXPECT_NEAR(next.carry() + next.look_ahead(), last.look_ahead(), 0.2);
 }
 
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {

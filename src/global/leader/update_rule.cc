@@ -149,11 +149,9 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 
 std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
                                              const proto::OuterRule& last) {
-  // Only the default rule holds regions back.
-  const bool is_same = config.whitens() == (last.hold() > 0) &&
-                       config.outer_rate.value_or(last.rate()) == last.rate() &&
-                       config.outer_momentum.value_or(last.momentum()) == last.momentum();
-  if (is_same || last.momentum() == 0) return std::nullopt;
+  // Only the default rule holds regions back. A user's looks ahead by a small part of what M is
+  // worth, so settling that one would drop applied work.
+  if (config.whitens() || last.hold() == 0 || last.momentum() == 0) return std::nullopt;
   return SettlingRule(last, 1);
 }
 

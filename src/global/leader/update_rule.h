@@ -47,8 +47,8 @@ struct RunSoFar {
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning = {});
 
-// For the first version with work after the operator has changed the rule, and empty for any other.
-// Another rule would give M another worth, so this goes to the `last` rule's prediction and ends M.
+// For the first version with work after the default rule has given way to a user's, and empty for
+// any other. That would give M another worth, so this goes to the `last` prediction and ends M.
 std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
                                              const proto::OuterRule& last);
 
