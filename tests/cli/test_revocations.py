@@ -190,6 +190,23 @@ def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revoc
         assert_stays_out(hubs, credential)
 
 
+@pytest.mark.xfail(reason="a hub's summary doesn't say that it takes no command", strict=False)
+def test_commands_pass_over_a_hub_that_has_lost_its_lists(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "east")
+        hubs.advance("east")
+        hubs.issue("gone", "north")
+        output("revoke", hubs.folder, *GONE)
+        hubs.kill("north", "west")
+        for copy in ("data/north/revoked", "formatted/north@revoked"):
+            (hubs.home("north") / copy).unlink()
+        hubs.serve("north")
+        hubs.advance("north")
+        for _ in range(12):
+            output("members", hubs.folder)
+
+
 def test_a_revoked_operator_can_only_look_at_a_hub_that_has_lost_its_lists(lone):
     lone.site("oslo", "north")
     lone.advance("north")
