@@ -1,15 +1,15 @@
-# With one optimizer for each task, several iterations count as one step (partly open)
+# With one optimizer for each task, several iterations count as one step (open)
 
 **Found by** an independent test of the clients. Each iteration stepped one task's optimizer, and 200 iterations were booked as 120 steps. All of the work reached the run.
 
-**Cause.** A site's step is one pass through its optimizers, in which [any may sit out](optimizer-sitting-out.md). Two tasks in turn make the same calls as one iteration of a GAN.
+**Cause.** A site's step is one pass through its optimizers, in which [any may sit out](optimizer-sitting-out.md).
 
-**Fix.** A loop whose schedule follows the run calls `catch_up` before each iteration. If an optimizer has stepped between two calls with the same schedulers, and no step was counted, that iteration counts as one.
-Calls without a scheduler don't tell, since a GAN may ask for the step once for each optimizer.
+**Why it stays.** A loop over two tasks makes a forward pass, a backward pass and a step for one optimizer, and then the same for the other. So does one iteration of a GAN, or of an actor and a critic that share an encoder.
+The wrapper sees the same calls, and the right counts differ.
 
-**Test.** `test_catching_up_tells_one_iteration_from_the_next`.
+**What failed.** An iteration between two calls of `catch_up` was counted as a step if it had none yet. But where optimizers sit out at random, other iterations already count twice, and the short ones had offset that.
+An independent test of that fix got 461 steps for 400 iterations, where the release before had 420. It was undone, and the bug is open again. `test_catching_up_adds_no_steps_where_optimizers_sit_out` guards that use.
 
-**Cost.** A GAN that moves the same schedulers before each of its optimizers counts two steps an iteration.
+**How to avoid it.** Use one optimizer. It skips the parameters that have no gradient.
 
-**What is left.** Without that call no rule can do: `test_iterations_that_each_step_one_tasks_optimizer_are_all_counted`, which is expected to fail, makes the calls of
-the case `abc` of `test_an_optimizer_that_sits_out_adds_no_steps` with one optimizer fewer, and wants a step for each where that wants one for all.
+**Tests,** expected to fail: `test_catching_up_tells_one_iteration_from_the_next` and `test_iterations_that_each_step_one_tasks_optimizer_are_all_counted`.

@@ -14,7 +14,7 @@ torch-lr-finder, fastai and Lightning call their searches, raises before it is m
 returns to where its rate began to rise, with the version of that time.
 
 While the samples miss a model's steps, its bits are also summed after each step. A write that makes every parameter what it was at the join, or at any of the last million steps but the very last, is a load.
-A loop on a device that is trusted not to edit isn't covered, since it would have to wait. Nor is a checkpoint from before the join that is loaded after the first step, unless it [replaces a row](row-edit-overshoots.md).
+A loop on a device that is trusted not to edit isn't covered, since it would have to wait. Nor is a checkpoint from before the join that is loaded after the first step, or [an edit of a few rows](row-edit-overshoots.md).
 
 **What failed.** All were found by independent tests, and taken out.
 

@@ -38,7 +38,6 @@ inline void BindEdits(nanobind::module_& module, void (*raise)(const Error&)) {
            })
       .def("before_load", taking(&Edits::BeforeLoad))
       .def("after_load", &Edits::AfterLoad)
-      .def("after_row_edits", &Edits::AfterRowEdits)
       .def("look", taking(&Edits::Look))
       .def("after_writing", taking(&Edits::AfterWriting))
       .def("after_step",

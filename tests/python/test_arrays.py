@@ -412,6 +412,19 @@ def test_a_position_that_comes_round_between_merges_stays_the_loops_own(run):
     step_until(lambda: site.version.number > other.version.number + 3, step_twice)
 
 
+@pytest.mark.xfail(reason="like two optimizers", raises=headwater.HeadwaterError, strict=True)
+def test_the_last_try_of_a_line_search_may_round_to_no_change_in_an_array(run):
+    weights, bias = filled(1), np.ones(1, np.float16)
+    site = run.join(ArraySite, {"w": weights, "b": bias})
+    for _ in range(8):
+        for rate in (2**-8, 2**-12):
+            site.before_update()
+            weights += rate
+            bias += rate
+        site.step()
+    site.leave(PATIENCE_S)
+
+
 def test_a_load_into_a_new_run_is_an_error(run):
     loop = Walker(run, marks_steps=True)
     loop.weights[:] = 2

@@ -19,7 +19,6 @@ from torch import jit, nn
 from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
-from headwater.pytorch.rows import RowEdits, Share
 from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
 from headwater.pytorch.saves import Saves
 from headwater.pytorch.tensors import ModelTensor
@@ -40,12 +39,9 @@ class Edits:
         model: nn.Module,
         parameters: list[ModelTensor],
         differs_from_copy: Callable[[ModelTensor], bool],
-        written_shares: Callable[[], dict[int, Share]],
     ) -> None:
         self.parameters = parameters
         self._differs_from_copy = differs_from_copy
-        self._written_shares = written_shares
-        self._rows = RowEdits()
         self._ahead_of_copy: set[int] = set()  # Trained in a site's step that hasn't ended.
         self.sampler = Sampler()
         self.readings = Readings()
@@ -112,11 +108,6 @@ class Edits:
         if not may_have_changed:
             use(self.latest)
             return
-        shares = {
-            at: x for at, x in self._written_shares().items() if at not in self._ahead_of_copy
-        }
-        if shares:
-            self.judge.after_row_edits(*self._rows.look(shares))
         self._read(use)
         if self.readings.is_late:
             differs = (self._gathered.view(torch.int64) != before.view(torch.int64)).any()
@@ -170,7 +161,6 @@ class Edits:
             self.is_suspect = None
         counts, warning = self.judge.end_step(change, echo, run_is_new)
         self._clean_steps *= counts
-        self._rows.end_step(counts, self._ahead_of_copy)
         if warning:
             say(logging.WARNING, warning)
         return counts

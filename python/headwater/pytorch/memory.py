@@ -13,7 +13,6 @@ from headwater.pytorch.device import DeviceWeights
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.loans import Loan
 from headwater.pytorch.own_buffers import OwnBuffers
-from headwater.pytorch.rows import Share
 from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import ModelTensor, Role
 
@@ -166,15 +165,6 @@ class Memory:
             return self.on_device.differs(holding)
         kept = next(slot.kept for slot in self.slots if slot.holding is holding)
         return not torch.equal(kept, holding.read())
-
-    def written_shares(self) -> dict[ModelTensor, Share]:
-        """Of the matrices on a CPU that the loop may have written to since `hold`."""
-        return {
-            x.tensor: Share(slot.kept, x.read(), x.mine.start, x.local[0].numel())
-            for slot, x in ((slot, slot.holding) for slot in self.slots if not slot.is_buffer)
-            if not (slot.loan and slot.loan.is_of(x.tensor.found))
-            if x.local.ndim > 1 and len(slot.kept)
-        }
 
     def release(self) -> None:
         """Comes before an optimizer step that will count, and `hold` after it."""

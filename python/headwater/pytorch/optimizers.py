@@ -118,11 +118,6 @@ class Optimizers:
         seen.steps += 1
         return repeats, ends
 
-    @property
-    def turn(self) -> int:
-        """The steps of all optimizers."""
-        return self._turn
-
     def steps_of(self, optimizer: Optimizer) -> int:
         return self._seen[optimizer].steps
 

@@ -10,7 +10,6 @@ from torch.optim import Optimizer
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.edits import Edits
-from headwater.pytorch.miniatures import ignores_weights, is_plain_data
 from headwater.pytorch.optimizers import tensors_in
 from headwater.pytorch.safeguards import FEWEST_VALUES
 from headwater.pytorch.samples import Sampler, Values, as_values, plain, spread_over
@@ -19,8 +18,7 @@ NEAR = 0.1  # Of the spread of a tensor's values.
 PROBE_STEPS = 128  # Lookahead pulls once in 5 to 100.
 PROBE_FACTOR = 1.25  # Far beyond the rounding of bf16.
 MOST_UNDONE = 0.1  # Of that change. Weight decay takes a little.
-# These compute the weights from sums that look like no copy of them. A miniature can't be
-# tried on several ranks.
+# These compute the weights from sums that look like no copy of them.
 RECOMPUTING = ("ftrl",)
 
 
@@ -31,17 +29,13 @@ class OwnWeights:
         self._edits = edits
         self._harmless: dict[tuple[int, int], Values] = {}  # By optimizer and parameter.
 
-    def check(self, optimizers: list[object], steps: int) -> None:
-        self._check_copies(optimizers)
-        for each in optimizers if steps <= 2 else ():  # A site's first step isn't sent alone.
-            names = [kind.__name__.lower() for kind in type(each).__mro__]
-            if any(name.startswith(RECOMPUTING) for name in names) or ignores_weights(each):
+    def check(self, optimizers: list[object]) -> None:
+        for name in [kind.__name__ for each in optimizers for kind in type(each).__mro__]:
+            if name.lower().startswith(RECOMPUTING):
                 raise HeadwaterError(
-                    f"{type(each).__name__} computes the weights from its own state, which would "
-                    "undo every merge; use another optimizer, such as Adagrad"
+                    f"{name} computes the weights from its own state, which would undo every "
+                    "merge; use another optimizer, such as Adagrad"
                 )
-
-    def _check_copies(self, optimizers: list[object]) -> None:
         probed = set()
         for optimizer, index, held in self._copies_in(optimizers):
             key = id(optimizer), index
@@ -91,7 +85,7 @@ def _coast(optimizer: Optimizer, factor: float) -> tuple[Values, Values]:
     """A twin's weights, times `factor`, before and after some steps with a gradient of zero."""
     twin = copy.deepcopy(optimizer)
     for name, value in vars(optimizer).items():  # A copy has only its state and its groups.
-        if name not in vars(twin) and is_plain_data(value):
+        if name not in vars(twin) and _is_plain_data(value):
             vars(twin)[name] = copy.deepcopy(value)
     weights = [each for group in twin.param_groups for each in group["params"]]
     for each in weights:
@@ -101,6 +95,13 @@ def _coast(optimizer: Optimizer, factor: float) -> tuple[Values, Values]:
     for _ in range(PROBE_STEPS):
         twin.step()
     return before, Sampler().take(weights)
+
+
+def _is_plain_data(value: object) -> bool:
+    """Anything else, such as a function, might lead a twin to the real weights."""
+    if isinstance(value, dict | list | tuple | set):
+        return all(map(_is_plain_data, value.items() if isinstance(value, dict) else value))
+    return value is None or isinstance(value, int | float | str)
 
 
 def _held_by(

@@ -27,7 +27,6 @@ from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers, was_skipped
 from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
-from headwater.pytorch.rows import Share
 from headwater.pytorch.safeguards import Masks, Masters, RateSearches, UnseenSteps, check_replicas
 from headwater.pytorch.schedules import Schedulers
 from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
@@ -60,20 +59,16 @@ class TorchSite(Site):
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
         self._is_mid_step = False  # An optimizer has stepped, and another is due.
-        self._is_counted = False  # The step that is under way is among the unreported ones.
-        # By schedulers: the optimizers' turn and the site's steps when they last caught up.
-        self._caught_up: dict[object, tuple[int, int]] = {}
         self._has_trained = False  # In the site's step, by a step that GradScaler didn't skip.
         self._is_last_dropped = False  # No step has counted since one was dropped.
         self._is_released = False  # An optimizer is writing to the library's memory.
         self._is_writing = False  # From an optimizer's first write until its step is kept whole.
-        self._last_tokens = 0  # At the last optimizer's step.
         self._sealed_tokens = 0  # Of the last step, if it sealed.
         self._held_tokens = 0  # The same, if the device held that seal up and no step has followed.
         self._stopped_by: HeadwaterError | None = None
         with ExitStack() as cleanup:
             trained = inventory.having(Role.PARAMETER)
-            self._edits = Edits(inventory.model, trained, self._differs_from_copy, self._written)
+            self._edits = Edits(inventory.model, trained, self._differs_from_copy)
             cleanup.callback(self._edits.close)
             self._holdings = deal(ranks, inventory.shared)
             check_replicas(ranks, self._holdings, self._edits)
@@ -128,8 +123,6 @@ class TorchSite(Site):
         with self._timed():
             given = Schedulers([] if scheduler is None else scheduler)
             known = self._schedulers.setdefault(given.key, given)
-            if known.key:
-                self._begin_iteration(known.key)
             own = self._schedule_step(known, per_steps, per_tokens, start)
             step = self._ranks.most(own)
             known.move_to(step if end is None else min(step, end))
@@ -206,13 +199,12 @@ class TorchSite(Site):
             if not is_skipped:
                 self._inputs.after_step(self._edits)
                 self._noise.look(optimizer)
-            if _is_audited(steps := self._optimizers.steps_of(optimizer)):
+            if _is_audited(self._optimizers.steps_of(optimizer)):
                 self._edits.readings.catch_up()
-                self._own_weights.check(self._optimizers.involved_in(optimizer), steps)
+                self._own_weights.check(self._optimizers.involved_in(optimizer))
             self._decay.update({index: share for index, share in decays.items() if share})
-            if steps_again and self._is_mid_step and not self._is_counted:
+            if steps_again and self._is_mid_step:
                 self._unreported.append(tokens)
-            self._is_counted, self._last_tokens = False, tokens
             self._has_trained = not is_skipped or (self._has_trained and self._is_mid_step)
             self._is_mid_step = not is_last
             if is_last:
@@ -220,16 +212,6 @@ class TorchSite(Site):
                 scope.callback(self._zeros.end_step)
                 self._end_step(tokens)
             self._is_writing = False
-
-    def _begin_iteration(self, schedulers: object) -> None:
-        """One that stepped a task's optimizer looked like half a GAN's, and has no step yet."""
-        turn, steps = self._optimizers.turn, self._steps + len(self._unreported)
-        earlier_turn, earlier_steps = self._caught_up.get(schedulers, (turn, steps))
-        is_open = self._is_mid_step and self._has_trained
-        if is_open and turn > earlier_turn and steps == earlier_steps:
-            self._unreported.append(self._last_tokens)
-            self._is_counted = True
-        self._caught_up[schedulers] = turn, self._steps + len(self._unreported)
 
     def _check_no_load_into_new_run(self) -> None:
         if self._run_is_new:
@@ -316,12 +298,6 @@ class TorchSite(Site):
 
     def _differs_from_copy(self, parameter: ModelTensor) -> bool:
         return self._memory.differs(parameter)
-
-    def _written(self) -> dict[int, Share]:
-        shares, known = self._memory.written_shares(), enumerate(self._edits.parameters)
-        return {
-            at: shares[x] for at, x in known if x in shares and at not in self._zeros.in_last_step
-        }
 
     def _finish_seal(self) -> None:
         """Comes before the library's copy is written to."""
@@ -415,8 +391,7 @@ class TorchSite(Site):
             elif self._is_mid_step and self._steps > 0:
                 self._finish_seal()
                 self._memory.pull()
-                if not (self._is_counted and self._unreported):
-                    self._unreported.append(self._count(self.tokens_per_step))
+                self._unreported.append(self._count(self.tokens_per_step))
                 self._report_steps()
                 self._is_mid_step = self._is_last_dropped = False
         if self._held_tokens:  # The library sends only work that has a step.

@@ -46,7 +46,6 @@ class MaskedZeros:
         by_tensor = {holding.tensor: holding for holding in holdings}
         self._holdings = [by_tensor[parameter] for parameter in edits.parameters]
         self._zeros: dict[int, torch.Tensor] = {}  # Where each parameter began this step at zero.
-        self.in_last_step: set[int] = set()  # The library's copy of these lacks a part of it.
         self._hidden: list[tuple[Holding, torch.Tensor]] = []
         self._masked: set[int] = set()
         self._tried: set[int] = set()  # A step has moved some of their zeros.
@@ -98,7 +97,6 @@ class MaskedZeros:
 
     def end_step(self) -> None:
         self.show_step()
-        self.in_last_step = set(self._zeros)
         self._zeros.clear()
 
     def _read_few(self, has_stepped: bool) -> None:

@@ -32,8 +32,6 @@ constexpr int kMostDroppedSteps = 2;
 constexpr int kMostWaitedSteps = 8;
 constexpr int kMostUnexplainedLoads = 2;
 constexpr std::uint64_t kMostLoadsWithNoStep = 8;
-// The size of a change that no sample shows.
-constexpr double kUnseen = std::numeric_limits<double>::min();
 
 double FiniteOrZero(double size) { return std::isfinite(size) ? size : 0; }
 
@@ -90,13 +88,8 @@ void Edits::BeforeLoad(Sample now) {
 
 void Edits::AfterLoad(std::vector<std::size_t> changed) { loaded_ = std::move(changed); }
 
-void Edits::AfterRowEdits(std::vector<std::size_t> edited, std::vector<std::size_t> replaced) {
-  edited_ = std::move(edited);
-  replaced_ = std::move(replaced);
-}
-
 void Edits::Look(Sample now) {
-  if (!loaded_.empty() || !edited_.empty() || !std::ranges::equal(now, latest_, IsSame)) {
+  if (!loaded_.empty() || !std::ranges::equal(now, latest_, IsSame)) {
     std::vector<Difference> found;
     found.reserve(tensors_.size());
     for (const Tensor& tensor : tensors_) found.push_back(Compare(tensor, now));
@@ -114,8 +107,6 @@ void Edits::Look(Sample now) {
   }
   before_load_.reset();
   loaded_.clear();
-  edited_.clear();
-  replaced_.clear();
   latest_ = std::move(now);
 }
 
@@ -223,29 +214,22 @@ Edits::Step Edits::Judge(const Sample& now, std::span<const Difference> found) {
       const bool hides = found[index].size == 0 && std::ranges::binary_search(loaded_, index);
       if (shows ? found[index].size > 0 : hides) {
         loaded.change = Change::kAnnounced;
-        loaded.undone[index] = std::max(found[index].size, kUnseen);
+        loaded.undone[index] = std::max(found[index].size, std::numeric_limits<double>::min());
       }
     }
     // The weights were put back, so the same edit of them has about the same size again.
     if (undone_ && index < undone_->step.undone.size() && undone_->step.undone[index] > 0) {
       ++undone;
-      const double size = undone_->step.undone[index];
-      const bool is_edited = size == kUnseen && std::ranges::binary_search(edited_, index);
-      back += is_edited || found[index].size >= size / 4 ? 1 : 0;
+      back += found[index].size >= undone_->step.undone[index] / 4 ? 1 : 0;
     }
   }
   if (loaded.change != Change::kNone) return loaded;
   now_.is_back = now_.is_back || (undone > 0 && 4 * back >= 3 * undone);
   if (undone_ && undone_->dropped >= kMostDroppedSteps && (now_.is_back || undone == 0)) return {};
   Step step = JudgeBySize(found);
-  if (step.change != Change::kNone) return step;
-  if (CoversLastStep(found)) {
-    std::ranges::transform(found, step.undone.begin(), &Difference::size);
-    step.change = Change::kWhole;
-  } else if (!replaced_.empty()) {
-    for (const std::size_t index : replaced_) step.undone.at(index) = kUnseen;
-    step.change = Change::kPart;
-  }
+  if (step.change != Change::kNone || !CoversLastStep(found)) return step;
+  std::ranges::transform(found, step.undone.begin(), &Difference::size);
+  step.change = Change::kWhole;
   return step;
 }
 

@@ -43,8 +43,6 @@ class Edits {
   void BeforeLoad(Sample now);
   // Names the parameters that it changed anywhere, in order. Their samples may not show it.
   void AfterLoad(std::vector<std::size_t> changed);
-  // The same for any edit, and for one that gave a few rows new values and is no habit.
-  void AfterRowEdits(std::vector<std::size_t> edited, std::vector<std::size_t> replaced);
   void Look(Sample now);
   void AfterStep(Sample now, std::span<const std::size_t> trained);
   // The library has changed the weights.
@@ -102,7 +100,7 @@ class Edits {
   std::vector<Tensor> tensors_;
   Sample latest_;
   std::optional<Sample> before_load_;
-  std::vector<std::size_t> loaded_, edited_, replaced_;
+  std::vector<std::size_t> loaded_;
   // The places that this step, the last one and any step have changed.
   std::vector<bool> moved_, moved_last_, moving_;
   Step now_;

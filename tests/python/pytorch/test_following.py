@@ -163,13 +163,11 @@ def test_an_optimizer_that_sits_out_adds_no_steps(run, turns, are_given):
     assert booked == pytest.approx(10 * len(iterations), abs=10)
 
 
-@pytest.mark.parametrize("turns", ["a b", "b a a b b", "a c b c", "ab", "a ab c"])
-def test_catching_up_tells_one_iteration_from_the_next(run, turns):
+def steps_with_catching_up(run, iterations):
     model = make_model(*"abc")
     optimizers = {name: optim.SGD([model[name]], RATE) for name in "abc"}
     schedulers = [optim.lr_scheduler.ConstantLR(each, 1) for each in optimizers.values()]
     loop = Climber(run, model, list(optimizers.values()), tokens_per_step=10)
-    iterations = turns.split() * 12
     for names in iterations:
         for _ in range(2):  # As for each batch whose gradient is accumulated.
             loop.site.catch_up(schedulers)
@@ -177,7 +175,18 @@ def test_catching_up_tells_one_iteration_from_the_next(run, turns):
             loop.climb(1, optimizers[name])
     loop.site.catch_up(schedulers)
     loop.finish()
-    assert loop.site._steps == len(iterations)
+    return loop.site._steps
+
+
+@pytest.mark.xfail(reason="tasks in turn look like a GAN", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("turns", ["a b", "b a a b b", "a c b c", "a ab c"])
+def test_catching_up_tells_one_iteration_from_the_next(run, turns):
+    iterations = turns.split() * 12
+    assert steps_with_catching_up(run, iterations) == len(iterations)
+
+
+def test_catching_up_adds_no_steps_where_optimizers_sit_out(run):
+    assert steps_with_catching_up(run, ["abc", "b"] * 12) == 24
 
 
 @pytest.mark.xfail(reason="two tasks in turn look like one iteration of a GAN", strict=True)

@@ -502,6 +502,7 @@ def test_a_few_rows_may_be_normalized(run, period):
     assert loop.finish()["weight"][rows].norm(dim=1).tolist() == pytest.approx([1, 1], abs=0.05)
 
 
+@pytest.mark.xfail(reason="the samples miss a row", raises=pytest.fail.Exception, strict=True)
 @pytest.mark.parametrize("value", [0, 1])
 @pytest.mark.parametrize("place", [199, (slice(None), 1)], ids=["row", "column"])
 def test_new_values_for_one_row_are_named_and_not_sent(run, place, value):
@@ -520,8 +521,19 @@ def test_rows_may_get_new_values_in_a_table_that_is_edited_after_every_step(run)
     for step in range(30):
         loop.climb(1)
         loop.model["w"].data[1 + step] += RATE if step % 5 else -2
-    assert loop.site._steps == 29  # One is dropped until the edit comes back.
+    assert loop.site._steps == 30
     assert loop.finish()["w"][26].tolist() == pytest.approx([-1] * 8, abs=0.1)
+
+
+def test_a_clamp_after_every_step_may_bite_only_now_and_then(run):
+    loop = Climber(run, nn.ParameterDict({"w": torch.full([5000, 1], RATE)}))
+    for step in range(30):
+        loop.model["w"].grad = torch.full([5000, 1], -1 / 64)
+        if step % 10 == 5:
+            loop.model["w"].grad[step] = 4
+        loop.optimizer.step()
+        loop.model["w"].data.clamp_(min=0)
+    assert loop.site._steps == 30
 
 
 def test_a_clamp_may_bring_a_tiny_model_back_to_its_bound(run):

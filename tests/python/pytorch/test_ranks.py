@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import headwater
+import pytest
 import torch
 from headwater.pytorch.ranks import LACKS_MODEL, Ranks, Vote
 from headwater.records import Plan
@@ -87,6 +88,7 @@ def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(run):
     torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
 
 
+@pytest.mark.xfail(reason="the samples miss a row", strict=True)
 def test_replicas_stop_together_at_new_values_for_a_row_in_the_share_of_one(run):
     output_of(torchrun(run, 2, "none", "edit-a-row"))
 
