@@ -12,3 +12,5 @@ not reproduced as a loss: sites' own counts differed by up to 31,000 on busy cor
 **Test.** `test_the_books_have_the_steps_that_were_dropped_with_a_refused_update`.
 
 **Cost.** None. They are still missing if the site sends no further update.
+
+A script that compares `members` with the fates of a site's updates now finds more refused tokens there (736 for 640), since these steps are in no update.
