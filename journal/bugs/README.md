@@ -22,7 +22,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A run that went on applied its closing version again](closing-delta-counts-twice.md)
 - [A command acted on another hub than the one that it named](command-reaches-wrong-hub.md)
 - [Commands ignored `--timeout-s` while the hubs started](commands-do-not-wait.md)
+- [Commands pick the one hub that takes no command (open)](commands-pick-a-hub-in-doubt.md)
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
+- [A NumPy line search in fp16 is stopped near convergence (open)](converged-line-search-is-refused.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
 - [A float count that began at zero was refused as a mask](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
@@ -30,6 +32,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
 - [A hub that kept dying before it was ready fired no alert](crash-loop-fires-no-alert.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
+- [A crashing hub that shortens a chain slows versions (open)](crash-loop-shortens-a-chain.md)
 - [A list of revocations with CRLF line ends was ignored](crlf-revoked-list-ignored.md)
 - [A cut took back part of the other regions' applied work](cut-discounts-applied-work.md)
 - [A cut-off hub that had rebooted admitted no newly started site](cut-off-reboot-admits-no-site.md)
@@ -137,7 +140,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A change to `channels_last` after `join` was refused as an edit](new-layout-is-refused.md)
 - [A replaced machine admitted holders whose revocation every machine had confirmed](new-machine-admits-revoked.md)
 - [A process that built its model anew couldn't join again](new-model-meets-own-name.md)
-- [A change of the outer rule gave the momentum another worth](new-rule-misreads-momentum.md)
+- [A change of the outer rule gave the momentum another worth (partly open)](new-rule-misreads-momentum.md)
 - [A site that joined just after a run's first work learned the unit late](new-site-learns-unit-late.md)
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
@@ -149,7 +152,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
 - [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
-- [With one optimizer for each task, several iterations count as one step (partly open)](optimizers-in-turn-count-as-one.md)
+- [With one optimizer for each task, several iterations count as one step (open)](optimizers-in-turn-count-as-one.md)
 - [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
@@ -225,7 +228,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`revoke` confirmed without telling every machine that admits sites](revoke-skips-machines.md)
 - [Two machines of a region took the other regions' sessions from each other](rivals-take-each-others-sessions.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
-- [One large edit of a row went out as work (partly open)](row-edit-overshoots.md)
+- [One large edit of a row went out as work (open)](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)

@@ -13,4 +13,4 @@ not reproduced as a loss: sites' own counts differed by up to 31,000 on busy cor
 
 **Cost.** None. They are still missing if the site sends no further update.
 
-A script that compares `members` with the fates of a site's updates now finds more refused tokens there (736 for 640), since these steps are in no update.
+Two earlier scripts compare `members` with the fates of a site's updates. They now find more refused tokens there, by 96 and 320, presumably since these steps are in no update.
