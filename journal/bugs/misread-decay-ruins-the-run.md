@@ -17,7 +17,7 @@ while the hubs took it off once, so the weights grew. Accepting Prodigy, in this
 | timm's LARS, 0.002 | 0.234, 5.8 | 0.181, 7.9 | 0.218, 6.2 | As before |
 | timm's LAMB, 0.5 | 0.167, 8.7 | 0.069, 12.0 | 0.104, 10.7 | As before |
 
-LARS and LAMB scale their rate too, so they get less decay than alone. They were left, since reporting none gave a higher loss.
+LARS and LAMB scale their rate too, so they [get less decay than alone](lars-gets-less-decay.md). They were left, since reporting none gave a higher loss.
 
 **Test.** `test_the_decay_of_an_optimizer_that_scales_its_own_rate_is_not_overstated`.
 

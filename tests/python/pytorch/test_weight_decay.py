@@ -9,7 +9,7 @@ from torch import nn
 SIZES = {"plain": 300, "decayed": 40_000, "short": 50, "also_plain": 77}
 
 
-def decay_alone(run, device, dtype, share, **options):
+def decay_alone(run, device, dtype, share, kind=torch.optim.AdamW, **options):
     """Returns the export, and the weights of the same steps made alone."""
 
     def make():
@@ -20,7 +20,7 @@ def decay_alone(run, device, dtype, share, **options):
             {"params": [each], "weight_decay": 0 if "plain" in name else share}
             for name, each in model.items()
         ]
-        return model, torch.optim.AdamW(groups, lr=1, **options)
+        return model, kind(groups, lr=1, **options)
 
     (model, optimizer), (alone, own_optimizer) = make(), make()
     loop, steps = Climber(run, model, optimizer), []
@@ -36,8 +36,37 @@ def decay_alone(run, device, dtype, share, **options):
     return loop.finish(), alone.cpu().state_dict()
 
 
+class Lars(torch.optim.Optimizer):
+    """Scales each tensor's step, decay and all, to a share `trust` of that tensor's length."""
+
+    def __init__(self, groups, lr):
+        super().__init__(groups, {"lr": lr, "trust": 1e-4})
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for each in group["params"]:
+                change = each.grad + group["weight_decay"] * each
+                if change.any():
+                    each -= group["lr"] * group["trust"] * each.norm() / change.norm() * change
+
+
+SCALED = pytest.mark.xfail(
+    reason="its decay is taken to be lr * weight_decay", raises=AssertionError, strict=True
+)
+
+
 def test_each_tensor_gets_its_own_decay_once(run, device):
-    export, alone = decay_alone(run, device, torch.float32, 1e-4)
+    assert_decayed_alike(*decay_alone(run, device, torch.float32, 1e-4))
+
+
+@pytest.mark.parametrize("weight_decay", [1e-4, pytest.param(1e-2, marks=SCALED)])
+def test_an_optimizer_that_scales_its_own_rate_gets_the_decay_it_has_alone(run, weight_decay):
+    """With no gradient, a step takes off `trust`, whatever the weight decay is."""
+    assert_decayed_alike(*decay_alone(run, "cpu", torch.float32, weight_decay, Lars))
+
+
+def assert_decayed_alike(export, alone):
     lost = 1 - alone["decayed"][0].item()
     for name, expected in alone.items():
         assert (export[name] / expected - 1).abs().max() <= 0.05 * lost, name
