@@ -36,11 +36,11 @@ A reader who wrote none of them read every change to an existing test, checker o
 |---|---|
 | The audit no longer required the buffer writes of an update with no receipt to arrive together | It does. Such updates are rare in a run, so this is little exercised |
 | The test of what ranks count made its integer buffer large | It has a small one too, since those share a broadcast |
+| The test of two optimizers gave each half of the array | It also has both write the same values, and requires [the error](bugs/line-search-is-refused.md) in the first such step |
 | `trust_test` gave every operator the credential of `revoke` | Only the one that mends a list has it |
 
 | Weaker, and left so | Why |
 |---|---|
-| The test of two optimizers gives each half of the array | If both write the same values, that is [a line search](bugs/line-search-is-refused.md). Such a loop loses the first one's work, and now gets warnings in place of an error |
 | The audit lets a lost write to a buffer come with any later update of its site | That is the fix, and it must come once the site has heard. Nothing is owed after a refused update |
 | The mutant `a-word-ends-the-rounds` | The simulator missed its first form. It catches this one only at seeds beyond CI's 4,000. Spin has the fault as `VOUCH_AT_ONCE` |
 

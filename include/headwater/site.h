@@ -169,9 +169,9 @@ class Site {
   virtual void ReportBatch(std::uint64_t hash) = 0;
 
   // Begins a step. Whatever has changed the parameters since the last Step, as a checkpoint's load
-  // does, is undone with a warning. So is an earlier step that was begun and not ended. A loop that
-  // never calls it sends such a change as work. With `overlap` nothing is undone, and the call
-  // belongs right before each optimizer step.
+  // does, is undone with a warning. A loop that never calls it sends such a change as work. Call it
+  // once a step: Step fails after a second call that found a parameter changed. With `overlap`
+  // nothing is undone, and the call belongs right before each optimizer step.
   virtual void BeforeUpdate() = 0;
 
   // Hands in the last work and leaves the region. Waits up to `durable_within` for that work to be
@@ -193,6 +193,12 @@ class Site {
 
  private:
   virtual Status PlanAndStep(std::uint64_t tokens) { return Step(tokens, Plan()); }
+
+ public:
+  // Like BeforeUpdate, but a step that is under way is given up, and its changes to the parameters
+  // are undone, as for a line search's next try. It fails with `overlap`.
+  // Declared last, since compiled programs know the other calls by their places.
+  virtual Status BeginAgain() = 0;
 };
 
 }  // namespace headwater

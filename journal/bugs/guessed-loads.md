@@ -29,8 +29,8 @@ A projection, a restart from a mean and Lookahead all jump back to near where th
 size of the change. The manual's loops make that call. With or without it, a load after the last step is not sent, unless the site has `overlap` and one rank, or its tensors may be a stale mirror.
 They may after a `Step` with an empty plan of the loop's own, if the loop doesn't make the call or that step changed no parameter.
 
-An independent test found two holes, both mended. A step that was begun and given up for a load hid it from the next call, so each call now begins anew. That would undo the first of two optimizers if each made the call, which
-is therefore [an error](line-search-is-refused.md) in the first step, or in four in a row, since a warm-up's first may change nothing. And after an empty plan the copy counted as stale, so nothing was compared.
+An independent test found two holes, both mended. A step that was begun and given up for a load hid it from the next call, so each call now compares. Undoing that change would also undo the first of two optimizers if each made the call, so it
+is [an error](line-search-is-refused.md) unless the loop calls `begin_again`. And after an empty plan the copy counted as stale, so nothing was compared.
 
 **Tests.** `test_a_load_never_moves_the_run[True]`, `test_a_load_of_one_value_is_undone_and_a_buffers_is_not`, `test_a_load_into_a_new_run_is_an_error` and `Leaving.SendsNoLoadThatFollowedTheLastStepOrCameBeforeOne`.
 `test_a_projection_now_and_then_is_no_load`, `test_a_rate_that_jumps_is_no_load` and `test_a_few_values_that_move_far_are_no_load` guard against the guesses.

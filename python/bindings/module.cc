@@ -215,6 +215,9 @@ void BindTraining(nb::class_<PythonSite>& site) {
     const GilRelease release;
     site->BeforeUpdate();
   });
+  site.def("begin_again", [](PythonSite& self) {
+    static_cast<void>(self.WithDevice([site = self.site()] { return site->BeginAgain(); }));
+  });
   site.def("is_awaited", [](PythonSite& self) { return IsAwaited(*self.site()); });
   site.def("seal_if_awaited", [](PythonSite& self) {
     static_cast<void>(self.WithDevice([site = self.site()] {

@@ -1,6 +1,6 @@
 """A site whose weights are NumPy arrays."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import numpy as np
@@ -57,10 +57,18 @@ class ArraySite(Site):
     def before_update(self) -> None:
         """Begins a step, and undoes any change to trained arrays since the last, such as a load.
 
-        A loop that never calls it sends such a change as work.
+        A loop that never calls it sends such a change as work. Call it once a step: `step` raises
+        after a second call that found a trained array changed.
         """
+        self._begin(self._native.before_update)
+
+    def begin_again(self) -> None:
+        """Like `before_update`, but gives up a step that is under way, and undoes its changes."""
+        self._begin(self._native.begin_again)
+
+    def _begin(self, begin: Callable[[], None]) -> None:
         with self._timed():
-            self._native.before_update()
+            begin()
             self._sample_before = self._sample.copy()
 
     def step(self, tokens: int | None = None, *, decay: float | Mapping[str, float] = 0) -> None:

@@ -38,6 +38,7 @@ class FakeSite : public Site {
   Status ReportNoise(float /*share*/) override { return {}; }
   Status ReportDecay(std::span<const float> /*shares*/) override { return {}; }
   void BeforeUpdate() override { seen_.wrote_early |= Weights() != seen_.weights; }
+  Status BeginAgain() override { return {}; }
   Status Leave(std::chrono::milliseconds /*durable_within*/) override {
     seen_.left = !options_.events.interrupted();
     return {};

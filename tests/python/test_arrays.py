@@ -357,38 +357,53 @@ def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
     site.before_update()
     assert (weights[7], mean[7]) == (1, 2)
     weights[8] = 2
-    site.before_update()  # The step was given up, as for a bad batch.
+    site.begin_again()  # The step was given up, as for a bad batch.
     assert weights[8] == 1
     site.leave()
     assert "'w' was changed between one step and the beginning of the next" in caplog.text
 
 
-@pytest.mark.parametrize(("idle_steps", "warned_steps"), [(0, 0), (1, 3)])
+@pytest.mark.parametrize("earlier_steps", [0, 3])
+@pytest.mark.parametrize("parts", [np.s_[:, :], np.s_[:150, 150:]], ids=["same", "apart"])
 def test_a_loop_that_begins_its_step_for_each_of_two_optimizers_is_stopped(
-    run, idle_steps, warned_steps
+    run, earlier_steps, parts
 ):
-    loop = Walker(run, marks_steps=True)
-
-    def step_both():
-        for half in np.split(loop.weights, 2):
-            loop.site.before_update()
-            half += 1
-        loop.site.step()
-
-    loop.walk(idle_steps, rate=0)
-    for _ in range(warned_steps):
-        step_both()
+    weights = filled(1)
+    site = run.join(ArraySite, {"w": weights})
+    for _ in range(earlier_steps):
+        site.before_update()
+        weights += 2**-4
+        site.step()
+    for part in parts:
+        site.before_update()
+        weights[part] += 1
     with pytest.raises(headwater.HeadwaterError, match="Begin a step once"):
-        step_both()
+        site.step()
+    site.leave(PATIENCE_S)
+    assert run.exported()["w"] == pytest.approx(1 + earlier_steps * 2**-4, abs=2**-8)
 
 
-def test_a_line_search_may_begin_every_step_anew(run):
+def test_a_line_search_may_begin_every_step_anew(run, caplog):
     weights = filled(1)
     site = run.join(ArraySite, {"w": weights})
     for _ in range(8):
         for rate in (1, 2**-4, 2**-8):
-            site.before_update()
+            site.begin_again()
             weights += rate
+        site.step()
+    site.leave(PATIENCE_S)
+    assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
+    assert "'w'" not in caplog.text
+
+
+def test_a_step_that_has_changed_nothing_may_be_begun_twice(run):
+    weights, mean = filled(1), filled(1)
+    site = run.join(ArraySite, {"w": weights, "mean": mean}, buffers=["mean"])
+    for _ in range(8):
+        site.before_update()
+        mean += 1  # A bad batch's forward pass.
+        site.before_update()
+        weights += 2**-8
         site.step()
     site.leave(PATIENCE_S)
     assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
@@ -412,17 +427,17 @@ def test_a_position_that_comes_round_between_merges_stays_the_loops_own(run):
     step_until(lambda: site.version.number > other.version.number + 3, step_twice)
 
 
-@pytest.mark.xfail(reason="like two optimizers", raises=headwater.HeadwaterError, strict=True)
 def test_the_last_try_of_a_line_search_may_round_to_no_change_in_an_array(run):
-    weights, bias = filled(1), np.ones(1, np.float16)
+    weights, bias = filled(1), np.ones(2, np.float16)
     site = run.join(ArraySite, {"w": weights, "b": bias})
     for _ in range(8):
         for rate in (2**-8, 2**-12):
-            site.before_update()
+            site.begin_again()
             weights += rate
             bias += rate
         site.step()
     site.leave(PATIENCE_S)
+    assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-12, abs=2**-12)
 
 
 def test_a_load_into_a_new_run_is_an_error(run):

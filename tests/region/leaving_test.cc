@@ -82,6 +82,21 @@ TEST_F(Leaving, SendsNoLoadThatFollowedAnEmptyPlanInALoopThatMarksItsSteps) {
   EXPECT_EQ(delta_[0], 2);
 }
 
+TEST_F(Leaving, SendsOnlyTheLastTryOfAStepAndNoneThatWasBegunTwice) {
+  site_.site->BeforeUpdate();
+  site_.values[0][0] = 7;
+  ASSERT_TRUE(site_.site->BeginAgain().ok());
+  site_.Step(1, 10, {});
+  for (int optimizer = 0; optimizer < 2; ++optimizer) {
+    site_.site->BeforeUpdate();
+    site_.values[0][0] += 2;
+  }
+  EXPECT_FALSE(site_.site->Step(10).ok());
+  EXPECT_TRUE(site_.site->Leave(0s).ok());
+  JudgeAll();
+  EXPECT_EQ(delta_[0], 1);
+}
+
 TEST_F(Leaving, ReadsAMirrorThatWasStaleAtTheLastStep) {
   site_.site->BeforeUpdate();
   site_.Step(0, 10, {});
@@ -116,6 +131,17 @@ TEST_F(Leaving, HandsANewHubTheUpdateThatWasSealedForTheOldOne) {
   EXPECT_TRUE(site_.site->Leave(0s).ok());
   JudgeAll();
   EXPECT_EQ(delta_[0], 3);
+}
+
+TEST(BeginningAgain, IsRefusedWithOverlap) {
+  TestHub hub;
+  hub.Begin(0);
+  TestSite site{hub, "site"};
+  site.options.overlap = true;
+  ASSERT_TRUE(site.Join().ok());
+  const Status begun = site.site->BeginAgain();
+  ASSERT_FALSE(begun.ok());
+  EXPECT_THAT(begun.error().message, testing::HasSubstr("`overlap`"));
 }
 
 // The site's last step is sealed, and its delta too, before it leaves. With `overlap` the library

@@ -15,9 +15,6 @@
 namespace headwater {
 namespace {
 
-// In a row. More are no rollbacks, but a loop that begins a step for each of its optimizers.
-constexpr int kMostHalvedSteps = 3;
-
 class KeepingSite final : public Site {
  public:
   KeepingSite(const SiteOptions& options, Mirroring mirroring, KeptTensors kept,
@@ -79,16 +76,12 @@ class KeepingSite final : public Site {
     site_->ReportBatch(hash);
   }
 
-  void BeforeUpdate() override {
-    const std::scoped_lock lock(mutex_);
-    if (overlap_ || is_leaving_ || !failure_.ok()) return;
-    const bool is_first = !std::exchange(marks_steps_, true);
-    const bool is_again = std::exchange(is_begun_, true);
-    // Until now the loop may have had a mirror, which Step didn't read.
-    if (is_first && !has_peers_ && copy_ == Copy::kStale) return Pull();
-    if (const std::optional<std::string> name = kept_.ChangedParameter()) {
-      UndoChange(*name, is_again);
-    }
+  void BeforeUpdate() override { Begin(/*gives_up=*/false); }
+
+  Status BeginAgain() override {
+    if (overlap_) return site_->BeginAgain();
+    Begin(/*gives_up=*/true);
+    return failure_;
   }
 
   Status Leave(std::chrono::milliseconds durable_within) override {
@@ -117,7 +110,6 @@ class KeepingSite final : public Site {
     const std::scoped_lock lock(mutex_);
     HW_TRY(failure_);
     if (is_leaving_) return site_->Step(tokens, plan);
-    HW_TRY(failure_ = CheckTries());
     const bool writes = plan.merge || plan.refused_update != 0;
     const bool reads = has_peers_ || marks_steps_;
     if (writes || plan.seal || mirroring == Mirroring::kNever || !kept_.has_parameters()) {
@@ -144,24 +136,29 @@ class KeepingSite final : public Site {
     AsLibrary(*site_, [this] { kept_.Pull(); });
   }
 
-  // A new try, as in a line search, writes where the one before it did. Another optimizer doesn't.
-  Status CheckTries() {
-    const std::optional<std::string> name = kept_.Untouched(std::exchange(given_up_, {}));
-    halved_steps_ = name && kept_.ChangedParameter() ? halved_steps_ + 1 : 0;
-    if (!name || halved_steps_ <= (has_stepped_ ? kMostHalvedSteps : 0)) return {};
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("a step was begun again after '{}' had changed, which undid that. "
-                             "Begin a step once, however many optimizers it has",
-                             *name)};
+  // A second optimizer and a line search's second try make the same writes, so the loop must say
+  // whether it gives up what the step has done.
+  void Begin(bool gives_up) {
+    const std::scoped_lock lock(mutex_);
+    if (overlap_ || is_leaving_ || !failure_.ok()) return;
+    const bool is_first = !std::exchange(marks_steps_, true);
+    const bool is_again = std::exchange(is_begun_, true);
+    // Until now the loop may have had a mirror, which Step didn't read.
+    if (is_first && !has_peers_ && copy_ == Copy::kStale) return Pull();
+    const std::optional<std::string> name = kept_.ChangedParameter();
+    if (!name) return;
+    kept_.PushParameters();
+    if (!is_again || !gives_up) ReportUndone(*name, is_again);
   }
 
-  void UndoChange(const std::string& name, bool is_again) {
-    std::vector<KeptTensors::Written> undone = kept_.PushParameters();
+  void ReportUndone(const std::string& name, bool is_again) {
     if (is_again) {
-      given_up_ = std::move(undone);
-      if (std::has_single_bit(++redone_) && log_) {
-        log_(true, fmt::format("a step was begun again, which undid its change to '{}'", name));
-      }
+      failure_ = Error{ErrorCode::kInvalid,
+                       fmt::format("a step was begun twice, and '{}' had changed in between. Begin "
+                                   "a step once, however many optimizers it has. To give a step "
+                                   "up, as a line search does, call begin_again (in C++, "
+                                   "BeginAgain) in place of the second call",
+                                   name)};
     } else if (!has_stepped_ && run_is_new_) {
       failure_ = LoadedIntoNewRun(name);
     } else if (std::has_single_bit(++undone_) && log_) {
@@ -185,14 +182,11 @@ class KeepingSite final : public Site {
   Copy copy_ = Copy::kCurrent;
   const bool run_is_new_;
   bool has_stepped_ = false;
-  bool is_begun_ = false;                       // From BeforeUpdate to Step.
-  std::vector<KeptTensors::Written> given_up_;  // By this step's last try but one.
-  int halved_steps_ = 0;
+  bool is_begun_ = false;     // From BeforeUpdate to Step.
   bool marks_steps_ = false;  // By BeforeUpdate.
   bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
   bool is_leaving_ = false;
   std::uint64_t undone_ = 0;
-  std::uint64_t redone_ = 0;
   Status failure_;
   std::unique_ptr<Lingering> lingering_;
 };

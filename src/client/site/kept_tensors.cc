@@ -85,28 +85,10 @@ std::optional<std::string> KeptTensors::ChangedParameter() const {
   return changed == copies_.end() ? std::nullopt : std::optional(changed->name);
 }
 
-std::vector<KeptTensors::Written> KeptTensors::PushParameters() {
-  std::vector<Written> undone;
-  for (std::size_t index = 0; index < copies_.size(); ++index) {
-    const Copy& copy = copies_[index];
-    if (copy.is_buffer) continue;
-    const auto first = std::ranges::mismatch(copy.live, copy.kept).in1;
-    if (first == copy.live.end()) continue;
-    const auto end = std::mismatch(copy.live.rbegin(), copy.live.rend(), copy.kept.rbegin()).first;
-    undone.push_back({index,
-                      {static_cast<std::uint64_t>(first - copy.live.begin()),
-                       static_cast<std::uint64_t>(end.base() - first)}});
-    CopyBytes(copy.kept, copy.live);
+void KeptTensors::PushParameters() {
+  for (const Copy& copy : copies_) {
+    if (!copy.is_buffer) CopyBytes(copy.kept, copy.live);
   }
-  return undone;
-}
-
-std::optional<std::string> KeptTensors::Untouched(std::span<const Written> undone) const {
-  for (const auto& [index, bytes] : undone) {
-    const Copy& copy = copies_[index];
-    if (std::ranges::equal(bytes.Of(copy.live), bytes.Of(copy.kept))) return copy.name;
-  }
-  return std::nullopt;
 }
 
 }  // namespace headwater

@@ -15,12 +15,6 @@ namespace headwater {
 
 class KeptTensors {
  public:
-  // The bytes of a parameter, from the first that the loop had written to the last.
-  struct Written {
-    std::size_t index = 0;
-    Range bytes;
-  };
-
   // Points `tensors` at the copy. Refuses those that a site would refuse.
   static Result<KeptTensors> Of(std::vector<Tensor>& tensors);
 
@@ -35,10 +29,8 @@ class KeptTensors {
   [[nodiscard]] bool has_parameters() const;
   // The name of one that the loop has written to since the last Pull or Push.
   [[nodiscard]] std::optional<std::string> ChangedParameter() const;
-  // Buffers stay, since a forward pass writes to them. Returns what it has undone.
-  std::vector<Written> PushParameters();
-  // The name of a parameter in which the loop hasn't written to one of these again.
-  [[nodiscard]] std::optional<std::string> Untouched(std::span<const Written> undone) const;
+  // Buffers stay, since a forward pass writes to them.
+  void PushParameters();
 
  private:
   struct Copy {

@@ -225,6 +225,11 @@ class TrainingSite final : public Site {
     FinishSeal();
   }
 
+  Status BeginAgain() override {
+    return Error{ErrorCode::kInvalid,
+                 "a site with `overlap` can't undo a step. Undo it in the loop, or join without"};
+  }
+
   Status Leave(std::chrono::milliseconds durable_within) override {
     if (left_)
       return Outcome(durable_within.count() > 0).value_or(Refusal().value_or(Unconfirmed()));
