@@ -13,6 +13,7 @@
 **What stays.** An operator's or a reader's credential has no region, so in a folder of no region or of all, nothing can tell whether its holder is far, and the budget's promise leaves readers out.
 Pacing every reader would slow local exports to the WAN's rate, and take that rate from training.
 Demanding `--region` there would break the manual's own command.
+Refusing only while some hub is down is no better: an operator beside a sound hub, whose export must work then, has the same files and gets the same answers as one beside the dead hub.
 `test_an_export_from_a_folder_of_no_region_keeps_to_the_budget` shows it, and is expected to fail.
 
 **Cost.** An export on a site's machine fails while its hub is down, and names `--region`.

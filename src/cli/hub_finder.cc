@@ -23,10 +23,31 @@ constexpr Duration kHomeHeadStart = 100ms;
 constexpr Duration kGrace = 300ms;
 // A hub that takes longer over the cluster's picture is no longer the only one that is asked.
 constexpr Duration kSurveyTime = 1s;
+// How long to wait for a hub that may have a version, which perhaps none has.
+constexpr Duration kForHolder = 3s;
 constexpr Duration kAskAgain = 200ms;
 
 const proto::HubSummary& OwnSummary(const proto::Picture& picture) {
   return picture.regions(static_cast<int>(picture.self())).hub();
+}
+
+bool HasRecovered(const proto::Picture& picture) { return OwnSummary(picture).recovered(); }
+bool HearsLeader(const proto::Picture& picture) { return OwnSummary(picture).has_leader(); }
+
+bool HasReached(std::uint64_t version, const proto::Picture& picture) {
+  return OwnSummary(picture).applied().number() >= version;
+}
+
+// One that a thin link has left behind may lack every kept version.
+bool KeepsUp(const proto::Picture& picture) {
+  const proto::HubSummary& hub = OwnSummary(picture);
+  return hub.applied().number() + kUsualLag >= hub.chosen_version();
+}
+
+bool Holds(std::uint64_t version, const proto::Picture& picture) {
+  const proto::Holdings& held = picture.holdings();
+  return std::ranges::count(held.lacking(), version) == 0 &&
+         (version >= held.first_recent() || std::ranges::count(held.kept(), version) > 0);
 }
 
 bool OmitsSites(const proto::HubSummary& hub) {
@@ -37,13 +58,14 @@ bool OmitsSites(const proto::HubSummary& hub) {
 }  // namespace
 
 HubFinder::HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions,
-                     Duration timeout)
+                     Duration timeout, const std::optional<TlsContext>& holder)
     : timeout_(timeout) {
   std::map<Path, Result<TlsContext>> loaded;
   for (const RegionId region : regions) {
     const Path credential = cluster.BestCredential(region);
-    if (!loaded.contains(credential)) loaded.emplace(credential, TlsContext::Load(credential));
-    Result<TlsContext> tls = loaded.at(credential);
+    if (!holder && !loaded.contains(credential))
+      loaded.emplace(credential, TlsContext::Load(credential));
+    Result<TlsContext> tls = holder ? *holder : loaded.at(credential);
     if (tls.ok()) tls = tls->Expecting(cluster.config.regions[region].name);
     const std::vector<MachineConfig>& machines = cluster.config.regions[region].machines;
     for (const MachineConfig& machine : machines) {
@@ -113,25 +135,33 @@ void HubFinder::FillGaps(proto::Picture& picture) {
   }
 }
 
-std::optional<HubFinder::Hub> HubFinder::FindServing(std::uint64_t version) {
-  const auto having = [this](auto test) { return [this, test] { return FirstHub(test); }; };
-  const auto serving = having([](const proto::HubSummary& hub) { return hub.recovered(); });
-  const auto led =
-      having([](const proto::HubSummary& hub) { return hub.recovered() && hub.has_leader(); });
-  // One that a thin link has left behind may lack every kept version.
-  const auto current = having([version](const proto::HubSummary& hub) {
-    return hub.recovered() && hub.has_leader() && hub.applied().number() >= version &&
-           hub.applied().number() + kUsualLag >= hub.chosen_version();
-  });
-  const auto any = having([](const proto::HubSummary&) { return true; });
+std::optional<HubFinder::Hub> HubFinder::FindServing(const Need& need) {
+  needs_values_ = need.values;
+  const auto having = [this](auto... tests) {
+    return [this, tests...] {
+      return FirstWilling([&](const proto::Picture& picture) { return (tests(picture) && ...); });
+    };
+  };
+  const auto has_reached = std::bind_front(HasReached, need.version.value_or(0));
+  const auto holds = [&](const proto::Picture& picture) {
+    return !need.version || Holds(*need.version, picture);
+  };
+  const auto serving = having(HasRecovered);
+  const auto led = having(HasRecovered, HearsLeader);
+  const auto current = having(HasRecovered, HearsLeader, KeepsUp, has_reached);
+  const auto best = having(HasRecovered, HearsLeader, KeepsUp, has_reached, holds);
+  const auto any = [this] {
+    return First([](const Line& line) { return line.picture.has_value(); });
+  };
   const auto all = [](RegionId) { return true; };
   Persist([&] {
     Probe(all, any, timeout_);
     if (any() != nullptr) Probe(all, led, kGrace);
     if (led() != nullptr) Probe(all, current, timeout_);
+    if (current() != nullptr) Probe(all, best, std::min(timeout_, kForHolder));
     return serving() != nullptr;
   });
-  for (const Line* line : {current(), led(), serving()}) {
+  for (const Line* line : {best(), current(), led(), serving()}) {
     if (line != nullptr) return Hub{line->region, line->address, *line->tls, led() != nullptr};
   }
   return std::nullopt;
@@ -139,13 +169,20 @@ std::optional<HubFinder::Hub> HubFinder::FindServing(std::uint64_t version) {
 
 std::optional<HubFinder::Hub> HubFinder::FindHolding(std::uint64_t version) {
   Forget();
-  const auto holding = [this, version] {
-    return FirstHub([version](const proto::HubSummary& hub) {
-      return hub.has_applied() && hub.applied().number() >= version;
-    });
+  needs_values_ = true;
+  const auto has_it = [version](const proto::Picture& picture) {
+    return OwnSummary(picture).has_applied() && HasReached(version, picture);
   };
-  Probe([](RegionId) { return true; }, holding, kSurveyTime);
-  if (const Line* line = holding()) return Hub{line->region, line->address, *line->tls};
+  const auto holding = [&] { return FirstWilling(has_it); };
+  // One whose disk hangs hears no leader, and shows what it had before.
+  const auto led = [&] {
+    return FirstWilling(
+        [&](const proto::Picture& picture) { return has_it(picture) && HearsLeader(picture); });
+  };
+  Probe([](RegionId) { return true; }, led, kSurveyTime);
+  for (const Line* line : {led(), holding()}) {
+    if (line != nullptr) return Hub{line->region, line->address, *line->tls};
+  }
   return std::nullopt;
 }
 
@@ -162,7 +199,10 @@ std::string HubFinder::Trouble(RegionId region) const {
   std::string trouble;
   for (const Line& line : lines_) {
     if (line.region != region) continue;
-    if (line.picture) return OwnSummary(*line.picture).waiting_for();
+    if (line.picture) {
+      const std::string refusal = Refusal(*line.picture);
+      return refusal.empty() ? OwnSummary(*line.picture).waiting_for() : refusal;
+    }
     if (trouble.empty()) trouble = line.busy ? line.address + " hasn't answered" : line.error;
   }
   return trouble;
@@ -273,8 +313,14 @@ HubFinder::Line* HubFinder::First(const Test& test) {
   return found == lines_.end() ? nullptr : &*found;
 }
 
-HubFinder::Line* HubFinder::FirstHub(const std::function<bool(const proto::HubSummary&)>& test) {
-  return First([&](const Line& line) { return line.picture && test(OwnSummary(*line.picture)); });
+HubFinder::Line* HubFinder::FirstWilling(const std::function<bool(const proto::Picture&)>& test) {
+  return First([&](const Line& line) {
+    return line.picture && Refusal(*line.picture).empty() && test(*line.picture);
+  });
+}
+
+std::string HubFinder::Refusal(const proto::Picture& picture) const {
+  return picture.refusal().empty() && needs_values_ ? picture.stripe_refusal() : picture.refusal();
 }
 
 HubFinder::Line* HubFinder::Answered(RegionId region) {
@@ -287,19 +333,21 @@ HubFinder::Line* HubFinder::Answered(RegionId region) {
 }
 
 Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
-                                      Duration timeout, std::uint64_t version) {
+                                      Duration timeout, const HubFinder::Need& need) {
   const auto regions = cluster.Select(region);
   HW_TRY(regions);
   HubFinder finder(cluster, *regions, timeout);
-  if (std::optional<HubFinder::Hub> hub = finder.FindServing(version)) return *std::move(hub);
+  if (std::optional<HubFinder::Hub> hub = finder.FindServing(need)) return *std::move(hub);
   return finder.Failure(cluster, "no hub can answer; check `headwater status`");
 }
 
-Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout) {
+Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout,
+                             const std::optional<TlsContext>& authority) {
   const auto regions = cluster.Select("");
   HW_TRY(regions);
   const std::optional<proto::Picture> picture =
-      HubFinder(cluster, *regions, timeout).Look(proto::Look::TROUBLED_SITES, /*once=*/true);
+      HubFinder(cluster, *regions, timeout, authority)
+          .Look(proto::Look::TROUBLED_SITES, /*once=*/!authority);
   for (int id = 0; picture && id < picture->regions_size(); ++id) {
     const proto::Picture::Region& region = picture->regions(id);
     const std::vector<RegionConfig>& listed = cluster.config.regions;
@@ -309,7 +357,7 @@ Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout) {
       continue;
     }
     return Error{ErrorCode::kRefused,
-                 fmt::format("{} lacks machines of {}, so they weren't told. Copy a hub's cluster "
+                 fmt::format("{} lacks machines of {}, so they can't be told. Copy a hub's cluster "
                              "file there, and run this again",
                              (cluster.dir / kClusterFile).string(), Printable(region.name()))};
   }

@@ -24,15 +24,23 @@ class HubFinder {
     bool led = false;  // Whether it hears a leader.
   };
 
-  // `timeout` is how long to go on asking while no hub has answered.
-  HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions, Duration timeout);
+  struct Need {
+    std::optional<std::uint64_t> version;
+    bool values = false;  // Those come from every stripe's machine.
+  };
+
+  // `timeout` is how long to go on asking while no hub has answered. `holder` takes the place of
+  // the folder's credentials.
+  HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions, Duration timeout,
+            const std::optional<TlsContext>& holder = {});
 
   // The picture of the first hub to answer, with its gaps filled by hubs that can be dialed.
   // Nothing if none answers. With `once`, it doesn't ask again those that turn it away.
   std::optional<proto::Picture> Look(proto::Look::Sites sites, bool once);
-  // A hub that has recovered, and if possible one that hears a leader and has reached that version.
-  std::optional<Hub> FindServing(std::uint64_t version);
-  // A hub whose model has reached that version. It waits for about a second.
+  // A hub that has recovered and takes the command. If possible, it hears a leader, is not behind,
+  // and has the version.
+  std::optional<Hub> FindServing(const Need& need);
+  // A hub that gives its model, which has reached that version. It waits for about a second.
   std::optional<Hub> FindHolding(std::uint64_t version);
   // Why no hub was found.
   [[nodiscard]] Error Failure(const ClusterFolder& cluster, std::string what) const;
@@ -69,7 +77,9 @@ class HubFinder {
   void Probe(const std::function<bool(RegionId)>& wanted, const std::function<bool()>& done,
              Duration most);
   Line* First(const Test& test);
-  Line* FirstHub(const std::function<bool(const proto::HubSummary&)>& test);
+  // Of those that take the present command.
+  Line* FirstWilling(const std::function<bool(const proto::Picture&)>& test);
+  [[nodiscard]] std::string Refusal(const proto::Picture& picture) const;
   Line* Answered(RegionId region);
   Line* Survey();
   void FillGaps(proto::Picture& picture);
@@ -77,17 +87,20 @@ class HubFinder {
   asio::io_context io_;
   Duration timeout_;
   proto::Look::Sites sites_ = proto::Look::TROUBLED_SITES;
+  bool needs_values_ = false;
   std::list<Line> lines_;
   Line* source_ = nullptr;  // Of the last picture.
 };
 
 // In that region, or if `region` is empty, in any.
 Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
-                                      Duration timeout, std::uint64_t version = 0);
+                                      Duration timeout, const HubFinder::Need& need = {});
 
 // Fails if the hubs know of a region or a machine that the folder's cluster file lacks, which a
-// command to every machine has then missed.
-Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout);
+// command to every machine would miss. No revocation voids the `authority`, so with that it waits
+// for an answer.
+Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout,
+                             const std::optional<TlsContext>& authority = {});
 
 // Fails unless a majority confirms that this hub's ledger is current.
 Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout);

@@ -296,6 +296,7 @@ class RunningHead final : private HubView, public StripeHost {
             .damage = {damage.found(), damage.newest(), damage.unrepaired()},
             .divergence = head_->divergence(),
             .health = agreement.ledger().health(),
+            .holdings = head_->history().Holdings(),
             .regions_in_ledger = std::move(in_ledger)};
   }
 

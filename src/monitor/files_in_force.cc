@@ -60,6 +60,7 @@ proto::MachineFiles FilesOf(const ClusterConfig& config, const std::string& refu
   }
   if (!credentials.ignored.empty()) files.add_troubles("it ignores " + credentials.ignored);
   if (!credentials.doubt.empty()) files.add_troubles(credentials.doubt);
+  files.set_refusal(credentials.refusal);
   return files;
 }
 

@@ -66,6 +66,7 @@ struct HubStatus {
   DiskDamage damage;
   Divergence divergence;
   proto::RunHealth health;
+  proto::Holdings holdings;
   std::set<RegionId> regions_in_ledger;  // Those that have had an incarnation.
 
   [[nodiscard]] bool head() const { return machines.at(machine).stripe == 0; }

@@ -193,6 +193,7 @@ std::string MetricsText(const HubStatus& status, const Rates& rates, const Clust
 }
 
 std::string WhyNotReady(const HubStatus& status, const ClusterConfig& config) {
+  if (std::string refusal = OwnRefusal(status); !refusal.empty()) return refusal;
   if (!status.head()) {
     const bool hears_head = std::ranges::any_of(status.machines, [](const MachineStatus& machine) {
       return machine.up && machine.stripe == 0;
@@ -205,7 +206,7 @@ std::string WhyNotReady(const HubStatus& status, const ClusterConfig& config) {
       status.applied.value_or(Version()).number + kReadyLag >= status.leaders_version;
   const bool ready = !status.stalled && !status.stopping && status.recovered && status.leader &&
                      current && (status.voting || !config.regions.at(status.self).replica);
-  if (ready) return status.lacking;
+  if (ready) return status.lacking.empty() ? StripeRefusal(status) : status.lacking;
   return status.waiting_for.empty() ? "it is recovering" : status.waiting_for;
 }
 

@@ -157,6 +157,9 @@ proto::Picture Monitor::Look(const proto::Look& look) {
   picture.set_self(status.self);
   picture.set_surveyed(surveyed);
   *picture.mutable_health() = status.health;
+  picture.set_refusal(OwnRefusal(status));
+  picture.set_stripe_refusal(StripeRefusal(status));
+  *picture.mutable_holdings() = status.holdings;
   for (RegionId id = 0; id < config_.regions.size(); ++id) {
     proto::Picture::Region& region = *picture.add_regions();
     region.set_name(config_.regions[id].name);

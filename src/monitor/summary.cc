@@ -143,6 +143,20 @@ SiteCounts CountSites(const RegionStatus& region) {
   return counts;
 }
 
+std::string OwnRefusal(const HubStatus& status) {
+  return status.credentials ? status.credentials->refusal : "";
+}
+
+std::string StripeRefusal(const HubStatus& status) {
+  for (MachineId id = 0; id < status.machines.size(); ++id) {
+    const MachineStatus& machine = status.machines[id];
+    if (!machine.stripe || machine.files.refusal().empty()) continue;
+    return fmt::format("machine {}, with stripe {}, says: {}", id, *machine.stripe,
+                       machine.files.refusal());
+  }
+  return "";
+}
+
 // The beat may stretch to three times its period, and a change of leader takes a few seconds.
 bool IsOverdue(double age_s, double period_s) {
   return age_s > (period_s > 0 ? std::max(4 * period_s, 10.0) : 120);

@@ -23,6 +23,10 @@ std::uint32_t WorkingSites(const Counts& counts) {
   return counts[proto::SiteSummary::TRAINING] + counts[proto::SiteSummary::SLOW];
 }
 
+// As in proto::Picture.
+std::string OwnRefusal(const HubStatus& status);
+std::string StripeRefusal(const HubStatus& status);
+
 // Whether a version of this age should have had a successor. A period of zero is unknown.
 bool IsOverdue(double age_s, double period_s);
 

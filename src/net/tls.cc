@@ -458,13 +458,15 @@ Digest TlsContext::authority() const {
 }
 
 CredentialHealth TlsContext::health() const {
+  const Status admits = AdmitsSites();
   const std::scoped_lock lock(state_->mutex);
   const Identity& own = state_->credential.identity;
   CredentialHealth health{.own = own,
                           .revoked = state_->revocations.Voids(own),
                           .revoked_holders = state_->revocations.size(),
                           .ignored = state_->ignored,
-                          .doubt = state_->doubt};
+                          .doubt = state_->doubt,
+                          .refusal = admits.ok() ? "" : admits.error().message};
   const auto soonest = std::ranges::min_element(state_->peers, {}, &Identity::expires_at);
   if (soonest != state_->peers.end()) health.soonest_peer = *soonest;
   if (Clock::now() < state_->expired_peer_until) health.soonest_peer = state_->expired_peer;

@@ -29,6 +29,7 @@ struct CredentialHealth {
   std::size_t revoked_holders = 0;
   std::string ignored;  // A file that Refresh last found wrong, and why. Empty if none.
   std::string doubt;    // As given to DoubtRevocations.
+  std::string refusal;  // Why it admits no site and takes no command. Empty if it does.
 };
 
 // One holder's credential, and whom it trusts. Copies share both, and any thread may use them.

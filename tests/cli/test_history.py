@@ -291,3 +291,31 @@ def test_history_is_asked_of_a_hub_that_is_not_left_behind(tmp_path):
             assert history(hubs)["recent"][1] >= version
         export(hubs, version)
         output("restore", hubs.folder, version, "--wait-s=60")
+
+
+def test_a_kept_version_is_asked_of_a_hub_that_has_fetched_it(tmp_path):
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4\nhistory = 0") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "east", values=1_000_000)
+        hubs.advance("north")
+        pinned = pin_newest(hubs)
+        digest = export(hubs, pinned)
+        [entry] = objects("ledger", hubs.folder, "--version", pinned)
+        payload = f"data/*/payloads/{entry['digest']}.sealed"
+        eventually(lambda: len(list(tmp_path.glob(f"*/{payload}"))) == len(REGIONS))
+        hubs.advance("north", 30)
+        hubs.stop("oslo")
+        output("drain", hubs.folder)
+        eventually(lambda: history(hubs, "--region=north")["recent"][0] > pinned)
+
+        # North has the newest version, and would need minutes to fetch the pinned one again.
+        output("budget", hubs.folder, "--region=north", "--mbit-s=0.2")
+        hubs.give(*REGIONS)
+        hubs.kill("north")
+        next(hubs.home("north").glob(payload)).unlink()
+        hubs.serve("north")
+        eventually(lambda: hubs.status("north").get("voting"))
+        assert not history(hubs, "--region=north")["kept"][0]["here"]
+        for _ in range(10):
+            assert export(hubs, pinned) == digest
+        output("restore", hubs.folder, pinned, "--wait-s=60")

@@ -7,6 +7,7 @@ import pytest
 from command import BIN, call, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
+from test_watching import get
 
 GONE = ("--region=north", "--site=gone")
 
@@ -31,6 +32,11 @@ def flip(file):
     text = bytearray(file.read_bytes())
     text[len(text) // 2] ^= 1
     file.write_bytes(text)
+
+
+def lose_lists(hubs, machine="north"):
+    for copy in (f"data/{machine}/revoked", f"formatted/{machine}@revoked"):
+        (hubs.home("north") / copy).unlink()
 
 
 def notes(hubs, region):
@@ -161,8 +167,7 @@ def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
 def test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one(lone):
     credential = revoke(lone)
     lone.stop("north")
-    for copy in ("data/north/revoked", "formatted/north@revoked"):
-        (lone.home("north") / copy).unlink()
+    lose_lists(lone)
     lone.serve_all()
     eventually(lambda: "revoked is missing" in notes(lone, "north"))
     asked = call("status", lone.folder, "--credentials", credential, "--timeout-s=1")
@@ -180,8 +185,7 @@ def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revoc
         credential = hubs.issue("gone", "north")
         assert "not confirmed by west" in refusal("revoke", hubs.folder, *GONE)
         hubs.kill("north", "east")
-        for copy in ("data/north/revoked", "formatted/north@revoked"):
-            (hubs.home("north") / copy).unlink()
+        lose_lists(hubs)
         hubs.serve_all("north", "west")
         hubs.advance("north", 10)
         asked = ("--region=north", "--credentials", credential, "--timeout-s=1")
@@ -190,21 +194,32 @@ def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revoc
         assert_stays_out(hubs, credential)
 
 
-@pytest.mark.xfail(reason="a hub's summary doesn't say that it takes no command", strict=False)
-def test_commands_pass_over_a_hub_that_has_lost_its_lists(tmp_path):
-    with Hubs(tmp_path, "beat = 0.2") as hubs:
+@pytest.mark.parametrize("stripes", [1, 2], ids=["head", "worker"])
+def test_commands_pass_over_a_hub_that_has_lost_its_lists(tmp_path, stripes):
+    with Hubs(tmp_path, "beat = 0.2", stripes) as hubs:
         hubs.serve_all()
         hubs.site("oslo", "east")
         hubs.advance("east")
         hubs.issue("gone", "north")
         output("revoke", hubs.folder, *GONE)
-        hubs.kill("north", "west")
-        for copy in ("data/north/revoked", "formatted/north@revoked"):
-            (hubs.home("north") / copy).unlink()
-        hubs.serve("north")
+        last = hubs.machines("north")[-1]
+        hubs.kill(last, *hubs.machines("west"))
+        lose_lists(hubs, last)
+        hubs.serve("north", stripes - 1)
         hubs.advance("north")
+        export = ("export", hubs.folder, tmp_path / "model")
         for _ in range(12):
             output("members", hubs.folder)
+            output(*export, "--allow-old")
+        output(*export)
+        assert "is damaged" in refusal(*export, "--region=north", "--timeout-s=3")
+
+        address = hubs.status("north")["metrics_address"]
+        eventually(lambda: "is damaged" in get(address, "/readyz")[1])
+        assert get(address, "/readyz")[0] == 503
+        hubs.serve_all("west")
+        eventually(lambda: get(address, "/readyz")[0] == 200)
+        output(*export, "--region=north")
 
 
 def test_a_revoked_operator_can_only_look_at_a_hub_that_has_lost_its_lists(lone):
@@ -214,8 +229,7 @@ def test_a_revoked_operator_can_only_look_at_a_hub_that_has_lost_its_lists(lone)
     output("revoke", lone.folder, "--operator")
     output("issue", lone.folder, "--operator")
     lone.stop("north")
-    for copy in ("data/north/revoked", "formatted/north@revoked"):
-        (lone.home("north") / copy).unlink()
+    lose_lists(lone)
     lone.serve_all()
     eventually(lambda: lone.status("north").get("version"))
     for words in (["drain", "--wait-s=0"], ["export", lone.root / "model"]):
@@ -247,6 +261,13 @@ def test_a_folder_that_lacks_a_region_confirms_no_revocation_and_no_drain(lone, 
     eventually(lambda: lone.status("south").get("leader"))
     assert "lacks machines of south" in refusal("revoke", second, "--region=north", "--shared")
     assert "lacks machines of south" in refusal("drain", second)
+    # The run can't come to rest while south works.
+    lone.site("lima", "south")
+    lone.advance("north")
+    assert "lacks machines of south" in refusal("drain", second, "--wait-s=5")
+    assert not lone.status("north")["drained"]
+    # That leaves the folder with no operator's credential to ask the hubs with.
+    assert "lacks machines of south" in refusal("revoke", second, "--operator")
 
 
 def test_a_new_machine_admits_nobody_until_another_has_given_it_the_list(tmp_path):

@@ -234,7 +234,11 @@ Status Report(const ClusterFolder& cluster, const std::vector<Delivery>& deliver
                Printable(failed->error().message));
     if (!removed) missed.push_back(region);
   }
-  if (missed.empty()) return CheckListsAllMachines(cluster, FromSeconds(arguments.timeout_s));
+  if (missed.empty()) {
+    const auto authority = Authority::Open(cluster);
+    HW_TRY(authority);
+    return CheckListsAllMachines(cluster, FromSeconds(arguments.timeout_s), authority->tls);
+  }
   return Error{
       ErrorCode::kUnavailable,
       fmt::format("the revocations are saved, but not confirmed by {}. A machine gets them "

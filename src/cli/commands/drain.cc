@@ -55,7 +55,7 @@ Result<Targets> TargetsOf(const ClusterFolder& cluster, const Arguments& argumen
   return targets;
 }
 
-Status CheckNoneWasLeftOut(const ClusterFolder& cluster, const Arguments& arguments) {
+Status CheckNoneIsLeftOut(const ClusterFolder& cluster, const Arguments& arguments) {
   if (!arguments.region.empty()) return {};
   return CheckListsAllMachines(cluster, FromSeconds(arguments.timeout_s));
 }
@@ -197,6 +197,8 @@ Status RunDrain(const Arguments& arguments) {
   HW_TRY(cluster);
   auto targets = TargetsOf(*cluster, arguments);
   HW_TRY(targets);
+  // The others would never come to rest beside a region that goes on.
+  HW_TRY(CheckNoneIsLeftOut(*cluster, arguments));
   const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
   Status rest;
   for (;; std::this_thread::sleep_for(kPoll)) {
@@ -210,12 +212,14 @@ Status RunDrain(const Arguments& arguments) {
       break;
   }
   for (const Target& target : *targets) fmt::print("{}: {}\n", target.region, StateOf(target));
-  if (rest.ok()) rest = CheckNoneWasLeftOut(*cluster, arguments);
+  if (std::ranges::none_of(*targets, &Target::answered)) return rest;
+  // The hubs may have been starting at the first check.
+  if (Status listed = CheckNoneIsLeftOut(*cluster, arguments); !listed.ok())
+    rest = std::move(listed);
   if (rest.ok()) {
     PrintLackingWork(*targets);
     return {};
   }
-  if (std::ranges::none_of(*targets, &Target::answered)) return rest;
   return Error{
       rest.error().code,
       rest.error().message + ". The hubs that answered stay drained until `headwater resume`"};
@@ -240,7 +244,7 @@ Status RunResume(const Arguments& arguments) {
                   " didn't resume. A hub that crashed during a drain starts drained, so run "
                   "`headwater resume` again once it is up");
   }
-  HW_TRY(CheckNoneWasLeftOut(*cluster, arguments));
+  HW_TRY(CheckNoneIsLeftOut(*cluster, arguments));
   if (std::ranges::any_of(*targets, resumed)) return {};
   return Error{ErrorCode::kRefused,
                "nothing was drained; `headwater status` says whether the run advances"};

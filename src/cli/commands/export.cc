@@ -86,7 +86,8 @@ Result<Source> FindSource(const ClusterFolder& cluster, const Arguments& argumen
   // An older version is the same at every hub that has it.
   if (arguments.allow_old || arguments.version) {
     const auto hub = Persist(timeout, [&] {
-      return FindServingHub(cluster, arguments.region, timeout, arguments.version.value_or(0));
+      return FindServingHub(cluster, arguments.region, timeout,
+                            {arguments.version, /*values=*/true});
     });
     HW_TRY(hub);
     return Source{hub->region};

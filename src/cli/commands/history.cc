@@ -34,11 +34,12 @@ const Entry* Find(const proto::History& history, std::uint64_t version) {
 // One hub's history.
 class Desk {
  public:
-  static Result<std::unique_ptr<Desk>> Open(const Arguments& arguments) {
+  static Result<std::unique_ptr<Desk>> Open(const Arguments& arguments,
+                                            const HubFinder::Need& need = {}) {
     const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
     HW_TRY(cluster);
     const Duration timeout = FromSeconds(arguments.timeout_s);
-    const auto found = FindServingHub(*cluster, arguments.region, timeout);
+    const auto found = FindServingHub(*cluster, arguments.region, timeout, need);
     HW_TRY(found);
     auto addresses = AddressBook::Parse(cluster->SiteAddresses(found->region));
     HW_TRY(addresses);
@@ -195,7 +196,8 @@ Status AwaitPinOnMajority(const Arguments& arguments, Instant deadline) {
 
 Status SetPin(const Arguments& arguments, bool pin) {
   const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
-  const auto desk = Desk::Open(arguments);
+  const auto desk =
+      Desk::Open(arguments, pin ? HubFinder::Need{arguments.version} : HubFinder::Need());
   HW_TRY(desk);
   const auto done = [&](const proto::History& history) {
     const Entry* entry = Find(history, arguments.version);
@@ -225,7 +227,7 @@ Status RunPin(const Arguments& arguments) { return SetPin(arguments, true); }
 Status RunUnpin(const Arguments& arguments) { return SetPin(arguments, false); }
 
 Status RunRestore(const Arguments& arguments) {
-  const auto desk = Desk::Open(arguments);
+  const auto desk = Desk::Open(arguments, {arguments.version});
   HW_TRY(desk);
   const auto before = (*desk)->ListCurrent();
   HW_TRY(before);

@@ -144,6 +144,16 @@ std::string HistoryDesk::Lacking() const {
   return "";
 }
 
+proto::Holdings HistoryDesk::Holdings() const {
+  proto::Holdings holdings;
+  holdings.set_first_recent(reports_.rebuilds_from());
+  for (const auto& [version, kept] : *context_.ledger.tip().kept) {
+    holdings.add_kept(version);
+    if (reports_.LackKept(version)) holdings.add_lacking(version);
+  }
+  return holdings;
+}
+
 // The stripes learn of a granted pin with the same orders that end its errand.
 void HistoryDesk::Describe(proto::Course& course) {
   std::erase_if(pending_, [this](const auto& each) {

@@ -7,6 +7,7 @@
 
 #include "global/head/head_context.h"
 #include "global/head/stripe_reports.h"
+#include "proto/status.pb.h"
 
 namespace headwater {
 
@@ -22,6 +23,7 @@ class HistoryDesk {
   // Names a pinned version, or the one that undoes a restore, which this hub has yet to fetch. No
   // other hub's disk should be replaced meanwhile. Empty if there is none.
   [[nodiscard]] std::string Lacking() const;
+  [[nodiscard]] proto::Holdings Holdings() const;
 
   // A wish goes to the leader only once every stripe has done its errand.
   void Describe(proto::Course& course);
