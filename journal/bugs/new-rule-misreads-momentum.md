@@ -1,4 +1,4 @@
-# A change of the outer rule gave the momentum another worth (partly open)
+# A change of the outer rule gave the momentum another worth
 
 **Found by** an independent test of the operator's tools, as a lead.
 
@@ -14,9 +14,19 @@
 **What failed.** The first fix did the same after a user's rule, which took the two peaks down to 0.144 and 0.185. But that rule's `L` is only `1 - mu` of what M is worth. An independent test changed the
 rate from 0.1 to 0.1001, and a walk of 1.5 ended at 1.37. So M now outlasts such a change, as it did before.
 
-**What is left.** Leaving a user's rule with much momentum can raise the loss for about 100 steps, and going from it to a momentum of 0 drops what M holds.
-`OuterRuleTest.KnownBugThePredictionDoesNotJump...` is expected to fail.
+**Leaving a user's rule** then still raised the loss, and going from it to a momentum of 0 dropped what M held. Most of that M is work that neither G nor the sites have had, so it may be neither dropped nor added at once.
+Now the memory `1 / (1 - mu)` shrinks by one in each version, which pays M out at the pace that it had. The versions' `carry` makes up for the rest, so no format changes.
+
+A small network under Adam in three regions, with all hubs restarted on the new rule after 170 steps at 0.02 and 0.98. The largest rise of a site's loss, in one to three runs each:
+
+| The new rule | Before | Now |
+|---|---|---|
+| The same. It rings by itself | 3.6 | 3.2 |
+| The default | 5 to 13 | 3.6 to 3.8 |
+| 0.2 and 0.9 | 13 to 15 | 2.9 |
+
+Its tests are `test_going_to_no_momentum_pays_out_what_a_users_momentum_holds` and `OuterRuleTest.AShorterMemoryPaysOut...`.
 
 **Wrong guess.** The lead expected a jump on the way to 0.7 and 0.9. The loss did rise there, but as far in a run that had those constants from its start.
 
-**Cost.** The momentum starts again when a run leaves the default rule.
+**Cost.** The momentum starts again when a run leaves the default rule. Leaving a user's momentum of 0.98 takes up to 50 versions, and one of 0.999 up to 1,000. A higher gain waits for that, and a lower one holds at once.

@@ -133,15 +133,64 @@ TEST(OuterRuleTest, TheMomentumOfAUsersRuleOutlastsAChange) {
       OuterRuleFor({.outer_rate = 0.1F, .outer_momentum = 0.9F}, EqualShares(8), 2, Aligned(kOld));
   EXPECT_FALSE(ChangeOfRule({.outer_rate = 0.1001F, .outer_momentum = 0.9F}, last));
   EXPECT_FALSE(ChangeOfRule({.outer_rate = 0.09F, .outer_momentum = 0.91F}, last));
-  EXPECT_FALSE(ChangeOfRule({}, last));
+  EXPECT_GT(ChangeOfRule({}, last).value().momentum(), 0.88);
 }
 
-TEST(OuterRuleTest, KnownBugThePredictionDoesNotJumpWhenAUsersRuleGivesWayToTheDefault) {
+TEST(OuterRuleTest, ThePredictionDoesNotJumpWhenAUsersRuleGivesWayToTheDefault) {
   const proto::OuterRule last = OuterRuleFor({.outer_rate = 0.02F, .outer_momentum = 0.98F},
                                              EqualShares(8), 2, Aligned(kOld));
   const proto::OuterRule next =
       ChangeOfRule({}, last).value_or(OuterRuleFor({}, EqualShares(8), 2, Aligned(kOld)));
   EXPECT_NEAR(next.carry() + next.look_ahead(), last.look_ahead(), 0.2);
+}
+
+TEST(OuterRuleTest, AShorterMemoryPaysOutAllOfTheMomentumAndNoneFaster) {
+  for (const ClusterConfig& next : {ClusterConfig{},
+                                    {.outer_rate = 1.0F, .outer_momentum = 0.0F},
+                                    {.outer_rate = 0.1F, .outer_momentum = 0.9F},
+                                    {.outer_rate = 0.3F},
+                                    {.outer_momentum = 0.5F}}) {
+    proto::OuterRule rule = OuterRuleFor({.outer_rate = 0.02F, .outer_momentum = 0.98F},
+                                         EqualShares(1), 2, Aligned(kOld));
+    const double owed = Gain(rule) * std::pow(rule.momentum(), 2);
+    const proto::OuterRule chosen = OuterRuleFor(next, EqualShares(1), 2, Aligned(kOld));
+    double momentum = 1;
+    double paid = 0;
+    for (int version = 0; version < 200; ++version) {
+      rule = ChangeOfRule(next, rule).value_or(chosen);
+      const double move = momentum * (rule.carry() + rule.rate() * std::pow(rule.momentum(), 2));
+      momentum *= rule.momentum();
+      paid += move;
+      EXPECT_LT(move, 0.021) << version;
+      EXPECT_TRUE(version <= 52 || rule.SerializeAsString() == chosen.SerializeAsString()) << version;
+    }
+    EXPECT_NEAR(paid, owed, 1e-3);
+  }
+}
+
+TEST(OuterRuleTest, AGainThatWasLoweredHoldsAtOnce) {
+  const proto::OuterRule last =
+      OuterRuleFor({.outer_rate = 0.7F, .outer_momentum = 0.9F}, EqualShares(8), 2, Aligned(kOld));
+  EXPECT_NEAR(Gain(ChangeOfRule({.outer_rate = 1.0F, .outer_momentum = 0.0F}, last).value()), 1,
+              1e-4);
+}
+
+TEST(OuterRuleTest, ARuleThatStaysIsNoChange) {
+  for (const ClusterConfig& config : {ClusterConfig{},
+                                      {.outer_rate = 0.1F, .outer_momentum = 0.9F},
+                                      {.outer_rate = 0.3F},
+                                      {.outer_momentum = 0.99F}}) {
+    for (const double steps : {1, 8, 200}) {
+      const proto::OuterRule last = OuterRuleFor(config, EqualShares(3), steps, Aligned(kOld));
+      EXPECT_FALSE(ChangeOfRule(config, last)) << steps;
+    }
+  }
+}
+
+TEST(OuterRuleTest, ClosingKeepsTheMomentumThatIsStillBeingPaidOut) {
+  const proto::OuterRule last =
+      OuterRuleFor({.outer_rate = 0.1F, .outer_momentum = 0.9F}, EqualShares(8), 2, Aligned(kOld));
+  EXPECT_EQ(ClosingRule({}, last, {100, DriftAt(1)}).momentum(), last.momentum());
 }
 
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {

@@ -93,6 +93,25 @@ def test_a_site_that_only_follows_the_run_does_not_keep_it_from_closing(tmp_path
         assert np.linalg.norm(exported(run) - noise(1)) < 0.15 * np.linalg.norm(noise(1))
 
 
+def test_going_to_no_momentum_pays_out_what_a_users_momentum_holds(tmp_path):
+    slow = LocalRun.PLAIN.replace("rate = 1.0", "rate = 0.05").replace("tum = 0.0", "tum = 0.95")
+    with LocalRun(tmp_path / "run", hub=slow, regions=["north"]) as run:
+        weights = np.zeros(SHAPE, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+        weights += 1
+        site.step(1)
+        site.leave(PATIENCE_S)
+        run.stop()
+        file = run.folder / "cluster.toml"
+        file.write_text(file.read_text().replace(slow, LocalRun.PLAIN))
+        run.start()
+        site = run.join(ArraySite, {"w": weights})
+        step_until(lambda: site.version.number >= 30, lambda: site.step(1))
+        site.leave(PATIENCE_S)
+        assert exported(run).mean() == pytest.approx(1, rel=0.02)
+        assert versions(run)[-1]["outer_momentum"] == 0
+
+
 def test_a_change_of_the_rule_keeps_the_work_that_the_momentum_holds(tmp_path):
     with LocalRun(tmp_path / "run", hub="beat = 0.2", regions=["north"]) as run:
         weights = np.zeros(SHAPE[0] * SHAPE[1], np.float32)

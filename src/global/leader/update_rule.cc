@@ -31,6 +31,8 @@ constexpr double kSettledDrift = 0.15;
 constexpr double kFineBits = 4;
 // No more than the usual gain.
 constexpr double kMostOutageRate = 2;
+// Of the constants, which are stored as floats.
+constexpr double kRounding = 1e-6;
 
 // How many regions of equal size would average out as much noise.
 double EffectiveRegions(std::span<const float> shares) {
@@ -81,15 +83,45 @@ proto::OuterRule RuleOf(double rate, double momentum, double look_ahead) {
   return rule;
 }
 
-// These runs aren't whitened, and bear less gain. Regions look ahead only by what the next step is
-// known to hold.
+// Regions look ahead only by what the next step is known to hold.
+proto::OuterRule PlainRule(double rate, double momentum) {
+  return RuleOf(rate, momentum, rate * momentum * momentum);
+}
+
+// Whether it is such a rule, and has left something in M.
+bool OwesMomentum(const proto::OuterRule& rule) {
+  const double plain = PlainRule(rule.rate(), rule.momentum()).look_ahead();
+  return rule.hold() == 0 && plain > 0 && std::abs(rule.look_ahead() - plain) < kRounding * plain;
+}
+
+// These runs aren't whitened, and bear less gain.
 proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double steps,
                            double warmth) {
   const double momentum =
       config.outer_momentum.value_or(MomentumFor(steps, OuterTuning().memory_steps));
   const double gain = std::lerp(1.0, std::cbrt(regions), warmth);
   const double rate = config.outer_rate.value_or(gain * (1 - momentum));
-  return RuleOf(rate, momentum, rate * momentum * momentum);
+  return PlainRule(rate, momentum);
+}
+
+// Most of M is work that neither G nor the sites have had yet. A shorter memory would pay it out
+// all at once, and overshoot, or drop it. So the memory, 1 / (1 - mu), shrinks by one version in
+// each, which pays M out at the pace that it had. The leader's own momentum starts from none.
+std::optional<proto::OuterRule> PayingOutRule(const ClusterConfig& config,
+                                              const proto::OuterRule& last) {
+  const double least = config.outer_momentum.value_or(0);
+  const bool is_same = !config.outer_momentum && config.outer_rate == last.rate();
+  const double before = last.momentum();
+  if (is_same || before <= least) return std::nullopt;
+  const double momentum = std::max(least, 2 - 1 / before);
+  const double next_gain =
+      config.outer_rate ? *config.outer_rate / (1 - config.outer_momentum.value_or(kLeastMomentum))
+                        : 1;
+  const double gain = std::min(next_gain, last.rate() / (1 - before));
+  proto::OuterRule rule = PlainRule(gain * (1 - momentum), momentum);
+  // M is worth gain mu^2 to G in the end.
+  rule.set_carry(static_cast<float>(gain * (before * before - momentum * momentum)));
+  return rule;
 }
 
 // It takes G to the prediction of the `last` rule, and on by `rate` times the step.
@@ -149,8 +181,8 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 
 std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
                                              const proto::OuterRule& last) {
-  // Only the default rule holds regions back. A user's looks ahead by a small part of what M is
-  // worth, so settling that one would drop applied work.
+  if (OwesMomentum(last)) return PayingOutRule(config, last);
+  // Only the default rule holds regions back.
   if (config.whitens() || last.hold() == 0 || last.momentum() == 0) return std::nullopt;
   return SettlingRule(last, 1);
 }
@@ -171,7 +203,7 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
       run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps) &&
       !SettledInFewVersions(run);
   proto::OuterRule rule = RepeatedRule(last);
-  if (!mean_is_better && config.whitens()) rule = SettlingRule(last, 1);
+  if (!mean_is_better && config.whitens() && !OwesMomentum(last)) rule = SettlingRule(last, 1);
   rule.set_closing(true);
   return rule;
 }

@@ -47,8 +47,8 @@ struct RunSoFar {
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning = {});
 
-// For the first version with work after the default rule has given way to a user's, and empty for
-// any other. That would give M another worth, so this goes to the `last` prediction and ends M.
+// For a version with work while the `last` rule gives way to another, which would misread M. Empty
+// for any other. The default rule goes to its prediction at once, and ends M. A user's pays M out.
 std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
                                              const proto::OuterRule& last);
 
