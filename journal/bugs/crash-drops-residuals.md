@@ -1,4 +1,4 @@
-# A hub's crash dropped what its codecs held back
+# A hub's crash dropped what its codecs held back (partly open)
 
 **Found by** the lab's replay of matrices, in `chaos --seed 990405`.
 
@@ -16,9 +16,25 @@ owner, unless they are too old for any version. The data folder wasn't used, sin
 
 **Cost.** Only below 8 bits: one more pass of the block codec for each delta and slice, and up to 2 bytes a value in the runtime folder, or 4 with [arrears](rest-takes-the-next-share.md). A hub that restarts sends 4 bits a value once.
 
+## A crash while a shard changes its owner
+
+**Found by** reading the fix above. A hub that restarts owns no shards at first, so each crash is followed by such a change.
+
+**How it showed.** Two regions each made one update, at 1.2 bits. The third hub was killed, restarted on a thin link, and killed again 6 s later.
+The export was off by 0.06 and 0.16 of the updates' length, where it is 0.015 without the second kill. It is now 0.015 and 0.016.
+
+**Cause.** The sender removed its copy before it sent the residual. The heir answered before it had made its own. And a restarted heir couldn't tell whether its last process had had a residual, so it asked for none.
+
+**Fix.** The sender keeps a copy under the handover's id until the heir answers, and its next process asks after it. The heir answers once it has a copy, and keeps a note of the id until the residual is too old to count.
+It says that one is missing only if its notes go back to before that residual's version. They don't after a reboot, or if the ledger shows an incarnation that this machine didn't see.
+
+**Tests.** `HandoverTest.AResidualOutlasts*` for the loss. `*CountsOnce` and `*AsksForNothing*` show that none arrives twice.
+
+**Cost.** One more write of each residual that moves, and a small file for each arrival. The runtime folder has three new kinds of label, and a question about a residual has one more field.
+
 ## Still open
 
-A reboot or a spare's takeover drops the copies, and so does a connection or an heir that fails while one is on its way. A restore goes back to a version's own bytes, which lack
+A reboot or a spare's takeover drops the copies, also those on their way to or from that hub. A restore goes back to a version's own bytes, which lack
 what later versions carried for it.
 
 **No codec can mend a lost machine.** At b bits a value, any code misses at least 2^(-2b) of a Gaussian delta's squares: 0.19 at 1.2 bits. That part is in nothing that has left the machine. So it takes a second

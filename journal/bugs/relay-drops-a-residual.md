@@ -13,4 +13,4 @@ So none counts twice. In three runs, two parts of 45 were still off by about 0.4
 
 **Cost.** A stopping hub waits up to 9 s for answers, which a dead heir or one of an earlier release never gives.
 
-**Limit.** A residual is still lost if its sender or its heir crashes while it is on its way. That may be what is left above, since the relay owned shards too.
+A residual was then still lost if [its sender or its heir crashed](crash-drops-residuals.md#a-crash-while-a-shard-changes-its-owner) while it was on its way. That may be what is left above, since the relay owned shards too.

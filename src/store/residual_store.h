@@ -13,13 +13,22 @@ namespace headwater {
 // Says what one shard of coded values is the rest of. global/stripe/residual_keeper.h has the
 // rules.
 struct ResidualLabel {
-  enum class Kind : std::uint32_t { kOfDelta, kOfStep, kInherited, kArrears };
+  enum class Kind : std::uint32_t {
+    kOfDelta,    // `source` is the delta's incarnation and sequence.
+    kOfStep,     // It is the step's name.
+    kInherited,  // The id that it arrived with, and the serial of the copy that it replaces.
+    kArrears,    // As for kOfDelta.
+    kSent,       // The id that it left with, and its heir.
+    // These are notes, and have no values.
+    kArrival,     // The id of a residual that has arrived.
+    kNotedAfter,  // Until that incarnation ends, each arrival of a later `version` has a note.
+  };
 
   std::uint64_t serial = 0;  // Its name. A later one has a higher.
   Kind kind = Kind::kOfDelta;
   std::uint32_t shard = 0;
   std::uint64_t version = 0;
-  Digest source;  // The step's name, or the delta's incarnation and sequence.
+  Digest source;
   double weight = 1;
 };
 

@@ -162,7 +162,8 @@ TEST(OuterRuleTest, AShorterMemoryPaysOutAllOfTheMomentumAndNoneFaster) {
       momentum *= rule.momentum();
       paid += move;
       EXPECT_LT(move, 0.021) << version;
-      EXPECT_TRUE(version <= 52 || rule.SerializeAsString() == chosen.SerializeAsString()) << version;
+      EXPECT_TRUE(version <= 52 || rule.SerializeAsString() == chosen.SerializeAsString())
+          << version;
     }
     EXPECT_NEAR(paid, owed, 1e-3);
   }

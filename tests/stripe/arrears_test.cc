@@ -63,6 +63,7 @@ class ArrearsTest : public testing::Test, RegionalStripe, ResidualStore {
     for (const ResidualLabel& label : next.FindOwed(StepBook(0, 1), ledger_)) {
       AddDecoded(*next.Take(label), -static_cast<float>(label.weight),
                  layout_.shard(label.shard).Of(lacking_));
+      next.Release(label.shard);
     }
   }
 

@@ -33,18 +33,29 @@ class Hub : Wan, Jobs {
   ~Hub() override { std::filesystem::remove_all(root_); }
 
   // Its next process has only the ledger and the files. Without a succession it gets no grant.
-  void Restart(const std::optional<proto::Succession>& succession = proto::Succession()) {
+  void Restart(std::optional<proto::Succession> succession = proto::Succession()) {
     jobs_.clear();
     sent.clear();
+    said.clear();
     combiner.reset();
     store_.reset();
     store_ = *Store::Open(root_ / "data", root_ / "runtime", {});
     archive_.emplace(context_, store_->payloads(), [](auto&&...) {});
     combiner.emplace(context_, *archive_, keeper.emplace(store_->residuals(), log_));
-    if (succession) combiner->OnSuccession(*succession);
+    if (succession) Grant(*succession);
+  }
+  void Grant(proto::Succession succession = {}) {
+    succession.set_incarnation(++incarnation);
+    combiner->OnSuccession(succession);
   }
   void EmptyRuntime() { std::filesystem::remove_all(root_ / "runtime"); }
-  [[nodiscard]] std::size_t kept() const { return store_->residuals().List().size(); }
+  // The files that hold values.
+  [[nodiscard]] std::size_t kept() const {
+    ResidualStore& files = store_->residuals();
+    return std::ranges::count_if(
+        files.List(), [&](const ResidualLabel& each) { return !files.Get(each.serial)->empty(); });
+  }
+  [[nodiscard]] std::size_t files() const { return store_->residuals().List().size(); }
 
   void Choose(const Digest& step) {
     proto::StripeOrders orders;
@@ -83,6 +94,7 @@ class Hub : Wan, Jobs {
   std::vector<Parcel> sent;
   std::vector<proto::HubMessage> said;
   Instant now;
+  std::uint64_t incarnation = 0;
 };
 
 class HandoverTest : public testing::Test {
@@ -291,7 +303,89 @@ TEST_F(HandoverTest, WhatACrashedOwnerHeldBackReachesALaterVersion) {
   Crash();
   Step(1, 1.2);
   EXPECT_LT(DeliverAndFlush(), 0.02);
+  Talk();
+  Announce();
   EXPECT_EQ(hubs_[0].kept() + hubs_[1].kept(), 0);
+}
+
+TEST_F(HandoverTest, AResidualOutlastsCrashesOfItsSenderOnTheWay) {
+  MixAndMove(0.4);
+  Crash();
+  Crash();
+  Talk();
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, AResidualThatACrashedSenderHadDeliveredCountsOnce) {
+  MixAndMove(0.4);
+  Deliver(hubs_[0].sent, 0);
+  Step(1, kLossless.bits);
+  hubs_[1].Restart();
+  Crash();
+  Talk();
+  EXPECT_FALSE(HandsOver());
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, AResidualOutlastsACrashOfItsHeirBeforeThatHasACopy) {
+  MixAndMove(0.4);
+  Deliver(std::exchange(hubs_[0].sent, {}), 0);
+  Talk();
+  hubs_[1].Restart(std::nullopt);
+  Announce();
+  Talk();
+  hubs_[1].Grant();
+  Announce();
+  Talk();
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, AResidualOutlastsACrashOfBothHubs) {
+  MixAndMove(0.4);
+  hubs_[1].Restart();
+  Crash();
+  Talk();
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, ACopyThatReachesTheHeirsNextProcessCountsOnce) {
+  MixAndMove(0.4);
+  Deliver(hubs_[0].sent, 0);
+  Step(1, kLossless.bits);
+  hubs_[1].Restart();
+  Announce();
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, ARebootedHeirAsksForNothingThatItMayHaveHad) {
+  MixAndMove(0.4);
+  Deliver(hubs_[0].sent, 0);
+  Step(1, kLossless.bits);
+  hubs_[1].EmptyRuntime();
+  hubs_[1].Restart();
+  Crash();
+  Talk();
+  EXPECT_LT(DeliverAndFlush(), 0.02);
+}
+
+TEST_F(HandoverTest, AnHeirAsksForNothingThatItsSpareMayHaveHad) {
+  MixAndMove(0.4);
+  ++hubs_[1].incarnation;
+  hubs_[1].Restart();
+  Crash();
+  Talk();
+  EXPECT_FALSE(HandsOver());
+  EXPECT_TRUE(hubs_[0].sent.empty());
+}
+
+TEST_F(HandoverTest, NotesOfArrivalsGoOnceTheyAreTooOldToMatter) {
+  MixAndMove(0.4);
+  DeliverAndFlush();
+  while (agenda_.chosen_version() <= 8 * (kMaxStaleness + 1)) Step(1, kLossless.bits);
+  Talk();
+  Announce();
+  EXPECT_EQ(hubs_[0].files(), 1);
+  EXPECT_EQ(hubs_[1].files(), 1);
 }
 
 // No other machine has a copy.

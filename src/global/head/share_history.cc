@@ -21,6 +21,7 @@ constexpr float kMostEnlarged = 8;
 
 proto::Succession SuccessionOf(RegionId region, const Ledger& ledger, std::uint64_t max_staleness) {
   proto::Succession succession;
+  succession.set_incarnation(ledger.standing(region).incarnation);
   const std::uint64_t newest = ledger.version().value_or(0);
   const auto may_count = [&](std::uint64_t version) {
     return version > ledger.tip().restored_at && succession.earlier_shares().size() < kRemembered &&

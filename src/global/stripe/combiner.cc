@@ -15,9 +15,6 @@ constexpr Duration kQuietBeforeRepair = std::chrono::milliseconds(1500);
 constexpr std::ptrdiff_t kMostDeltasOfRegion = 4;
 // A hub that is further behind than this fetches what it lacks, so that no queue grows for it.
 constexpr std::uint64_t kVersionsBroadcast = 2;
-// No hub is granted this incarnation. Its piece is a residual, and the sequence is the last version
-// that its sender mixed.
-constexpr std::uint64_t kResidualIncarnation = 0;
 
 }  // namespace
 
@@ -72,8 +69,7 @@ void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard,
   if (delta.region != from || !layout || shard >= layout->shards()) return;
   if (delta.incarnation == kResidualIncarnation) {
     const std::uint64_t id = handover != 0 ? handover : DigestOf(*bytes).low + shard;
-    if (!handovers_.OnArrival(from, id, delta.sequence)) return;
-    return Inherit(delta.sequence, shard, 1, [bytes = std::move(bytes)] { return bytes; });
+    return OnResidual(from, {id, shard, delta.sequence}, std::move(bytes));
   }
   if (context_.book.Judged(delta)) return;
   flows_[from].pieces_at = context_.now();
@@ -185,30 +181,65 @@ void Combiner::HandOver() {
     const std::uint32_t shard = entry.first;
     const RegionId heir = Heir(shard);
     if (heir == context_.self) return false;
+    // A step that was abandoned has left nothing.
+    const std::uint64_t version =
+        std::min(entry.second, std::max(context_.book.version().value(), agenda_.chosen_version()));
     context_.jobs.Run(
         Queue::kCombine,
-        [this, shard, layout = context_.book.layout()] {
-          keeper_.Release(shard);
-          return mixer_.Release(shard, {layout->seams(), layout->shard(shard).first});
+        [this, shard, heir, version, counts = StillCounts(version), serial = handovers_.NewSerial(),
+         layout = context_.book.layout()] {
+          const Blob residual =
+              mixer_.Release(shard, {layout->seams(), layout->shard(shard).first});
+          if (!residual || !counts) {
+            keeper_.Release(shard);
+            return std::pair<Handover, Blob>();
+          }
+          const Handover handover{DigestOf(*residual).low + serial, shard, version};
+          keeper_.KeepSent(handover, heir, *residual);
+          return std::pair(handover, residual);
         },
-        [this, shard, heir, version = entry.second](Blob residual) {
-          if (!residual || !StillCounts(version)) return;
-          proto::ParcelHeader header;
-          *header.mutable_delta() = ToProto(DeltaId{context_.self, kResidualIncarnation, version});
-          header.set_shard(shard);
-          const std::uint64_t order = ParcelOrder(agenda_.next_version(), shard, /*piece=*/true);
-          handovers_.Send(heir, std::move(header), std::move(residual), order);
+        [this, heir](const std::pair<Handover, Blob>& released) {
+          const auto& [handover, residual] = released;
+          if (residual) handovers_.Send(handover, heir, residual, OrderOfResidual(handover.shard));
         });
     return true;
   });
 }
 
+std::uint64_t Combiner::OrderOfResidual(std::uint32_t shard) const {
+  return ParcelOrder(agenda_.next_version(), shard, /*piece=*/true);
+}
+
 // What the model is owed of the region's deltas joins E too.
 void Combiner::Succeed(const proto::Succession& succession) {
+  handovers_.OnSuccession(succession.incarnation());
+  const std::shared_ptr<const Layout> layout = context_.book.layout();
   for (const ResidualLabel& label : keeper_.FindOwed(context_.book, succession)) {
-    Inherit(label.version, label.shard, label.weight,
-            [this, label] { return keeper_.Take(label); });
+    const auto take = [this, label] { return keeper_.Take(label); };
+    if (!StillCounts(label.version) || !layout || label.shard >= layout->shards()) {
+      keeper_.Discard(label);
+    } else if (label.kind != ResidualLabel::Kind::kSent) {
+      Inherit(label.version, label.shard, label.weight, take);
+    } else {
+      context_.jobs.Run(Queue::kCombine, take, [this, label](const Blob& residual) {
+        const auto heir = static_cast<RegionId>(label.source.low);
+        if (!residual || heir >= context_.regions()) return;
+        handovers_.Resume(HandoverOf(label), heir, residual, OrderOfResidual(label.shard));
+      });
+    }
   }
+}
+
+void Combiner::OnResidual(RegionId from, const Handover& handover, Blob bytes) {
+  if (!handovers_.OnArrival(from, handover)) return;
+  if (StillCounts(handover.version)) {
+    Inherit(handover.version, handover.shard, 1, [this, handover, bytes = std::move(bytes)] {
+      keeper_.KeepArrived(handover, *bytes);
+      return bytes;
+    });
+  }
+  context_.jobs.Post(
+      Queue::kCombine, [] {}, [this, from, id = handover.id] { handovers_.OnKept(from, id); });
 }
 
 // What is left of a version must not follow a restore, or come later than any work may. Until then
@@ -222,18 +253,13 @@ bool Combiner::StillCounts(std::uint64_t version) const {
 void Combiner::Inherit(std::uint64_t version, std::uint32_t shard, double weight,
                        std::function<Blob()> fetch) {
   const std::shared_ptr<const Layout> layout = context_.book.layout();
-  if (!StillCounts(version) || !layout || shard >= layout->shards()) {
-    return context_.jobs.Run(Queue::kCombine, std::move(fetch));
-  }
   context_.log.debug("shard {} comes with what was held back of version {}", shard, version);
   residuals_[shard] = std::max(residuals_[shard], version);
-  context_.jobs.Run(
-      Queue::kCombine, [this, version, shard, weight, layout, fetch = std::move(fetch)] {
-        const Blob bytes = fetch();
-        if (!bytes) return;
-        keeper_.KeepInherited(version, shard, weight, *bytes);
-        mixer_.Inherit(shard, layout->shard(shard).count, *bytes, static_cast<float>(weight));
-      });
+  context_.jobs.Run(Queue::kCombine, [this, shard, weight, layout, fetch = std::move(fetch)] {
+    const Blob bytes = fetch();
+    if (!bytes) return;
+    mixer_.Inherit(shard, layout->shard(shard).count, *bytes, static_cast<float>(weight));
+  });
 }
 
 void Combiner::Advance(const std::vector<Digest>& needed) {

@@ -51,6 +51,7 @@ class Combiner {
   [[nodiscard]] bool FarBehind(RegionId region) const;
   [[nodiscard]] bool Lost(const PayloadId& step) const;
   [[nodiscard]] bool StillCounts(std::uint64_t version) const;
+  [[nodiscard]] std::uint64_t OrderOfResidual(std::uint32_t shard) const;
   [[nodiscard]] RegionId Heir(std::uint32_t shard) const;
   [[nodiscard]] Blob Piece(const DeltaId& delta, std::uint32_t shard) const;
   template <typename Owners>
@@ -63,7 +64,8 @@ class Combiner {
   void RetireTasks();
   void HandOver();
   void Succeed(const proto::Succession& succession);
-  // `fetch` runs on Queue::kCombine, and may give null.
+  void OnResidual(RegionId from, const Handover& handover, Blob bytes);
+  // `fetch` runs on Queue::kCombine, leaves the keeper a copy, and may give null.
   void Inherit(std::uint64_t version, std::uint32_t shard, double weight,
                std::function<Blob()> fetch);
   void Repair();
@@ -76,7 +78,7 @@ class Combiner {
   std::optional<proto::Succession> succession_;  // Until there is an agenda to go by.
   // The shards that may have a residual here, each with the last version that it is the rest of.
   std::map<std::uint32_t, std::uint64_t> residuals_;
-  Handovers handovers_{context_};
+  Handovers handovers_{context_, keeper_};
   std::map<Digest, Task> tasks_;
   std::map<DeltaId, std::map<std::uint32_t, Blob>> pieces_;
   std::map<std::uint64_t, std::uint64_t> broadcasts_;  // Chosen versions' groups of parcels.

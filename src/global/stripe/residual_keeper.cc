@@ -28,8 +28,25 @@ bool IsCovered(const ResidualLabel& debt, const PastShares& shares) {
                              [&](const auto& each) { return each.first < CarrierOf(debt); });
 }
 
+bool IsOfOwner(const ResidualLabel& label) {
+  return label.kind == Kind::kOfStep || label.kind == Kind::kInherited;
+}
+
 auto OfOwner(std::uint32_t shard) {
-  return [shard](const ResidualLabel& label) { return !IsDebt(label) && label.shard == shard; };
+  return [shard](const ResidualLabel& label) { return IsOfOwner(label) && label.shard == shard; };
+}
+
+bool IsNote(const ResidualLabel& label) {
+  return label.kind == Kind::kArrival || label.kind == Kind::kNotedAfter;
+}
+
+bool IsNotedAfter(const ResidualLabel& label) { return label.kind == Kind::kNotedAfter; }
+
+ResidualLabel LabelOf(Kind kind, const Handover& handover) {
+  return {.kind = kind,
+          .shard = handover.shard,
+          .version = handover.version,
+          .source = {handover.id, 0}};
 }
 
 }  // namespace
@@ -46,6 +63,8 @@ double UnpaidOf(const ResidualLabel& debt, const PastShares& shares) {
 ResidualKeeper::ResidualKeeper(ResidualStore& store, spdlog::logger& log)
     : store_(store), log_(log), found_(store.List()) {
   for (const ResidualLabel& label : found_) serial_ = std::max(serial_, label.serial);
+  std::ranges::copy_if(found_, std::back_inserter(kept_), IsNote);
+  std::erase_if(found_, IsNote);
 }
 
 bool ResidualKeeper::Put(ResidualLabel label, ByteView bytes) {
@@ -105,21 +124,72 @@ void ResidualKeeper::Settle(const Digest& step, bool chosen) {
   }
   RemoveIf([&](const ResidualLabel& label) {
     const auto own = serials.find(label.shard);
-    if (IsDebt(label) || own == serials.end()) return false;
+    if (!IsOfOwner(label) || own == serials.end()) return false;
     if (label.serial == own->second) return !chosen || label.weight == 0;
     return chosen && label.serial < own->second;
   });
 }
 
-void ResidualKeeper::KeepInherited(std::uint64_t version, std::uint32_t shard, double weight,
-                                   ByteView residual) {
-  const std::scoped_lock lock(mutex_);
-  Put({.kind = Kind::kInherited, .shard = shard, .version = version, .weight = weight}, residual);
-}
-
 void ResidualKeeper::Release(std::uint32_t shard) {
   const std::scoped_lock lock(mutex_);
   RemoveIf(OfOwner(shard));
+}
+
+void ResidualKeeper::KeepSent(const Handover& handover, RegionId heir, ByteView residual) {
+  const std::scoped_lock lock(mutex_);
+  ResidualLabel label = LabelOf(Kind::kSent, handover);
+  label.source.low = heir;
+  Put(label, residual);
+  RemoveIf(OfOwner(handover.shard));
+}
+
+void ResidualKeeper::KeepArrived(const Handover& handover, ByteView residual) {
+  const std::scoped_lock lock(mutex_);
+  Put(LabelOf(Kind::kInherited, handover), residual);
+  NoteArrival(handover);
+}
+
+void ResidualKeeper::NoteArrival(const Handover& handover) {
+  if (Put(LabelOf(Kind::kArrival, handover), {})) return;
+  lacks_notes_ = true;
+  RemoveIf(IsNotedAfter);
+}
+
+void ResidualKeeper::ReleaseHandover(std::uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  RemoveIf([id](const ResidualLabel& label) {
+    return (label.kind == Kind::kSent || label.kind == Kind::kArrival) && label.source.high == id;
+  });
+}
+
+std::vector<Handover> ResidualKeeper::FindArrivals() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Handover> arrivals;
+  for (const ResidualLabel& label : kept_) {
+    if (label.kind == Kind::kArrival) arrivals.push_back(HandoverOf(label));
+  }
+  // A crash may have come between a copy and its note.
+  for (const ResidualLabel& label : found_) {
+    const Handover handover = HandoverOf(label);
+    if (label.kind == Kind::kInherited && handover.id != 0 &&
+        std::ranges::count(arrivals, handover.id, &Handover::id) == 0) {
+      NoteArrival(arrivals.emplace_back(handover));
+    }
+  }
+  return arrivals;
+}
+
+// If an incarnation lies between, another machine may have had the stripe.
+std::uint64_t ResidualKeeper::NoteSuccession(std::uint64_t incarnation, std::uint64_t version) {
+  const std::scoped_lock lock(mutex_);
+  for (const ResidualLabel& label : kept_) {
+    if (IsNotedAfter(label) && label.source.high + 1 == incarnation) version = label.version;
+  }
+  RemoveIf(IsNotedAfter);
+  if (!lacks_notes_) {
+    Put({.kind = Kind::kNotedAfter, .version = version, .source = {incarnation, 0}}, {});
+  }
+  return version;
 }
 
 std::vector<ResidualLabel> ResidualKeeper::FindOwed(const StepBook& book,
@@ -129,7 +199,8 @@ std::vector<ResidualLabel> ResidualKeeper::FindOwed(const StepBook& book,
   PastShares shares = succession.earlier_shares();
   shares[succession.last_applied().sequence()] = succession.share();
   std::vector<ResidualLabel> owed;
-  std::set<std::uint32_t> stepped;  // The shards whose last chosen step has been met.
+  std::set<std::uint32_t> stepped;  // The shards whose last chosen step or handover has been met.
+  std::set<std::uint64_t> taken;    // The serials of copies that a later one replaces.
   std::map<std::uint32_t, std::uint64_t> replaced;  // By shard, the last carrier of such debts.
   for (ResidualLabel label : std::exchange(found_, {})) {
     bool counts = label.version <= book.version() && !stepped.contains(label.shard);
@@ -144,8 +215,13 @@ std::vector<ResidualLabel> ResidualKeeper::FindOwed(const StepBook& book,
     } else if (label.kind == Kind::kOfStep) {
       counts = counts && book.at(label.version).name == label.source;
       if (counts) stepped.insert(label.shard);
+    } else if (label.kind == Kind::kSent) {
+      counts = true;
+      stepped.insert(label.shard);
+    } else {
+      taken.insert(label.source.low);
     }
-    if (counts) {
+    if (counts && !taken.contains(label.serial)) {
       owed.push_back(label);
     } else {
       store_.Remove(label.serial);
@@ -157,9 +233,23 @@ std::vector<ResidualLabel> ResidualKeeper::FindOwed(const StepBook& book,
 Blob ResidualKeeper::Take(const ResidualLabel& label) {
   const std::scoped_lock lock(mutex_);
   Result<Bytes> bytes = store_.Get(label.serial);
-  store_.Remove(label.serial);
   if (!bytes.ok()) log_.warn("what was held back is lost: {}", bytes.error().message);
-  return bytes.ok() && !bytes->empty() ? MakeBlob(*std::move(bytes)) : nullptr;
+  Blob values = bytes.ok() && !bytes->empty() ? MakeBlob(*std::move(bytes)) : nullptr;
+  if (values && label.kind == Kind::kSent) {
+    kept_.push_back(label);
+    return values;
+  }
+  ResidualLabel inherited = label;
+  inherited.kind = Kind::kInherited;
+  inherited.source = {0, label.serial};
+  if (values) Put(inherited, *values);
+  store_.Remove(label.serial);
+  return values;
+}
+
+void ResidualKeeper::Discard(const ResidualLabel& label) {
+  const std::scoped_lock lock(mutex_);
+  store_.Remove(label.serial);
 }
 
 }  // namespace headwater
