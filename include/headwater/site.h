@@ -77,6 +77,7 @@ struct Fate {
 // What a Site tells its owner. Each is optional, may run on any thread, and must return quickly.
 struct SiteEvents {
   // An update left, holding the work of this Site's steps `first_step` to `last_step`, from 1.
+  // Leave may send one with no steps, and so a lower `last_step`, to repeat lost writes to buffers.
   std::function<void(std::uint64_t update, std::uint64_t first_step, std::uint64_t last_step,
                      std::uint64_t tokens)>
       on_update;

@@ -1,4 +1,4 @@
-# A lost write of floats wasn't sent again, though a flag beside it was (partly open)
+# A lost write of floats wasn't sent again, though a flag beside it was
 
 **Found by** an independent test of [the fix for integers](integers-part-from-the-run.md). The first release has it too.
 
@@ -19,8 +19,12 @@ In six runs of four sites whose hubs were killed, stopped and paused about ten t
 where the hub had refused an update, after which a site takes the regional model. Once a float that was added to at every step lacked 3 of 712 additions, after updates that were reported lost.
 
 **After a long outage.** A second test killed a hub for 60 versions. The site's next update was refused as stale, which resets its buffers with its weights, so a table that the loop filled by a count of its own had a hole.
-That stays, and nothing was built. Keeping the writes would put a moving average of the dropped weights, and counts that are 60 versions old, over the other sites' values. Keeping only those that nobody else
-has changed would keep a table's rows without its position. The reset gives one state of the run, from which a loop that has its flag or its position in a buffer fills the table again.
-`test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale` is expected to fail.
+Now the receipt says that the update was only too old, the ranks' plan carries that, and such a reset keeps the unconfirmed writes and sends them again. If a buffer isn't finite, it keeps none.
 
-**Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores.
+Keeping all of them would put a moving average of the dropped weights into the other sites' at full weight. Keeping only those that nobody else has changed would keep a table's rows without its position, and a site can't tell
+its own earlier write from another's by the value. So it notes which floats a merge has moved beside its own write, with no loss to explain it. Those are means of several sites, and take the run's value.
+A site that had no other writer beside it before the outage keeps its floats, as it does through a shorter one.
+
+The tests are `test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale`, the one after it, and `Weights.AResetForAgeKeepsUnconfirmedWrites...`. The audit owes such writes too.
+
+**Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores. A receipt has one too, and with an older hub a stale update still resets the buffers.

@@ -120,6 +120,7 @@ struct UpdateOutcome {
   Vitals vitals;
   std::vector<std::uint32_t> batches;
   bool is_rounding = false;
+  bool too_old = false;  // As in proto::Receipt.
 };
 
 // One stripe of a regional model, whole or as the difference from the one before it.

@@ -287,6 +287,20 @@ TEST_F(SessionTest, AnUpdateThatItGaveUpOnKeepsNoLaterOneOpenAndIsLostOnlyOnce) 
   EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/false).has_loss());
 }
 
+TEST_F(SessionTest, AnUpdateThatWasOnlyTooOldIsLostAndAnyOtherRefusalDropsItsWrites) {
+  Upload();
+  IsNews("first_update: 1 last_update: 1 refusal: 'stale' too_old: true");
+  EXPECT_EQ(session_.reset_due(), 1);
+  EXPECT_FALSE(session_.must_drop_writes());
+  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).first_lost, 1);
+  Upload();
+  IsNews("first_update: 2 last_update: 2 refusal: 'huge'");
+  EXPECT_TRUE(session_.must_drop_writes());
+  EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/false).has_loss());
+  session_.OnReset(2);
+  EXPECT_FALSE(session_.must_drop_writes());
+}
+
 TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {
   session_.OnCrew(5);
   Offer();

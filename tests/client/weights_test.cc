@@ -65,6 +65,12 @@ struct Rank {
     return Decode(*weights.Seal(++updates, codec, false));
   }
 
+  std::vector<float> SealFirst(std::size_t count) {
+    std::vector<float> values = Seal();
+    values.resize(count);
+    return values;
+  }
+
   std::shared_ptr<CodedVector> Model(std::vector<float> values, Codec codec = kLossless) {
     values.resize(layout.values());
     auto codes = weights.RoomForModel(codec);
@@ -348,6 +354,57 @@ TEST(Weights, AFloatStaysWhileItsWriteIsInDoubtAndOnlyALostOneIsSentAgain) {
   const std::vector<float> writes = rank.Seal();
   EXPECT_THAT(std::span(writes).first(2), testing::ElementsAre(0, 6));
   EXPECT_THAT(merge({7, 3}, {.oldest = 3}), testing::ElementsAre(7, 3));
+}
+
+TEST(Weights, OnlyAWriteThatWasLostOrRestsOnOneIsSentAgain) {
+  std::vector<float> table{0, 0, 0};
+  Rank rank({Whole("table", table, DType::kFloat32, true)});
+  table = {5, 5, 0};
+  rank.Seal();
+  table = {5, 6, 7};
+  rank.Seal();
+  rank.weights.Follow({.oldest = 2, .first_lost = 1, .last_lost = 1});
+  EXPECT_THAT(rank.SealFirst(3), testing::ElementsAre(5, 6, 0));
+}
+
+TEST(Weights, FloatsThatAreWrittenAfterThoseInDoubtTakeTheRegionsMeans) {
+  std::vector<float> table{0, 0};
+  Rank rank({Whole("table", table, DType::kFloat32, true)});
+  const OpenFates doubt{.oldest = 1, .in_doubt = true, .last_doubted = 1};
+  table = {5, 5};
+  rank.Seal();
+  table[1] = 6;
+  rank.weights.Follow(doubt);
+  EXPECT_THAT(rank.SealFirst(2), testing::ElementsAre(0, 6));
+  rank.weights.TakeWhole(rank.Model({0, 4}), rank.updates);
+  rank.weights.Follow(doubt);
+  rank.weights.Merge();
+  EXPECT_THAT(table, testing::ElementsAre(5, 4));
+}
+
+TEST(Weights, AResetForAgeKeepsUnconfirmedWritesButForMeansUnlessOneIsNotFinite) {
+  enum { kApplied, kTakenBack, kMean, kUnsent };
+  std::vector<float> table(4);
+  Rank rank({Whole("table", table, DType::kFloat32, true)});
+  const auto merge = [&](std::vector<float> model, OpenFates fates) {
+    rank.weights.TakeWhole(rank.Model(std::move(model)), rank.updates);
+    rank.weights.Follow(fates);
+    rank.weights.Merge();
+  };
+  table[kApplied] = table[kMean] = 1;
+  rank.Seal();
+  merge({1, 0, 2}, {.oldest = 1});
+  table[kTakenBack] = table[kMean] = 5;
+  rank.Seal();
+  merge({9, 0, 9, 9}, {.oldest = 2, .has_applied = true});
+  table[kUnsent] = 5;
+  rank.weights.Follow({.oldest = 3, .first_lost = 2});
+  rank.weights.Reset(/*keep_writes=*/true);
+  EXPECT_THAT(table, testing::ElementsAre(9, 5, 9, 5));
+  EXPECT_THAT(rank.SealFirst(4), testing::ElementsAre(0, 5, 0, 5));
+  table[kUnsent] = NAN;
+  rank.weights.Reset(/*keep_writes=*/true);
+  EXPECT_THAT(table, testing::ElementsAre(9, 0, 9, 9));
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {

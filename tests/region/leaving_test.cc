@@ -47,6 +47,38 @@ TEST_F(Leaving, SucceedsIfWorkFollowedTheDroppedSteps) {
   EXPECT_TRUE(site_.site->Leave(60s).ok() && site_.site->Leave(0s).ok());
 }
 
+TEST(LeavingRanks, RepeatTheWritesThatARestartedHubLostOnceItKnows) {
+  TestHub hub;
+  hub.Begin(0);
+  TestSite low(hub, "site", 0, 0, 2);
+  TestSite high(hub, "site", 0, 1, 2);
+  low.StartJoin();
+  ASSERT_TRUE(high.Join().ok() && low.FinishJoin().ok());
+  const auto write = [&](std::size_t index) {
+    ASSERT_TRUE(Eventually([&] { return low.site->Plan().seal && high.site->Plan().seal; }));
+    for (TestSite* rank : {&low, &high}) rank->values.back()[index] = 5;
+    StepTogether(low, high);
+    ASSERT_TRUE(Eventually([&] { return hub->OpenBase().has_value(); }));
+  };
+  std::vector<float> delta;
+  const auto take_writes = [&] {
+    hub.Seal(delta);
+    const std::span<float> writes = hub.layout->tensor(2).Of(delta);
+    return std::vector{writes[0], writes[1], writes[35], writes[36]};
+  };
+  write(0);
+  hub.Restart();
+  ASSERT_TRUE(Eventually([&] { return !low.site->Plan().seal && !high.site->Plan().seal; }));
+  hub.Adopt(0, 0);
+  write(1);
+  auto lows = std::async(std::launch::async, [&] { return low.site->Leave(0s); });
+  auto highs = std::async(std::launch::async, [&] { return high.site->Leave(0s); });
+  EXPECT_THAT(take_writes(), testing::ElementsAre(0, 5, 0, 5));
+  hub->Grant(2);
+  ASSERT_TRUE(lows.get().ok() && highs.get().ok());
+  EXPECT_THAT(take_writes(), testing::ElementsAre(5, 0, 5, 0));
+}
+
 TEST_F(Leaving, AgainConfirmsNoWorkThatWasNeverSent) {
   hub_.Stop();
   site_.Step(1, 10, {});

@@ -49,10 +49,10 @@ class Arithmetic {
   virtual void BeginSeal(Codec codec, std::span<const float> growth) = 0;
   // x += growth x + changes, which have a model. Buffers are rebased onto it.
   virtual void Merge(const Changes& changes, std::span<const float> growth) = 0;
-  // Comes before a Merge or a BeginSeal.
+  // Comes before a Merge, a BeginSeal or a Reset that keeps writes.
   virtual void Follow(OpenFates fates) = 0;
-  // x = P.
-  virtual void Reset() = 0;
+  // x = P. With `keep_writes`, buffers go as in BufferChanges::StartOver.
+  virtual void Reset(bool keep_writes) = 0;
 
   // From any thread. Where a Seal or a copy since the last Reset met a value that isn't finite.
   [[nodiscard]] virtual std::optional<std::uint64_t> not_finite_at() const = 0;

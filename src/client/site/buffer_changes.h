@@ -4,8 +4,9 @@
 // that. Each call takes all the buffers' terms.
 //
 // A write that is lost is sent again, or a table would keep later writes without the earlier ones
-// that they rest on. A discrete value stays the loop's own until a version has its write. Others
-// need the means meanwhile, so they do only while that write is in doubt or is being sent again.
+// that they rest on. One that is only in doubt is not, since it could overwrite a later write.
+// A discrete value stays the loop's own until a version has its write. Others need the means
+// meanwhile, so they do only while that write is in doubt or is being sent again.
 #pragma once
 
 #include <cstddef>
@@ -28,6 +29,10 @@ class BufferChanges {
 
   // Forgets all changes up to `values`.
   void Reset(std::span<const float> values);
+  // Makes `values` those of `model`, but for the writes that no version is known to have. Of those,
+  // it drops the ones to a mean of several sites, which would count in full however old they are.
+  // It drops all if a value isn't finite.
+  void StartOver(std::span<const float> model, std::span<float> values);
   // Turns `values` into the next update's writes.
   void Seal(std::span<float> values);
   void Follow(OpenFates fates);
@@ -35,7 +40,20 @@ class BufferChanges {
   void Merge(std::span<const float> model, std::size_t settled, std::span<float> values);
 
  private:
+  // What is known of a term, in 8 bytes.
+  struct Standing {
+    std::uint64_t update : 60 = 0;  // With its last write, while that has no fate. Else zero.
+    bool rests_on_earlier : 1 =
+        false;  // The hub takes that write as a change of an unconfirmed one.
+    // A merge has moved it beside a write of the loop's. Unless a loss comes to explain that,
+    // another site writes it too, and it is a mean.
+    bool was_moved : 1 = false;
+    bool is_mean : 1 = false;
+  };
+
   void Notice(std::span<const float> values);
+  [[nodiscard]] bool IsInDoubt(Standing term) const;
+  [[nodiscard]] bool IsUnconfirmed(const Range& value) const;
 
   std::vector<Term> terms_;
   Floats last_;  // The values, as the last call left them.
@@ -43,9 +61,8 @@ class BufferChanges {
   std::vector<Ends> unsent_ends_;
   std::deque<Floats> unsettled_;
   std::uint64_t updates_ = 0;
-  bool in_doubt_ = false;
-  // For each term, the update with its last write, while that has no fate. Else zero.
-  std::vector<std::uint64_t> unconfirmed_;
+  OpenFates fates_;
+  std::vector<Standing> standings_;
 };
 
 }  // namespace headwater

@@ -192,8 +192,8 @@ class DeviceArithmetic final : public HostArithmetic {
     device_.Merge(staged, lossless, changes.updates.size(), growth);
   }
 
-  void Reset() override {
-    HostArithmetic::Reset();
+  void Reset(bool keep_writes) override {
+    HostArithmetic::Reset(keep_writes);
     device_.Reset(parameters_.Of(model()));
   }
 

@@ -63,7 +63,9 @@ std::future<void> Exchange::Seal(const Work& work, bool hurry) {
   return Update([&](Session& session) {
     const std::uint64_t update = session.BeginSeal(work);
     std::packaged_task<void()> task([this, work, hurry, update, codec = CodecOf(session)] {
-      link_.Post([this, work, update, codes = weights_.Seal(update, codec, hurry)] {
+      auto sealed = work.steps > 0 ? weights_.Seal(update, codec, hurry)
+                                   : weights_.SealRounding(update, codec, /*with_buffers=*/true);
+      link_.Post([this, work, update, codes = std::move(sealed)] {
         if (events_.on_update) {
           events_.on_update(update, work.first_step, work.first_step + work.steps - 1, work.tokens);
         }
@@ -94,8 +96,12 @@ void Exchange::OnSealed(std::uint64_t update, std::shared_ptr<const CodedVector>
   OfferIfDue();
 }
 
-void Exchange::OnReset(std::uint64_t refused_update) {
-  Update([&](Session& session) { session.OnReset(refused_update); });
+bool Exchange::OnReset(std::uint64_t refused_update) {
+  return Update([&](Session& session) {
+    const bool must_drop = session.must_drop_writes();
+    session.OnReset(refused_update);
+    return must_drop;
+  });
 }
 
 void Exchange::SetPace(double step_s) {

@@ -50,7 +50,8 @@ class Exchange final : private HubLink::Handler {
   // The same for what the codec left of the last update.
   std::future<void> SealRounding();
   void SetPace(double step_s);
-  void OnReset(std::uint64_t refused_update);
+  // Returns what Session::must_drop_writes was.
+  bool OnReset(std::uint64_t refused_update);
   void AnnounceLeaving();
   void OnLastWorkSealed();
 

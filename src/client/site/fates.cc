@@ -57,6 +57,7 @@ void Fates::OnReceipt(const proto::Receipt& receipt) {
     refused_tokens_[FromProto(receipt.booked_in())] += updates.unbooked_tokens;
   }
   if (!receipt.has_delta()) {
+    if (receipt.too_old()) NoteLoss(updates.first_update, updates.last_update);
     Tell({.first_update = updates.first_update,
           .last_update = updates.last_update,
           .verdict = Verdict::kRefusedUpdate,
@@ -91,6 +92,7 @@ void Fates::OnJudged(const proto::Judged& judged) {
 
 void Fates::OnPast(const proto::Past& past) {
   incarnation_ = std::max(incarnation_, past.incarnation());
+  has_past_ = true;
   for (const auto& [update, sent] : std::exchange(orphans_, {})) {
     const proto::Credit& credit = sent.credit.value();
     const auto found = std::ranges::find_if(past.updates(), [&](const auto& updates) {
@@ -130,6 +132,7 @@ void Fates::Abandon() {
     }
   }
   doubted_ = newest_ - unanswered_.size();
+  has_past_ = false;
 }
 
 void Fates::DropNewest(const std::string& reason) {
@@ -156,10 +159,20 @@ void Fates::Describe(proto::Hello& hello) const {
 
 OpenFates Fates::TakeOpen(bool give_up) {
   if (give_up && in_doubt()) {
-    first_lost_ = std::min(first_lost_, oldest_open());
+    NoteLoss(oldest_open(), doubted_);
     given_up_ = doubted_;
   }
-  return {oldest_open(), std::exchange(first_lost_, UINT64_MAX), in_doubt()};
+  OpenFates fates = std::exchange(unseen_, {});
+  fates.oldest = oldest_open();
+  fates.in_doubt = in_doubt();
+  fates.last_doubted = doubted_;
+  return fates;
+}
+
+void Fates::NoteLoss(std::uint64_t first, std::uint64_t last) {
+  if (last <= given_up_) return;
+  unseen_.last_lost = unseen_.has_loss() ? std::max(unseen_.last_lost, last) : last;
+  unseen_.first_lost = std::min(unseen_.first_lost, first);
 }
 
 std::uint64_t Fates::oldest_open() const {
@@ -208,10 +221,10 @@ void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
 }
 
 void Fates::Tell(Fate fate) {
-  if (fate.last_update > given_up_ &&
-      (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale)) {
-    first_lost_ = std::min(first_lost_, fate.first_update);
+  if (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale) {
+    NoteLoss(fate.first_update, fate.last_update);
   }
+  unseen_.has_applied = unseen_.has_applied || fate.verdict == Verdict::kApplied;
   if (fate.last_update == newest_) newest_fate_ = fate;
   news_.emplace_back(std::move(fate));
 }

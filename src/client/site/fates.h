@@ -42,6 +42,10 @@ class Fates {
 
   [[nodiscard]] bool unanswered(std::uint64_t update) const { return unanswered_.contains(update); }
   [[nodiscard]] bool in_doubt() const { return oldest_open() <= doubted_; }
+  // And the newest update came after those.
+  [[nodiscard]] bool newest_follows_doubt() const { return in_doubt() && doubted_ < newest_; }
+  // Whether this hub has said what the ledger has of them. One that is cut off can't.
+  [[nodiscard]] bool has_past() const { return has_past_; }
   // With `give_up`, the updates that are in doubt count as lost.
   OpenFates TakeOpen(bool give_up);
   // How the newest update ended, once that is known: its receipt, or if `durable` its fate.
@@ -65,6 +69,7 @@ class Fates {
   void Lose(std::uint64_t update, const Sent& sent, const std::string& reason);
   void Finish(const Carried& updates, const proto::Judged& judged);
   void Tell(Fate fate);
+  void NoteLoss(std::uint64_t first, std::uint64_t last);
 
   std::uint64_t newest_ = 0;
   std::optional<Fate> newest_fate_;
@@ -73,10 +78,11 @@ class Fates {
   std::deque<Carried> carried_;                      // They have receipts, and await verdicts.
   std::map<DeltaId, std::uint64_t> refused_tokens_;  // By the unjudged delta that books them.
   std::uint64_t lost_tokens_ = 0;
-  std::uint64_t first_lost_ = UINT64_MAX;  // As in OpenFates.
-  std::uint64_t doubted_ = 0;              // The newest update that went to a hub that is gone.
-  std::uint64_t given_up_ = 0;             // OpenFates has counted those up to this one as lost.
-  std::uint64_t incarnation_ = 0;          // As in proto::Hello.
+  OpenFates unseen_;  // Its losses and `has_applied`, since the last TakeOpen.
+  bool has_past_ = false;
+  std::uint64_t doubted_ = 0;      // The newest update that went to a hub that is gone.
+  std::uint64_t given_up_ = 0;     // OpenFates has counted those up to this one as lost.
+  std::uint64_t incarnation_ = 0;  // As in proto::Hello.
   std::vector<News> news_;
 };
 

@@ -140,8 +140,10 @@ void HostArithmetic::Merge(const Changes& changes, std::span<const float> growth
   tensors_.CopyBuffersOut();
 }
 
-void HostArithmetic::Reset() {
+void HostArithmetic::Reset(bool keep_writes) {
   AddWaiting();
+  if (keep_writes) tensors_.CopyBuffersIn();
+  Floats own = ReadBuffers();
   not_finite_at_ = kNowhere;
   const Range here = tensors_.here();
   ForEach((here.count + kRunValues - 1) / kRunValues, /*hurry=*/true, [&](std::size_t index) {
@@ -149,7 +151,12 @@ void HostArithmetic::Reset() {
     const Range range{first, std::min(kRunValues, model_.size() - first)};
     tensors_.Write(range, range.Of(model_));
   });
-  buffer_changes_.Reset(ReadBuffers());
+  if (keep_writes) {
+    buffer_changes_.StartOver(ReadBuffers(), own);
+    tensors_.Write(tensors_.buffers(), own);
+  } else {
+    buffer_changes_.Reset(ReadBuffers());
+  }
   tensors_.CopyBuffersOut();
 }
 

@@ -9,10 +9,11 @@
 
 namespace headwater {
 
-void KeepOnlyRounding(const CodedVector& update, CodedVector& unsent) {
+void KeepOnlyRounding(const CodedVector& update, CodedVector& unsent, bool with_buffers) {
   // Of a block's largest value. It is about two of the codec's steps.
   const auto most_share = static_cast<float>(std::exp2(2 - update.codec().bits));
   const auto trim = [&](std::size_t index) {
+    if (with_buffers && update.holds_buffers(index)) return;
     const TileScratch sent(update.range(index).count);
     const TileScratch left(update.range(index).count);
     if (!update.holds_buffers(index)) {

@@ -144,6 +144,8 @@ std::uint64_t Session::BeginSeal(const Work& work) {
   offer.mutable_batches()->Add(work.batches.begin(), work.batches.end());
   offer.set_lost_tokens(work.dropped_tokens);
   fates_.OnSealed(offer);
+  sealed_in_doubt_ = work.is_in_doubt;
+  if (work.steps == 0) rounding_ = {.ended = true};
   untaken_ = offer;
   sealing_ = true;
   return updates_;
@@ -175,7 +177,7 @@ std::optional<proto::Offer> Session::TakeOffer() {
   if (!called_ || sealing_ || (!untaken_ && !out_of_work_ && !declines_)) return std::nullopt;
   if (wants_rounding()) return std::nullopt;
   called_ = false;
-  rounding_follows_ = last_call_ && untaken_ && owes_rounding();
+  rounding_follows_ = last_call_ && untaken_ && has_more();
   if (untaken_) untaken_->set_rounding_follows(rounding_follows_);
   awaits_credit_ = untaken_.has_value();
   if (untaken_ && !untaken_->decay().empty()) {
@@ -201,6 +203,7 @@ Status Session::OnReceipt(const proto::Receipt& receipt) {
     rounding_->ended = rounding_->ended || !receipt.has_delta();
   }
   if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
+  if (!receipt.has_delta() && !receipt.too_old()) last_unsound_ = std::max(last_unsound_, last);
   if (last == updates_) untaken_.reset();
   fates_.OnReceipt(receipt);
   return {};

@@ -29,6 +29,7 @@ struct Work {
   std::vector<float> decay;  // These three are as in proto::Offer.
   std::vector<std::uint32_t> batches;
   bool resends = false;
+  bool is_in_doubt = false;  // Earlier writes to buffers may yet have to be repeated.
 };
 
 // A call that fails means that the hub broke the protocol, and the connection must end.
@@ -58,7 +59,7 @@ class Session {
   // The loop has carried out all earlier plans, and makes the next. Returns whether an Offer is
   // due.
   bool OnPlan();
-  // Numbers an update.
+  // Numbers an update. One with no steps takes the place of the rounding.
   std::uint64_t BeginSeal(const Work& work);
   void OnSealed(std::uint64_t update);
   // Numbers the rounding of the last one. Nobody is told of its receipt or its fate.
@@ -80,6 +81,10 @@ class Session {
   // StepPlan::refused_update. After another rank's restart, the work that this rank has not handed
   // in lacks that rank's part, so it goes like refused work. It is larger for each reset.
   [[nodiscard]] std::uint64_t reset_due() const;
+  // Whether there is a cause for it other than work that was too old, and so may have been sound.
+  [[nodiscard]] bool must_drop_writes() const {
+    return must_reset_ || last_unsound_ > recovered_from_;
+  }
   // P is now a model with this last restore. Returns whether that is new to a site that had one.
   // The loop's weights must then be reset, and progress() shows the restore from that moment.
   bool OnApplied(const Restore& restore);
@@ -106,7 +111,7 @@ class Session {
 
   [[nodiscard]] bool connected() const { return connected_; }
   [[nodiscard]] bool dismissed() const {
-    return last_call_ && !called_ && !(rounding_follows_ && owes_rounding());
+    return last_call_ && !called_ && !(rounding_follows_ && has_more());
   }
   [[nodiscard]] bool has_model() const { return held_.has_value(); }
   [[nodiscard]] std::uint32_t bits() const { return bits_; }
@@ -115,6 +120,8 @@ class Session {
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] Fingerprints constants() const;
   [[nodiscard]] bool in_doubt() const { return fates_.in_doubt(); }
+  [[nodiscard]] bool newest_follows_doubt() const { return fates_.newest_follows_doubt(); }
+  [[nodiscard]] bool has_past() const { return fates_.has_past(); }
   OpenFates TakeOpenFates(bool give_up) { return fates_.TakeOpen(give_up); }
   // Empty unless the hub has refused this site's model.
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
@@ -127,6 +134,10 @@ class Session {
 
   void DropNewest(const std::string& reason);
   [[nodiscard]] bool owes_rounding() const;
+  // Whether an update with no steps may follow the last one.
+  [[nodiscard]] bool has_more() const {
+    return owes_rounding() || (sealed_in_doubt_ && !out_of_work_);
+  }
 
   proto::Hello hello_;
   std::optional<Version> newest_;
@@ -148,6 +159,7 @@ class Session {
   bool out_of_work_ = false;
   bool rounding_follows_ = false;  // As in its last Offer.
   std::optional<Rounding> rounding_;
+  bool sealed_in_doubt_ = false;  // The newest update.
 
   std::uint64_t updates_ = 0;
   // The newest update, until the hub is known to have it. No other is sealed meanwhile.
@@ -159,6 +171,7 @@ class Session {
   std::uint64_t abandoned_ = 0;  // No model will say that it settles the updates up to this one.
 
   std::uint64_t last_refused_ = 0;
+  std::uint64_t last_unsound_ = 0;    // Refused, and not only for its age.
   std::uint64_t recovered_from_ = 0;  // The weights have been reset since this update.
   std::uint64_t last_reset_ = 0;      // These two are as in proto::Offer.
   std::uint64_t steps_before_ = 0;

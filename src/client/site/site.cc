@@ -33,6 +33,9 @@ constexpr Duration kDismissalWithin = std::chrono::seconds(3);
 constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
 // A restarted hub soon knows what its last process lost, unless it is cut off.
 constexpr Duration kFatesWithin = std::chrono::seconds(3);
+// A bit of StepPlan::refused_update: the work was only too old. So a rank that hasn't heard the
+// refusal yet keeps its writes to buffers too.
+constexpr std::uint64_t kOnlyTooOld = std::uint64_t{1} << 52;
 // A rank that has taken the run's order may be refused once more, with one that hasn't yet.
 constexpr int kMostTries = 4;
 constexpr std::string_view kWhyReset =
@@ -147,11 +150,13 @@ class TrainingSite final : public Site {
     exchange_->OnPlan();
     const bool may_seal = !AwaitsFates();
     return exchange_->With([&](const View& view) {
+      const std::uint64_t reset = view.session.reset_due();
+      const bool is_too_old = reset != 0 && has_buffers_ && !view.session.must_drop_writes();
       // After long work alone, the site has much the same progress as its peers, whose model would
       // add it a second time. So that waits until it holds this work too.
       return StepPlan{.merge = Length() == 0 && weights_->can_merge(long_update_),
                       .seal = may_seal && view.session.wants_seal(),
-                      .refused_update = view.session.reset_due()};
+                      .refused_update = reset | (is_too_old ? kOnlyTooOld : 0)};
     });
   }
 
@@ -167,9 +172,9 @@ class TrainingSite final : public Site {
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
     if (plan.refused_update != 0) {
-      exchange_->OnReset(plan.refused_update);
+      const bool must_drop = exchange_->OnReset(plan.refused_update & ~kOnlyTooOld);
       DropWork();
-      Reset();
+      Reset(/*keep_writes=*/(plan.refused_update & kOnlyTooOld) != 0 && !must_drop);
       return {};
     }
     if (plan.merge) {
@@ -295,15 +300,16 @@ class TrainingSite final : public Site {
     StartNewWork();
   }
 
-  void Reset() {
+  void Reset(bool keep_writes = false) {
     merged_version_ = AppliedVersion();
-    weights_->Reset();
+    if (keep_writes) FollowFates(/*give_up=*/false);
+    weights_->Reset(keep_writes);
     long_update_ = 0;
     StartNewWork();
+    work_.resends = keep_writes;
   }
 
-  // The next update has to repeat the writes to buffers that are in doubt. One that a version did
-  // get would then overwrite what another site has written since.
+  // So that later writes to buffers don't reach the run ahead of lost ones.
   bool AwaitsFates() {
     if (!has_buffers_ ||
         !exchange_->With([](const View& view) { return view.session.in_doubt(); })) {
@@ -317,11 +323,19 @@ class TrainingSite final : public Site {
   void FollowFates(bool give_up) {
     const OpenFates fates = exchange_->TakeOpenFates(give_up);
     work_.resends = work_.resends || fates.has_loss();
+    work_.is_in_doubt = has_buffers_ && fates.in_doubt;
     weights_->Follow(fates);
   }
 
+  // What stays in doubt after the hub's answer is in no version, and only a head that was replaced
+  // could still hand it in.
+  void FollowFatesToSeal() {
+    FollowFates(exchange_->With([](const View& view) { return view.session.has_past(); }));
+  }
+
   void Seal(bool overlap) {
-    FollowFates(/*give_up=*/true);
+    FollowFatesToSeal();
+    work_.resends = work_.resends || work_.is_in_doubt;
     weights_->BeginSeal({static_cast<double>(Widths().first)});
     work_.noise = noise_;
     work_.unit = unit_;
@@ -355,6 +369,7 @@ class TrainingSite final : public Site {
       if (work_.tokens > 0 && called && !waits) Seal(/*overlap=*/false);
       return work_.tokens == 0;
     }));
+    HW_TRY(WaitUntil(deadline, [&] { return RepeatLostWrites(durable); }));
     exchange_->OnLastWorkSealed();
     HW_TRY(WaitUntil(deadline, [&] {
       SealRoundingIfCalled();
@@ -371,6 +386,26 @@ class TrainingSite final : public Site {
       });
     }));
     return Outcome(durable).value_or(Unconfirmed());
+  }
+
+  // Those that the last update lacks go in one with no steps. Returns whether none is left.
+  bool RepeatLostWrites(bool durable) {
+    const std::optional<Status> outcome = Outcome(durable);
+    if (!has_buffers_ || !outcome.value_or(Status()).ok()) return true;
+    const std::uint64_t version = AppliedVersion();
+    const auto [is_over, is_in_doubt, called] = exchange_->With([](const View& view) {
+      const Session& session = view.session;
+      return std::tuple(session.dismissed() || session.reset_due() != 0,
+                        session.newest_follows_doubt() && !session.has_past(), session.called());
+    });
+    if (is_over || is_in_doubt) return is_over;
+    FollowFatesToSeal();
+    if (!work_.resends) return true;
+    // The outcome is the newest update's, so that of the last step comes first.
+    if (!outcome || !called) return false;
+    work_.base_version = version;
+    Seal(/*overlap=*/false);
+    return true;
   }
 
   void SealRoundingIfCalled() {

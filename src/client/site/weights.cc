@@ -72,10 +72,11 @@ std::shared_ptr<const CodedVector> Weights::Seal(std::uint64_t update, Codec cod
   return last_update_ = SealUnsent(update, codec, hurry);
 }
 
-std::shared_ptr<const CodedVector> Weights::SealRounding(std::uint64_t update, Codec codec) {
+std::shared_ptr<const CodedVector> Weights::SealRounding(std::uint64_t update, Codec codec,
+                                                         bool with_buffers) {
   HW_CHECK(last_update_ != nullptr);
   std::shared_ptr<CodedVector> codes = SealUnsent(update, codec, /*hurry=*/true);
-  KeepOnlyRounding(*last_update_, *codes);
+  KeepOnlyRounding(*last_update_, *codes, with_buffers);
   return codes;
 }
 
@@ -104,12 +105,12 @@ void Weights::Merge() {
   decay_.Clear();
 }
 
-void Weights::Reset() {
+void Weights::Reset(bool keep_writes) {
   const std::scoped_lock lock(model_mutex_);
   TakeUnmerged();
   unsettled_.clear();
   decay_.Clear();
-  arithmetic_->Reset();
+  arithmetic_->Reset(keep_writes);
 }
 
 std::string Weights::NameWhatWasNotFinite() const {

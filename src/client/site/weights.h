@@ -51,16 +51,17 @@ class Weights {
   // Encodes the work not sent yet. `hurry` spends more threads on it.
   std::shared_ptr<const CodedVector> Seal(std::uint64_t update, Codec codec, bool hurry);
   // The same for only what the codec left of the last one.
-  std::shared_ptr<const CodedVector> SealRounding(std::uint64_t update, Codec codec);
+  std::shared_ptr<const CodedVector> SealRounding(std::uint64_t update, Codec codec,
+                                                  bool with_buffers = false);
   // P, lossless.
   std::shared_ptr<const CodedVector> CopyOfModel();
 
   // For the training thread. Merge reads only x and codes, and never waits for the other thread.
   void Merge();
-  // Comes before a Merge or a BeginSeal.
+  // Comes before a Merge, a BeginSeal or a Reset that keeps writes.
   void Follow(OpenFates fates) { arithmetic_->Follow(fates); }
-  // x = P, which drops all work that P doesn't hold.
-  void Reset();
+  // x = P, which drops all work that P doesn't hold, but as in Arithmetic::Reset.
+  void Reset(bool keep_writes = false);
   // Comes before a Seal.
   void BeginSeal(Codec codec) { arithmetic_->BeginSeal(codec, decay_.Growth()); }
   // As Decay::Report, in the order in which the site lists its tensors.

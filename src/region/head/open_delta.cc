@@ -162,6 +162,7 @@ void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
         base, restore_.version, restore_.from);
   } else if (TooOld(base, newest + max_staleness_, max_staleness_)) {
     // It could become too old while the delta is still fresh, and take the delta with it.
+    entry.too_old = true;
     entry.refusal = fmt::format(
         "it is stale: it was trained from version {}, the run is at {}, and the region takes no "
         "work that is over {} versions behind",
@@ -227,6 +228,7 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
     last_updates_.erase(entry.update.site);
     if (!entry.refusal.empty()) {
       round.outcomes.push_back(Refuse(entry.update, std::move(entry.refusal)));
+      round.outcomes.back().too_old = entry.too_old;
     } else {
       round.outcomes.push_back(entry.update.is_rounding ? TakeRounding(entry)
                                                         : Take(entry, round.scale, version));

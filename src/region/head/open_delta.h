@@ -76,6 +76,7 @@ class OpenDelta {
   struct Entry {
     SiteUpdate update;
     std::string refusal;
+    bool too_old = false;  // That is the reason.
     Weight weight;
     double discount = 1;
     std::optional<std::uint64_t> age;  // That the discount is for.

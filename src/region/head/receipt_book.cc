@@ -69,7 +69,8 @@ void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
     const auto session = sessions_.find(source.session);
     if (session == sessions_.end()) continue;
     session->second.entries.push_back({source.update, source.update, round, outcome.sequence,
-                                       Promise(), outcome.share, outcome.refusal, outcome.cutback});
+                                       Promise(), outcome.share, outcome.refusal, outcome.cutback,
+                                       outcome.too_old});
     Trim(session->second.entries);
   }
 }
@@ -189,6 +190,7 @@ proto::Receipt ReceiptBook::ReceiptOf(const Entry& entry) const {
   if (!entry.refusal.empty()) {
     const DeltaId books{region_, entry.incarnation, entry.sequence};
     if (books.sequence != 0) *receipt.mutable_booked_in() = ToProto(books);
+    receipt.set_too_old(entry.too_old);
     return receipt;
   }
   *receipt.mutable_delta() = ToProto(DeltaId{region_, incarnation_, entry.sequence});

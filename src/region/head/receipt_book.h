@@ -66,6 +66,7 @@ class ReceiptBook {
     float share = 0;
     std::string refusal;
     proto::Cutback cutback;
+    bool too_old = false;  // As in proto::Receipt.
     Stage stage = Stage::kDue;
     bool stale = false;  // Its delta was refused for that before any receipt named it.
   };

@@ -29,6 +29,8 @@ def updates_of(life):
     fates = by_update(life.events["fate"])
     by_steps, ends = defaultdict(list), defaultdict(list)
     for line in life.events["update"]:
+        if line["first_step"] > line["last_step"]:
+            continue
         key = line["first_step"], line["last_step"], line["tokens"]
         by_steps[key] += receipts[line.get("rank"), line["update"]]
         ends[key] += fates[line.get("rank"), line["update"]] or [None]
@@ -42,6 +44,19 @@ def updates_of(life):
             Update(life, cells, tokens, poisoned, receipt, t, seen, ends[first, last, tokens]),
             told,
         )
+
+
+def repeats_of(life):
+    """The receipts, or None, of the updates with no steps, which only repeat writes."""
+    receipts = by_update(life.events["receipt"])
+    for line in life.events["update"]:
+        if line["first_step"] > line["last_step"]:
+            yield next(iter(receipts[line.get("rank"), line["update"]]), None)
+
+
+def is_too_old(receipt):
+    """Such a refusal resets a site's weights, and leaves it its writes to buffers."""
+    return bool(receipt) and not receipt["delta"] and receipt["refusal"].startswith("it is stale")
 
 
 def check(record, count):
@@ -91,7 +106,7 @@ def on_poisoned_weights(update):
             break
         if line["event"] == "mark" and line["poisoned"]:
             poisoned = True
-        if line["event"] == "receipt" and not line["delta"]:
+        if line["event"] == "receipt" and not line["delta"] and not is_too_old(line):
             poisoned = False
     return poisoned
 
@@ -211,30 +226,51 @@ def check_values(record, updates, reader, kind, count):
 
 
 def resends_of(record, updates):
-    """For each write that may have been lost: the site's later updates, which may repeat it, and
-    the delta of the first that must. Nothing is owed once the site has dropped its work."""
+    """For each write that may have been lost: the receipts of the site's later updates, which may
+    repeat it, and the delta of the first that must."""
     found = {}
-    for index, update in enumerate(updates):
-        if update.poisoned or any(fate and fate["verdict"] not in LOST for fate in update.fates):
-            continue
-        if update.receipt and record.applied(update.receipt["delta"]):
-            continue
-        later = [each for each in updates[index + 1 :] if each.life is update.life]
-        heard = max(fate["t"] if fate else math.inf for fate in update.fates)
-        owed = None
-        for each in later:
-            if any(fate and fate["verdict"] == "refused_update" for fate in each.fates):
-                break
-            if each.t > heard and each.receipt and record.applied(delta := each.receipt["delta"]):
-                version = record.judged[delta].version
-                owed = None if any(update.seen < at <= version for at in record.restores) else delta
-                break
-        found |= dict.fromkeys(update.cells, (later, owed))
+    for life in record.sites:
+        own, repeats = [each for each in updates if each.life is life], list(repeats_of(life))
+        was_too_old = False  # Since the site last dropped steps.
+        for index, update in enumerate(own):
+            was_too_old |= is_too_old(update.receipt)
+            cells = update.cells if may_be_lost(record, update) else []
+            end = own[index + 1].cells[0] if index + 1 < len(own) else 0
+            if dropped := range(update.cells[-1] + 1, end):
+                cells, was_too_old = [*cells, *dropped] if was_too_old else cells, False
+            if cells:
+                later = own[index + 1 :]
+                carriers = [each.receipt for each in later] + repeats
+                found |= dict.fromkeys(cells, (carriers, owed_in(record, update, later)))
     return found
 
 
-def may_hold(record, version, update):
-    return not update.receipt or record.holds(version, update.receipt["delta"])
+def may_be_lost(record, update):
+    if is_too_old(update.receipt):
+        return True
+    if update.poisoned or any(fate and fate["verdict"] not in LOST for fate in update.fates):
+        return False
+    return not (update.receipt and record.applied(update.receipt["delta"]))
+
+
+def owed_in(record, update, later):
+    """Nothing is owed once the site has dropped its writes, for another refusal or a restore."""
+    heard = max(fate["t"] if fate else math.inf for fate in update.fates)
+    events = update.life.events
+    drops = [line for line in events["receipt"] if not line["delta"] and not is_too_old(line)]
+    drops += [line for line in events["mark"] if line["poisoned"]]
+    for each in later:
+        if each.t > heard and each.receipt and record.applied(delta := each.receipt["delta"]):
+            restored = any(
+                update.seen < at <= record.judged[delta].version for at in record.restores
+            )
+            dropped = any(update.t <= line["t"] <= each.receipt["t"] for line in drops)
+            return None if restored or dropped else delta
+    return None
+
+
+def may_hold(record, version, receipt):
+    return not receipt or record.holds(version, receipt["delta"])
 
 
 def allowed(record, update, since, version, old, values):

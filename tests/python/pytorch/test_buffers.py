@@ -459,7 +459,6 @@ def test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag(tmp_path,
     assert weights["codebook"].tolist() == pytest.approx([5] * 8, abs=0.1)
 
 
-@pytest.mark.xfail(reason="a stale update resets the buffers with the weights", strict=False)
 def test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale(tmp_path):
     run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"], silence_s=1)
     with run.served_apart() as hubs:
@@ -477,6 +476,41 @@ def test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale(tmp_pat
         loop.model.rows[1] = 2
         pass_versions(loop)
         assert loop.finish()["rows"].tolist() == [2, 2]
+
+
+def test_such_an_outage_keeps_a_sites_own_values_and_spoils_no_mean_of_several(tmp_path):
+    run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"], silence_s=1)
+
+    def start(region):
+        model = holding(count=torch.zeros(()), position=torch.tensor(0), mean=torch.zeros(()))
+        return Climber(run, model, region=region)
+
+    def step(change=0):
+        loop.model.count.add_(1)
+        loop.model.position.add_(1)
+        loop.model.mean.add_(change)
+        loop.climb(1)
+
+    def others_step():
+        other.model.mean.add_(2**-10)
+        other.climb(1)
+        assert other.model.mean >= 0
+
+    with run.served_apart() as hubs:
+        loop, other = start("north"), start("east")
+        step_until(lambda: loop.site.version.number > 20, lambda: step(2**-20), others_step)
+        hubs["north"].kill()
+        hubs["north"].wait()
+        step(-1e6)
+        version = other.site.version.number
+        step_until(lambda: other.site.version.number > version + 60, others_step)
+        hubs["north"] = subprocess.Popen(hubs["north"].args)
+        version = other.site.version.number
+        step_until(lambda: loop.site.version.number > version + 20, step, others_step)
+        assert any("stale" in receipt.refusal for receipt in loop.site.receipts)
+        weights = loop.finish()
+    assert weights["count"] == weights["position"] == loop.site._steps
+    assert weights["mean"] >= 0
 
 
 WRITER = """
@@ -526,7 +560,6 @@ def test_a_write_that_a_version_got_is_not_sent_again_over_a_later_one(tmp_path)
         assert exported(run)["owner"] == 7
 
 
-@pytest.mark.xfail(reason="a hub that is cut off can't tell what was lost", strict=False)
 def test_nor_is_it_if_the_hub_returns_cut_off_and_without_that_version(tmp_path):
     run = LocalRun(tmp_path / "run", "beat = 3", regions=["north", "east", "west"], silence_s=1)
     disk, earlier = run.folder / "data/north", tmp_path / "earlier"
@@ -551,6 +584,40 @@ def test_nor_is_it_if_the_hub_returns_cut_off_and_without_that_version(tmp_path)
             hub.send_signal(signal.SIGCONT)
         output_of(writer)
         assert exported(run)["owner"] == 7
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_what_a_hub_lost_is_sent_again_when_its_cut_ends(tmp_path, goes_on):
+    """Unless the site goes on, its last step is in an update from before it could know."""
+    run = LocalRun(tmp_path / "run", "beat = 3", regions=["north", "east", "west"], silence_s=1)
+    with run.served_apart() as hubs:
+        tables = {"rows": torch.zeros(2), "ids": torch.zeros(2, dtype=torch.int64)}
+        loop = Climber(run, holding(**tables, codebook=torch.zeros(())))
+
+        def fill(row, code):
+            step_until(lambda: loop.site._native.plan()[1])
+            loop.model.rows[row] = loop.model.ids[row] = 2
+            loop.model.codebook.add_(code)
+            loop.climb(1)
+
+        step_until(lambda: loop.site.version.number > 0, lambda: loop.climb(1))
+        for region in ("east", "west"):
+            hubs[region].send_signal(signal.SIGSTOP)
+        for row, code in [(0, 5), (0, 0), (0, 0)]:
+            fill(row, code)
+        hubs["north"].kill()
+        hubs["north"].wait()
+        step_until(lambda: not loop.site._native.plan()[1])
+        hubs["north"] = subprocess.Popen(hubs["north"].args)
+        fill(1, 1)
+        for hub in hubs.values():
+            hub.send_signal(signal.SIGCONT)
+        if goes_on:
+            version = loop.site.version.number
+            step_until(lambda: loop.site.version.number > version + 1, lambda: loop.climb(1))
+        weights = loop.finish()
+    assert weights["rows"].tolist() == weights["ids"].tolist() == [2, 2]
+    assert weights["codebook"] == 6
 
 
 @pytest.mark.parametrize("dtype", [torch.int32, torch.float32])
