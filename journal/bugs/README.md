@@ -16,6 +16,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that had caught up with an idle run went on giving sites the sketch](caught-up-hub-keeps-its-sketch.md)
 - [A change that all regions made was taken for a bad region](change-by-all-is-limited.md)
 - [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
+- [Chaos seeds starved each other, and reported broken promises](chaos-seeds-starve-each-other.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
 - [A checkpoint starved a thin hub's sketch for good](checkpoint-starves-sketch.md)
 - [A closing version applied a residual of any age as fresh](closing-applies-ancient-work.md)

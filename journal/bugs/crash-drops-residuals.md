@@ -37,6 +37,10 @@ It says that one is missing only if its notes go back to before that residual's 
 A reboot or a spare's takeover drops the copies, also those on their way to or from that hub. A restore goes back to a version's own bytes, which lack
 what later versions carried for it.
 
+**A delta can also count for more.** What is held back may point against the last delta, since the codec raises its levels. On two starved cores, `chaos --seed 2` once held
+a region's last delta before a reboot 0.40 times, where the ledger gave 0.23. In two of eight more runs it was 1.5 times its factor, within the replay's allowance for chance. Both were short deltas after a
+long one. That this is the dropped rest is inferred: only that delta is off, and the first record was lost. The replay is right to report it, and was not widened.
+
 **No codec can mend a lost machine.** At b bits a value, any code misses at least 2^(-2b) of a Gaussian delta's squares: 0.19 at 1.2 bits. That part is in nothing that has left the machine. So it takes a second
 copy on another machine, at 4 bits a value beside the 1.2 of the delta itself. A restore would take such copies for every version that can be restored. A copy on the hub's spare, over the network
 inside the region, would cover takeovers. That was not built.

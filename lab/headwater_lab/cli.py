@@ -1,7 +1,6 @@
 """The `headwater-lab` command."""
 
 import argparse
-import os
 import re
 import signal
 import sys
@@ -13,7 +12,7 @@ from headwater_lab.hosts.cli import add_commands
 from headwater_lab.records.folder import RunFolder
 from headwater_lab.reports.report import shared_target_loss, write_report
 from headwater_lab.reports.summary import passed, summary_of
-from headwater_lab.running.batch import run_seeds
+from headwater_lab.running.batch import default_jobs, run_seeds
 from headwater_lab.running.process import Programs
 from headwater_lab.running.runner import RunOptions, run_scenario
 from headwater_lab.scenarios.chaos import draw_disk_scenario, draw_scenario
@@ -69,9 +68,7 @@ def _parser() -> argparse.ArgumentParser:
 
     chaos = commands.add_parser("chaos", help="run clusters and faults drawn from seeds")
     chaos.add_argument("--seed", type=_seeds, required=True, help="N, or a range such as 1-100")
-    chaos.add_argument(
-        "--jobs", type=_jobs, default=len(os.sched_getaffinity(0)), help="seeds at once"
-    )
+    chaos.add_argument("--jobs", type=_jobs, default=default_jobs(), help="seeds at once")
     chaos.add_argument(
         "--stripes",
         type=int,

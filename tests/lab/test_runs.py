@@ -37,7 +37,7 @@ def test_single_stripes_fail_and_spares_take_over(tmp_path):
 
 @pytest.mark.parametrize("options", [["--stripes=1"], []], ids=["one process", "stripes"])
 def test_chaos_seeds_keep_the_promises(tmp_path, options):
-    result = lab("chaos", "--seed", "1-2", "--jobs", 2, "--out", tmp_path, *options)
+    result = lab("chaos", "--seed", "1-2", "--out", tmp_path, *options)
     if "needs the WAN emulator" in result.stdout:
         pytest.skip(result.stdout)
     assert (result.returncode, "2 of 2 seeds passed" in result.stdout) == (0, True), result.stdout

@@ -1,6 +1,7 @@
 """Runs many chaos seeds, each as a lab of its own."""
 
 import json
+import os
 import signal
 import sys
 import time
@@ -12,6 +13,12 @@ from headwater_lab.running.process import Process, command_line, last_words
 from headwater_lab.running.schedule import Say
 
 STOP_S = 10.0
+# With fewer, a seed's processes starve, and miss the promises' time limits through no fault.
+CORES_PER_SEED = 4
+
+
+def default_jobs() -> int:
+    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_SEED)
 
 
 def run_seeds(seeds: range, jobs: int, out: Path, options: list[str], say: Say) -> int:
