@@ -166,10 +166,10 @@ class Site:
     def leave(self, durable_within_s: float = 0) -> None:
         """Hands in the last work, and leaves the run. The weights stay as they are.
 
-        With zero it waits for the hub's receipt, for up to a minute. Otherwise it waits that long
-        for the work to be in an acknowledged version. It raises RefusedError or UnavailableError
-        if the work wasn't confirmed; the site has left then too. A later call doesn't wait, and
-        raises unless what it asks for was confirmed by then.
+        With zero it waits up to a minute for the receipt of a hub that hears the run. Otherwise it
+        waits that long for the work to be in an acknowledged version. It raises RefusedError or
+        UnavailableError if the work wasn't confirmed; the site has left then too. A later call
+        doesn't wait, and raises unless what it asks for was confirmed by then.
         """
         if not durable_within_s >= 0:
             raise HeadwaterError(f"durable_within_s is {durable_within_s}; give zero or more")

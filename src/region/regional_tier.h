@@ -12,6 +12,7 @@
 
 #include "base/floats.h"
 #include "base/layout.h"
+#include "base/time.h"
 #include "headwater/types.h"
 #include "numeric/codec.h"
 #include "numeric/tiles.h"
@@ -84,6 +85,8 @@ class RegionalTier {
   virtual void SetStanding(std::uint64_t /*incarnation*/, bool /*has_leader*/) {}
   // The run's newest version that the hub has heard of, which the region may be far behind.
   virtual void SetNewest(std::uint64_t /*version*/) {}
+  // Whether that is up to date. Unless the hub is paused, it calls again before `until`.
+  virtual void SetCurrent(bool /*current*/, Instant /*until*/) {}
   // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
   // they may have been told that their work is lost, so the region's model must be given up.
   [[nodiscard]] virtual std::uint64_t promised() const { return 0; }

@@ -77,6 +77,10 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.SetNewest(version); });
   }
 
+  void SetCurrent(bool current, Instant until) override {
+    Tell([&](Instant now) { region_.SetCurrent(current, until, now); });
+  }
+
   [[nodiscard]] std::uint64_t promised() const override {
     const std::scoped_lock lock(mutex_);
     return region_.promised();
@@ -190,6 +194,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   void Tell(const Change& change) {
     const std::scoped_lock lock(mutex_);
     const Instant now = Clock::now();
+    region_.MindOutlook(now);
     change(now);
     const Instant wake = now < pause_until_ ? pause_until_ : Advance(now);
     WakeIfChanged();

@@ -424,10 +424,7 @@ def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(ma
     assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 
 
-FROZEN = pytest.param(True, marks=pytest.mark.xfail(reason="it still has its grant", strict=True))
-
-
-@pytest.mark.parametrize("frozen", [False, FROZEN], ids=["stopped", "frozen"])
+@pytest.mark.parametrize("frozen", [False, True], ids=["stopped", "frozen"])
 def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale_work(make, frozen):
     cluster = make(1, 0)
     cluster.train()
@@ -438,6 +435,8 @@ def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale
         cluster.stop("north")
     too_late = cluster.status("east")["version"] + 45
     eventually(lambda: cluster.status("east")["version"] > too_late)
+    # Work that was young when it got its receipt may freeze with the hub.
+    earlier = cluster.events("oslo", "receipt")[-1]["last_update"] if frozen else 0
     # Its rounds begin before it hears how far the run is, as they do over a slower link.
     others = [cluster.processes[name] for name in REGIONS[1:]]
     for process in others:
@@ -455,7 +454,7 @@ def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale
 
     eventually(lambda: "refused_stale" in verdicts() and verdicts()[-1] == "applied")
     # A fate names the delta that its receipt named.
-    fates = cluster.events("oslo", "fate")
+    fates = [fate for fate in cluster.events("oslo", "fate") if fate["last_update"] > earlier]
     assert {fate["verdict"] for fate in fates if fate["delta"]} == {"applied"}
 
 

@@ -192,6 +192,21 @@ TEST_F(SessionTest, WorkIsDurableOnlyOnceItsOwnDeltaIsApplied) {
   EXPECT_TRUE(session_.Outcome(true).value().ok());
 }
 
+TEST_F(SessionTest, AnUncheckedReceiptConfirmsNothingUntilItsDeltaIsCheckedOrJudged) {
+  Upload();
+  EXPECT_TRUE(IsNews("first_update: 1 last_update: 1 delta { sequence: 2 } unchecked: true"));
+  session_.OnChecked(Text{"sequence: 1"});
+  EXPECT_FALSE(session_.Outcome(false));
+  session_.OnChecked(Text{"sequence: 2"});
+  EXPECT_TRUE(session_.Outcome(false).value().ok());
+
+  Upload();
+  IsNews("first_update: 2 last_update: 2 delta { sequence: 3 } unchecked: true");
+  EXPECT_FALSE(session_.Outcome(false));
+  session_.OnJudged(Text{"delta { sequence: 3 } verdict: 2"});
+  EXPECT_EQ(session_.Outcome(false).value().error().code, ErrorCode::kRefused);
+}
+
 TEST_F(SessionTest, AsksEachNewHubForTheVerdictsThatItAwaits) {
   Upload();
   Upload();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/convert.h"
 
 namespace headwater::regional {
@@ -58,6 +60,30 @@ TEST(ReceiptBook, HoldsThoseOfADeltaWithOldWorkAndAllAfterThemUntilItsVerdict) {
     EXPECT_EQ(due[1].refusal().empty(), applied);
     EXPECT_EQ(due[2].refusal(), "");
   }
+}
+
+TEST(ReceiptBook, ChecksACutOffHubsReceiptsOnlyIfTheirDeltaProvesYoungAndIsUnjudged) {
+  ReceiptBook book(0);
+  book.Connect(kRank);
+  book.Grant(1);
+  book.SetOutlook(Outlook::kWoken);
+  for (const std::uint64_t update : {1, 2, 3}) {
+    book.Settle({.sources = {{kSession, update}}, .sequence = update, .base_version = 4 * update},
+                update);
+  }
+  EXPECT_TRUE(TakeReceipts(book).empty());
+  book.SetOutlook(Outlook::kCutOff);
+  EXPECT_EQ(std::ranges::count_if(TakeReceipts(book), &proto::Receipt::unchecked), 3);
+
+  proto::Judgement stale;
+  stale.mutable_delta()->set_sequence(1);
+  book.Judged(stale, 50);
+  EXPECT_TRUE(book.TakeDue(kRank, {}).empty());
+  book.DoubtWorkBefore(10);
+  book.SetOutlook(Outlook::kCurrent);
+  const std::vector<proto::ToSite> due = book.TakeDue(kRank, {});
+  ASSERT_EQ(due.size(), 1);
+  EXPECT_EQ(due[0].checked().sequence(), 3);
 }
 
 TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {

@@ -33,6 +33,9 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
     region_.SetStanding(incarnation, has_leader);
   }
   void SetNewest(std::uint64_t version) override { region_.SetNewest(version); }
+  void SetCurrent(bool current, Instant until) override {
+    region_.SetCurrent(current, until, world().now());
+  }
   [[nodiscard]] std::uint64_t promised() const override { return region_.promised(); }
   void Judged(const proto::Judgement& judgement, std::uint64_t parent) override;
   void SetIntake(Intake intake) override { region_.SetIntake(intake, world().now()); }

@@ -173,6 +173,7 @@ void SimSite::Take(Rank& rank, const proto::ToSite& message) {
   if (message.has_peer_offered()) session.OnPeerOffered();
   if (message.has_receipt()) sound = session.OnReceipt(message.receipt()).ok();
   if (message.has_judged()) session.OnJudged(message.judged());
+  if (message.has_checked()) session.OnChecked(message.checked());
   if (message.has_past()) session.OnPast(message.past());
   if (message.has_model()) {
     sound = session.CheckModel(message.model()).ok();

@@ -188,6 +188,9 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
     case proto::ToSite::kJudged:
       Update([&](Session& session) { session.OnJudged(frame.judged()); });
       return {};
+    case proto::ToSite::kChecked:
+      Update([&](Session& session) { session.OnChecked(frame.checked()); });
+      return {};
     case proto::ToSite::kAdrift:
       if (frame.adrift()) {
         Log(true,

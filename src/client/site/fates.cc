@@ -25,6 +25,7 @@ void Fates::OnSealed(proto::Offer& offer) {
   offer.set_lost_tokens(offer.lost_tokens() + std::exchange(lost_tokens_, 0));
   newest_ = offer.update();
   newest_fate_.reset();
+  unchecked_.reset();
   unanswered_[newest_] = {offer.tokens() + offer.lost_tokens()};
 }
 
@@ -42,6 +43,7 @@ void Fates::OnReceipt(const proto::Receipt& receipt) {
     updates.unbooked_tokens += sent->second.unbooked_tokens;
   }
   unanswered_.erase(begin, end);
+  if (receipt.unchecked() && updates.last_update == newest_) unchecked_ = updates.delta;
   Receipt news{.first_update = updates.first_update,
                .last_update = updates.last_update,
                .refusal = receipt.refusal()};
@@ -88,6 +90,10 @@ void Fates::OnJudged(const proto::Judged& judged) {
   if (refused && static_cast<Verdict>(judged.verdict()) == Verdict::kRefusedClosed) {
     lost_tokens_ += refused.mapped();
   }
+}
+
+void Fates::OnChecked(const proto::DeltaId& delta) {
+  if (unchecked_ == FromProto(delta)) unchecked_.reset();
 }
 
 void Fates::OnPast(const proto::Past& past) {
@@ -194,7 +200,7 @@ std::optional<Status> Fates::Outcome(bool durable) const {
                  "the last update is in no version: " + newest_fate_->refusal};
   }
   if (newest_ == 0 || newest_fate_) return Status();
-  if (durable || unanswered(newest_)) return std::nullopt;
+  if (durable || unanswered(newest_) || unchecked_) return std::nullopt;
   if (!orphans_.contains(newest_)) return Status();
   return Error{ErrorCode::kUnavailable, "the hub restarted before it confirmed the last update"};
 }

@@ -28,6 +28,7 @@ class Fates {
   // These pass over what they have heard before.
   void OnReceipt(const proto::Receipt& receipt);
   void OnJudged(const proto::Judged& judged);
+  void OnChecked(const proto::DeltaId& delta);
   void OnPast(const proto::Past& past);
 
   // No receipt will come for the updates that have none, as their hub is gone. The newest stays
@@ -48,7 +49,8 @@ class Fates {
   [[nodiscard]] bool has_past() const { return has_past_; }
   // With `give_up`, the updates that are in doubt count as lost.
   OpenFates TakeOpen(bool give_up);
-  // How the newest update ended, once that is known: its receipt, or if `durable` its fate.
+  // How the newest update ended, once that is known: its receipt, or if `durable` its fate. An
+  // unchecked receipt doesn't count.
   [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
 
  private:
@@ -73,6 +75,7 @@ class Fates {
 
   std::uint64_t newest_ = 0;
   std::optional<Fate> newest_fate_;
+  std::optional<DeltaId> unchecked_;  // The newest update's delta, while its receipt is that.
   std::map<std::uint64_t, Sent> unanswered_;
   std::map<std::uint64_t, Sent> orphans_;            // Their hub is gone, and may have taken them.
   std::deque<Carried> carried_;                      // They have receipts, and await verdicts.

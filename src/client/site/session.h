@@ -73,6 +73,7 @@ class Session {
 
   Status OnReceipt(const proto::Receipt& receipt);
   void OnJudged(const proto::Judged& judged);
+  void OnChecked(const proto::DeltaId& delta) { fates_.OnChecked(delta); }
   void OnPast(const proto::Past& past) { fates_.OnPast(past); }
   void OnRefusal(const proto::Refusal& refusal) { runs_model_ = refusal.model(); }
   // Each receipt and each fate comes once.

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "agreement/agreement.h"
+#include "global/head/bearings.h"
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
 #include "global/head/history_desk.h"
@@ -165,6 +166,7 @@ class Head : private AgreementHost {
   std::optional<Version> shown_;  // The newest, also by earlier processes if the disk says.
   Lockstep lockstep_;
   Contributor contributor_;
+  Bearings bearings_{region_};
   SiteClaims claims_{agreement_, lockstep_, region_};
   std::optional<Coordinator> coordinator_;
 

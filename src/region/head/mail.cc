@@ -16,6 +16,10 @@ void Mail::OnJudged(const proto::Judgement& judgement) {
   SendAllReceipts();
 }
 
+void Mail::SetOutlook(Outlook outlook) {
+  if (book_.SetOutlook(outlook)) SendAllReceipts();
+}
+
 void Mail::SendReceipts(const RankEntry& rank) {
   for (proto::ToSite& message : book_.TakeDue(rank.hello, books_)) {
     driver_.Send(rank.connection, std::move(message));

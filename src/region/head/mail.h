@@ -18,6 +18,7 @@ class Mail {
   void SetBooks(const Books& books) { books_ = books; }
   void OnGranted(std::uint64_t incarnation);
   void OnJudged(const proto::Judgement& judgement);
+  void SetOutlook(Outlook outlook);
   // The model of `round` is the first to account for this update. Send the receipts afterwards.
   void Settle(const UpdateOutcome& outcome, std::uint64_t round);
 

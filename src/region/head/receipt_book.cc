@@ -78,6 +78,7 @@ void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
 void ReceiptBook::Judged(const proto::Judgement& judgement, std::uint64_t parent) {
   open_until_ = parent;
   const std::uint64_t sequence = judgement.delta().sequence();
+  judged_ = sequence;
   oldest_work_.erase(sequence);
   if (judgement.applied() || judgement.cause() != proto::Judgement::STALE) return;
   for (auto& [id, session] : sessions_) {
@@ -92,6 +93,20 @@ bool ReceiptBook::InDoubt(std::uint64_t sequence) const {
   return oldest != oldest_work_.end() && oldest->second < doubted_before_;
 }
 
+Outlook ReceiptBook::OutlookOf(std::uint64_t sequence) const {
+  return sequence <= judged_ ? Outlook::kCurrent : outlook_;
+}
+
+// A delta that is in doubt stays unchecked until its verdict, which says more.
+void ReceiptBook::TellChecked(Session& session, std::vector<proto::ToSite>& due) const {
+  std::erase_if(session.unchecked, [&](std::uint64_t sequence) {
+    if (sequence <= judged_) return true;
+    if (outlook_ != Outlook::kCurrent || InDoubt(sequence)) return false;
+    *due.emplace_back().mutable_checked() = ToProto(DeltaId{region_, incarnation_, sequence});
+    return true;
+  });
+}
+
 std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Books& books) {
   Session& session = sessions_.at(rank.session);
   std::vector<proto::ToSite> due;
@@ -99,14 +114,17 @@ std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Boo
   for (Entry& entry : session.entries) {
     if (entry.stage != Stage::kDue) continue;
     if (entry.refusal.empty()) {
-      held_back = held_back || InDoubt(entry.sequence);
+      held_back =
+          held_back || InDoubt(entry.sequence) || OutlookOf(entry.sequence) == Outlook::kWoken;
       if (held_back) continue;
     }
     entry.stage = Stage::kSent;
     const proto::Receipt& receipt = *due.emplace_back().mutable_receipt() = ReceiptOf(entry);
     if (receipt.has_delta()) session.awaits.insert(FromProto(receipt.delta()));
     if (receipt.has_booked_in()) session.awaits.insert(FromProto(receipt.booked_in()));
+    if (receipt.unchecked()) session.unchecked.insert(entry.sequence);
   }
+  TellChecked(session, due);
   // The ledger judges deltas in order.
   for (; !session.awaits.empty(); session.awaits.erase(session.awaits.begin())) {
     const std::optional<proto::Judged> judged = books.Lookup(*session.awaits.begin());
@@ -195,6 +213,7 @@ proto::Receipt ReceiptBook::ReceiptOf(const Entry& entry) const {
   }
   *receipt.mutable_delta() = ToProto(DeltaId{region_, incarnation_, entry.sequence});
   if (entry.stale) receipt.set_refusal("it is stale: the run had gone on too far without it");
+  receipt.set_unchecked(OutlookOf(entry.sequence) != Outlook::kCurrent);
   receipt.set_share(entry.share);
   if (entry.first_update == entry.last_update) receipt.set_round(entry.round);
   if (IsCutBack(entry.cutback)) *receipt.mutable_cutback() = entry.cutback;

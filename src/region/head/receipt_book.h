@@ -9,11 +9,13 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
 #include "proto/site.pb.h"
 #include "region/applicant.h"
+#include "region/head/outlook.h"
 #include "region/update.h"
 #include "work/books.h"
 
@@ -42,6 +44,9 @@ class ReceiptBook {
   // A delta with work from before this version may become too old, so its receipts wait for its
   // verdict.
   void DoubtWorkBefore(std::uint64_t version) { doubted_before_ = version; }
+  // Receipts for an unjudged delta wait while the hub has just woken, and are unchecked while it is
+  // cut off. Returns whether this is a change.
+  bool SetOutlook(Outlook outlook) { return std::exchange(outlook_, outlook) != outlook; }
   // proto::Credit's incarnation. Before the grant, the first call fixes it.
   std::uint64_t Promise();
   // Zero unless one was made before the grant.
@@ -76,6 +81,7 @@ class ReceiptBook {
     std::uint64_t taken = 0;
     std::deque<Entry> entries;
     std::set<DeltaId> awaits;
+    std::set<std::uint64_t> unchecked;  // The sequences that such receipts have named.
     // It is told its past once this delta is judged. Zero if no delta need be.
     std::optional<std::uint64_t> told_after;
     bool has_heard_past = false;
@@ -89,6 +95,8 @@ class ReceiptBook {
 
   void Promote(std::uint64_t session, Stage from, Stage to);
   [[nodiscard]] bool InDoubt(std::uint64_t sequence) const;
+  [[nodiscard]] Outlook OutlookOf(std::uint64_t sequence) const;
+  void TellChecked(Session& session, std::vector<proto::ToSite>& due) const;
   bool IntakeIsJudged(const Applicant& rank, const Books& books);
   void TellPast(const Applicant& rank, const Books& books, std::vector<proto::ToSite>& due);
   static void Trim(std::deque<Entry>& entries);
@@ -100,6 +108,8 @@ class ReceiptBook {
   std::uint64_t promised_ = 0;
   std::uint64_t open_until_ = 0;  // No later incarnation has work in the versions up to this one.
   std::uint64_t doubted_before_ = 0;
+  std::uint64_t judged_ = 0;  // The last sequence that has its verdict.
+  Outlook outlook_ = Outlook::kCurrent;
   std::map<std::uint64_t, std::uint64_t> oldest_work_;  // Of each unjudged delta, by sequence.
   std::map<std::uint64_t, Session> sessions_;
   std::map<std::string, Intake> intakes_;

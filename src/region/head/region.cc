@@ -39,6 +39,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       }) {}
 
 Instant Region::Advance(Instant now) {
+  MindOutlook(now);
   const Instant wake = membership_.Advance(now);
   if (in_touch() || !in_touch_at_) in_touch_at_ = now;
   membership_.SetAdrift(takeover_ && now - *in_touch_at_ > *takeover_);
@@ -71,6 +72,12 @@ void Region::SetNewest(std::uint64_t version) {
   model_.SetNewest(version);
   // Work that has half of its time left will be judged in time, if the hub stays in touch.
   mail_.book().DoubtWorkBefore(version - std::min(version, OldestAge(max_staleness_) / 2));
+}
+
+void Region::SetCurrent(bool current, Instant until, Instant now) {
+  MindOutlook(now);
+  outlook_.SetCurrent(current, until);
+  MindOutlook(now);
 }
 
 void Region::Vouch(const Version& version, bool ours) {

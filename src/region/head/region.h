@@ -12,6 +12,7 @@
 #include "numeric/codec.h"
 #include "region/head/collector.h"
 #include "region/head/membership.h"
+#include "region/head/outlook.h"
 #include "region/head/pass_queue.h"
 #include "region/head/suspects.h"
 
@@ -67,10 +68,13 @@ class Region : private Membership::Listener {
   }
   void SetStanding(std::uint64_t incarnation, bool has_leader);
   void SetNewest(std::uint64_t version);
+  void SetCurrent(bool current, Instant until, Instant now);
   void OnGranted(std::uint64_t incarnation);
   [[nodiscard]] std::uint64_t promised() const { return mail_.book().promised(); }
   void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
 
+  // Call before any other change, since the process may just have been paused.
+  void MindOutlook(Instant now) { mail_.SetOutlook(outlook_.At(now)); }
   // Returns when to call it again at the latest.
   Instant Advance(Instant now);
 
@@ -108,6 +112,7 @@ class Region : private Membership::Listener {
   ModelFeed feed_;
   SiteLog log_;
   Mail mail_;
+  OutlookClock outlook_;
   Membership membership_;
   Collector collector_;
   Suspects suspects_{rounds_, model_};
