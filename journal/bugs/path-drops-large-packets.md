@@ -15,4 +15,4 @@ The tester's scripts went from 0.00 and 0.35 of a region's tokens to 1.00, and f
 **Considered.** Keeping to a relay for a while would stall for 10 s at each new try, and needs a relay. A padded handshake would turn the hole into a cut, and costs every thin link.
 
 **Cost.** The first session still stalls for up to 10 s. After a cut of only a few seconds, a session may use small segments needlessly, with 4.3% of headers in place of 3.6%.
-A path that loses a quarter of all packets is still used.
+[A path that loses a quarter of all packets](lossy-path-is-used.md) is still used.

@@ -19,5 +19,4 @@ It now stays until the loan is over (`test_a_machine_that_is_stopped_as_it_retur
 
 **Cost.** The hub is whole one copy over the LAN later than with the old disk.
 
-**What is left.** A *head* that returns before its spare is whole still wins, and the spare's rounds are lost. Its disk has the replica's promises, which can't be lent, and
-[a bare majority may need them at once](returning-head-cannot-vote.md). `test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds` is expected to fail.
+**What is left.** [A *head* that returns](returning-head-drops-rounds.md) before its spare is whole still wins.

@@ -1,4 +1,4 @@
-# A thin hub relayed where a wide route had one relay more
+# A thin hub relayed where a wide route had one relay more, and still does with two (open)
 
 **Found by** an independent test of the core.
 
@@ -13,3 +13,4 @@ With the thin one cut off too, it got 0.99.
 
 **Limit.** A wide route of two relays more is not taken. Hubs offer only their shortest routes, which keeps them from offering each other circles, and such a neighbour's may lead back through the sender.
 Offering the widest instead would withdraw a route for 3 s whenever an estimate crossed the threshold.
+`Routes.KnownBugAWideChainOfTwoRelaysMoreBeatsAThinRelay` is expected to fail. There the neighbour reaches the thin hub too, so it offers only the thin route, and no choice at the sender can mend that.

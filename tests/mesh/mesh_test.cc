@@ -174,17 +174,22 @@ TEST_F(MeshTest, RelaysAroundACutPair) {
   EXPECT_TRUE(*BodyOf({0, 2, "far"}) == *body);
 }
 
-// The sockets that this process accepts at `address` from now on lose longer packets.
-void DropLongPackets(const std::string& address, std::uint32_t most_bytes) {
-  std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
-                                   BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, most_bytes, 0, 1),
+constexpr sock_filter kPacketLength = BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0);
+constexpr sock_filter kRandomWord =
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM));
+
+// The sockets that this process accepts at `address` from now on lose the packets for which
+// `measure` loads more than `most`.
+void DropPackets(const std::string& address, sock_filter measure, std::uint32_t most) {
+  std::array<sock_filter, 4> code{{measure, BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, most, 0, 1),
                                    BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, ~0U)}};
   const sock_fprog filter{code.size(), code.data()};
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int socket = std::stoi(entry.path().filename());
     asio::ip::tcp::endpoint own;
     auto size = static_cast<socklen_t>(own.capacity());
-    if (::getsockname(socket, own.data(), &size) == 0 &&
+    const bool connected = ::getpeername(socket, own.data(), &size) == 0;
+    if (!connected && ::getsockname(socket, own.data(), &size) == 0 &&
         own.port() == HostPort::Parse(address)->port) {
       ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
     }
@@ -193,7 +198,7 @@ void DropLongPackets(const std::string& address, std::uint32_t most_bytes) {
 
 TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {
   Start(1, config_);
-  DropLongPackets(config_.regions[1].machines[0].hub_address, 1400);
+  DropPackets(config_.regions[1].machines[0].hub_address, kPacketLength, 1400);
   Start(0, config_);
   ASSERT_TRUE(Reaches(0, 1));
   const Blob body = RandomBlob(2000);
@@ -204,6 +209,26 @@ TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {
   ASSERT_FALSE(arrives());
   int attempts = 1;
   while (!arrives()) ASSERT_LT(++attempts, 60);
+}
+
+// Region 2 could relay each parcel in a small part of a second.
+TEST_F(MeshTest, KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
+  Start(1, config_);
+  Start(2, config_);
+  ASSERT_TRUE(Reaches(2, 1));
+  const Blob body = RandomBlob(1'000'000);
+  meshes_[2]->Send(1, Parcel{"opens its connections", body});
+  ASSERT_TRUE(Arrives({2, 1, "opens its connections"}));
+  DropPackets(config_.regions[1].machines[0].hub_address, kRandomWord, UINT32_MAX / 4 * 3);
+  Start(0, config_);
+  const Instant noticed = Clock::now() + 15s;
+  while (Clock::now() < noticed + 45s) {
+    const std::string header = std::to_string(++attempts_);
+    meshes_[0]->Send(1, Parcel{header, body});
+    ASSERT_TRUE(Arrives({0, 1, header}, 1s) || Clock::now() < noticed);
+    const std::scoped_lock lock(mutex_);
+    arrived_.clear();
+  }
 }
 
 TEST_F(MeshTest, RefusesAConflictingClusterFile) {

@@ -212,6 +212,37 @@ TEST_F(OutboxTest, OneMoreRelayIsTakenToGetRoundAThinOne) {
   EXPECT_THAT(way({2, 2500e3}), ::testing::Pair(2, 0)) << "its route may lead back here";
 }
 
+// Wide hubs in a chain, and a thin one that reaches them all. Returns the first one's relays to the
+// last, once all have told each other their routes.
+std::vector<RegionId> RelaysAlongAChainOf(std::size_t length) {
+  const auto thin = static_cast<RegionId>(length);
+  std::vector<Routes> hubs;
+  for (RegionId self = 0; self <= thin; ++self) {
+    Routes& routes = hubs.emplace_back(self, length + 1);
+    for (RegionId peer = 0; peer <= thin; ++peer) {
+      const bool linked = self == thin || peer == thin || self == peer + 1 || peer == self + 1;
+      if (peer == self || !linked) continue;
+      routes.SetDirect(peer, 100ms);
+      routes.SetWidth(peer, peer == thin ? 40e3 : 1250e3);
+    }
+  }
+  for (Instant now; now < Instant() + 30s; now += 1s) {
+    for (RegionId self = 0; self <= thin; ++self) {
+      const Reach reach{hubs[self].Cuts(), length + 1, hubs[self].SteadyDetours(now), true};
+      for (Routes& routes : hubs) routes.SetReach(self, reach);
+    }
+  }
+  return hubs[0].RelaysTo(thin - 1, /*origin=*/0).neighbours;
+}
+
+TEST(Routes, AWideChainOfOneRelayMoreBeatsAThinRelay) {
+  EXPECT_THAT(RelaysAlongAChainOf(4), ElementsAre(1));
+}
+
+TEST(Routes, KnownBugAWideChainOfTwoRelaysMoreBeatsAThinRelay) {
+  EXPECT_THAT(RelaysAlongAChainOf(5), ElementsAre(1));
+}
+
 // A hub that keeps crashing shortens the route for a moment, each time that it starts.
 TEST(Routes, KnownBugADetourStaysOnOfferWhenAShorterOneAppears) {
   Routes routes(0, 6);

@@ -111,6 +111,25 @@ TEST(Pace, AReplicaThatRebootsOnAFifthOfALinkKeepsItsWorkAndVotesOnceItIsNeeded)
   EXPECT_GT(run.ledger().version(), before);
 }
 
+// Of a replica with spares, in the 100 s after its head has ended.
+std::size_t AppliedOnAThinLinkAfter(void (PacedRun::*fault)(RegionId, double)) {
+  PacedRun run(5, /*spares=*/true);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.5);
+  run.RunUntil(50);
+  (run.*fault)(kWeak, 5);
+  run.RunUntil(150);
+  return run.AppliedIn(kWeak, 55, 150).size();
+}
+
+TEST(Pace, AReplicaWithSparesThatRestartsOnHalfALinkSoonHasWorkApplied) {
+  EXPECT_GT(AppliedOnAThinLinkAfter(&PacedRun::Restart), 0);
+}
+
+TEST(Pace, KnownBugASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied) {
+  EXPECT_GT(AppliedOnAThinLinkAfter(&PacedRun::TakeOver), 0);
+}
+
 TEST(Pace, AHubThatHasCaughtUpWithAnIdleRunGivesUpItsSketch) {
   constexpr double kCutS = kSettledS + 15;
   constexpr double kHealedS = kCutS + 70;

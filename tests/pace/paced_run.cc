@@ -28,11 +28,11 @@ ClusterConfig ConfigOf(std::size_t regions) {
 
 }  // namespace
 
-PacedRun::PacedRun(std::size_t regions)
+PacedRun::PacedRun(std::size_t regions, bool spares)
     : config_(ConfigOf(regions)),
       layout_(std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {kValues}}}))),
       step_s_(regions, 0.4),
-      world_(1, {.regions = regions, .replicas = kReplicas}, /*trace=*/false),
+      world_(1, {.spares = spares, .regions = regions, .replicas = kReplicas}, /*trace=*/false),
       began_at_(world_.now()),
       checker_(config_, chosen_) {
   for (RegionId region = 0; region < regions; ++region) {
@@ -100,6 +100,12 @@ void PacedRun::Restart(RegionId region, double after_s) {
 void PacedRun::Reboot(RegionId region, double after_s) {
   Restart(region, after_s);
   world_.machine(region).disk.LosePower(0);
+}
+
+void PacedRun::TakeOver(RegionId region, double after_s) {
+  Restart(region, after_s);
+  world_.machine(region).head = 1;
+  world_.machine(region).disk = {.journal = {.trust = DiskTrust::kNone}};
 }
 
 void PacedRun::EditModel(RegionId region, const std::function<void(std::span<float>)>& edit) {

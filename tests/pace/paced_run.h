@@ -29,7 +29,7 @@ class PacedRun {
   };
 
   // The first five regions are replicas. Hubs start with the first RunUntil.
-  explicit PacedRun(std::size_t regions);
+  explicit PacedRun(std::size_t regions, bool spares = false);
 
   void RunUntil(double at_s);
   void SetLink(RegionId region, double share_of_usual);
@@ -40,6 +40,8 @@ class PacedRun {
   void Hang(RegionId region) { world_.machine(region).hung_until = Instant::max(); }
   void Restart(RegionId region, double after_s);
   void Reboot(RegionId region, double after_s);
+  // Requires spares. One takes the hub's place, with an empty disk.
+  void TakeOver(RegionId region, double after_s);
   // Calls `edit` on each tile of the model that its sites train from.
   void EditModel(RegionId region, const std::function<void(std::span<float>)>& edit);
 
