@@ -17,6 +17,8 @@ from headwater.events import say
 OFFSETS = range(2**24, 2**30)
 # What skip, take and shard make of a stream of the package `datasets`.
 BY_POSITION = ("SkipExamplesIterable", "TakeExamplesIterable", "StepExamplesIterable")
+# In the names of what shuffle, and interleaving at random, add to such a stream.
+SHUFFLING = ("Shuffl", "Randomly", "InterleavedShards")
 
 Parts = set[tuple[int, int]]  # Of the data: each is a rank, and the number of ranks.
 
@@ -57,6 +59,10 @@ def reshuffle(loader: object, seed: int, gather: Callable[[Parts], list[Parts]])
             source.__class__, source.offset = _Rotated, random.Random(offset).random()
         if isinstance(generator := getattr(source, "generator", None), torch.Generator):
             generator.manual_seed(generator.initial_seed() ^ offset)
+    for stream in filter(_never_shuffles, () if is_split or is_shared else streams):
+        stream.set_epoch = partial(_set_plain_epoch, stream, offset)
+        stream.set_epoch(0)
+        say(logging.WARNING, "a stream never shuffles, so give each member other files of it")
     process_seed = (torch.initial_seed() + offset) % 2**32
     for set_seed in (torch.manual_seed, random.seed, np.random.seed):
         set_seed(process_seed)
@@ -71,7 +77,7 @@ def _sources(holder: object, depth: int = 4) -> Iterator[Any]:
             yield from _sources(source, depth - 1)
 
 
-def _streams_in(part: object, seen: set[int]) -> Iterator[object]:
+def _streams_in(part: object, seen: set[int]) -> Iterator[Any]:
     """A stream, and all that it is made of."""
     is_stream = isinstance(part, IterableDataset) or type(part).__module__.startswith("datasets.")
     if not is_stream or id(part) in seen:
@@ -89,6 +95,14 @@ def _picks_by_position(stream: object) -> bool:
     return type(stream).__name__ in BY_POSITION or bool(held.get("with_indices"))
 
 
+def _never_shuffles(stream: object) -> bool:
+    """A stream of `datasets` shuffles its files in any epoch but the first, unasked."""
+    if not (type(stream).__module__.startswith("datasets.") and hasattr(stream, "set_epoch")):
+        return False
+    names = [type(part).__name__ for part in _streams_in(stream, set())]
+    return not any(word in name for name in names for word in SHUFFLING)
+
+
 def _parts_taken(sources: list[object]) -> Parts:
     """By a DistributedSampler, by split_dataset_by_node, and by their like."""
     found = [
@@ -103,3 +117,8 @@ def _set_epoch(source: Any, offset: int | None, epoch: int) -> None:
     """One source may pass its epoch on to another, or back to itself."""
     own = 0 if offset is None else epoch if epoch >= offset else epoch + offset
     type(source).set_epoch(source, own)
+
+
+def _set_plain_epoch(source: Any, offset: int, epoch: int) -> None:
+    """What wraps it may pass on an epoch that has the offset."""
+    type(source).set_epoch(source, epoch - offset if epoch >= offset else epoch)

@@ -123,6 +123,10 @@ def _is_copy(held: Values, before: Values, after: Values) -> bool:
     # One of the weights before the step is made anew at each step, as SAM's is.
     if held.shape != after.shape or np.array_equal(held, before) or np.array_equal(before, after):
         return False
+    # Weights that began at zero are their own first step, and a velocity is a copy of the step.
+    with np.errstate(all="ignore"):
+        if np.linalg.norm(held - (after - before)) <= np.linalg.norm(held - after):
+            return False
     return _is_near(held, after) or np.array_equal(held, after)
 
 

@@ -94,7 +94,8 @@ class RateSearches:
 
     def __init__(self, edits: Edits) -> None:
         self._edits = edits
-        self._rates: dict[int, _Rates] = defaultdict(_Rates)  # By an optimizer's first parameter.
+        # By an optimizer's kind and first parameter. A search may make a new one for each rate.
+        self._rates: dict[tuple[type, int], _Rates] = defaultdict(_Rates)
 
     def check(self, optimizer: Optimizer, version: int) -> None:
         """A search multiplies the rate at each step, or tries a higher one from the same start.
@@ -104,7 +105,7 @@ class RateSearches:
         group = optimizer.param_groups[0]
         if not isinstance(rate := group.get("lr"), float | int) or rate <= 0 or not group["params"]:
             return
-        rates = self._rates[id(group["params"][0])]
+        rates = self._rates[type(optimizer), id(group["params"][0])]
         self._warn_of_return(rates, _Point(rate, self._edits.latest, version))
         is_named = rate not in rates.recent and _is_in_searcher()
         was_steady = rates.recent.count(rates.highest) == SEARCH_STEPS

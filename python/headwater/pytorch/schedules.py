@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import torch
-from torch.optim.lr_scheduler import ChainedScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, ReduceLROnPlateau
 
 from headwater.clock import Lead
 from headwater.errors import HeadwaterError
@@ -47,7 +47,7 @@ class Schedulers:
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
             for scheduler, stride in self._each:
                 for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
-                    scheduler.step()
+                    _step(scheduler)
         parts = [part for scheduler, _ in self._each for part in _parts(scheduler)]
         groups = [group for part in parts for group in part.optimizer.param_groups]
         self._undo = [(vars(part), dict(vars(part))) for part in parts] + [
@@ -86,10 +86,31 @@ def _stride_of(wrapper: Any) -> int:
     return int(AcceleratorState().num_processes)
 
 
-def _parts(scheduler: Any) -> Iterator[Any]:
+def _step(scheduler: Any) -> None:
+    """One that has ended may stop counting. Any other would be stepped again at every call."""
+
+    def position() -> list[object]:
+        counts = [getattr(part, "last_epoch", None) for part in _parts(scheduler)]
+        groups = [group for part in _parts(scheduler) for group in part.optimizer.param_groups]
+        return [*counts, *(float(group.get("lr") or 0) for group in groups)]
+
+    count, before = _count(scheduler), position()
+    scheduler.step()
+    if _count(scheduler) <= count and position() != before:
+        raise HeadwaterError(
+            f"{type(scheduler).__name__} made a step that its last_epoch doesn't count, so it "
+            "can't follow the run. Use torch's SequentialLR for a warm-up, or call catch_up() "
+            "without it, and set the rate from the step that it returns"
+        )
+
+
+def _parts(scheduler: Any, *outer: object) -> Iterator[Any]:
+    """With those that it hands its steps to."""
     yield scheduler
-    for each in getattr(scheduler, "_schedulers", ()):
-        yield from _parts(each)
+    held = [each for each in vars(scheduler).values() if isinstance(each, LRScheduler)]
+    for each in [*getattr(scheduler, "_schedulers", ()), *held]:
+        if each not in (scheduler, *outer):
+            yield from _parts(each, scheduler, *outer)
 
 
 def _count(scheduler: Any) -> int:

@@ -164,13 +164,14 @@ class TorchSite(Site):
         with self._timed(), self._stopping_on_error():
             self._inventory.follow()
             self._memory.check_forms()
-            if not self._edits.readings.is_late:  # Such steps end the trust, and come again.
-                self._unseen.check()
+            is_late = self._edits.readings.is_late  # Unseen steps end the trust, and come again.
             self._mend_broken_step()
             if not self._run_is_new:
                 self._edits.expect_load()
             left = self._edits.latest
             self._edits.look(may_have_changed=not self._memory.is_as_kept())
+            if self._edits.change and not is_late:  # Any other change is sent with this step.
+                self._unseen.check()
             self._zeros.before_step(left)
             self._searches.check(optimizer, self.version.number)
             self._masters.before_step()

@@ -23,9 +23,12 @@ class Packed(IterableDataset):
         return iter(self.rows)
 
 
+def in_order():
+    return datasets.IterableDataset.from_generator(rows_in, gen_kwargs={"files": [*range(8)]})
+
+
 def shuffled():
-    stream = datasets.IterableDataset.from_generator(rows_in, gen_kwargs={"files": [*range(8)]})
-    return stream.shuffle(seed=42, buffer_size=200)
+    return in_order().shuffle(seed=42, buffer_size=200)
 
 
 def read(stream, seed, epoch=0, sampler=None, others=()):
@@ -45,7 +48,10 @@ for split in (
     assert len(own) == 700
     assert set(read(split(), 1)) == set(read(split(), 2, epoch=1)) == own
 
-for whole in shuffled, lambda: Packed(shuffled()):
+for whole in in_order, lambda: in_order().map(dict), lambda: Packed(in_order()):
+    assert read(whole(), 1) == read(whole(), 2) == [*range(800)]
+
+for whole in shuffled, lambda: Packed(shuffled()), lambda: shuffled().map(dict):
     one, other = read(whole(), 1), read(whole(), 2)
     assert one[:100] != other[:100] and sorted(one) == sorted(other)
 

@@ -392,6 +392,14 @@ def test_a_rate_may_be_restarted_from_a_checkpoint(run):
     assert loop.site._steps == 39
 
 
+def test_another_kind_of_optimizer_may_go_on_from_a_checkpoint_at_a_higher_rate(run):
+    loop = Climber(run)
+    loop.climb(20)
+    announce(loop.model, first_weights())
+    loop.climb(10, torch.optim.Adagrad(loop.model.parameters(), 10 * RATE))
+    assert loop.site._steps == 29
+
+
 def test_a_load_is_no_search_when_the_second_optimizer_has_a_higher_rate(run):
     model = make_model("w", "v")
     slow, fast = torch.optim.SGD([model["w"]], RATE), torch.optim.SGD([model["v"]], 4 * RATE)

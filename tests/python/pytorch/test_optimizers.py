@@ -78,6 +78,39 @@ def test_gradients_may_be_probed_at_other_weights(any_run):
     assert_climbed(any_run, loop.finish()["w"], 40)
 
 
+def probe_and_climb(loop):
+    """As SAM does for each part of a batch."""
+    dice = torch.Generator().manual_seed(0)
+    for _ in range(20):
+        for move in torch.randn(12, 256, generator=dice) / 16:
+            loop.model["w"].data += move
+            loop.model["w"].sum().backward()
+            loop.model["w"].data -= move
+        loop.climb(1)
+
+
+def test_probes_that_are_subtracted_again_may_leave_their_rounding(any_run):
+    loop = Climber(any_run)
+    probe_and_climb(loop)
+    assert_climbed(any_run, loop.finish()["w"], 20)
+
+
+@pytest.mark.xfail(reason="bf16 rounds by more", raises=headwater.HeadwaterError, strict=True)
+def test_probes_that_are_subtracted_again_may_leave_their_rounding_in_bf16(run):
+    probe_and_climb(Climber(run, nn.ParameterDict({"w": (first_weights() / 64).bfloat16()})))
+
+
+@pytest.mark.parametrize("steps_before", [0, 3])
+def test_a_step_fails_if_the_weights_were_trained_with_no_optimizer_before_it(run, steps_before):
+    loop = Climber(run)
+    loop.climb(steps_before)
+    for _ in range(20):
+        loop.model["w"].sum().backward()
+        loop.model["w"].data += RATE
+    with pytest.raises(headwater.HeadwaterError, match="'w' was trained for 20 steps"):
+        loop.climb(1)
+
+
 def test_a_scripted_model_trains(any_run):
     layer = nn.Linear(256, 1, bias=False)
     layer.weight.data[0] = first_weights()
@@ -143,6 +176,30 @@ def test_an_optimizer_with_its_own_weights_is_stopped_before_it_sends(any_run, d
     with pytest.raises(headwater.HeadwaterError, match="Masters keeps its own copy of 'w'"):
         loop.climb(1)
     assert torch.equal(loop.finish()["w"], first_weights().to(dtype))
+
+
+def test_masters_of_weights_that_begin_at_zero_are_stopped_too(run):
+    model = nn.ParameterDict({"w": torch.zeros(256)})
+    loop = Climber(run, model, Masters(model.parameters(), 1))
+    with pytest.raises(headwater.HeadwaterError, match="Masters keeps its own copy of 'w'"):
+        loop.climb(2)
+
+
+@pytest.mark.parametrize("first_rate", [0, RATE / 100, RATE])
+def test_a_velocity_is_no_copy_of_weights_that_began_at_zero(run, first_rate):
+    class Momentum(optim.Optimizer):
+        def step(self):
+            [group] = self.param_groups
+            [weights] = group["params"]
+            velocity = self.state[weights].setdefault("velocity", torch.zeros(256))
+            weights.data += velocity.mul_(0.9).add_(group["lr"] * first_weights())
+
+    model = nn.ParameterDict({"w": torch.zeros(256)})
+    loop = Climber(run, model, Momentum(model.parameters(), {"lr": first_rate}))
+    loop.climb(1)
+    loop.optimizer.param_groups[0]["lr"] = RATE
+    loop.climb(9)
+    assert loop.site._steps == 10
 
 
 def test_an_optimizer_may_keep_its_first_weights_to_measure_from(run):

@@ -16,7 +16,24 @@ from loops import Climber
 from torch import nn
 from torch.optim import lr_scheduler as kinds
 
+
+class WarmUp(kinds.LinearLR):
+    """Hands over to another scheduler after five steps. Some such then stop counting."""
+
+    def __init__(self, optimizer, after, counts):
+        self.after, self.counts = after, counts
+        super().__init__(optimizer)
+
+    def step(self):
+        if self.last_epoch < 5:
+            return super().step()
+        self.last_epoch += self.counts
+        return self.after and self.after.step()
+
+
 KINDS = {
+    "handed over": lambda o: WarmUp(o, kinds.StepLR(o, 3), counts=True),
+    "ended": lambda o: WarmUp(o, None, counts=False),
     "sequence": lambda o: kinds.SequentialLR(
         o, [kinds.LinearLR(o), kinds.CosineAnnealingLR(o, 40)], [5]
     ),
@@ -70,6 +87,14 @@ def test_accelerates_scheduler_makes_a_step_for_each_process(monkeypatch):
     follower = Schedulers(wrapped)
     follower.move_to(7)
     assert (follower.step, optimizer.param_groups[0]["lr"]) == (7, 28)
+
+
+def test_a_scheduler_that_goes_on_without_counting_is_named():
+    optimizer = make_optimizer()
+    follower = Schedulers(WarmUp(optimizer, kinds.StepLR(optimizer, 30), counts=False))
+    follower.move_to(5)
+    with pytest.raises(headwater.HeadwaterError, match="WarmUp made a step that its last_epoch"):
+        follower.move_to(6)
 
 
 def test_what_is_no_scheduler_is_named():
