@@ -6,9 +6,11 @@
 
 **Cause.** The spare can't seal before it holds a version, and its open delta ends with its hub, as in a crash.
 
-**Why it stays.** Three fixes were thought through, and none was built.
+**What failed.** To let the spare keep the stripe, as a new worker does. Both then ran as heads, and the rounds still ended `refused_closed`, with all replicas back and in a bare majority (one run each).
 
-- The spare keeps the stripe, as a new worker does. The old head must then wait, or it gets the grant first. But it may be the vote that a bare majority needs at once (P7), and its disk
+**Why it stays.** Three more fixes were thought through, and none was built.
+
+- The old head also waits for its spare. But it may be the vote that a bare majority needs at once (P7), and its disk
   has promises that can't be lent. A spare that holds on only while it reaches enough replicas turns a late restart into a whole takeover, with [that one's risk](returning-head-cannot-vote.md),
   and doesn't help a region that is cut off.
 - The spare hands its open delta to the head. Every stripe would have to keep its part through a change of head, and the tally would need a new owner.
