@@ -15,6 +15,8 @@ from headwater.errors import HeadwaterError
 SCHEDULED_KEYS = ("lr", "momentum", "betas")
 LEAD_KEY = "headwater_lead"  # A scheduler's state_dict has all of its attributes.
 
+State = list[tuple[dict[str, Any], dict[str, Any]]]  # Places, each with the values that it had.
+
 
 class Schedulers:
     """A scheduler, a wrapper like Accelerate's, or several, as in torchtitan's container."""
@@ -22,7 +24,7 @@ class Schedulers:
     def __init__(self, given: object) -> None:
         self._each = list(_unwrap(given))
         self.key = tuple((id(each), stride) for each, stride in self._each)
-        self._undo: list[tuple[dict[str, Any], dict[str, Any]]] = []
+        self._undo: State = []
         self._undo_step = math.inf
 
     @property
@@ -39,22 +41,47 @@ class Schedulers:
             vars(each)[LEAD_KEY] = tuple(lead)  # torch.load takes no class of ours.
 
     def move_to(self, step: int) -> None:
-        """A scheduler can't step backwards, so one that is ahead gets its earlier state back."""
-        if self._undo_step <= step < self.step:
-            for place, saved in self._undo:
-                _put_back(place, saved)
+        """A scheduler can't step backwards, so one that is ahead gets its earlier state back.
+
+        If that would take back the loop's own change to a rate, it stays one step ahead instead.
+        """
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
-            for scheduler, stride in self._each:
-                for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
-                    _step(scheduler)
-        parts = [part for scheduler, _ in self._each for part in _parts(scheduler)]
-        groups = [group for part in parts for group in part.optimizer.param_groups]
-        self._undo = [(vars(part), dict(vars(part))) for part in parts] + [
+            is_ahead = self.step > max(step, self._undo_step)
+            if is_ahead and not (step == self._undo_step and self._was_rate_changed()):
+                _restore(self._undo)
+            self._advance_to(step)
+        self._undo, self._undo_step = self._state(), self.step
+
+    def _advance_to(self, step: int) -> None:
+        for scheduler, stride in self._each:
+            for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
+                _step(scheduler)
+
+    def _was_rate_changed(self) -> bool:
+        """Whether the loop's last step left other rates than the schedulers alone would have.
+
+        It makes that step once more, so it asks only torch's own, whose whole state is known.
+        """
+        are_torchs = all(type(part).__module__.startswith("torch.") for part in self._all_parts())
+        if not are_torchs or (step := self.step) != self._undo_step + 1:
+            return False
+        left, rates = self._state(), _rates_of(self._all_parts())
+        _restore(self._undo)
+        self._advance_to(step)
+        is_changed = self.step == step and _rates_of(self._all_parts()) != rates
+        _restore(left)
+        return is_changed
+
+    def _all_parts(self) -> list[Any]:
+        return [part for scheduler, _ in self._each for part in _parts(scheduler)]
+
+    def _state(self) -> State:
+        parts = self._all_parts()
+        return [(vars(part), dict(vars(part))) for part in parts] + [
             (group, {key: copy.deepcopy(group[key]) for key in SCHEDULED_KEYS if key in group})
-            for group in groups
+            for group in _groups_of(parts)
         ]
-        self._undo_step = self.step
 
 
 def _unwrap(given: Any, stride: int = 1) -> Iterator[tuple[Any, int]]:
@@ -90,9 +117,8 @@ def _step(scheduler: Any) -> None:
     """One that has ended may stop counting. Any other would be stepped again at every call."""
 
     def position() -> list[object]:
-        counts = [getattr(part, "last_epoch", None) for part in _parts(scheduler)]
-        groups = [group for part in _parts(scheduler) for group in part.optimizer.param_groups]
-        return [*counts, *(float(group.get("lr") or 0) for group in groups)]
+        parts = list(_parts(scheduler))
+        return [*(getattr(part, "last_epoch", None) for part in parts), *_rates_of(parts)]
 
     count, before = _count(scheduler), position()
     scheduler.step()
@@ -113,6 +139,14 @@ def _parts(scheduler: Any, *outer: object) -> Iterator[Any]:
             yield from _parts(each, scheduler, *outer)
 
 
+def _groups_of(parts: list[Any]) -> list[dict[str, Any]]:
+    return [group for part in parts for group in part.optimizer.param_groups]
+
+
+def _rates_of(parts: list[Any]) -> list[float]:
+    return [float(group.get("lr") or 0) for group in _groups_of(parts)]
+
+
 def _count(scheduler: Any) -> int:
     return next(int(each.last_epoch) for each in _parts(scheduler) if hasattr(each, "last_epoch"))
 
@@ -123,9 +157,10 @@ def _last_step(scheduler: Any) -> int:
     return int(scheduler.total_steps) - 1 if is_finite else 2**63
 
 
-def _put_back(place: dict[str, Any], saved: dict[str, Any]) -> None:
-    for key, value in saved.items():
-        if key == "lr" and isinstance(place[key], torch.Tensor):  # A compiled step holds on to it.
-            place[key].copy_(value)
-        else:
-            place[key] = value
+def _restore(state: State) -> None:
+    for place, saved in state:
+        for key, value in saved.items():
+            if key == "lr" and isinstance(place[key], torch.Tensor):  # A compiled step holds it.
+                place[key].copy_(value)
+            else:
+                place[key] = value

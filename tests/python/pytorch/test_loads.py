@@ -75,6 +75,16 @@ def test_leaving_fails_if_the_last_step_was_dropped_with_a_load(run, device, loa
     assert_climbed(run, exported(run)["w"], 20)
 
 
+@pytest.mark.xfail(reason="it moves the weights", raises=headwater.RefusedError, strict=True)
+def test_a_dropped_step_with_no_new_gradient_is_no_loss(run):
+    """Lightning makes one after it has loaded the average of the weights."""
+    run.is_plain, loop = True, Climber(run)
+    loop.climb(20)
+    copy_in(loop.model, first_weights() - 1)
+    loop.optimizer.step()
+    assert_climbed(run, loop.finish()["w"], 20)
+
+
 def test_a_restart_may_assign_its_checkpoint_and_then_make_its_optimizer(any_run):
     first = Climber(any_run)
     first.climb(30)

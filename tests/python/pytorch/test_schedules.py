@@ -71,6 +71,34 @@ def test_skipped_and_repeated_steps_have_the_schedules_own_rates(kind, rate):
         scheduler.step()
 
 
+@pytest.mark.parametrize("cuts_first", [False, True])
+@pytest.mark.parametrize("cut_at", [4, 12])
+def test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate(cut_at, cuts_first):
+    optimizer = make_optimizer(1.0)
+    scheduler = kinds.ExponentialLR(optimizer, 0.5)
+    follower, group = Schedulers(scheduler), optimizer.param_groups[0]
+    for turn in range(20):
+        follower.move_to(turn // 4)
+        assert 0 <= follower.step - turn // 4 <= (turn // 4 == cut_at // 4)
+        assert group["lr"] == 0.5**follower.step / (8 if turn > cut_at else 1)
+        optimizer.step()
+        group["lr"] /= 8 if turn == cut_at and cuts_first else 1
+        scheduler.step()
+        group["lr"] /= 8 if turn == cut_at and not cuts_first else 1
+
+
+def test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run():
+    optimizer = make_optimizer()
+    scheduler = kinds.ExponentialLR(optimizer, 0.9)
+    follower = Schedulers(scheduler)
+    for turn in range(40):
+        follower.move_to(turn // 4)
+        assert 0 <= follower.step - turn // 4 <= 1
+        optimizer.step()
+        scheduler.step()
+        optimizer.param_groups[0]["lr"] *= 0.99
+
+
 def test_a_container_like_torchtitans_moves_all_its_schedulers():
     optimizers = [make_optimizer(1.0), make_optimizer(2.0)]
     container = SimpleNamespace(schedulers=[kinds.LambdaLR(each, float) for each in optimizers])
