@@ -33,9 +33,30 @@ exports had a loss of 0.011 to 0.013 for 0.0077.
 **Why it was undone.** An independent test of it found a wrong answer. A site that had been away for 80 versions gave a restarted hub its model, which the region kept and labelled with each new version.
 A new site then joined at version 110 with the weights of about 22, and work on them had no age (2 of 2 runs). Bounding the wait by the donor's version would narrow that, but a kept model still needs its own version as its label.
 
-**Test.** `ShortCut.KnownBugLeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork`, which is expected to fail. None shows the restarted hub.
+**Tests.** `ShortCut.KnownBug*`, `RestartedHub.KnownBug*` and `LateRegion.KnownBug*` are expected to fail. `RestartedHub.GivesNoOlderModel*` has the case that undid the attempt.
 
-## What the attempt left
+## A second attempt, with a true label
+
+It was for restarted hubs only, and was not kept. The hub waited 0.8 s for a site's model, and kept it only if that was within two versions of its own. It then adopted no further version
+until one held the sites' work, so the model kept its number. Afterwards R moved by one pull for each version that its own steps had not made up for. That gave no old model a new number.
+
+It uncovered **a fourth cause**. A site gets its long update back in a difference of `model_bits`, whose rounding is as large as many steps. With the model kept, that alone raised the loss up to 8 times.
+So the site also waited for the next difference, which mends the first. That wait had no effect by itself, as the other causes are larger.
+
+The largest rise at the restarted hub's site, for a small network under Adam with steps of 15 ms, through real hubs on a busy machine:
+
+| The hub is killed for | Without it | With both changes |
+|---|---|---|
+| 0.6 s | 1.4 to 2.0 (4 runs) | 1.6 to 2.3 (4) |
+| 1.2 s | 2.1 to 6.9 (8) | 1.4 to 24 (10) |
+| 1.7 s | 4.3 to 6.2 (4) | 3.1 to 6.2 (4) |
+| 2.2 or 3 s | 9.5 to 18 (6) | 1.3 to 2.7 (4) |
+| 4 s, after which the work is nearly too old | 15 to 27 (3) | 1.9 and 14 |
+
+It helps where the work counts as long. After 1.2 s the other regions' loss rose as well, with it or without, so the version itself is off: such work is [too short for an outage](short-outage-is-late-work.md). The run with 24 was not traced.
+The worst rise was thus no smaller, and the final losses were level. Against that, every restart served its sites later, and in some runs the wait made their work too old to count.
+
+## What the first attempt left
 
 The version after an outage of the majority is off by what R was ahead of the prediction, and by the work that crashed hubs lost. That error is fixed when the outage begins, so it stands out the more, the further the loss falls meanwhile.
 To mend it, a delta would have to hold R less the prediction, which is no update and may be work that the ledger has refused. No test shows it.

@@ -39,6 +39,10 @@ class PacedRun {
   // Its sites stay, and take no more steps.
   void Hang(RegionId region) { world_.machine(region).hung_until = Instant::max(); }
   void Restart(RegionId region, double after_s);
+  // It comes after whatever was asked for earlier, and is due at the same time.
+  void After(double after_s, const std::function<void()>& call) {
+    world_.After(FromSeconds(after_s), call);
+  }
   void Reboot(RegionId region, double after_s);
   // Requires spares. One takes the hub's place, with an empty disk.
   void TakeOver(RegionId region, double after_s);

@@ -6,6 +6,7 @@
 
 #include "global/head/long_work.h"
 #include "pace/paced_run.h"
+#include "sim/marking_region.h"
 
 namespace headwater::sim {
 namespace {
@@ -74,6 +75,53 @@ TEST(ShortCut, KnownBugLeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork) {
   EXPECT_LT(SumOfModel(run, kCut), 1.1 * SumOfModel(run, 0));
 }
 
+// A hub is down for some versions, and a site then gives it a model that no version is like.
+class RestartedHub : public testing::Test {
+ protected:
+  // That site had been away for `missed` versions when the hub failed.
+  void Resume(std::uint64_t missed) {
+    run_.RunUntil(at_s_);
+    shown_ = Adopted().value();
+    run_.Restart(kCut, 30);
+    run_.After(30, [=, this] {
+      dynamic_cast<MarkingRegion&>(run_.region(kCut)).Resume(shown_ - missed, 200);
+      RaiseModel(run_, kCut, 100 * SumOfModel(run_, 0));
+      given_sum_ = SumOfModel(run_, kCut);
+    });
+    run_.RunUntil(at_s_ += 30.1);
+  }
+  std::optional<std::uint64_t> Adopted() { return run_.region(kCut).adopted(); }
+  bool Advance() {
+    run_.RunUntil(at_s_ += 0.1);
+    return at_s_ < 200;
+  }
+
+  PacedRun run_{5};
+  double at_s_ = 60;
+  std::uint64_t shown_ = 0;
+  double given_sum_ = 0;
+};
+
+TEST_F(RestartedHub, KnownBugKeepsItsSitesModelAndItsNumberUntilAnotherHoldsTheirWork) {
+  Resume(0);
+  const double back_at_s = at_s_;
+  while (run_.Counted(kCut, back_at_s, at_s_ + 1) == 0) {
+    ASSERT_GE(SumOfModel(run_, kCut), given_sum_) << at_s_;
+    ASSERT_LE(Adopted().value_or(0), shown_ + 2) << at_s_;
+    ASSERT_TRUE(Advance());
+  }
+  while (Adopted() <= shown_ + 2) ASSERT_TRUE(Advance());
+  EXPECT_GT(SumOfModel(run_, kCut), 0.2 * given_sum_);
+  run_.RunUntil(at_s_ + 60);
+  EXPECT_LT(SumOfModel(run_, kCut), 1.1 * SumOfModel(run_, 0));
+}
+
+TEST_F(RestartedHub, GivesNoOlderModelOfASiteTheNumberOfItsOwnVersion) {
+  Resume(6);
+  while (!Adopted()) ASSERT_TRUE(Advance());
+  EXPECT_LT(SumOfModel(run_, kCut), 1.1 * SumOfModel(run_, 0));
+}
+
 TEST(LateRegion, DoesNotFallBackToAVersionFromBeforeTheEndOfAnOutage) {
   PacedRun run(5);
   run.RunUntil(15);
@@ -90,6 +138,40 @@ TEST(LateRegion, DoesNotFallBackToAVersionFromBeforeTheEndOfAnOutage) {
   }
   EXPECT_GT(least, 0.7);
   EXPECT_GT(SumOfModel(run, kCut), 1.1 * reached);
+}
+
+// All regions make the same progress by themselves, and one misses the heal between two outages.
+// Returns the least share of its progress so far that its sites then keep.
+double LeastAfterMissingAHeal(double healed_s) {
+  constexpr double kCutS = 15;
+  const double back_at_s = 8 + 2 * kCutS + healed_s;
+  PacedRun run(5);
+  for (RegionId region = 0; region <= kCut; ++region) {
+    run.SetLink(region, 6);
+    run.SetStep(region, 0.1);
+  }
+  for (const double at_s : {8.0, 8 + kCutS + healed_s}) {
+    run.RunUntil(at_s);
+    for (RegionId region = 0; region < kCut; ++region) run.CutOff(region, kCutS);
+    run.CutOff(kCut, back_at_s - at_s);
+  }
+  double most = 0;
+  double least = 1;
+  for (int tenths = 0; tenths < 200; ++tenths) {
+    run.RunUntil(back_at_s + tenths / 10.0);
+    most = std::max(most, SumOfModel(run, kCut));
+    least = std::min(least, SumOfModel(run, kCut) / most);
+  }
+  return least;
+}
+
+TEST(LateRegion, DoesNotFallBackIfTheHealThatItMissedMadeAVersion) {
+  EXPECT_GT(LeastAfterMissingAHeal(12), 0.9);
+}
+
+// Its one delta is averaged with the first halves of the others' work.
+TEST(LateRegion, KnownBugDoesNotFallBackIfThatHealWasTooShortForOne) {
+  for (const double healed_s : {5, 4, 6}) ASSERT_GT(LeastAfterMissingAHeal(healed_s), 0.9);
 }
 
 TEST(LongWork, IsAsOldAsRebasedUpdatesOnlyIfTheyAreMostOfIt) {

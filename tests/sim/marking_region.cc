@@ -9,14 +9,27 @@ MarkingRegion::MarkingRegion(Context context, std::optional<Sites> sites)
   }
 }
 
+void MarkingRegion::Count(std::uint32_t rounds) {
+  if (!open_) open_ = {.sequence = closed() + 1, .base = version_};
+  open_->tokens += 1000 + world().random().Below(1000);
+  open_->seconds += rounds * ToSeconds(sites_->round);
+  open_->counted_steps = open_->steps += 4.0 * rounds;
+  open_->stride.step_s = ToSeconds(sites_->round) / 4;
+}
+
+void MarkingRegion::Resume(std::uint64_t version, std::uint32_t rounds) {
+  resumed_at_ = world().now() + std::chrono::milliseconds(500);
+  version_ = version;
+  layout_ = sites_.value().first.layout;
+  marks_.resize(layout_->values());
+  for (Vectors& vectors : stripes_) vectors.Reset(layout_);
+  Count(rounds);
+}
+
 void MarkingRegion::Train() {
   if (!sites_ || !layout_ || hold_ || resting_ || world().now() < round_at_) return;
   round_at_ = world().now() + sites_->round;
-  if (!open_) open_ = {.sequence = closed() + 1, .base = version_};
-  open_->tokens += 1000 + world().random().Below(1000);
-  open_->seconds += ToSeconds(sites_->round);
-  open_->counted_steps = open_->steps += 4;
-  open_->stride.step_s = ToSeconds(sites_->round) / 4;
+  Count(1);
   for (Vectors& vectors : stripes_) {
     const std::uint64_t first = layout_->StripeValues(vectors.stripe, world().stripes()).first;
     const Range shards = layout_->StripeShards(vectors.stripe, world().stripes());

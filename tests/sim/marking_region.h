@@ -27,6 +27,10 @@ class MarkingRegion : public SimRegion {
   void Train() override;
   RegionalStripe& stripe(StripeId stripe) override { return stripes_.at(stripe); }
 
+  // As if a site took half a second to bring its model of this version, and the work of so many
+  // rounds.
+  void Resume(std::uint64_t version, std::uint32_t rounds);
+
   void WantFirstWeights() override;
   void SetBooks(const Books& /*books*/) override {}
   void Grant(std::uint64_t incarnation) override { NoteGrant(incarnation); }
@@ -39,7 +43,9 @@ class MarkingRegion : public SimRegion {
   void SetIntake(Intake intake) override { resting_ = intake != Intake::kAll; }
   [[nodiscard]] bool at_rest() const override { return resting_ && folds_under_way_ == 0; }
   void Hold() override { hold_ = true; }
-  [[nodiscard]] bool held() const override { return hold_ && folds_under_way_ == 0; }
+  [[nodiscard]] bool held() const override {
+    return hold_ && folds_under_way_ == 0 && world().now() >= resumed_at_;
+  }
   void Release() override { hold_ = false; }
   ClosedDelta Close(std::optional<Codec> codec) override;
   void Void(std::uint64_t before) override { void_ = void_ || version_ < before; }
@@ -63,7 +69,10 @@ class MarkingRegion : public SimRegion {
     std::optional<regional::SharedVectors> shared;
   };
 
+  void Count(std::uint32_t rounds);
+
   std::optional<Sites> sites_;
+  Instant resumed_at_;
   std::deque<Vectors> stripes_;
 
   bool gave_first_weights_ = false;
