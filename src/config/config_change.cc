@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "base/digest.h"
+
 namespace headwater {
 namespace {
 
@@ -34,26 +36,42 @@ std::string ForbiddenChange(const ClusterConfig& running, const ClusterConfig& w
   return {};
 }
 
+void ForEachStartKey(const auto& visit) {
+  visit("max_staleness", &ClusterConfig::max_staleness);
+  visit("silence_s", &ClusterConfig::silence);
+  visit("wan_bits", &ClusterConfig::wan_bits);
+  visit("lan_bits", &ClusterConfig::lan_bits);
+  visit("model_bits", &ClusterConfig::model_bits);
+  visit("beat", &ClusterConfig::beat, &ClusterConfig::beat_period);
+  visit("round_steps", &ClusterConfig::round_steps, &ClusterConfig::quick_rounds);
+  visit("outer_rate", &ClusterConfig::outer_rate);
+  visit("outer_momentum", &ClusterConfig::outer_momentum);
+  visit("own_share", &ClusterConfig::own_share);
+  visit("checkpoint_every", &ClusterConfig::checkpoint_every);
+  visit("history", &ClusterConfig::history);
+  visit("first_weights", &ClusterConfig::first_weights);
+  visit("takeover_s", &ClusterConfig::takeover);
+}
+
+template <typename Value>
+std::string TextOfSetting(const Value& value) {
+  if constexpr (std::is_enum_v<Value>) {
+    return fmt::to_string(static_cast<int>(value));
+  } else if constexpr (requires { value.count(); }) {
+    return fmt::to_string(value.count());
+  } else if constexpr (requires { value.has_value(); }) {
+    return value ? TextOfSetting(*value) : "unset";
+  } else {
+    return fmt::to_string(value);
+  }
+}
+
 Words KeysReadOnlyAtStart(const ClusterConfig& running, const ClusterConfig& wanted,
                           RegionId self) {
   Words keys;
-  const auto compare = [&](const char* key, auto... fields) {
+  ForEachStartKey([&](const char* key, auto... fields) {
     if (((running.*fields != wanted.*fields) || ...)) keys.emplace_back(key);
-  };
-  compare("max_staleness", &ClusterConfig::max_staleness);
-  compare("silence_s", &ClusterConfig::silence);
-  compare("wan_bits", &ClusterConfig::wan_bits);
-  compare("lan_bits", &ClusterConfig::lan_bits);
-  compare("model_bits", &ClusterConfig::model_bits);
-  compare("beat", &ClusterConfig::beat, &ClusterConfig::beat_period);
-  compare("round_steps", &ClusterConfig::round_steps, &ClusterConfig::quick_rounds);
-  compare("outer_rate", &ClusterConfig::outer_rate);
-  compare("outer_momentum", &ClusterConfig::outer_momentum);
-  compare("own_share", &ClusterConfig::own_share);
-  compare("checkpoint_every", &ClusterConfig::checkpoint_every);
-  compare("history", &ClusterConfig::history);
-  compare("first_weights", &ClusterConfig::first_weights);
-  compare("takeover_s", &ClusterConfig::takeover);
+  });
   if (running.regions[self].machines != wanted.regions[self].machines) {
     keys.emplace_back("its own region's machines");
   }
@@ -71,6 +89,15 @@ void Describe(const RegionConfig& before, const RegionConfig& after, Words& word
 }
 
 }  // namespace
+
+std::vector<StartKey> StartKeys(const ClusterConfig& config) {
+  std::vector<StartKey> keys;
+  ForEachStartKey([&](const char* key, auto... fields) {
+    const std::string text = ((TextOfSetting(config.*fields) + ' ') + ...);
+    keys.push_back({key, static_cast<std::uint32_t>(DigestOf(AsBytes(text)).low)});
+  });
+  return keys;
+}
 
 ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wanted,
                           RegionId self) {

@@ -365,6 +365,9 @@ class Machine final : public Hub {
     show_files_at_ = Clock::now() + kShowFilesEvery;
     proto::MachineFiles files = FilesOf(*config, options_.live->refused(), options_.tls.health());
     files.set_disk_failure(DiskFailure());
+    const Rates rates = monitor_->rates();
+    files.set_out_mbit_s(static_cast<float>(rates.out_mbit_s));
+    files.set_in_mbit_s(static_cast<float>(rates.in_mbit_s));
     peers_->Show(std::move(files));
   }
 

@@ -35,6 +35,7 @@ void RunHealth::Take(const proto::Manifest& manifest) {
     usual_ = usual_at_kept_[manifest.restore().from()];
     // No sound loss will ever be measured on the versions that it leaves behind.
     spikes_.push_back({.last_good = last_good_, .last = manifest.version() - 1});
+    restores_.push_back({.version = manifest.version(), .from = manifest.restore().from()});
     last_good_ = manifest.version();
     spiking_ = false;
     regions_.clear();
@@ -120,6 +121,15 @@ bool RunHealth::WasGood(VersionNumber version) const {
   });
 }
 
+bool RunHealth::IsAncestor(VersionNumber version) const {
+  VersionNumber newest = UINT64_MAX;
+  for (auto restore = restores_.rbegin(); restore != restores_.rend() && restore->version > version;
+       ++restore) {
+    if (restore->version <= newest) newest = restore->from;
+  }
+  return version <= newest;
+}
+
 proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& kept) const {
   proto::RunHealth report;
   for (const Point& point : recent_) {
@@ -141,7 +151,8 @@ proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& k
   spike.set_usual_loss(static_cast<float>(usual_.loss));
   spike.set_loss(static_cast<float>(median_loss_));
   for (const auto& [version, each] : kept) {
-    if (version <= spikes_.back().last_good && each.has_payload() && WasGood(version)) {
+    if (version <= spikes_.back().last_good && each.has_payload() && WasGood(version) &&
+        IsAncestor(version)) {
       spike.set_good_version(version);
     }
   }

@@ -53,6 +53,8 @@ class RunHealth {
   void Watch(double loss, double steps, VersionNumber version, VersionNumber base);
   void Learn(double loss, double steps);
   [[nodiscard]] bool WasGood(VersionNumber version) const;
+  // Whether the newest version descends from it, which one that a restore went back over doesn't.
+  [[nodiscard]] bool IsAncestor(VersionNumber version) const;
 
   std::map<RegionId, Region> regions_;
   std::deque<Point> recent_;
@@ -60,6 +62,7 @@ class RunHealth {
   Usual usual_;
   std::map<std::uint64_t, Usual> usual_at_kept_;
   VersionNumber last_good_ = 0;
+  std::vector<Restore> restores_;
   std::vector<Spike> spikes_;
   bool spiking_ = false;  // The last of them goes on.
 };

@@ -21,7 +21,8 @@ struct RefusedPeer {
 
 // Counters start at 0 with each mesh.
 struct MeshReport {
-  double budget_bytes_per_s = 0;  // This mesh's share, each way.
+  double budget_bytes_per_s = 0;  // This mesh's equal share, each way.
+  double lent = 1;                // How many such shares it has now.
   // At the IP layer: headers, acknowledgements and retransmissions too.
   std::uint64_t wire_bytes_out = 0;
   std::uint64_t wire_bytes_in = 0;

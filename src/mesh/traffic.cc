@@ -209,6 +209,7 @@ LinkState Traffic::link() const {
 MeshReport Traffic::report() const {
   MeshReport report = report_;
   report.budget_bytes_per_s = budget_bytes_per_s();
+  report.lent = lent_;
   for (const RegionId peer : routes_.Cuts()) {
     report.unreachable.push_back(peer);
     const Relays relays = routes_.RelaysTo(peer, self_);

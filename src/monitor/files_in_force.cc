@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "config/config_change.h"
 #include "monitor/diagnosis.h"
 
 namespace headwater {
@@ -18,6 +19,16 @@ bool Has(std::uint64_t regions, std::size_t id) { return (regions >> id & 1U) !=
 bool Differ(double budget, double other) {
   constexpr double kRounding = 1e-3;
   return std::abs(budget / other - 1) > kRounding;
+}
+
+// The first. Empty if there is none.
+std::string OtherKey(const ClusterConfig& config,
+                     const google::protobuf::RepeatedField<std::uint32_t>& digests) {
+  const std::vector<StartKey> keys = StartKeys(config);
+  for (int at = 0; at < digests.size() && std::cmp_less(at, keys.size()); ++at) {
+    if (keys[at].digest != digests[at]) return keys[at].name;
+  }
+  return "";
 }
 
 // The first one. Empty if there is none.
@@ -35,7 +46,8 @@ std::string Difference(const ClusterConfig& config, const proto::MachineFiles& f
       return fmt::format("gives {} {:.6g} Mbit/s", region.name, files.budgets_mbit_s(id));
     }
   }
-  return "";
+  const std::string key = OtherKey(config, files.start_keys());
+  return key.empty() ? "" : fmt::format("had another {} at its start", key);
 }
 
 }  // namespace
@@ -55,6 +67,7 @@ proto::MachineFiles FilesOf(const ClusterConfig& config, const std::string& refu
     files.add_budgets_mbit_s(static_cast<float>(region.budget_mbit_s));
   }
   files.set_removed_regions(RemovedRegions(config));
+  for (const StartKey& key : StartKeys(config)) files.add_start_keys(key.digest);
   if (!refused_change.empty()) {
     files.add_troubles("its cluster file is not all in force: " + refused_change);
   }
@@ -91,6 +104,13 @@ void NoteUncopied(const ClusterConfig& config, proto::Picture& picture) {
       hub.add_warnings(fmt::format("{} cluster file {}, and the hub's doesn't; copy the newer one",
                                    filed ? "this folder's" : "another hub's", change));
     };
+    if (const std::string key = OtherKey(config, hub.start_keys());
+        !key.empty() && hub.refused_change().empty()) {
+      hub.add_warnings(
+          fmt::format("it runs with another {} than this folder's cluster file has; copy the newer "
+                      "one, and restart its machines",
+                      key));
+    }
     for (std::uint32_t id = 0; id < std::min<std::size_t>(listed, kMaxRegions); ++id) {
       const bool filed = id < config.regions.size();
       const std::string name = filed ? config.regions[id].name : NameOf(picture, id);

@@ -143,8 +143,9 @@ void AddMachines(const HubStatus& status, const ClusterConfig& config, Families&
 
 void AddLink(const HubStatus& status, Families& out) {
   const MeshReport& mesh = status.mesh;
-  out.Add("link_budget_bytes_per_second", "This stripe's share of the budget, each way.",
-          mesh.budget_bytes_per_s);
+  out.Add("link_budget_bytes_per_second",
+          "This stripe's share of the budget, each way, with what it has borrowed or lent.",
+          mesh.lent * mesh.budget_bytes_per_s);
   for (const auto& [direction, bytes] :
        {std::pair("out", mesh.wire_bytes_out), std::pair("in", mesh.wire_bytes_in)}) {
     out.Add("link_bytes_total", "This stripe's wire bytes between regions.", bytes,

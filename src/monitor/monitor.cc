@@ -81,6 +81,11 @@ std::string Monitor::address() const {
   return address_;
 }
 
+Rates Monitor::rates() const {
+  const std::scoped_lock lock(mutex_);
+  return trends_.rates();
+}
+
 void Monitor::OnMessage(RegionId from, const std::string& message) {
   proto::SurveyMessage parsed;
   if (!parsed.ParseFromString(message)) return;
@@ -219,8 +224,8 @@ std::string Monitor::HistoryJson() const {
                        {"version", point.version ? Json(*point.version) : Json()},
                        {"sites", point.sites},
                        {"goodput_tokens_s", std::round(point.rates.goodput_tokens_s)},
-                       {"out_mbit_s", point.rates.out_mbit_s * config_.stripes},
-                       {"in_mbit_s", point.rates.in_mbit_s * config_.stripes}});
+                       {"out_mbit_s", point.rates.mean_out_mbit_s * config_.stripes},
+                       {"in_mbit_s", point.rates.mean_in_mbit_s * config_.stripes}});
   }
   return OneLine(history);
 }

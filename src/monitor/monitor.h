@@ -40,6 +40,7 @@ class Monitor {
 
   [[nodiscard]] HubStatus status() const { return ports_.status(); }
   [[nodiscard]] std::string address() const;
+  [[nodiscard]] Rates rates() const;
 
  private:
   Monitor(ClusterConfig config, Ports ports);

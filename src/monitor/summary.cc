@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/convert.h"
+#include "config/config_change.h"
 #include "monitor/files_in_force.h"
 
 namespace headwater {
@@ -32,15 +33,14 @@ void AddVersions(const HubStatus& status, proto::HubSummary& hub) {
   hub.set_version_age_s(static_cast<float>(status.version_age_s));
 }
 
-// Stripes hold equal parts and have equal budgets, so one's use stands for each of the others'.
 void AddLink(const HubStatus& status, const Rates& rates, const ClusterConfig& config,
              proto::HubSummary& hub) {
   const double budget_mbit_s = status.mesh.budget_bytes_per_s * 8 / 1e6 * config.stripes;
   hub.set_budget_mbit_s(static_cast<float>(
       budget_mbit_s > 0 ? budget_mbit_s : config.regions.at(status.self).budget_mbit_s));
   hub.set_link_mbit_s(static_cast<float>(status.link_mbit_s));
-  hub.set_out_mbit_s(static_cast<float>(rates.out_mbit_s * config.stripes));
-  hub.set_in_mbit_s(static_cast<float>(rates.in_mbit_s * config.stripes));
+  hub.set_out_mbit_s(static_cast<float>(rates.mean_out_mbit_s * config.stripes));
+  hub.set_in_mbit_s(static_cast<float>(rates.mean_in_mbit_s * config.stripes));
   hub.set_wire_bytes_out(status.mesh.wire_bytes_out);
   hub.set_wire_bytes_in(status.mesh.wire_bytes_in);
   hub.set_control_bytes_out(status.mesh.control_bytes_out);
@@ -178,6 +178,7 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   AddMachines(status, config.regions.at(status.self).machines, hub);
   hub.set_listed_regions(static_cast<std::uint32_t>(config.regions.size()));
   hub.set_removed_regions(RemovedRegions(config));
+  for (const StartKey& key : StartKeys(config)) hub.add_start_keys(key.digest);
   AddFileWarnings(status, config, hub);
   if (status.credentials) AddWarnings(*status.credentials, hub);
   for (const std::string& trouble : status.host_troubles) hub.add_warnings(trouble);

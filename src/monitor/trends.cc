@@ -19,6 +19,20 @@ std::uint64_t Growth(std::uint64_t& last, std::uint64_t now) {
   return now >= before ? now - before : now;
 }
 
+void AverageStripes(const HubStatus& status, Rates& rates) {
+  double stripes = 1;
+  double out = rates.out_mbit_s;
+  double in = rates.in_mbit_s;
+  for (const MachineStatus& machine : status.machines) {
+    if (!machine.stripe || !machine.files.has_out_mbit_s()) continue;
+    ++stripes;
+    out += machine.files.out_mbit_s();
+    in += machine.files.in_mbit_s();
+  }
+  rates.mean_out_mbit_s = out / stripes;
+  rates.mean_in_mbit_s = in / stripes;
+}
+
 }  // namespace
 
 void Trends::Add(const HubStatus& status, Instant now) {
@@ -39,6 +53,7 @@ void Trends::Add(const HubStatus& status, Instant now) {
            .out_mbit_s = RateOf(&Point::bytes_out, kLinkWindow) * 8 / 1e6,
            .in_mbit_s = RateOf(&Point::bytes_in, kLinkWindow) * 8 / 1e6,
            .saw_a_version = !arrivals_.empty()};
+  AverageStripes(status, rates);
   if (const double refused = RateOf(&Point::refused_tokens, kVerdictWindow); refused > 0) {
     rates.refused_share = refused / (refused + RateOf(&Point::applied_tokens, kVerdictWindow));
   }

@@ -17,6 +17,9 @@ struct Rates {
   double refused_share = 0;     // Of its tokens that were judged in the last minute.
   double out_mbit_s = 0;        // Wire bytes of this process's stripe.
   double in_mbit_s = 0;
+  // Of all the stripes that it hears. One that catches up borrows the others' budget.
+  double mean_out_mbit_s = 0;
+  double mean_in_mbit_s = 0;
   bool saw_a_version = false;  // Since the hub recovered.
 };
 

@@ -13,6 +13,7 @@ import urllib.request
 import pytest
 from command import BIN, REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs, SufferingHub
+from test_drains import set_budgets
 
 
 @pytest.fixture
@@ -175,3 +176,54 @@ def test_status_follows_stripes_and_spares(tmp_path):
         eventually(lambda: get(ports[1], "/readyz")[0] == 503)
     finally:
         cluster.kill(*cluster.processes)
+
+
+def test_status_names_a_spare_and_a_hub_that_started_with_another_setting(tmp_path):
+    with Hubs(tmp_path, "history = 3", spares=1) as hubs:
+        stale = shutil.copytree(hubs.home("north"), tmp_path / "stale")
+        hubs.edit("history = 3", "history = 2")
+        hubs.give("north", "east")
+        hubs.serve_all()
+        words = ("serve", stale, "--region=north", "--spare", "--runtime", stale / "run")
+        hubs.start("north@1", BIN / "headwater", *words)
+
+        def said():
+            return call("status", hubs.folder).stdout
+
+        eventually(lambda: "machine 1 had another history at its start" in said())
+        eventually(lambda: "west: it runs with another history than this folder's" in said())
+        hubs.kill("north@1", "west")
+        hubs.give("west")
+        hubs.serve("west")
+        hubs.serve("north", 1)
+        eventually(
+            lambda: hubs.status("north").get("spares_up") and hubs.status("west").get("voting")
+        )
+        assert "another history" not in said()
+
+
+def test_a_stripe_that_catches_up_on_borrowed_budget_is_not_shown_over_budget(tmp_path):
+    budget_mbit_s, stripes = 0.4, 3
+    with Hubs(tmp_path, "beat = 2\nhistory = 0", stripes) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north", values=4_000_000)
+        hubs.advance("west", 1)
+        hubs.kill("oslo")
+        output("drain", hubs.folder)
+        set_budgets(hubs, budget_mbit_s)
+        hubs.kill("west")
+        shutil.rmtree(hubs.home("west") / "data/west")
+        hubs.serve("west")
+        eventually(lambda: hubs.status("west").get("leader"))
+        address = re.findall(r"http://(.*)/", hubs.log("west"))[-1]
+        equal_share = budget_mbit_s * 1e6 / 8 / stripes
+        eventually(lambda: metric(address, "link_budget_bytes_per_second") > 2 * equal_share)
+        # That takes longer than the rates remember the wide link.
+        eventually(lambda: hubs.status("west").get("wire_bytes_in", 0) > 800_000)
+
+        def use_while_busy():
+            use = hubs.status("west").get("in_mbit_s", 0) / budget_mbit_s
+            return use > 0.3 and use
+
+        # The stripes' rates are not of quite the same seconds.
+        assert eventually(use_while_busy) < 1.3

@@ -104,6 +104,19 @@ TEST_F(RunHealthTest, TheVersionThatARestoreReplacedIsNotNamedAsGood) {
   EXPECT_EQ(report().spike().good_version(), 30);
 }
 
+TEST_F(RunHealthTest, VersionsThatARestoreWentBackOverAreNamedOnlyOnceItIsUndone) {
+  Train(20, {2});
+  Train(50, {2.05});
+  Restore(20);
+  Train(2, {9});
+  ASSERT_TRUE(report().has_spike());
+  EXPECT_EQ(report().spike().good_version(), 20);
+  Restore(70);
+  Train(2, {9});
+  ASSERT_TRUE(report().has_spike());
+  EXPECT_EQ(report().spike().good_version(), 60);
+}
+
 TEST_F(RunHealthTest, ANoisyFallingLossIsNoSpikeButItsDoublingIs) {
   std::mt19937 random(1);
   std::normal_distribution<double> noise(1, 0.1);
