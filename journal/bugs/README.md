@@ -13,6 +13,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Buffers left the values that sites gave them](buffers-add-up.md)
 - [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
 - [A cast after `join` cancelled the others' work](cast-after-join.md)
+- [On a fast site, `catch_up` took back the loop's own cuts of the rate](catch-up-undoes-a-cut.md)
 - [A hub that had caught up with an idle run went on giving sites the sketch](caught-up-hub-keeps-its-sketch.md)
 - [A change that all regions made was taken for a bad region](change-by-all-is-limited.md)
 - [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
@@ -23,14 +24,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A run that went on applied its closing version again](closing-delta-counts-twice.md)
 - [A command acted on another hub than the one that it named](command-reaches-wrong-hub.md)
 - [Commands ignored `--timeout-s` while the hubs started](commands-do-not-wait.md)
-- [Commands pick the one hub that takes no command (open)](commands-pick-a-hub-in-doubt.md)
+- [Commands picked a hub that couldn't do what they asked](commands-pick-a-hub-in-doubt.md)
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
-- [A NumPy line search in fp16 is stopped near convergence (open)](converged-line-search-is-refused.md)
+- [A NumPy line search in fp16 was stopped near convergence](converged-line-search-is-refused.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
 - [A float count that began at zero was refused as a mask](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
-- [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
+- [A hub's crash dropped what its codecs held back (partly open)](crash-drops-residuals.md)
 - [A hub that kept dying before it was ready fired no alert](crash-loop-fires-no-alert.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
 - [A crashing hub that shortens a chain slows versions (open)](crash-loop-shortens-a-chain.md)
@@ -73,13 +74,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
 - [The last work was dropped if one rank took a minute to save](first-rank-ends-late.md)
 - [A region's first site capped all other regions for a version](first-step-caps-other-regions.md)
-- [A lost write of floats wasn't sent again, though a flag beside it was (partly open)](flag-outlives-its-floats.md)
+- [A lost write of floats wasn't sent again, though a flag beside it was](flag-outlives-its-floats.md)
 - [A float64 buffer of several writers left the values that they gave it (partly open)](float64-buffer-leaves-its-values.md)
 - [`ledger` and `members` answered from a cut-off hub without a word](follow-sticks-to-cut-off-hub.md)
 - [A forked child never left the `with` block](forked-child-hangs.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
-- [Open: a hub that was frozen gives receipts for work that no version can take](frozen-hub-confirms-stale-work.md)
+- [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
 - [FTRL undid every merge, and wasn't refused (partly open)](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
@@ -105,6 +106,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An integer buffer that jumped up and down was exported stale](jumping-integer-is-exported-stale.md)
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
+- [An optimizer that scales its own rate gets less weight decay than alone (open)](lars-gets-less-decay.md)
 - [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
 - [A buffer that was filled late was missing from the export, with no word](late-buffer-is-missing.md)
 - [Thousands of late fingerprints stopped versions on thin links](late-fingerprints-stall-versions.md)
@@ -116,12 +118,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`leave` confirmed steps that it had thrown away](leave-confirms-dropped-work.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
-- [A NumPy line search was stopped as a loop of two optimizers](line-search-is-refused.md)
+- [A NumPy line search and a loop of two optimizers were taken for each other](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
 - [A load of a few rows went out as work](load-of-few-rows.md)
 - [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
 - [With little noise and long versions, the export is worse than one site's model (open)](long-versions-end-worse.md)
+- [A path that loses a quarter of its packets is used, though a relay would be sound (open)](lossy-path-is-used.md)
 - [A hub that had lost its revocations took an incomplete list for whole](lost-list-is-mended-by-one-that-missed.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)
@@ -141,8 +144,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A change to `channels_last` after `join` was refused as an edit](new-layout-is-refused.md)
 - [A replaced machine admitted holders whose revocation every machine had confirmed](new-machine-admits-revoked.md)
 - [A process that built its model anew couldn't join again](new-model-meets-own-name.md)
-- [A change of the outer rule gave the momentum another worth (partly open)](new-rule-misreads-momentum.md)
+- [A change of the outer rule gave the momentum another worth](new-rule-misreads-momentum.md)
 - [A site that joined just after a run's first work learned the unit late](new-site-learns-unit-late.md)
+- [Going on from a checkpoint with another optimizer was stopped as a search for the rate](next-optimizer-is-taken-for-a-search.md)
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
 - [Under plain averaging a thin region never got a sketch](no-momentum-gets-no-sketch.md)
@@ -167,6 +171,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Replacing disks one at a time lost pinned versions](pin-lost-as-disks-are-replaced.md)
 - [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
+- [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits (open)](probes-are-taken-for-training.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)
@@ -199,7 +204,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
-- [A write that a version had was sent again, over a newer one (partly open)](resent-write-erases-newer.md)
+- [A write that a version had was sent again, over a newer one](resent-write-erases-newer.md)
 - [What a delta left took the share of the next](rest-takes-the-next-share.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
 - [After a restart, `vouch` took a disk that it had refused as old](restart-hides-old-disk.md)
@@ -220,6 +225,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A resumed fast Trainer made no step](resumed-fast-trainer-quits.md)
 - [One region's return passed for an outage of the whole run](return-passes-for-outage.md)
 - [Partly open: a head that returned during its spare's takeover couldn't vote in a bare majority](returning-head-cannot-vote.md)
+- [A head that wins stripe 0 back drops the rounds that its spare has made (open)](returning-head-drops-rounds.md)
 - [A worker that came back late dropped work that had receipts](returning-worker-drops-receipts.md)
 - [A worker that won its stripe back dropped the rounds that the spare had made](returning-worker-drops-rounds.md)
 - [A `revoke` beside another erased its line, and both said "in force"](revoke-erases-anothers-line.md)
@@ -233,6 +239,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
+- [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
 - [The work of a second outage was applied with momentum](second-outage-gets-momentum.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
@@ -258,6 +265,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)
+- [After a spare takes a replica's stripe 0 on a thin link, the region's work doesn't count for minutes (open)](spare-on-a-thin-link.md)
 - [Two heads kept swapping, and a slow disk was never replaced](spares-swap-and-wait.md)
 - [A sparse momentum stayed NaN after a refusal](sparse-momentum-stays-nan.md)
 - [An outage ended in a loss spike](spike-after-outage.md)
@@ -297,7 +305,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A thin hub that started without a running site never admitted one](thin-hub-never-admits-a-site.md)
 - [After a thin hub's restart, none of its region's work counted](thin-hub-restart-ends-its-work.md)
 - [A thin region that led lost all its work, and versions got no digests](thin-leader-gets-no-sketch.md)
-- [A thin hub relayed where a wide route had one relay more](thin-relay-beats-wide-chain.md)
+- [A thin hub relayed where a wide route had one relay more, and still does with two (open)](thin-relay-beats-wide-chain.md)
 - [A replica that rebooted on a thin link lost all its region's work](thin-replica-reboots.md)
 - [With a spare, a replica that rebooted on a thin link still lost all its region's work](thin-replica-with-a-spare-reboots.md)
 - [One array under two names trained a far worse model](tied-arrays-diverge.md)
@@ -315,11 +323,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
 - [With full disks, nothing said why `unpin` freed no room](unpin-frees-no-room.md)
 - [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
+- [The Trainer's callback shuffled the files of a stream that never shuffles](unshuffled-stream-is-shuffled.md)
 - [A tensor that was untied after `join` was trained but never sent](untied-tensor-is-never-sent.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
 - [An upgraded run's export said that it lacked tensors which no file needs (partly open)](upgraded-export-warns-of-buffers.md)
 - [A run from the first release never compared frozen weights](upgraded-run-admits-other-frozen.md)
+- [Textbook momentum was refused as an optimizer with master weights](velocity-is-taken-for-a-master.md)
 - [`verify --export` saved an earlier run's model](verify-mixes-runs.md)
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
 - [`verify` passed a disk from which a whole file was deleted](verify-passes-deleted-file.md)
@@ -329,6 +339,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)
 - [A head that was vouched for could vote beside its spare](vouched-head-forks-history.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
+- [A Lightning job with weight averaging ends in an error (open)](weight-averaging-ends-in-an-error.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
