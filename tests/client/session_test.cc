@@ -316,6 +316,25 @@ TEST_F(SessionTest, AnUpdateThatWasOnlyTooOldIsLostAndAnyOtherRefusalDropsItsWri
   EXPECT_FALSE(session_.must_drop_writes());
 }
 
+TEST_F(SessionTest, AnAppliedUpdateStaysOpenUntilTheLoopHasAVersionThatHoldsIt) {
+  Upload();
+  IsNews("first_update: 1 last_update: 1 delta { incarnation: 1 sequence: 1 }");
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 1 held_by: 7"});
+  Upload();
+  Offer();
+  Connect("hub_nonce: 2");
+  session_.OnPast(Text{
+      "updates { session: 9 first_update: 2 last_update: 2 judged { verdict: 1 held_by: 9 } }"});
+  for (const auto& [merged, oldest] : {std::pair(6, 1), {7, 2}, {8, 2}, {9, 3}}) {
+    const OpenFates fates = session_.TakeOpenFates(/*give_up=*/true, merged);
+    EXPECT_EQ(fates.oldest, oldest);
+    EXPECT_EQ(fates.in_doubt, merged < 9);
+    EXPECT_FALSE(fates.has_loss());
+  }
+  session_.OnCall({});
+  EXPECT_TRUE(session_.TakeOffer().value().resends());
+}
+
 TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {
   session_.OnCrew(5);
   Offer();

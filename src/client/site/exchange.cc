@@ -53,9 +53,9 @@ void Exchange::OnPlan() {
   if (session_.OnPlan()) link_.Post([this] { OfferIfDue(); });
 }
 
-OpenFates Exchange::TakeOpenFates(bool give_up) {
+OpenFates Exchange::TakeOpenFates(bool give_up, std::uint64_t merged_version) {
   const std::scoped_lock lock(mutex_);
-  return session_.TakeOpenFates(give_up);
+  return session_.TakeOpenFates(give_up, merged_version);
 }
 
 std::future<void> Exchange::Seal(const Work& work, bool hurry) {

@@ -163,14 +163,15 @@ void Fates::Describe(proto::Hello& hello) const {
   }
 }
 
-OpenFates Fates::TakeOpen(bool give_up) {
+OpenFates Fates::TakeOpen(bool give_up, std::uint64_t merged_version) {
   if (give_up && in_doubt()) {
     NoteLoss(oldest_open(), doubted_);
     given_up_ = doubted_;
   }
   OpenFates fates = std::exchange(unseen_, {});
-  fates.oldest = oldest_open();
-  fates.in_doubt = in_doubt();
+  std::erase_if(held_by_, [&](const auto& applied) { return applied.second <= merged_version; });
+  fates.oldest = std::min(oldest_open(), held_by_.empty() ? UINT64_MAX : held_by_.begin()->first);
+  fates.in_doubt = fates.oldest <= doubted_;
   fates.last_doubted = doubted_;
   return fates;
 }
@@ -216,6 +217,7 @@ void Fates::Lose(std::uint64_t update, const Sent& sent, const std::string& reas
 
 void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
   const auto verdict = static_cast<Verdict>(judged.verdict());
+  if (verdict == Verdict::kApplied) held_by_[updates.first_update] = judged.held_by();
   // The ledger has the tally of any other delta.
   if (verdict == Verdict::kRefusedClosed) lost_tokens_ += updates.unbooked_tokens;
   Tell({.first_update = updates.first_update,

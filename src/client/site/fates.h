@@ -47,8 +47,9 @@ class Fates {
   [[nodiscard]] bool newest_follows_doubt() const { return in_doubt() && doubted_ < newest_; }
   // Whether this hub has said what the ledger has of them. One that is cut off can't.
   [[nodiscard]] bool has_past() const { return has_past_; }
-  // With `give_up`, the updates that are in doubt count as lost.
-  OpenFates TakeOpen(bool give_up);
+  // With `give_up`, the updates that are in doubt count as lost. An applied one stays open until
+  // `merged_version` holds it, since a restarted hub's older models would take its writes back.
+  OpenFates TakeOpen(bool give_up, std::uint64_t merged_version);
   // How the newest update ended, once that is known: its receipt, or if `durable` its fate. An
   // unchecked receipt doesn't count.
   [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
@@ -80,6 +81,7 @@ class Fates {
   std::map<std::uint64_t, Sent> orphans_;            // Their hub is gone, and may have taken them.
   std::deque<Carried> carried_;                      // They have receipts, and await verdicts.
   std::map<DeltaId, std::uint64_t> refused_tokens_;  // By the unjudged delta that books them.
+  std::map<std::uint64_t, std::uint64_t> held_by_;  // For the first updates of those that stay open.
   std::uint64_t lost_tokens_ = 0;
   OpenFates unseen_;  // Its losses and `has_applied`, since the last TakeOpen.
   bool has_past_ = false;

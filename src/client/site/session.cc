@@ -35,6 +35,8 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
     return Broken("an unknown codec");
   if (!welcome.remembers() || welcome.hub_nonce() != hub_nonce_) {
     fates_.Abandon();
+    // Its writes to buffers are no changes of this hub's model.
+    if (newest_offer_) newest_offer_->set_resends(true);
     if (welcome.bits() != bits_) fates_.DropNewest("its hub restarted with other lan_bits");
     abandoned_ = updates_ - (fates_.unanswered(updates_) ? 1 : 0);
   }

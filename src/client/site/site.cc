@@ -321,7 +321,7 @@ class TrainingSite final : public Site {
   }
 
   void FollowFates(bool give_up) {
-    const OpenFates fates = exchange_->TakeOpenFates(give_up);
+    const OpenFates fates = exchange_->TakeOpenFates(give_up, merged_version_);
     work_.resends = work_.resends || fates.has_loss();
     work_.is_in_doubt = has_buffers_ && fates.in_doubt;
     weights_->Follow(fates);

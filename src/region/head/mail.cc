@@ -22,6 +22,10 @@ void Mail::SetOutlook(Outlook outlook) {
 
 void Mail::SendReceipts(const RankEntry& rank) {
   for (proto::ToSite& message : book_.TakeDue(rank.hello, books_)) {
+    if (message.has_judged()) message.mutable_judged()->set_held_by(held_by_);
+    for (int at = 0; at < message.past().updates_size(); ++at) {
+      message.mutable_past()->mutable_updates(at)->mutable_judged()->set_held_by(held_by_);
+    }
     driver_.Send(rank.connection, std::move(message));
   }
 }

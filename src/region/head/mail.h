@@ -16,6 +16,8 @@ class Mail {
       : driver_(driver), roster_(roster), log_(log), book_(self) {}
 
   void SetBooks(const Books& books) { books_ = books; }
+  // The hub has all that its books call applied in this version.
+  void NoteVersion(std::uint64_t version) { held_by_ = std::max(held_by_, version); }
   void OnGranted(std::uint64_t incarnation);
   void OnJudged(const proto::Judgement& judgement);
   void SetOutlook(Outlook outlook);
@@ -36,6 +38,7 @@ class Mail {
   SiteLog& log_;
   ReceiptBook book_;
   Books books_;
+  std::uint64_t held_by_ = 0;  // As in proto::Judged.
 };
 
 }  // namespace headwater::regional

@@ -70,6 +70,7 @@ void Region::SetStanding(std::uint64_t incarnation, bool has_leader) {
 
 void Region::SetNewest(std::uint64_t version) {
   model_.SetNewest(version);
+  if (!mail_.book().granted()) mail_.NoteVersion(version);
   // Work that has half of its time left will be judged in time, if the hub stays in touch.
   mail_.book().DoubtWorkBefore(version - std::min(version, OldestAge(max_staleness_) / 2));
 }
@@ -92,6 +93,7 @@ void Region::OnGranted(std::uint64_t incarnation) {
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
   mail_.book().Judged(judgement, parent);
   model_.Judged(parent);
+  if (judgement.applied()) mail_.NoteVersion(parent + 1);
   mail_.OnJudged(judgement);
 }
 

@@ -435,6 +435,37 @@ def test_a_table_has_no_holes_after_its_hub_has_crashed(run):
     assert loop.finish()["rows"].sum() == loop.model.rows.sum() == min(steps, 20_000)
 
 
+def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_path):
+    run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"])
+    made, generator = torch.zeros(400), torch.Generator().manual_seed(0)
+
+    def count():
+        picked = torch.randperm(400, generator=generator)[:20]
+        for counts in (made, loop.model.ints, loop.model.floats):
+            counts[picked] += 1
+        loop.climb(1)
+        assert made.equal(loop.model.ints.float()) and made.equal(loop.model.floats)
+
+    def pass_together(watched, versions):
+        goal = other.site.version.number + versions
+        step_until(lambda: watched.site.version.number > goal, count, lambda: other.climb(1))
+
+    with run.served_apart() as hubs:
+        loop, other = (
+            Climber(run, holding(ints=made.long(), floats=made.clone()), region=region)
+            for region in ("north", "east")
+        )
+        for _ in range(6):
+            pass_together(loop, 5)
+            hubs["north"].kill()
+            hubs["north"].wait()
+            pass_together(other, 5)
+            hubs["north"] = subprocess.Popen(hubs["north"].args)
+        pass_together(loop, 5)
+        weights = loop.finish()
+    assert made.equal(weights["ints"].float()) and made.equal(weights["floats"])
+
+
 @pytest.mark.parametrize("is_averaged", [False, True])
 def test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag(tmp_path, is_averaged):
     with LocalRun(tmp_path / "run", "beat = 2", regions=["north"]) as run:
