@@ -1,4 +1,4 @@
-# A float count that began at zero was refused as a mask
+# A float count that began at zero was refused as a mask (partly open)
 
 **Found by** an independent test of the clients. `counts[labels] += 1` raised in the first step.
 
@@ -8,4 +8,10 @@
 
 **Tests.** `test_a_float_count_may_begin_with_zeros_and_ones` and `test_a_mask_that_began_as_zeros_is_not_averaged_either`.
 
-**Cost.** One more pass over such buffers at each merge. A mask that begins as zeros, and that each site sets once to a pattern of its own, now becomes their union, as flags do. It belongs in `local`.
+**Cost.** One more pass over such buffers at each merge.
+
+**What remains.** A mask that begins as zeros, and that each site sets once to a pattern of its own, now becomes their union, as a boolean one does. It belongs in `local`. If a site sets it after another's has arrived, that raises.
+`test_masks_that_two_sites_set_once_do_not_silently_become_their_union` is expected to fail.
+
+**Not built.** A flag for each site, and the first step of a count, make the very same writes, and for them the union is right. So any check refuses some sound program. Refusing another site's ones after a single change of the loop's own would
+stop a rare count, or a mask that all sites grow alike, in the middle of a run and by chance. Negative zeros would show that the loop wrote the whole tensor, but `counts += bincount` does that too.

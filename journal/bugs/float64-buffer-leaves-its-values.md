@@ -18,3 +18,4 @@ That is at most one value in 1,024, and none in a model whose buffers have under
 fell from 13% of such cut values to 0.09%, but the largest error stayed at 6e-8 of the value. Every other wide value's changes would lose 8 bits, so it was not taken.
 
 **Not built.** Giving such a value to its last writer would be further from the mean than the rounding is. A layout with four aligned floats would end it, but only for new runs, and in a new format.
+Putting the smallest float first in such a value would give the mean 48 bits. But stored runs and older sites have the largest first, and the two parts are averaged and rebased apart, so a mix of both orders could be off by the whole value.

@@ -17,7 +17,7 @@ that moves at every step is still the loop's.
 **What failed.** With that alone, a hub's crash took some rows out of the site's table and left later ones, and the loop ran out of rows. So a site keeps a write until a version has it, and sends it again if it is lost.
 That at first waited for a merge, so a site that left as its hub returned still had a hole. Now any seal after a hub's restart has those writes.
 A second test saw a position of period 2 overwritten, since the library looks only at seals and merges. The wrapper now keeps what the merging step itself has changed.
-So do NumPy and C++ sites, which had the same fault, unless they have `overlap` and one rank: the library has no copy of their last step.
+So do NumPy and C++ sites, which had the same fault. With `overlap` the library has no copy of the last step, so it looks at such buffers in every step (`Overlapping.LeavesTheLoopAPosition...`).
 
 **Tests.** In `test_buffers.py`: `test_a_table_has_no_holes_after_its_hub_has_crashed`, `..._the_same_table_after_a_refused_update`, `test_a_restore_reaches_a_table_that_the_loop_has_changed`,
 `test_a_site_that_writes_the_same_mask_again_is_its_last_writer` and `test_a_count_may_change_its_type_while_the_first_one_holds_its_values`.

@@ -13,5 +13,4 @@ all have the same writer. The guess is taken out. `kInt64`, which is BatchNorm's
 
 **What failed.** The heaviest writer was the first idea. A site's last update may be lighter than the one before it in the same round, which would leave a lone site's export stale.
 
-**Cost.** The position needn't belong to the queue beside it, which is a mean of all sites'. A value that straddles two shards reaches sites in two parts, so for a round they may mix the high bits
-of one writer with the low 22 of another. No version does.
+**Cost.** The position needn't belong to the queue beside it, which is a mean of all sites'.

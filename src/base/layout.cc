@@ -155,6 +155,13 @@ std::vector<Term> Layout::TermsIn(const Range& run) const {
   return terms;
 }
 
+bool Layout::CutsAValueAt(std::uint64_t offset) const {
+  const auto found = std::ranges::upper_bound(typed_, offset, {},
+                                              [](const Typed& typed) { return typed.range.end(); });
+  return found != typed_.end() && found->range.first <= offset &&
+         (found->range.end() - offset) % FactsOf(found->dtype).terms != 0;
+}
+
 Status Layout::FitsStripes(std::uint32_t stripes) const {
   if (stripes <= shards()) return {};
   return Error{ErrorCode::kRefused,

@@ -57,6 +57,9 @@ class Layout {
 
   // As in base/terms.h. A stripe's layout knows them too.
   [[nodiscard]] std::vector<Term> TermsIn(const Range& run) const;
+  // Whether the floats of one value lie on both sides of this offset, even if one is another
+  // stripe.
+  [[nodiscard]] bool CutsAValueAt(std::uint64_t offset) const;
 
   [[nodiscard]] std::uint32_t shards() const { return static_cast<std::uint32_t>(shards_.size()); }
   [[nodiscard]] Range shard(std::uint32_t index) const { return shards_[index]; }

@@ -17,8 +17,7 @@ namespace {
 using Exact = long double;
 static_assert(std::numeric_limits<Exact>::digits >= 64);
 
-// An integer that changes is cut into digits. If a shard ends among them, a site may have two
-// writers' for a round, and their high digits are mostly the same.
+// An integer that changes is cut into digits, each of which a float holds exactly.
 constexpr int kDigitBits = 22;
 
 struct StandIn {

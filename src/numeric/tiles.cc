@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/floats.h"
 #include "base/parallel.h"
+#include "base/runs.h"
 #include "numeric/codec.h"
 
 namespace headwater {
@@ -49,6 +50,18 @@ std::vector<Tile> TilesOf(const Layout& layout) {
     std::ranges::copy(TilesOf(layout, shard), std::back_inserter(tiles));
   }
   return tiles;
+}
+
+bool PassesCutAValue(const Layout& layout) {
+  const Range buffers{layout.parameter_values(), layout.values() - layout.parameter_values()};
+  const auto cuts = [&](const Range& part) { return layout.CutsAValueAt(part.end()); };
+  for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
+    if (layout.holds_buffers(shard) &&
+        std::ranges::any_of(TilesOf(layout, shard), cuts, &Tile::values)) {
+      return true;
+    }
+  }
+  return buffers.count > 0 && std::ranges::any_of(RunsOf(layout, buffers), cuts);
 }
 
 void ForEachTile(std::span<const Tile> tiles, const std::function<void(const Tile&)>& work) {

@@ -21,6 +21,9 @@ struct Tile {
 std::vector<Tile> TilesOf(const Layout& layout, std::uint32_t shard);
 std::vector<Tile> TilesOf(const Layout& layout);
 
+// Whether a tile or a run of the whole vector ends within a value, whose parts then change apart.
+bool PassesCutAValue(const Layout& layout);
+
 // Calls `work` for each tile, on as many cores as they are worth.
 void ForEachTile(std::span<const Tile> tiles, const std::function<void(const Tile&)>& work);
 

@@ -241,5 +241,26 @@ TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
   ExpectAllNear(hub, delta, 0, 0);
 }
 
+TEST(Overlapping, LeavesTheLoopAPositionThatComesRoundBetweenMerges) {
+  const std::vector<TensorSpec> model{{"w", {128}}, {"at", {1}, DType::kInt8, true}};
+  TestHub hub;
+  hub.layout = std::make_shared<Layout>(*Layout::Of(model));
+  hub.Begin(0);
+  TestSite site(hub, "site", 0, 0, 1, model);
+  std::int8_t position = 0;
+  site.options.tensors.back().data = &position;
+  site.options.overlap = true;
+  ASSERT_TRUE(site.Join().ok());
+  hub.Adopt(1, 7);
+  ASSERT_TRUE(Eventually([&] {
+    position = 1;
+    site.Step(0, 10, {});
+    position = 0;
+    site.Step(0, 10, {.merge = true});
+    return site.values[0][0] == 7;
+  }));
+  EXPECT_EQ(position, 0);
+}
+
 }  // namespace
 }  // namespace headwater::regional

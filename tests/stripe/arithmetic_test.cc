@@ -71,6 +71,29 @@ TEST_F(PredictorTest, TakesInEachSliceAsItArrivesAndLeavesTheModelAlone) {
   EXPECT_THAT(model_.weights(), Each(1));
 }
 
+TEST(Predictor, ShowsNoPartOfAValueAheadOfTheRest) {
+  const auto layout = std::make_shared<const Layout>(*Layout::Of(
+      {{"ids", {400}, DType::kExactInt64, true}, {"mean", {2000}, DType::kFloat32, true}}));
+  ASSERT_TRUE(PassesCutAValue(*layout));
+  GlobalModel model;
+  Floats regional(layout->values(), 1);
+  ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, regional)).ok());
+  const ClusterConfig config;
+  Predictor predictor(config, model);
+  proto::OuterRule rule;
+  rule.set_arithmetic(proto::OuterRule::FORMAT_3);
+  predictor.Follow({}, rule, 0);
+  predictor.Expect({{kStep, 1, rule}}, 0);
+  for (const std::uint32_t shard : {0, 1, 2}) predictor.AddSlice({kStep, shard, Constant(4)});
+  predictor.Revise([&](std::span<const Tile> tiles, const RegionalStripe::Change& change) {
+    Floats progress(regional.size());
+    for (const Tile& tile : tiles) change(tile, tile.values.Of(progress), tile.values.Of(regional));
+  });
+  EXPECT_THAT(layout->tensor(0).Of(regional), Each(1));
+  EXPECT_THAT(layout->shard(2).Of(regional), Each(4));
+  EXPECT_FALSE(PassesCutAValue(*Layout::Of({{"ids", {300}, DType::kExactInt64, true}})));
+}
+
 TEST_F(PredictorTest, TakesBackAStepThatIsAbandoned) {
   predictor_.AddSlice({kStep, 0, Constant(4)});
   ASSERT_THAT(Revised(0), Each(FloatEq(kAfter)));

@@ -52,4 +52,5 @@ def _rebased(own: torch.Tensor, old: torch.Tensor, new: torch.Tensor) -> torch.T
     if own.itemsize == 1:  # Torch has few operations on fp8.
         return _rebased(*(each.view(torch.uint8) for each in (own, old, new))).view(own.dtype)
     moved = (own + (new - old)).clamp(own.minimum(new), own.maximum(new))
-    return torch.where(own == old, new, torch.where(new == old, own, moved))
+    was_old = (own == old) | (own.isnan() & old.isnan())
+    return torch.where(was_old, new, torch.where((new == old) | moved.isnan(), own, moved))

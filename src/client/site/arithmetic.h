@@ -51,6 +51,8 @@ class Arithmetic {
   virtual void Merge(const Changes& changes, std::span<const float> growth) = 0;
   // Comes before a Merge, a BeginSeal or a Reset that keeps writes.
   virtual void Follow(OpenFates fates) = 0;
+  // Notes the loop's writes to discrete buffers, which may come round before the next Merge.
+  virtual void NoticeWrites() = 0;
   // x = P. With `keep_writes`, buffers go as in BufferChanges::StartOver.
   virtual void Reset(bool keep_writes) = 0;
 

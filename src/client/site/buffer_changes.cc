@@ -77,14 +77,16 @@ void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
   last_.assign(values.begin(), values.end());
 }
 
-void BufferChanges::Notice(std::span<const float> values) {
-  HW_CHECK(values.size() == last_.size());
-  ForEachValue(terms_, [&](const Range& value) {
-    if (std::ranges::equal(value.Of(values), value.Of(last_))) return;
-    AddChange(terms_[value.first], value.Of(last_), value.Of(values), value.Of(unsent_ends_),
+void BufferChanges::Notice(std::span<const float> values, std::uint64_t first) {
+  const Range part{first, values.size()};
+  HW_CHECK(part.end() <= last_.size());
+  ForEachValue(part.Of(terms_), [&](const Range& in_part) {
+    const Range value{first + in_part.first, in_part.count};
+    if (std::ranges::equal(in_part.Of(values), value.Of(last_))) return;
+    AddChange(terms_[value.first], value.Of(last_), in_part.Of(values), value.Of(unsent_ends_),
               value.Of(unsent_));
   });
-  last_.assign(values.begin(), values.end());
+  std::ranges::copy(values, part.Of(last_).begin());
 }
 
 void BufferChanges::Follow(OpenFates fates) {

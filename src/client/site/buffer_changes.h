@@ -33,6 +33,9 @@ class BufferChanges {
   // it drops the ones to a mean of several sites, which would count in full however old they are.
   // It drops all if a value isn't finite.
   void StartOver(std::span<const float> model, std::span<float> values);
+  // Notes the writes that led to `values`, as the other calls do. It may take only those from
+  // `first` on.
+  void Notice(std::span<const float> values, std::uint64_t first = 0);
   // Turns `values` into the next update's writes.
   void Seal(std::span<float> values);
   void Follow(OpenFates fates);
@@ -51,7 +54,6 @@ class BufferChanges {
     bool is_mean : 1 = false;
   };
 
-  void Notice(std::span<const float> values);
   [[nodiscard]] bool IsInDoubt(Standing term) const;
   [[nodiscard]] bool IsUnconfirmed(const Range& value) const;
 

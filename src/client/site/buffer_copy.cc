@@ -17,16 +17,17 @@ BufferCopy::BufferCopy(const Tensor& buffer)
   ToTerms(buffer.spec.dtype, seen_.data(), terms_);
 }
 
-void BufferCopy::TakeChanges() {
+bool BufferCopy::TakeChanges() {
   const TypeFacts& type = FactsOf(buffer_.spec.dtype);
   const auto* now = static_cast<const std::byte*>(buffer_.data);
-  if (std::memcmp(now, seen_.data(), seen_.size()) == 0) return;
+  if (std::memcmp(now, seen_.data(), seen_.size()) == 0) return false;
   for (std::size_t index = 0; index < buffer_.count; ++index) {
     const std::size_t at = index * type.bytes;
     if (std::memcmp(now + at, &seen_[at], type.bytes) == 0) continue;
     Rewrite(buffer_.spec.dtype, now + at, terms().subspan(index * type.terms, type.terms));
   }
   std::memcpy(seen_.data(), now, seen_.size());
+  return true;
 }
 
 void BufferCopy::WriteBack() {

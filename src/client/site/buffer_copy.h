@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/dtypes.h"
 #include "base/floats.h"
 #include "headwater/site.h"
 
@@ -16,8 +17,10 @@ class BufferCopy {
   // As in numeric/buffer_values.h. They stay where they are when this object moves.
   [[nodiscard]] std::span<float> terms() { return terms_; }
 
-  // Takes the values that the loop has changed into the terms.
-  void TakeChanges();
+  [[nodiscard]] bool is_discrete() const { return IsDiscrete(buffer_.spec.dtype); }
+
+  // Takes the values that the loop has changed into the terms. False if there were none.
+  bool TakeChanges();
   // Overwrites the buffer.
   void WriteBack();
 

@@ -81,7 +81,8 @@ class Fates {
   std::map<std::uint64_t, Sent> orphans_;            // Their hub is gone, and may have taken them.
   std::deque<Carried> carried_;                      // They have receipts, and await verdicts.
   std::map<DeltaId, std::uint64_t> refused_tokens_;  // By the unjudged delta that books them.
-  std::map<std::uint64_t, std::uint64_t> held_by_;  // For the first updates of those that stay open.
+  std::map<std::uint64_t, std::uint64_t>
+      held_by_;  // For the first updates of those that stay open.
   std::uint64_t lost_tokens_ = 0;
   OpenFates unseen_;  // Its losses and `has_applied`, since the last TakeOpen.
   bool has_past_ = false;

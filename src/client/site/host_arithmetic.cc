@@ -140,6 +140,15 @@ void HostArithmetic::Merge(const Changes& changes, std::span<const float> growth
   tensors_.CopyBuffersOut();
 }
 
+void HostArithmetic::NoticeWrites() {
+  if (!tensors_.CopyDiscreteBuffersIn()) return;
+  for (const Range& range : tensors_.discrete()) {
+    Floats values(range.count);
+    tensors_.Read(range, values);
+    buffer_changes_.Notice(values, range.first - tensors_.buffers().first);
+  }
+}
+
 void HostArithmetic::Reset(bool keep_writes) {
   AddWaiting();
   if (keep_writes) tensors_.CopyBuffersIn();

@@ -26,6 +26,7 @@ class HostArithmetic : public Arithmetic {
   void BeginSeal(Codec codec, std::span<const float> growth) override;
   void Merge(const Changes& changes, std::span<const float> growth) override;
   void Follow(OpenFates fates) override { buffer_changes_.Follow(fates); }
+  void NoticeWrites() override;
   void Reset(bool keep_writes) override;
   [[nodiscard]] std::optional<std::uint64_t> not_finite_at() const override;
 

@@ -94,6 +94,7 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
     packing.place(index).ForEach([&](const Range& range) {
       local.parts_.push_back(all.Cut({done, range.count}, range));
       done += range.count;
+      if (IsDiscrete(tensor.spec.dtype)) local.discrete_.push_back(range);
       for (std::uint64_t at = range.first; tensor.spec.buffer && at < range.end(); ++at) {
         local.terms_[at - local.first_buffer_] = Term::Of(tensor.spec.dtype, range.end() - 1 - at);
       }
@@ -113,6 +114,12 @@ LocalTensors::Part LocalTensors::Part::Cut(Range own, Range place) const {
 
 void LocalTensors::CopyBuffersIn() {
   for (BufferCopy& buffer : buffers_) buffer.TakeChanges();
+}
+
+bool LocalTensors::CopyDiscreteBuffersIn() {
+  bool changed = false;
+  for (BufferCopy& buffer : buffers_) changed |= buffer.is_discrete() && buffer.TakeChanges();
+  return changed;
 }
 
 void LocalTensors::CopyBuffersOut() {

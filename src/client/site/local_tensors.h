@@ -40,6 +40,8 @@ class LocalTensors {
 
   // A forward pass writes to buffers, so the calls below work on a private copy of them.
   void CopyBuffersIn();
+  [[nodiscard]] const std::vector<Range>& discrete() const { return discrete_; }  // Of buffers.
+  bool CopyDiscreteBuffersIn();  // False if none had changed.
   void CopyBuffersOut();
 
   // The run's own memory, if it is one stretch of fp32 values. Otherwise empty.
@@ -77,6 +79,7 @@ class LocalTensors {
   std::uint64_t values_ = 0;
   std::uint64_t first_here_ = 0;
   std::uint64_t first_buffer_ = 0;
+  std::vector<Range> discrete_;
   std::vector<Term> terms_;
   std::vector<Part> parts_;          // In order.
   std::vector<Floats> remainders_;   // One for each tensor of a narrow type.

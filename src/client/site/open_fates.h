@@ -10,8 +10,8 @@ struct OpenFates {
   // The sound updates that have turned out, since the rank last looked, to be in no version.
   std::uint64_t first_lost = UINT64_MAX;
   std::uint64_t last_lost = UINT64_MAX;
-  bool has_applied = false;  // Some have turned out to be in one.
-  bool in_doubt = false;     // That oldest one went to a hub that is gone.
+  bool has_applied = false;                 // Some have turned out to be in one.
+  bool in_doubt = false;                    // That oldest one went to a hub that is gone.
   std::uint64_t last_doubted = UINT64_MAX;  // None after this one did.
 
   [[nodiscard]] bool has_loss() const { return first_lost != UINT64_MAX; }

@@ -123,7 +123,9 @@ class Session {
   [[nodiscard]] bool in_doubt() const { return fates_.in_doubt(); }
   [[nodiscard]] bool newest_follows_doubt() const { return fates_.newest_follows_doubt(); }
   [[nodiscard]] bool has_past() const { return fates_.has_past(); }
-  OpenFates TakeOpenFates(bool give_up, std::uint64_t merged_version = 0) { return fates_.TakeOpen(give_up, merged_version); }
+  OpenFates TakeOpenFates(bool give_up, std::uint64_t merged_version = 0) {
+    return fates_.TakeOpen(give_up, merged_version);
+  }
   // Empty unless the hub has refused this site's model.
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
 

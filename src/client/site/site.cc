@@ -177,6 +177,7 @@ class TrainingSite final : public Site {
       Reset(/*keep_writes=*/(plan.refused_update & kOnlyTooOld) != 0 && !must_drop);
       return {};
     }
+    if (overlap_) weights_->NoticeWrites();
     if (plan.merge) {
       merged_version_ = AppliedVersion();
       FollowFates(/*give_up=*/false);

@@ -60,6 +60,7 @@ class Weights {
   void Merge();
   // Comes before a Merge, a BeginSeal or a Reset that keeps writes.
   void Follow(OpenFates fates) { arithmetic_->Follow(fates); }
+  void NoticeWrites() { arithmetic_->NoticeWrites(); }
   // x = P, which drops all work that P doesn't hold, but as in Arithmetic::Reset.
   void Reset(bool keep_writes = false);
   // Comes before a Seal.

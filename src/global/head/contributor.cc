@@ -11,6 +11,7 @@
 #include "global/leader/reunion.h"
 #include "global/leader/update_rule.h"
 #include "headwater/reader.h"
+#include "numeric/tiles.h"
 #include "work/lateness.h"
 
 namespace headwater {
@@ -219,13 +220,13 @@ void Contributor::Adopt(const Version& version, bool from_sketch) {
   if (discard || drop_rest) rest_is_large_ = false;
 
   // Rounds go on while R moves by one version. Work that began before a longer move could be too
-  // old at once.
+  // old at once. And a round must not publish a value of which only a part has moved.
   task_ = {.closed = discard ? std::optional(region_.Close(std::nullopt)) : std::nullopt,
            .adopting = version,
            .progress = *progress,
            .cause = std::exchange(start_anew_, std::nullopt).value_or(proto::Judgement::STALE),
            .holds_rounds = discard || drop_rest || move == RegionalTier::Move::kAnew || !shown_ ||
-                           version.number != *shown_ + 1};
+                           version.number != *shown_ + 1 || PassesCutAValue(*ledger.layout())};
   long_work_.OnAdopt(version.number, settled_sequence_);
   TellOutlook();
   proto::Task task;

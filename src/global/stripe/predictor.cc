@@ -9,6 +9,19 @@
 #include "numeric/kernels.h"
 
 namespace headwater {
+namespace {
+
+// Tiles, runs and stripes all end between blocks.
+bool MayCutAValue(const Layout& layout, std::uint32_t shard) {
+  const Range values = layout.shard(shard);
+  if (!layout.holds_buffers(shard)) return false;
+  for (std::uint64_t at = values.first; at <= values.end(); at += kBlockValues) {
+    if (layout.CutsAValueAt(at)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 Predictor::Predictor(const ClusterConfig& config, const GlobalModel& model)
     : config_(config), model_(model) {}
@@ -35,6 +48,7 @@ void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chos
 }
 
 void Predictor::AddSlice(const ArrivedSlice& slice) {
+  if (previews_.empty() || MayCutAValue(*model_.layout(), slice.shard)) return;
   for (auto& [version, preview] : previews_) {
     if (preview.step.name != slice.step) continue;
     preview.slices.at(slice.shard).emplace(slice.bytes, model_.layout()->shard(slice.shard).count);

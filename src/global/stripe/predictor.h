@@ -4,7 +4,7 @@
 // A step's slices arrive over a whole period, and it is chosen only after the last. The guess for a
 // shard takes in its slice at once, which halves the age of what sites know of the other regions.
 // Like the region's own unjudged work, that is only ever part of R. No version holds it until
-// chosen.
+// chosen. A shard that may have only a part of some value waits for the whole version.
 //
 // R moves only part of the way to each new guess, as the rule's `hold` says.
 #pragma once

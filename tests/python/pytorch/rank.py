@@ -122,6 +122,7 @@ def count_apart():
     inner.register_buffer("few", torch.zeros(2, dtype=torch.int64))
     inner.register_buffer("sum", torch.zeros(2))
     inner.register_buffer("news", torch.zeros(()))
+    inner.register_buffer("unknown", torch.full((2,), torch.nan))
     site, step = join_sum(nn.parallel.DistributedDataParallel(inner, broadcast_buffers=False))
     while not inner.news:
         inner.count[rank] += 1
@@ -130,6 +131,7 @@ def count_apart():
         step()
     for own in (inner.count, inner.few, inner.sum):
         assert (own[rank], own[1 - rank]) == (site._steps, 0), own
+    assert inner.unknown[0] == 2 and inner.unknown[1].isnan(), inner.unknown
     site.leave(120)
 
 

@@ -153,6 +153,19 @@ def test_a_float_count_may_begin_with_zeros_and_ones(run):
     assert loop.finish()["counts"][:6].tolist() == [0, 1, 2, 1, 1, 0]
 
 
+@pytest.mark.xfail(reason="flags make the very same writes", strict=True)
+def test_masks_that_two_sites_set_once_do_not_silently_become_their_union(run):
+    loops = [Climber(run, holding(mask=torch.zeros(100))) for _ in range(2)]
+    for first, loop in enumerate(loops):
+        loop.model.mask[first::2] = 1
+    with contextlib.suppress(headwater.HeadwaterError):
+        step_until(
+            lambda: all(loop.site._pump.judged_steps > 20 for loop in loops),
+            *(lambda x=x: x.climb(1) for x in loops),
+        )
+        assert [loop.model.mask.sum() for loop in loops] == [50, 50]
+
+
 def test_a_mask_that_began_as_zeros_is_not_averaged_either(run):
     loop = Climber(run, holding(mask=torch.zeros(100)))
     loop.model.mask[:50] = 1

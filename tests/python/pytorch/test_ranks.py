@@ -49,8 +49,10 @@ def test_a_merge_leaves_each_rank_what_it_has_counted_in_a_buffer(run):
     model.register_buffer("few", torch.zeros(2, dtype=torch.int64))
     model.register_buffer("sum", torch.zeros(2))
     model.register_buffer("news", torch.zeros(()))
+    model.register_buffer("unknown", torch.full((2,), torch.nan))
     other = Climber(run, model, region="south")
     step_until(lambda: model.count[0] > 20, lambda: other.climb(1))
+    model.unknown[0] = 2
     model.news.fill_(1)
     other.climb(1)
     other.site.leave(PATIENCE_S)
