@@ -26,5 +26,6 @@ its own earlier write from another's by the value. So it notes which floats a me
 A site that had no other writer beside it before the outage keeps its floats, as it does through a shorter one.
 
 The tests are `test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale`, the one after it, and `Weights.AResetForAgeKeepsUnconfirmedWrites...`. The audit owes such writes too.
+It also ended a fault that a test of the core found: after a stale delta and a reset, a float that was set to 5000 was rebased to 4809, as a change of a value that was then taken back.
 
 **Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores. A receipt has one too, and with an older hub a stale update still resets the buffers.

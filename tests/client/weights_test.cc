@@ -407,6 +407,19 @@ TEST(Weights, AResetForAgeKeepsUnconfirmedWritesButForMeansUnlessOneIsNotFinite)
   EXPECT_THAT(table, testing::ElementsAre(9, 0, 9, 9));
 }
 
+TEST(Weights, KnownBugAWriteThatIsLostAfterALaterUpdateWasRefusedIsSentAgain) {
+  std::vector<float> table{0, 0};
+  Rank rank({Whole("table", table, DType::kFloat32, true)});
+  table[0] = 5;
+  rank.Seal();
+  rank.weights.TakeWhole(rank.Model({5, 0}), rank.updates);
+  table[1] = NAN;
+  rank.Seal();
+  rank.weights.Reset();
+  rank.weights.Follow({.oldest = 3, .first_lost = 1, .last_lost = 1});
+  EXPECT_THAT(rank.SealFirst(2), testing::ElementsAre(5, 0));
+}
+
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {
   const auto model = [](DType dtype) {
     return std::vector<TensorSpec>{{"scales", {8}, dtype, true}};

@@ -254,10 +254,12 @@ def may_be_lost(record, update):
 
 
 def owed_in(record, update, later):
-    """Nothing is owed once the site has dropped its writes, for another refusal or a restore."""
-    heard = max(fate["t"] if fate else math.inf for fate in update.fates)
+    """Nothing is owed once the site has dropped its writes, for another refusal or a restore. If
+    the repeat is lost too, the next is owed once the site has heard that."""
+    heard = heard_at(update)
     events = update.life.events
     drops = [line for line in events["receipt"] if not line["delta"] and not is_too_old(line)]
+    drops = [line for line in drops if "hub restarted" not in line["refusal"]]
     drops += [line for line in events["mark"] if line["poisoned"]]
     for each in later:
         if each.t > heard and each.receipt and record.applied(delta := each.receipt["delta"]):
@@ -266,7 +268,13 @@ def owed_in(record, update, later):
             )
             dropped = any(update.t <= line["t"] <= each.receipt["t"] for line in drops)
             return None if restored or dropped else delta
+        if may_be_lost(record, each):
+            heard = max(heard, heard_at(each))
     return None
+
+
+def heard_at(update):
+    return max(fate["t"] if fate else math.inf for fate in update.fates)
 
 
 def may_hold(record, version, receipt):
