@@ -87,6 +87,23 @@ def test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate(cut_at, cuts_first)
         group["lr"] /= 8 if turn == cut_at and not cuts_first else 1
 
 
+@pytest.mark.xfail(reason="the cut is taken back", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("kind", "cuts"), [(kinds.StepLR, 2), (type("Own", (kinds.StepLR,), {}), 1)]
+)
+def test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(kind, cuts):
+    optimizer = make_optimizer(1.0)
+    scheduler = kind(optimizer, 100)
+    follower = Schedulers(scheduler)
+    for _ in range(cuts):
+        follower.move_to(0)
+        optimizer.step()
+        scheduler.step()
+        optimizer.param_groups[0]["lr"] /= 2
+    follower.move_to(0)
+    assert optimizer.param_groups[0]["lr"] == 2**-cuts
+
+
 def test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run():
     optimizer = make_optimizer()
     scheduler = kinds.ExponentialLR(optimizer, 0.9)
