@@ -16,4 +16,4 @@ the choice, and all regions have the same one.
 **What failed.** At first the late fingerprints also said which tensors a site must have. An independent try to break that locked a run's own job out, with one visit of a site
 that had an extra buffer. Now only tensors of the same name are compared: `test_a_visitor_with_frozen_tensors_does_not_lock_out_a_model_that_has_none`.
 
-**Cost.** The first site after the upgrade must have the right frozen weights when it joins, as in a new run. One field in the ledger. That one site needs a majority to join. Exports of such a run still lack the frozen tensors.
+**Cost.** The first site after the upgrade must have the right frozen weights when it joins, as in a new run. One field in the ledger. That one site needs a majority to join. Exports of such a run still lack the frozen tensors, and [name them](export-omits-late-frozen-tensors.md).

@@ -52,6 +52,9 @@ Result<proto::LedgerFindings> Search(const Ledger& ledger, const proto::LedgerQu
   found.set_ledger_size(ledger.size());
   if (query.has_delta()) HW_TRY(FindDelta(ledger, FromProto(query.delta()), *found.add_findings()));
   if (query.has_site()) HW_TRY(FindReceipts(ledger, site, found));
+  if (query.late_constants() && ledger.TakesConstants()) {
+    *found.mutable_late_constants() = ToProto(ledger.constants());
+  }
   if (!query.has_version()) return found;
   if (ledger.version() < query.version()) {
     return Error{ErrorCode::kNotFound,

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "base/convert.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
 #include "cli/hub_finder.h"
@@ -119,6 +120,20 @@ Result<FrozenTensors> FindFrozen(const ClusterFolder& cluster, const Model& mode
   return FrozenTensors::From(file, model.tensors);
 }
 
+Result<std::vector<TensorSpec>> AskLateConstants(const ClusterFolder& cluster, RegionId region,
+                                                 Duration timeout) {
+  const auto tls = cluster.TlsFor(region);
+  HW_TRY(tls);
+  auto addresses = AddressBook::Parse(cluster.SiteAddresses(region));
+  HW_TRY(addresses);
+  HubChannel hub(*tls, *std::move(addresses), timeout);
+  proto::Question question;
+  question.mutable_find()->set_late_constants(true);
+  const auto answer = Persist(timeout, [&] { return hub.Ask(question, proto::Answer::kFindings); });
+  HW_TRY(answer);
+  return FromProto(answer->findings().late_constants());
+}
+
 Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptions& options,
              const Arguments& arguments) {
   const Path out = arguments.out;
@@ -170,6 +185,8 @@ Status RunExport(const Arguments& given) {
                     source.error().message, own)};
   }
   HW_TRY(source);
+  const auto late = AskLateConstants(*cluster, source->region, FromSeconds(arguments.timeout_s));
+  HW_TRY(late);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);
   const auto model = Persist(FromSeconds(arguments.timeout_s), [&] {
@@ -198,6 +215,7 @@ Status RunExport(const Arguments& given) {
                                    ? "Load it with strict=False into a model that has them"
                                    : fmt::format("To include them, copy the run's {} to {}",
                                                  kFirstWeightsFile, cluster->dir.string()));
+  WarnOfLateFrozen(*late);
   return {};
 }
 

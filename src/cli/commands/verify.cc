@@ -127,6 +127,7 @@ Status RunVerify(const Arguments& arguments) {
   }
   if (rebuilt.model) {
     HW_TRY(Export(*rebuilt.model, {owner.run, *dtype}, arguments));
+    WarnOfLateFrozen(rebuilt.late_constants);
   } else if (!arguments.out.empty()) {
     return Error{ErrorCode::kNotFound,
                  rebuilt.missing.empty()

@@ -80,6 +80,7 @@ class Rebuilder {
       if (number != to_export) continue;
       result_.model = ModelOf(version, *ledger_.layout(), weights_);
       result_.model->tensors = ledger_.TensorsToExport();
+      if (ledger_.TakesConstants()) result_.late_constants = ledger_.constants();
     }
     return std::move(result_);
   }

@@ -23,7 +23,8 @@ struct Rebuilt {
   std::optional<std::uint64_t> chosen_version;
   // In order. The last is past `chosen_version` if the hub voted for it and saw no decision.
   std::vector<Version> versions;
-  std::optional<Model> model;  // If asked for: the last of `versions` that is chosen.
+  std::optional<Model> model;              // If asked for: the last of `versions` that is chosen.
+  std::vector<TensorSpec> late_constants;  // As in proto::LedgerFindings.
   // For recent versions, the digest that the ledger gives each stripe's part of the step.
   std::map<std::uint64_t, std::vector<Digest>> parts;
   // Kept versions that they don't give, as when a hub has yet to fetch them. It is a problem if an

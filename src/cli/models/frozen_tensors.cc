@@ -199,4 +199,16 @@ void FrozenTensors::WarnOfMissing(const std::vector<TensorSpec>& tensors,
              "tables, which no file needs. If a strict load passes, nothing is missing\n");
 }
 
+void WarnOfLateFrozen(const std::vector<TensorSpec>& late_constants) {
+  std::vector<std::string> names;
+  for (const TensorSpec& tensor : late_constants) {
+    if (IsFrozen(tensor)) names.push_back(fmt::format("{:?}", tensor.name));
+  }
+  if (names.empty()) return;
+  fmt::print(stderr,
+             "warning: it lacks these frozen tensors, which sites named only after the run began: "
+             "{}. If they are the model's, load it with strict=False into one that has them\n",
+             fmt::join(names, ", "));
+}
+
 }  // namespace headwater

@@ -38,6 +38,10 @@ inline bool IsFrozen(const TensorSpec& tensor) {
   return !tensor.fingerprint.empty() && !tensor.buffer;
 }
 
+// Names the frozen ones among tensors that version 0 didn't list, and so no export has. They may be
+// a passing site's, and no part of the run's model.
+void WarnOfLateFrozen(const std::vector<TensorSpec>& late_constants);
+
 // That of a site which has loaded the entry into a tensor of `held`. Requires `entry.dtype`, and
 // that `held` is that type or both are weight types.
 Result<std::vector<double>> FingerprintOf(const SavedModel& saved, const SavedModel::Entry& entry,

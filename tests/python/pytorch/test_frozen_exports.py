@@ -200,6 +200,21 @@ def test_a_run_that_began_without_fingerprints_refuses_other_frozen_weights(tmp_
         join(run, same, region="west").climb(2)
 
 
+def test_an_export_names_frozen_tensors_that_version_0_did_not_list(tmp_path):
+    model, out = half_frozen(), tmp_path / "out"
+    model.register_buffer("table", torch.ones(3), persistent=False)
+    with LocalRun(tmp_path / "run", regions=["north"]) as run:
+        join(run, model, local=["0", "table"]).site.leave()
+        assert left_out("export", run.folder, out) == set()
+        loop = join(run, model)
+        loop.climb(2)
+        loop.site.leave(PATIENCE_S)
+        assert left_out("export", run.folder, out) == {"0.weight", "0.bias"}
+        run.stop()
+        disk = run.folder / "data/north"
+        assert left_out("verify", disk, "--export", out) == {"0.weight", "0.bias"}
+
+
 def test_a_visitor_with_frozen_tensors_does_not_lock_out_a_model_that_has_none(run):
     join(run, nn.Linear(8, 8)).site.leave()
     visitor, other = nn.Linear(8, 8), nn.Linear(8, 8)
