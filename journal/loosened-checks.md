@@ -41,7 +41,7 @@ A reader who wrote none of them read every change to an existing test, checker o
 
 | Weaker, and left so | Why |
 |---|---|
-| The audit lets a lost write to a buffer come with any later update of its site | That is the fix, and it must come once the site has heard. Nothing is owed after a refused update |
+| The audit lets a lost write to a buffer come with any later update of its site | That is the fix, and it must come once the site has heard |
 | The mutant `a-word-ends-the-rounds` | The simulator missed its first form. It catches this one only at seeds beyond CI's 4,000. Spin has the fault as `VOUCH_AT_ONCE` |
 
 | As strict, or rightly changed | Reading |
@@ -57,13 +57,39 @@ A reader who wrote none of them read every change to an existing test, checker o
 
 **Promises that were made weaker, and not kept by a fix.**
 
-- A write to a buffer that is lost with a hub is sent again, but not if the outage made the update too stale. P2 says so without that exception. A test is expected to fail.
 - A stop took "two or three versions, however thin the links are". It now takes more for each hub that is behind.
 - A site's open connection takes a renewed credential only in the old one's last 30 days, and otherwise dials again.
 - Regions whose addresses change must be restarted together.
 - `members` counts the tokens that a site dropped after a refusal or a restore only if it trains on.
-- A large edit of a few rows or columns is seen only on a CPU, and rescaling rows is work.
+- A large edit of a few rows or columns [passes as work](bugs/row-edit-overshoots.md).
 - `version` may be newer than the weights.
 - The digest of a version that a restore replaces need not be a majority's.
 
-P2's new rule on receipts for stale work holds for a hub that was stopped, but not for a frozen one. That test is expected to fail.
+## Since a30867b
+
+A reader who wrote none of them read every change to a test, checker or model after that, and the new tests too.
+
+**Weaker, and strict again.** The test of absurd tokens came to allow the refused tokens of the sound steps that the site dropped. The absurd count, added to those, would have wrapped round
+and passed. It now requires whole steps' tokens.
+
+| Weaker, and left so | Why |
+|---|---|
+| The test of a frozen hub no longer counts the receipts from before it froze | That work was young when it got its receipt, so no hub could have known. Every later receipt is judged as before, and so is a stopped hub |
+| The audit owes a lost write later if the update that may repeat it is lost too | A site can't repeat it before it has heard of that loss. The write is still owed, unless that update never gets a fate |
+| The audit owes no write after poison, a restore, or a refusal that isn't for age | As before, but for age. It hides [an open bug](bugs/reset-forgets-earlier-writes.md), which has a test of its own |
+| The test of chaos seeds runs its two in turn on fewer than 8 cores | They [starved each other](bugs/chaos-seeds-starve-each-other.md). Seeds and limits are the same, and on 8 cores so is the load |
+| The tests of four fixes that were undone: edited rows, FTRL under another name, tasks in turn, and a region's long work | Those that show the bugs are expected to fail again. Those of the removed code went with it |
+
+| As strict, or rightly changed | Reading |
+|---|---|
+| The audit owes the writes of an update that was refused for its age, and of the steps dropped with it | The old expectation was the bug. Those writes are required, and not just allowed |
+| A user's momentum now changes on the way to the default rule | The old expectation was the bug. New tests require all of the momentum to be paid, and none faster |
+| The line searches call `begin_again` | The old calls can't be told from two optimizers, whose test is now stricter. It is a break for such loops |
+| `HandoverTest` counts only files with values, after the heir's answer | A sender now keeps its copy until that answer. A new test bounds the notes |
+
+**An expected failure that could pass.** The test of [a lossy path](bugs/lossy-path-is-used.md) waited 45 s for one slow parcel, and in 1 run of 90 there was none.
+It now also requires the relay's route. It failed in 30 of 30 runs, each at once, and still passes if the path loses everything.
+
+**Tests that had never been seen to fail.** Each fix was taken out, and its test then failed: a sketch's headers, a spare on a thin link, far hubs in `status`, a stray version,
+the messages of `unpin` and of a full disk, a residual that is sent again and counts once, a relay that stops last, far replicas, an expired peer, a reader's stand-ins, and
+four of lost writes to buffers. Two lines that connect such fixes have no test: the mesh's figure for a parcel's headers, and the monitor's telling a survey of the routes.

@@ -8,4 +8,4 @@
 
 **Why it stays.** No fix was built. It needs a limit for a path's losses, and a hub's own full link loses packets too, on every path. A relay would then only add to its load.
 
-**Test.** `MeshTest.KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay` is expected to fail. It passes if the path loses every packet.
+**Test.** `MeshTest.KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay` is expected to fail. It passes if the path loses every packet. Its first form looked only at the parcels' times, and passed by luck in 1 run of 90.

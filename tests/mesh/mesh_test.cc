@@ -211,7 +211,8 @@ TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {
   while (!arrives()) ASSERT_LT(++attempts, 60);
 }
 
-// Region 2 could relay each parcel in a small part of a second.
+// Region 2 could relay each parcel in a small part of a second. The lossy path too may be that
+// quick for a long while, by luck, so the route is checked as well.
 TEST_F(MeshTest, KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
   Start(1, config_);
   Start(2, config_);
@@ -226,6 +227,7 @@ TEST_F(MeshTest, KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
     const std::string header = std::to_string(++attempts_);
     meshes_[0]->Send(1, Parcel{header, body});
     ASSERT_TRUE(Arrives({0, 1, header}, 1s) || Clock::now() < noticed);
+    ASSERT_TRUE(meshes_[0]->report().relayed == std::vector<RegionId>{1} || Clock::now() < noticed);
     const std::scoped_lock lock(mutex_);
     arrived_.clear();
   }

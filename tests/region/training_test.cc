@@ -236,8 +236,10 @@ TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
   EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("2^32 tokens a step"));
   std::vector<float> delta;
   // Only the steps that the site dropped when it heard of the refusal are in the books.
-  EXPECT_THAT(hub.Seal(delta).tally.refused_tokens(),
+  const auto refused = hub.Seal(delta).tally.refused_tokens();
+  ASSERT_THAT(refused,
               testing::ElementsAre(testing::AllOf(testing::Gt(0), testing::Lt(sound_tokens))));
+  EXPECT_EQ(refused[0] % 10, 0) << "the absurd count was added, and wrapped round";
   ExpectAllNear(hub, delta, 0, 0);
 }
 
