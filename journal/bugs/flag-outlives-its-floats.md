@@ -1,4 +1,4 @@
-# A lost write of floats wasn't sent again, though a flag beside it was
+# A lost write of floats wasn't sent again, though a flag beside it was (partly open)
 
 **Found by** an independent test of [the fix for integers](integers-part-from-the-run.md). The first release has it too.
 
@@ -21,11 +21,15 @@ where the hub had refused an update, after which a site takes the regional model
 **After a long outage.** A second test killed a hub for 60 versions. The site's next update was refused as stale, which resets its buffers with its weights, so a table that the loop filled by a count of its own had a hole.
 Now the receipt says that the update was only too old, the ranks' plan carries that, and such a reset keeps the unconfirmed writes and sends them again. If a buffer isn't finite, it keeps none.
 
-Keeping all of them would put a moving average of the dropped weights into the other sites' at full weight. Keeping only those that nobody else has changed would keep a table's rows without its position, and a site can't tell
-its own earlier write from another's by the value. So it notes which floats a merge has moved beside its own write, with no loss to explain it. Those are means of several sites, and take the run's value.
-A site that had no other writer beside it before the outage keeps its floats, as it does through a shorter one.
+Keeping all of them would erase what other sites have written since. So a write is dropped if the run's value is neither that write nor what it was written over. For a value that the loop wrote in several updates, the run's may be
+one of its own. It then stays, unless merges have shown that other sites write that buffer.
 
-The tests are `test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale`, the one after it, and `Weights.AResetForAgeKeepsUnconfirmedWrites...`. The audit owes such writes too.
+**What failed.** The first rule dropped only floats that a merge had moved beside the site's own write. An independent test of the fix had three sites count in a few cells a step, and a stale site set those back from 23 to 8.
+
+**What remains.** A hub that drops stale work may send its next model before that verdict. A float that the loop adds to in between goes on from the older value, so a lone site's count had 351 of 373, in about one run of four.
+`Weights.KnownBugACountGoesOnFrom...` is expected to fail. Holding such floats until their verdict would keep all means from a site for a version or two.
+
+The tests are `test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale`, the one after it, and `Weights.AResetForAge...`. The audit owes such writes too.
 It also ended a fault that a test of the core found: after a stale delta and a reset, a float that was set to 5000 was rebased to 4809, as a change of a value that was then taken back.
 
-**Cost.** For each float of a buffer, 8 bytes at a site that has no integer buffers, and 1 at a hub. An update has a new flag, which an older hub ignores. A receipt has one too, and with an older hub a stale update still resets the buffers.
+**Cost.** For each float of a buffer, 12 bytes at a site, and 1 at a hub. An update has a new flag, which an older hub ignores. A receipt has one too, and with an older hub a stale update still resets the buffers.

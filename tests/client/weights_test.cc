@@ -407,6 +407,42 @@ TEST(Weights, AResetForAgeKeepsUnconfirmedWritesButForMeansUnlessOneIsNotFinite)
   EXPECT_THAT(table, testing::ElementsAre(9, 0, 9, 9));
 }
 
+template <typename T>
+void ExpectAResetForAgeToEraseNoLaterWrite(DType dtype) {
+  std::vector<T> table{0, 0, 0};
+  std::vector<T> first{0};
+  std::vector<T> own{0};
+  Rank rank({Whole("table", table, dtype, true), Whole("first", first, dtype, true),
+             Whole("own", own, dtype, true)});
+  table[0] = own[0] = 1;
+  rank.Seal();
+  table[0] = table[1] = first[0] = own[0] = 2;
+  rank.Seal();
+  rank.weights.TakeWhole(rank.Model({9, 0, 9, 9, 1}), rank.updates);
+  rank.weights.Follow({.oldest = 3, .first_lost = 2, .has_applied = true});
+  rank.weights.Reset(/*keep_writes=*/true);
+  EXPECT_THAT(rank.SealFirst(5), testing::ElementsAre(0, 2, 0, 0, 2));
+  EXPECT_THAT(table, testing::ElementsAre(9, 2, 9));
+}
+
+TEST(Weights, AResetForAgeErasesNoLaterWriteOfAnotherSite) {
+  ExpectAResetForAgeToEraseNoLaterWrite<float>(DType::kFloat32);
+  ExpectAResetForAgeToEraseNoLaterWrite<std::int8_t>(DType::kInt8);
+}
+
+TEST(Weights, KnownBugACountGoesOnFromAWriteThatAModelTookBackBeforeItsLossWasKnown) {
+  std::vector<float> count{0};
+  Rank rank({Whole("count", count, DType::kFloat32, true)});
+  count[0] = 5;
+  rank.Seal();
+  rank.weights.TakeWhole(rank.Model({0}), rank.updates);
+  rank.weights.Follow({.oldest = 1});
+  rank.weights.Merge();
+  ++count[0];
+  rank.weights.Follow({.oldest = 2, .first_lost = 1});
+  EXPECT_EQ(rank.Seal()[0], 6);
+}
+
 TEST(Weights, KnownBugAWriteThatIsLostAfterALaterUpdateWasRefusedIsSentAgain) {
   std::vector<float> table{0, 0};
   Rank rank({Whole("table", table, DType::kFloat32, true)});

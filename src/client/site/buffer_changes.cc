@@ -9,13 +9,18 @@
 
 namespace headwater {
 
+BufferChanges::BufferChanges(std::vector<Term> terms, std::span<const Range> buffers)
+    : terms_(std::move(terms)) {
+  for (const Range& buffer : buffers) buffers_.push_back({buffer});
+}
+
 void BufferChanges::Reset(std::span<const float> values) {
   last_.assign(values.begin(), values.end());
   unsent_.assign(values.size(), 0);
   unsent_ends_.resize(values.size());
   unsettled_.clear();
-  standings_.resize(values.size());
-  for (Standing& term : standings_) term = {.is_mean = term.is_mean};
+  bases_.resize(values.size());
+  standings_.assign(values.size(), {});
 }
 
 void BufferChanges::StartOver(std::span<const float> model, std::span<float> values) {
@@ -25,15 +30,40 @@ void BufferChanges::StartOver(std::span<const float> model, std::span<float> val
   }
   Notice(values);
   unsettled_.clear();
-  ForEachValue(terms_, [&](const Range& value) {
-    const bool stays = IsUnconfirmed(value) && !standings_[value.first].is_mean;
-    for (std::size_t at = value.first; at < value.end(); ++at) {
-      values[at] = stays ? unsent_ends_[at].last : model[at];
-      unsent_[at] = stays && unsent_[at] != 0 ? kFirmChange : 0;
-      if (!stays) standings_[at].update = 0;
-    }
-  });
+  NoteMoves(model);
+  for (Buffer& buffer : buffers_) buffer.was_moved = false;  // The refusal explains it.
+  std::ranges::copy(model, values.begin());
+  for (const Buffer& buffer : buffers_) {
+    ForEachValue(buffer.terms.Of(terms_), [&](const Range& in_buffer) {
+      const Range value{buffer.terms.first + in_buffer.first, in_buffer.count};
+      const bool stays = IsUnconfirmed(value) && !IsOverwritten(buffer, value, model);
+      for (std::size_t at = value.first; at < value.end(); ++at) {
+        if (stays) values[at] = unsent_ends_[at].last;
+        unsent_[at] = stays && unsent_[at] != 0 ? kFirmChange : 0;
+        if (!stays) standings_[at].update = 0;
+      }
+    });
+  }
   last_.assign(values.begin(), values.end());
+}
+
+// A value that is neither the base nor the last write may be one of the loop's writes between them.
+bool BufferChanges::IsOverwritten(const Buffer& buffer, const Range& value,
+                                  std::span<const float> model) const {
+  if (std::ranges::equal(value.Of(model), value.Of(bases_)) ||
+      std::ranges::equal(value.Of(model), value.Of(unsent_ends_), {}, {}, &Ends::last)) {
+    return false;
+  }
+  return buffer.is_shared || !standings_[value.first].was_rewritten;
+}
+
+void BufferChanges::NoteMoves(std::span<const float> model) {
+  for (Buffer& buffer : buffers_) {
+    for (std::size_t at = buffer.terms.first; at < buffer.terms.end() && !buffer.is_shared; ++at) {
+      if (model[at] != last_[at])
+        (IsUnconfirmed({at, 1}) ? buffer.was_moved : buffer.is_shared) = true;
+    }
+  }
 }
 
 void BufferChanges::Seal(std::span<float> values) {
@@ -50,6 +80,7 @@ void BufferChanges::Seal(std::span<float> values) {
     term.rests_on_earlier =
         term.update != 0 && !terms_[at].discrete && !is_firm && !fates_.in_doubt;
     term.update = updates_;
+    term.was_sent = true;
   }
   ToWrites(unsent_, values);
   unsettled_.push_back(std::exchange(unsent_, Floats(values.size())));
@@ -69,11 +100,7 @@ void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
     if (terms_[at].discrete ? term.update != 0 : IsInDoubt(term)) sizes[at] = kFirmChange;
   }
   RebaseAll(terms_, model, change, sizes, values);
-  ForEachValue(terms_, [&](const Range& value) {
-    if (IsUnconfirmed(value) && !std::ranges::equal(value.Of(values), value.Of(last_))) {
-      standings_[value.first].was_moved = true;
-    }
-  });
+  NoteMoves(values);
   last_.assign(values.begin(), values.end());
 }
 
@@ -83,6 +110,12 @@ void BufferChanges::Notice(std::span<const float> values, std::uint64_t first) {
   ForEachValue(part.Of(terms_), [&](const Range& in_part) {
     const Range value{first + in_part.first, in_part.count};
     if (std::ranges::equal(in_part.Of(values), value.Of(last_))) return;
+    Standing& standing = standings_[value.first];
+    if (!IsUnconfirmed(value)) {
+      std::ranges::copy(value.Of(last_), value.Of(bases_).begin());
+      standing.was_sent = false;
+    }
+    standing.was_rewritten = standing.was_sent;
     AddChange(terms_[value.first], value.Of(last_), in_part.Of(values), value.Of(unsent_ends_),
               value.Of(unsent_));
   });
@@ -98,8 +131,10 @@ void BufferChanges::Follow(OpenFates fates) {
       unsent_[at] = kFirmChange;
     }
     if (term.update < fates.oldest) term.update = 0;
-    if (fates.has_loss()) term.was_moved = false;
-    if (fates.has_applied && term.was_moved) term.is_mean = true;
+  }
+  for (Buffer& buffer : buffers_) {
+    if (fates.has_loss()) buffer.was_moved = false;
+    if (fates.has_applied && buffer.was_moved) buffer.is_shared = true;
   }
 }
 

@@ -13,7 +13,6 @@
 #include <cstdint>
 #include <deque>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "base/floats.h"
@@ -25,12 +24,13 @@ namespace headwater {
 
 class BufferChanges {
  public:
-  explicit BufferChanges(std::vector<Term> terms) : terms_(std::move(terms)) {}
+  // `buffers` are where each tensor lies among the terms.
+  BufferChanges(std::vector<Term> terms, std::span<const Range> buffers);
 
   // Forgets all changes up to `values`.
   void Reset(std::span<const float> values);
   // Makes `values` those of `model`, but for the writes that no version is known to have. Of those,
-  // it drops the ones to a mean of several sites, which would count in full however old they are.
+  // it drops the ones that other sites have overwritten, whose later work they would erase.
   // It drops all if a value isn't finite.
   void StartOver(std::span<const float> model, std::span<float> values);
   // Notes the writes that led to `values`, as the other calls do. It may take only those from
@@ -46,19 +46,30 @@ class BufferChanges {
   // What is known of a term, in 8 bytes.
   struct Standing {
     std::uint64_t update : 60 = 0;  // With its last write, while that has no fate. Else zero.
-    bool rests_on_earlier : 1 =
-        false;  // The hub takes that write as a change of an unconfirmed one.
-    // A merge has moved it beside a write of the loop's. Unless a loss comes to explain that,
-    // another site writes it too, and it is a mean.
-    bool was_moved : 1 = false;
-    bool is_mean : 1 = false;
+    // The hub takes that write as a change of an unconfirmed one.
+    bool rests_on_earlier : 1 = false;
+    // Since its base, an update has had a write of it, and the loop has made another after that.
+    bool was_sent : 1 = false;
+    bool was_rewritten : 1 = false;
+  };
+  struct Buffer {
+    Range terms;
+    // A merge has moved an unconfirmed value. Unless a loss comes to explain that, it is shared.
+    bool was_moved = false;
+    bool is_shared = false;  // Other sites write it too.
   };
 
+  // Notes who else writes, from what the `model` is about to make of the values.
+  void NoteMoves(std::span<const float> model);
+  [[nodiscard]] bool IsOverwritten(const Buffer& buffer, const Range& value,
+                                   std::span<const float> model) const;
   [[nodiscard]] bool IsInDoubt(Standing term) const;
   [[nodiscard]] bool IsUnconfirmed(const Range& value) const;
 
   std::vector<Term> terms_;
-  Floats last_;  // The values, as the last call left them.
+  std::vector<Buffer> buffers_;
+  Floats last_;   // The values, as the last call left them.
+  Floats bases_;  // What each was before the writes that are unconfirmed.
   Floats unsent_;
   std::vector<Ends> unsent_ends_;
   std::deque<Floats> unsettled_;

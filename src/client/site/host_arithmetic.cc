@@ -24,7 +24,9 @@ void AddChanges(const Changes& changes, std::size_t run, std::span<float> sum) {
 }  // namespace
 
 HostArithmetic::HostArithmetic(LocalTensors tensors)
-    : tensors_(std::move(tensors)), model_(tensors_.values()), buffer_changes_(tensors_.terms()) {
+    : tensors_(std::move(tensors)),
+      model_(tensors_.values()),
+      buffer_changes_(tensors_.terms(), tensors_.each_buffer()) {
   tensors_.Read(tensors_.here(), tensors_.here().Of(model_));
   buffer_changes_.Reset(ReadBuffers());
 }

@@ -93,6 +93,11 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
     std::uint64_t done = 0;
     packing.place(index).ForEach([&](const Range& range) {
       local.parts_.push_back(all.Cut({done, range.count}, range));
+      if (tensor.spec.buffer) {
+        if (done == 0) local.each_buffer_.push_back({range.first - local.first_buffer_, 0});
+        Range& whole = local.each_buffer_.back();
+        whole.count = range.end() - local.first_buffer_ - whole.first;
+      }
       done += range.count;
       if (IsDiscrete(tensor.spec.dtype)) local.discrete_.push_back(range);
       for (std::uint64_t at = range.first; tensor.spec.buffer && at < range.end(); ++at) {

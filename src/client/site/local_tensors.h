@@ -40,6 +40,8 @@ class LocalTensors {
 
   // A forward pass writes to buffers, so the calls below work on a private copy of them.
   void CopyBuffersIn();
+  // From the first of each buffer's terms() to its last.
+  [[nodiscard]] const std::vector<Range>& each_buffer() const { return each_buffer_; }
   [[nodiscard]] const std::vector<Range>& discrete() const { return discrete_; }  // Of buffers.
   bool CopyDiscreteBuffersIn();  // False if none had changed.
   void CopyBuffersOut();
@@ -80,6 +82,7 @@ class LocalTensors {
   std::uint64_t first_here_ = 0;
   std::uint64_t first_buffer_ = 0;
   std::vector<Range> discrete_;
+  std::vector<Range> each_buffer_;
   std::vector<Term> terms_;
   std::vector<Part> parts_;          // In order.
   std::vector<Floats> remainders_;   // One for each tensor of a narrow type.

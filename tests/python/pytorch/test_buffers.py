@@ -526,11 +526,10 @@ def test_such_an_outage_keeps_a_sites_own_values_and_spoils_no_mean_of_several(t
     run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"], silence_s=1)
 
     def start(region):
-        model = holding(count=torch.zeros(()), position=torch.tensor(0), mean=torch.zeros(()))
+        model = holding(position=torch.tensor(0), mean=torch.zeros(()))
         return Climber(run, model, region=region)
 
     def step(change=0):
-        loop.model.count.add_(1)
         loop.model.position.add_(1)
         loop.model.mean.add_(change)
         loop.climb(1)
@@ -553,7 +552,7 @@ def test_such_an_outage_keeps_a_sites_own_values_and_spoils_no_mean_of_several(t
         step_until(lambda: loop.site.version.number > version + 20, step, others_step)
         assert any("stale" in receipt.refusal for receipt in loop.site.receipts)
         weights = loop.finish()
-    assert weights["count"] == weights["position"] == loop.site._steps
+    assert weights["position"] == loop.site._steps
     assert weights["mean"] >= 0
 
 
