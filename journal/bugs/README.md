@@ -10,10 +10,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
 - [The adaptive beat slowed at a constant learning rate](beat-slows-at-a-constant-rate.md)
 - [With bf16 parameters, weight decay made the weights grow](bf16-decay-grows-weights.md)
+- [A stripe that caught up on borrowed budget looked like overspending](borrowed-budget-looks-overspent.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
 - [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
 - [A cast after `join` cancelled the others' work](cast-after-join.md)
-- [On a fast site, `catch_up` took back the loop's own cuts of the rate](catch-up-undoes-a-cut.md)
+- [On a fast site, `catch_up` can take back some of the loop's own cuts of the rate (open)](catch-up-undoes-a-cut.md)
 - [A hub that had caught up with an idle run went on giving sites the sketch](caught-up-hub-keeps-its-sketch.md)
 - [A change that all regions made was taken for a bad region](change-by-all-is-limited.md)
 - [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
@@ -28,7 +29,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
 - [A NumPy line search in fp16 was stopped near convergence](converged-line-search-is-refused.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
-- [A float count that began at zero was refused as a mask](count-is-taken-for-a-mask.md)
+- [A float count that began at zero was refused as a mask (partly open)](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
 - [A hub's crash dropped what its codecs held back (partly open)](crash-drops-residuals.md)
@@ -37,7 +38,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A crashing hub that shortens a chain slows versions (open)](crash-loop-shortens-a-chain.md)
 - [A list of revocations with CRLF line ends was ignored](crlf-revoked-list-ignored.md)
 - [A cut took back part of the other regions' applied work](cut-discounts-applied-work.md)
-- [A cut-off hub that had rebooted admitted no newly started site](cut-off-reboot-admits-no-site.md)
+- [A cut-off hub that had rebooted admitted no newly started site (partly open)](cut-off-reboot-admits-no-site.md)
 - [A cut-off hub that restarted could serve nothing until the cut ended](cut-off-restart-serves-nothing.md)
 - [A hub that had lost its revocations obeyed a revoked operator](damaged-list-admits-revoked-operator.md)
 - [A site with weight decay was refused if its frozen tensors weren't the first site's](decay-counts-frozen-tensors.md)
@@ -63,6 +64,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An export into another run's folder kept that run's configuration](export-keeps-other-configuration.md)
 - [Exports silently lacked frozen tensors](export-lacks-frozen-tensors.md)
 - [A failed export left a folder that loaded as a mix of two models](export-mixes-two-runs.md)
+- [The export of a run from the first release lacked its frozen tensors without a word](export-omits-late-frozen-tensors.md)
 - [An export rounded away the work of a site that trained in fp32](export-rounds-other-fp32.md)
 - [A new leader let a limited region's delta in whole](failover-forgets-the-limit.md)
 - [An applied update was reported as lost, after its hub forgot the session](false-fate-after-many-sessions.md)
@@ -74,7 +76,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
 - [The last work was dropped if one rank took a minute to save](first-rank-ends-late.md)
 - [A region's first site capped all other regions for a version](first-step-caps-other-regions.md)
-- [A lost write of floats wasn't sent again, though a flag beside it was](flag-outlives-its-floats.md)
+- [A lost write of floats wasn't sent again, though a flag beside it was (partly open)](flag-outlives-its-floats.md)
 - [A float64 buffer of several writers left the values that they gave it (partly open)](float64-buffer-leaves-its-values.md)
 - [`ledger` and `members` answered from a cut-off hub without a word](follow-sticks-to-cut-off-hub.md)
 - [A forked child never left the `with` block](forked-child-hangs.md)
@@ -178,6 +180,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A rank's `Leave` blocked though its work was applied](rank-waits-out-its-leave.md)
 - [A site's ranks deadlocked after a restart](ranks-deadlock-after-restart.md)
 - [An update was applied whose ranks held different steps](ranks-fold-different-steps.md)
+- [A DDP site kept a buffer's NaN, and its updates were refused](ranks-keep-a-buffers-nan.md)
 - [A Trainer of several ranks counted its first rank's tokens for all](ranks-tokens-are-miscounted.md)
 - [A read error that passed made a hub overwrite its sound files](read-error-wipes-disk.md)
 - [A `Reader` gave a buffer's infinity as a tiny number](reader-gives-stand-ins.md)
@@ -205,10 +208,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
 - [A write that a version had was sent again, over a newer one](resent-write-erases-newer.md)
+- [A reset forgets the unconfirmed writes of earlier updates (open)](reset-forgets-earlier-writes.md)
 - [What a delta left took the share of the next](rest-takes-the-next-share.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
 - [After a restart, `vouch` took a disk that it had refused as old](restart-hides-old-disk.md)
 - [A start of the head left its workers' stamp too far behind](restart-outruns-witness.md)
+- [A restarted hub took back writes to buffers that were applied](restart-takes-back-applied-writes.md)
 - [A machine that restarted during a change refused its own hub](restarted-machine-refuses-its-hub.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
 - [Restoring a version with a flipped bit ended a healthy run](restore-of-rotten-version.md)
@@ -241,7 +246,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
-- [The work of a second outage was applied with momentum](second-outage-gets-momentum.md)
+- [The work of a second outage was applied with momentum (partly open)](second-outage-gets-momentum.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
 - [A loss that was a DTensor ended the step](sharded-loss.md)
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
@@ -270,6 +275,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A sparse momentum stayed NaN after a refusal](sparse-momentum-stays-nan.md)
 - [An outage ended in a loss spike](spike-after-outage.md)
 - [A spike's last good version was deleted while its alert fired](spike-loses-its-good-version.md)
+- [After a restore, a spike named an abandoned version as the last good one](spike-names-an-abandoned-version.md)
 - [A spike named a ruined version as the last good one](spike-names-bad-version.md)
 - [A split inside a striped hub stopped a bare majority](split-hub-stops-versions.md)
 - [Hubs that don't vote and can't reach each other stopped all versions](spokes-stop-versions.md)
@@ -280,6 +286,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`status` blamed the link for an expired credential](status-blames-link-for-credential.md)
 - [`status` called a run "advancing" while no replica could vote](status-ignores-the-votes.md)
 - [`status` showed a change as in force that wasn't](status-misses-a-machines-file.md)
+- [`status` named no spare or hub that had started with an old setting](status-misses-a-stale-setting.md)
 - [`status` called hubs at the far end of a chain unreachable](status-misses-far-hubs.md)
 - [The run counted more steps than its sites made](steps-are-overcounted.md)
 - [A hub that stopped cleanly dropped what its codecs held back](stop-drops-residuals.md)
@@ -311,6 +318,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One array under two names trained a far worse model](tied-arrays-diverge.md)
 - [A counter of tokens had a slow site's every update refused](token-counter-stops-site.md)
 - [Work older than the bound was applied](too-old-work-is-applied.md)
+- [Sites read int64 values of a buffer that nobody wrote](torn-integer.md)
 - [A resumed Trainer lost the callback's options](trainer-forgets-options.md)
 - [A Trainer that had begun alone died at its first checkpoint](trainer-from-own-checkpoint.md)
 - [A Trainer died in a race at the run's start](trainer-meets-unit-mid-step.md)
