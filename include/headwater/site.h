@@ -197,7 +197,8 @@ class Site {
 
  public:
   // Like BeforeUpdate, but a step that is under way is given up, and its changes to the parameters
-  // are undone, as for a line search's next try. It fails with `overlap`.
+  // are undone, as for a line search's next try. Buffers keep what that step wrote. It fails with
+  // `overlap`.
   // Declared last, since compiled programs know the other calls by their places.
   virtual Status BeginAgain() = 0;
 };

@@ -1,17 +1,21 @@
-# On a fast site, `catch_up` can take back some of the loop's own cuts of the rate (open)
+# `catch_up` can take back the loop's own cut of the rate (open)
 
-**Found by** an independent test of the clients. A loop gave its warm-up to `catch_up`, and also had a `ReduceLROnPlateau`. At 2.7 times the others' speed, 5 to 11 of 24 cuts were gone at the next step.
+**Found by** two independent tests of the clients. A loop gave its warm-up to `catch_up`, and also had a `ReduceLROnPlateau`. At 2.7 times the others' speed, 5 to 11 of 24 cuts were gone at the next step.
+Past `end=`, every step is a repeat, so a lone site lost its cuts too.
 
-**Cause.** To repeat a step, `catch_up` put back the rates of the call before, whoever had changed them since.
+**Cause.** To repeat a step, `catch_up` put back the rates and the momentum of the call before, whoever had changed them since.
 
-**Fix.** It first makes that step once more from the earlier state. If the rates come out otherwise than the loop left them, nothing is put back, and the schedule stays one step ahead until the run is there.
-A schedule that is ahead is now held where it is. Before, one that was ahead at a call ran on at its site's pace.
+**Fix.** It first makes that step once more from the earlier state. What comes out otherwise than the loop left it is the loop's change, and stays while the scheduler goes back.
+If the scheduler builds on the last rate, which a second trial shows, its step is divided out of the loop's rate. The result is never above both the earlier rate and the loop's, since a cosine ends near zero.
+A scheduler whose class isn't torch's gets the trials only if the rate differs from its `get_last_lr()`.
 
-**Considered.** Scaling the earlier rate by the loop's change divides by nearly zero at the end of a cosine.
+**What failed.** The first fix kept a cut by leaving the schedule one step ahead until the run was there. Past `end=` the run never gets there, so of four cuts only the first stayed.
+It also held a schedule that was ahead, which until then had run on. So a job that resumed past `end=` lost all four cuts, where it had lost none.
 
-**Tests.** `test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate` and `test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run`.
+**Tests.** `test_every_cut_after_the_end_of_a_warm_up_stays`, `test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate`, `test_a_repeated_step_keeps_the_loops_own_momentum`,
+`test_an_edit_of_every_rate_does_not_add_up_in_repeated_steps` and `test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run`.
 
-**Cost.** One more step of the scheduler for each repeated one.
+**Cost.** Two more steps of the scheduler for each repeated one.
 
-**What is left.** A second change within one step of the schedule is still taken back, or a loop that makes one at every step would leave the run's pace.
-So is one beside a scheduler of a class that isn't torch's, whose state may not bear the trial. `test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler` is expected to fail.
+**What is left.** Beside a scheduler whose class isn't torch's, a cut that comes before `scheduler.step()` shows only in a trial, which its state may not bear. It is still taken back.
+That case of `test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler` is expected to fail. A cut is also taken back if the scheduler has made several steps since the last call.

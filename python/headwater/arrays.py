@@ -63,7 +63,10 @@ class ArraySite(Site):
         self._begin(self._native.before_update)
 
     def begin_again(self) -> None:
-        """Like `before_update`, but gives up a step that is under way, and undoes its changes."""
+        """Like `before_update`, but gives up a step that is under way.
+
+        It undoes that step's changes to trained arrays. Buffers keep what it wrote.
+        """
         self._begin(self._native.begin_again)
 
     def _begin(self, begin: Callable[[], None]) -> None:

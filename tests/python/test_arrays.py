@@ -356,9 +356,9 @@ def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
     weights[7] = mean[7] = 2
     site.before_update()
     assert (weights[7], mean[7]) == (1, 2)
-    weights[8] = 2
+    weights[8] = mean[8] = 2
     site.begin_again()  # The step was given up, as for a bad batch.
-    assert weights[8] == 1
+    assert (weights[8], mean[8]) == (1, 2)
     site.leave()
     assert "'w' was changed between one step and the beginning of the next" in caplog.text
 

@@ -3,7 +3,7 @@
 import copy
 import math
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -15,7 +15,8 @@ from headwater.errors import HeadwaterError
 SCHEDULED_KEYS = ("lr", "momentum", "betas")
 LEAD_KEY = "headwater_lead"  # A scheduler's state_dict has all of its attributes.
 
-State = list[tuple[dict[str, Any], dict[str, Any]]]  # Places, each with the values that it had.
+Values = dict[str, Any]
+State = list[tuple[Values, Values]]  # Places, each with the values that it had.
 
 
 class Schedulers:
@@ -24,7 +25,8 @@ class Schedulers:
     def __init__(self, given: object) -> None:
         self._each = list(_unwrap(given))
         self.key = tuple((id(each), stride) for each, stride in self._each)
-        self._undo: State = []
+        self._undo: State = []  # Of the schedulers.
+        self._undo_groups: State = []
         self._undo_step = math.inf
 
     @property
@@ -41,47 +43,73 @@ class Schedulers:
             vars(each)[LEAD_KEY] = tuple(lead)  # torch.load takes no class of ours.
 
     def move_to(self, step: int) -> None:
-        """A scheduler can't step backwards, so one that is ahead gets its earlier state back.
-
-        If that would take back the loop's own change to a rate, it stays one step ahead instead.
-        """
+        """A scheduler can't step backwards, so one that is ahead gets its earlier state back."""
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
-            is_ahead = self.step > max(step, self._undo_step)
-            if is_ahead and not (step == self._undo_step and self._was_rate_changed()):
-                _restore(self._undo)
-            self._advance_to(step)
-        self._undo, self._undo_step = self._state(), self.step
+            if self.step > max(step, self._undo_step):
+                _restore(self._undo + self._undo_groups + self._changes_by_loop())
+            for scheduler, stride in self._each:
+                for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
+                    _step(scheduler)
+        self._undo, self._undo_groups = self._state()
+        self._undo_step = self.step
 
-    def _advance_to(self, step: int) -> None:
-        for scheduler, stride in self._each:
-            for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
-                _step(scheduler)
+    def _changes_by_loop(self) -> State:
+        """What the loop has set since the last call, without the schedulers' step."""
+        if self.step != self._undo_step + 1 or not self._is_worth_a_trial():
+            return []
+        left = _settings_of(group for group, _ in self._undo_groups)
+        trials = self._try_from(self._undo_groups), self._try_from(left)
+        rows = zip(self._undo_groups, left, *trials, strict=True)
+        return [(row[0][0], _changes(*(values for _, values in row))) for row in rows]
 
-    def _was_rate_changed(self) -> bool:
-        """Whether the loop's last step left other rates than the schedulers alone would have.
+    def _is_worth_a_trial(self) -> bool:
+        """Only torch's own have a state that is known whole. Another gets one if a change shows."""
+        if all(type(part).__module__.startswith("torch.") for part in self._all_parts()):
+            return True
+        return any(
+            list(map(float, each._last_lr)) != _rates_of([each])
+            for each, _ in self._each
+            if hasattr(each, "_last_lr")
+        )
 
-        It makes that step once more, so it asks only torch's own, whose whole state is known.
-        """
-        are_torchs = all(type(part).__module__.startswith("torch.") for part in self._all_parts())
-        if not are_torchs or (step := self.step) != self._undo_step + 1:
-            return False
-        left, rates = self._state(), _rates_of(self._all_parts())
-        _restore(self._undo)
-        self._advance_to(step)
-        is_changed = self.step == step and _rates_of(self._all_parts()) != rates
-        _restore(left)
-        return is_changed
+    def _try_from(self, settings: State) -> State:
+        """Makes the schedulers' last step once more, and leaves all as it was."""
+        (own, groups), counts = self._state(), [_count(each) for each, _ in self._each]
+        _restore(self._undo + settings)
+        for (scheduler, _), count in zip(self._each, counts, strict=True):
+            for _ in range(_count(scheduler), count):
+                scheduler.step()
+        found = _settings_of(group for group, _ in settings)
+        _restore(own + groups)
+        return found
 
     def _all_parts(self) -> list[Any]:
         return [part for scheduler, _ in self._each for part in _parts(scheduler)]
 
-    def _state(self) -> State:
+    def _state(self) -> tuple[State, State]:
         parts = self._all_parts()
-        return [(vars(part), dict(vars(part))) for part in parts] + [
-            (group, {key: copy.deepcopy(group[key]) for key in SCHEDULED_KEYS if key in group})
-            for group in _groups_of(parts)
-        ]
+        return [(vars(part), dict(vars(part))) for part in parts], _settings_of(_groups_of(parts))
+
+
+def _settings_of(groups: Iterable[Values]) -> State:
+    return [
+        (group, {key: copy.deepcopy(group[key]) for key in SCHEDULED_KEYS if key in group})
+        for group in groups
+    ]
+
+
+def _changes(earlier: Values, left: Values, alone: Values, again: Values) -> Values:
+    """The schedulers' step leads from `earlier` to `alone`, and from `left` to `again`.
+
+    If they build on the last rate, their step is divided out, or it would act twice. That never
+    gives a rate above both of the loop's, though a cosine ends near zero.
+    """
+    changes = {key: value for key, value in left.items() if value != alone[key]}
+    if "lr" in changes and again["lr"] != alone["lr"] and alone["lr"] > 0:
+        before, after = float(earlier["lr"]), float(left["lr"])
+        changes["lr"] = min(after * (before / float(alone["lr"])), max(before, after))
+    return changes
 
 
 def _unwrap(given: Any, stride: int = 1) -> Iterator[tuple[Any, int]]:
@@ -139,7 +167,7 @@ def _parts(scheduler: Any, *outer: object) -> Iterator[Any]:
             yield from _parts(each, scheduler, *outer)
 
 
-def _groups_of(parts: list[Any]) -> list[dict[str, Any]]:
+def _groups_of(parts: list[Any]) -> list[Values]:
     return [group for part in parts for group in part.optimizer.param_groups]
 
 

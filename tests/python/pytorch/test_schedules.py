@@ -12,7 +12,7 @@ import torch.distributed.checkpoint as dcp
 from accelerate import Accelerator
 from headwater.pytorch.schedules import Schedulers
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
-from loops import Climber
+from loops import RATE, Climber
 from torch import nn
 from torch.optim import lr_scheduler as kinds
 
@@ -79,7 +79,7 @@ def test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate(cut_at, cuts_first)
     follower, group = Schedulers(scheduler), optimizer.param_groups[0]
     for turn in range(20):
         follower.move_to(turn // 4)
-        assert 0 <= follower.step - turn // 4 <= (turn // 4 == cut_at // 4)
+        assert follower.step == turn // 4
         assert group["lr"] == 0.5**follower.step / (8 if turn > cut_at else 1)
         optimizer.step()
         group["lr"] /= 8 if turn == cut_at and cuts_first else 1
@@ -87,21 +87,91 @@ def test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate(cut_at, cuts_first)
         group["lr"] /= 8 if turn == cut_at and not cuts_first else 1
 
 
-@pytest.mark.xfail(reason="the cut is taken back", raises=AssertionError, strict=True)
+class Own(kinds.StepLR):
+    pass
+
+
+UNSEEN = pytest.mark.xfail(reason="the cut is taken back", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("rate", [1.0, torch.tensor(1.0)])
 @pytest.mark.parametrize(
-    ("kind", "cuts"), [(kinds.StepLR, 2), (type("Own", (kinds.StepLR,), {}), 1)]
+    ("kind", "cuts_first"),
+    [
+        (kinds.StepLR, False),
+        (kinds.StepLR, True),
+        (Own, False),
+        pytest.param(Own, True, marks=UNSEEN),
+    ],
 )
-def test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(kind, cuts):
-    optimizer = make_optimizer(1.0)
-    scheduler = kind(optimizer, 100)
-    follower = Schedulers(scheduler)
-    for _ in range(cuts):
+def test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(kind, cuts_first, rate):
+    optimizer = make_optimizer(rate)
+    scheduler = kind(optimizer, 1, 0.25)
+    follower, group = Schedulers(scheduler), optimizer.param_groups[0]
+    for cuts in range(4):
         follower.move_to(0)
+        assert group["lr"] == 2**-cuts
         optimizer.step()
+        group["lr"] /= 1 + cuts_first
         scheduler.step()
-        optimizer.param_groups[0]["lr"] /= 2
+        group["lr"] /= 2 - cuts_first
+
+
+@pytest.mark.parametrize("first_step", [0, 11])
+def test_every_cut_after_the_end_of_a_warm_up_stays(run, first_step):
+    """A checkpoint from after the end has the scheduler a step past it."""
+    loop = Climber(run)
+    warm_up = kinds.LinearLR(loop.optimizer, total_iters=10)
+    plateau = kinds.ReduceLROnPlateau(loop.optimizer, factor=0.5, patience=0)
+    loop.optimizer.step()
+    for _ in range(first_step):
+        warm_up.step()
+    for turn in range(80):
+        loop.site.catch_up(warm_up, end=10)
+        assert warm_up.last_epoch <= max(10, first_step)
+        loop.climb(1, after=warm_up.step)
+        if turn % 10 == 5 and turn > 30:
+            plateau.step(1)
+    assert loop.optimizer.param_groups[0]["lr"] == pytest.approx(RATE / 16)
+
+
+def test_a_repeated_step_keeps_the_loops_own_momentum():
+    optimizer = make_optimizer(1.0)
+    scheduler = kinds.ExponentialLR(optimizer, 0.5)
+    follower = Schedulers(scheduler)
     follower.move_to(0)
-    assert optimizer.param_groups[0]["lr"] == 2**-cuts
+    optimizer.step()
+    scheduler.step()
+    optimizer.param_groups[0]["momentum"] = 0.5
+    follower.move_to(0)
+    assert settings_of(optimizer) == [1, 0.5]
+
+
+@pytest.mark.parametrize(
+    ("make", "edit"),
+    [
+        (lambda o: kinds.OneCycleLR(o, 0.1, total_steps=40), lambda rate: rate / 2),
+        (lambda o: kinds.LambdaLR(o, lambda step: 1 / (1 + step)), lambda rate: rate / 2),
+        (lambda o: kinds.CosineAnnealingLR(o, 40, 1e-12), lambda rate: max(rate, 0.01)),
+    ],
+    ids=["one cycle", "scaled", "floor"],
+)
+def test_an_edit_of_every_rate_does_not_add_up_in_repeated_steps(make, edit):
+    def rates(steps):
+        optimizer = make_optimizer()
+        scheduler, group = make(optimizer), optimizer.param_groups[0]
+        follower = Schedulers(scheduler)
+        for step in steps:
+            follower.move_to(step)
+            yield group["lr"]
+            optimizer.step()
+            scheduler.step()
+            group["lr"] = edit(group["lr"])
+        yield group["lr"]
+
+    alone, steps = list(rates(range(40))), [turn // 4 for turn in range(160)]
+    for step, rate in zip(steps, rates(steps), strict=False):
+        assert rate in [pytest.approx(each) for each in alone[step : step + 2]]
 
 
 def test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run():
@@ -110,7 +180,7 @@ def test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run():
     follower = Schedulers(scheduler)
     for turn in range(40):
         follower.move_to(turn // 4)
-        assert 0 <= follower.step - turn // 4 <= 1
+        assert follower.step == turn // 4
         optimizer.step()
         scheduler.step()
         optimizer.param_groups[0]["lr"] *= 0.99
