@@ -25,8 +25,9 @@ A small network under Adam in three regions, with all hubs restarted on the new 
 | The default | 5 to 13 | 3.6 to 3.8 |
 | 0.2 and 0.9 | 13 to 15 | 2.9 |
 
-Its tests are `test_going_to_no_momentum_pays_out_what_a_users_momentum_holds` and `OuterRuleTest.AShorterMemoryPaysOut...`.
+Its tests are `test_a_new_rule_pays_out_what_a_users_momentum_holds` and `OuterRuleTest.AShorterMemoryPaysOut...`.
 
 **Wrong guess.** The lead expected a jump on the way to 0.7 and 0.9. The loss did rise there, but as far in a run that had those constants from its start.
 
-**Cost.** The momentum starts again when a run leaves the default rule. Leaving a user's momentum of 0.98 takes up to 50 versions, and one of 0.999 up to 1,000. A higher gain waits for that, and a lower one holds at once.
+**Cost.** The momentum starts again when a run leaves the default rule. Leaving a user's momentum of 0.98 takes up to 50 versions, and one of 0.999 up to 1,000. A higher gain waits for that.
+[The pay-out had faults of its own](pay-out-loses-work.md).

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <deque>
+#include <optional>
 #include <vector>
 
 namespace headwater {
@@ -34,6 +35,16 @@ RunSoFar Aligned(double steps, float alignment = 0.1F) {
   RunSoFar run{steps};
   run.drift.set_alignment(alignment);
   return run;
+}
+
+// Of a version of two steps after the `last` one, or none if that is the rule that is set.
+std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
+                                             const proto::OuterRule& last,
+                                             std::size_t regions = 1) {
+  const proto::OuterRule wanted = OuterRuleFor(config, EqualShares(regions), 2, Aligned(kOld));
+  proto::OuterRule rule = RuleAfter(config, last, wanted);
+  if (rule.SerializeAsString() == wanted.SerializeAsString()) return std::nullopt;
+  return rule;
 }
 
 // What is left of an error of 1, in a direction where a period of training removes the share
@@ -132,7 +143,10 @@ TEST(OuterRuleTest, TheMomentumOfAUsersRuleOutlastsAChange) {
   const proto::OuterRule last =
       OuterRuleFor({.outer_rate = 0.1F, .outer_momentum = 0.9F}, EqualShares(8), 2, Aligned(kOld));
   EXPECT_FALSE(ChangeOfRule({.outer_rate = 0.1001F, .outer_momentum = 0.9F}, last));
-  EXPECT_FALSE(ChangeOfRule({.outer_rate = 0.09F, .outer_momentum = 0.91F}, last));
+  const proto::OuterRule longer =
+      ChangeOfRule({.outer_rate = 0.09F, .outer_momentum = 0.91F}, last).value();
+  EXPECT_EQ(longer.momentum(), 0.91F);
+  EXPECT_NEAR(longer.carry() + Gain(longer) * 0.91 * 0.91, Gain(last) * 0.9 * 0.9, 1e-5);
   EXPECT_GT(ChangeOfRule({}, last).value().momentum(), 0.88);
 }
 
@@ -176,14 +190,32 @@ TEST(OuterRuleTest, AGainThatWasLoweredHoldsAtOnce) {
               1e-4);
 }
 
-TEST(OuterRuleTest, ARuleThatStaysIsNoChange) {
+TEST(OuterRuleTest, AMomentumAloneIsPaidOutWithTheGainOfItsRegions) {
+  const proto::OuterRule last =
+      OuterRuleFor({.outer_momentum = 0.98F}, EqualShares(8), 2, Aligned(kOld));
+  EXPECT_NEAR(Gain(ChangeOfRule({.outer_momentum = 0.9F}, last, 8).value()), Gain(last), 1e-4);
+}
+
+TEST(OuterRuleTest, ARuleThatStaysIsNoChangeWhateverItsVersionsHold) {
   for (const ClusterConfig& config : {ClusterConfig{},
                                       {.outer_rate = 0.1F, .outer_momentum = 0.9F},
+                                      {.outer_rate = 1.0F, .outer_momentum = 0.0F},
                                       {.outer_rate = 0.3F},
+                                      {.outer_rate = 0.001F},
                                       {.outer_momentum = 0.99F}}) {
-    for (const double steps : {1, 8, 200}) {
-      const proto::OuterRule last = OuterRuleFor(config, EqualShares(3), steps, Aligned(kOld));
-      EXPECT_FALSE(ChangeOfRule(config, last)) << steps;
+    std::vector<proto::OuterRule> rules;
+    for (const double steps : {0, 1, 8, 200}) {
+      for (const std::size_t regions : {1, 3, 8}) {
+        for (const RunSoFar& run : {Aligned(0), Aligned(kOld), RunSoFar{kOld, DriftAt(0)}}) {
+          rules.push_back(OuterRuleFor(config, EqualShares(regions), steps, run));
+          rules.push_back(ClosingRule(config, rules.back(), run));
+        }
+      }
+    }
+    for (const proto::OuterRule& last : rules) {
+      for (const proto::OuterRule& wanted : rules) {
+        ASSERT_EQ(RuleAfter(config, last, wanted).SerializeAsString(), wanted.SerializeAsString());
+      }
     }
   }
 }

@@ -32,6 +32,12 @@ class Weighing : public testing::Test {
     for (int version = 0; version < 40; ++version) Usual();
   }
 
+  void ChangeRule(std::optional<float> rate, std::optional<float> momentum) {
+    config_.outer_rate = rate;
+    config_.outer_momentum = momentum;
+    Elect();
+  }
+
   void Elect() { leader_.emplace(config_, ledger_, ++ballot_, SlicePlan(), now_); }
 
   proto::DeltaHeader& Seal(RegionId region, float size = 1, float steps = 4,
@@ -172,6 +178,22 @@ TEST_F(Weighing, AnOutageEndsInTheMeanOfTheRegionsModelsAndLeavesNoMomentum) {
   EXPECT_EQ(after.rule().carry(), 0);
   EXPECT_NEAR(after.drift().version_steps(), 4, 1e-3);
   EXPECT_LT(after.drift().peak(), 1.1 * before.drift().peak());
+}
+
+TEST_F(Weighing, APayOutOfAUsersMomentumGoesOnThroughAFailoverAndAnOutage) {
+  ChangeRule(0.1F, 0.9F);
+  Usual();
+  Usual();
+  ChangeRule({}, {});
+  EXPECT_NEAR(Usual().rule().momentum(), 1 - 1.0 / 9, 1e-5);
+  Elect();
+  EXPECT_NEAR(Usual().rule().momentum(), 1 - 1.0 / 8, 1e-5);
+  for (RegionId region = 0; region < kRegions; ++region) Seal(region, 100, 1000);
+  const proto::Manifest mean = Next();
+  EXPECT_THAT(SharesOf(mean), testing::Each(kThird));
+  EXPECT_GT(mean.rule().outage(), 0);
+  EXPECT_NEAR(mean.rule().momentum(), 1 - 1.0 / 7, 1e-5);
+  EXPECT_NEAR(Usual().rule().momentum(), 1 - 1.0 / 6, 1e-5);
 }
 
 TEST_F(Weighing, ARegionThatMissesTheEndOfAnOutageDoesNotAddItsProgressAgain) {

@@ -93,7 +93,12 @@ def test_a_site_that_only_follows_the_run_does_not_keep_it_from_closing(tmp_path
         assert np.linalg.norm(exported(run) - noise(1)) < 0.15 * np.linalg.norm(noise(1))
 
 
-def test_going_to_no_momentum_pays_out_what_a_users_momentum_holds(tmp_path):
+@pytest.mark.parametrize(
+    ("rule", "has_momentum"),
+    [(LocalRun.PLAIN, False), ("outer_rate = 0.15\nwan_bits = 8\nbeat = 0.1", True)],
+    ids=["no momentum", "a rate alone"],
+)
+def test_a_new_rule_pays_out_what_a_users_momentum_holds(tmp_path, rule, has_momentum):
     slow = LocalRun.PLAIN.replace("rate = 1.0", "rate = 0.05").replace("tum = 0.0", "tum = 0.95")
     with LocalRun(tmp_path / "run", hub=slow, regions=["north"]) as run:
         weights = np.zeros(SHAPE, np.float32)
@@ -103,13 +108,13 @@ def test_going_to_no_momentum_pays_out_what_a_users_momentum_holds(tmp_path):
         site.leave(PATIENCE_S)
         run.stop()
         file = run.folder / "cluster.toml"
-        file.write_text(file.read_text().replace(slow, LocalRun.PLAIN))
+        file.write_text(file.read_text().replace(slow, rule))
         run.start()
         site = run.join(ArraySite, {"w": weights})
         step_until(lambda: site.version.number >= 30, lambda: site.step(1))
         site.leave(PATIENCE_S)
         assert exported(run).mean() == pytest.approx(1, rel=0.02)
-        assert versions(run)[-1]["outer_momentum"] == 0
+        assert (versions(run)[-1]["outer_momentum"] > 0) == has_momentum
 
 
 def test_a_change_of_the_rule_keeps_the_work_that_the_momentum_holds(tmp_path):

@@ -318,14 +318,12 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   } else {
     const auto working = std::bind_front(&Coordinator::Works, this);
     std::vector<float> shares = sharer_.Deal(work, cut.version() - 1, working, now, LastOutage());
-    if (ProspectOf(work.front(), cut.version() - 1).ends_outage) {
-      if (IsWholeOutage(work, LastOutage())) MakeMean(work, shares);
-      *cut.mutable_rule() = OutageRule(last_rule(), work, shares);
-    } else {
-      *cut.mutable_rule() =
-          ChangeOfRule(config_, last_rule())
-              .value_or(OuterRuleFor(config_, shares, StepsIn(work, shares), run));
-    }
+    const bool ends_outage = ProspectOf(work.front(), cut.version() - 1).ends_outage;
+    if (ends_outage && IsWholeOutage(work, LastOutage())) MakeMean(work, shares);
+    const proto::OuterRule wanted = ends_outage
+                                        ? OutageRule(last_rule(), work, shares)
+                                        : OuterRuleFor(config_, shares, StepsIn(work, shares), run);
+    *cut.mutable_rule() = RuleAfter(config_, last_rule(), wanted);
     sharer_.CountSteps(work, shares, [this](RegionId region) {
       return roster_.live(region) && roster_.report(region).has_sites();
     });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
 #include "global/leader/beat.h"
 #include "work/cutback.h"
@@ -33,6 +34,8 @@ constexpr double kFineBits = 4;
 constexpr double kMostOutageRate = 2;
 // Of the constants, which are stored as floats.
 constexpr double kRounding = 1e-6;
+// A gain of 1, after the rounding of a momentum near 1.
+constexpr double kMostPlainGain = 1.001;
 
 // How many regions of equal size would average out as much noise.
 double EffectiveRegions(std::span<const float> shares) {
@@ -104,23 +107,40 @@ proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double s
   return PlainRule(rate, momentum);
 }
 
+// How many times a step moves G in the end.
+double GainOf(const proto::OuterRule& rule) { return rule.rate() / (1.0 - rule.momentum()); }
+
+// The gain that M is paid out with, and the momentum at which that ends.
+struct PayOut {
+  double gain;
+  double momentum;
+};
+
+std::optional<PayOut> PayOutFor(const ClusterConfig& config, const proto::OuterRule& last,
+                                const proto::OuterRule& wanted) {
+  const double gain = GainOf(last);
+  if (config.outer_momentum) {
+    if (*config.outer_momentum == last.momentum()) return std::nullopt;
+    return PayOut{std::min(gain, GainOf(wanted)), *config.outer_momentum};
+  }
+  if (config.outer_rate == last.rate()) return std::nullopt;
+  // The leader's momentum follows each version's steps, and so does the gain of a rate alone. So
+  // they start from none. A step with no momentum bears no more gain than a plain mean.
+  if (config.whitens() || gain < kMostPlainGain) return PayOut{std::min(gain, 1.0), 0};
+  // More gain is kept until the user's rate is reached, and M then counts by that rule.
+  if (wanted.rate() < last.rate()) return std::nullopt;
+  return PayOut{gain, std::max(0.0, 1 - wanted.rate() / gain)};
+}
+
 // Most of M is work that neither G nor the sites have had yet. A shorter memory would pay it out
 // all at once, and overshoot, or drop it. So the memory, 1 / (1 - mu), shrinks by one version in
-// each, which pays M out at the pace that it had. The leader's own momentum starts from none.
-std::optional<proto::OuterRule> PayingOutRule(const ClusterConfig& config,
-                                              const proto::OuterRule& last) {
-  const double least = config.outer_momentum.value_or(0);
-  const bool is_same = !config.outer_momentum && config.outer_rate == last.rate();
+// each, which pays M out at the pace that it had. A longer memory holds at once.
+proto::OuterRule PayingOutRule(const proto::OuterRule& last, const PayOut& pay_out) {
   const double before = last.momentum();
-  if (is_same || before <= least) return std::nullopt;
-  const double momentum = std::max(least, 2 - 1 / before);
-  const double next_gain =
-      config.outer_rate ? *config.outer_rate / (1 - config.outer_momentum.value_or(kLeastMomentum))
-                        : 1;
-  const double gain = std::min(next_gain, last.rate() / (1 - before));
-  proto::OuterRule rule = PlainRule(gain * (1 - momentum), momentum);
+  const double momentum = std::max(pay_out.momentum, 2 - 1 / before);
+  proto::OuterRule rule = PlainRule(pay_out.gain * (1 - momentum), momentum);
   // M is worth gain mu^2 to G in the end.
-  rule.set_carry(static_cast<float>(gain * (before * before - momentum * momentum)));
+  rule.set_carry(static_cast<float>(pay_out.gain * (before * before - momentum * momentum)));
   return rule;
 }
 
@@ -179,12 +199,17 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
   return rule;
 }
 
-std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
-                                             const proto::OuterRule& last) {
-  if (OwesMomentum(last)) return PayingOutRule(config, last);
-  // Only the default rule holds regions back.
-  if (config.whitens() || last.hold() == 0 || last.momentum() == 0) return std::nullopt;
-  return SettlingRule(last, 1);
+proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& last,
+                           const proto::OuterRule& wanted) {
+  proto::OuterRule rule = wanted;
+  if (OwesMomentum(last)) {
+    if (const auto pay_out = PayOutFor(config, last, wanted)) rule = PayingOutRule(last, *pay_out);
+  } else if (!config.whitens() && last.hold() != 0 && last.momentum() != 0) {
+    // Only the default rule holds regions back.
+    rule = SettlingRule(last, 1);
+  }
+  rule.set_outage(wanted.outage());
+  return rule;
 }
 
 proto::OuterRule RepeatedRule(proto::OuterRule last) {

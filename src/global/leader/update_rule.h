@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -47,10 +46,11 @@ struct RunSoFar {
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning = {});
 
-// For a version with work while the `last` rule gives way to another, which would misread M. Empty
-// for any other. The default rule goes to its prediction at once, and ends M. A user's pays M out.
-std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
-                                             const proto::OuterRule& last);
+// For every version with work. It is the `wanted` rule, unless the `last` one is giving way to
+// another, which would misread M. The default rule then goes to its prediction at once, and ends M.
+// A user's pays M out, also through an outage.
+proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& last,
+                           const proto::OuterRule& wanted);
 
 // For a version that holds no steps while the run goes on, but only what a codec held back.
 proto::OuterRule RepeatedRule(proto::OuterRule last);

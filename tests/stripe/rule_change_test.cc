@@ -1,0 +1,114 @@
+// G ends with the work that was applied, once, however the outer rule changes on the way.
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cmath>
+#include <vector>
+
+#include "global/leader/update_rule.h"
+#include "global/stripe/global_model.h"
+
+namespace headwater {
+namespace {
+
+constexpr double kSteps = 10;
+constexpr std::array kOneRegion{1.0F};
+
+// One region's versions, which a leader picks the rules for and a stripe applies.
+class Walk {
+ public:
+  void Work(const ClusterConfig& config, int versions, float step, double steps = kSteps) {
+    for (int version = 0; version < versions; ++version) {
+      Apply(RuleAfter(config, last_, OuterRuleFor(config, kOneRegion, steps, {1e6})), step);
+    }
+  }
+  void EndOutage(const ClusterConfig& config) {
+    std::array<proto::DeltaHeader, 1> deltas;
+    deltas[0].set_length(100);
+    Apply(RuleAfter(config, last_, OutageRule(last_, deltas, kOneRegion)), 5);
+  }
+  void Close(const ClusterConfig& config) { Apply(ClosingRule(config, last_, {100}), 1); }
+  void Repeat() { Apply(RepeatedRule(last_), 1); }
+
+  // What G has beyond the sum of the steps, once M has faded.
+  [[nodiscard]] double Surplus(const ClusterConfig& config) {
+    Work(config, 600, 0);
+    return weights_[0] - applied_;
+  }
+
+ private:
+  void Apply(proto::OuterRule rule, float step) {
+    SetArithmetic(++version_, last_, rule);
+    ApplyStep(std::vector(kBlockValues, step), rule, momentum_, weights_);
+    applied_ += step;
+    last_ = rule;
+  }
+
+  std::vector<float> weights_ = std::vector<float>(kBlockValues);
+  std::vector<float> momentum_ = weights_;
+  proto::OuterRule last_;
+  std::uint64_t version_ = 0;
+  double applied_ = 0;
+};
+
+// Each has a gain of 1 in one region, at kSteps.
+std::vector<ClusterConfig> Rules() {
+  return {{},
+          {.outer_rate = static_cast<float>(1 - std::exp(-kSteps / 45))},
+          {.outer_momentum = 0.95F},
+          {.outer_momentum = 0.5F},
+          {.outer_momentum = 0.0F},
+          {.outer_rate = 0.02F, .outer_momentum = 0.98F},
+          {.outer_rate = 0.1F, .outer_momentum = 0.9F},
+          {.outer_rate = 0.3F, .outer_momentum = 0.7F},
+          {.outer_rate = 1.0F, .outer_momentum = 0.0F}};
+}
+
+enum class Event { kNone, kOutage, kClosing, kRepeat, kRestore, kFailover };
+
+Walk WalkThrough(const ClusterConfig& from, const ClusterConfig& to, Event event, int after) {
+  Walk walk;
+  walk.Work(from, 30, 1);
+  walk.Work(to, after, 1);
+  // Only the default rule knows outages.
+  if (event == Event::kOutage && to.whitens()) walk.EndOutage(to);
+  if (event == Event::kClosing) walk.Close(to);
+  if (event == Event::kRepeat) walk.Repeat();
+  // To a version of the old rule, which the new one then meets again.
+  if (event == Event::kRestore) (walk = {}).Work(from, 10, 1);
+  // To a hub that still has the old file.
+  if (event == Event::kFailover && from.whitens() == to.whitens()) walk.Work(from, 2, 1);
+  walk.Work(to, 20, 1);
+  return walk;
+}
+
+TEST(RuleChange, GEndsWithWhatWasAppliedWhateverHappensMeanwhile) {
+  const std::vector<ClusterConfig> rules = Rules();
+  for (std::size_t pair = 0; pair < rules.size() * rules.size(); ++pair) {
+    const ClusterConfig& from = rules[pair / rules.size()];
+    const ClusterConfig& to = rules[pair % rules.size()];
+    for (const Event event : {Event::kNone, Event::kOutage, Event::kClosing, Event::kRepeat,
+                              Event::kRestore, Event::kFailover}) {
+      for (const int after : {0, 1, 5, 46}) {
+        EXPECT_NEAR(WalkThrough(from, to, event, after).Surplus(to), 0, 0.01)
+            << "rule " << pair / rules.size() << " to " << pair % rules.size() << ", event "
+            << static_cast<int>(event) << " after " << after;
+      }
+    }
+  }
+}
+
+TEST(RuleChange, APayOutToARateAloneKeepsItsGainWhateverItsVersionsHold) {
+  for (const float gain : {0.5F, 1.0F, 1.5F}) {
+    const ClusterConfig to{.outer_rate = gain * Rules()[1].outer_rate.value()};
+    Walk walk;
+    walk.Work({.outer_rate = gain * 0.02F, .outer_momentum = 0.98F}, 30, 1);
+    for (int version = 0; version < 10; ++version) {
+      for (const double steps : {1, 200, 3}) walk.Work(to, 1, 1, steps);
+    }
+    EXPECT_NEAR(walk.Surplus(to), 60 * (gain - 1), 0.01) << gain;
+  }
+}
+
+}  // namespace
+}  // namespace headwater
