@@ -1,4 +1,4 @@
-# A lost write of floats wasn't sent again, though a flag beside it was (partly open)
+# A lost write of floats wasn't sent again, though a flag beside it was
 
 **Found by** an independent test of [the fix for integers](integers-part-from-the-run.md). The first release has it too.
 
@@ -22,12 +22,9 @@ where the hub had refused an update, after which a site takes the regional model
 Now the receipt says that the update was only too old, the ranks' plan carries that, and such a reset keeps the unconfirmed writes and sends them again. If a buffer isn't finite, it keeps none.
 
 Keeping all of them would erase what other sites have written since. So a write is dropped if the run's value is neither that write nor what it was written over. For a value that the loop wrote in several updates, the run's may be
-one of its own. It then stays, unless merges have shown that other sites write that buffer.
+one of its own. It then stays, unless other sites write that buffer, as [merges or the reset itself](stale-statistics-overwrite-the-run.md) may show.
 
 **What failed.** The first rule dropped only floats that a merge had moved beside the site's own write. An independent test of the fix had three sites count in a few cells a step, and a stale site set those back from 23 to 8.
-
-**What remains.** A hub that drops stale work may send its next model before that verdict. A float that the loop adds to in between goes on from the older value, so a lone site's count had 351 of 373, in about one run of four.
-`Weights.KnownBugACountGoesOnFrom...` is expected to fail. Holding such floats until their verdict would keep all means from a site for a version or two.
 
 The tests are `test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale`, the one after it, and `Weights.AResetForAge...`. The audit owes such writes too.
 It also ended a fault that a test of the core found: after a stale delta and a reset, a float that was set to 5000 was rebased to 4809, as a change of a value that was then taken back.

@@ -368,18 +368,18 @@ TEST(Weights, OnlyAWriteThatWasLostOrRestsOnOneIsSentAgain) {
 }
 
 TEST(Weights, FloatsThatAreWrittenAfterThoseInDoubtTakeTheRegionsMeans) {
-  std::vector<float> table{0, 0};
+  std::vector<float> table{0, 0, 0};
   Rank rank({Whole("table", table, DType::kFloat32, true)});
   const OpenFates doubt{.oldest = 1, .in_doubt = true, .last_doubted = 1};
-  table = {5, 5};
+  table = {5, 5, 0};
   rank.Seal();
   table[1] = 6;
   rank.weights.Follow(doubt);
   EXPECT_THAT(rank.SealFirst(2), testing::ElementsAre(0, 6));
-  rank.weights.TakeWhole(rank.Model({0, 4}), rank.updates);
+  rank.weights.TakeWhole(rank.Model({0, 4, 9}), rank.updates);  // Another site writes too.
   rank.weights.Follow(doubt);
   rank.weights.Merge();
-  EXPECT_THAT(table, testing::ElementsAre(5, 4));
+  EXPECT_THAT(table, testing::ElementsAre(5, 4, 9));
 }
 
 TEST(Weights, AResetForAgeKeepsUnconfirmedWritesButForMeansUnlessOneIsNotFinite) {
@@ -430,7 +430,44 @@ TEST(Weights, AResetForAgeErasesNoLaterWriteOfAnotherSite) {
   ExpectAResetForAgeToEraseNoLaterWrite<std::int8_t>(DType::kInt8);
 }
 
-TEST(Weights, KnownBugACountGoesOnFromAWriteThatAModelTookBackBeforeItsLossWasKnown) {
+// Each update writes all of the buffer, and another site may have begun to during the outage.
+TEST(Weights, AResetForAgeKeepsARunningValueOnlyIfTheRunsIsOneOfItsOwn) {
+  for (const auto& [runs, expected] : {std::pair(1.0F, 3.0F), {2.0F, 3.0F}, {2.5F, 2.5F}}) {
+    std::vector<float> mean{0};
+    Rank rank({Whole("mean", mean, DType::kFloat32, true)});
+    for (int step = 0; step < 3; ++step) {
+      ++mean[0];
+      rank.Seal();
+    }
+    rank.weights.Follow({.oldest = 2, .has_applied = true});
+    rank.weights.TakeWhole(rank.Model({runs}), rank.updates);
+    rank.weights.Follow({.oldest = 4, .first_lost = 2});
+    rank.weights.Reset(/*keep_writes=*/true);
+    EXPECT_EQ(mean[0], expected);
+  }
+}
+
+TEST(Weights, AFloatTakesTheMeansOnceAnAppliedUpdateShowsThatOthersWriteIt) {
+  std::vector<float> mean{0};
+  Rank rank({Whole("mean", mean, DType::kFloat32, true)});
+  const auto step = [&](float model, OpenFates fates) {
+    ++mean[0];
+    rank.Seal();
+    rank.weights.TakeWhole(rank.Model({model}), rank.updates);
+    rank.weights.Follow(fates);
+    rank.weights.Merge();
+    return mean[0];
+  };
+  EXPECT_EQ(step(1, {.oldest = 1}), 1);
+  EXPECT_EQ(step(1, {.oldest = 1}), 2);
+  EXPECT_EQ(step(1, {.oldest = 2, .has_applied = true}), 3);
+  EXPECT_EQ(step(4, {.oldest = 4, .first_lost = 2, .last_lost = 3}), 4);
+  rank.Seal();
+  EXPECT_EQ(step(9, {.oldest = 6, .has_applied = true}), 5);
+  EXPECT_EQ(step(9, {.oldest = 7, .has_applied = true}), 9);
+}
+
+TEST(Weights, ACountGoesOnFromAWriteThatAModelTookBackBeforeItsLossWasKnown) {
   std::vector<float> count{0};
   Rank rank({Whole("count", count, DType::kFloat32, true)});
   count[0] = 5;

@@ -2,12 +2,23 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/check.h"
 #include "numeric/buffer_writes.h"
 
 namespace headwater {
+namespace {
+
+// Of a long cut's updates, either the first few or the last is the newest that the run has.
+constexpr std::size_t kMostWitnesses = 1024;
+
+double Sum(std::span<const float> terms) {
+  return std::accumulate(terms.begin(), terms.end(), 0.0);
+}
+
+}  // namespace
 
 BufferChanges::BufferChanges(std::vector<Term> terms, std::span<const Range> buffers)
     : terms_(std::move(terms)) {
@@ -31,12 +42,16 @@ void BufferChanges::StartOver(std::span<const float> model, std::span<float> val
   Notice(values);
   unsettled_.clear();
   NoteMoves(model);
-  for (Buffer& buffer : buffers_) buffer.was_moved = false;  // The refusal explains it.
+  for (Buffer& buffer : buffers_) buffer.moved_after.reset();  // The refusal explains it.
   std::ranges::copy(model, values.begin());
   for (const Buffer& buffer : buffers_) {
+    const bool is_shared =
+        buffer.is_shared || std::ranges::none_of(buffer.witnesses, [&](const Witness& own) {
+          return Sum(own.value.Of(model)) == own.written;
+        });
     ForEachValue(buffer.terms.Of(terms_), [&](const Range& in_buffer) {
       const Range value{buffer.terms.first + in_buffer.first, in_buffer.count};
-      const bool stays = IsUnconfirmed(value) && !IsOverwritten(buffer, value, model);
+      const bool stays = IsUnconfirmed(value) && !IsOverwritten(value, model, is_shared);
       for (std::size_t at = value.first; at < value.end(); ++at) {
         if (stays) values[at] = unsent_ends_[at].last;
         unsent_[at] = stays && unsent_[at] != 0 ? kFirmChange : 0;
@@ -48,22 +63,34 @@ void BufferChanges::StartOver(std::span<const float> model, std::span<float> val
 }
 
 // A value that is neither the base nor the last write may be one of the loop's writes between them.
-bool BufferChanges::IsOverwritten(const Buffer& buffer, const Range& value,
-                                  std::span<const float> model) const {
+bool BufferChanges::IsOverwritten(const Range& value, std::span<const float> model,
+                                  bool is_shared) const {
   if (std::ranges::equal(value.Of(model), value.Of(bases_)) ||
       std::ranges::equal(value.Of(model), value.Of(unsent_ends_), {}, {}, &Ends::last)) {
     return false;
   }
-  return buffer.is_shared || !standings_[value.first].was_rewritten;
+  return is_shared || !standings_[value.first].was_rewritten;
 }
 
 void BufferChanges::NoteMoves(std::span<const float> model) {
   for (Buffer& buffer : buffers_) {
     for (std::size_t at = buffer.terms.first; at < buffer.terms.end() && !buffer.is_shared; ++at) {
-      if (model[at] != last_[at])
-        (IsUnconfirmed({at, 1}) ? buffer.was_moved : buffer.is_shared) = true;
+      if (model[at] == last_[at]) continue;
+      buffer.is_shared = !IsUnconfirmed({at, 1});
+      buffer.moved_after = buffer.moved_after.value_or(updates_);
     }
   }
+}
+
+void BufferChanges::NoteWitness(Buffer& buffer, std::span<const float> values) const {
+  std::optional<Range> written;
+  ForEachValue(buffer.terms.Of(terms_), [&](const Range& in_buffer) {
+    const Range value{buffer.terms.first + in_buffer.first, in_buffer.count};
+    if (!written && unsent_[value.first] != 0) written = value;
+  });
+  if (!written) return;
+  if (buffer.witnesses.size() == kMostWitnesses) buffer.witnesses.pop_back();
+  buffer.witnesses.push_back({updates_, *written, Sum(written->Of(values))});
 }
 
 void BufferChanges::Seal(std::span<float> values) {
@@ -82,6 +109,7 @@ void BufferChanges::Seal(std::span<float> values) {
     term.update = updates_;
     term.was_sent = true;
   }
+  for (Buffer& buffer : buffers_) NoteWitness(buffer, values);
   ToWrites(unsent_, values);
   unsettled_.push_back(std::exchange(unsent_, Floats(values.size())));
 }
@@ -101,6 +129,11 @@ void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
   }
   RebaseAll(terms_, model, change, sizes, values);
   NoteMoves(values);
+  for (const Buffer& buffer : buffers_) {
+    for (std::size_t at = buffer.terms.first; at < buffer.terms.end() && !buffer.is_shared; ++at) {
+      if (standings_[at].update != 0) values[at] = last_[at];
+    }
+  }
   last_.assign(values.begin(), values.end());
 }
 
@@ -133,8 +166,13 @@ void BufferChanges::Follow(OpenFates fates) {
     if (term.update < fates.oldest) term.update = 0;
   }
   for (Buffer& buffer : buffers_) {
-    if (fates.has_loss()) buffer.was_moved = false;
-    if (fates.has_applied && buffer.was_moved) buffer.is_shared = true;
+    if (fates.has_loss()) buffer.moved_after.reset();
+    if (!fates.has_applied) continue;
+    if (buffer.moved_after && *buffer.moved_after < fates.oldest) buffer.is_shared = true;
+    const auto open = std::ranges::lower_bound(
+        buffer.witnesses, std::min(fates.oldest, fates.first_lost), {}, &Witness::update);
+    if (open != buffer.witnesses.begin())
+      buffer.witnesses.erase(buffer.witnesses.begin(), open - 1);
   }
 }
 

@@ -5,13 +5,15 @@
 //
 // A write that is lost is sent again, or a table would keep later writes without the earlier ones
 // that they rest on. One that is only in doubt is not, since it could overwrite a later write.
-// A discrete value stays the loop's own until a version has its write. Others need the means
-// meanwhile, so they do only while that write is in doubt or is being sent again.
+// A value stays the loop's own until a version has its write, since a model may lack that write
+// before its loss is known. Floats that other sites write too need the means meanwhile, so they
+// stay only while that write is in doubt or is being sent again.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -52,17 +54,27 @@ class BufferChanges {
     bool was_sent : 1 = false;
     bool was_rewritten : 1 = false;
   };
+  // One of an update's writes to a buffer.
+  struct Witness {
+    std::uint64_t update = 0;
+    Range value;
+    double written = 0;
+  };
   struct Buffer {
     Range terms;
-    // A merge has moved an unconfirmed value. Unless a loss comes to explain that, it is shared.
-    bool was_moved = false;
+    // The newest update when a model differed in an unconfirmed value. Unless the loss of one of
+    // those explains that, the buffer is shared.
+    std::optional<std::uint64_t> moved_after;
     bool is_shared = false;  // Other sites write it too.
+    // From the last applied update on. If the run has none of them, another site has written since.
+    std::vector<Witness> witnesses;
   };
 
   // Notes who else writes, from what the `model` is about to make of the values.
   void NoteMoves(std::span<const float> model);
-  [[nodiscard]] bool IsOverwritten(const Buffer& buffer, const Range& value,
-                                   std::span<const float> model) const;
+  void NoteWitness(Buffer& buffer, std::span<const float> values) const;
+  [[nodiscard]] bool IsOverwritten(const Range& value, std::span<const float> model,
+                                   bool is_shared) const;
   [[nodiscard]] bool IsInDoubt(Standing term) const;
   [[nodiscard]] bool IsUnconfirmed(const Range& value) const;
 
