@@ -25,8 +25,8 @@ Ten mutants that guard these and the later checks were run, and each was caught:
 **Thin regions at 4 bits.** The simulator's excuse for them hid two bugs: [a checkpoint starved the sketch](bugs/checkpoint-starves-sketch.md), and
 [a replica that rebooted](bugs/thin-replica-reboots.md) got none. A link can still be [too thin for a sketch](bugs/link-too-thin-for-a-sketch.md).
 
-**Stops on uneven links.** The simulator gives a stop 60 s, and 3 of 900 uneven seeds need more. `serve`
-[waits as long as data moves](bugs/stop-over-thin-links.md). The limit was widened once, and is back. None of those seeds is among CI's, but any change to the hubs draws them anew.
+**Stops on uneven links.** The simulator gives a stop 60 s, and 2 of 2,700 uneven seeds need more. `serve`
+[waits as long as data moves](bugs/stop-over-thin-links.md). The limit was widened once, and is back. None of those seeds is among CI's, but any change to the hubs draws them anew, and one such draw has failed CI.
 
 ## Since ca115bf
 

@@ -20,13 +20,32 @@ after five tries at one version, and after an hour.
 **Two needless waits** made 7 of 900 uneven seeds pass the simulator's 60 s. A hub that was behind fetched versions for 30 s before it sent its closing delta, which doesn't depend on them. And the
 closing version didn't wait for the work of a hub that was far behind, so another followed each of its deltas. Both are gone (`ClosingStage.*`).
 
-**What is left.** 3 of 900 seeds still need over 60 s, and `test_a_simulated_stop_on_uneven_links_ends_within_a_minute` is expected to fail for them. Their links are busy throughout:
+**CI then failed.** `sim.uneven` said "a hub took too long to stop" at seed 9, once an extra round of messages in [another fix](frozen-hub-confirms-stale-work.md) had drawn all seeds anew.
+That stop took 102 s, for six versions: one region had three deltas left, the others two of an outage, which get cuts of their own, and then came the closing one. No gathering could make them fewer. But with 32 regions and two shards,
+each owner sent every step to 31 hubs, for 7 s or more, while 30 links idled.
 
-- With 32 regions and two shards a version takes 10 s. A stop just after an outage needs six, since the outage's deltas get cuts of their own.
-- Each hub on a tenth of a link has two deltas and a closing one, and each may arrive alone, and get a version.
+**Two more waits are gone.**
 
-**What failed.** With one open cut in place of two, so that the last deltas gather, the same seeds failed, and the mean stop took 7.9 s either way. The simulator's links send a parcel again that is
-on the wire, which the mesh doesn't. Without that, three other seeds failed.
+- While any hub stops, and the owners need four times as long for a version as a typical hub needs to fetch it, only replicas and owners get slices. Those queued for other hubs are dropped, and these fetch the steps from anyone.
+  That takes a model of few shards, or few hubs that may own them.
+- When all hubs stop, the closing version waits up to 20 s for every live hub's closing delta. Before, each that came late got a closing version of its own.
+
+| Uneven seeds 1 to 2,700 | Stops | Over 60 s | Over 30 s | Mean | Worst | Seed 9 |
+|---|---|---|---|---|---|---|
+| Before | 1,293 | 16 | 61 | 9.1 s | 102.5 s | 102.5 s |
+| After | 1,301 | 2 | 39 | 8.1 s | 69 s | 55.5 s |
+
+Seed 9 is the same run up to its stop, and needs both changes: with either alone it takes over 70 s. Seeds whose faults include a stop may be other runs. With the first change held back until the measured stop, so that all runs are the same,
+5 of the first 900 seeds were over 60 s before and none after, and as many hubs ended without the last version. The threshold and the 20 s were chosen on those seeds.
+
+**Their tests.** `sim.uneven`, `ThinStopTest.*`, `CutPolicyTest.OnlyInAStopThatFewOwnersHoldUpDoesAHubWithoutAVoteFetch`, and
+`test_a_simulated_stop_on_uneven_links_ends_within_a_minute`, which was expected to fail. `Stops.HubsThatGetNoSlicesEndWithTheLastVersion` passes with or without them.
+
+**What is left.** Seeds 1346 and 2408 need 65 and 69 s, and `test_a_simulated_stop_of_many_versions_ends_within_a_minute` is expected to fail for them. In the first, hubs that are behind take up to 24 s for each of their last deltas.
+In the second, three versions are cut again because an owner holds them up.
+
+**What failed.** With one open cut in place of two, so that the last deltas gather, the same seeds failed, and the mean stop took 7.9 s either way. Sending slices to replicas first left seed 9 at 87 s or more, and at 66 s if the rest were also dropped once
+the version was chosen. The simulator's links send a parcel again that is on the wire, which the mesh doesn't. Without that, seed 9 still took 83 s, and the simulator is unchanged.
 
 **Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
-doesn't wait for another whose own link is far thinner.
+doesn't wait for another whose own link is far thinner. If all hubs stop and one's closing delta is slow, the closing version comes up to 20 s later, which a short `--stop-s` may not wait for. Agendas have a new field, which earlier releases ignore.

@@ -147,9 +147,18 @@ def test_a_site_may_not_drain_and_a_hub_without_a_majority_still_stops(hubs, tmp
     hubs.stop("north")
 
 
-# Not strict, since any change to the hubs gives these seeds other runs.
-@pytest.mark.xfail(reason="a stop on uneven links can take many versions", strict=False)
-@pytest.mark.parametrize("seed", [318, 356, 582])
-def test_a_simulated_stop_on_uneven_links_ends_within_a_minute(seed):
+def simulate_uneven(seed):
     command = [BIN / "headwater-sim", "--kind=hubs", "--uneven", f"--seeds={seed}"]
     subprocess.run(command, check=True, timeout=600)
+
+
+@pytest.mark.parametrize("seed", [318, 356, 582])
+def test_a_simulated_stop_on_uneven_links_ends_within_a_minute(seed):
+    simulate_uneven(seed)
+
+
+# Not strict, since any change to the hubs gives these seeds other runs.
+@pytest.mark.xfail(reason="a stop on uneven links can take many versions", strict=False)
+@pytest.mark.parametrize("seed", [1346, 2408])
+def test_a_simulated_stop_of_many_versions_ends_within_a_minute(seed):
+    simulate_uneven(seed)

@@ -132,6 +132,23 @@ TEST_F(CutPolicyTest, AHubOnProbationOwnsNothingAndItsWorkJoinsOnceItHasArrived)
   EXPECT_THAT(policy_.Due(run_, now_), ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST_F(CutPolicyTest, OnlyInAStopThatFewOwnersHoldUpDoesAHubWithoutAVoteFetch) {
+  const auto fetchers = [this](std::uint32_t shards) {
+    run_.shards = shards;
+    CutPolicy policy(config_, {}, now_);
+    policy.Review(run_, now_);
+    policy.Review(run_, now_);
+    return std::ranges::count(policy.terms().hubs, true, &Terms::Hub::fetches);
+  };
+  config_.regions[3].replica = config_.regions[kLast].replica = false;
+  config_.regions.push_back({"f"});
+  run_.hubs.push_back(run_.hubs[0]);
+  EXPECT_EQ(fetchers(1), 0);
+  last().leaving = true;
+  EXPECT_EQ(fetchers(256), 0);
+  EXPECT_EQ(fetchers(1), 2);
+}
+
 TEST_F(CutPolicyTest, AHubThatIsLeavingOrNotLiveOwnsNothing) {
   EXPECT_THAT(policy_.terms().owners, Contains(kLast));
   last().leaving = true;

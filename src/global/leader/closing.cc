@@ -8,6 +8,8 @@ namespace {
 // A hub that has crashed has this long to come back with its sites. A closing version may clear the
 // momentum, which a run that goes on still needs.
 constexpr Duration kTimeToReturn = std::chrono::seconds(5);
+// Well within a stop's limit, so that a hub that never delivers costs the others no work.
+constexpr Duration kTimeToGather = std::chrono::seconds(20);
 
 // A run that stops has no later version for what a hub that is behind still holds. It waits for
 // that hub's deltas in any case, and each would otherwise call for another closing version.
@@ -34,23 +36,35 @@ bool AwaitsClosing(const Ledger& ledger) {
 
 proto::Agenda::Closing Closer::Review(Instant now) {
   needs_empty_cut_ = false;
-  bool owed = false;
+  awaited_.clear();
+  std::vector<RegionId> owing;
   bool work_is_left = false;
   for (const RegionId region : roster_.live_regions()) {
     const proto::Report& report = roster_.report(region);
     if (!report.idle()) {
       idle_since_.reset();
+      gathering_since_.reset();
       return proto::Agenda::NOT_DUE;
     }
     // Exports wait for the closing version, so that doesn't wait for a hub that is behind.
     if (!report.current() && !LastChanceFor(report, roster_)) continue;
-    owed = owed || report.unclosed();
+    if (report.unclosed()) owing.push_back(region);
     work_is_left = work_is_left || report.has_open_base() ||
                    !std::ranges::all_of(report.deltas(), &proto::DeltaHeader::has_closing_share);
   }
   if (!idle_since_) idle_since_ = now;
-  if (!owed) return ReviewLedger(*idle_since_, now);
-  return work_is_left ? proto::Agenda::AFTER_LAST_WORK : proto::Agenda::NOW;
+  if (owing.empty()) return ReviewLedger(*idle_since_, now);
+  if (work_is_left) return proto::Agenda::AFTER_LAST_WORK;
+  Gather(std::move(owing), now);
+  return proto::Agenda::NOW;
+}
+
+// No hub of a run that stops may go before the last closing delta, so an earlier cut helps none.
+void Closer::Gather(std::vector<RegionId> owing, Instant now) {
+  const auto leaves = [this](RegionId region) { return roster_.report(region).leaving(); };
+  if (!std::ranges::all_of(roster_.live_regions(), leaves)) return;
+  if (!gathering_since_) gathering_since_ = now;
+  if (now < *gathering_since_ + kTimeToGather) awaited_ = std::move(owing);
 }
 
 proto::Agenda::Closing Closer::ReviewLedger(Instant idle_since, Instant now) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "global/leader/hub_roster.h"
 #include "ledger/ledger.h"
@@ -23,13 +24,18 @@ class Closer {
   proto::Agenda::Closing Review(Instant now);
   // Whether the closing version is due, and no delta will come for it.
   [[nodiscard]] bool needs_empty_cut() const { return needs_empty_cut_; }
+  // The regions whose closing deltas the next cut waits for, so that a stop needs only one.
+  [[nodiscard]] const std::vector<RegionId>& awaited() const { return awaited_; }
 
  private:
+  void Gather(std::vector<RegionId> owing, Instant now);
   proto::Agenda::Closing ReviewLedger(Instant idle_since, Instant now);
 
   const Ledger& ledger_;
   const HubRoster& roster_;
   std::optional<Instant> idle_since_;
+  std::optional<Instant> gathering_since_;
+  std::vector<RegionId> awaited_;
   bool needs_empty_cut_ = false;
 };
 

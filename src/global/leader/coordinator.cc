@@ -227,6 +227,10 @@ void Coordinator::CutIfDue(Instant now) {
     return Cut({}, now);
   }
   const std::vector<RegionId> ready = policy_.Due(Facts(), now);
+  const auto has_come = [&](RegionId region) {
+    return DeltasInCuts(region) > 0 || std::ranges::count(ready, region) > 0;
+  };
+  if (!std::ranges::all_of(closer_.awaited(), has_come)) return;
   Reunion::Due due;
   for (const RegionId region : ready) {
     const bool of_outage = ProspectOf(*NextDelta(region), next_version() - 1).ends_outage;
@@ -438,6 +442,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   for (const DeltaId& delta : late_) *agenda.add_late() = ToProto(delta);
   for (RegionId region = 0; region < terms_.hubs.size(); ++region) {
     if (terms_.hubs[region].role == HubRole::kFarBehind) agenda.add_far_behind(region);
+    if (terms_.hubs[region].fetches) agenda.add_fetching(region);
   }
   agenda.set_bits(terms_.hubs[to].delta_bits);
   agenda.set_least_error(terms_.least_error);

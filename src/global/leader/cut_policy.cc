@@ -33,6 +33,8 @@ constexpr double kSketchShare = 0.15;
 // A hub that fetches every step trails by this long, however wide its link is.
 constexpr double kFetchDelayS = 3;
 constexpr double kMostFetchLag = 8;  // In versions.
+// With shards on all hubs, a version takes as long as a typical hub needs to fetch two steps.
+constexpr double kFetchesInSlowVersion = 4;
 constexpr double kMostSlack = 16;
 // Pieces follow the plan as soon as they are sealed, so a small gain waits for the moment after a
 // cut, when none are on their way.
@@ -116,6 +118,7 @@ void CutPolicy::Review(const RunFacts& run, Instant now) {
   minds_routes_ = minds_routes_ && std::ranges::max(MissingRoutes(run)) > 0;
   AssignRoles(run, now);
   const bool replanned = Replan(run, kWorthMovingAnyTime, now);
+  ChooseFetchers(run);
   if (std::exchange(was_current_, current) == current && !replanned && !PaceIsStale(run, now))
     return;
   SetPace(run, now);
@@ -177,6 +180,19 @@ void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
     const std::uint64_t least_lag =
         terms.left_behind ? 0 : kLagWorthASketch / (terms.sketches ? 2 : 1);
     terms.sketches = far && hub.applied_version + least_lag < run.next_version;
+  }
+}
+
+// A few owners may have to send each step to many hubs, whose own links idle meanwhile. A stop
+// waits for several versions in a row, so then only the replicas get slices, and pass the steps on.
+void CutPolicy::ChooseFetchers(const RunFacts& run) {
+  const bool stops =
+      std::ranges::any_of(run.hubs, [](const HubFacts& hub) { return hub.live && hub.leaving; });
+  const bool pays =
+      stops && seconds_per_byte_ * Typical(run, &HubFacts::bytes_per_s) >= kFetchesInSlowVersion;
+  for (RegionId region = 0; region < run.hubs.size(); ++region) {
+    terms_.hubs[region].fetches =
+        pays && !config_.regions[region].replica && std::ranges::count(terms_.owners, region) == 0;
   }
 }
 

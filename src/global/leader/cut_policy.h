@@ -34,6 +34,7 @@ struct Terms {
     bool left_behind = false;  // Its link can't follow the run at a price worth paying.
     bool sketches = false;     // Its region trains from a sketch.
     double sketch_bits = 0;
+    bool fetches = false;  // It gets no slices, since the owners' links would hold up a stop.
     friend bool operator==(const Hub&, const Hub&) = default;
   };
 
@@ -77,6 +78,7 @@ class CutPolicy {
   // The most versions that a hub may be behind the next, and yet get slices.
   [[nodiscard]] std::uint64_t NearLag(const Terms::Hub& hub) const;
   void AssignRoles(const RunFacts& run, Instant now);
+  void ChooseFetchers(const RunFacts& run);
   // Takes a new plan if it would cut a version's time to `worth_moving` of what it is.
   bool Replan(const RunFacts& run, double worth_moving, Instant now);
   // Whether the owners' links have become much slower since the pace was set.

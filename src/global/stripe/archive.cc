@@ -47,7 +47,7 @@ PayloadId FromProto(const proto::PayloadId& id) {
           id.version(), id.shards()};
 }
 
-Parcel ShardParcel(const PayloadId& id, std::uint32_t shard, Blob body, bool fetched) {
+Parcel ShardParcel(RegionId to, const PayloadId& id, std::uint32_t shard, Blob body, bool fetched) {
   proto::ParcelHeader header;
   *header.mutable_payload() = ToProto(id);
   header.set_shard(shard);
@@ -56,7 +56,7 @@ Parcel ShardParcel(const PayloadId& id, std::uint32_t shard, Blob body, bool fet
           .body = std::move(body),
           .lane = fetched ? Lane::kCatchUp : Lane::kLive,
           .order = ParcelOrder(id.version, shard, /*piece=*/false),
-          .group = fetched ? 0 : SliceGroup(id.name)};
+          .group = fetched ? 0 : SliceGroup(id.name, to)};
 }
 
 Digest DigestOfWeights(ByteView shard) { return DigestOf(shard.first(shard.size() / 2)); }
@@ -262,7 +262,7 @@ void Archive::Serve(RegionId to, const proto::WantShards& want) {
         [this, to, shard, id = entry->id, generation = entry->generation,
          live = want.live()](Result<Bytes> bytes) {
           if (bytes.ok()) {
-            context_.wan.Send(to, ShardParcel(id, shard, MakeBlob(*std::move(bytes)), !live));
+            context_.wan.Send(to, ShardParcel(to, id, shard, MakeBlob(*std::move(bytes)), !live));
           } else if (bytes.error().code != ErrorCode::kUnavailable &&
                      Current(id.name, generation) != nullptr) {
             Recheck(id.name);

@@ -17,7 +17,7 @@ proto::PayloadId ToProto(const PayloadId& id);
 PayloadId FromProto(const proto::PayloadId& id);
 
 // The parcel that carries one shard of a payload.
-Parcel ShardParcel(const PayloadId& id, std::uint32_t shard, Blob body, bool fetched);
+Parcel ShardParcel(RegionId to, const PayloadId& id, std::uint32_t shard, Blob body, bool fetched);
 
 // Of a checkpoint's shard, whose second half is momentum.
 Digest DigestOfWeights(ByteView shard);

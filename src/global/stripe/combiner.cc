@@ -29,6 +29,9 @@ void Combiner::OnAgenda(const proto::Agenda& agenda) {
       for (const auto& [shard, version] : shards) keeper_.Release(shard);
     });
   }
+  for (const RegionId region : agenda.fetching()) {
+    if (GetsSlices(region)) CancelSlicesFor(region);
+  }
   agenda_ = agenda;
   for (auto& [name, task] : tasks_) task.open = false;
   for (const proto::Cut& cut : agenda.cuts()) {
@@ -59,8 +62,18 @@ bool Combiner::Lost(const PayloadId& step) const {
          step.name <= StepName(agenda_.ballot(), agenda_.last_serial());
 }
 
-bool Combiner::FarBehind(RegionId region) const {
-  return std::ranges::count(agenda_.far_behind(), region) > 0;
+bool Combiner::GetsSlices(RegionId region) const {
+  return std::ranges::count(agenda_.far_behind(), region) == 0 &&
+         std::ranges::count(agenda_.fetching(), region) == 0;
+}
+
+void Combiner::CancelSlices(const Digest& step) {
+  for (RegionId to = 0; to < context_.regions(); ++to) context_.wan.Cancel(SliceGroup(step, to));
+}
+
+void Combiner::CancelSlicesFor(RegionId to) {
+  for (const auto& [version, step] : broadcasts_) context_.wan.Cancel(SliceGroup(step, to));
+  for (const auto& [step, task] : tasks_) context_.wan.Cancel(SliceGroup(step, to));
 }
 
 void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes,
@@ -135,9 +148,9 @@ void Combiner::OnMixed(const Digest& step, std::uint32_t shard, const SliceMixer
     return;
   }
   archive_.Add(task.step, shard, mixed.slice, Archive::Source::kMixed);
-  const Parcel parcel = ShardParcel(task.step, shard, mixed.slice, /*fetched=*/false);
   for (RegionId peer = 0; peer < context_.regions(); ++peer) {
-    if (peer != context_.self && !FarBehind(peer)) context_.wan.Send(peer, parcel);
+    if (peer == context_.self || !GetsSlices(peer)) continue;
+    context_.wan.Send(peer, ShardParcel(peer, task.step, shard, mixed.slice, /*fetched=*/false));
   }
 }
 
@@ -147,9 +160,9 @@ void Combiner::RetireTasks() {
     const bool lost = Lost(task.step);
     if (!lost && !(task.step.version <= context_.book.version() && !task.open)) return false;
     if (lost) {
-      context_.wan.Cancel(SliceGroup(task.step.name));
+      CancelSlices(task.step.name);
     } else {
-      broadcasts_[task.step.version] = SliceGroup(task.step.name);
+      broadcasts_[task.step.version] = task.step.name;
     }
     context_.jobs.Run(Queue::kCombine, [this, step = task.step.name, lost] {
       mixer_.Settle(step, !lost);
@@ -268,7 +281,7 @@ void Combiner::Advance(const std::vector<Digest>& needed) {
   RetireTasks();
   handovers_.Advance(std::bind_front(&Combiner::StillCounts, this));
   while (!broadcasts_.empty() && broadcasts_.begin()->first + kVersionsBroadcast <= *newest) {
-    context_.wan.Cancel(broadcasts_.begin()->second);
+    CancelSlices(broadcasts_.begin()->second);
     broadcasts_.erase(broadcasts_.begin());
   }
   std::erase_if(pieces_, [this](const auto& entry) { return context_.book.Judged(entry.first); });
@@ -333,7 +346,7 @@ void Combiner::Repair() {
     if (!task.open || !quiet(task.began_at) || task.step.version <= context_.book.version())
       continue;
     for (const proto::DeltaId& delta : task.cut.deltas()) want_pieces(delta, task.cut.owners());
-    if (FarBehind(context_.self)) continue;
+    if (!GetsSlices(context_.self)) continue;
     const auto by_owner = MissingSlices(task);
     for (RegionId owner = 0; owner < context_.regions(); ++owner) {
       if (owner == context_.self || by_owner[owner].empty() || !quiet(before[owner].slices_at))

@@ -48,7 +48,7 @@ class Combiner {
 
   // How long until the step of `version` will have arrived, at its pace so far. Empty if unknown.
   [[nodiscard]] std::optional<double> RemainingS(std::uint64_t version) const;
-  [[nodiscard]] bool FarBehind(RegionId region) const;
+  [[nodiscard]] bool GetsSlices(RegionId region) const;
   [[nodiscard]] bool Lost(const PayloadId& step) const;
   [[nodiscard]] bool StillCounts(std::uint64_t version) const;
   [[nodiscard]] std::uint64_t OrderOfResidual(std::uint32_t shard) const;
@@ -61,6 +61,8 @@ class Combiner {
 
   void MixIfReady(Task& task, std::uint32_t shard);
   void OnMixed(const Digest& step, std::uint32_t shard, const SliceMixer::Mixed& mixed);
+  void CancelSlices(const Digest& step);
+  void CancelSlicesFor(RegionId to);
   void RetireTasks();
   void HandOver();
   void Succeed(const proto::Succession& succession);
@@ -81,7 +83,7 @@ class Combiner {
   Handovers handovers_{context_, keeper_};
   std::map<Digest, Task> tasks_;
   std::map<DeltaId, std::map<std::uint32_t, Blob>> pieces_;
-  std::map<std::uint64_t, std::uint64_t> broadcasts_;  // Chosen versions' groups of parcels.
+  std::map<std::uint64_t, Digest> broadcasts_;  // Chosen versions' steps, which may be queued.
   std::vector<Flow> flows_;
 };
 

@@ -40,9 +40,9 @@ inline std::uint64_t ParcelOrder(std::uint64_t version, std::uint32_t shard, boo
   return (version << 20U) + (std::uint64_t{shard} << 1U) + (piece ? 1 : 0);
 }
 
-// The groups that parcels are cancelled by: a step's slices, and a delta's pieces for one owner.
-inline std::uint64_t SliceGroup(const Digest& step) {
-  return ((step.high << 32U) + step.low) << 1U;
+// The groups that parcels are cancelled by: a step's slices, or a delta's pieces, for one hub.
+inline std::uint64_t SliceGroup(const Digest& step, RegionId to) {
+  return ((((step.high << 32U) + step.low) << 8U) + to) << 1U;
 }
 inline std::uint64_t PieceGroup(std::uint64_t sequence, RegionId owner) {
   return (((sequence << 16U) + owner) << 1U) + 1;
