@@ -30,6 +30,14 @@ def objects(*arguments):
     return [json.loads(line) for line in call(*arguments, "--json").stdout.splitlines()]
 
 
+def preloading(source, folder):
+    """The words that run a command with the functions of that C source in place of libc's."""
+    file, library = folder / "preloaded.c", folder / "preloaded.so"
+    file.write_text(source)
+    subprocess.run(["cc", "-shared", "-fPIC", file, "-o", library], check=True)
+    return ("env", f"LD_PRELOAD={library}")
+
+
 def eventually(probe):
     deadline = time.monotonic() + 120
     while not (found := probe()):

@@ -118,6 +118,12 @@ class Hubs:
             *("--kind", "synthetic", "--values", values, "--step-ms", 20),
         )
 
+    def begin(self, region, watched=None):
+        """Starts the hubs and the site oslo in `region`, and waits for versions at `watched`."""
+        self.serve_all()
+        self.site("oslo", region)
+        self.advance(watched or region)
+
     def log(self, name):
         return (self.root / f"{name}.log").read_text()
 

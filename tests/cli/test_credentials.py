@@ -12,7 +12,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from command import BIN, REGIONS, call, eventually, objects, output, refusal
+from command import BIN, REGIONS, call, eventually, objects, output, preloading, refusal
 from hubs import Hubs
 
 MIB = 1 << 20
@@ -174,12 +174,10 @@ def test_credentials_fails_on_an_unreadable_file_only_in_a_holders_place(hubs):
 
 
 def test_revoke_works_after_the_operators_credential_was_revoked_by_a_fast_clock(hubs, tmp_path):
-    source, library = tmp_path / "fast.c", tmp_path / "fast.so"
-    source.write_text(FAST_CLOCK)
-    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    fast = preloading(FAST_CLOCK, tmp_path)
     hubs.serve_all()
     second = shutil.copytree(hubs.folder, tmp_path / "second")
-    issue = ["env", f"LD_PRELOAD={library}", BIN / "headwater", "issue", hubs.folder, "--operator"]
+    issue = [*fast, BIN / "headwater", "issue", hubs.folder, "--operator"]
     subprocess.run(issue, check=True)
     eventually(lambda: call("revoke", hubs.folder).returncode == 0)
     output("revoke", hubs.folder, "--operator", "--older")

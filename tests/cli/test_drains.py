@@ -47,9 +47,7 @@ def test_a_drain_does_not_come_back_with_a_head_that_was_down_meanwhile(hub):
 
 def test_a_drain_does_not_outlast_starting_over(tmp_path):
     with Hubs(tmp_path, "beat = 0.2", regions=["north"]) as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "north")
-        hubs.advance("north")
+        hubs.begin("north")
         output("drain", hubs.folder)
         hubs.kill(*hubs.processes)
         shutil.rmtree(hubs.home("north") / "data")
@@ -63,9 +61,7 @@ def test_a_drain_does_not_outlast_starting_over(tmp_path):
 
 def test_a_drain_outlasts_crashes_and_resume_says_so(tmp_path):
     with Hubs(tmp_path, "beat = 0.3") as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "north")
-        hubs.advance("north")
+        hubs.begin("north")
         output("drain", hubs.folder)
         for _ in range(2):
             hubs.kill("north")
@@ -84,9 +80,7 @@ def count_grants(hubs, region="east"):
 
 def test_a_stop_ends_a_drain_also_while_the_head_waits_for_a_stripe(tmp_path):
     with Hubs(tmp_path, "beat = 0.3", stripes=2, regions=["north"]) as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "north")
-        hubs.advance("north")
+        hubs.begin("north")
         output("drain", hubs.folder)
         hubs.kill("north@1")
         eventually(lambda: hubs.status("north").get("recovered") is False)
@@ -97,9 +91,7 @@ def test_a_stop_ends_a_drain_also_while_the_head_waits_for_a_stripe(tmp_path):
 
 def test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged(tmp_path):
     with Hubs(tmp_path, "beat = 0.3") as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "west")
-        hubs.advance("west")
+        hubs.begin("west")
         hubs.kill("north", "east")
         receipts = len(hubs.events("oslo", "receipt"))
         eventually(lambda: len(hubs.events("oslo", "receipt")) > receipts + 3)

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from command import REGIONS, call, eventually, objects, output, refusal
+from command import REGIONS, call, eventually, objects, output, preloading, refusal
 from hubs import Hubs
 from safetensors import safe_open
 
@@ -151,9 +151,7 @@ def test_a_restore_can_be_undone_and_no_old_work_follows_it(hubs):
 def restored(tmp_path):
     """A run at rest, and the pinned version that it has just gone back to."""
     with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 4\nhistory = 0") as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "north")
-        hubs.advance("north")
+        hubs.begin("north")
         source = pin_newest(hubs)
         hubs.advance("north", 10)
         output("drain", hubs.folder)
@@ -212,9 +210,7 @@ def test_a_pin_is_confirmed_only_once_replaced_disks_have_it_too(tmp_path):
 def test_unpin_says_when_the_version_still_takes_room(tmp_path):
     for kept in (0, 10):
         with Hubs(tmp_path / str(kept), f"beat = 0.1\nhistory = {kept}", regions=["north"]) as hubs:
-            hubs.serve_all()
-            hubs.site("oslo", "north")
-            hubs.advance("north")
+            hubs.begin("north")
             assert ("is still kept" in output("unpin", hubs.folder, pin_newest(hubs))) == bool(kept)
 
 
@@ -228,9 +224,7 @@ def test_a_pin_does_not_wait_for_a_paused_replica(hubs):
 def test_stripes_that_share_only_an_old_version_are_exported_with_that(tmp_path):
     settings = "beat = 0.1\ncheckpoint_every = 4\nhistory = 0"
     with Hubs(tmp_path, settings, stripes=2, regions=["north"]) as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "north")
-        hubs.advance("north")
+        hubs.begin("north")
         pinned = pin_newest(hubs)
         digest = export(hubs, pinned)
         [entry] = objects("ledger", hubs.folder, "--version", pinned)
@@ -319,3 +313,28 @@ def test_a_kept_version_is_asked_of_a_hub_that_has_fetched_it(tmp_path):
         for _ in range(10):
             assert export(hubs, pinned) == digest
         output("restore", hubs.folder, pinned, "--wait-s=60")
+
+
+SLOW_DISK = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) { usleep(200000); return syscall(SYS_fsync, file); }
+int fdatasync(int file) { return fsync(file); }
+"""
+
+
+@pytest.mark.xfail(reason="the undo's checkpoint waits behind the slow disk's steps", strict=False)
+def test_an_undo_does_not_wait_long_for_a_slow_disk_in_a_bare_majority(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        hubs.serve_all()
+        for region in ("north", "east"):
+            hubs.site(f"{region}-0", region, values=200_000)
+        hubs.advance("north")
+        version = pin_newest(hubs)
+        hubs.kill("west", "east")
+        hubs.serve("east", under=preloading(SLOW_DISK, tmp_path))
+        hubs.advance("north")
+        # That is the time of 100 of its syncs. The first restore, of a stored version, takes 6 s.
+        for _ in range(4):
+            said = output("restore", hubs.folder, version, "--region=north", "--wait-s=20")
+            version = said.split()[-1].strip(".")

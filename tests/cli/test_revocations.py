@@ -52,9 +52,7 @@ def lone(tmp_path):
 
 def test_a_spare_has_every_revocation_that_was_confirmed(tmp_path):
     with Hubs(tmp_path, "beat = 0.2\ntakeover_s = 2", spares=1) as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "north")
-        hubs.advance("north")
+        hubs.begin("north")
         assert "not confirmed by north, east, west" in refusal("revoke", hubs.folder)
         for region in hubs.regions:
             hubs.serve(region, 1)
@@ -67,9 +65,7 @@ def test_a_spare_has_every_revocation_that_was_confirmed(tmp_path):
 
 def test_a_hub_that_was_down_gets_the_revocations_when_it_returns(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "east")
-        hubs.advance("north")
+        hubs.begin("east", watched="north")
         hubs.kill("north")
         credential = hubs.issue("gone", "north")
         assert "not confirmed by north" in refusal("revoke", hubs.folder, *GONE)
@@ -80,9 +76,7 @@ def test_a_hub_that_was_down_gets_the_revocations_when_it_returns(tmp_path):
 @pytest.mark.xfail(reason="a hub that is cut off can't hear of a revocation", strict=True)
 def test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "north")
-        hubs.advance("north")
+        hubs.begin("north")
         credential = hubs.issue("gone", "north")
         hubs.kill("east", "west")
         # All addresses move, so that north and the rest can't find each other.
@@ -178,9 +172,7 @@ def test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one(lone):
 
 def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revocation(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "west")
-        hubs.advance("west")
+        hubs.begin("west")
         hubs.kill("west")
         credential = hubs.issue("gone", "north")
         assert "not confirmed by west" in refusal("revoke", hubs.folder, *GONE)
@@ -197,9 +189,7 @@ def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revoc
 @pytest.mark.parametrize("stripes", [1, 2], ids=["head", "worker"])
 def test_commands_pass_over_a_hub_that_has_lost_its_lists(tmp_path, stripes):
     with Hubs(tmp_path, "beat = 0.2", stripes) as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "east")
-        hubs.advance("east")
+        hubs.begin("east")
         hubs.issue("gone", "north")
         output("revoke", hubs.folder, *GONE)
         last = hubs.machines("north")[-1]
@@ -272,9 +262,7 @@ def test_a_folder_that_lacks_a_region_confirms_no_revocation_and_no_drain(lone, 
 
 def test_a_new_machine_admits_nobody_until_another_has_given_it_the_list(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
-        hubs.serve_all()
-        hubs.site("oslo", "east")
-        hubs.advance("north")
+        hubs.begin("east", watched="north")
         credential = revoke(hubs)
         hubs.kill(*hubs.regions)
         for folder in ("data", "formatted"):
