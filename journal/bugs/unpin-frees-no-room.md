@@ -11,5 +11,7 @@
 **Test.** `test_unpin_says_when_the_version_still_takes_room`, `DiagnosisTest.SaysHowToMakeRoomOnAFullDisk`, and the log's check in `test_a_hub_is_not_counted_as_a_vote_while_a_workers_disk_refuses_payloads`.
 
 **What stays.** The stop still takes its documented time, and exits with 1. Ending sooner would drop work that is judged if room is made meanwhile.
+With three full disks it took 93 s: five tries at one version, and then a minute. `test_a_stop_on_full_disks_ends_soon` is expected to fail, and
+`test_a_stop_on_full_disks_loses_no_work_if_room_is_made_meanwhile` shows what the wait is for.
 
 **Cost.** None.

@@ -1,8 +1,10 @@
 """A disk that takes the journal's small writes, and no step."""
 
 import resource
+import subprocess
 
-from command import eventually
+import pytest
+from command import REGIONS, eventually, objects
 from hubs import Hubs
 from test_watching import get
 
@@ -46,3 +48,48 @@ def test_a_hub_is_not_counted_as_a_vote_while_a_workers_disk_refuses_payloads(tm
 
         resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, limits)
         eventually(lambda: hubs.status("west").get("voting"))
+
+
+def limit_files(hubs, most_bytes):
+    hard = resource.getrlimit(resource.RLIMIT_FSIZE)[1]
+    for region in REGIONS:
+        resource.prlimit(hubs.processes[region].pid, resource.RLIMIT_FSIZE, (most_bytes, hard))
+
+
+@pytest.fixture
+def stopping(tmp_path):
+    """All hubs are asked to stop, while no disk takes the step of north's last work."""
+    with Hubs(tmp_path, "beat = 0.2\nwan_bits = 32") as hubs:
+        for region in REGIONS:
+            hubs.serve(region, under=WITHOUT_SIGNAL)
+        hubs.site("oslo", "north", values=200_000)
+        for region in REGIONS:
+            hubs.advance(region)
+        limit_files(hubs, 400_000)
+        for region in REGIONS:
+            hubs.logs(region, "File too large")
+        for region in REGIONS:
+            hubs.processes[region].terminate()
+        yield hubs
+
+
+def test_a_stop_on_full_disks_loses_no_work_if_room_is_made_meanwhile(stopping):
+    tries = stopping.log("north").count("can't store")
+    eventually(lambda: stopping.log("north").count("can't store") > tries)
+    limit_files(stopping, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+    assert [stopping.processes[region].wait(120) for region in REGIONS] == [0] * len(REGIONS)
+    receipted = {each["delta"] for each in stopping.events("oslo", "receipt") if each["delta"]}
+    stopping.serve_all()
+    stopping.advance("north")
+    judgements = (
+        one for entry in objects("ledger", stopping.folder) for one in entry["judgements"]
+    )
+    assert receipted <= {one["delta"] for one in judgements if one["verdict"] == "applied"}
+
+
+# Not strict, since a hub that loses its leader ends sooner.
+@pytest.mark.xfail(
+    reason="it waits about 90 s for room", raises=subprocess.TimeoutExpired, strict=False
+)
+def test_a_stop_on_full_disks_ends_soon(stopping):
+    stopping.processes["north"].wait(10)
