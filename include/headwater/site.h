@@ -170,7 +170,8 @@ class Site {
   virtual void ReportBatch(std::uint64_t hash) = 0;
 
   // Begins a step. Whatever has changed the parameters since the last Step, as a checkpoint's load
-  // does, is undone with a warning. A loop that never calls it sends such a change as work. Call it
+  // does, is undone with a warning. The buffers are put back with them, unless the step before
+  // found such a change too. A loop that never calls it sends such a change as work. Call it
   // once a step: Step fails after a second call that found a parameter changed. With `overlap`
   // nothing is undone, and the call belongs right before each optimizer step.
   virtual void BeforeUpdate() = 0;

@@ -7,13 +7,14 @@ Past `end=`, every step is a repeat, so a lone site lost its cuts too.
 
 **Fix.** It first makes that step once more from the earlier state. What comes out otherwise than the loop left it is the loop's change, and stays while the scheduler goes back.
 If the scheduler builds on the last rate, which a second trial shows, its step is divided out of the loop's rate. The result is never above both the earlier rate and the loop's, since a cosine ends near zero.
+An attribute of the scheduler that the trial leaves alone, such as `base_lrs`, stays as the loop left it. A third test had lost 4 of 12 such cuts.
 A scheduler whose class isn't torch's gets the trials only if the rate differs from its `get_last_lr()`.
 
 **What failed.** The first fix kept a cut by leaving the schedule one step ahead until the run was there. Past `end=` the run never gets there, so of four cuts only the first stayed.
 It also held a schedule that was ahead, which until then had run on. So a job that resumed past `end=` lost all four cuts, where it had lost none.
 
 **Tests.** `test_every_cut_after_the_end_of_a_warm_up_stays`, `test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate`, `test_a_repeated_step_keeps_the_loops_own_momentum`,
-`test_an_edit_of_every_rate_does_not_add_up_in_repeated_steps` and `test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run`.
+`test_a_repeated_step_keeps_a_cut_of_the_base_rate`, `test_an_edit_of_every_rate_does_not_add_up_in_repeated_steps` and `test_a_loop_that_changes_the_rate_at_every_step_still_follows_the_run`.
 
 **Cost.** Two more steps of the scheduler for each repeated one.
 

@@ -9,6 +9,7 @@ import numpy.typing as npt
 from headwater import _native
 from headwater.batches import MOST_SIGNS, digest_of_step
 from headwater.errors import HeadwaterError
+from headwater.rebinding import Rebinding
 from headwater.settings import FilePath, find_settings
 from headwater.site import Site, checked_unit
 
@@ -41,6 +42,7 @@ class ArraySite(Site):
         checked_unit(unit)
         native = _native.Site()
         names = _names_by_memory(arrays, buffers)
+        self._rebinding = Rebinding(arrays)
         arrays = {key: arrays[key] for key in names}
         for key, array in arrays.items():
             kind = (BUFFER_TYPES if key in buffers else TYPES)[array.dtype.name]
@@ -57,8 +59,9 @@ class ArraySite(Site):
     def before_update(self) -> None:
         """Begins a step, and undoes any change to trained arrays since the last, such as a load.
 
-        A loop that never calls it sends such a change as work. Call it once a step: `step` raises
-        after a second call that found a trained array changed.
+        Buffers are put back with them, unless the step before found such a change too. A loop that
+        never calls it sends such a change as work. Call it once a step: `step` raises after a
+        second call that found a trained array changed.
         """
         self._begin(self._native.before_update)
 
@@ -84,10 +87,13 @@ class ArraySite(Site):
         with self._timed():
             tokens = self._count(tokens)
             shares = self._shares_of(decay) if decay else None
+            if tokens:
+                self._rebinding.check()
             self._count_step(tokens)
             if (batch := digest_of_step(self._sample_before, self._sample)) is not None:
                 self._native.report_batch(batch)
             self._native.plan_and_step(tokens, shares)
+            self._rebinding.note()
             self._sample_before = self._sample.copy()
 
     def _shares_of(self, decay: float | Mapping[str, float]) -> list[float]:

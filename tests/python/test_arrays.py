@@ -352,8 +352,10 @@ def test_a_load_never_moves_the_run(run, marks_steps):
 def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
     weights, mean = filled(1), filled(1)
     site = run.join(ArraySite, {"w": weights, "mean": mean}, buffers=["mean"])
+    mean[7] = 2
+    site.before_update()
     site.step(0)
-    weights[7] = mean[7] = 2
+    weights[7] = 2
     site.before_update()
     assert (weights[7], mean[7]) == (1, 2)
     weights[8] = mean[8] = 2
@@ -361,6 +363,92 @@ def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
     assert (weights[8], mean[8]) == (1, 2)
     site.leave()
     assert "'w' was changed between one step and the beginning of the next" in caplog.text
+
+
+@pytest.mark.parametrize("earlier_steps", [0, 3])
+def test_a_checkpoints_buffers_erase_no_later_write(run, earlier_steps):
+    def start(steps):
+        arrays = {"w": filled(1), "table": filled(0)}
+        site = run.join(ArraySite, arrays, buffers=["table"])
+        train(site, arrays, steps)
+        return site, arrays
+
+    def train(site, arrays, steps):
+        for _ in range(steps):
+            site.before_update()
+            arrays["w"] += 2**-8
+            site.step()
+
+    other, theirs = start(1)
+    theirs["table"][:] = 7
+    train(other, theirs, 1)
+    other.leave(PATIENCE_S)
+    site, own = start(earlier_steps)
+    own["w"][:], own["table"][:] = 0.5, 0
+    train(site, own, 1)
+    site.leave(PATIENCE_S)
+    assert (run.exported()["table"] == 7).all()
+
+
+def test_a_loop_that_edits_its_weights_after_every_step_keeps_its_writes_to_buffers(run):
+    weights, count = filled(1), filled(0)
+    site = run.join(ArraySite, {"w": weights, "count": count}, buffers=["count"])
+    for _ in range(8):
+        count += 1  # The forward pass.
+        site.before_update()
+        weights += 2**-8
+        site.step()
+        weights.clip(0, 1, out=weights)
+    assert count[0] == 7  # The first edit may have been a load.
+
+
+@pytest.mark.parametrize("key", ["w", "mean"])
+def test_a_loop_that_replaces_an_array_in_its_dict_is_stopped(run, key):
+    arrays = {"w": filled(1), "mean": filled(1)}
+    site = run.join(ArraySite, arrays, buffers=["mean"])
+    with pytest.raises(headwater.HeadwaterError, match=f"'{key}' was replaced"):
+        for _ in range(2):
+            arrays[key] = arrays[key] + np.float64(1)
+            site.step()
+
+
+def test_a_loop_may_reuse_its_dict_or_copy_from_it(run):
+    own, given = filled(1), filled(1)
+    arrays = {"w": own, "copied": given}
+    site = run.join(ArraySite, arrays)
+    for step in range(6):
+        arrays["w"] = filled(step)
+        own += step % 2
+        arrays["copied"] = given + 1
+        given[:] = arrays["copied"]
+        site.step()
+    site.leave(PATIENCE_S)
+    assert {key: round(each.mean()) for key, each in run.exported().items()} == {
+        "w": 4,
+        "copied": 7,
+    }
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_a_loop_whose_steps_never_reach_its_arrays_is_told(run, caplog, is_in_place):
+    weights = filled(1)
+    site = run.join(ArraySite, {"w": weights})
+    for _ in range(16):
+        weights = np.add(weights, 1, out=weights if is_in_place else None)
+        site.step()
+    site.leave()
+    assert ("16 steps have changed no parameter" in caplog.text) != is_in_place
+
+
+@pytest.mark.xfail(reason="the site can't see the loop's names", raises=AssertionError, strict=True)
+def test_leaving_confirms_no_steps_that_were_made_on_another_array(run):
+    weights = filled(1)
+    site = run.join(ArraySite, {"w": weights})
+    for _ in range(16):
+        weights = weights + 2**-4
+        site.step()
+    site.leave(PATIENCE_S)
+    assert near(run.exported()["w"], 2)
 
 
 @pytest.mark.parametrize("earlier_steps", [0, 3])

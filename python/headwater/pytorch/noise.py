@@ -8,6 +8,7 @@ import numpy as np
 import torch
 from torch.optim import ASGD, SGD, Optimizer
 
+from headwater.pytorch.optimizers import Gradients
 from headwater.pytorch.readings import Readings
 from headwater.pytorch.samples import Values, plain
 
@@ -27,13 +28,13 @@ class NoiseGauge:
         self._steps: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
         self._signs: dict[int, torch.Tensor] = {}  # By the id of the parameter.
 
-    def look(self, optimizer: Optimizer) -> None:
+    def look(self, optimizer: Optimizer, gradients: Gradients) -> None:
         """Call it after each step. It reports the share, when it has a new one."""
         steps = self._steps[optimizer] = self._steps.get(optimizer, 0) + 1
         phase = steps % MEASURE_EVERY_STEPS
         if phase not in (1, 2) or isinstance(optimizer, SGD | ASGD):  # SGD divides by nothing.
             return
-        signs = _sample_signs(optimizer)
+        signs = _sample_signs(gradients)
         if phase == 1:
             self._signs.update(signs)
             return
@@ -52,14 +53,9 @@ class NoiseGauge:
         self._report(self._noise)
 
 
-def _sample_signs(optimizer: Optimizer) -> dict[int, torch.Tensor]:
-    gradients = [
-        (id(parameter), plain(parameter.grad))
-        for group in optimizer.param_groups
-        for parameter in group["params"]
-        if parameter.grad is not None and parameter.grad.layout == torch.strided
-    ]
-    largest = sorted(gradients, key=lambda each: each[1].numel())[-SAMPLED_TENSORS:]
+def _sample_signs(gradients: Gradients) -> dict[int, torch.Tensor]:
+    dense = [(key, plain(each)) for key, each in gradients.items() if each.layout == torch.strided]
+    largest = sorted(dense, key=lambda each: each[1].numel())[-SAMPLED_TENSORS:]
     return {
         key: gradient.flatten()[:: gradient.numel() // SAMPLED_VALUES | 1]
         .float()

@@ -29,10 +29,12 @@ COUPLED = (optim.Adadelta, optim.Adagrad, optim.Adamax, optim.RMSprop)
 MOMENT_TYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
 DECOUPLING_KEYS = ("decoupled_weight_decay", "weight_decouple", "decouple")
 
+Gradients = dict[int, torch.Tensor]  # Those that a step used, by the id of the parameter.
+
 
 class Follower(Protocol):
     def before_step(self, optimizer: Optimizer) -> None: ...
-    def before_writing(self) -> None: ...
+    def before_writing(self, optimizer: Optimizer) -> None: ...
     def after_step(self, optimizer: Optimizer) -> None: ...
 
 
@@ -43,6 +45,8 @@ class _Seen:
     steps_model: bool = False
     steps: int = 0
     last_turn: int = 0
+    # Within a step, by id: each gradient, and the count of writes that its parameter had before.
+    gradients: dict[int, tuple[torch.Tensor, int]] = field(default_factory=dict)
 
 
 class Optimizers:
@@ -121,13 +125,36 @@ class Optimizers:
     def steps_of(self, optimizer: Optimizer) -> int:
         return self._seen[optimizer].steps
 
-    def stepped(self, optimizer: Optimizer) -> dict[int, float]:
+    def note_gradients(self, optimizer: Optimizer) -> None:
+        """Before it writes. The step or one of its hooks may clear them."""
+        self._seen[optimizer].gradients = {
+            id(each): (gradient, each._version)
+            for group in optimizer.param_groups
+            for each in group["params"]
+            if (gradient := each.grad) is not None
+        }
+
+    def take_gradients(self, optimizer: Optimizer) -> Gradients:
+        """One that is gone counts if its parameter was written to, since a hook may skip it."""
+        noted, self._seen[optimizer].gradients = self._seen[optimizer].gradients, {}
+        found: Gradients = {}
+        for group in optimizer.param_groups:
+            # A fused step counts no write.
+            is_sure = group.get("fused") and not optimizer._optimizer_step_pre_hooks
+            for each in group["params"]:
+                if (gradient := each.grad) is not None:
+                    found[id(each)] = gradient
+                elif id(each) in noted and (is_sure or noted[id(each)][1] != each._version):
+                    found[id(each)] = noted[id(each)][0]
+        return found
+
+    def stepped(self, optimizer: Optimizer, gradients: Gradients) -> dict[int, float]:
         """The indexes of the parameters that had a gradient, each with its weight decay."""
         decays, tensors = {}, iter(self._seen[optimizer].tensors)
         for group in optimizer.param_groups:
             decay = _decay_of(optimizer, group)
             for parameter, tensor in zip(group["params"], tensors, strict=False):
-                if parameter.grad is None:
+                if id(parameter) not in gradients:
                     continue
                 if tensor in self._index:
                     decays[self._index[tensor]] = decay
@@ -192,7 +219,7 @@ def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any
 
     def announce(result: object = None) -> object:
         while followers:
-            followers.pop().before_writing()
+            followers.pop().before_writing(optimizer)
         return result
 
     if not followers or not callable(closure):

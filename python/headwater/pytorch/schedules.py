@@ -59,9 +59,13 @@ class Schedulers:
         if self.step != self._undo_step + 1 or not self._is_worth_a_trial():
             return []
         left = _settings_of(group for group, _ in self._undo_groups)
-        trials = self._try_from(self._undo_groups), self._try_from(left)
-        rows = zip(self._undo_groups, left, *trials, strict=True)
-        return [(row[0][0], _changes(*(values for _, values in row))) for row in rows]
+        (own, alone), (_, again) = self._try_from(self._undo_groups), self._try_from(left)
+        rows = zip(self._undo_groups, left, alone, again, strict=True)
+        changes = [(row[0][0], _changes(*(values for _, values in row))) for row in rows]
+        for (place, earlier), (_, tried) in zip(self._undo, own, strict=True):
+            untouched = [key for key, value in earlier.items() if tried[key] is value]
+            changes.append((place, {key: place[key] for key in untouched}))  # Such as base_lrs.
+        return changes
 
     def _is_worth_a_trial(self) -> bool:
         """Only torch's own have a state that is known whole. Another gets one if a change shows."""
@@ -73,16 +77,17 @@ class Schedulers:
             if hasattr(each, "_last_lr")
         )
 
-    def _try_from(self, settings: State) -> State:
+    def _try_from(self, settings: State) -> tuple[State, State]:
         """Makes the schedulers' last step once more, and leaves all as it was."""
         (own, groups), counts = self._state(), [_count(each) for each, _ in self._each]
         _restore(self._undo + settings)
         for (scheduler, _), count in zip(self._each, counts, strict=True):
             for _ in range(_count(scheduler), count):
                 scheduler.step()
+        tried = [(place, dict(place)) for place, _ in self._undo]
         found = _settings_of(group for group, _ in settings)
         _restore(own + groups)
-        return found
+        return tried, found
 
     def _all_parts(self) -> list[Any]:
         return [part for scheduler, _ in self._each for part in _parts(scheduler)]

@@ -176,8 +176,9 @@ class TorchSite(Site):
             self._searches.check(optimizer, self.version.number)
             self._masters.before_step()
 
-    def before_writing(self) -> None:
+    def before_writing(self, optimizer: Optimizer) -> None:
         self._is_writing = True
+        self._optimizers.note_gradients(optimizer)
         if not self._memory.device and not self._edits.may_drop_step:
             with self._timed():
                 self._native.before_update()
@@ -191,7 +192,8 @@ class TorchSite(Site):
             tokens = self._count(self.tokens_per_step)
             scope.enter_context(self._stopping_on_error())
             self._unseen.forget()  # A closure's passes are a part of the step.
-            decays = self._optimizers.stepped(optimizer)
+            gradients = self._optimizers.take_gradients(optimizer)
+            decays = self._optimizers.stepped(optimizer, gradients)
             steps_again, is_last = self._optimizers.take_turn(optimizer, set(decays))
             if is_skipped := was_skipped(optimizer):
                 decays = {}
@@ -199,7 +201,7 @@ class TorchSite(Site):
             self._masters.after_step()
             if not is_skipped:
                 self._inputs.after_step(self._edits)
-                self._noise.look(optimizer)
+                self._noise.look(optimizer, gradients)
             if _is_audited(self._optimizers.steps_of(optimizer)):
                 self._edits.readings.catch_up()
                 self._own_weights.check(self._optimizers.involved_in(optimizer))

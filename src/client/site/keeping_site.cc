@@ -15,6 +15,8 @@
 namespace headwater {
 namespace {
 
+constexpr int kWatchedSteps = 16;
+
 class KeepingSite final : public Site {
  public:
   KeepingSite(const SiteOptions& options, Mirroring mirroring, KeptTensors kept,
@@ -119,6 +121,7 @@ class KeepingSite final : public Site {
     } else if (!reads || tokens > 0) {
       copy_ = Copy::kStale;
     }
+    if (copy_ == Copy::kCurrent && tokens > 0) WatchFirstSteps();
     if (copy_ != Copy::kStale) Pull();
     has_stepped_ = true;
     step_is_due_ = is_begun_ = false;
@@ -129,6 +132,18 @@ class KeepingSite final : public Site {
       kept_.Push();
     });
     return {};
+  }
+
+  // Steps at a rate of zero look the same, so this is no error.
+  void WatchFirstSteps() {
+    if (steps_to_watch_ == 0 || !kept_.has_parameters()) return;
+    if (kept_.ChangedParameter()) {
+      steps_to_watch_ = 0;
+    } else if (--steps_to_watch_ == 0 && log_) {
+      log_(true, fmt::format("the first {} steps have changed no parameter, so the run gets no "
+                             "work. Update them in place: `w -= step`, not `w = w - step`",
+                             kWatchedSteps));
+    }
   }
 
   void Pull() {
@@ -146,8 +161,15 @@ class KeepingSite final : public Site {
     // Until now the loop may have had a mirror, which Step didn't read.
     if (is_first && !has_peers_ && copy_ == Copy::kStale) return Pull();
     const std::optional<std::string> name = kept_.ChangedParameter();
+    // A checkpoint has old buffers too. But an edit before every step is no load, and a forward
+    // pass may have written to them since.
+    const bool is_load = !is_again && !std::exchange(was_edited_, name.has_value());
     if (!name) return;
-    kept_.PushParameters();
+    if (is_load && copy_ != Copy::kStale) {
+      kept_.Push();
+    } else {
+      kept_.PushParameters();
+    }
     if (!is_again || !gives_up) ReportUndone(*name, is_again);
   }
 
@@ -186,6 +208,8 @@ class KeepingSite final : public Site {
   bool marks_steps_ = false;  // By BeforeUpdate.
   bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
   bool is_leaving_ = false;
+  bool was_edited_ = false;  // Before the step that was last begun.
+  int steps_to_watch_ = kWatchedSteps;
   std::uint64_t undone_ = 0;
   Status failure_;
   std::unique_ptr<Lingering> lingering_;

@@ -129,7 +129,8 @@ def test_weight_decay_is_that_of_the_optimizer_inside_zero(mesh, kind, options, 
     model = make_model()
     outer = ZeroRedundancyOptimizer(model.parameters(), kind, lr=0.1, weight_decay=0.2, **options)
     model["w"].sum().backward()
-    found = Optimizers(Inventory(model, (), (), {}, {}), [outer]).stepped(outer)
+    optimizers = Optimizers(Inventory(model, (), (), {}, {}), [outer])
+    found = optimizers.stepped(outer, optimizers.take_gradients(outer))
     assert found == {0: pytest.approx(share)}
 
 

@@ -369,7 +369,8 @@ def test_decoupled_weight_decay_is_found_for_each_parameter_that_steps(kind, opt
     groups = [{"params": [model[0]], "weight_decay": 0}, {"params": [model[1], model[2]]}]
     optimizer = kind(groups, lr=0.1, weight_decay=0.2, **options)
     (model[0] + model[1]).sum().backward()
-    found = Optimizers(Inventory(model, (), (), {}, {}), [optimizer]).stepped(optimizer)
+    optimizers = Optimizers(Inventory(model, (), (), {}, {}), [optimizer])
+    found = optimizers.stepped(optimizer, optimizers.take_gradients(optimizer))
     assert found == {0: 0, 1: pytest.approx(share)}
 
 
@@ -379,7 +380,8 @@ def test_the_decay_of_an_optimizer_that_scales_its_own_rate_is_not_overstated(ow
     model = nn.ParameterList([torch.ones(4, 4)])
     optimizer = optim.Optimizer(model.parameters(), {"lr": 1, "weight_decay": 0.2} | own)
     model[0].sum().backward()
-    found = Optimizers(Inventory(model, (), (), {}, {}), [optimizer]).stepped(optimizer)
+    optimizers = Optimizers(Inventory(model, (), (), {}, {}), [optimizer])
+    found = optimizers.stepped(optimizer, optimizers.take_gradients(optimizer))
     assert found == {0: pytest.approx(share)}
 
 

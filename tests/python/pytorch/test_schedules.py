@@ -135,6 +135,20 @@ def test_every_cut_after_the_end_of_a_warm_up_stays(run, first_step):
     assert loop.optimizer.param_groups[0]["lr"] == pytest.approx(RATE / 16)
 
 
+def test_a_repeated_step_keeps_a_cut_of_the_base_rate():
+    optimizer = make_optimizer(1.0)
+    scheduler = kinds.LambdaLR(optimizer, lambda step: 1 + step)
+    follower = Schedulers(scheduler)
+    for _ in range(3):
+        follower.move_to(0)
+        optimizer.step()
+        scheduler.step()
+        scheduler.base_lrs = [rate / 2 for rate in scheduler.base_lrs]
+    follower.move_to(0)
+    follower.move_to(2)
+    assert optimizer.param_groups[0]["lr"] == 3 / 8
+
+
 def test_a_repeated_step_keeps_the_loops_own_momentum():
     optimizer = make_optimizer(1.0)
     scheduler = kinds.ExponentialLR(optimizer, 0.5)

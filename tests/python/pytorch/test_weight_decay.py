@@ -1,5 +1,7 @@
 """AdamW's weight decay acts as it does alone, in each type and on each kind of device."""
 
+from unittest.mock import Mock
+
 import pytest
 import torch
 from local_run import step_until
@@ -77,3 +79,19 @@ def test_decay_that_bf16_rounds_away_leaves_the_weights_as_they_are(any_run, fus
     export, alone = decay_alone(any_run, "cpu", torch.bfloat16, 1e-3, fused=fused)
     for name, expected in alone.items():
         assert torch.equal(export[name], expected), name
+
+
+@pytest.mark.parametrize("options", [{}, {"foreach": True}, {"fused": True}], ids=str)
+@pytest.mark.parametrize("clears", ["post", "pre"])
+def test_a_hook_that_clears_gradients_hides_only_a_step_that_it_prevents(run, clears, options):
+    model = nn.ParameterDict({"w": torch.ones(300)})
+    optimizer = torch.optim.AdamW(model.parameters(), 2**-10, weight_decay=0.5, **options)
+    getattr(optimizer, f"register_step_{clears}_hook")(lambda *_: optimizer.zero_grad())
+    site = Climber(run, model, optimizer).site
+    site._native, site._noise._report = Mock(wraps=site._native), Mock()
+    for _ in range(4):
+        model["w"].grad = torch.randn(300)
+        optimizer.step()
+    decays = [each.args[0] for each in site._native.report_decay.call_args_list]
+    assert decays == [[2**-11]] * 4 * (clears == "post")
+    assert site._noise._report.called == (clears == "post")

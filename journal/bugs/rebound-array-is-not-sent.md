@@ -1,0 +1,16 @@
+# A NumPy loop that rebinds an array trains for nothing (partly open)
+
+**Found by** the project's own trials of training code.
+
+**How it showed.** A loop wrote `w = w - step`, or `arrays["w"] = arrays["w"] - step`. `leave` confirmed every step, and the export had the first weights.
+
+**Cause.** The site reads the memory that it was given, and the loop had gone on to other memory.
+
+**Fix.** The site looks at the dict that it was given. `step` raises if a step has changed a new entry, while the site's array is unchanged and differs from it. A new entry alone is no fault, since the dict may have another use.
+
+**Tests.** `test_a_loop_that_replaces_an_array_in_its_dict_is_stopped`, `test_a_loop_may_reuse_its_dict_or_copy_from_it` and `test_a_loop_whose_steps_never_reach_its_arrays_is_told`.
+
+**Cost.** A look at each entry in each step, and a comparison of the parameters until one has changed.
+
+**What is left.** A rebound variable can't be seen. The site warns if its first 16 steps change no parameter. That is no error, since steps at a rate of zero look the same, and so does a program that only follows a run.
+`test_leaving_confirms_no_steps_that_were_made_on_another_array` is expected to fail.
