@@ -335,6 +335,17 @@ TEST_F(SessionTest, AnAppliedUpdateStaysOpenUntilTheLoopHasAVersionThatHoldsIt) 
   EXPECT_TRUE(session_.TakeOffer().value().resends());
 }
 
+TEST_F(SessionTest, AStaleUpdateStaysOpenUntilTheLoopHasAVersionWithoutIt) {
+  Upload();
+  IsNews("first_update: 1 last_update: 1 delta { incarnation: 1 sequence: 1 }");
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 2 held_by: 7"});
+  for (const int merged : {6, 7}) {
+    const OpenFates fates = session_.TakeOpenFates(/*give_up=*/false, merged);
+    EXPECT_EQ(fates.oldest, merged - 5);
+    EXPECT_EQ(fates.has_loss(), merged == 7);
+  }
+}
+
 TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {
   session_.OnCrew(5);
   Offer();

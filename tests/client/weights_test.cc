@@ -430,6 +430,23 @@ TEST(Weights, AResetForAgeErasesNoLaterWriteOfAnotherSite) {
   ExpectAResetForAgeToEraseNoLaterWrite<std::int8_t>(DType::kInt8);
 }
 
+TEST(Weights, NorOneThatTheRegionsOwnStaleWorkHidAtTheReset) {
+  std::vector<std::int8_t> table{0, 0};
+  Rank rank({Whole("table", table, DType::kInt8, true)});
+  table = {1, 1};
+  rank.Seal();
+  rank.weights.TakeWhole(rank.Model({1, 1}), rank.updates);
+  rank.weights.Follow({.oldest = 1});
+  rank.weights.Reset(/*keep_writes=*/true);
+  rank.weights.Follow({.oldest = 1, .first_lost = 1, .shows_old_work = true});
+  EXPECT_THAT(rank.Seal(), Each(0));
+  rank.weights.TakeWhole(rank.Model({2, 0}), rank.updates);
+  rank.weights.Follow({.oldest = 2});
+  rank.weights.Merge();
+  EXPECT_THAT(table, testing::ElementsAre(2, 1));
+  EXPECT_THAT(rank.SealFirst(2), testing::ElementsAre(0, 1));
+}
+
 // Each update writes all of the buffer, and another site may have begun to during the outage.
 TEST(Weights, AResetForAgeKeepsARunningValueOnlyIfTheRunsIsOneOfItsOwn) {
   for (const auto& [runs, expected] : {std::pair(1.0F, 3.0F), {2.0F, 3.0F}, {2.5F, 2.5F}}) {

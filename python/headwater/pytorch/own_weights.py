@@ -20,6 +20,7 @@ PROBE_FACTOR = 1.25  # Far beyond the rounding of bf16.
 MOST_UNDONE = 0.1  # Of that change. Weight decay takes a little.
 # These compute the weights from sums that look like no copy of them.
 RECOMPUTING = ("ftrl",)
+PULLING = "Lookahead"  # That of timm makes its copy late, in the state of a torch optimizer.
 
 
 class OwnWeights:
@@ -35,6 +36,11 @@ class OwnWeights:
                 raise HeadwaterError(
                     f"{name} computes the weights from its own state, which would undo every "
                     "merge; use another optimizer, such as Adagrad"
+                )
+            if name == PULLING and all(each.copy is None for each in self._edits.parameters):
+                raise HeadwaterError(
+                    f"{name} pulls the weights to its own copy, which would undo every merge; use "
+                    "the optimizer that it wraps"
                 )
         probed = set()
         for optimizer, index, held in self._copies_in(optimizers):

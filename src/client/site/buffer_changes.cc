@@ -52,10 +52,12 @@ void BufferChanges::StartOver(std::span<const float> model, std::span<float> val
     ForEachValue(buffer.terms.Of(terms_), [&](const Range& in_buffer) {
       const Range value{buffer.terms.first + in_buffer.first, in_buffer.count};
       const bool stays = IsUnconfirmed(value) && !IsOverwritten(value, model, is_shared);
+      const bool may_hide = stays && IsLastWrite(value, model);
       for (std::size_t at = value.first; at < value.end(); ++at) {
         if (stays) values[at] = unsent_ends_[at].last;
         unsent_[at] = stays && unsent_[at] != 0 ? kFirmChange : 0;
         if (!stays) standings_[at].update = 0;
+        standings_[at].may_hide = may_hide;
       }
     });
   }
@@ -65,11 +67,25 @@ void BufferChanges::StartOver(std::span<const float> model, std::span<float> val
 // A value that is neither the base nor the last write may be one of the loop's writes between them.
 bool BufferChanges::IsOverwritten(const Range& value, std::span<const float> model,
                                   bool is_shared) const {
-  if (std::ranges::equal(value.Of(model), value.Of(bases_)) ||
-      std::ranges::equal(value.Of(model), value.Of(unsent_ends_), {}, {}, &Ends::last)) {
+  if (std::ranges::equal(value.Of(model), value.Of(bases_)) || IsLastWrite(value, model)) {
     return false;
   }
   return is_shared || !standings_[value.first].was_rewritten;
+}
+
+bool BufferChanges::IsLastWrite(const Range& value, std::span<const float> model) const {
+  return std::ranges::equal(value.Of(model), value.Of(unsent_ends_), {}, {}, &Ends::last);
+}
+
+void BufferChanges::DropOverwritten(const Buffer& buffer, std::span<const float> model,
+                                    std::span<float> values) {
+  ForEachValue(buffer.terms.Of(terms_), [&](const Range& in_buffer) {
+    const Range value{buffer.terms.first + in_buffer.first, in_buffer.count};
+    if (!standings_[value.first].may_hide || !IsOverwritten(value, model, buffer.is_shared)) return;
+    std::ranges::copy(value.Of(model), value.Of(values).begin());
+    std::ranges::fill(value.Of(unsent_), 0);
+    std::ranges::fill(value.Of(standings_), Standing());
+  });
 }
 
 void BufferChanges::NoteMoves(std::span<const float> model) {
@@ -96,9 +112,14 @@ void BufferChanges::NoteWitness(Buffer& buffer, std::span<const float> values) c
 void BufferChanges::Seal(std::span<float> values) {
   Notice(values);
   ++updates_;
+  Floats held_back(values.size());
   for (std::size_t at = 0; at < standings_.size(); ++at) {
     if (unsent_[at] == 0) continue;
     Standing& term = standings_[at];
+    if (term.may_hide && fates_.shows_old_work) {
+      std::swap(unsent_[at], held_back[at]);
+      continue;
+    }
     if (IsInDoubt(term)) unsent_[at] = kFirmChange;
     const bool is_firm = unsent_[at] == kFirmChange;
     // A model that lacks the write may have come before the news of its loss.
@@ -108,10 +129,11 @@ void BufferChanges::Seal(std::span<float> values) {
         term.update != 0 && !terms_[at].discrete && !is_firm && !fates_.in_doubt;
     term.update = updates_;
     term.was_sent = true;
+    term.may_hide = false;
   }
   for (Buffer& buffer : buffers_) NoteWitness(buffer, values);
   ToWrites(unsent_, values);
-  unsettled_.push_back(std::exchange(unsent_, Floats(values.size())));
+  unsettled_.push_back(std::exchange(unsent_, std::move(held_back)));
 }
 
 void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
@@ -133,6 +155,7 @@ void BufferChanges::Merge(std::span<const float> model, std::size_t settled,
     for (std::size_t at = buffer.terms.first; at < buffer.terms.end() && !buffer.is_shared; ++at) {
       if (standings_[at].update != 0) values[at] = last_[at];
     }
+    DropOverwritten(buffer, model, values);
   }
   last_.assign(values.begin(), values.end());
 }
@@ -149,6 +172,7 @@ void BufferChanges::Notice(std::span<const float> values, std::uint64_t first) {
       standing.was_sent = false;
     }
     standing.was_rewritten = standing.was_sent;
+    for (Standing& term : value.Of(standings_)) term.may_hide = false;
     AddChange(terms_[value.first], value.Of(last_), in_part.Of(values), value.Of(unsent_ends_),
               value.Of(unsent_));
   });
@@ -164,6 +188,7 @@ void BufferChanges::Follow(OpenFates fates) {
       unsent_[at] = kFirmChange;
     }
     if (term.update < fates.oldest) term.update = 0;
+    term.may_hide = term.may_hide && IsUnconfirmed({at, 1});
   }
   for (Buffer& buffer : buffers_) {
     if (fates.has_loss()) buffer.moved_after.reset();

@@ -53,6 +53,8 @@ class BufferChanges {
     // Since its base, an update has had a write of it, and the loop has made another after that.
     bool was_sent : 1 = false;
     bool was_rewritten : 1 = false;
+    // StartOver found the write in the model, where it may have hidden another site's.
+    bool may_hide : 1 = false;
   };
   // One of an update's writes to a buffer.
   struct Witness {
@@ -72,9 +74,11 @@ class BufferChanges {
 
   // Notes who else writes, from what the `model` is about to make of the values.
   void NoteMoves(std::span<const float> model);
+  void DropOverwritten(const Buffer& buffer, std::span<const float> model, std::span<float> values);
   void NoteWitness(Buffer& buffer, std::span<const float> values) const;
   [[nodiscard]] bool IsOverwritten(const Range& value, std::span<const float> model,
                                    bool is_shared) const;
+  [[nodiscard]] bool IsLastWrite(const Range& value, std::span<const float> model) const;
   [[nodiscard]] bool IsInDoubt(Standing term) const;
   [[nodiscard]] bool IsUnconfirmed(const Range& value) const;
 

@@ -116,6 +116,7 @@ void Exchange::SetPace(double step_s) {
 }
 
 void Exchange::AnnounceLeaving() {
+  Update([](Session& session) { session.OnLeaving(); });
   link_.Post([this] {
     if (!std::exchange(leaving_, true) && welcomed_) SayLeaving();
   });

@@ -164,6 +164,12 @@ void Fates::Describe(proto::Hello& hello) const {
 }
 
 OpenFates Fates::TakeOpen(bool give_up, std::uint64_t merged_version) {
+  std::erase_if(stale_, [&](const Stale& updates) {
+    const bool is_due =
+        updates.held_by <= merged_version || updates.first_update <= doubted_ || is_leaving_;
+    if (is_due) NoteLoss(updates.first_update, updates.last_update);
+    return is_due;
+  });
   if (give_up && in_doubt()) {
     NoteLoss(oldest_open(), doubted_);
     given_up_ = doubted_;
@@ -171,6 +177,7 @@ OpenFates Fates::TakeOpen(bool give_up, std::uint64_t merged_version) {
   OpenFates fates = std::exchange(unseen_, {});
   std::erase_if(held_by_, [&](const auto& applied) { return applied.second <= merged_version; });
   fates.oldest = std::min(oldest_open(), held_by_.empty() ? UINT64_MAX : held_by_.begin()->first);
+  for (const Stale& updates : stale_) fates.oldest = std::min(fates.oldest, updates.first_update);
   fates.in_doubt = fates.oldest <= doubted_;
   fates.last_doubted = doubted_;
   return fates;
@@ -225,12 +232,14 @@ void Fates::Finish(const Carried& updates, const proto::Judged& judged) {
         .verdict = verdict,
         .delta = updates.delta,
         .refusal = RefusalOf(updates.delta.value_or(DeltaId()), verdict),
-        .cutback = FromProto(judged.cutback())});
+        .cutback = FromProto(judged.cutback())},
+       judged.held_by());
 }
 
-void Fates::Tell(Fate fate) {
-  if (fate.verdict == Verdict::kRefusedClosed || fate.verdict == Verdict::kRefusedStale) {
-    NoteLoss(fate.first_update, fate.last_update);
+void Fates::Tell(Fate fate, std::uint64_t held_by) {
+  if (fate.verdict == Verdict::kRefusedClosed) NoteLoss(fate.first_update, fate.last_update);
+  if (fate.verdict == Verdict::kRefusedStale) {
+    stale_.push_back({fate.first_update, fate.last_update, held_by});
   }
   unseen_.has_applied = unseen_.has_applied || fate.verdict == Verdict::kApplied;
   if (fate.last_update == newest_) newest_fate_ = fate;

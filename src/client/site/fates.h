@@ -49,7 +49,10 @@ class Fates {
   [[nodiscard]] bool has_past() const { return has_past_; }
   // With `give_up`, the updates that are in doubt count as lost. An applied one stays open until
   // `merged_version` holds it, since a restarted hub's older models would take its writes back.
+  // So does a stale one, since older models may show its writes in place of other sites'.
   OpenFates TakeOpen(bool give_up, std::uint64_t merged_version);
+  // The loop will merge no more.
+  void OnLeaving() { is_leaving_ = true; }
   // How the newest update ended, once that is known: its receipt, or if `durable` its fate. An
   // unchecked receipt doesn't count.
   [[nodiscard]] std::optional<Status> Outcome(bool durable) const;
@@ -68,10 +71,16 @@ class Fates {
     std::uint64_t unbooked_tokens = 0;
   };
 
+  struct Stale {
+    std::uint64_t first_update = 0;
+    std::uint64_t last_update = 0;
+    std::uint64_t held_by = 0;  // As in proto::Judged.
+  };
+
   [[nodiscard]] std::uint64_t oldest_open() const;
   void Lose(std::uint64_t update, const Sent& sent, const std::string& reason);
   void Finish(const Carried& updates, const proto::Judged& judged);
-  void Tell(Fate fate);
+  void Tell(Fate fate, std::uint64_t held_by = 0);
   void NoteLoss(std::uint64_t first, std::uint64_t last);
 
   std::uint64_t newest_ = 0;
@@ -82,7 +91,9 @@ class Fates {
   std::deque<Carried> carried_;                      // They have receipts, and await verdicts.
   std::map<DeltaId, std::uint64_t> refused_tokens_;  // By the unjudged delta that books them.
   std::map<std::uint64_t, std::uint64_t>
-      held_by_;  // For the first updates of those that stay open.
+      held_by_;               // For the first updates of those that stay open.
+  std::vector<Stale> stale_;  // Those that stay open.
+  bool is_leaving_ = false;
   std::uint64_t lost_tokens_ = 0;
   OpenFates unseen_;  // Its losses and `has_applied`, since the last TakeOpen.
   bool has_past_ = false;

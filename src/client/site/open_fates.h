@@ -13,6 +13,8 @@ struct OpenFates {
   bool has_applied = false;                 // Some have turned out to be in one.
   bool in_doubt = false;                    // That oldest one went to a hub that is gone.
   std::uint64_t last_doubted = UINT64_MAX;  // None after this one did.
+  // An update from before a reset for age is open, so models may still show its writes.
+  bool shows_old_work = false;
 
   [[nodiscard]] bool has_loss() const { return first_lost != UINT64_MAX; }
 };

@@ -64,6 +64,7 @@ class Session {
   void OnSealed(std::uint64_t update);
   // Numbers the rounding of the last one. Nobody is told of its receipt or its fate.
   std::uint64_t BeginRounding();
+  void OnLeaving() { fates_.OnLeaving(); }
   // The loop has ended, and has no work left to seal.
   void OnLastWorkSealed() { out_of_work_ = true; }
   // The answer to the open Call, once there is one.

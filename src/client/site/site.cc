@@ -305,6 +305,7 @@ class TrainingSite final : public Site {
     merged_version_ = AppliedVersion();
     if (keep_writes) FollowFates(/*give_up=*/false);
     weights_->Reset(keep_writes);
+    kept_through_ = keep_writes ? updates_ : 0;
     long_update_ = 0;
     StartNewWork();
     work_.resends = keep_writes;
@@ -322,8 +323,10 @@ class TrainingSite final : public Site {
   }
 
   void FollowFates(bool give_up) {
-    const OpenFates fates = exchange_->TakeOpenFates(give_up, merged_version_);
-    work_.resends = work_.resends || fates.has_loss();
+    OpenFates fates = exchange_->TakeOpenFates(give_up, merged_version_);
+    fates.shows_old_work = fates.oldest <= kept_through_ && !leaving_;
+    work_.resends = work_.resends || fates.has_loss() || showed_old_work_;
+    showed_old_work_ = fates.shows_old_work;
     work_.is_in_doubt = has_buffers_ && fates.in_doubt;
     weights_->Follow(fates);
   }
@@ -453,8 +456,10 @@ class TrainingSite final : public Site {
   std::optional<Instant> give_up_at_;  // On the fates that are in doubt.
   std::uint64_t merged_version_ = 0;
   std::uint64_t updates_ = 0;
-  std::uint64_t long_update_ = 0;  // The newest.
-  double usual_steps_ = 1;         // Of an update.
+  std::uint64_t kept_through_ = 0;  // The last update before a reset for age.
+  bool showed_old_work_ = false;    // So some writes may be held back.
+  std::uint64_t long_update_ = 0;   // The newest.
+  double usual_steps_ = 1;          // Of an update.
   float noise_ = 0;
   Unit unit_ = Unit::kTokens;
   std::set<std::uint32_t> batches_;

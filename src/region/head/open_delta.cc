@@ -44,6 +44,11 @@ float OpenDelta::Entry::factor() const {
   return static_cast<float>(weight.claim * weight.cap * weight.limit * discount);
 }
 
+void OpenDelta::Entry::RefuseAsReplaced() {
+  too_old = too_old || refusal.empty();
+  refusal = kReplaced;
+}
+
 OpenDelta::OpenDelta(const ClusterConfig& config, Weigher::Expected seated)
     : max_staleness_(config.max_staleness),
       whitens_(config.whitens()),
@@ -64,7 +69,7 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   whitened_share_ = whitens_ ? ShareInMatrices(*layout) : 0;
   screen_ = Screen();
   weigher_ = Weigher();
-  for (Entry& entry : round_) entry.refusal = kReplaced;
+  for (Entry& entry : round_) entry.RefuseAsReplaced();
   open_.reset();
   closed_at_.reset();
   last_updates_.clear();
@@ -93,7 +98,7 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     }
     if (entry.refusal.empty()) Age(entry, version);
     if (entry.update.layout != layout_ || entry.update.incarnation < incarnation_) {
-      entry.refusal = kReplaced;
+      entry.RefuseAsReplaced();
     }
     if (entry.refusal.empty() && !update.is_rounding) sound.push_back(ContributionOf(entry.update));
   }

@@ -82,6 +82,7 @@ class OpenDelta {
     std::optional<std::uint64_t> age;  // That the discount is for.
 
     [[nodiscard]] float factor() const;
+    void RefuseAsReplaced();
   };
 
   // What a site's rounding is weighed and screened by.

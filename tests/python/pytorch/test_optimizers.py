@@ -238,6 +238,16 @@ def test_an_optimizer_that_goes_back_to_its_copy_is_stopped(run, period):
     assert loop.site._steps == 1
 
 
+def test_lookahead_is_stopped_though_it_has_no_slow_weights_yet(run):
+    class Lookahead(optim.SGD):
+        """As timm's, which keeps them in the state of the optimizer that it wraps."""
+
+    model = make_model()
+    loop = Climber(run, model, Lookahead(model.parameters(), RATE))
+    with pytest.raises(headwater.HeadwaterError, match="Lookahead pulls the weights"):
+        loop.climb(1)
+
+
 def test_slow_weights_from_before_the_join_are_named_before_anything_is_sent(run):
     Climber(run)
     model = nn.ParameterDict({"w": first_weights().flip(0)})
