@@ -1,6 +1,13 @@
 """Times the main job in several forms, taking turns, and prints a table with every run.
 
-A form is `plain`, `lan`, `faults`, or a commit of this repository, which is built first.
+A form is one of these, or a commit of this repository, which is built first and runs as `plain`:
+
+  lan       the headline: 400 Gbps inside regions, and a hub's 12 machines at its 12 sites
+  one-link  the same, with a hub's machines in one data center
+  plain     no limit inside regions, and hubs of one machine
+  stripes   no limit inside regions, and hubs of 12 machines
+  faults    as plain, while sites die and the leader crashes
+
 Each run needs 32 idle cores.
 """
 
@@ -16,16 +23,14 @@ from pathlib import Path
 from headwater_lab.reports.summary import Report
 from measuring import ROOT
 
-# 400 Gbps, scaled like the other links, with enough stripes for a round to fit.
-LAN = (
-    "--set=lan.rtt_ms=5",
-    "--set=lan.mbit_s=308",
-    "--set=hub.stripes=8",
-    "--set=hub.model_bits=2",
-)
+STRIPES = "--set=hub.stripes=12"
+# 400 Gbps, scaled like the other links.
+LAN = ("--set=lan.rtt_ms=5", "--set=lan.mbit_s=308")
 FORMS = {
+    "lan": ("--stop-at-loss", *LAN, "--set=lan.hub=at-sites", STRIPES),
+    "one-link": ("--stop-at-loss", *LAN, "--set=lan.hub=together", STRIPES),
     "plain": ("--stop-at-loss",),
-    "lan": ("--stop-at-loss", *LAN),
+    "stripes": ("--stop-at-loss", STRIPES),
     "faults": ("--stop-at-loss", f"--scenario={ROOT}/scenarios/halvard-faults.toml"),
 }
 # Earlier commits can't stop at the target. These lengths take them past it.
@@ -88,7 +93,9 @@ def row(name: str, reports: list[Report]) -> list[str]:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("forms", nargs="+", metavar="FORM")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3], metavar="N")
     parser.add_argument("--out", type=Path, default=ROOT / "out/main-job", metavar="DIR")

@@ -1,5 +1,5 @@
-// One region's own network, on a thread of its own: each host has a link with the same rate, and
-// each pair the same round trip.
+// One region's own network, on a thread of its own: all links have the same rate, and each
+// pair of them the same round trip.
 #pragma once
 
 #include <atomic>

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <iostream>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "wan/emulator.h"
@@ -93,8 +94,14 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0, 1000));
   app.add_option("--lan-mtu", shape.lan_mtu)->check(CLI::Range(576, 65'000));
   app.add_option("--lan-rtt-ms", options.lan_rtt_ms)->check(CLI::Range(0.0, 60'000.0));
-  app.add_option("--lan-mbit-s", options.lan_mbit_s, "For each host, each way; or by region")
+  app.add_option("--lan-mbit-s", options.lan_mbit_s, "For each link, each way; or by region")
       ->check(CLI::Range(0.001, 1e6));
+  using headwater::wan::HubPlace;
+  const std::map<std::string, HubPlace> places{{"apart", HubPlace::kApart},
+                                               {"at-sites", HubPlace::kAtSites},
+                                               {"together", HubPlace::kTogether}};
+  app.add_option("--lan-hub", shape.hub_place, "Which links a hub's machines are behind")
+      ->transform(CLI::CheckedTransformer(places));
   CLI11_PARSE(app, argc, argv);
   if (shape.machines.size() != shape.sites.size() ||
       (!shape.sites.empty() && shape.sites.size() != shape.regions)) {

@@ -136,7 +136,21 @@ class Builder {
     HW_TRY(MakeHost(id, address, region.own));
     for (Host& machine : region.machines) HW_TRY(MakeHost(id, address += 256, machine));
     for (Host& site : region.sites) HW_TRY(MakeHost(id, std::nullopt, site));
+    ShareLinks(region);
     return {};
+  }
+
+  // The LAN's ports are the region's own, then its machines', and then its sites'.
+  void ShareLinks(RegionHosts& region) const {
+    const std::size_t machines = region.machines.size();
+    std::vector<Port>& ports = region.lan.ports;
+    for (std::size_t machine = 0; machine < machines; ++machine) {
+      RegionId& link = ports[1 + machine].link;
+      if (shape_.hub_place == HubPlace::kTogether) link = ports[1].link;
+      if (shape_.hub_place == HubPlace::kAtSites && !region.sites.empty()) {
+        link = ports[1 + machines + machine % region.sites.size()].link;
+      }
+    }
   }
 
   Status MakeHost(RegionId region, std::optional<std::uint32_t> wan_address, Host& host) {

@@ -39,6 +39,13 @@ struct RegionHosts {
   Wiring lan;
 };
 
+// Which link of its region's LAN a hub's machine is behind.
+enum class HubPlace {
+  kApart,     // Each has its own.
+  kAtSites,   // Machine i shares that of site i, in turn if there are more machines than sites.
+  kTogether,  // All share one.
+};
+
 struct Shape {
   std::size_t regions = 0;
   std::size_t mtu = 1500;
@@ -46,6 +53,7 @@ struct Shape {
   // For each region, or both empty for no LANs.
   std::vector<std::size_t> machines;
   std::vector<std::size_t> sites;
+  HubPlace hub_place = HubPlace::kApart;
 };
 
 struct Namespaces {

@@ -32,7 +32,8 @@ void Network::Send(Packet packet, Instant sent_at) {
     return;
   }
   bytes_in_flight_ += packet.ip_bytes;
-  events_.emplace(sent_at, Event{Stage::kEnterUplink, std::move(packet)});
+  const Stage first = packet.from == packet.to ? Stage::kNextDoor : Stage::kEnterUplink;
+  events_.emplace(sent_at, Event{first, std::move(packet)});
 }
 
 std::vector<Packet> Network::Advance(Instant now) {
@@ -40,7 +41,7 @@ std::vector<Packet> Network::Advance(Instant now) {
   while (!events_.empty() && events_.begin()->first <= now) {
     auto node = events_.extract(events_.begin());
     Event& event = node.mapped();
-    const bool arrives = event.stage == Stage::kLeaveDownlink;
+    const bool arrives = event.stage == Stage::kLeaveDownlink || event.stage == Stage::kNextDoor;
     if (Step(event, node.key()) && !arrives) {
       events_.insert(std::move(node));
       continue;
@@ -81,6 +82,8 @@ bool Network::Step(Event& event, Instant& at) {
       return Enqueue(receiver, receiver.downlink_free_at, packet.ip_bytes, at);
     case Stage::kLeaveDownlink:
       receiver.counters.bytes_in += packet.ip_bytes;
+      return true;
+    case Stage::kNextDoor:
       return true;
   }
   return false;

@@ -1,7 +1,7 @@
 // What a WAN does to packets: queues, rates, delay, loss and cuts. Pure: time is passed in.
 //
 // A packet waits in its sender's uplink, crosses the path, where it may be lost, and waits in its
-// receiver's downlink.
+// receiver's downlink. Hosts behind one link reach each other at once, without it.
 #pragma once
 
 #include <cstdint>
@@ -69,7 +69,7 @@ class Network {
   [[nodiscard]] std::size_t regions() const { return regions_.size(); }
 
  private:
-  enum class Stage { kEnterUplink, kLeaveUplink, kEnterDownlink, kLeaveDownlink };
+  enum class Stage { kEnterUplink, kLeaveUplink, kEnterDownlink, kLeaveDownlink, kNextDoor };
   struct Event {
     Stage stage;
     Packet packet;

@@ -163,10 +163,26 @@ void SetPeriod(const ClusterConfig& config, const Job& job, const Links& links, 
        Limit{round_trips_s, "round trips"}, Limit{beat_s, fixed ? "beat" : "thinnest link"}});
 }
 
+// The seconds for one copy of the model at `bits` between each site and the hub, over the busiest
+// link of a data center. That link carries the parts of all stripes there, for all other sites, or
+// else the data center's own site's copy.
+double SharedLinkS(const ClusterConfig& config, const Job& job, int bits) {
+  if (job.data_center_mbit_s == 0) return 0;
+  const double places = job.data_centers > 0 ? job.data_centers : job.sites;
+  const double part_here = std::ceil(config.stripes / places) / config.stripes;
+  const bool every_site_hosts = std::min<double>(places, config.stripes) >= job.sites;
+  const double own_copy =
+      every_site_hosts ? 1 - std::floor(config.stripes / places) / config.stripes : 1;
+  const double copies = std::max((job.sites - 1) * part_here, own_copy);
+  return copies * job.values * BytesPerValue(bits) / kBytesPerMbit / kLanPayloadShare /
+         job.data_center_mbit_s;
+}
+
 Status CheckJob(const Job& job) {
-  const bool numbers = std::ranges::all_of(
-      std::array{job.step_s, job.round_trip_ms, job.memory_gb, job.cores, job.lan_mbit_s},
-      [](double number) { return std::isfinite(number); });
+  const bool numbers =
+      std::ranges::all_of(std::array{job.step_s, job.round_trip_ms, job.memory_gb, job.cores,
+                                     job.lan_mbit_s, job.data_center_mbit_s},
+                          [](double number) { return std::isfinite(number); });
   if (numbers && job.values >= 1 && job.values <= Layout::kMaxValues) return {};
   return Error{ErrorCode::kInvalid,
                "give finite numbers, and --values from 1 to 2^40, such as 13B"};
@@ -176,6 +192,10 @@ std::string_view Shortage(const ClusterConfig& config, const Job& job, const Lin
                           const Sizing& sizing) {
   if (job.memory_gb > 0 && sizing.memory_bytes > job.memory_gb * 1e9) return "memory";
   // A site that waits a step more for its model needs about 7% more steps.
+  if (SharedLinkS(config, job, config.lan_bits) + SharedLinkS(config, job, config.model_bits) >
+      job.step_s) {
+    return kDataCenterLinks;
+  }
   if (sizing.upload_s + sizing.download_s > job.step_s) return "network";
   if (job.cores > 0 && sizing.cores > kUsableCoreShare * job.cores) return "cores";
   if (sizing.round_s > job.step_s * config.round_steps) {
@@ -202,10 +222,12 @@ Result<Sizing> SizeJob(const ClusterConfig& config, const Job& job) {
   sizing.bits =
       ChooseBits(config, job.values / 8 * links.owners_s(), job.step_s * config.round_steps);
   if (job.cores > 0) sizing.fold_s = values / 1e9 * (kRoundNs + job.sites * kUpdateNs) / job.cores;
-  if (job.lan_mbit_s > 0) {
-    sizing.upload_s = round_mbit(config.lan_bits) / job.lan_mbit_s;
-    sizing.download_s = round_mbit(config.model_bits) / job.lan_mbit_s;
-  }
+  const auto transfer_s = [&](int bits) {
+    return std::max(job.lan_mbit_s > 0 ? round_mbit(bits) / job.lan_mbit_s : 0,
+                    SharedLinkS(config, job, bits));
+  };
+  sizing.upload_s = transfer_s(config.lan_bits);
+  sizing.download_s = transfer_s(config.model_bits);
   sizing.round_s = RoundS(config, job, sizing);
   sizing.step_bytes = job.values * BytesPerValue(sizing.bits);
   SetPeriod(config, job, links, sizing);

@@ -19,6 +19,9 @@ struct Job {
   double memory_gb = 256;
   double cores = 64;
   double lan_mbit_s = 0;
+  // Each data center's link to the others of its region, which all its machines share.
+  double data_center_mbit_s = 0;
+  std::uint32_t data_centers = 0;  // That may hold a hub's machines. Zero is those of all sites.
 };
 
 struct Sizing {
@@ -40,6 +43,8 @@ struct Sizing {
   // What the machines have too little of, if anything. A fold may use all cores.
   std::string_view short_of;
 };
+
+inline constexpr std::string_view kDataCenterLinks = "data centers' links";
 
 struct StripesNeeded {
   std::uint32_t stripes = 0;  // Zero if no number that is allowed will do.

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from command import call, output, refusal
 
 REGIONS = ("--region=north", "--region=east", "--region=west")
@@ -17,6 +18,24 @@ def test_plan_reads_a_folder_or_a_file(tmp_path):
     assert json.loads(fitted)["memory_bytes"] <= 256e9 < plan["memory_bytes"]
     assert json.loads(fitted)["short_of"] is None
     assert f"{plan['period_s']:.2f} s, set by the links" in output("plan", tmp_path, "--values=13b")
+
+
+def test_plan_counts_the_link_that_a_data_center_s_machines_share(tmp_path):
+    output("init", tmp_path, *REGIONS, "--budget-mbit-s", 10_000)
+    job = ("plan", tmp_path, "--values=13B", "--cores=0", "--data-center-mbit-s=400000")
+
+    def plan(*options):
+        return json.loads(output(*job, "--json", *options))
+
+    spread, together = plan("--stripes=12"), plan("--stripes=12", "--data-centers=1")
+    one_update_s = 13e9 * spread["lan_bits"] / 400e9
+    assert spread["upload_s"] == pytest.approx(11 / 12 * one_update_s, rel=0.1)
+    assert together["upload_s"] == pytest.approx(12 * spread["upload_s"])
+    assert together["short_of"] == "data centers' links"
+    assert "put the hub's machines in more of them" in output(*job, "--data-centers=1")
+    # A thirteenth stripe doubles one data center's load, and none makes a site's own link faster.
+    assert plan("--stripes=13")["upload_s"] > 1.8 * spread["upload_s"]
+    assert plan("--stripes=48")["upload_s"] == pytest.approx(spread["upload_s"])
 
 
 def test_plan_refuses_bad_numbers(tmp_path):

@@ -39,6 +39,15 @@ TEST_F(NetworkTest, APacketTakesBothWiresAndHalfTheRoundTrip) {
   EXPECT_TRUE(network_.idle());
 }
 
+TEST_F(NetworkTest, HostsBehindOneLinkDoNotUseIt) {
+  SetLinks({.mbit_s = 10});
+  Send(0, 0, {}, 1000);
+  Send(0, 1);
+  EXPECT_EQ(ArrivedBy(0us), 1000);
+  EXPECT_EQ(ArrivedBy(2010us), 1);
+  EXPECT_EQ(network_.TakeCounters()[0].offered_out, kMtu);
+}
+
 TEST_F(NetworkTest, PacketsKeepTheirOrder) {
   for (std::size_t bytes = 100; bytes > 40; --bytes) network_.Send({0, 1, bytes}, kStart);
   const std::vector<Packet> arrived = network_.Advance(kStart + 1s);

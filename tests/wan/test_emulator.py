@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -89,6 +90,37 @@ def test_a_cut_blocks_until_it_is_lifted(wan):
         wan.upload(1, timeout_s=0.5)
     wan.tell(cuts=[])
     wan.upload(1)
+
+
+@pytest.mark.parametrize(
+    ("place", "neighbours"),
+    [
+        ("apart", set()),
+        ("at-sites", {("site 0", 0), ("site 1", 1)}),
+        ("together", {("machine 0", 1)}),
+    ],
+)
+def test_only_hosts_behind_one_link_meet_without_the_lan(place, neighbours):
+    """The LAN is so far that nothing crosses it."""
+    lan = ["--machines=2", "--sites=2", "--lan-rtt-ms=60000", f"--lan-hub={place}"]
+    with start([PROGRAM, "--regions=1", *lan]) as process, ExitStack() as stack:
+        [region] = Wan(process).regions
+        machines = region["machines"]
+        callers = {f"site {n}": site for n, site in enumerate(region["sites"])}
+        callers["machine 0"] = machines[0]
+        for machine in machines:
+            sink = stack.enter_context(start([*machine["enter"], sys.executable, "-c", SINK]))
+            stack.callback(sink.kill)
+            sink.stdout.readline()
+        calls = {
+            (name, number): stack.enter_context(
+                start([*host["enter"], sys.executable, "-c", SOURCE, to["lan_address"], "1", "5"])
+            )
+            for name, host in callers.items()
+            for number, to in enumerate(machines)
+            if host is not to
+        }
+        assert {pair for pair, call in calls.items() if call.wait(60) == 0} == neighbours
 
 
 def test_a_bad_command_ends_it(wan):

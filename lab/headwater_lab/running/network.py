@@ -44,7 +44,7 @@ class Emulator:
     def __init__(self, scenario: Scenario, folder: RunFolder, programs: Programs) -> None:
         options = flags(regions=len(scenario.regions), seed=scenario.seed, mtu=scenario.mtu)
         if lan := scenario.lan:
-            options += flags(lan_rtt_ms=lan.rtt_ms, lan_mtu=lan.mtu)
+            options += flags(lan_rtt_ms=lan.rtt_ms, lan_mtu=lan.mtu, lan_hub=lan.hub)
             rates = (region.lan_mbit_s or lan.mbit_s for region in scenario.regions)
             options += ["--lan-mbit-s", *map(str, rates)]
             options += ["--machines", *(str(len(region.machines)) for region in scenario.regions)]

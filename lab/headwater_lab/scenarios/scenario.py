@@ -18,8 +18,9 @@ class Link:
 @dataclass(frozen=True)
 class Lan:
     rtt_ms: float
-    mbit_s: float  # For each site and each machine of a hub, each way.
+    mbit_s: float  # For each link, each way.
     mtu: int
+    hub: str  # Which links a hub's machines are behind.
 
 
 @dataclass(frozen=True)

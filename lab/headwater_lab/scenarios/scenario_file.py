@@ -179,7 +179,7 @@ def parse_scenario(source: dict[str, Any]) -> Scenario:
         silence_s=promises.number("silence_s", 0.01, 86400, 5),
         rtt_ms=(rtt_ms[0], rtt_ms[-1]),
         mtu=wan.integer("mtu", 576, 9000, 1500),
-        lan=_lan(top.table("lan", ("rtt_ms", "mbit_s", "mtu"))) if "lan" in top else None,
+        lan=_lan(top.table("lan", ("rtt_ms", "mbit_s", "mtu", "hub"))) if "lan" in top else None,
         hub=hub,
         regions=regions,
         sites=sites,
@@ -193,6 +193,7 @@ def _lan(table: Table) -> Lan:
         rtt_ms=table.number("rtt_ms", 0, 10_000, 0),
         mbit_s=table.number("mbit_s", 0.01, 1e6, 1e6),
         mtu=table.integer("mtu", 576, 65_000, 65_000),
+        hub=table.choice("hub", ("apart", "at-sites", "together"), "apart"),
     )
 
 

@@ -48,6 +48,10 @@ Json AsJson(const ClusterConfig& config, const Sizing& sizing, const StripesNeed
 std::string Advice(const StripesNeeded& needed) {
   if (needed.stripes == 1) return "1";
   if (needed.stripes > 1) return fmt::format("{}, for {}", needed.stripes, needed.set_by);
+  if (needed.set_by == kDataCenterLinks) {
+    return "none will do, for the data centers' links; put the hub's machines in more of them, or "
+           "lower model_bits";
+  }
   return fmt::format("more than are allowed, for {}; use larger machines, or raise round_steps",
                      needed.set_by);
 }
@@ -99,7 +103,7 @@ Status RunPlan(const Arguments& arguments) {
 void AddPlan(CommandLine& line) {
   auto [command, arguments] =
       line.Add("plan", RunPlan, "Calculate a job's period, and what its hubs need",
-               "my-run --values 13B --sites 12 --step-s 0.4 --lan-mbit-s 400000");
+               "my-run --values 13B --sites 12 --step-s 0.4 --data-center-mbit-s 400000");
   Job& job = arguments.job;
   command.Add("DIR", &arguments.dir, "The run's folder, or a cluster file").Required();
   command.Add("--values", &job.values, "The model's size, such as 350M or 13B")
@@ -115,6 +119,12 @@ void AddPlan(CommandLine& line) {
   add("--memory-gb", job.memory_gb, "Of each machine of a hub. 0 is no limit", 0);
   add("--cores", job.cores, "The same for its cores", 0);
   add("--lan-mbit-s", job.lan_mbit_s, "The same for its link to its sites", 0);
+  add("--data-center-mbit-s", job.data_center_mbit_s,
+      "A data center's link inside its region, which its machines share. 0 is no limit", 0);
+  command
+      .Add("--data-centers", &job.data_centers,
+           "How many sites' data centers hold a hub's machines. By default, all may")
+      .Between(1, 16'384);
   command.Add("--stripes", &arguments.planned_stripes, "In place of the cluster file's")
       .Between(1, kMaxStripes);
   command.Add("--json", &arguments.json, "One object");
