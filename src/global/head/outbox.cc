@@ -1,0 +1,55 @@
+#include "global/head/outbox.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/convert.h"
+#include "ledger/ledger.h"
+
+namespace headwater {
+
+proto::DeltaHeader& Outbox::Add(const DeltaId& id, const ClosedDelta& work) {
+  // The ledger judges a region's deltas in order, so a gap would hold up all after it.
+  HW_CHECK(id.incarnation != 0 &&
+           (unjudged_.empty() || unjudged_.back().id().sequence() + 1 == id.sequence));
+  proto::DeltaHeader& header = unjudged_.emplace_back();
+  *header.mutable_id() = ToProto(id);
+  header.set_base(work.base);
+  header.set_tokens(work.tokens);
+  header.set_seconds(static_cast<float>(work.seconds));
+  header.set_steps(static_cast<float>(work.steps));
+  header.set_made_up_steps(static_cast<float>(work.made_up_steps));
+  header.set_step_seconds(static_cast<float>(work.stride.step_s));
+  header.set_batch(static_cast<float>(work.stride.batch));
+  header.set_noise(static_cast<float>(work.stride.noise));
+  header.set_weights(static_cast<float>(work.weights));
+  *header.mutable_tally() = work.tally;
+  for (const auto& [trained_from, age] : work.rebased) {
+    proto::DeltaHeader::Rebased& rebased = *header.add_rebased();
+    rebased.set_trained_from(trained_from);
+    rebased.set_age(age);
+  }
+  return header;
+}
+
+std::optional<proto::DeltaHeader> Outbox::Judge(const proto::Judgement& judgement,
+                                                VersionNumber version) {
+  const DeltaId id = FromProto(judgement.delta());
+  if (unjudged_.empty() || FromProto(unjudged_.front().id()) != id) return std::nullopt;
+  proto::DeltaHeader header = std::move(unjudged_.front());
+  unjudged_.pop_front();
+  settled_by_[version] = id.sequence;
+  return header;
+}
+
+std::uint64_t Outbox::Settle(VersionNumber version, bool anew) {
+  while (!settled_by_.empty() && settled_by_.begin()->first <= version) {
+    settled_sequence_ = std::max(settled_sequence_, settled_by_.begin()->second);
+    settled_by_.erase(settled_by_.begin());
+  }
+  if (anew && !unjudged_.empty()) settled_sequence_ = unjudged_.back().id().sequence();
+  return settled_sequence_;
+}
+
+}  // namespace headwater
