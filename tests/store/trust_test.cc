@@ -205,8 +205,12 @@ TEST_F(StoreTest, ARunOfTheSameNameIsToldByItsAuthorityAndItsFormats) {
   EXPECT_EQ(disk_.Copy(kData), before);
 }
 
-TEST_F(StoreTest, Format1OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
-  const Path stored = Path(HW_SOURCE_DIR) / "tests/cli/stored/format-1";
+class EarlierFormat : public StoreTest, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Stored, EarlierFormat,
+                         testing::Values("format-1", "format-2", "format-3"));
+
+TEST_P(EarlierFormat, OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
+  const Path stored = Path(HW_SOURCE_DIR) / "tests/cli/stored" / GetParam();
   std::map<Path, Bytes> files;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(stored)) {
     if (!entry.is_regular_file()) continue;
@@ -215,7 +219,9 @@ TEST_F(StoreTest, Format1OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
   disk_.Restore(kData, files);
   const StoppedDisk old = *Store::Inspect(kData, disk_);
   DiskOwner owner = old.owner;
-  owner.origin.authority = {1, 1};
+  if (owner.origin.authority == Digest()) owner.origin.authority = {1, 1};
+  const auto sealed = std::ranges::count_if(
+      files, [](const auto& file) { return file.first.extension() == ".sealed"; });
   bool crashed = true;
   for (int calls = 0; crashed; ++calls) {
     disk_.Restore(kData, files);
@@ -229,7 +235,10 @@ TEST_F(StoreTest, Format1OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
     EXPECT_EQ(contents.acceptor, old.contents.acceptor);
     EXPECT_EQ(std::ranges::count_if(store->payloads().List(),
                                     [](const auto& each) { return each.sealed.has_value(); }),
-              16);
+              sealed);
+    // Earlier releases refuse the disk by these two.
+    EXPECT_EQ(RecordReader::Open(disk_, kData / kLedgerFile, kLedgerKind)->version(), 4);
+    EXPECT_EQ(RecordReader::Open(disk_, kData / kAcceptorFile, kAcceptorKind)->version(), 4);
     const StoppedDisk migrated = *Store::Inspect(kData, disk_);
     EXPECT_EQ(migrated.owner, owner);
     EXPECT_TRUE(migrated.damage.empty());
@@ -242,7 +251,7 @@ TEST_F(StoreTest, ALaterFormatIsRefusedAndLeftAlone) {
                     disk_.bytes(kData / kLedgerFile).begin());
   const auto before = disk_.Copy(kData);
   EXPECT_THAT(Store::Open(kData, kRuntime, kOwner, disk_).error().message,
-              HasSubstr("format version 4"));
+              HasSubstr("format version " + std::to_string(kFormatVersion + 1)));
   EXPECT_EQ(disk_.Copy(kData), before);
 }
 
