@@ -111,7 +111,7 @@ class RunningHead final : private HubView, public StripeHost {
         .unanswered = unanswered_,
         .disk_works = !Stall() && !disk_failing_,
         .isolated = wan.isolated,
-        .has_sites = region_->has_sites(),
+        .has_sites = region_->view().has_sites,
         .claimed = stint.claim.value_or(Claim()).incarnation,
         .granted = incarnation_};
     if (wan.outranked_by != 0) facts.outranked_by = Standing::OfRank(wan.outranked_by);

@@ -63,6 +63,57 @@ struct FirstWeights {
 // Which sites a region calls for updates. Those that it doesn't call train on, and keep their work.
 enum class Intake { kAll, kLeavingSites, kNone };
 
+// What a region must know of the run. The global tier gives it whole, whenever a part has changed.
+struct RunView {
+  // Whether `newest` is up to date. Unless the hub is paused, it renews this before `until`.
+  struct Lease {
+    bool current = true;
+    Instant until = Instant::max();
+    bool operator==(const Lease&) const = default;
+  };
+  struct MissedOutage {
+    std::uint64_t version = 0;  // The newest that ended an outage without this region.
+    std::uint64_t length = 0;
+    bool operator==(const MissedOutage&) const = default;
+  };
+
+  // The region's books in the ledger: at the start, and again just before Grant.
+  std::shared_ptr<const Books> books;
+  // As Ledger::constants, from before the first Adopted. If version 0 has none, a new site waits
+  // while they lack some of its own, and those are offered.
+  std::shared_ptr<const std::vector<TensorSpec>> constants;
+  std::uint64_t incarnation = 0;  // The region's newest in the ledger, whoever has it.
+  bool has_leader = false;
+  // The newest version that the hub has heard of, which the region may be far behind.
+  std::uint64_t newest = 0;
+  Lease lease;
+  MissedOutage missed_outage;
+  Intake intake = Intake::kAll;
+
+  bool operator==(const RunView&) const = default;
+};
+
+// What the global tier may know of a region, all as of one moment.
+struct RegionView {
+  // The base of the delta that is accumulating. Empty if no update has been folded into it.
+  std::optional<std::uint64_t> open_base;
+  double open_steps = 0;   // Its ClosedDelta::counted_steps so far.
+  double open_step_s = 1;  // And the time of each.
+  // Whether a site has handed in the rounding of its last update since the last Close. That opens
+  // no delta, but goes with the next.
+  bool has_rounding = false;
+  bool held = false;  // See Hold.
+  // Whether intake is limited or no site trains, and all that was taken has been folded.
+  bool at_rest = false;
+  bool has_sites = false;
+  // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
+  // they may have been told that their work is lost, so the region's model must be given up.
+  std::uint64_t promised = 0;
+  // The versions that sites say they have seen, and that the region doesn't know. See Vouch.
+  std::vector<Version> unvouched;
+  std::vector<TensorSpec> offered_constants;  // See RunView::constants.
+};
+
 // At the head. Calls come from the hub's control thread, and none waits for a pass over a vector.
 class RegionalTier {
  public:
@@ -73,68 +124,33 @@ class RegionalTier {
 
   virtual ~RegionalTier() = default;
 
+  virtual void SetRun(const RunView& run) = 0;
+  [[nodiscard]] virtual RegionView view() const = 0;
+
   // Makes the region ask one site for its weights, unless it has some. Every stripe gets its part
   // of the same site's.
   virtual void WantFirstWeights() = 0;
-  // The region's books in the ledger. Called at the start, and again just before Grant.
-  virtual void SetBooks(const Books& books) = 0;
   // The ledger granted this process its incarnation. Called once. Receipts are held back till then.
   virtual void Grant(std::uint64_t incarnation) = 0;
-  // The region's newest incarnation in the ledger, whoever has it, and whether the hub has a
-  // leader.
-  virtual void SetStanding(std::uint64_t /*incarnation*/, bool /*has_leader*/) {}
-  // The run's newest version that the hub has heard of, which the region may be far behind.
-  virtual void SetNewest(std::uint64_t /*version*/) {}
-  // Whether that is up to date. Unless the hub is paused, it calls again before `until`.
-  virtual void SetCurrent(bool /*current*/, Instant /*until*/) {}
-  // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
-  // they may have been told that their work is lost, so the region's model must be given up.
-  [[nodiscard]] virtual std::uint64_t promised() const { return 0; }
   // The ledger judged one of this incarnation's deltas, against version `parent`. Comes in order of
   // sequence.
   virtual void Judged(const proto::Judgement& judgement, std::uint64_t parent) = 0;
+  // Once the hub has recovered, a site that has seen an unvouched version waits until it is told
+  // whether this run's ledger has that version.
+  virtual void Vouch(const Version& version, bool ours) = 0;
 
-  // The versions that sites say they have seen, and that the region doesn't know. Once the hub has
-  // recovered, such a site waits until it is told whether this run's ledger has that version.
-  [[nodiscard]] virtual std::vector<Version> Unvouched() const { return {}; }
-  virtual void Vouch(const Version& /*version*/, bool /*ours*/) {}
-
-  // As Ledger::constants: before the first Adopted, and again if they change. If version 0 has
-  // none, a new site waits while they lack some of its own, and those are offered.
-  virtual void SetConstants(const std::vector<TensorSpec>& /*constants*/) {}
-  [[nodiscard]] virtual std::vector<TensorSpec> OfferedConstants() const { return {}; }
-
-  virtual void SetIntake(Intake intake) = 0;
-  // Whether intake is limited or no site trains, and all that was taken has been folded. Ask
-  // before OpenBase.
-  [[nodiscard]] virtual bool at_rest() const = 0;
-  [[nodiscard]] virtual bool has_sites() const { return false; }
-
-  // The base of the delta that is accumulating. Empty if no update has been folded into it.
-  [[nodiscard]] virtual std::optional<std::uint64_t> OpenBase() const = 0;
-  // Its ClosedDelta::counted_steps so far.
-  [[nodiscard]] virtual double OpenSteps() const = 0;
-  // And the time of each.
-  [[nodiscard]] virtual double OpenStepS() const = 0;
-  // The newest version that ended an outage without this region, and that outage's length.
-  virtual void SetMissedOutage(std::uint64_t /*version*/, std::uint64_t /*length*/) {}
-  // Whether a site has handed in the rounding of its last update since the last Close. That opens
-  // no delta, but goes with the next.
-  [[nodiscard]] virtual bool HasRounding() const { return false; }
-
-  // Once held(), no stripe is in a pass that the region ordered, all have made the same ones, and
-  // no other begins until Release. That is what makes a delta the same updates on every stripe.
+  // Once the region is held, no stripe is in a pass that the region ordered, all have made the same
+  // ones, and no other begins until Release. So a delta is the same updates on every stripe.
   virtual void Hold() = 0;
-  [[nodiscard]] virtual bool held() const = 0;
   virtual void Release() = 0;
 
-  // Requires held() and Grant. With a `codec`, every stripe must then Seal the delta, and the
-  // region may be released at once. Without, they must clear A before it is. With no OpenBase, the
+  // Requires a hold and Grant. With a `codec`, every stripe must then Seal the delta, and the
+  // region may be released at once. Without, they must clear A before it is. With no open base, the
   // delta holds only what the codec left of earlier ones.
   virtual ClosedDelta Close(std::optional<Codec> codec) = 0;
-  // Requires held(). If the model rests on a version before this one, the next Move is kAnew.
-  virtual void Void(std::uint64_t before) = 0;
-  [[nodiscard]] virtual Move MoveOnto(const Layout& layout, const Version& version) const = 0;
+  // Requires a hold. A model that rests on a version before `void_before` is given up.
+  virtual Move MoveOnto(const Layout& layout, const Version& version,
+                        std::uint64_t void_before) = 0;
   // Since MoveOnto, every stripe has written R from this acknowledged version. The
   // first call shows that the hub has recovered, and may admit new sites. For that call, and for
   // any other version than the one after the last, the region must have been held since MoveOnto.

@@ -61,6 +61,15 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return region_.log().Receipts(site);
   }
 
+  void SetRun(const RunView& run) override {
+    Tell([&](Instant now) { region_.SetRun(run, now); });
+  }
+
+  [[nodiscard]] RegionView view() const override {
+    const std::scoped_lock lock(mutex_);
+    return region_.view(Clock::now());
+  }
+
   void WantFirstWeights() override {
     Tell([&](Instant) { region_.WantFirstWeights(); });
   }
@@ -69,80 +78,16 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.OnGranted(incarnation); });
   }
 
-  void SetStanding(std::uint64_t incarnation, bool has_leader) override {
-    Tell([&](Instant) { region_.SetStanding(incarnation, has_leader); });
-  }
-
-  void SetNewest(std::uint64_t version) override {
-    Tell([&](Instant) { region_.SetNewest(version); });
-  }
-
-  void SetCurrent(bool current, Instant until) override {
-    Tell([&](Instant now) { region_.SetCurrent(current, until, now); });
-  }
-
-  [[nodiscard]] std::uint64_t promised() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.promised();
-  }
-
-  void SetBooks(const Books& books) override {
-    Tell([&](Instant) { region_.SetBooks(books); });
-  }
-
   void Judged(const proto::Judgement& judgement, std::uint64_t parent) override {
     Tell([&](Instant) { region_.OnJudged(judgement, parent); });
-  }
-
-  [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.model().open_base();
-  }
-
-  [[nodiscard]] double OpenSteps() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.model().open_steps();
-  }
-
-  [[nodiscard]] double OpenStepS() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.model().open_step_s();
-  }
-
-  void SetMissedOutage(std::uint64_t version, std::uint64_t length) override {
-    Tell([&](Instant) { region_.SetMissedOutage(version, length); });
-  }
-
-  [[nodiscard]] bool HasRounding() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.model().has_rounding();
-  }
-
-  void SetIntake(Intake intake) override {
-    Tell([&](Instant now) { region_.SetIntake(intake, now); });
   }
 
   void SetAside(bool aside) override {
     Tell([&](Instant now) { region_.SetAside(aside, now); });
   }
 
-  [[nodiscard]] bool at_rest() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.at_rest(Clock::now());
-  }
-
-  [[nodiscard]] bool has_sites() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.has_sites();
-  }
-
   void Hold() override {
     Tell([&](Instant) { region_.Hold(); });
-  }
-
-  [[nodiscard]] bool held() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.held();
   }
 
   void Release() override {
@@ -155,31 +100,14 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     return closed;
   }
 
-  [[nodiscard]] std::vector<Version> Unvouched() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.unvouched();
-  }
-
   void Vouch(const Version& version, bool ours) override {
     Tell([&](Instant) { region_.Vouch(version, ours); });
   }
 
-  void SetConstants(const std::vector<TensorSpec>& constants) override {
-    Tell([&](Instant) { region_.SetConstants(constants); });
-  }
-
-  [[nodiscard]] std::vector<TensorSpec> OfferedConstants() const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.offered_constants();
-  }
-
-  void Void(std::uint64_t before) override {
-    Tell([&](Instant) { region_.Void(before); });
-  }
-
-  [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override {
-    const std::scoped_lock lock(mutex_);
-    return region_.model().MoveOnto(layout, version);
+  Move MoveOnto(const Layout& layout, const Version& version, std::uint64_t void_before) override {
+    Move move{};
+    Tell([&](Instant) { move = region_.MoveOnto(layout, version, void_before); });
+    return move;
   }
 
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
@@ -322,7 +250,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   mutable std::mutex mutex_;
   Region region_;
   std::unordered_map<ConnectionId, std::shared_ptr<SiteConnection>> connections_;
-  std::pair<std::optional<std::uint64_t>, bool> seen_;  // OpenBase and held, at the last wake.
+  std::pair<std::optional<std::uint64_t>, bool> seen_;  // Open base and hold, at the last wake.
   std::condition_variable clock_changed_;
   Instant wake_;
   Instant pause_until_;

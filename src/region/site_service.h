@@ -57,7 +57,7 @@ class SiteService : public RegionalTier {
     std::vector<std::string> site_addresses;
     // To the stripes of other processes. Each must arrive once and in order, from the first on.
     std::function<void(StripeId, const proto::RegionOrder&)> send;
-    // OpenBase or held() has changed. May be empty.
+    // The view's `open_base` or `held` has changed. May be empty.
     std::function<void()> wake;
     // Fails if the hub can't begin a run with that model. May be empty.
     std::function<Status(const Layout&)> fits;

@@ -188,7 +188,7 @@ TEST(FastRegion, EndsNoOutageWhenItComesBackAlone) {
   run.Restart(kCut, 0);
   do {
     run.RunUntil(at_s += 0.01);
-  } while (!run.region(kCut).OpenBase() && at_s < 60);
+  } while (!run.region(kCut).view().open_base && at_s < 60);
   run.CutOff(kCut, 45);
   run.RunUntil(at_s + 110);
   EXPECT_EQ(run.ledger().last_outage().version, 0);

@@ -50,10 +50,10 @@ TEST_F(EmptySteps, WorkAfterThemIsAsFreshAsTheModelThatTheyMerged) {
 TEST_F(EmptySteps, ASiteThatOnlyFollowsLetsItsRegionRestUntilItTrains) {
   hub_.Adopt(1, 1);
   ASSERT_TRUE(Eventually([&] { return site_.Step(0, 0), site_.Holds(1); }));
-  EXPECT_TRUE(Eventually([&] { return site_.Step(0, 0), hub_->at_rest(); }));
+  EXPECT_TRUE(Eventually([&] { return site_.Step(0, 0), hub_->view().at_rest; }));
   site_.Step(1e-3);
   HandIn();
-  EXPECT_TRUE(Eventually([&] { return site_.Step(), !hub_->at_rest(); }));
+  EXPECT_TRUE(Eventually([&] { return site_.Step(), !hub_->view().at_rest; }));
 }
 
 }  // namespace

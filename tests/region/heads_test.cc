@@ -8,7 +8,7 @@ using testing::HasSubstr;
 
 // Has the site train until `hub` has folded some of its work.
 void TrainAt(TestHub& hub, TestSite& site) {
-  ASSERT_TRUE(Eventually([&] { return site.Step(1), hub->OpenBase().has_value(); }));
+  ASSERT_TRUE(Eventually([&] { return site.Step(1), hub->view().open_base.has_value(); }));
 }
 
 TEST(Heads, ASiteLeavesOneThatIsAdriftForOneThatTheRunCounts) {
@@ -17,7 +17,7 @@ TEST(Heads, ASiteLeavesOneThatIsAdriftForOneThatTheRunCounts) {
   old_head.Begin(0);
   new_head->Grant(2);
   new_head.Adopt(0, 0);
-  new_head->SetStanding(2, /*has_leader=*/true);
+  new_head->SetRun({.incarnation = 2, .has_leader = true});
   TestSite site(old_head, "site");
   site.options.hub.address = old_head.address() + "," + new_head.address();
   ASSERT_TRUE(site.Join().ok());
@@ -47,7 +47,7 @@ TEST(Heads, OneThatWasGrantedALaterIncarnationThanItPromisedFoldsNoMoreOfThatWor
   site.AwaitVector();
   EXPECT_EQ(site.Offer(1).incarnation(), 1);
   hub->Grant(2);
-  EXPECT_EQ(hub->promised(), 1);
+  EXPECT_EQ(hub->view().promised, 1);
   site.SendAll(1);
   EXPECT_THAT(site.Await(proto::ToSite::kReceipt).value().receipt().refusal(),
               HasSubstr("replaced"));

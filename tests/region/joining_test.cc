@@ -178,7 +178,7 @@ TEST_P(Joining, ARestartedHubThatAdoptsAnOlderVersionTakesNoSiteBack) {
   ASSERT_TRUE(Eventually([&] { return site.Step(), !site.record().receipts.empty(); }));
 
   hub.Restart();
-  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
+  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->view().open_base.has_value(); }));
   hub->Grant(2);
   hub.Adopt(5, 100);
   TestSite fresh(hub, "fresh", 9);
@@ -187,7 +187,7 @@ TEST_P(Joining, ARestartedHubThatAdoptsAnOlderVersionTakesNoSiteBack) {
       Eventually([&] { return site.Step(), fresh.Step(), !fresh.record().receipts.empty(); }));
   EXPECT_TRUE(site.Holds(4));
 
-  ASSERT_TRUE(Eventually([&] { return !hub->Unvouched().empty(); }));
+  ASSERT_TRUE(Eventually([&] { return !hub->view().unvouched.empty(); }));
   hub->Vouch(TestHub::VersionOf(6), true);
   hub.Adopt(7, 8);
   ASSERT_TRUE(Eventually([&] { return site.Step(), fresh.Step(), site.Holds(8); }));
@@ -214,7 +214,7 @@ TEST_P(Joining, ARestartedHubResumesFromItsSitesAndAdmitsNewOnesOnceRecovered) {
   ASSERT_TRUE(
       train_until([&] { return hub->status().round > 5 && !hub.StatusOf("fresh").name.empty(); }));
   EXPECT_TRUE(low.Holds(4) && high.Holds(4));
-  EXPECT_EQ(hub->OpenBase(), 6);
+  EXPECT_EQ(hub->view().open_base, 6);
   EXPECT_FALSE(hub.TakeFirstWeights());
   EXPECT_THAT(hub.StatusOf("fresh").reason, HasSubstr("recovery"));
 
@@ -233,7 +233,7 @@ TEST(Resuming, ASiteThatIsSlowToGiveItsModelDoesNotHoldUpAHubThatHasAVersion) {
   ASSERT_TRUE(slow.Await(proto::ToSite::kAsk));
   hub->Grant(2);
   hub->Hold();
-  ASSERT_TRUE(Eventually([&] { return hub->held(); }));
+  ASSERT_TRUE(Eventually([&] { return hub->view().held; }));
   hub.Adopt(7, 8);
   TestSite fresh(hub, "fresh");
   ASSERT_TRUE(fresh.Join().ok());

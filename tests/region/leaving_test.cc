@@ -18,7 +18,7 @@ class Leaving : public testing::Test {
   }
 
   void JudgeAll() {
-    ASSERT_TRUE(Eventually([&] { return hub_->OpenBase().has_value(); }));
+    ASSERT_TRUE(Eventually([&] { return hub_->view().open_base.has_value(); }));
     hub_.Judge(hub_.Seal(delta_), true);
   }
 
@@ -58,7 +58,7 @@ TEST(LeavingRanks, RepeatTheWritesThatARestartedHubLostOnceItKnows) {
     ASSERT_TRUE(Eventually([&] { return low.site->Plan().seal && high.site->Plan().seal; }));
     for (TestSite* rank : {&low, &high}) rank->values.back()[index] = 5;
     StepTogether(low, high);
-    ASSERT_TRUE(Eventually([&] { return hub->OpenBase().has_value(); }));
+    ASSERT_TRUE(Eventually([&] { return hub->view().open_base.has_value(); }));
   };
   std::vector<float> delta;
   const auto take_writes = [&] {
@@ -190,7 +190,7 @@ class LeavingARounding : public testing::TestWithParam<bool> {
     }
     site_.Step(0, 10, {.seal = true});
     site_.site->BeforeUpdate();
-    ASSERT_TRUE(Eventually([&] { return hub_->OpenBase().has_value(); }));
+    ASSERT_TRUE(Eventually([&] { return hub_->view().open_base.has_value(); }));
     hub_.Judge(hub_.Seal(delta_), true);
   }
 
@@ -215,8 +215,8 @@ INSTANTIATE_TEST_SUITE_P(Overlap, LeavingARounding, testing::Bool());
 TEST_P(LeavingARounding, HandsItInWithNoStepsAndWaitsForItsVerdict) {
   EXPECT_GT(Missing(0, work_.size()), 0.03);
   auto leaving = std::async(std::launch::async, [&] { return site_.site->Leave(1h); });
-  ASSERT_TRUE(Eventually([&] { return hub_->HasRounding(); }));
-  EXPECT_FALSE(hub_->OpenBase());
+  ASSERT_TRUE(Eventually([&] { return hub_->view().has_rounding; }));
+  EXPECT_FALSE(hub_->view().open_base);
   const ClosedDelta closed = hub_.Seal(rest_);
   EXPECT_EQ(leaving.wait_for(0s), std::future_status::timeout);
   hub_.Judge(closed, true);

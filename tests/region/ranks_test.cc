@@ -49,7 +49,8 @@ TEST_F(Ranks, GoOnIfTheHubRestartsBetweenTheirPlans) {
   ASSERT_TRUE(Eventually([&] { return high_.site->Plan().seal; }));
   low_.Step(1, 10, {.seal = true});
   high_.Step(1, 10, {.seal = true});
-  ASSERT_TRUE(Eventually([&] { return StepTogether(low_, high_), hub_->OpenBase().has_value(); }));
+  ASSERT_TRUE(
+      Eventually([&] { return StepTogether(low_, high_), hub_->view().open_base.has_value(); }));
   ExpectHandedIn(1);
 }
 
@@ -58,7 +59,8 @@ TEST_F(Ranks, GoOnIfTheHubRestartsBetweenTheirSeals) {
   low_.Step(1, 10, {.seal = true});
   RestartHub();
   high_.Step(1, 10, {.seal = true});
-  ASSERT_TRUE(Eventually([&] { return StepTogether(low_, high_), hub_->OpenBase().has_value(); }));
+  ASSERT_TRUE(
+      Eventually([&] { return StepTogether(low_, high_), hub_->view().open_base.has_value(); }));
   ExpectHandedIn(1);
 }
 
@@ -66,7 +68,8 @@ TEST_F(Ranks, StartAgainIfOnlyOneOfThemSeals) {
   StepToASeal();
   low_.Step(1, 10, {.seal = true});
   high_.Step(1, 10, {});
-  ASSERT_TRUE(Eventually([&] { return StepTogether(low_, high_), hub_->OpenBase().has_value(); }));
+  ASSERT_TRUE(
+      Eventually([&] { return StepTogether(low_, high_), hub_->view().open_base.has_value(); }));
   StepTogether(low_, high_, 2);
   ExpectHandedIn(2);
 }
@@ -79,7 +82,7 @@ TEST_F(Ranks, EquallyManyStepsAreNotTheSameSteps) {
   high_.Step(1, 10, {.seal = true});
   ASSERT_TRUE(Eventually([&] { return !low_.record().receipts.empty(); }));
   EXPECT_THAT(low_.record().receipts.front().refusal, HasSubstr("different steps"));
-  EXPECT_FALSE(hub_->OpenBase());
+  EXPECT_FALSE(hub_->view().open_base);
 }
 
 TEST_F(Ranks, LeavingFailsIfAnotherRanksRestartDroppedTheLastSteps) {
@@ -137,7 +140,7 @@ TEST_F(Ranks, KnownBugABusyOneHandsInItsPartThoughItsLastStepChangedNothing) {
   std::ignore = low_.site->Leave(5s);  // This hub confirms nothing by itself.
   low_.site.reset();
   std::ignore = high_.site->Leave(1s);
-  ASSERT_TRUE(hub_->OpenBase()) << "the steps are lost";
+  ASSERT_TRUE(hub_->view().open_base) << "the steps are lost";
   std::vector<float> delta;
   hub_.Seal(delta);
   EXPECT_EQ(delta[0], 2);
@@ -166,7 +169,7 @@ TEST_F(Ranks, OneWhoseWorkIsInDoesNotWaitForTheOthersToLeave) {
   StepToASeal();
   StepTogether(low_, high_, 1);
   auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(24h); });
-  ASSERT_TRUE(Eventually([&] { return hub_->OpenBase().has_value(); }));
+  ASSERT_TRUE(Eventually([&] { return hub_->view().open_base.has_value(); }));
   std::vector<float> delta;
   hub_.Judge(hub_.Seal(delta), true);
   const bool returned = leaving.wait_for(kPatience) == std::future_status::ready;

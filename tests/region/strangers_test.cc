@@ -15,7 +15,7 @@ class Strangers : public WithStripes {
     ASSERT_TRUE(site.Join().ok());
     ASSERT_TRUE(Eventually([&] { return site.Step(), !site.record().receipts.empty(); }));
     hub.Restart();
-    ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
+    ASSERT_TRUE(Eventually([&] { return site.Step(), hub->view().open_base.has_value(); }));
   }
 
   static std::optional<FirstWeights> FirstWeightsOf(TestHub& hub, const std::string& site) {

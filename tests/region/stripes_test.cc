@@ -43,7 +43,7 @@ TEST(Stripes, AnUpdateWhoseRankDiesBetweenStripesReachesNone) {
     EXPECT_TRUE(dying.control.IsClosed());
     EXPECT_THAT(hub.StatusOf("site").reason, HasSubstr("at stripe 1"));
   }
-  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_FALSE(hub->view().open_base);
 
   TwoConnections back(hub, "site", 1);
   back.TakeModel();
@@ -111,7 +111,7 @@ TEST(Stripes, AStalledDataConnectionRemovesTheSite) {
   ASSERT_TRUE(Eventually(
       [&] { return site.control.Send(heartbeat), hub.StatusOf("site").state == "removed"; }));
   EXPECT_EQ(hub.StatusOf("site").reason, "at stripe 1, its transfer stalled");
-  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_FALSE(hub->view().open_base);
 }
 
 TEST(Stripes, AHoldWaitsForEveryStripeAndKeepsFoldsBack) {
@@ -125,17 +125,17 @@ TEST(Stripes, AHoldWaitsForEveryStripeAndKeepsFoldsBack) {
   site.data->SendAll(1);
   // A second hello of the same session learns when the hub has taken the update.
   ASSERT_TRUE(Eventually([&] { return ScriptedSite(hub).Greet("twin", 1).last_taken() == 1; }));
-  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_FALSE(hub->view().open_base);
 
   std::promise<void> stall = hub.StallLinks();
   hub->Release();
-  ASSERT_TRUE(Eventually([&] { return hub->OpenBase().has_value(); }));
+  ASSERT_TRUE(Eventually([&] { return hub->view().open_base.has_value(); }));
   hub->Hold();
-  EXPECT_FALSE(hub->held());
+  EXPECT_FALSE(hub->view().held);
   const int wakes = hub.wakes;
   stall.set_value();
   ASSERT_TRUE(Eventually([&] { return hub.wakes > wakes; }));
-  EXPECT_TRUE(hub->held());
+  EXPECT_TRUE(hub->view().held);
 }
 
 TEST(Stripes, ADataConnectionNeedsTheSitesCredentialAndThisHubsTicket) {

@@ -153,7 +153,7 @@ class TestHub {
 
   void Adopt(const Version& version, std::span<const float> weights) {
     Hold();
-    const RegionalTier::Move move = head_->MoveOnto(*layout, version);
+    const RegionalTier::Move move = head_->MoveOnto(*layout, version, 0);
     for (StripeId stripe = 0; stripe < stripes(); ++stripe) {
       if (move == RegionalTier::Move::kAnew) Stripe(stripe).Reset(layout);
       const auto own = layout->StripeValues(stripe, stripes()).Of(weights);
@@ -180,7 +180,7 @@ class TestHub {
 
   void Hold() {
     head_->Hold();
-    ASSERT_TRUE(Eventually([&] { return head_->held(); }));
+    ASSERT_TRUE(Eventually([&] { return head_->view().held; }));
   }
 
   void Begin(float value) {

@@ -83,7 +83,7 @@ TEST_P(AtEachWidth, TheDeltaIsWhatTheReceiptsSay) {
   EXPECT_NEAR(delta[0], small.Contribution(1.0 / 64) + low.Contribution(1.0 / 32), tolerance);
   EXPECT_NEAR(delta[299'999], small.Contribution(1.0 / 64) + high.Contribution(1.0 / 32),
               tolerance);
-  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_FALSE(hub->view().open_base);
 }
 
 TEST_P(Training, LeavingWaitsForTheVerdict) {
@@ -132,7 +132,7 @@ TEST_P(Training, WorkFromBeforeALongPauseIsRefused) {
   hub.Adopt(40, 2);
   ASSERT_TRUE(Eventually([&] { return site.record().versions.back().number == 40; }));
   site.Step(1);
-  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->OpenBase().has_value(); }));
+  ASSERT_TRUE(Eventually([&] { return site.Step(), hub->view().open_base.has_value(); }));
   EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("stale"));
   EXPECT_TRUE(site.Holds(2));
 }
@@ -162,7 +162,7 @@ TEST_P(Training, ASiteThatLosesARankGivesNothingPartialAndGoesOnWhenItIsBack) {
   high.reset();
   ASSERT_TRUE(
       Eventually([&] { return hub.StatusOf("big").reason == "it waits for its other ranks"; }));
-  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_FALSE(hub->view().open_base);
 
   high = std::make_unique<TestSite>(hub, "big", 0, 1, 2);
   ASSERT_TRUE(high->Join().ok());
@@ -190,7 +190,7 @@ TEST_P(Training, RanksThatOfferDifferentStepsAreRefusedTogether) {
   ASSERT_FALSE(left.ok());
   EXPECT_THAT(left.error().message, HasSubstr("rank 1 has 0, and rank 0 has 1"));
   leaving.wait();
-  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_FALSE(hub->view().open_base);
 }
 
 TEST_P(Training, ALaterLaunchTakesOverFromWhatIsLeftOfAnEarlierOne) {
@@ -205,7 +205,8 @@ TEST_P(Training, ALaterLaunchTakesOverFromWhatIsLeftOfAnEarlierOne) {
   low.options.launch = high.options.launch = 2;
   low.StartJoin();
   ASSERT_TRUE(high.Join().ok() && low.FinishJoin().ok());
-  ASSERT_TRUE(Eventually([&] { return StepTogether(low, high), hub->OpenBase().has_value(); }));
+  ASSERT_TRUE(
+      Eventually([&] { return StepTogether(low, high), hub->view().open_base.has_value(); }));
   EXPECT_TRUE(lingering.record().versions.empty());
 }
 
@@ -218,7 +219,7 @@ TEST_P(Training, DecayThatIsReportedTwiceInAStepMakesNoBadOffer) {
   ASSERT_TRUE(site.site->ReportDecay(all).ok() && site.site->ReportDecay(all).ok());
   site.Step(1, 10, {});
   EXPECT_TRUE(site.site->Leave(0ms).ok());
-  EXPECT_TRUE(hub->OpenBase());
+  EXPECT_TRUE(hub->view().open_base);
 }
 
 TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
@@ -231,7 +232,7 @@ TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
   ASSERT_TRUE(Eventually([&] {
     site.Step(0, 10);
     sound_tokens += 10;
-    return hub->OpenBase().has_value();
+    return hub->view().open_base.has_value();
   }));
   EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("2^32 tokens a step"));
   std::vector<float> delta;

@@ -28,7 +28,7 @@ TEST(Wire, AResentUpdateCountsOnceAndAHalfSentOneNotAtAll) {
   EXPECT_EQ(welcome.last_taken(), 0);
   EXPECT_FALSE(second.Offer(1).skip());
   second.SendAll(1);
-  ASSERT_TRUE(Eventually([&] { return hub->OpenBase().has_value(); }));
+  ASSERT_TRUE(Eventually([&] { return hub->view().open_base.has_value(); }));
 
   ScriptedSite third(hub);
   EXPECT_EQ(third.Greet("site", 1).last_taken(), 1);
@@ -160,9 +160,9 @@ TEST(Wire, ABrokenRuleClosesThatConnectionOnly) {
   rude.SendRun({0, 128}, false);
   EXPECT_TRUE(rude.IsClosed());
 
-  EXPECT_FALSE(hub->OpenBase());
+  EXPECT_FALSE(hub->view().open_base);
   EXPECT_EQ(hub.StatusOf("bystander").state, "training");
-  EXPECT_TRUE(Eventually([&] { return bystander.Step(), hub->OpenBase().has_value(); }));
+  EXPECT_TRUE(Eventually([&] { return bystander.Step(), hub->view().open_base.has_value(); }));
 }
 
 }  // namespace

@@ -57,8 +57,12 @@ void MarkingRegion::WantFirstWeights() {
   if (sites_ && !std::exchange(gave_first_weights_, true)) checker().OnOffered(sites_->first);
 }
 
-std::optional<std::uint64_t> MarkingRegion::OpenBase() const {
-  return open_ ? std::optional(open_->base) : std::nullopt;
+RegionView MarkingRegion::view() const {
+  return {.open_base = open_ ? std::optional(open_->base) : std::nullopt,
+          .open_steps = open_ ? open_->steps : 0,
+          .open_step_s = open_ ? open_->stride.step_s : 1,
+          .held = hold_ && folds_under_way_ == 0 && world().now() >= resumed_at_,
+          .at_rest = resting_ && folds_under_way_ == 0};
 }
 
 ClosedDelta MarkingRegion::Close(std::optional<Codec> codec) {
@@ -71,8 +75,9 @@ ClosedDelta MarkingRegion::Close(std::optional<Codec> codec) {
   return work;
 }
 
-RegionalTier::Move MarkingRegion::MoveOnto(const Layout& /*layout*/,
-                                           const Version& /*version*/) const {
+RegionalTier::Move MarkingRegion::MoveOnto(const Layout& /*layout*/, const Version& /*version*/,
+                                           std::uint64_t void_before) {
+  void_ = void_ || version_ < void_before;
   return layout_ && !void_ ? Move::kOn : Move::kAnew;
 }
 

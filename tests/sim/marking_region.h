@@ -31,25 +31,18 @@ class MarkingRegion : public SimRegion {
   // rounds.
   void Resume(std::uint64_t version, std::uint32_t rounds);
 
+  void SetRun(const RunView& run) override { resting_ = run.intake != Intake::kAll; }
+  [[nodiscard]] RegionView view() const override;
   void WantFirstWeights() override;
-  void SetBooks(const Books& /*books*/) override {}
   void Grant(std::uint64_t incarnation) override { NoteGrant(incarnation); }
   void Judged(const proto::Judgement& judgement, std::uint64_t /*parent*/) override {
     NoteJudged(judgement);
   }
-  [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
-  [[nodiscard]] double OpenSteps() const override { return open_ ? open_->steps : 0; }
-  [[nodiscard]] double OpenStepS() const override { return open_ ? open_->stride.step_s : 1; }
-  void SetIntake(Intake intake) override { resting_ = intake != Intake::kAll; }
-  [[nodiscard]] bool at_rest() const override { return resting_ && folds_under_way_ == 0; }
+  void Vouch(const Version& /*version*/, bool /*ours*/) override {}
   void Hold() override { hold_ = true; }
-  [[nodiscard]] bool held() const override {
-    return hold_ && folds_under_way_ == 0 && world().now() >= resumed_at_;
-  }
   void Release() override { hold_ = false; }
   ClosedDelta Close(std::optional<Codec> codec) override;
-  void Void(std::uint64_t before) override { void_ = void_ || version_ < before; }
-  [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override;
+  Move MoveOnto(const Layout& layout, const Version& version, std::uint64_t void_before) override;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress) override;
 

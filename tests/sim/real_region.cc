@@ -173,8 +173,6 @@ void RealRegion::Judged(const proto::Judgement& judgement, std::uint64_t parent)
   region_.OnJudged(judgement, parent);
 }
 
-std::optional<std::uint64_t> RealRegion::OpenBase() const { return region_.model().open_base(); }
-
 ClosedDelta RealRegion::Close(std::optional<Codec> codec) {
   ClosedDelta work = region_.Close(codec);
   const DeltaId delta = NoteClosed(work, marks_);
@@ -190,10 +188,6 @@ ClosedDelta RealRegion::Close(std::optional<Codec> codec) {
 void RealRegion::Vouch(const Version& version, bool ours) {
   World::Require(ours, "a site of this run was taken for another history's");
   region_.Vouch(version, ours);
-}
-
-RegionalTier::Move RealRegion::MoveOnto(const Layout& layout, const Version& version) const {
-  return region_.model().MoveOnto(layout, version);
 }
 
 void RealRegion::Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,

@@ -26,41 +26,18 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   void Train() override;
   RegionalStripe& stripe(StripeId stripe) override { return stripes_.at(stripe); }
 
+  void SetRun(const RunView& run) override { region_.SetRun(run, world().now()); }
+  [[nodiscard]] RegionView view() const override { return region_.view(world().now()); }
   void WantFirstWeights() override { region_.WantFirstWeights(); }
-  void SetBooks(const Books& books) override { region_.SetBooks(books); }
   void Grant(std::uint64_t incarnation) override;
-  void SetStanding(std::uint64_t incarnation, bool has_leader) override {
-    region_.SetStanding(incarnation, has_leader);
-  }
-  void SetNewest(std::uint64_t version) override { region_.SetNewest(version); }
-  void SetCurrent(bool current, Instant until) override {
-    region_.SetCurrent(current, until, world().now());
-  }
-  [[nodiscard]] std::uint64_t promised() const override { return region_.promised(); }
   void Judged(const proto::Judgement& judgement, std::uint64_t parent) override;
-  void SetIntake(Intake intake) override { region_.SetIntake(intake, world().now()); }
-  [[nodiscard]] bool at_rest() const override { return region_.at_rest(world().now()); }
-  [[nodiscard]] bool has_sites() const override { return region_.has_sites(); }
-  [[nodiscard]] std::optional<std::uint64_t> OpenBase() const override;
-  [[nodiscard]] double OpenSteps() const override { return region_.model().open_steps(); }
-  [[nodiscard]] double OpenStepS() const override { return region_.model().open_step_s(); }
-  void SetMissedOutage(std::uint64_t version, std::uint64_t length) override {
-    region_.SetMissedOutage(version, length);
-  }
+  void Vouch(const Version& version, bool ours) override;
   void Hold() override { region_.Hold(); }
-  [[nodiscard]] bool held() const override { return region_.held(); }
   void Release() override { region_.Release(); }
   ClosedDelta Close(std::optional<Codec> codec) override;
-  [[nodiscard]] std::vector<Version> Unvouched() const override { return region_.unvouched(); }
-  void Vouch(const Version& version, bool ours) override;
-  void SetConstants(const std::vector<TensorSpec>& constants) override {
-    region_.SetConstants(constants);
+  Move MoveOnto(const Layout& layout, const Version& version, std::uint64_t void_before) override {
+    return region_.MoveOnto(layout, version, void_before);
   }
-  [[nodiscard]] std::vector<TensorSpec> OfferedConstants() const override {
-    return region_.offered_constants();
-  }
-  void Void(std::uint64_t before) override { region_.Void(before); }
-  [[nodiscard]] Move MoveOnto(const Layout& layout, const Version& version) const override;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress) override;
 

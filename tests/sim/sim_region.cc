@@ -48,7 +48,7 @@ void SimRegion::NoteJudged(const proto::Judgement& judgement) {
 }
 
 void SimRegion::NoteAdopted(const Version& version) {
-  World::Require(held() || version.number - 1 == adopted_,
+  World::Require(view().held || version.number - 1 == adopted_,
                  "a region skipped versions in the middle of a round");
   World::Require(version.number >= adopted_ && (version.number >= shown_ || context_.in_doubt()),
                  "a region was given an older version");

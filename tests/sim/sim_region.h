@@ -31,7 +31,7 @@ class SimRegion : public RegionalTier {
   virtual void Train() = 0;
   virtual RegionalStripe& stripe(StripeId stripe) = 0;
   [[nodiscard]] std::optional<std::uint64_t> adopted() const { return adopted_; }
-  [[nodiscard]] bool all_judged() const { return !OpenBase() && judged_ == closed_; }
+  [[nodiscard]] bool all_judged() const { return !view().open_base && judged_ == closed_; }
 
  protected:
   void NoteGrant(std::uint64_t incarnation);

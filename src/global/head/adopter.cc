@@ -67,8 +67,9 @@ std::optional<Adoption> Adopter::Begin(const Candidate& candidate) {
     adopt_at_ = context_.now() + kAdoptAgain;
     return std::nullopt;
   }
-  region_.Void(start_anew_ ? UINT64_MAX : progress->restore.version);
-  const bool anew = region_.MoveOnto(*ledger.layout(), version) == RegionalTier::Move::kAnew;
+  const std::uint64_t void_before = start_anew_ ? UINT64_MAX : progress->restore.version;
+  const bool anew =
+      region_.MoveOnto(*ledger.layout(), version, void_before) == RegionalTier::Move::kAnew;
   const bool drops = situation_.open_base && (anew || TooOldNow(*situation_.open_base));
   if (drops) drop_at_ = context_.now() + kDropAgain;
   if (drops && situation_.incarnation == 0) {

@@ -6,7 +6,7 @@
 
 namespace headwater {
 
-void Bearings::Advance(Agreement& agreement, Instant now) {
+const RunView::Lease& Bearings::Advance(Agreement& agreement, Instant now) {
   const bool was_known = known_;
   const bool woke = now - std::exchange(advanced_at_, now) > paxos::kLeaderSilence;
   if (woke || !agreement.leader() || !agreement.recovered()) {
@@ -16,9 +16,10 @@ void Bearings::Advance(Agreement& agreement, Instant now) {
     if (!ticket_) ticket_ = agreement.Confirm();
     known_ = agreement.Confirmed(*ticket_);
   }
-  if (known_ == was_known && now < tell_at_) return;
+  if (known_ == was_known && now < tell_at_) return lease_;
   tell_at_ = now + paxos::kHeartbeat;
-  region_.SetCurrent(known_, now + paxos::kLeaderSilence);
+  lease_ = {known_, now + paxos::kLeaderSilence};
+  return lease_;
 }
 
 }  // namespace headwater

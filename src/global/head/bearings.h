@@ -12,13 +12,11 @@ namespace headwater {
 
 class Bearings {
  public:
-  explicit Bearings(RegionalTier& region) : region_(region) {}
-
-  // Tells the region, which must already have the ledger's newest version.
-  void Advance(Agreement& agreement, Instant now);
+  // Give the result to the region, which must already have the ledger's newest version.
+  const RunView::Lease& Advance(Agreement& agreement, Instant now);
 
  private:
-  RegionalTier& region_;
+  RunView::Lease lease_;
   std::optional<std::uint64_t> ticket_;  // For the confirmation that it waits for.
   bool known_ = false;
   Instant advanced_at_;

@@ -27,7 +27,8 @@ Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, Region
       reports_(reports),
       started_at_(context.now()),
       books_(std::move(books)) {
-  region_.SetBooks(books_);
+  run_.books = std::make_shared<Books>(books_);
+  region_.SetRun(told_ = run_);
 }
 
 void Contributor::OnAgenda(const proto::Agenda& agenda) {
@@ -57,20 +58,18 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   const RegionStanding standing = context_.ledger.standing(context_.self);
   if (standing.nonce != nonce_) return;
   situation_.incarnation = standing.incarnation;
-  region_.SetBooks(std::exchange(books_, {}));
-  TellNewest();
+  run_.books = std::make_shared<Books>(std::exchange(books_, {}));
+  TellRegion();
   region_.Grant(incarnation());
   orders_.SetSuccession(
       SuccessionOf(context_.self, context_.ledger, context_.config.max_staleness));
-  const std::uint64_t promised = region_.promised();
+  const std::uint64_t promised = region_.view().promised;
   if (promised != 0 && promised < incarnation()) adopter_.StartAnew(proto::Judgement::STALE);
 }
 
 bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
                           std::optional<VersionNumber> oldest) {
-  const std::pair standing(context_.ledger.standing(context_.self).incarnation, has_leader);
-  if (std::exchange(standing_, standing) != standing)
-    region_.SetStanding(standing.first, has_leader);
+  run_.has_leader = has_leader;
   const std::optional<Candidate> candidate = adopter_.Choose(exact, oldest);
   const auto adoption_is_due = [&] { return adopter_.IsDue(candidate); };
   const auto seal_is_due = [&] { return has_leader && sealer_.IsDue(); };
@@ -82,15 +81,16 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
     if (adoption_) FinishAdoption(*std::exchange(adoption_, std::nullopt));
     if (sealing_) FinishSeal(*std::exchange(sealing_, std::nullopt), *result);
   }
-  situation_.open_base = region_.OpenBase();
+  situation_.open_base = region_.view().open_base;
   if (!holding_since_ && (adoption_is_due() || seal_is_due())) {
     holding_since_ = context_.now();
     region_.Hold();
   }
   if (!holding_since_) return false;
-  if (!region_.held()) return adoption_is_due();
+  const RegionView region = region_.view();
+  if (!region.held) return adoption_is_due();
 
-  situation_.open_base = region_.OpenBase();
+  situation_.open_base = region.open_base;
   if (adoption_is_due()) BeginAdoption(candidate.value());
   if (!adoption_ && seal_is_due()) BeginSeal();
   if (!(adoption_ && adoption_->holds_rounds) && !(sealing_ && sealing_->holds_rounds)) {
@@ -100,15 +100,23 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
   return adoption_.has_value();
 }
 
-void Contributor::TellNewest() {
-  const VersionNumber newest = std::max<VersionNumber>(context_.ledger.version().value_or(0),
-                                                       situation_.agenda.chosen_version());
-  if (std::exchange(newest_, newest) != newest) region_.SetNewest(newest);
+void Contributor::TellRegion() {
+  const Ledger& ledger = context_.ledger;
+  if (ledger.version() &&
+      (!run_.constants || run_.constants->size() != ledger.constants().size())) {
+    run_.constants = std::make_shared<std::vector<TensorSpec>>(ledger.constants());
+  }
+  run_.incarnation = ledger.standing(context_.self).incarnation;
+  run_.newest =
+      std::max<VersionNumber>(ledger.version().value_or(0), situation_.agenda.chosen_version());
+  run_.missed_outage = long_work_.missed_outage();
+  run_.intake = situation_.intake;
+  if (run_ != told_) region_.SetRun(told_ = run_);
 }
 
 void Contributor::TellOutlook() {
-  TellNewest();
-  orders_.SetOutlook(long_work_.Review(newest_));
+  TellRegion();
+  orders_.SetOutlook(long_work_.Review(run_.newest));
 }
 
 void Contributor::BeginAdoption(const Candidate& candidate) {
@@ -182,14 +190,21 @@ bool Contributor::unclosed() const {
   return sealer_.owes_closing() || AwaitsClosing(context_.ledger);
 }
 
+void Contributor::SetLease(const RunView::Lease& lease) {
+  run_.lease = lease;
+  TellRegion();
+}
+
 void Contributor::SetIntake(Intake intake) {
   situation_.intake = intake;
-  region_.SetIntake(intake);
+  TellRegion();
 }
 
 bool Contributor::more_to_seal() const {
-  return situation_.intake == Intake::kAll || !region_.at_rest() || region_.OpenBase() ||
-         sealing_ || (adoption_ && adoption_->dropped) || sealer_.owes_rest();
+  if (situation_.intake == Intake::kAll) return true;
+  const RegionView region = region_.view();
+  return !region.at_rest || region.open_base || sealing_ || (adoption_ && adoption_->dropped) ||
+         sealer_.owes_rest();
 }
 
 void Contributor::Describe(proto::Report& report) const {
@@ -205,8 +220,9 @@ void Contributor::Describe(proto::Report& report) const {
   report.set_resting(situation_.intake != Intake::kAll);
   report.set_working(report.resting() ? more_to_seal() : fresh || context_.now() < working_until_);
   // The region may have folded an update since its open base was read.
-  report.set_idle(region_.at_rest() && (open_base || !region_.OpenBase()));
-  report.set_has_sites(region_.has_sites());
+  const RegionView region = region_.view();
+  report.set_idle(region.at_rest && (open_base || !region.open_base));
+  report.set_has_sites(region.has_sites);
   report.set_unclosed(sealer_.owes_closing());
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;

@@ -36,6 +36,7 @@ class Contributor {
   void OnStranger();
   [[nodiscard]] const Divergence& divergence() const { return divergence_; }
 
+  void SetLease(const RunView::Lease& lease);
   void SetIntake(Intake intake);
   [[nodiscard]] Intake intake() const { return situation_.intake; }
   // Whether intake is limited, and every update that was taken has its verdict.
@@ -55,7 +56,7 @@ class Contributor {
 
  private:
   void AwaitGrant(const proto::Manifest& manifest);
-  void TellNewest();
+  void TellRegion();
   void TellOutlook();
   [[nodiscard]] bool more_to_seal() const;
   void BeginAdoption(const Candidate& candidate);
@@ -73,9 +74,9 @@ class Contributor {
   Instant started_at_;
 
   Situation situation_;
-  std::pair<std::uint64_t, bool> standing_;  // As the region was last told.
-  VersionNumber newest_ = 0;                 // Likewise.
-  Books books_;                              // Until the grant. The region then keeps them.
+  RunView run_;
+  RunView told_;  // The last that the region got.
+  Books books_;   // Until the grant. The region then keeps them.
   Outbox outbox_;
   LongWork long_work_{context_, region_};
   Adopter adopter_{context_, situation_, region_, reports_, long_work_};

@@ -135,7 +135,7 @@ void Head::Advance() {
     LogDamage();
     SeekFirstWeights();
     MoveModel();
-    bearings_.Advance(agreement_, context_.now());
+    contributor_.SetLease(bearings_.Advance(agreement_, context_.now()));
     Lead();
     current_ = IsCurrent();
     Report();

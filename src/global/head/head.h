@@ -54,7 +54,7 @@ class Head : private AgreementHost {
   // It ignores those that are for a stripe.
   void OnMessage(RegionId from, const proto::HubMessage& message);
   void OnStripeReport(StripeId from, const proto::StripeReport& report);
-  // Call about every 20 to 50 ms, and when the region's OpenBase or held() changes.
+  // Call about every 20 to 50 ms, and when the region's open base or hold changes.
   void OnTick() { awake_ = true; }
   // Acts on what has happened. After any other change, call it until it returns false.
   bool Settle();
@@ -166,7 +166,7 @@ class Head : private AgreementHost {
   std::optional<Version> shown_;  // The newest, also by earlier processes if the disk says.
   Lockstep lockstep_;
   Contributor contributor_;
-  Bearings bearings_{region_};
+  Bearings bearings_;
   SiteClaims claims_{agreement_, lockstep_, region_};
   std::optional<Coordinator> coordinator_;
 

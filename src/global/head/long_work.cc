@@ -24,7 +24,7 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
   if (sealed_ && sealed_->sequence <= settled_sequence) sealed_.reset();
   const Outage& last = ledger.last_outage();
   if (last.version > 0 && !last.regions.contains(context_.self)) {
-    region_.SetMissedOutage(last.version, static_cast<std::uint64_t>(last.length));
+    missed_outage_ = {last.version, static_cast<std::uint64_t>(last.length)};
   }
 }
 
@@ -63,9 +63,9 @@ proto::Outlook LongWork::Review(VersionNumber newest) {
 }
 
 LongWork::Work LongWork::Open() const {
-  const double steps = region_.OpenSteps();
-  const double step_s = region_.OpenStepS();
-  return {Length(steps, step_s), region_.OpenBase().value_or(adopted_), steps * step_s};
+  const RegionView region = region_.view();
+  return {Length(region.open_steps, region.open_step_s), region.open_base.value_or(adopted_),
+          region.open_steps * region.open_step_s};
 }
 
 Prospect LongWork::Of(const Work& work, VersionNumber parent) const {

@@ -25,7 +25,8 @@ class LongWork {
     std::uint64_t sequence = 0;
   };
 
-  LongWork(const HeadContext& context, RegionalTier& region) : context_(context), region_(region) {}
+  LongWork(const HeadContext& context, const RegionalTier& region)
+      : context_(context), region_(region) {}
 
   // The region moves onto `version`, which has settled its deltas up to `settled_sequence`.
   void OnAdopt(VersionNumber version, std::uint64_t settled_sequence);
@@ -33,6 +34,7 @@ class LongWork {
   // For the sealed work and the open delta, while the run is at version `newest`.
   proto::Outlook Review(VersionNumber newest);
 
+  [[nodiscard]] const RunView::MissedOutage& missed_outage() const { return missed_outage_; }
   [[nodiscard]] Work Open() const;
   [[nodiscard]] Prospect Of(const Work& work, VersionNumber parent) const;
   // Whether the open delta ends an outage, and follows no other that is ending or has just ended.
@@ -47,7 +49,8 @@ class LongWork {
   [[nodiscard]] double Length(double steps, double step_s) const;
 
   const HeadContext& context_;
-  RegionalTier& region_;
+  const RegionalTier& region_;
+  RunView::MissedOutage missed_outage_;
   VersionNumber adopted_ = 0;
   VersionNumber newest_ = 0;
   VersionNumber reached_ = 0;     // About as far as the region had got when it heard of the others.

@@ -62,7 +62,7 @@ bool Sealer::OnAdopt(const Adoption& adoption) {
 // A site may wait for the verdict on its rounding. For a rest alone, a link that can't keep up with
 // the versions has no room.
 bool Sealer::owes_rest() const {
-  if (shares_.has_work() && region_.HasRounding()) return true;
+  if (shares_.has_work() && region_.view().has_rounding) return true;
   return has_rest_ && (rest_is_large_ || shares_.in_arrears()) && !adopter_.on_sketch() &&
          !situation_.agenda.left_behind();
 }
@@ -80,8 +80,8 @@ bool Sealer::RestIsDue() const {
     return false;
   }
   if (agenda.closing() == proto::Agenda::NOT_DUE) {
-    return owes_rest() && (situation_.intake == Intake::kNone || region_.at_rest() ||
-                           (region_.HasRounding() && context_.now() >= situation_.seal_at));
+    return owes_rest() && (situation_.intake == Intake::kNone || region_.view().at_rest ||
+                           (region_.view().has_rounding && context_.now() >= situation_.seal_at));
   }
   // The rest doesn't depend on the versions that a stopping hub still lacks.
   const std::uint64_t may_lack = situation_.intake == Intake::kNone ? kLittleBehind : 0;
@@ -143,7 +143,7 @@ Sealing Sealer::Begin(Instant held_since) {
                                             : agenda.closing() == proto::Agenda::NOW;
   // So that a stop takes no further version, its last delta leaves no rest.
   const bool is_last = !situation_.open_base || (situation_.intake == Intake::kNone &&
-                                                 region_.at_rest() && !agenda.left_behind());
+                                                 region_.view().at_rest && !agenda.left_behind());
   const double usual_bits = is_last ? BitsOfLast(agenda.bits()) : agenda.bits();
   const double bits = in_full ? std::max(usual_bits, kClosingBits) : usual_bits;
   rest_is_large_ = !is_last && bits < kResidualBits;

@@ -12,13 +12,8 @@ constexpr double kOfferS = 0.1;
 }  // namespace
 
 bool SiteClaims::Advance() {
-  if (const Ledger& ledger = agreement_.ledger();
-      ledger.version() && constants_told_ != ledger.constants().size()) {
-    constants_told_ = ledger.constants().size();
-    region_.SetConstants(ledger.constants());
-  }
   bool stranger = false;
-  for (const Version& version : region_.Unvouched()) {
+  for (const Version& version : region_.view().unvouched) {
     const std::optional<bool> ours = Judge(version);
     // Until it has recovered, it is the disk that may be of another history.
     if (!ours || (!*ours && !agreement_.recovered())) continue;
@@ -33,7 +28,7 @@ bool SiteClaims::Advance() {
 // Reports repeat, and a manifest goes to every hub ahead of the heartbeats. So a large offer goes
 // in parts that even the thinnest link carries at once.
 void SiteClaims::Describe(const ClusterConfig& config, proto::Report& report) const {
-  const std::vector<TensorSpec> offered = region_.OfferedConstants();
+  const std::vector<TensorSpec> offered = region_.view().offered_constants;
   if (offered.empty()) return;
   double bytes_per_s = report.bytes_per_s();
   for (const RegionConfig& region : config.regions) {

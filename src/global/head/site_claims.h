@@ -1,5 +1,5 @@
 // Tells the region whether the versions that its sites have seen are of this run's history,
-// and which fingerprints they must have.
+// and tells the leader which fingerprints they offer.
 #pragma once
 
 #include <map>
@@ -22,7 +22,7 @@ class SiteClaims {
   void Describe(const ClusterConfig& config, proto::Report& report) const;
   // Whether every version that a site has named is known to be this run's, and is no later.
   [[nodiscard]] bool AllWithin(VersionNumber version) const {
-    return newest_ <= version && region_.Unvouched().empty();
+    return newest_ <= version && region_.view().unvouched.empty();
   }
 
  private:
@@ -33,7 +33,6 @@ class SiteClaims {
   const Lockstep& lockstep_;
   RegionalTier& region_;
   VersionNumber newest_ = 0;                                           // That it has vouched for.
-  std::optional<std::size_t> constants_told_;                          // How many.
   std::map<std::pair<std::uint64_t, Digest>, std::uint64_t> tickets_;  // Of Agreement::Confirm.
 };
 

@@ -16,7 +16,7 @@ class OutlookClock {
   // A hub that has heard nothing this long after it woke is cut off.
   static constexpr Duration kTimeToHear = std::chrono::seconds(10);
 
-  // As in RegionalTier. Call At first.
+  // As in RunView::Lease. Call At first.
   void SetCurrent(bool current, Instant until) {
     current_ = current;
     until_ = until;

@@ -51,34 +51,50 @@ Instant Region::Advance(Instant now) {
   return std::min(wake, rounds_.next_wake(now).value_or(Instant::max()));
 }
 
-void Region::SetIntake(Intake intake, Instant now) {
-  intake_ = intake;
-  SetAside(aside_, now);
-  // Sites learn of a stop when their connections end.
-  if (intake != Intake::kNone) membership_.SetDrained(intake == Intake::kLeavingSites);
+void Region::SetRun(const RunView& run, Instant now) {
+  const RunView last = std::exchange(run_, run);
+  if (run.books != last.books) mail_.SetBooks(*run.books);
+  if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
+  mail_.book().NoteIncarnation(run.incarnation);
+  if (run.newest != last.newest) OnNewest();
+  model_.SetMissedOutage(run.missed_outage.version, run.missed_outage.length);
+  if (run.lease != last.lease) {
+    MindOutlook(now);
+    outlook_.SetCurrent(run.lease.current, run.lease.until);
+    MindOutlook(now);
+  }
+  if (run.intake != last.intake) {
+    SetAside(aside_, now);
+    // Sites learn of a stop when their connections end.
+    if (run.intake != Intake::kNone) membership_.SetDrained(run.intake == Intake::kLeavingSites);
+  }
+}
+
+RegionView Region::view(Instant now) const {
+  return {.open_base = model_.open_base(),
+          .open_steps = model_.open_steps(),
+          .open_step_s = model_.open_step_s(),
+          .has_rounding = model_.has_rounding(),
+          .held = held(),
+          .at_rest = rounds_.at_rest(now),
+          .has_sites = !roster_.sites().empty(),
+          .promised = mail_.book().promised(),
+          .unvouched = membership_.admission().unvouched(),
+          .offered_constants = membership_.offered_constants()};
 }
 
 void Region::SetAside(bool aside, Instant now) {
   aside_ = aside;
-  rounds_.SetIntake(aside && intake_ == Intake::kAll ? Intake::kLeavingSites : intake_, now);
+  rounds_.SetIntake(aside && run_.intake == Intake::kAll ? Intake::kLeavingSites : run_.intake,
+                    now);
 }
 
-void Region::SetStanding(std::uint64_t incarnation, bool has_leader) {
-  mail_.book().NoteIncarnation(incarnation);
-  has_leader_ = has_leader;
-}
-
-void Region::SetNewest(std::uint64_t version) {
+void Region::OnNewest() {
+  const std::uint64_t version = run_.newest;
   model_.SetNewest(version);
   if (!mail_.book().granted()) mail_.NoteVersion(version);
   // Work that has half of its time left will be judged in time, if the hub stays in touch.
   mail_.book().DoubtWorkBefore(version - std::min(version, OldestAge(max_staleness_) / 2));
-}
-
-void Region::SetCurrent(bool current, Instant until, Instant now) {
-  MindOutlook(now);
-  outlook_.SetCurrent(current, until);
-  MindOutlook(now);
 }
 
 void Region::Vouch(const Version& version, bool ours) {
@@ -146,6 +162,12 @@ ClosedDelta Region::Close(std::optional<Codec> codec) {
   ClosedDelta closed = model_.Close();
   if (codec) passes_.SetSealing(SealOrder{closed.sequence, *codec});
   return closed;
+}
+
+RegionalTier::Move Region::MoveOnto(const Layout& layout, const Version& version,
+                                    std::uint64_t void_before) {
+  model_.Void(void_before);
+  return model_.MoveOnto(layout, version);
 }
 
 void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,

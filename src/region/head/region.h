@@ -40,38 +40,23 @@ class Region : private Membership::Listener {
   Status OnReport(StripeId stripe, const proto::RegionReport& report, Instant now);
 
   // From the global tier, as in RegionalTier.
+  void SetRun(const RunView& run, Instant now);
+  [[nodiscard]] RegionView view(Instant now) const;
   void WantFirstWeights() { membership_.WantFirstWeights(); }
-  void SetIntake(Intake intake, Instant now);
-  void SetAside(bool aside, Instant now);
-  [[nodiscard]] bool at_rest(Instant now) const { return rounds_.at_rest(now); }
-  [[nodiscard]] bool has_sites() const { return !roster_.sites().empty(); }
+  void OnGranted(std::uint64_t incarnation);
+  void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
+  void Vouch(const Version& version, bool ours);
   void Hold() { passes_.Hold(); }
   [[nodiscard]] bool held() const { return passes_.held(); }
   void Release() { passes_.Release(); }
   ClosedDelta Close(std::optional<Codec> codec);
+  RegionalTier::Move MoveOnto(const Layout& layout, const Version& version,
+                              std::uint64_t void_before);
   void OnAdopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                  const Progress& progress);
-  void SetBooks(const Books& books) { mail_.SetBooks(books); }
-  [[nodiscard]] std::vector<Version> unvouched() const {
-    return membership_.admission().unvouched();
-  }
-  void Vouch(const Version& version, bool ours);
-  void SetConstants(const std::vector<TensorSpec>& constants) {
-    membership_.Revise().SetConstants(constants);
-  }
-  [[nodiscard]] const std::vector<TensorSpec>& offered_constants() const {
-    return membership_.offered_constants();
-  }
-  void Void(std::uint64_t before) { model_.Void(before); }
-  void SetMissedOutage(std::uint64_t version, std::uint64_t length) {
-    model_.SetMissedOutage(version, length);
-  }
-  void SetStanding(std::uint64_t incarnation, bool has_leader);
-  void SetNewest(std::uint64_t version);
-  void SetCurrent(bool current, Instant until, Instant now);
-  void OnGranted(std::uint64_t incarnation);
-  [[nodiscard]] std::uint64_t promised() const { return mail_.book().promised(); }
-  void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
+
+  // As in SiteService.
+  void SetAside(bool aside, Instant now);
 
   // Call before any other change, since the process may just have been paused.
   void MindOutlook(Instant now) { mail_.SetOutlook(outlook_.At(now)); }
@@ -79,7 +64,7 @@ class Region : private Membership::Listener {
   Instant Advance(Instant now);
 
   // Whether the run counts this head's work now.
-  [[nodiscard]] bool in_touch() const { return has_leader_ && mail_.book().granted(); }
+  [[nodiscard]] bool in_touch() const { return run_.has_leader && mail_.book().granted(); }
   [[nodiscard]] RegionStatus status() const;
   [[nodiscard]] const SiteLog& log() const { return log_; }
   [[nodiscard]] const RegionalModel& model() const { return model_; }
@@ -89,6 +74,7 @@ class Region : private Membership::Listener {
   void OnRemoved(SiteId site) override { collector_.OnRemoved(site); }
   void Seed(SiteUpdate weights, const std::optional<RegionalLabel>& label) override;
 
+  void OnNewest();
   Status Handle(const Roster::Place& place, const proto::FromSite& message, Instant now);
   void OnUploaded(ConnectionId connection, const Squares& squares, Instant now);
   void FeedModels();
@@ -117,9 +103,8 @@ class Region : private Membership::Listener {
   Collector collector_;
   Suspects suspects_{rounds_, model_};
   PassQueue passes_;
-  Intake intake_ = Intake::kAll;
+  RunView run_;
   bool aside_ = false;
-  bool has_leader_ = false;
   std::optional<Instant> in_touch_at_;  // From the first Advance.
   bool model_due_ = false;  // A version was adopted, which sites must get even if none works.
 };
