@@ -17,12 +17,6 @@ using namespace std::chrono_literals;
 constexpr Duration kSeekEvery = 50ms;
 // A small model on fast links makes ten versions a second. The ledger has them all.
 constexpr Duration kLogVersionEvery = 60s;
-constexpr Duration kAttestWhenIdle = 1s;
-constexpr Duration kAttestAtLast = 10s;
-// Longer than a hub that starts needs to hear from a leader.
-constexpr Duration kLeaderWait = 3s;
-// More versions than a leader falls behind before it is found to be far behind, with the defaults.
-constexpr std::size_t kAgreedKept = 64;
 // A hub further behind than this needs its link for catching up.
 constexpr std::uint64_t kMostVersionsBehind = 2;
 
@@ -39,16 +33,15 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
                  options.journal, ports.journal, *this, ports.now()),
       context_{config_, options.self, agreement_.ledger(), ports.log, ports.now},
       wan_(ports.wan),
-      journal_(ports.journal),
       region_(ports.region),
-      unix_time_s_(ports.unix_time_s),
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
-      shown_(options.journal.shown),
-      lockstep_(config.stripes, shown_),
+      lockstep_(config.stripes, options.journal.shown),
       contributor_(context_, nonce_, region_, orders_, reports_, std::move(books_)),
-      led_at_(context_.now()),
+      serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
+      leading_(context_, agreement_, lockstep_, agenda_, std::bind_front(&Head::SendAgenda, this),
+               ports.unix_time_s),
       applied_at_(context_.now()),
       pacer_(config.regions[options.self].replica) {}
 
@@ -66,9 +59,7 @@ void Head::OnMessage(RegionId from, const proto::HubMessage& message) {
       return;
     case proto::HubMessage::kReport:
       awake_ = true;
-      if (!coordinator_) return;
-      coordinator_->OnReport(from, message.report(), context_.now());
-      return NoteAgreed();
+      return leading_.OnReport(from, message.report());
     case proto::HubMessage::kAgenda:
       return OnAgenda(message.agenda());
     default:
@@ -106,18 +97,12 @@ Status Head::Vouch() {
 }
 
 void Head::OnShownElsewhere(const Shown& others) {
-  if (agreement_.recovered() || !leaderless() || !tenancy_.may_show() || !shown_ ||
-      shown_->number < others.version || context_.ledger.size() < others.entries ||
-      !agreement_.TrustOwnLedger()) {
-    return;
-  }
-  context_.log.info("no spare has been further than this disk, so it serves without a leader");
-  must_reach_ = shown_->number;
-  awake_ = true;
+  if (serving_.OnShownElsewhere(others)) awake_ = true;
 }
 
 Shown Head::shown() const {
-  return {agreement_.recovered() ? context_.ledger.size() : 0, shown_.value_or(Version()).number};
+  return {agreement_.recovered() ? context_.ledger.size() : 0,
+          serving_.shown().value_or(Version()).number};
 }
 
 void Head::Leave() {
@@ -131,12 +116,11 @@ void Head::Leave() {
 void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
-    if (agreement_.leader()) led_at_ = context_.now();
     LogDamage();
     SeekFirstWeights();
     MoveModel();
     contributor_.SetLease(bearings_.Advance(agreement_, context_.now()));
-    Lead();
+    if (leading_.Advance(current_, departure_.begun())) pacer_.Hurry();
     current_ = IsCurrent();
     Report();
     departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(),
@@ -153,12 +137,12 @@ void Head::SeekFirstWeights() {
 
 void Head::MoveModel() {
   lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
-  ServeIfCaughtUp();
+  serving_.Advance();
   if (claims_.Advance()) contributor_.OnStranger();
-  const std::optional<Version> offer = OfferToRegion();
-  const bool adopting = contributor_.Advance(leaders_version().has_value(), offer,
-                                             tenancy_.may_show() ? must_reach_ : std::nullopt);
-  NoteShown(sketched());
+  const std::optional<Version> offer = serving_.OfferToRegion(claims_);
+  const bool adopting =
+      contributor_.Advance(leaders_version().has_value(), offer, serving_.oldest());
+  serving_.NoteShown(sketched());
   if (adopting) return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
     context_.log.error("version {} is {} here but {} on a majority; rebuilding it", wrong->number,
@@ -170,53 +154,9 @@ void Head::MoveModel() {
 // The leader knows sooner than the ledger does.
 std::optional<Digest> Head::AgreedDigest(VersionNumber version) const {
   if (version < context_.ledger.tip().attested) return context_.ledger.Attested(version);
-  std::optional<Version> agreed = coordinator_ ? coordinator_->agreed() : std::nullopt;
+  std::optional<Version> agreed = leading_.agreed();
   if (!agreed && agenda_.has_agreed()) agreed = FromProto(agenda_.agreed());
   return agreed && agreed->number == version ? std::optional(agreed->digest) : std::nullopt;
-}
-
-// Reports pass over some versions, so a leader that keeps up goes by those that it has applied.
-std::vector<Version> Head::Attestable() const {
-  const std::uint64_t first = context_.ledger.tip().attested;
-  if (const std::optional<Version> newest = coordinator_.value().DigestOfTheFew(context_.now());
-      newest && newest->number >= first) {
-    return {*newest};
-  }
-  std::vector<Version> versions = lockstep_.Matched(first);
-  const bool far_behind = std::ranges::count(agenda_.far_behind(), self_) > 0;
-  // A restore must not wait for a leader that is behind to compute it too.
-  if (!far_behind && (current_ || !coordinator_.value().awaits_digest())) return versions;
-  for (const Version& version : agreed_) {
-    if (version.number >= (versions.empty() ? first : versions.back().number + 1) &&
-        version.number <= context_.ledger.version()) {
-      versions.push_back(version);
-    }
-  }
-  return versions;
-}
-
-void Head::NoteAgreed() {
-  const std::optional<Version>& agreed = coordinator_.value().agreed();
-  if (!agreed || (!agreed_.empty() && agreed->number <= agreed_.back().number)) return;
-  agreed_.push_back(*agreed);
-  if (agreed_.size() > kAgreedKept) agreed_.pop_front();
-}
-
-// Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
-// that has loaded a checkpoint may be waiting for them.
-void Head::Attest(std::optional<proto::Manifest>& proposal) {
-  const std::vector<Version> versions = Attestable();
-  if (versions.empty()) {
-    attest_since_ = context_.now();
-    return;
-  }
-  const Duration patience = agenda_.cuts().empty() ? kAttestWhenIdle : kAttestAtLast;
-  const bool due =
-      coordinator_.value().awaits_digest() || context_.now() - attest_since_ >= patience;
-  if (!proposal && !due) return;
-  if (!proposal) proposal.emplace();
-  for (const Version& version : versions) *proposal->add_attested() = ToProto(version);
-  attest_since_ = context_.now();
 }
 
 void Head::SendOrders() {
@@ -224,7 +164,7 @@ void Head::SendOrders() {
   proto::Course course;
   course.set_recovered(agreement_.recovered());
   // Alone, it could prove a checkpoint only by the ledger's digest of a later version.
-  if (!agreement_.recovered() && !shown_)
+  if (!agreement_.recovered() && !serving_.shown())
     course.set_unproven_from(std::max<std::uint64_t>(context_.ledger.tip().attested, 1) - 1);
   needed_.Describe(course);
   history_.Describe(course);
@@ -258,9 +198,7 @@ void Head::OnLoaded(const proto::Manifest& manifest) {
 void Head::OnChosen(const proto::Manifest& manifest) {
   const bool had_grant = tenancy_.may_show();
   tenancy_.Follow(manifest);
-  // Another machine may have gone on showing versions while this one caught up.
-  if (must_reach_ && !had_grant && tenancy_.may_show())
-    must_reach_ = std::max(*must_reach_, tenancy_.shown_by_others());
+  if (!had_grant && tenancy_.may_show()) serving_.OnGranted();
   contributor_.OnChosen(manifest);
   awake_ = true;
 }
@@ -291,103 +229,22 @@ void Head::OnApplied() {
   }
 }
 
-bool Head::caught_up() const {
-  return must_reach_ && lockstep_.sound() &&
-         applied().value().number >= std::max(*must_reach_, offered_);
-}
-
-void Head::ServeIfCaughtUp() {
-  if (lockstep_.wrong()) served_.reset();
-  if (!agreement_.recovered() || !lockstep_.sound()) return;
-  if (!must_reach_) {
-    must_reach_ = shown_ ? std::max<VersionNumber>(shown_->number, tenancy_.shown_by_others())
-                         : context_.ledger.version();
-  }
-  if (!caught_up() || !tenancy_.may_show() || (!served_ && !belongs())) return;
-  if (!served_) context_.log.info("serving from version {}", applied()->number);
-  NoteShown(applied());
-  served_ = applied();
-  // A model that is being rebuilt is not shown until it is back where it was.
-  must_reach_ = applied()->number;
-}
-
-bool Head::leaderless() const { return context_.now() >= led_at_ + kLeaderWait; }
-
-// A disk may be current, and yet be from before the run was started over. Only other hubs can tell.
-bool Head::belongs() const {
-  return agreement_.leader() || (leaderless() && agreement_.strangers().empty());
-}
-
-// Without a leader, a hub may never learn whether its disk is an old copy. But even that holds only
-// chosen versions, and each site knows the newest that it has seen. So the region trains from the
-// last version on the disk, unless a site or an earlier process is known to have been further.
-std::optional<Version> Head::OfferToRegion() {
-  if (!lockstep_.level() || !tenancy_.may_show()) return std::nullopt;
-  if (serving()) return serves_applied() ? served_ : std::nullopt;
-  if (!leaderless() || !lockstep_.sound() || !lockstep_.at_end() ||
-      !agreement_.strangers().empty()) {
-    return std::nullopt;
-  }
-  const Version& version = applied().value();
-  if (!claims_.AllWithin(version.number) || version.number < offered_ ||
-      (shown_ && version.number < shown_->number)) {
-    return std::nullopt;
-  }
-  // The next process takes `shown_` for the most that any has shown.
-  if (shown_) NoteShown(version);
-  offered_ = version.number;
-  return version;
-}
-
-void Head::NoteShown(const std::optional<Version>& version) {
-  if (!version || (shown_ && version->number <= shown_->number)) return;
-  journal_.NoteShown(*version);
-  shown_ = version;
-}
-
 std::optional<VersionNumber> Head::leaders_version() const {
   if (!agreement_.leader() || agenda_.ballot() != agreement_.ballot()) return std::nullopt;
   return std::max<VersionNumber>(agenda_.chosen_version(), context_.ledger.version().value_or(0));
 }
 
-void Head::Lead() {
-  if (!agreement_.leading()) {
-    coordinator_.reset();
-    return;
-  }
-  if (!coordinator_ || coordinator_->ballot() != agreement_.ballot()) {
-    coordinator_.emplace(context_.config, context_.ledger, agreement_.ballot(),
-                         SlicePlan(agenda_.owners().begin(), agenda_.owners().end()),
-                         context_.now());
-    pacer_.Hurry();
-  }
-  if (departure_.begun()) coordinator_->WindDown(context_.self);
-  coordinator_->MindRoutes(context_.self, context_.now());
-  Coordinator::Effects effects = coordinator_->Advance(agreement_.can_propose(), context_.now());
-  for (const std::string& event : effects.events) context_.log.warn("{}", event);
-  for (auto& [to, agenda] : effects.agendas) {
-    if (to == context_.self) {
-      OnAgenda(agenda);
-      continue;
-    }
-    proto::HubMessage message;
-    *message.mutable_agenda() = std::move(agenda);
-    Send(to, message);
-  }
-  if (effects.successor) {
-    context_.log.info("handing over to {}", context_.config.regions[*effects.successor].name);
-    agreement_.HandOver(*effects.successor);
-  }
-  if (!effects.successor && agreement_.can_propose()) Attest(effects.proposal);
-  if (!effects.proposal) return;
-  effects.proposal->set_time_s(unix_time_s_());
-  agreement_.Propose(*std::move(effects.proposal), context_.now());
+void Head::SendAgenda(RegionId to, proto::Agenda agenda) {
+  if (to == context_.self) return OnAgenda(agenda);
+  proto::HubMessage message;
+  *message.mutable_agenda() = std::move(agenda);
+  Send(to, message);
 }
 
 // At full pace a link has no room to make up even a step or two, so a hub that has been behind is
 // not current until it has them all.
 bool Head::IsCurrent() const {
-  if (!serves_applied() || reports_.disk_failing() || agenda_.ballot() == 0) return false;
+  if (!serving_.serves_applied() || reports_.disk_failing() || agenda_.ballot() == 0) return false;
   const VersionNumber newest =
       std::max<VersionNumber>(agenda_.chosen_version(), context_.ledger.version().value());
   return applied().value().number + (current_ ? kMostVersionsBehind : 0) >= newest;
@@ -396,8 +253,8 @@ bool Head::IsCurrent() const {
 // With spares, a grant ends the claims of the machines that this hub has replaced.
 bool Head::MayAskForGrant() const {
   // On a link that doesn't follow the run, it would wait for ever, and lose all its work.
-  if (must_reach_ && left_behind()) return true;
-  if (caught_up() &&
+  if (serving_.knows_oldest() && left_behind()) return true;
+  if (serving_.caught_up() &&
       TooOld(applied().value().number, agenda_.chosen_version(), config_.max_staleness)) {
     return true;
   }
@@ -405,7 +262,7 @@ bool Head::MayAskForGrant() const {
   // the newest grant takes it from nobody.
   if (config_.regions[self_].replica && !agreement_.voting() && !tenancy_.may_show()) return false;
   // Until the hub is whole, a machine that returns may have to win its stripe back.
-  return !context_.ledger.version() || serving() || caught_up();
+  return !context_.ledger.version() || serving() || serving_.caught_up();
 }
 
 proto::Report Head::MakeReport() {
@@ -447,19 +304,19 @@ void Head::Report() {
   if (!pacer_.Admit(*message.mutable_report(), context_.now())) return;
   if (*leader != context_.self) {
     Send(*leader, message);
-  } else if (coordinator_) {
-    coordinator_->OnReport(context_.self, message.report(), context_.now());
+  } else if (leading_.OnOwnReport(message.report())) {
     awake_ = true;
   }
 }
 
 Result<Version> Head::VersionAt(std::uint64_t number) const {
-  if (number > served_.value().number) {
+  const Version& newest = served().value();
+  if (number > newest.number) {
     return Error{
         ErrorCode::kRefused,
-        fmt::format("this hub has no version {} yet; its newest is {}", number, served_->number)};
+        fmt::format("this hub has no version {} yet; its newest is {}", number, newest.number)};
   }
-  if (number == served_->number) return *served_;
+  if (number == newest.number) return newest;
   const std::optional<Digest> digest = context_.ledger.Attested(number);
   return Version{number, digest.value_or(lockstep_.DigestOf(number).value_or(Digest()))};
 }

@@ -2,7 +2,6 @@
 // thread of its own, so the simulator runs the same code as a hub.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -12,13 +11,14 @@
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
 #include "global/head/history_desk.h"
+#include "global/head/leading.h"
 #include "global/head/lockstep.h"
 #include "global/head/needed_payloads.h"
 #include "global/head/report_pacer.h"
+#include "global/head/serving.h"
 #include "global/head/shown.h"
 #include "global/head/site_claims.h"
 #include "global/head/tenancy.h"
-#include "global/leader/coordinator.h"
 #include "mesh/wan.h"
 
 namespace headwater {
@@ -87,12 +87,9 @@ class Head : private AgreementHost {
   [[nodiscard]] const Agreement& agreement() const { return agreement_; }
   // The last version that all stripes held at once.
   [[nodiscard]] const std::optional<Version>& applied() const { return lockstep_.applied(); }
-  // The rule for what a hub may show: the newest version that is known to be right
-  // here, and is at least as new as any that it has shown, also before it started. It stays while
-  // a later one is in doubt, and ends only if the model proves wrong. A region that is cut off may
-  // train without it.
-  [[nodiscard]] const std::optional<Version>& served() const { return served_; }
-  [[nodiscard]] bool serving() const { return served_.has_value(); }
+  // The version that the hub may show, by the rule in serving.h.
+  [[nodiscard]] const std::optional<Version>& served() const { return serving_.served(); }
+  [[nodiscard]] bool serving() const { return served().has_value(); }
   // The newest version, by the ledger or the leader. Empty until the present leader has said.
   [[nodiscard]] std::optional<VersionNumber> leaders_version() const;
   // Zero until the ledger has granted it.
@@ -122,25 +119,15 @@ class Head : private AgreementHost {
   void OnLoaded(const proto::Manifest& manifest) override;
 
   void Send(RegionId to, const proto::HubMessage& message) const;
+  void SendAgenda(RegionId to, proto::Agenda agenda);
   void OnAgenda(const proto::Agenda& agenda);
   void OnApplied();
-  [[nodiscard]] bool caught_up() const;
-  void ServeIfCaughtUp();
-  [[nodiscard]] bool leaderless() const;
-  [[nodiscard]] bool belongs() const;
-  std::optional<Version> OfferToRegion();
-  void NoteShown(const std::optional<Version>& version);
-  [[nodiscard]] bool serves_applied() const { return served_ && served_ == applied(); }
   void Advance();
   void SeekFirstWeights();
   void MoveModel();
   [[nodiscard]] std::optional<Digest> AgreedDigest(VersionNumber version) const;
-  [[nodiscard]] std::vector<Version> Attestable() const;
-  void NoteAgreed();
-  void Attest(std::optional<proto::Manifest>& proposal);
   void LogDamage();
   void SendOrders();
-  void Lead();
   [[nodiscard]] bool IsCurrent() const;
   [[nodiscard]] bool MayAskForGrant() const;
   proto::Report MakeReport();
@@ -155,36 +142,27 @@ class Head : private AgreementHost {
   Agreement agreement_;
   HeadContext context_;
   Wan& wan_;
-  Journal& journal_;
   RegionalTier& region_;
-  std::function<std::uint64_t()> unix_time_s_;
   StripeOrders orders_;
   StripeReports reports_;
   BudgetDealer dealer_{config_.stripes};
   NeededPayloads needed_;
   HistoryDesk history_{context_, reports_};
-  std::optional<Version> shown_;  // The newest, also by earlier processes if the disk says.
   Lockstep lockstep_;
   Contributor contributor_;
   Bearings bearings_;
   SiteClaims claims_{agreement_, lockstep_, region_};
-  std::optional<Coordinator> coordinator_;
-
+  Serving serving_;
+  proto::Agenda agenda_;
+  Leading leading_;
   Departure departure_;
 
   bool awake_ = true;
-  proto::Agenda agenda_;
   Instant seek_at_;
 
-  std::optional<VersionNumber> must_reach_;  // The most that any process here may have shown.
-  std::optional<Version> served_;
-  VersionNumber offered_ = 0;  // To the region, without serving it.
   bool current_ = false;
-  Instant led_at_;  // When it last had a leader, or started.
   Instant applied_at_;
   Instant log_version_at_;
-  Instant attest_since_;
-  std::deque<Version> agreed_;  // The last that a majority reported to this hub as their leader.
   std::uint64_t logged_damage_ = 0;
 
   std::optional<RegionId> leader_;

@@ -1,0 +1,101 @@
+#include "global/head/leading.h"
+
+#include <algorithm>
+
+#include "base/convert.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAttestWhenIdle = 1s;
+constexpr Duration kAttestAtLast = 10s;
+// More versions than a leader falls behind before it is found to be far behind, with the defaults.
+constexpr std::size_t kAgreedKept = 64;
+
+}  // namespace
+
+bool Leading::Advance(bool current, bool leaving) {
+  if (!agreement_.leading()) {
+    coordinator_.reset();
+    return false;
+  }
+  const bool begins = !coordinator_ || coordinator_->ballot() != agreement_.ballot();
+  if (begins) {
+    coordinator_.emplace(context_.config, context_.ledger, agreement_.ballot(),
+                         SlicePlan(agenda_.owners().begin(), agenda_.owners().end()),
+                         context_.now());
+  }
+  Coordinator& coordinator = coordinator_.value();
+  if (leaving) coordinator.WindDown(context_.self);
+  coordinator.MindRoutes(context_.self, context_.now());
+  CarryOut(coordinator.Advance(agreement_.can_propose(), context_.now()), current);
+  return begins;
+}
+
+void Leading::CarryOut(Coordinator::Effects effects, bool current) {
+  for (const std::string& event : effects.events) context_.log.warn("{}", event);
+  for (auto& [to, agenda] : effects.agendas) send_(to, std::move(agenda));
+  if (effects.successor) {
+    context_.log.info("handing over to {}", context_.config.regions[*effects.successor].name);
+    agreement_.HandOver(*effects.successor);
+  }
+  if (!effects.successor && agreement_.can_propose()) Attest(current, effects.proposal);
+  if (!effects.proposal) return;
+  effects.proposal->set_time_s(unix_time_s_());
+  agreement_.Propose(*std::move(effects.proposal), context_.now());
+}
+
+void Leading::OnReport(RegionId from, const proto::Report& report) {
+  if (!coordinator_) return;
+  coordinator_->OnReport(from, report, context_.now());
+  const std::optional<Version>& agreed = coordinator_->agreed();
+  if (!agreed || (!agreed_.empty() && agreed->number <= agreed_.back().number)) return;
+  agreed_.push_back(*agreed);
+  if (agreed_.size() > kAgreedKept) agreed_.pop_front();
+}
+
+bool Leading::OnOwnReport(const proto::Report& report) {
+  if (coordinator_) coordinator_->OnReport(context_.self, report, context_.now());
+  return coordinator_.has_value();
+}
+
+// Reports pass over some versions, so a leader that keeps up goes by those that it has applied.
+std::vector<Version> Leading::Attestable(bool current) const {
+  const std::uint64_t first = context_.ledger.tip().attested;
+  if (const std::optional<Version> newest = coordinator_.value().DigestOfTheFew(context_.now());
+      newest && newest->number >= first) {
+    return {*newest};
+  }
+  std::vector<Version> versions = lockstep_.Matched(first);
+  const bool far_behind = std::ranges::count(agenda_.far_behind(), context_.self) > 0;
+  // A restore must not wait for a leader that is behind to compute it too.
+  if (!far_behind && (current || !coordinator_.value().awaits_digest())) return versions;
+  for (const Version& version : agreed_) {
+    if (version.number >= (versions.empty() ? first : versions.back().number + 1) &&
+        version.number <= context_.ledger.version()) {
+      versions.push_back(version);
+    }
+  }
+  return versions;
+}
+
+// Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
+// that has loaded a checkpoint may be waiting for them.
+void Leading::Attest(bool current, std::optional<proto::Manifest>& proposal) {
+  const std::vector<Version> versions = Attestable(current);
+  if (versions.empty()) {
+    attest_since_ = context_.now();
+    return;
+  }
+  const Duration patience = agenda_.cuts().empty() ? kAttestWhenIdle : kAttestAtLast;
+  const bool due =
+      coordinator_.value().awaits_digest() || context_.now() - attest_since_ >= patience;
+  if (!proposal && !due) return;
+  if (!proposal) proposal.emplace();
+  for (const Version& version : versions) *proposal->add_attested() = ToProto(version);
+  attest_since_ = context_.now();
+}
+
+}  // namespace headwater

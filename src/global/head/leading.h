@@ -1,0 +1,61 @@
+// What a hub does while it leads: it runs a Coordinator for its ballot, carries out that one's
+// effects, and records versions' digests in the ledger.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "agreement/agreement.h"
+#include "global/head/head_context.h"
+#include "global/head/lockstep.h"
+#include "global/leader/coordinator.h"
+
+namespace headwater {
+
+class Leading {
+ public:
+  // It also gets the agendas for this hub.
+  using SendAgenda = std::function<void(RegionId to, proto::Agenda agenda)>;
+
+  // `agenda` is the newest that this hub has from any leader.
+  Leading(const HeadContext& context, Agreement& agreement, const Lockstep& lockstep,
+          const proto::Agenda& agenda, SendAgenda send, std::function<std::uint64_t()> unix_time_s)
+      : context_(context),
+        agreement_(agreement),
+        lockstep_(lockstep),
+        agenda_(agenda),
+        send_(std::move(send)),
+        unix_time_s_(std::move(unix_time_s)) {}
+
+  // `current` and `leaving` are of this hub, as in its report. Returns whether it has just begun
+  // to lead.
+  bool Advance(bool current, bool leaving);
+  void OnReport(RegionId from, const proto::Report& report);
+  // Returns whether this hub leads, and so has taken it.
+  bool OnOwnReport(const proto::Report& report);
+
+  // The newest version that a majority has reported to this hub, while it leads.
+  [[nodiscard]] std::optional<Version> agreed() const {
+    return coordinator_ ? coordinator_->agreed() : std::nullopt;
+  }
+
+ private:
+  void CarryOut(Coordinator::Effects effects, bool current);
+  [[nodiscard]] std::vector<Version> Attestable(bool current) const;
+  void Attest(bool current, std::optional<proto::Manifest>& proposal);
+
+  const HeadContext& context_;
+  Agreement& agreement_;
+  const Lockstep& lockstep_;
+  const proto::Agenda& agenda_;
+  SendAgenda send_;
+  std::function<std::uint64_t()> unix_time_s_;
+
+  std::optional<Coordinator> coordinator_;
+  std::deque<Version> agreed_;  // The last that a majority reported to this hub as their leader.
+  Instant attest_since_;
+};
+
+}  // namespace headwater
