@@ -10,7 +10,9 @@
 #include "base/try.h"
 #include "hub/background_log.h"
 #include "hub/drain_mark.h"
+#include "hub/life/life_cycle.h"
 #include "hub/lobby.h"
+#include "hub/machine_status.h"
 #include "hub/machines/loans.h"
 #include "hub/running_head.h"
 #include "hub/running_worker.h"
@@ -27,66 +29,27 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPoll = 20ms;
-constexpr Duration kRetryAfter = 1s;
 constexpr Duration kFailuresStallAfter = 5s;
 constexpr Duration kShowFilesEvery = 200ms;
 // In the runtime folder, from a process that gave its stripe up to the next one.
 constexpr std::string_view kGaveUpFile = "gave-up";
 
-// A disk that refuses only payloads holds up no thread, but its hub can vote for no version.
-void NoteFailingDisk(const std::string& failure, HubStatus& status) {
-  if (failure.empty() || status.stalled) return;
-  status.stalled = true;
-  status.voting = false;
-  status.waiting_for = "the hub waits for its disk: " + failure;
-}
-
-void NoteFailingStripes(HubStatus& status) {
-  for (MachineId id = 0; status.head() && !status.stalled && id < status.machines.size(); ++id) {
-    const MachineStatus& machine = status.machines[id];
-    if (!machine.stripe || machine.files.disk_failure().empty()) continue;
-    status.voting = false;
-    status.waiting_for = fmt::format("machine {}, with stripe {}, waits for its disk: {}", id,
-                                     *machine.stripe, machine.files.disk_failure());
-  }
-}
-
-// A hub can't store a step, and so can't vote for it, without every stripe. If all are cut off, the
-// region is, and agreement says so.
-void NoteCutOffStripes(HubStatus& status) {
-  std::vector<std::string> cut_off;
-  bool any_linked = false;
-  for (MachineId id = 0; id < status.machines.size(); ++id) {
-    const MachineStatus& machine = status.machines[id];
-    if (!machine.stripe) continue;
-    if (machine.cut_off)
-      cut_off.push_back(fmt::format("machine {}, with stripe {},", id, *machine.stripe));
-    any_linked = any_linked || !machine.cut_off;
-  }
-  if (cut_off.empty() || !any_linked || status.stalled) return;
-  status.voting = false;
-  status.waiting_for = fmt::format(
-      "{} has no link to any other region, though the hub's other machines have; check routes and "
-      "firewalls for that stripe's hub_address, here and there",
-      fmt::join(cut_off, " like "));
-}
-
-// The stages of a machine that holds a stripe, in their order. After the last comes the first.
-struct Resting {
-  Instant until;
-};
-struct Gathering {  // Its disk is open, and it waits for the hub's other machines.
+// What a machine holds open while it waits for the hub's other machines.
+struct Gathering {
+  Assignment assignment;
   std::unique_ptr<Lobby> lobby;
   std::unique_ptr<Store> store;
   JournalContents journal;
   std::unique_ptr<WorkerLinks> links;  // At the head.
+  std::optional<Peers::Offer> head;    // At a worker.
 };
-struct Serving {
-  std::unique_ptr<StripeHost> host;
-};
-using Stage = std::variant<Resting, Gathering, Serving>;
 
-// Follows the machine's placement, and takes its stripe through those stages.
+// A spare fetches its stripe from another replica.
+bool Replaceable(const HubOptions& options) {
+  return options.has_spares() && options.config.replicas() != std::vector{options.self};
+}
+
+// Drives a LifeCycle with real threads, sockets, disks and time.
 class Machine final : public Hub {
  public:
   Machine(HubOptions options, std::unique_ptr<WatchedFiles> files, MachineDisk disk,
@@ -109,11 +72,9 @@ class Machine final : public Hub {
                        {[this] { return status(); }, std::bind_front(&Machine::Tell, this)});
     HW_TRY(monitor);
     monitor_ = *std::move(monitor);
-    thread_ = std::thread([this] {
-      if (const Status status = Run(); !status.ok()) options_.on_fatal(status.error());
-    });
+    thread_ = std::thread([this] { Run(); });
     if (options_.has_spares()) lender_ = std::jthread(Lend, std::cref(options_), std::ref(*peers_));
-    if (Replaceable()) disk_watch_ = std::thread([this] { WatchDisk(); });
+    if (Replaceable(options_)) disk_watch_ = std::thread([this] { WatchDisk(); });
     return {};
   }
 
@@ -121,26 +82,17 @@ class Machine final : public Hub {
     const CredentialHealth credentials = options_.tls.health();
     const std::scoped_lock lock(mutex_);
     HubStatus status = host_ != nullptr ? host_->status() : MachineStatusOf(options_, *peers_);
-    if (host_ == nullptr && waiting_for_ != kSpare) status.waiting_for = waiting_for_;
+    if (host_ == nullptr) status.waiting_for = life_.waiting_for();
     status.credentials = credentials;
-    NoteFailingDisk(DiskFailure(), status);
-    NoteFailingStripes(status);
-    NoteCutOffStripes(status);
+    NoteMachineTroubles(DiskFailure(), status);
     status.host_troubles = {DescriptorShortage(), BackgroundLog::Trouble()};
     std::erase(status.host_troubles, "");
     return status;
   }
 
   bool Leave() override {
-    const std::scoped_lock lock(mutex_);
-    if (host_ == nullptr) {
-      // A new worker may need this disk to hand in its hub's work.
-      if (!lend_until_) lend_until_ = Clock::now() + options_.config.takeover;
-      if (!peers_->HasBorrower(/*or_may_have=*/Clock::now() < *lend_until_)) stopping_ = true;
-    } else if (!std::exchange(leaving_, true)) {
-      host_->Leave();
-    }
-    return stopping_;
+    Handle(&LifeCycle::OnLeave, peers_->lending(), Clock::now());
+    return Over();
   }
 
   Motion motion() override {
@@ -154,116 +106,67 @@ class Machine final : public Hub {
     if (host_ != nullptr) host_->mesh().Send(to, std::move(message));
   }
 
-  // A spare fetches its stripe from another replica.
-  [[nodiscard]] bool Replaceable() const {
-    return options_.has_spares() && options_.config.replicas() != std::vector{options_.self};
+  // The effects run without the lock, so that status() and Leave() never wait for the disk.
+  template <typename Event, typename... Arguments>
+  void Handle(Event event, const Arguments&... arguments) {
+    std::unique_lock lock(mutex_);
+    const LifeCycle::Effects effects = (life_.*event)(arguments...);
+    lock.unlock();
+    for (const LifeCycle::Effect& effect : effects)
+      std::visit([this](const auto& each) { Do(each); }, effect);
   }
 
-  // Any other thread may hang on the disk, and only the end of the process frees its ports.
+  [[nodiscard]] bool Over() {
+    const std::scoped_lock lock(mutex_);
+    return stopping_ || life_.over();
+  }
+
+  void Run() {
+    for (; !Over(); std::this_thread::sleep_for(kPoll)) {
+      ShowConfig();
+      Handle(&LifeCycle::OnTick,
+             LifeCycle::Facts{.stint = peers_->stint(),
+                              .start = peers_->start(),
+                              .on_disk = {disk_.claim(), disk_.start()},
+                              .outlived = peers_->outlived(),
+                              .offered = peers_->has_offer(),
+                              .conflict = peers_->conflict()},
+             Clock::now());
+      if (gathering_) {
+        Handle(&LifeCycle::OnGathered, Gather(*gathering_));
+      } else if (const std::optional<Ending> ending = host_ ? Watch(*host_) : std::nullopt) {
+        Handle(&LifeCycle::OnEnded, *ending);
+      }
+    }
+    Do(LifeCycle::Close());
+  }
+
+  // On a thread of its own, since any other may hang on the disk.
   void WatchDisk() {
-    while (!peers_->ShouldGiveUp(files_->trouble_since(Clock::now()))) {
-      if (stopping_) return;
-      std::this_thread::sleep_for(kPoll);
+    for (; !Over(); std::this_thread::sleep_for(kPoll)) {
+      if (peers_->ShouldGiveUp(files_->trouble_since(Clock::now()))) Handle(&LifeCycle::OnDiskLost);
     }
-    GiveUp();
-    const Error cause{ErrorCode::kIo,
-                      fmt::format("the disk of {} has hung or refused writes for {:g} s, or has "
-                                  "long been too slow, so a spare takes this "
-                                  "stripe; repair the disk, and serve again",
-                                  options_.data_dir.string(),
-                                  ToSeconds(Placement::kDiskPatience * options_.config.takeover))};
-    spdlog::error("{}", cause.message);
-    stopping_ = true;
-    options_.on_fatal(cause);
   }
 
-  // Otherwise a process that is restarted at once would keep the stripe from the spare.
-  void GiveUp() const {
-    FileSystem& memory = FileSystem::Real();
-    Status marked = MakeFolders(memory, options_.runtime_dir);
-    if (marked.ok()) marked = ReplaceFile(memory, options_.runtime_dir / kGaveUpFile, {});
-    if (!marked.ok()) spdlog::warn("{}", marked.error().message);
+  // Says what is still lacking.
+  std::string Gather(Gathering& gathering) {
+    if (gathering.links) return gathering.links->Gather();
+    gathering.head = peers_->TakeOffer();
+    if (gathering.head) return "";
+    const std::string conflict = peers_->conflict();
+    const std::string missing = MissingStripes(peers_->holders(), conflict);
+    return !missing.empty() ? missing : !conflict.empty() ? conflict : "stripe 0 is starting";
   }
 
-  Status Run() {
-    Status status;
-    for (; status.ok() && !stopping_; std::this_thread::sleep_for(kPoll)) status = Step();
-    Enter(Resting());
-    return status;
+  std::optional<Ending> Watch(StripeHost& host) {
+    const MeshReport mesh = host.mesh().report();
+    peers_->OnWan(mesh.isolated);
+    const std::optional<Ending> ending = host.Poll();
+    return !ending && mesh.twin ? Ending{kTwin, Ending::Next::kExit} : ending;
   }
 
-  Status Step() {
-    ShowConfig();
-    if (peers_->outlived()) {
-      return Error{ErrorCode::kRefused,
-                   fmt::format("{} {}", options_.data_dir.string(), kOfAnEarlierStart)};
-    }
-    const std::optional<Peers::Stint> stint = peers_->stint();
-    HW_TRY(Follow(stint));
-    // Only now, since a stripe that still ran would write the counter that this removes.
-    if (stint) Record(stint->claim);
-    if (stint && std::exchange(may_be_drained_, held_ == StripeId(0)) && !may_be_drained_) {
-      DrainMark::Remove(options_.runtime_dir);
-    }
-    if (!assignment_) {
-      if (stint && !stopping_) StandBy();
-      return {};
-    }
-    spare_port_.reset();
-    Status advanced = std::visit([this](auto& stage) { return Advance(stage); }, stage_);
-    if (advanced.ok()) return {};
-    // Ending the process shows a mistake at once, and lets a spare take over.
-    const bool may_pass = files_->TakeFailedTransfer() && advanced.error().code == ErrorCode::kIo;
-    if (!(has_served_ || may_pass) || peers_->HearsWillingSpare()) {
-      if (Replaceable() && files_->trouble_since(Clock::now()) && peers_->HearsWillingSpare()) {
-        GiveUp();
-      }
-      return advanced;
-    }
-    Enter(Resting{Clock::now() + kRetryAfter});
-    WaitFor((has_served_ ? "it can't start again: " : "it can't start yet: ") +
-            advanced.error().message);
-    return {};
-  }
-
-  void StandBy() {
-    if (spare_port_ == nullptr && Clock::now() >= listen_at_) {
-      if (auto port = SparePort::Open(options_); port.ok()) {
-        spare_port_ = *std::move(port);
-      } else if (std::exchange(listen_at_, Clock::now() + kRetryAfter) == Instant()) {
-        spdlog::warn("{}", port.error().message);
-      }
-    }
-    WaitFor(SpareWaitsFor());
-  }
-
-  // Leaves the assignment if its stint is over, and takes that of the new one.
-  Status Follow(const std::optional<Peers::Stint>& stint) {
-    if (assignment_ && (!stint || stint->serial != assignment_->stint)) {
-      Enter(Resting());
-      assignment_.reset();
-      if (!options_.has_spares() && !stopping_) {
-        return Error{ErrorCode::kRefused,
-                     "another process has taken over this region; stop one of them"};
-      }
-    }
-    if (assignment_ || !stint || stopping_) return {};
-    if (held_ && (!stint->claim || stint->claim->stripe != held_)) {
-      spdlog::warn("fenced: another machine holds stripe {}", *held_);
-      held_.reset();
-    }
-    if (!stint->claim) return {};
-    held_ = stint->claim->stripe;
-    assignment_.emplace(Assignment{options_, *peers_, *monitor_, *held_, stint->serial});
-    if (options_.machines().size() > 1) spdlog::info("holding stripe {}", *held_);
-    return {};
-  }
-
-  // Each ends the stage that it is given if it calls Enter.
-  Status Advance(const Resting& resting) {
-    if (Clock::now() < resting.until) return {};
-    const Assignment& assignment = assignment_.value();
-    Gathering gathering;
+  Status OpenDisk(const Assignment& assignment) {
+    Gathering gathering{assignment};
     if (options_.config.stripes > 1) {
       gathering.lobby = std::make_unique<Lobby>(assignment);
       HW_TRY(gathering.lobby->Open());
@@ -271,92 +174,88 @@ class Machine final : public Hub {
     auto store = disk_.OpenStore(assignment.stripe);
     HW_TRY(store);
     gathering.store = *std::move(store);
-    gathering.journal = gathering.store->TakeContents();
-    if (gathering.journal.trust == DiskTrust::kFormatted) DrainMark::Remove(options_.runtime_dir);
-    if (assignment.stripe == 0) gathering.links = std::make_unique<WorkerLinks>(assignment);
-    return Advance(stage_.emplace<Gathering>(std::move(gathering)));
-  }
-
-  Status Advance(Gathering& gathering) {
-    auto& [lobby, store, journal, links] = gathering;
-    std::optional<Peers::Offer> head = links ? std::nullopt : peers_->TakeOffer();
+    const JournalContents& journal = gathering.journal = gathering.store->TakeContents();
+    if (journal.trust == DiskTrust::kFormatted) DrainMark::Remove(options_.runtime_dir);
     // The first entries only grant incarnations, but a mistake shows before any of them.
     const bool new_run = journal.trust != DiskTrust::kNone && journal.manifests.empty();
-    if (const std::string lacking = links  ? links->Gather(new_run)
-                                    : head ? ""
-                                           : WorkerWaitsFor();
-        !lacking.empty()) {
-      WaitFor(lacking);
-      return {};
-    }
+    if (assignment.stripe == 0)
+      gathering.links = std::make_unique<WorkerLinks>(assignment, new_run);
+    gathering_.emplace(std::move(gathering));
+    return {};
+  }
+
+  void Fail(const Error& error) {
+    Handle(
+        &LifeCycle::OnFailed,
+        LifeCycle::Failure{.error = error,
+                           .may_pass = files_->TakeFailedTransfer() && error.code == ErrorCode::kIo,
+                           .disk_troubled = files_->trouble_since(Clock::now()).has_value(),
+                           .spare_willing = peers_->HearsWillingSpare()},
+        Clock::now());
+  }
+
+  void Do(const LifeCycle::Open& open) {
+    const Status opened = OpenDisk({options_, *peers_, *monitor_, open.stripe, open.stint});
+    if (!opened.ok()) Fail(opened.error());
+  }
+
+  void Do(LifeCycle::Start /*start*/) {
+    auto& [assignment, lobby, store, journal, links, head] = gathering_.value();
     lobby.reset();
-    auto started = head ? StartWorker(assignment_.value(), std::move(store), *std::move(head))
-                        : StartHead(assignment_.value(), std::move(store), std::move(journal),
-                                    std::move(links));
-    HW_TRY(started);
-    has_served_ = true;
-    Enter(Serving{*std::move(started)});
+    auto started =
+        head ? StartWorker(assignment, std::move(store), *std::move(head))
+             : StartHead(assignment, std::move(store), std::move(journal), std::move(links));
+    gathering_.reset();
+    if (!started.ok()) return Fail(started.error());
+    {
+      const std::scoped_lock lock(mutex_);
+      host_ = *std::move(started);
+      life_.OnStarted();
+    }
+    peers_->OnWork(true);
     // The whole ledger was in memory for the start, in pieces too small for free to give back.
     ::malloc_trim(0);
-    return {};
   }
 
-  Status Advance(const Serving& serving) {
-    const MeshReport mesh = serving.host->mesh().report();
-    peers_->OnWan(mesh.isolated);
-    std::optional<std::string> ended = serving.host->Poll();
-    if (!ended && mesh.twin) {
-      options_.on_fatal({ErrorCode::kRefused, kTwin});
-      ended = kTwin;
-    }
-    if (!ended) return {};
-    spdlog::warn("the hub stops here, as {}", *ended);
-    Enter(Resting());
-    return {};
+  void Do(LifeCycle::Finish /*finish*/) {
+    const std::scoped_lock lock(mutex_);
+    if (host_ != nullptr) host_->Leave();
   }
 
-  void Enter(Stage next) {
-    const Serving* serving = std::get_if<Serving>(&next);
-    {
-      const std::scoped_lock lock(mutex_);
-      if (host_ != nullptr) waiting_for_ = kStarting;
-      host_ = serving != nullptr ? serving->host.get() : nullptr;
-      if (leaving_) stopping_ = true;
-    }
+  void Do(LifeCycle::Close /*close*/) {
+    std::unique_lock lock(mutex_);
+    const std::unique_ptr<StripeHost> ending = std::move(host_);
+    lock.unlock();
     peers_->OnWan(false);
-    peers_->OnWork(serving != nullptr);
-    stage_ = std::move(next);
+    peers_->OnWork(false);
+    gathering_.reset();
   }
 
-  [[nodiscard]] std::string WorkerWaitsFor() const {
-    std::string cause = MissingStripes(assignment_.value());
-    if (cause.empty()) cause = peers_->conflict();
-    return cause.empty() ? "stripe 0 is starting" : cause;
+  void Do(const LifeCycle::Record& record) {
+    const Status recorded = disk_.Record(record.place.claim, record.place.start);
+    if (!recorded.ok()) Handle(&LifeCycle::OnNotRecorded, recorded.error(), Clock::now());
   }
 
-  // An older claim on the disk is safe: after a restart it only loses, or is fenced again.
-  void Record(const std::optional<Claim>& claim) {
-    const std::uint64_t start = peers_->start();
-    const bool recorded_already = claim == disk_.claim() && start == disk_.start();
-    if (!options_.has_spares() || recorded_already || Clock::now() < record_at_) return;
-    if (const Status recorded = disk_.Record(claim, start); !recorded.ok()) {
-      spdlog::error("can't record which stripe this machine holds: {}", recorded.error().message);
-      record_at_ = Clock::now() + kRetryAfter;
-    }
+  void Do(LifeCycle::Listen /*listen*/) {
+    if (spare_port_ != nullptr) return;
+    auto port = SparePort::Open(options_);
+    if (!port.ok()) return Handle(&LifeCycle::OnNotListening, port.error(), Clock::now());
+    spare_port_ = *std::move(port);
   }
 
-  [[nodiscard]] std::string SpareWaitsFor() const {
-    const std::string conflict = peers_->conflict();
-    return conflict.empty() ? kSpare : "it is a spare, and takes no stripe: " + conflict;
+  void Do(LifeCycle::GiveUp /*give_up*/) const {
+    FileSystem& memory = FileSystem::Real();
+    Status marked = MakeFolders(memory, options_.runtime_dir);
+    if (marked.ok()) marked = ReplaceFile(memory, options_.runtime_dir / kGaveUpFile, {});
+    if (!marked.ok()) spdlog::warn("{}", marked.error().message);
   }
 
-  void WaitFor(const std::string& cause) {
-    {
-      const std::scoped_lock lock(mutex_);
-      if (std::exchange(waiting_for_, cause) == cause) return;
-    }
-    spdlog::info("{}", cause);
-  }
+  void Do(LifeCycle::StopListening /*stop*/) { spare_port_.reset(); }
+  void Do(LifeCycle::ForgetDrain /*forget*/) const { DrainMark::Remove(options_.runtime_dir); }
+  void Do(LifeCycle::Withdraw withdraw) { peers_->Withdraw(withdraw.stint); }
+  void Do(LifeCycle::Supersede supersede) { peers_->Supersede(supersede.stint); }
+  void Do(const LifeCycle::Exit& exit) const { options_.on_fatal(exit.cause); }
+  static void Do(const LifeCycle::Log& log) { spdlog::log(log.level, "{}", log.text); }
 
   void ShowConfig() {
     const std::shared_ptr<const ClusterConfig> config = options_.live->get();
@@ -375,30 +274,23 @@ class Machine final : public Hub {
     return files_->LastingFailure(Clock::now(), kFailuresStallAfter);
   }
 
-  static constexpr const char* kStarting = "it is starting, and checks its disk";
-  static constexpr const char* kSpare = "it is a spare";
-
   const HubOptions options_;
   const std::unique_ptr<WatchedFiles> files_;
   MachineDisk disk_;
   const std::unique_ptr<Peers> peers_;
   std::unique_ptr<Monitor> monitor_;
-  std::optional<Assignment> assignment_;
-  std::optional<StripeId> held_;  // The last stripe, until it is known to be another machine's.
-  Stage stage_;
-  bool has_served_ = false;
-  bool may_be_drained_ = true;  // It has been nothing but the head since it last removed the mark.
-  Instant record_at_;
-  Instant show_files_at_;
+  std::optional<Gathering> gathering_;
   std::unique_ptr<SparePort> spare_port_;
-  Instant listen_at_;
+  Instant show_files_at_;
   std::shared_ptr<const ClusterConfig> shown_config_;
 
   std::mutex mutex_;
-  StripeHost* host_ = nullptr;
-  bool leaving_ = false;
-  std::optional<Instant> lend_until_;  // Unless a loan has begun.
-  std::string waiting_for_ = kStarting;
+  LifeCycle life_{{.alone = options_.machines().size() == 1,
+                   .has_spares = options_.has_spares(),
+                   .replaceable = Replaceable(options_),
+                   .takeover = options_.config.takeover,
+                   .disk = options_.data_dir.string()}};
+  std::unique_ptr<StripeHost> host_;  // Only `thread_` changes it, and may read it with no lock.
 
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

@@ -12,7 +12,7 @@
 #include "base/try.h"
 #include "global/head/head.h"
 #include "hub/drain_mark.h"
-#include "hub/machines/candidacy.h"
+#include "hub/life/head_life.h"
 #include "hub/machines/witnesses.h"
 #include "monitor/ledger_search.h"
 #include "region/site_service.h"
@@ -22,6 +22,7 @@ namespace {
 
 using Frame = proto::PeerFrame;
 
+// Drives a Head on the control thread, and a HeadLife, which must go on if that thread hangs.
 class RunningHead final : private HubView, public StripeHost {
  public:
   RunningHead(const Assignment& assignment, std::unique_ptr<Store> store,
@@ -49,86 +50,60 @@ class RunningHead final : private HubView, public StripeHost {
                   HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(),
                             *region_, std::bind_front(&RunningHead::OrderGlobal, this),
                             [] { return std::time(nullptr); }});
+    life_.OnProgress({.votes = head_->agreement().may_vote()});
     for (const auto& [stripe, worker] : links_->workers()) {
       worker.link->Receive(std::bind_front(&RunningHead::OnFrame, this, stripe));
     }
-    may_vote_ = head_->agreement().may_vote();
     if (drain_mark_.drained()) Control([this] { head_->Drain(true); });
     Run();
     return {};
   }
 
-  std::optional<std::string> Poll() override {
-    WeighCandidacy();
-    if (candidacy_.withdraws()) {
-      assignment().peers.Withdraw(assignment().stint);
-      return "the other regions work with another head of this one";
-    }
-    if (superseded_) {
-      assignment().peers.Supersede(assignment().stint);
-      return "another process has taken over this region";
-    }
-    if (const std::string cause = WhyOutcast(); !cause.empty()) {
-      assignment().options.on_fatal({ErrorCode::kRefused, cause});
-      return cause;
-    }
-    if (left_) return left_cleanly_ ? "it was asked to" : "it was asked to, and no leader answers";
-    if (leaving_ && Stall()) return "it was asked to, and its disk holds it up";
-    if (const std::pair news(incarnation_.load(), candidacy_.standing().rank());
-        std::exchange(told_, news) != news) {
-      const auto [incarnation, rank] = news;
-      mesh().SetRank(rank);
-      assignment().peers.RaiseIncarnation(assignment().stint, incarnation);
-      Frame frame;
-      frame.set_incarnation(incarnation);
-      frame.set_rank(rank);
-      for (const auto& [stripe, worker] : links_->workers()) worker.link->Send(frame);
-    }
+  std::optional<Ending> Poll() override {
     for (const auto& [stripe, worker] : links_->workers()) {
       if (const std::optional<Error> ended = worker.link->ended()) {
-        return fmt::format("the link to stripe {} ended: {}", stripe, ended->message);
+        const std::scoped_lock lock(mutex_);
+        life_.OnLost(stripe, ended->message);
       }
     }
-    return std::nullopt;
+    const HeadLife::Facts facts = Facts();
+    std::unique_lock lock(mutex_);
+    const HeadLife::Effects effects = life_.OnTick(facts, Clock::now());
+    lock.unlock();
+    if (effects.aside) region_->SetAside(*effects.aside);
+    if (effects.title) Announce(*effects.title);
+    return effects.ending;
   }
 
   void Leave() override {
-    leaving_ = true;
     drain_mark_.Retire();
     Control([this] { head_->Leave(); });
+    const std::scoped_lock lock(mutex_);
+    life_.OnLeave();
   }
 
  private:
-  void WeighCandidacy() {
-    const HubOptions& options = assignment().options;
+  HeadLife::Facts Facts() {
     const MeshReport wan = mesh().report();
     const auto is_replica = [&](RegionId id) { return std::ranges::count(replicas_, id) > 0; };
     const auto voters = std::ranges::count_if(wan.voters, is_replica);
-    const Peers::Stint stint = assignment().peers.stint().value_or(Peers::Stint());
-    Candidacy::Facts facts{
-        .votes = may_vote_,
-        .could_vote = !is_replica(options.self) || std::cmp_greater(voters, replicas_.size() / 2),
-        .unanswered = unanswered_,
-        .disk_works = !Stall() && !disk_failing_,
-        .isolated = wan.isolated,
-        .has_sites = region_->view().has_sites,
-        .claimed = stint.claim.value_or(Claim()).incarnation,
-        .granted = incarnation_};
-    if (wan.outranked_by != 0) facts.outranked_by = Standing::OfRank(wan.outranked_by);
-    candidacy_.Advance(facts, Clock::now());
-    if (const bool aside = wan.outranked_by != 0; std::exchange(aside_, aside) != aside) {
-      region_->SetAside(aside);
-    }
+    const Stint stint = assignment().peers.stint().value_or(Stint());
+    return {.stalled = Stall().has_value(),
+            .could_vote = !is_replica(assignment().options.self) ||
+                          std::cmp_greater(voters, replicas_.size() / 2),
+            .isolated = wan.isolated,
+            .has_sites = region_->view().has_sites,
+            .claimed = stint.claim.value_or(Claim()).incarnation,
+            .outranked_by = wan.outranked_by};
   }
 
-  // Why the other hubs will never work with this process. Empty if they may.
-  std::string WhyOutcast() {
-    const std::scoped_lock lock(status_mutex_);
-    if (estrangement_.empty()) return "";
-    return fmt::format(
-        "this hub can't go on, as {}. They are a majority. Move {} away and serve again, and it "
-        "will recover from them",
-        estrangement_, assignment().options.data_dir.string());
+  void Announce(const HeadLife::Title& title) {
+    mesh().SetRank(title.rank);
+    assignment().peers.RaiseIncarnation(assignment().stint, title.incarnation);
+    Frame frame;
+    frame.set_incarnation(title.incarnation);
+    frame.set_rank(title.rank);
+    for (const auto& [stripe, worker] : links_->workers()) worker.link->Send(frame);
   }
 
   // Call before anything else is posted to the control thread.
@@ -214,19 +189,20 @@ class RunningHead final : private HubView, public StripeHost {
     head_->OnTick();
     SettleAll();
     if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
-    superseded_ = head_->superseded();
-    may_vote_ = head_->agreement().may_vote();
-    unanswered_ = head_->unanswered();
-    disk_failing_ = head_->disk_failing();
-    left_cleanly_ = head_->at_rest();
-    left_ = head_->left();
-    // Until a hub is whole, the machines that it replaced keep the better claims. With spares, it
-    // asks for no grant before that.
-    if (whole() || assignment().options.has_spares()) incarnation_ = head_->incarnation();
+    HeadLife::Progress progress{
+        .incarnation = head_->incarnation(),
+        .whole = whole(),
+        .votes = head_->agreement().may_vote(),
+        .unanswered = head_->unanswered(),
+        .disk_failing = head_->disk_failing(),
+        .superseded = head_->superseded(),
+        .left = head_->left(),
+        .at_rest = head_->at_rest(),
+        .estrangement = head_->agreement().outvoted() ? head_->Estrangement() : ""};
     HubStatus status = ControlStatus();
-    const std::scoped_lock lock(status_mutex_);
+    const std::scoped_lock lock(mutex_);
     status_ = std::move(status);
-    if (head_->agreement().outvoted()) estrangement_ = head_->Estrangement();
+    life_.OnProgress(std::move(progress));
   }
 
   bool Settle() override {
@@ -238,7 +214,7 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   HubStatus OwnStatus() override {
-    std::unique_lock lock(status_mutex_);
+    std::unique_lock lock(mutex_);
     HubStatus status = status_;
     lock.unlock();
     if (mesh().report().outranked_by != 0) {
@@ -246,10 +222,11 @@ class RunningHead final : private HubView, public StripeHost {
           "the other regions work with another head of this one, which this machine can't hear; "
           "check routes and firewalls for the region's peer_address";
     }
-    if (std::string missing = MissingStripes(assignment()); !missing.empty()) {
+    const Peers& peers = assignment().peers;
+    if (std::string missing = MissingStripes(peers.holders(), peers.conflict()); !missing.empty()) {
       status.waiting_for = std::move(missing);
     }
-    status.machines = assignment().peers.machines();
+    status.machines = peers.machines();
     status.refused_change = assignment().options.live->refused();
     status.region = region_->status();
     return status;
@@ -420,23 +397,15 @@ class RunningHead final : private HubView, public StripeHost {
   const std::unique_ptr<WorkerLinks> links_;
   Witnesses witnesses_;
   DrainMark drain_mark_{assignment().options.runtime_dir};
-  std::mutex status_mutex_;
+  std::mutex mutex_;  // For the next two.
   HubStatus status_ =
       MachineStatusOf(assignment().options, assignment().peers);  // As of the last tick.
-  std::string estrangement_;
-  std::atomic<bool> superseded_ = false;
-  std::atomic<bool> leaving_ = false;
-  std::atomic<bool> left_ = false;
-  std::atomic<bool> left_cleanly_ = false;
-  std::atomic<std::uint64_t> incarnation_ = 0;
-  std::atomic<bool> may_vote_ = false;
-  std::atomic<bool> unanswered_ = false;
-  std::atomic<bool> disk_failing_ = false;
+  HeadLife life_{{.self = assignment().options.machine,
+                  .has_spares = assignment().options.has_spares(),
+                  .takeover = assignment().options.config.takeover,
+                  .disk = assignment().options.data_dir.string()},
+                 Clock::now()};
   const std::vector<RegionId> replicas_ = assignment().options.config.replicas();
-  Candidacy candidacy_{assignment().options.machine, assignment().options.config.takeover,
-                       Clock::now()};
-  bool aside_ = false;
-  std::pair<std::uint64_t, std::uint64_t> told_;  // The incarnation and the rank.
   std::optional<std::pair<Shown, bool>> told_shown_;
   std::optional<VersionNumber> timed_version_;
   std::uint64_t version_time_s_ = 0;

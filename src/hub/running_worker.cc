@@ -35,10 +35,10 @@ class RunningWorker final : public StripeHost {
     return {};
   }
 
-  std::optional<std::string> Poll() override {
-    if (const auto ended = link_->ended()) return "the link to the head ended: " + ended->message;
-    if (assignment().peers.has_offer()) return "a head has started anew";
-    return std::nullopt;
+  std::optional<Ending> Poll() override {
+    const std::optional<Error> ended = link_->ended();
+    if (!ended) return std::nullopt;
+    return Ending{"the link to the head ended: " + ended->message};
   }
 
   void Leave() override {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <thread>
 
-#include "hub/hub.h"
+#include "hub/hub_options.h"
 #include "net/channel.h"
 
 namespace headwater {

@@ -10,7 +10,9 @@
 #include "base/ids.h"
 #include "global/stripe/stripe.h"
 #include "hub/admin/reader_service.h"
+#include "hub/life/ending.h"
 #include "hub/machines/assignment.h"
+#include "hub/stop_limit.h"
 #include "mesh/mesh.h"
 #include "region/stripe_service.h"
 #include "store/store.h"
@@ -22,7 +24,7 @@ class StripeHost : private Jobs, private StripeView {
   static constexpr Duration kTick = std::chrono::milliseconds(20);
 
   // Call about every 20 ms, from the thread that made it. Gives the cause once it is over.
-  virtual std::optional<std::string> Poll() = 0;
+  virtual std::optional<Ending> Poll() = 0;
 
   // These are for any thread, and wait for neither the disk nor the network.
   HubStatus status();

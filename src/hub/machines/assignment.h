@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "hub/hub.h"
+#include "hub/hub_options.h"
 #include "hub/machines/peers.h"
 #include "monitor/monitor.h"
 

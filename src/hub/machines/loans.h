@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "global/stripe/stripe.h"
-#include "hub/hub.h"
+#include "hub/hub_options.h"
 #include "hub/machines/peers.h"
 
 namespace headwater {

@@ -271,10 +271,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     return;
   }
   // Either side may not have heard the news yet, and the head dials again.
-  const std::optional<Claim> claim = placement_.stance().claim;
-  if (!claim || claim->stripe != hello.link().stripe() || placement_.HolderOf(0) != hello.from()) {
-    return link->End(Dropped());
-  }
+  if (!placement_.TakesOrders(hello.from(), hello.link().stripe())) return link->End(Dropped());
   DropOffer();
   offer_ = {hello.from(), link, UnderHead(config_, hello)};
 }
@@ -348,17 +345,10 @@ std::optional<Peers::Loan> Peers::TakeLoan() {
   return std::move(loans_.extract(loans_.begin()).mapped());
 }
 
-bool Peers::HasBorrower(bool or_may_have) const {
+Lending Peers::lending() const {
   const std::scoped_lock lock(mutex_);
-  const std::optional<Claim> own = placement_.stance().claim;
-  if (!own || own->stripe == 0 || listed().size() == config_.stripes) return false;
-  if (!placement_.settled()) return or_may_have;
-  const bool has_rival = std::ranges::any_of(followed_, [&](const auto& other) {
-    const std::optional<Claim> claim = placement_.StanceOf(other.first).value_or(Stance()).claim;
-    return claim && claim->stripe == own->stripe;
-  });
   const std::shared_ptr<PeerLink> loan = lent_.lock();
-  return has_rival && (or_may_have || (loan && !loan->ended()));
+  return placement_.LendingWith(/*loan_open=*/loan && !loan->ended());
 }
 
 bool Peers::has_offer() const {
@@ -371,10 +361,9 @@ std::optional<Peers::Offer> Peers::TakeOffer() {
   return std::exchange(offer_, std::nullopt);
 }
 
-std::optional<Peers::Stint> Peers::stint() const {
+std::optional<Stint> Peers::stint() const {
   const std::scoped_lock lock(mutex_);
-  if (!placement_.settled()) return std::nullopt;
-  return Stint{placement_.stint(), placement_.stance().claim};
+  return placement_.SettledStint();
 }
 
 std::uint64_t Peers::start() const {
@@ -446,6 +435,11 @@ void Peers::Show(proto::MachineFiles files) {
 std::optional<MachineId> Peers::HolderOf(StripeId stripe) const {
   const std::scoped_lock lock(mutex_);
   return placement_.HolderOf(stripe);
+}
+
+Holders Peers::holders() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.holders();
 }
 
 std::vector<MachineStatus> Peers::machines() const {

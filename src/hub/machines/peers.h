@@ -20,12 +20,6 @@ namespace headwater {
 // Every method may be called from any thread, and none waits.
 class Peers {
  public:
-  // A time during which this machine holds one stripe without a break.
-  struct Stint {
-    std::uint64_t serial = 0;
-    std::optional<Claim> claim;  // Empty at a spare.
-  };
-
   // Listens on the machine's peer_address, if its region has other machines.
   static Result<std::unique_ptr<Peers>> Start(const ClusterConfig& config,
                                               const std::shared_ptr<const LiveConfig>& live,
@@ -59,6 +53,7 @@ class Peers {
   void Show(proto::MachineFiles files);
 
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
+  [[nodiscard]] Holders holders() const;
   [[nodiscard]] std::vector<MachineStatus> machines() const;
   // A sentence, if this machine's cluster file conflicts with that of another. Otherwise empty.
   [[nodiscard]] std::string conflict() const;
@@ -82,8 +77,7 @@ class Peers {
   [[nodiscard]] std::vector<MachineId> lenders() const;
   std::shared_ptr<PeerLink> AskForLoan(MachineId lender, StripeId stripe);
   std::optional<Loan> TakeLoan();
-  // Whether a new worker that keeps this machine's stripe copies it now, or may be about to.
-  [[nodiscard]] bool HasBorrower(bool or_may_have) const;
+  [[nodiscard]] Lending lending() const;
 
  private:
   struct Followed {

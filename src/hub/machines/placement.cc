@@ -189,6 +189,27 @@ bool Placement::MayHaveReplacedDisk() const {
   return rules_.machines > rules_.stripes && claim_ && claim_->incarnation == 0 && !HearsAll();
 }
 
+std::optional<Stint> Placement::SettledStint() const {
+  return settled() ? std::optional(Stint{stint_, claim_}) : std::nullopt;
+}
+
+Lending Placement::LendingWith(bool loan_open) const {
+  const std::optional<Claim> own = stance().claim;
+  if (!own || own->stripe == 0 || rules_.machines == rules_.stripes) return Lending::kNo;
+  if (!settled()) return Lending::kPossible;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    const std::optional<Claim> claim = StanceOf(machine).value_or(Stance()).claim;
+    if (machine != rules_.self && claim && claim->stripe == own->stripe)
+      return loan_open ? Lending::kUnderWay : Lending::kPossible;
+  }
+  return Lending::kNo;
+}
+
+bool Placement::TakesOrders(MachineId head, StripeId stripe) const {
+  const std::optional<Claim> own = stance().claim;
+  return own && own->stripe == stripe && HolderOf(0) == head;
+}
+
 std::optional<Stance> Placement::StanceOf(MachineId machine) const {
   if (machine == rules_.self) return stance();
   const Other& other = others_.at(machine);
@@ -206,6 +227,12 @@ std::optional<MachineId> Placement::HolderOf(StripeId stripe) const {
     best = *claim;
   }
   return holder;
+}
+
+Holders Placement::holders() const {
+  Holders holders;
+  for (StripeId stripe = 0; stripe < rules_.stripes; ++stripe) holders.push_back(HolderOf(stripe));
+  return holders;
 }
 
 void Placement::Become(std::optional<Claim> claim) {

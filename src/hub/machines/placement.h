@@ -26,6 +26,18 @@ struct Stance {
   friend bool operator==(const Stance&, const Stance&) = default;
 };
 
+// For each stripe, the best claimant that a machine hears.
+using Holders = std::vector<std::optional<MachineId>>;
+
+// A time during which a machine holds one stripe, or none, without a break.
+struct Stint {
+  std::uint64_t serial = 0;
+  std::optional<Claim> claim;  // Empty at a spare.
+};
+
+// Whether a new worker that keeps this machine's stripe copies it from this machine's disk.
+enum class Lending : std::uint8_t { kNo, kPossible, kUnderWay };
+
 // A deterministic state machine. It keeps a region working, and never decides what is safe: two
 // machines that can't hear each other may hold one stripe, and agreement then fences one head.
 class Placement {
@@ -100,10 +112,17 @@ class Placement {
   [[nodiscard]] bool MayHaveReplacedDisk() const;
   // Changes whenever this machine takes or loses a stripe.
   [[nodiscard]] std::uint64_t stint() const { return stint_; }
+  // Empty until it is settled.
+  [[nodiscard]] std::optional<Stint> SettledStint() const;
+  // `loan_open` says that the last loan of its disk has not ended.
+  [[nodiscard]] Lending LendingWith(bool loan_open) const;
+  // Whether it would work on that stripe under that head.
+  [[nodiscard]] bool TakesOrders(MachineId head, StripeId stripe) const;
   // Empty unless the machine is heard now.
   [[nodiscard]] std::optional<Stance> StanceOf(MachineId machine) const;
   // The best claimant that is heard now, this machine included.
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
+  [[nodiscard]] Holders holders() const;
 
  private:
   struct Other {

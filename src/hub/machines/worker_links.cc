@@ -1,31 +1,12 @@
 #include "hub/machines/worker_links.h"
 
-#include <fmt/format.h>
-
 namespace headwater {
-namespace {
 
-constexpr Duration kRedial = std::chrono::milliseconds(100);
-
-std::string StripesAre(const std::vector<StripeId>& stripes) {
-  return stripes.size() == 1 ? fmt::format("stripe {} is", stripes[0])
-                             : fmt::format("stripes {} are", fmt::join(stripes, ", "));
-}
-
-}  // namespace
-
-std::string MissingStripes(const Assignment& assignment) {
-  std::vector<StripeId> missing;
-  for (StripeId stripe = 0; stripe < assignment.options.config.stripes; ++stripe) {
-    if (!assignment.peers.HolderOf(stripe)) missing.push_back(stripe);
-  }
-  if (missing.empty()) return "";
-  const std::string conflict = assignment.peers.conflict();
-  return fmt::format("{} missing: {}", StripesAre(missing),
-                     conflict.empty() ? "no machine that holds it is heard" : conflict);
-}
-
-WorkerLinks::WorkerLinks(const Assignment& assignment) : assignment_(assignment) {
+WorkerLinks::WorkerLinks(const Assignment& assignment, bool before_first_version)
+    : assignment_(assignment),
+      crew_(assignment.options.machine, assignment.options.config.stripes,
+            before_first_version ? std::optional(assignment.options.first_weights.name)
+                                 : std::nullopt) {
   for (StripeId stripe = 1; stripe < assignment.options.config.stripes; ++stripe) workers_[stripe];
 }
 
@@ -35,48 +16,32 @@ WorkerLinks::~WorkerLinks() {
   }
 }
 
-void WorkerLinks::Dial(StripeId stripe, Worker& worker) {
-  const std::optional<MachineId> holder = assignment_.peers.HolderOf(stripe);
-  if (worker.link && holder != worker.machine) {
-    worker.link->End({ErrorCode::kCancelled, "it doesn't hold the stripe"});
+void WorkerLinks::Hear(StripeId stripe, Worker& worker) {
+  if (const std::optional<Error> ended = worker.link->ended()) {
+    worker = {};
+    return crew_.OnLost(stripe, *ended, Clock::now());
   }
-  if (const std::optional<Error> ended = worker.link ? worker.link->ended() : std::nullopt) {
-    worker = {.refusal = ended->code == ErrorCode::kRefused ? ended->message : "",
-              .dial_at = Clock::now() + kRedial};
-  }
-  if (!worker.link && holder && Clock::now() >= worker.dial_at) {
-    worker.machine = *holder;
-    worker.link = assignment_.peers.LinkTo(*holder, stripe);
-  }
-  if (!worker.link || worker.ready) return;
-  if (const std::optional<proto::PeerFrame> first = worker.link->Next()) {
-    if (!first->has_ready()) return worker.link->End({ErrorCode::kInvalid, "it spoke too soon"});
-    worker.ready = true;
-    worker.first_weights = first->ready().first_weights();
-    worker.witnessed = first->ready().witnessed();
-    worker.witnessed_entries = first->ready().witnessed_entries();
-    worker.refusal.clear();
-  }
+  const auto first = crew_.ready(stripe) ? std::nullopt : worker.link->Next();
+  if (!first) return;
+  if (!first->has_ready()) return worker.link->End({ErrorCode::kInvalid, "it spoke too soon"});
+  worker.witnessed = first->ready().witnessed();
+  worker.witnessed_entries = first->ready().witnessed_entries();
+  crew_.OnReady(stripe, first->ready().first_weights());
 }
 
-std::string WorkerLinks::Gather(bool before_first_version) {
-  for (auto& [stripe, worker] : workers_) Dial(stripe, worker);
-  if (std::string missing = MissingStripes(assignment_); !missing.empty()) return missing;
-  std::vector<StripeId> starting;
-  for (const auto& [stripe, worker] : workers_) {
-    if (!worker.refusal.empty())
-      return fmt::format("stripe {} refuses: {}", stripe, worker.refusal);
-    if (!worker.ready) {
-      starting.push_back(stripe);
-    } else if (before_first_version &&
-               worker.first_weights != assignment_.options.first_weights.name) {
-      return fmt::format(
-          "machines {} and {} don't have the same first weights; copy the file that `init --from` "
-          "wrote to the run's folder on every machine, and restart them",
-          assignment_.options.machine, worker.machine);
-    }
+std::string WorkerLinks::Gather() {
+  Peers& peers = assignment_.peers;
+  for (auto& [stripe, worker] : workers_) {
+    if (worker.link) Hear(stripe, worker);
   }
-  return starting.empty() ? "" : StripesAre(starting) + " starting";
+  const Holders holders = peers.holders();
+  for (const auto& [stripe, to] : crew_.OnTick(holders, Clock::now())) {
+    Worker& worker = workers_.at(stripe);
+    if (worker.link) worker.link->End({ErrorCode::kCancelled, "it doesn't hold the stripe"});
+    worker = to ? Worker{.machine = *to, .link = peers.LinkTo(*to, stripe)} : Worker();
+  }
+  const std::string missing = MissingStripes(holders, peers.conflict());
+  return missing.empty() ? crew_.Lacking() : missing;
 }
 
 }  // namespace headwater

@@ -1,0 +1,46 @@
+// What one process of a hub is started with.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+#include "global/stripe/first_weights.h"
+#include "hub/live_config.h"
+#include "net/tls.h"
+
+namespace headwater {
+
+// Weights that are offered as version 0 in place of a site's, if the run has none yet.
+struct GivenWeights {
+  std::string name;  // The same on machines that were given the same. Empty if there are none.
+  std::function<Result<GivenStart>(StripeId)> read;
+};
+
+struct HubOptions {
+  ClusterConfig config;  // As the process started.
+  std::shared_ptr<const LiveConfig> live;
+  RegionId self = 0;
+  MachineId machine = 0;
+  TlsContext tls;
+  std::filesystem::path data_dir;
+  std::filesystem::path runtime_dir;  // In memory, so that a reboot empties it.
+  std::uint64_t restarts = 0;         // As in DiskOrigin.
+  GivenWeights first_weights;
+  // Fails if this machine can't begin a run with that model.
+  std::function<Status(const Layout&)> fits;
+  // Called if the process can't go on, as when its disk or a port can't be opened.
+  std::function<void(const Error&)> on_fatal;
+
+  [[nodiscard]] const std::vector<MachineConfig>& machines() const {
+    return config.regions[self].machines;
+  }
+  [[nodiscard]] std::string site_listen() const {
+    return machines()[machine].site_listen.value_or(machines()[machine].site_address);
+  }
+  [[nodiscard]] bool has_spares() const { return machines().size() > config.stripes; }
+};
+
+}  // namespace headwater
