@@ -1,4 +1,4 @@
-headwater_library(sim LINK hw_hub hw_head hw_region hw_client)
+headwater_library(sim FOLDERS life LINK hw_hub hw_head hw_region hw_client)
 target_include_directories(hw_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 add_executable(headwater-sim main.cc)
 target_link_libraries(headwater-sim PRIVATE hw_sim CLI11::CLI11)
@@ -19,5 +19,6 @@ add_test(NAME sim.rot.hubs COMMAND headwater-sim --kind hubs --rot --seeds 1..10
 add_test(NAME sim.rot.stripes COMMAND headwater-sim --kind stripes --rot --seeds 1..30 --jobs 2)
 add_test(NAME sim.uneven COMMAND headwater-sim --kind hubs --uneven --seeds 1..60 --jobs 2)
 add_test(NAME sim.placement COMMAND headwater-sim --kind placement --seeds 1..300 --jobs 2)
-set_tests_properties(sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
+add_test(NAME sim.life COMMAND headwater-sim --kind life --seeds 1..2000 --jobs 2)
+set_tests_properties(sim.life sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
                      sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "sim/cluster.h"
+#include "sim/life/life_run.h"
 #include "sim/nemesis.h"
 #include "sim/placement_run.h"
 
@@ -69,7 +70,7 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
               {options.kind == "stripes" || (options.kind == "sites" && seed % 3 == 0),
                options.spares, options.rot, options.uneven, options.vouching},
               options.trace);
-  if (make == nullptr) return RunPlacement(world);
+  if (make == nullptr) return options.kind == "life" ? RunLife(world) : RunPlacement(world);
   const std::unique_ptr<Cluster> cluster = make(world);
   for (const RegionId replica : world.quorum().replicas()) world.Trace(replica, "== is a replica");
 
@@ -150,19 +151,17 @@ void ParseSeeds(std::string_view text, Options& options) {
 }
 
 int Main(int argc, char** argv) {
-  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster},
-                                                     {"hubs", MakeHubCluster},
-                                                     {"stripes", MakeHubCluster},
-                                                     {"sites", MakeSiteCluster},
-                                                     {"placement", nullptr}};
+  const std::map<std::string, ClusterMaker> kinds = {
+      {"agreement", MakeAgreementCluster}, {"hubs", MakeHubCluster}, {"stripes", MakeHubCluster},
+      {"sites", MakeSiteCluster},          {"placement", nullptr},   {"life", nullptr}};
   Options options;
   CLI::App app("Runs seeded clusters of hubs through faults, and checks the promises.");
   app.add_option_function<std::string>(
          "--seeds", [&](const std::string& text) { ParseSeeds(text, options); }, "N or FIRST..LAST")
       ->required();
   app.add_option("--kind", options.kind,
-                 "Agreement alone, whole hubs, hubs of several stripes, hubs with sites, or the "
-                 "placement of one hub's stripes")
+                 "Agreement alone, whole hubs, hubs of several stripes, hubs with sites, the "
+                 "placement of one hub's stripes, or the life cycle of its machines")
       ->check(CLI::IsMember(kinds))
       ->capture_default_str();
   CLI::Option* spares = app.add_flag("--spares", options.spares,
