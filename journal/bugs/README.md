@@ -85,6 +85,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
 - [FTRL undid every merge, and wasn't refused (partly open)](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
+- [A site on a nearly full link never caught up](full-link-never-catches-up.md)
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (partly open)](guessed-loads.md)
 - [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)

@@ -7,6 +7,7 @@
 **Cause.** A model comes in portions, which the differences keep up to date. The link was slower than those, so its portions were dropped again and again.
 
 **Fix.** After two such tries, the rank gets all of the model as one portion. It goes on so until it keeps up with a difference.
+[A later fix](full-link-never-catches-up.md) dropped the count of tries.
 
 **Test.** `SlowJoin.EndsEvenIfEachTransferOutlastsTheKeptDifferences`.
 

@@ -154,10 +154,53 @@ TEST_F(SlowJoin, EndsEvenIfEachTransferOutlastsTheKeptDifferences) {
       feed.Sent(to);
     }
   }
-  EXPECT_THAT(portions, ElementsAre(kMostPortions, kMostPortions, 1));
+  EXPECT_THAT(portions, ElementsAre(kMostPortions, 1));
   feed.Unsubscribe(1);
   feed.Subscribe(2, {});
   EXPECT_EQ(Fetch(2, 100), kMostPortions);
+}
+
+// The link is dead for a while, and then carries the differences with a tenth to spare.
+TEST_F(SlowJoin, CatchesUpOnANearlyFullLink) {
+  constexpr int kRound = 100;  // In ticks.
+  constexpr int kDifference = 90;
+  constexpr int kWhole = 8 * kDifference;
+  feed.Subscribe(1, {});
+  int sent_at = -1;
+  int whole_models = 0;
+  for (int tick = 0; tick < 200 * kRound; ++tick) {
+    if (tick % kRound == 0) Publish();
+    if (tick == sent_at) feed.Sent(1);
+    const ModelFeed::Effects effects = feed.Advance();
+    if (effects.copy) feed.Copied(round);
+    for (const auto& [to, header] : effects.transfers) {
+      const bool whole = header.kind() == proto::Model::WHOLE;
+      const int ticks = whole ? kWhole / static_cast<int>(header.portions()) : kDifference;
+      sent_at = std::max(tick, 20 * kRound) + ticks;
+      whole_models += whole && header.portions() == 1 ? 1 : 0;
+      held_round = header.label().round();
+    }
+  }
+  EXPECT_EQ(whole_models, 1);
+  EXPECT_EQ(held_round, round);
+  EXPECT_FALSE(feed.backed_up());
+}
+
+TEST_F(SlowJoin, KeepsNoMoreDifferencesThanAModelsWorthForALinkThatHasStopped) {
+  feed.Subscribe(1, {});
+  std::size_t most_kept = 0;
+  std::size_t kept = 0;
+  for (int turn = 0; turn < 100; ++turn) {
+    Publish();
+    if (turn == 10) feed.Sent(1);
+    const ModelFeed::Effects effects = feed.Advance();
+    if (effects.copy) feed.Copied(round);
+    kept += 1 - std::ranges::count(effects.forget, false, &proto::RegionOrder::Kept::whole);
+    most_kept = std::max(most_kept, kept);
+  }
+  EXPECT_EQ(most_kept, ModelFeed::kDifferences + 8);
+  EXPECT_EQ(kept, ModelFeed::kDifferences);
+  EXPECT_TRUE(feed.backed_up());
 }
 
 TEST_F(SlowJoin, KeepsTheFeedBusyBetweenPortions) {

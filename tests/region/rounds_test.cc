@@ -17,6 +17,7 @@ class Clockwork {
     Duration step;
     Instant start;
     bool paused = false;
+    Duration slower_by{};  // Its transfers.
     std::optional<Instant> offers_at;
     std::optional<Instant> delivers_at;
     Instant sealed_at;
@@ -74,7 +75,8 @@ class Clockwork {
       Site& site = sites[id];
       site.offers_at = site.start + ((now - site.start) / site.step + 1) * site.step;
     }
-    for (const SiteId id : effects.credits) sites[id].delivers_at = now + transfer;
+    for (const SiteId id : effects.credits)
+      sites[id].delivers_at = now + transfer + sites[id].slower_by;
     most_in_memory = std::max(most_in_memory, in_memory_ += effects.credits.size());
     for (const auto& delivery : effects.gather) Take(delivery);
     if (!effects.gather.empty()) rounds.Gathered();
@@ -134,6 +136,22 @@ TEST(Rounds, KeepTheirLengthWhileASiteIsTooSlowToBeAwaited) {
   Clockwork region({400ms, 400ms, 1s}, 20ms, 1000, /*quick=*/true);
   region.RunFor(160s);
   EXPECT_NEAR(static_cast<double>(region.closes.size()), 100, 1);
+}
+
+TEST(Rounds, KeepTheirLengthWhileOneSitesLinkIsTooSlowForAModelAStep) {
+  Clockwork region({400ms, 400ms, 400ms}, 20ms, 1000, /*quick=*/true);
+  region.sites[2].slower_by = 800ms;
+  region.RunFor(160s);
+  EXPECT_NEAR(static_cast<double>(region.closes.size()), 100, 1);
+}
+
+TEST(Rounds, HaveTheirFullLengthForAWhileAfterModelsHaveBackedUp) {
+  Clockwork region({400ms, 400ms}, 20ms, 1000, /*quick=*/true);
+  region.RunFor(40s);
+  region.rounds.SpareLinks();
+  region.closes.clear();
+  region.RunFor(8s);
+  EXPECT_LE(region.closes.size(), 6);
 }
 
 TEST(Rounds, AMuchSlowerSiteStretchesNoRoundAndDeliversEachOfItsSteps) {

@@ -34,11 +34,25 @@ void ModelFeed::Publish(const Publication& publication, std::vector<std::string>
   if (!list || *list != members) {
     list = std::make_shared<const std::vector<std::string>>(std::move(members));
   }
-  while (recent_.size() > (publication.difference ? kDifferences - 1 : 0)) DropOldest();
+  const std::size_t kept = publication.difference ? DifferencesToKeep() - 1 : 0;
+  while (recent_.size() > kept) DropOldest();
   recent_.push_back(
       {publication.label, std::move(list), publication.difference, publication.digest});
   // A copy must leave time to send it before the differences after it are gone.
   if (copy_ && (Find(*copy_) == nullptr || round() - *copy_ >= kDifferences / 2)) DropCopy();
+}
+
+// With the one that is about to be published.
+std::size_t ModelFeed::DifferencesToKeep() const {
+  std::size_t kept = kDifferences;
+  for (const auto& [connection, follower] : followers_) {
+    const std::optional<std::uint64_t> at = follower.sending ? follower.sending : follower.round;
+    if (follower.of_portions == portions_ || !at || !DifferenceAfter(*at)) continue;
+    if (const std::size_t needed = round() + 1 - *at; needed <= most_differences_) {
+      kept = std::max(kept, needed);
+    }
+  }
+  return kept;
 }
 
 void ModelFeed::Copied(std::uint64_t round) {
@@ -61,6 +75,7 @@ void ModelFeed::DropCopy() {
 void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
   Follower& follower = followers_[connection];
   follower.site = hello.name;
+  follower.of_portions = portions_;
   if (hello.newest_seen) follower.least_version = hello.newest_seen->number;
   if (!hello.held) {
     follower.own_weights = hello.weights;
@@ -95,12 +110,11 @@ void ModelFeed::Sent(ConnectionId connection) {
     if (const auto portion = std::exchange(follower.sending_portion, std::nullopt)) {
       follower.portions.set(*portion);
     }
-    if (std::exchange(follower.sending_all, false)) follower.portions.set();
     follower.portions_round = round;
-    if (follower.portions.count() < portions_) return;
+    if (follower.portions.count() < follower.of_portions) return;
     follower.portions.reset();
-  } else {
-    follower.failed_tries = 0;
+  } else if (round == this->round()) {
+    follower.of_portions = portions_;
   }
   follower.round = round;
 }
@@ -111,43 +125,39 @@ ModelFeed::Effects ModelFeed::Advance() {
   for (const auto& [connection, follower] : followers_) {
     if (follower.fetches_whole()) joining.insert(follower.site);
   }
-  Portions awaited;
-  bool all_awaited = false;
+  std::map<std::uint32_t, Portions> awaited;  // By how many a model has.
   for (auto& [connection, follower] : followers_) {
     if (follower.sending || follower.round == round()) continue;
     // Portions that fell too far behind are of no use.
     if (follower.portions_round != round() && DifferenceAfter(follower.portions_round) == nullptr) {
-      if (follower.portions.any()) ++follower.failed_tries;
+      if (follower.portions.any()) follower.of_portions = 1;
       follower.portions.reset();
     }
     const bool has_place = joining.contains(follower.site) || joining.size() < kWholeTransfers;
     if (const std::optional<Choice> choice = Next(follower, has_place)) {
       effects.transfers.push_back({connection, Begin(follower, *choice)});
       if (follower.fetches_whole()) joining.insert(follower.site);
-    } else if (has_place && follower.failed_tries >= kTries) {
-      all_awaited = true;
     } else if (has_place) {
-      awaited |= ~follower.portions;
+      awaited[follower.of_portions] |= ~follower.portions;
     }
   }
-  all_awaited = all_awaited && std::ranges::none_of(followers_, [](const auto& entry) {
-                  return entry.second.sending_all;
-                });
-  effects.copy = (awaited.any() || all_awaited) && CanCopy();
-  if (effects.copy) BeginCopy(awaited, all_awaited);
+  for (const auto& [portions, which] : awaited) {
+    if (!CanCopy(portions)) continue;
+    BeginCopy(portions, which);
+    effects.copy = true;
+  }
   effects.forget = std::exchange(dropped_, {});
   return effects;
 }
 
-void ModelFeed::BeginCopy(Portions awaited, bool all_awaited) {
+void ModelFeed::BeginCopy(std::uint32_t portions, Portions awaited) {
   DropCopy();
   copying_ = true;
-  copies_all_ = all_awaited;
-  if (copies_all_) return;
+  copy_portions_ = portions;
   // Portions take turns, so that ranks which began at different times share them.
   do {
-    portion_ = (portion_ + 1) % portions_;
-  } while (!awaited[portion_]);
+    ++turn_;
+  } while (!awaited[portion()]);
 }
 
 proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
@@ -160,7 +170,6 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
   }
   if (choice.kind == proto::Model::WHOLE) {
     follower.sending_portion = portion();
-    follower.sending_all = copies_all_;
     header.set_portion(portion());
     header.set_portions(portions());
   }
@@ -176,6 +185,12 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
 bool ModelFeed::busy() const {
   return std::ranges::any_of(followers_, [](const auto& entry) {
     return entry.second.sending || entry.second.fetches_whole();
+  });
+}
+
+bool ModelFeed::backed_up() const {
+  return std::ranges::any_of(followers_, [this](const auto& entry) {
+    return entry.second.fetches_whole() || entry.second.sending.value_or(round()) < round();
   });
 }
 
@@ -209,19 +224,22 @@ const ModelFeed::Published* ModelFeed::DifferenceAfter(std::uint64_t round) cons
   return next != nullptr && next->difference ? next : nullptr;
 }
 
-bool ModelFeed::CanCopy() const {
+// Only one copy is larger than usual.
+bool ModelFeed::CanCopy(std::uint32_t portions) const {
   std::set<std::pair<std::optional<std::uint64_t>, std::uint32_t>> in_use;
   for (const auto& [connection, follower] : followers_) {
-    if (follower.sending_portion) in_use.emplace(follower.sending, *follower.sending_portion);
+    if (!follower.sending_portion) continue;
+    if (std::max(portions, follower.of_portions) < portions_) return false;
+    in_use.emplace(follower.sending, *follower.sending_portion);
   }
   return !copying_ && in_use.size() < kCopies;
 }
 
 std::optional<ModelFeed::Choice> ModelFeed::Next(const Follower& follower,
                                                  bool whole_allowed) const {
-  const Published* copied = copy_ ? Find(*copy_) : nullptr;
+  const Published* copied = copy_ && portions() == follower.of_portions ? Find(*copy_) : nullptr;
   if (follower.portions.any()) {
-    if (copy_ == follower.portions_round && !copies_all_ && !follower.portions[portion_]) {
+    if (copied != nullptr && copy_ == follower.portions_round && !follower.portions[portion()]) {
       return Choice{proto::Model::WHOLE, copied};
     }
     const Published* next = DifferenceAfter(follower.portions_round);
@@ -238,8 +256,7 @@ std::optional<ModelFeed::Choice> ModelFeed::Next(const Follower& follower,
              allowed(&oldest) && Holds(follower, oldest)) {
     return Choice{proto::Model::OWN, &oldest};
   }
-  const bool suits = copies_all_ == (follower.failed_tries >= kTries);
-  if (whole_allowed && suits && allowed(copied)) return Choice{proto::Model::WHOLE, copied};
+  if (whole_allowed && allowed(copied)) return Choice{proto::Model::WHOLE, copied};
   return std::nullopt;
 }
 

@@ -16,14 +16,15 @@ namespace headwater::regional {
 
 // Keeps a few differences. A rank further behind gets P itself, a portion at a time, with the
 // differences that keep its earlier portions up to date. So a join needs no copy of all of P, and
-// may take any number of rounds. All ranks that lack a portion share one copy of it. A rank whose
-// link can't keep up with the differences gets all of P at once, though only one copy is so large.
+// may take any number of rounds. All ranks that lack a portion share one copy of it.
+//
+// If the differences outrun a rank's portions, its portion becomes all of P until it has caught up.
+// The differences after that copy are kept for it, up to the size of P. Any link that can carry the
+// differences brings P before they are so many. journal/bugs/full-link-never-catches-up.md.
 class ModelFeed {
  public:
   static constexpr std::size_t kDifferences = 6;
   static constexpr std::size_t kCopies = 2;
-  // A rank has so many tries at portions.
-  static constexpr int kTries = 2;
   // Of sites, since one trains only when all its ranks have the model. The rest wait, so that the
   // first can train soon and those already training keep their share.
   static constexpr std::size_t kWholeTransfers = 16;
@@ -43,7 +44,8 @@ class ModelFeed {
     bool copy = false;  // Of portion() of P. Answer with Copied.
   };
 
-  explicit ModelFeed(std::uint32_t stripes = 1) : stripes_(stripes) {}
+  explicit ModelFeed(std::uint32_t stripes = 1, int model_bits = 4)
+      : stripes_(stripes), most_differences_(kDifferences + 32 / model_bits) {}
 
   void Publish(const Publication& publication, std::vector<std::string> members);
   // The model just published is the gift of these ranks, so those that hold it fetch nothing.
@@ -62,9 +64,11 @@ class ModelFeed {
   // Whether the rank has a model of this hub to train from.
   [[nodiscard]] bool has_model(ConnectionId connection) const;
   [[nodiscard]] std::uint64_t round() const { return recent_.empty() ? 0 : newest().label.round; }
+  // Whether a rank is still being sent something older than the newest difference.
+  [[nodiscard]] bool backed_up() const;
   // That is being copied, or was last.
-  [[nodiscard]] std::uint32_t portion() const { return copies_all_ ? 0 : portion_; }
-  [[nodiscard]] std::uint32_t portions() const { return copies_all_ ? 1 : portions_; }
+  [[nodiscard]] std::uint32_t portion() const { return turn_ % copy_portions_; }
+  [[nodiscard]] std::uint32_t portions() const { return copy_portions_; }
 
  private:
   using Members = std::shared_ptr<const std::vector<std::string>>;
@@ -84,8 +88,7 @@ class ModelFeed {
     std::uint64_t portions_round = 0;
     std::optional<std::uint64_t> sending;  // The round on its way.
     std::optional<std::uint32_t> sending_portion;
-    bool sending_all = false;  // As the only portion.
-    int failed_tries = 0;
+    std::uint32_t of_portions = 1;  // In how many it gets a model.
     std::uint64_t least_version = 0;
     std::optional<Digest> own_weights;
     std::optional<Giver> earlier;  // Its model from an earlier hub.
@@ -100,8 +103,9 @@ class ModelFeed {
   [[nodiscard]] const Published& newest() const { return recent_.back(); }
   [[nodiscard]] const Published* Find(std::uint64_t round) const;
   [[nodiscard]] std::uint64_t OldestVersionToBeginAt() const;
-  [[nodiscard]] bool CanCopy() const;
-  void BeginCopy(Portions awaited, bool all_awaited);
+  [[nodiscard]] bool CanCopy(std::uint32_t portions) const;
+  void BeginCopy(std::uint32_t portions, Portions awaited);
+  [[nodiscard]] std::size_t DifferencesToKeep() const;
   // Empty if it needs a copy that isn't there, or must wait its turn for one.
   [[nodiscard]] std::optional<Choice> Next(const Follower& follower, bool whole_allowed) const;
   [[nodiscard]] const Published* DifferenceAfter(std::uint64_t round) const;
@@ -110,14 +114,15 @@ class ModelFeed {
   void DropCopy();
 
   std::uint32_t stripes_;
-  std::uint32_t portions_ = 1;
-  std::uint32_t portion_ = 0;
+  std::size_t most_differences_;
+  std::uint32_t portions_ = 1;  // For a rank that keeps up.
+  std::uint32_t copy_portions_ = 1;
+  std::uint32_t turn_ = 0;
   std::deque<Published> recent_;
   std::map<ConnectionId, Follower> followers_;
   std::optional<std::uint64_t> copy_;  // Its round.
   std::vector<proto::RegionOrder::Kept> dropped_;
   bool copying_ = false;
-  bool copies_all_ = false;
 };
 
 }  // namespace headwater::regional

@@ -30,7 +30,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       model_(config, hub_nonce, std::bind_front(&Region::Seated, this)),
       roster_(config.silence),
       rounds_(config.round_steps, config.quick_rounds),
-      feed_(config.stripes),
+      feed_(config.stripes, config.model_bits),
       mail_(self, driver, roster_, log_),
       membership_(config, hub_nonce, {driver, stripes_, roster_, feed_, mail_, log_, *this}),
       collector_(config.max_staleness, {driver, stripes_, roster_, rounds_, model_, feed_, mail_}),
@@ -304,6 +304,7 @@ void Region::OnPublished(const Publication& publication) {
   for (const SiteId id : redial)
     membership_.Remove(id, "removed", "the region's model was replaced");
   feed_.Publish(publication, std::move(members));
+  if (feed_.backed_up()) rounds_.SpareLinks();
 }
 
 void Region::OnUploaded(ConnectionId connection, const Squares& squares, Instant now) {

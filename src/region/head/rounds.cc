@@ -109,6 +109,7 @@ void Rounds::Delivered(SiteId site, Instant now) {
   seat.stage = Stage::kDelivered;
   staged_.push_back(site);
   transfers_.push_back(now - seat.offered_at);
+  seat.answered_in = now - seat.called_at;
   has_work_ = true;
 }
 
@@ -149,6 +150,7 @@ Rounds::Effects Rounds::Advance(Instant now) {
     if (!time || *time > now) continue;
     seat.stage = Stage::kCalled;
     seat.called_in = round_;
+    seat.called_at = now;
     seat.hung_at = now + (seat.step ? std::max(kShortestHang, kStepsUntilHung * *seat.step)
                                     : kLongestFirstStep);
     effects.calls.push_back(site);
@@ -230,8 +232,14 @@ void Rounds::FollowTurnaround(Duration took) {
   const double steps = std::min(1.0, ToSeconds(took) / ToSeconds(typical_step()));
   turnaround_steps_ = std::lerp(turnaround_steps_, steps, kTurnaroundSmoothing);
   // A site that rounds don't wait for would miss twice as many of them, and lose some of its say.
-  const bool all_keep_up = std::ranges::none_of(
-      seats_, [this](const auto& entry) { return entry.second.step > 2 * typical_step_; });
+  // One whose link takes over a step would get models faster than it can take them.
+  const bool all_keep_up = std::ranges::all_of(seats_, [this](const auto& entry) {
+    const Seat& seat = entry.second;
+    // Its first model may still be on its way.
+    if (!seat.step) return seat.stage != Stage::kCalled || hung(entry.first);
+    return seat.step <= 2 * typical_step_ &&
+           seat.answered_in.value_or(Duration::max()) <= *seat.step + typical_step_;
+  });
   quick_ = may_be_quick_ && all_keep_up && turnaround_steps_ < (quick_ ? kQuickUpTo : kQuickBelow);
 }
 

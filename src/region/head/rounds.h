@@ -77,6 +77,9 @@ class Rounds {
   // are called for whatever steps they have. That is no help if transfers are what takes the time.
   void CutShort();
 
+  // A link is too slow for the models, so for a while rounds have their full length.
+  void SpareLinks() { turnaround_steps_ = 1; }
+
   Effects Advance(Instant now);
   [[nodiscard]] std::optional<Instant> next_wake(Instant now) const;
 
@@ -94,8 +97,10 @@ class Rounds {
     std::optional<Duration> step;
     bool hurried = false;
     std::uint64_t called_in = 0;  // The round of its last call.
+    Instant called_at;
     Instant offered_at;
-    Instant hung_at;  // Unless it answers its last call.
+    std::optional<Duration> answered_in;  // From its last call to the end of its upload.
+    Instant hung_at;                      // Unless it answers its last call.
   };
 
   [[nodiscard]] bool may_call(const Seat& seat) const;
