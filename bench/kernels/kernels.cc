@@ -85,10 +85,11 @@ void Register(
       ->Unit(benchmark::kMillisecond);
 }
 
-void RegisterCodec(double bits) {
+void RegisterCodec(Codec codec) {
+  const double bits = codec.bits;
   std::ostringstream suffix;
-  suffix << '/' << bits;
-  const Work encode = [=](Shard& s) { s.encoded = s.room.first(Encode(Codec{bits}, s.a, s.room)); };
+  suffix << (codec.dither ? "/dithered/" : "/") << bits;
+  const Work encode = [=](Shard& s) { s.encoded = s.room.first(Encode(codec, s.a, s.room)); };
   Register("Encode" + suffix.str(), 8 + bits / 8, encode);
   Register(
       "Inspect" + suffix.str(), bits / 8,
@@ -111,8 +112,8 @@ void RegisterAll() {
     Register(
         "Widen" + suffix, 6, [=](Shard& s) { Widen(dtype, s.c.data(), s.b); }, narrow);
   }
-  for (const double bits : {0.25, 0.5, 1.0, 1.5, 2.5, 2.0, 3.0, 4.0, 8.0, 32.0})
-    RegisterCodec(bits);
+  for (const double bits : {0.25, 1.2, 2.0, 4.0, 8.0, 32.0}) RegisterCodec({bits});
+  for (const double bits : {1.0, 1.2, 2.0, 4.0, 8.0}) RegisterCodec({.bits = bits, .dither = 1});
 }
 
 }  // namespace

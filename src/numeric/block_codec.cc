@@ -18,29 +18,19 @@
 #include <hwy/foreach_target.h>  // Must come before highway.h.
 #include <hwy/highway.h>
 
+#include "numeric/columns-inl.h"
 #include "numeric/largest-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace headwater::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-// A block is 8 rows of 16 columns. The codes of a column make one word, first row lowest, and
+// The codes of a column make one word, first row lowest, and
 // plane p holds byte p of each column's word. So no vector width needs a shuffle. At 5 bits the
 // word has each code's low four, and a last plane their top bits.
-constexpr std::size_t kColumns = 16;
-constexpr int kRows = kBlockValues / kColumns;
 constexpr std::size_t kStepBytes = 2;
 // Decoded values are never denormal, so they don't depend on a thread's flush-to-zero mode.
 constexpr float kStepMin = 0x1p-120F;
-
-constexpr hn::CappedTag<float, kColumns> kFloat;
-constexpr hn::RebindToSigned<decltype(kFloat)> kInt;
-constexpr hn::Rebind<std::uint8_t, decltype(kFloat)> kByte;
-using Ints = hn::Vec<decltype(kInt)>;
-using Reals = hn::Vec<decltype(kFloat)>;
-constexpr std::size_t kLanes = hn::MaxLanes(kFloat);
 
 // A block's levels, rounded down where none is zero.
 struct Levels {

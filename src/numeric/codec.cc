@@ -15,6 +15,7 @@
 #include "base/layout.h"
 #include "base/parallel.h"
 #include "numeric/block_codec.h"
+#include "numeric/dither_frame.h"
 #include "numeric/entropy_frame.h"
 #include "numeric/kernels.h"
 #include "numeric/quiet_stretches.h"
@@ -30,6 +31,7 @@ static_assert(std::endian::native == std::endian::little, "encoded runs are litt
 constexpr std::size_t kHeaderBytes = 1;
 constexpr int kEntropyFormat = 1;
 constexpr int kSweptFormat = 6;
+constexpr int kDitheredFormat = 10;
 constexpr int kLeveled = 64;  // Added to a format, if each tile begins with its QuietStretches.
 constexpr int kRawFormat = 32;
 constexpr std::size_t kRunValuesMax = std::size_t{1} << 48;  // Keeps sizes from overflowing.
@@ -38,12 +40,38 @@ static_assert(kTileValues == entropy::kFrameValuesMax, "a tile is one frame of t
 bool IsBlockWidth(double bits) { return bits == 2 || bits == 3 || bits == 4 || bits == 8; }
 
 int FormatOf(Codec codec) {
+  if (codec.dither && codec.bits != kRawFormat) {
+    HW_CHECK(codec.bits > 0 && codec.bits <= 8);
+    return kDitheredFormat;
+  }
   if (codec.bits == 4 && codec.keeps_zero) return kFourBitsWithZero;
   if (codec.bits == 2 && codec.keeps_zero) return kTwoBitsWithZero;
   if (codec.bits == 5) return kFiveBitsWithZero;
   if (IsBlockWidth(codec.bits) || codec.bits == kRawFormat) return static_cast<int>(codec.bits);
   HW_CHECK(codec.bits >= kEntropyBitsMin && codec.bits < 4);
   return codec.swept ? kSweptFormat : kEntropyFormat;
+}
+
+// A format whose tiles say how long they are.
+struct Frames {
+  std::size_t (*bytes)(ByteView bytes, std::size_t count);
+  bool (*inspect)(ByteView& bytes, std::size_t count, double& sum_of_squares);
+  bool (*add)(ByteView& bytes, float weight, std::span<float> sum);
+};
+
+std::optional<Frames> FramesOf(int format) {
+  switch (format) {
+    case kDitheredFormat:
+      return Frames{[](ByteView bytes, std::size_t) { return dither::FrameBytes(bytes); },
+                    dither::InspectFrame, dither::AddFrame};
+    case kEntropyFormat:
+      return Frames{[](ByteView bytes, std::size_t) { return entropy::FrameBytes(bytes); },
+                    entropy::InspectFrame, entropy::AddFrame};
+    case kSweptFormat:
+      return Frames{entropy::SweptBytes, entropy::InspectSwept, entropy::AddSwept};
+    default:
+      return std::nullopt;
+  }
 }
 
 bool IsEntropy(int format) { return format == kEntropyFormat || format == kSweptFormat; }
@@ -72,18 +100,16 @@ std::size_t SumOverFrames(std::size_t count, const SizeOf& size_of) {
   return size;
 }
 
-std::optional<double> InspectFrames(int format, ByteView body, std::size_t count) {
-  const auto inspect = format == kSweptFormat ? entropy::InspectSwept : entropy::InspectFrame;
+std::optional<double> InspectFrames(const Frames& frames, ByteView body, std::size_t count) {
   double total = 0;
   const bool valid =
-      ForEachFrame(count, [&](Range frame) { return inspect(body, frame.count, total); });
+      ForEachFrame(count, [&](Range frame) { return frames.inspect(body, frame.count, total); });
   return valid && body.empty() ? std::optional(total) : std::nullopt;
 }
 
-bool AddFrames(int format, ByteView body, float weight, std::span<float> sum) {
-  const auto add = format == kSweptFormat ? entropy::AddSwept : entropy::AddFrame;
-  const bool valid =
-      ForEachFrame(sum.size(), [&](Range frame) { return add(body, weight, frame.Of(sum)); });
+bool AddFrames(const Frames& frames, ByteView body, float weight, std::span<float> sum) {
+  const bool valid = ForEachFrame(
+      sum.size(), [&](Range frame) { return frames.add(body, weight, frame.Of(sum)); });
   return valid && body.empty();
 }
 
@@ -127,8 +153,7 @@ std::optional<std::size_t> TileBytes(int format, ByteView rest, std::size_t coun
   if (list > rest.size()) return std::nullopt;
   format &= ~kLeveled;
   if (format == kRawFormat) return list + count * sizeof(float);
-  if (format == kEntropyFormat) return list + entropy::FrameBytes(rest.subspan(list));
-  if (format == kSweptFormat) return list + entropy::SweptBytes(rest.subspan(list), count);
+  if (const auto frames = FramesOf(format)) return list + frames->bytes(rest.subspan(list), count);
   if (IsBlockFormat(format)) return list + BlockBodyBytes(format, count);
   return std::nullopt;
 }
@@ -160,7 +185,7 @@ bool Restore(const QuietStretches& quiet, CodedTile tile, std::size_t count, con
 
 std::optional<double> InspectPlain(int format, ByteView body, std::size_t count) {
   if (format == kRawFormat) return InspectRaw(body, count);
-  if (IsEntropy(format)) return InspectFrames(format, body, count);
+  if (const auto frames = FramesOf(format)) return InspectFrames(*frames, body, count);
   if (IsBlockFormat(format)) return InspectBlocks(format, body, count);
   return std::nullopt;
 }
@@ -193,6 +218,7 @@ bool AddLeveled(CodedTile run, float weight, std::span<float> sum, const Add& ad
 
 std::size_t MaxTileBytes(Codec codec, std::size_t count) {
   const int format = FormatOf(codec);
+  if (format == kDitheredFormat) return dither::MaxFrameBytes(codec.bits, count);
   const std::size_t list = codec.leveled ? QuietStretches::MaxBytes(count) : 0;
   if (format == kEntropyFormat) return list + entropy::MaxFrameBytes(codec.bits, count);
   if (format == kSweptFormat) return list + entropy::MaxSweptBytes(codec.bits, count);
@@ -203,6 +229,9 @@ std::size_t MaxTileBytes(Codec codec, std::size_t count) {
 std::size_t EncodeTile(Codec codec, std::span<float> values, Seams seams, bool padded,
                        std::byte* out) {
   const int format = FormatOf(codec);
+  if (format == kDitheredFormat) {
+    return dither::EncodeFrame(codec.bits, codec.dither.value(), values, seams, out);
+  }
   QuietStretches quiet;
   std::size_t size = 0;
   if (codec.leveled) {
@@ -274,7 +303,7 @@ Bytes Encode(Codec codec, std::span<float> values) {
 
 Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams) {
   codec.keeps_zero = true;
-  codec.leveled = codec.bits != kLossless.bits;
+  codec.leveled = codec.bits != kLossless.bits && !codec.dither;
   Bytes encoded(MaxEncodedBytes(codec, values.size()));
   encoded.resize(EncodeRun(codec, values, seams, /*padded=*/false, encoded));
   return encoded;
@@ -287,6 +316,23 @@ Result<double> Inspect(ByteView encoded, std::size_t count) {
                                         " finite values: they hold NaN or Inf, or are malformed"};
 }
 
+Result<double> NoiseOf(ByteView encoded, std::size_t count, std::span<float> bounds) {
+  HW_CHECK(bounds.empty() || bounds.size() == count);
+  std::ranges::fill(bounds, 0.0F);
+  const int format = encoded.empty() ? 0 : std::to_integer<int>(encoded[0]);
+  double energy = 0;
+  if (format == kRawFormat) return energy;
+  if (format == kDitheredFormat) {
+    ByteView body = encoded.subspan(kHeaderBytes);
+    const bool valid = ForEachFrame(count, [&](Range tile) {
+      return dither::AddFrameNoise(body, tile.count, energy,
+                                   bounds.empty() ? bounds : tile.Of(bounds));
+    });
+    if (valid && body.empty()) return energy;
+  }
+  return Error{ErrorCode::kInvalid, "only a valid dithered or lossless run states its noise"};
+}
+
 void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
   HW_CHECK(!encoded.empty());
   AddDecoded({encoded[0], encoded.subspan(kHeaderBytes)}, weight, sum);
@@ -295,14 +341,13 @@ void AddDecoded(ByteView encoded, float weight, std::span<float> sum) {
 void AddDecoded(CodedTile tile, float weight, std::span<float> sum) {
   const int format = std::to_integer<int>(tile.format);
   const ByteView body = tile.body;
-  if (IsLeveled(format) || IsEntropy(format)) {
+  if (const auto frames = FramesOf(format); frames || IsLeveled(format)) {
     const auto add = [weight](CodedTile plain, std::span<float> part) {
       AddDecoded(plain, weight, part);
       return true;
     };
     // If it fails, Encode was given values that aren't finite.
-    if (!(IsLeveled(format) ? AddLeveled(tile, weight, sum, add)
-                            : AddFrames(format, body, weight, sum))) {
+    if (!(frames ? AddFrames(*frames, body, weight, sum) : AddLeveled(tile, weight, sum, add))) {
       std::ranges::fill(sum, std::numeric_limits<float>::quiet_NaN());
     }
     return;
@@ -329,7 +374,7 @@ bool AddIfValid(CodedTile tile, float weight, std::span<float> sum) {
       return AddIfValid(plain, weight, part);
     });
   }
-  if (IsEntropy(format)) return AddFrames(format, tile.body, weight, sum);
+  if (const auto frames = FramesOf(format)) return AddFrames(*frames, tile.body, weight, sum);
   if (!InspectBody(format, tile.body, sum.size())) return false;
   AddDecoded(tile, weight, sum);
   return true;

@@ -33,6 +33,10 @@ struct Codec {
   bool least_error = false;
   // Only for the entropy codec: sends rare small changes too, as numeric/swept_frame.h describes.
   bool swept = false;
+  // Chooses the dithered codec, at any `bits` up to 8 as a target average, and seeds its dither. No
+  // two runs that are summed may have one seed and one Seams::first. A value's error is zero on
+  // average, whatever the values are, and a zero decodes to zero.
+  std::optional<std::uint64_t> dither;
 };
 
 // Where tensors begin in a vector, ascending, and where in it a run begins.
@@ -43,6 +47,8 @@ struct Seams {
 
 inline constexpr Codec kLossless{32};
 inline constexpr double kEntropyBitsMin = 0.05;
+// The dithered codec takes this many if it is asked for fewer.
+inline constexpr double kDitherBitsMin = 0.5;
 
 // The codec of one run between a site and its hub. It keeps zeros, which is what a rank sends for
 // values that it doesn't hold. A block of buffers mixes sizes too far apart for any lossy codec: a
@@ -55,6 +61,11 @@ inline Codec LanCodec(Codec codec, bool buffers) {
 template <typename Order>
 Codec CodecOf(const Order& order) {
   return {.bits = order.bits(), .least_error = order.least_error(), .swept = true};
+}
+
+template <typename Order>
+Codec CodecOf(const Order& order, std::uint64_t seed) {
+  return {.bits = order.bits(), .least_error = order.least_error(), .dither = seed};
 }
 
 // The codec of one shard between hubs. Running statistics must stay exact: a rounding error could
@@ -74,6 +85,17 @@ Bytes Encode(Codec codec, std::span<float> values);
 
 // Encode for a step or a delta. It keeps zeros and is leveled, in no more bytes than that needs.
 Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams);
+
+// Encodes one tile of a delta or a step, dithered or lossless, so that it decodes to `work` on
+// average. `rest` is the noise of the tile's last run, or zeros. This run takes that back, as far
+// as is safe, and leaves its own there. A rest holds no work, so it may be zeroed at any time.
+Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<float> rest,
+                         Seams seams);
+
+// What a dithered or lossless run says of its error against the values that were encoded. Returns
+// the expected sum of squares, or a bound on that where many values were zero. Unless `bounds` is
+// empty, it gets the most that each value is off by, apart from the rounding of floats.
+Result<double> NoiseOf(ByteView encoded, std::size_t count, std::span<float> bounds = {});
 
 // Checks bytes from a peer: they must decode to exactly `count` finite values. Returns the sum of
 // their squares.

@@ -74,6 +74,8 @@ TileScratch::TileScratch(std::size_t count) : values_(OwnScratch().Push(count)) 
   std::ranges::fill(values_, 0.0F);
 }
 
+TileScratch::TileScratch(std::size_t count, Unset /*unset*/) : values_(OwnScratch().Push(count)) {}
+
 TileScratch::TileScratch(std::span<const float> copied)
     : values_(OwnScratch().Push(copied.size())) {
   std::ranges::copy(copied, values_.begin());

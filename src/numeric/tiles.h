@@ -30,8 +30,11 @@ void ForEachTile(std::span<const Tile> tiles, const std::function<void(const Til
 // Room for one tile's values. Each thread keeps what it has used, so that it stays in its cache.
 class TileScratch {
  public:
-  // The values start as zeros, or as a copy.
+  enum Unset : std::uint8_t { kUnset };
+
+  // The values start as zeros, as anything, or as a copy.
   explicit TileScratch(std::size_t count);
+  TileScratch(std::size_t count, Unset /*unset*/);
   explicit TileScratch(std::span<const float> copied);
   TileScratch(const TileScratch&) = delete;
   TileScratch& operator=(const TileScratch&) = delete;

@@ -24,9 +24,10 @@ void RunCodecs(const std::vector<float>& values, Outputs& outputs) {
   std::vector<Codec> codecs{{2, /*keeps_zero=*/true}, {4, /*keeps_zero=*/true}};
   for (const double bits : {0.25, 1.0, 3.5, 2.0, 3.0, 4.0, 5.0, 8.0, 32.0})
     codecs.push_back({bits});
+  for (const double bits : {0.5, 1.2, 2.5, 8.0}) codecs.push_back({.bits = bits, .dither = 1});
   for (const Codec& codec : codecs) {
-    const std::string name =
-        std::to_string(codec.bits) + (codec.keeps_zero ? " with 0 " : " bits ");
+    const std::string name = std::to_string(codec.bits) + (codec.dither ? " dithered" : "") +
+                             (codec.keeps_zero ? " with 0 " : " bits ");
     std::vector<float> residual = values;
     const Bytes encoded = Encode(codec, residual);
     std::vector<float> sum = Gaussian(values.size(), 2);

@@ -1,0 +1,284 @@
+// The dithered codec: its errors are noise, within what it states, and its runs fit their room.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+#include <map>
+#include <numeric>
+
+#include "numeric/codec.h"
+#include "numeric/kernels.h"
+#include "numeric/samples.h"
+
+namespace headwater {
+namespace {
+
+using Values = std::vector<float>;
+
+constexpr std::array kRates{0.5, 1.0, 1.2, 1.75, 2.5, 4.0, 8.0};
+
+Codec Dithered(double bits, std::uint64_t seed) { return {.bits = bits, .dither = seed}; }
+
+Values Changed(Values values, const std::function<float(std::size_t, float)>& change) {
+  for (std::size_t at = 0; at < values.size(); ++at) values[at] = change(at, values[at]);
+  return values;
+}
+
+Values Masked(std::size_t count, double zeros, unsigned seed) {
+  std::mt19937 random(seed);
+  std::bernoulli_distribution is_zero(zeros);
+  return Changed(Gaussian(count, seed), [&](auto, float x) { return is_zero(random) ? 0 : x; });
+}
+
+std::map<std::string, Values> Inputs(std::size_t count) {
+  const Values normal = Gaussian(count, 1);
+  return {
+      {"Gaussian", normal},
+      {"heavy", HeavyTailed(count, 1)},
+      {"uneven rows", UnevenRows(count, 1)},
+      {"constant", Values(count, 0.3F)},
+      {"zeros", Values(count, 0)},
+      {"a few zeros", Masked(count, 0.02, 1)},
+      {"half zeros", Masked(count, 0.5, 1)},
+      {"sparse", Masked(count, 0.98, 1)},
+      {"idle rows", Changed(normal, [](auto at, float x) { return at / 50 % 3 == 0 ? x : 0; })},
+      {"spikes", Changed(normal, [](auto at, float x) { return at % 97 == 0 ? 1e4F * x : x; })},
+      {"wild blocks",
+       Changed(normal,
+               [](auto at, float x) { return at / 128 % 2 == 0 ? 1e30F * x : 1e-25F * x; })},
+      {"wild rows",
+       Changed(normal, [](auto at, float x) { return at / 13 % 2 == 0 ? 1e30F * x : 1e-25F * x; })},
+  };
+}
+
+// Returns what the run decodes to.
+Values ExpectSound(Codec codec, const Values& values) {
+  Values left = values;
+  const Bytes run = Encode(codec, left);
+  EXPECT_LE(run.size(), MaxEncodedBytes(codec, values.size()));
+  Values decoded = Decode(run, values.size());
+  const Result<double> squares = Inspect(run, values.size());
+  EXPECT_NEAR(squares.ok() ? *squares : -1, SumOfSquares(decoded), 1e-6 * SumOfSquares(decoded));
+  Values bounds(values.size());
+  EXPECT_TRUE(NoiseOf(run, values.size(), bounds).ok());
+  for (std::size_t at = 0; at < values.size(); ++at) {
+    const bool within = std::abs(left[at]) <= bounds[at] * 1.00001 + 1e-6 * std::abs(values[at]);
+    if (within && left[at] == values[at] - decoded[at] && (values[at] != 0 || decoded[at] == 0)) {
+      continue;
+    }
+    ADD_FAILURE() << values[at] << " at " << at << " gave " << decoded[at] << " and left "
+                  << left[at] << ", under a bound of " << bounds[at];
+    break;
+  }
+  return decoded;
+}
+
+TEST(Dither, RunsFitTheirRoomKeepZerosAndStayWithinTheirBounds) {
+  for (const std::size_t blocks : {1, 3, 40, 512, 600}) {
+    auto inputs = Inputs(blocks * kBlockValues);
+    inputs["every magnitude"] = EveryMagnitude(blocks * kBlockValues, 1);
+    for (const auto& [name, values] : inputs) {
+      for (const double bits : kRates) {
+        SCOPED_TRACE(testing::Message() << name << ", " << blocks << " blocks, " << bits);
+        ExpectSound(Dithered(bits, blocks), values);
+      }
+    }
+  }
+}
+
+TEST(Dither, EachValuesErrorIsZeroOnAverageAndHasTheStatedEnergy) {
+  constexpr std::size_t kCount = 3 * kBlockValues;
+  constexpr int kDraws = 1500;
+  for (const auto& [name, values] : Inputs(kCount)) {
+    for (const double bits : {0.5, 1.2, 2.5, 8.0}) {
+      SCOPED_TRACE(testing::Message() << name << " at " << bits);
+      std::vector<double> errors(kCount);
+      std::vector<double> bound_squares(kCount);
+      double energy = 0;
+      double stated = 0;
+      for (int draw = 0; draw < kDraws; ++draw) {
+        Values left = values;
+        Values bounds(kCount);
+        stated += *NoiseOf(Encode(Dithered(bits, draw), left), kCount, bounds);
+        energy += SumOfSquares(left);
+        for (std::size_t at = 0; at < kCount; ++at) {
+          errors[at] += left[at];
+          bound_squares[at] += std::pow(bounds[at], 2);
+        }
+      }
+      // An error's deviation is at most its bound over the root of 3.
+      double along = 0;
+      for (std::size_t at = 0; at < kCount; ++at) {
+        if (bound_squares[at] == 0) continue;
+        const double deviations = errors[at] / std::sqrt(bound_squares[at] / 3);
+        ASSERT_LT(std::abs(deviations), 5.5) << at;
+        along += values[at] > 0 ? deviations : -deviations;
+      }
+      EXPECT_LT(std::abs(along), 4.5 * std::sqrt(kCount)) << "the values shrink or grow";
+      // One value may hold all the energy, and its squared error deviates by 0.9 of its mean.
+      const double chance = 4 * 0.9 / std::sqrt(kDraws);
+      EXPECT_LE(energy, (1 + chance) * stated);
+      if (std::ranges::count(values, 0) == 0) {
+        EXPECT_GE(energy, (1 - chance) * stated);
+      }
+    }
+  }
+}
+
+TEST(Dither, OtherSeedsAndOtherTilesHaveOtherNoise) {
+  const Values tile = Gaussian(kTileValues, 1);
+  const auto noise = [&](std::uint64_t seed, std::uint64_t first) {
+    Values left = tile;
+    EncodeTensors(Dithered(1.2, seed), left, {.first = first});
+    return left;
+  };
+  const Values one = noise(1, 0);
+  for (const Values& other : {noise(2, 0), noise(1, kTileValues)}) {
+    EXPECT_LT(std::abs(std::inner_product(one.begin(), one.end(), other.begin(), 0.0)),
+              0.02 * SumOfSquares(one));
+  }
+}
+
+TEST(Dither, LargeRunsTakeTheirBitsAndComeNearTheLeastNoise) {
+  const Values values = UnevenRows(8 * kTileValues, 1);
+  for (const auto& [bits, most_noise] :
+       std::map<double, double>{{1, 0.72}, {1.2, 0.5}, {2, 0.125}, {4, 0.0072}, {8, 2.9e-5}}) {
+    Values left = values;
+    const Bytes run = Encode(Dithered(bits, 1), left);
+    const double taken = 8.0 * static_cast<double>(run.size()) / static_cast<double>(values.size());
+    EXPECT_NEAR(*NoiseOf(run, values.size()) / SumOfSquares(left), 1, 0.03);
+    EXPECT_LE(taken, bits);
+    EXPECT_GE(taken, 0.97 * bits);
+    EXPECT_LE(SumOfSquares(left), most_noise * SumOfSquares(values)) << bits;
+  }
+}
+
+// The share of `part`'s energy that its error has, over many dithers.
+double NoiseIn(const Values& values, Range part, Seams seams) {
+  constexpr int kDraws = 50;
+  double noise = 0;
+  for (int draw = 0; draw < kDraws; ++draw) {
+    Values left = values;
+    EncodeTensors(Dithered(1.2, draw), left, seams);
+    noise += SumOfSquares(part.Of(left)) / kDraws;
+  }
+  return noise / SumOfSquares(part.Of(values));
+}
+
+TEST(Dither, AQuietTensorOrRowDoesNotDrownBesideLoudOnes) {
+  for (const Range quiet :
+       {Range{1000, 1}, {1000, 7}, {1000, 32}, {1070, 32}, {1100, 100}, {1022, 64}}) {
+    Values values = Gaussian(32 * kBlockValues, 1);
+    Scale(1e-3F, quiet.Of(values));
+    const std::array seams{quiet.first + 640, quiet.end() + 640};
+    EXPECT_LT(NoiseIn(values, quiet, {seams, 640}), 1) << quiet.count << " values of a tensor";
+    if (quiet.count < 32) continue;
+    // With no seam to go by, a neighbour that happens to be small may count as part of the row.
+    EXPECT_LT(NoiseIn(values, quiet, {}), 2) << quiet.count << " values of a row";
+  }
+}
+
+TEST(Dither, ValuesThatAreNotFiniteGiveARunThatIsRefused) {
+  for (const float bad : {NAN, INFINITY, -INFINITY}) {
+    Values values = Gaussian(1024, 1);
+    values[700] = bad;
+    const Bytes run = Encode(Dithered(1.2, 1), values);
+    EXPECT_FALSE(Inspect(run, values.size()).ok());
+    EXPECT_FALSE(NoiseOf(run, values.size()).ok());
+  }
+}
+
+TEST(Dither, DamagedRunsAreRefusedOrDecodeToFiniteValues) {
+  std::mt19937 random(1);
+  for (auto& [name, values] : Inputs(4 * kBlockValues)) {
+    for (const double bits : {1.2, 8.0}) {
+      Values left = values;
+      const Bytes run = Encode(Dithered(bits, 1), left);
+      for (std::size_t size = 0; size < run.size(); ++size) {
+        EXPECT_FALSE(Inspect(ByteView(run).first(size), values.size()).ok());
+        Bytes damaged = run;
+        damaged[size] ^= static_cast<std::byte>(1 << random() % 8);
+        Values sum(values.size());
+        const bool valid = AddIfValid(damaged, 1, sum);
+        EXPECT_EQ(valid, Inspect(damaged, values.size()).ok());
+        EXPECT_TRUE(!valid || std::isfinite(SumOfSquares(sum)));
+      }
+    }
+  }
+}
+
+// One sender's runs, and how far their sum is from that of its work.
+struct Stream {
+  Values Send(const Values& work) {
+    const Bytes run = EncodeWithFeedback(Dithered(bits, ++runs), work, rest, {});
+    Values decoded = Decode(run, work.size());
+    AddScaled(decoded, 1, error);
+    AddScaled(work, -1, error);
+    return decoded;
+  }
+
+  static constexpr std::size_t kCount = 64 * kBlockValues;
+  double bits = 1.2;
+  unsigned runs = 0;
+  Values rest = Values(kCount);
+  Values error = Values(kCount);
+};
+
+TEST(Feedback, KeepsTheNoiseOfManyRunsToThatOfOne) {
+  Stream stream;
+  for (int run = 0; run < 100; ++run) stream.Send(Gaussian(Stream::kCount, run));
+  EXPECT_LT(SumOfSquares(stream.error), 1.0 * Stream::kCount);
+}
+
+TEST(Feedback, IsStableAndUnbiasedAtEveryRateWithRestsDroppedAtRandom) {
+  for (const double bits : {0.25, 0.5, 0.8, 1.2, 4.0, 32.0}) {
+    Stream stream{bits};
+    const Values work = UnevenRows(Stream::kCount, 1);
+    constexpr int kRuns = 200;
+    for (int run = 0; run < kRuns; ++run) {
+      stream.Send(work);
+      ASSERT_LT(SumOfSquares(stream.rest), 4 * SumOfSquares(work)) << bits;
+      if (run % 7 == 0) std::ranges::fill(stream.rest, 0.0F);
+    }
+    const double along = std::inner_product(work.begin(), work.end(), stream.error.begin(), 0.0);
+    EXPECT_LT(std::abs(along), 0.02 * kRuns * SumOfSquares(work)) << bits;
+  }
+}
+
+TEST(Feedback, NoiseEndsWhereWorkHasEnded) {
+  struct Case {
+    const char* name;
+    std::function<bool(std::size_t)> stops;
+    int runs;  // That may still move such a value.
+  };
+  for (const Case& each : {Case{"all", [](auto) { return true; }, 0},
+                           Case{"a mask", [](auto at) { return at % 3 == 0; }, 1},
+                           Case{"rows", [](auto at) { return at / 256 % 2 == 0; }, 30}}) {
+    for (const double bits : {0.5, 1.2, 8.0}) {
+      Stream stream{bits};
+      for (int run = 0; run < 10; ++run) stream.Send(Gaussian(Stream::kCount, run));
+      const Values work = Changed(Gaussian(Stream::kCount, 10),
+                                  [&](auto at, float x) { return each.stops(at) ? 0 : x; });
+      for (int run = 0; run < each.runs; ++run) stream.Send(work);
+      const Values moved =
+          Changed(stream.Send(work), [&](auto at, float x) { return each.stops(at) ? x : 0; });
+      EXPECT_EQ(SumOfSquares(moved), 0) << each.name << " at " << bits;
+    }
+  }
+}
+
+TEST(Feedback, ARowThatMovedOnceEndsNearlyExact) {
+  Stream stream;
+  const Range row{1024, 256};
+  stream.Send(Gaussian(Stream::kCount, 0));
+  for (int run = 1; run < 30; ++run) {
+    Values work = Gaussian(Stream::kCount, run);
+    Scale(0, row.Of(work));
+    stream.Send(work);
+  }
+  EXPECT_LT(SumOfSquares(row.Of(stream.error)), 1e-4 * static_cast<double>(row.count));
+}
+
+}  // namespace
+}  // namespace headwater
