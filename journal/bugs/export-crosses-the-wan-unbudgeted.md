@@ -1,4 +1,4 @@
-# An export used another region's hub, outside the WAN budget (partly open)
+# An export used another region's hub, outside the WAN budget
 
 **Found by** the developers, who had recorded it as a limit.
 
@@ -10,10 +10,9 @@
 
 **Test.** `test_an_export_from_another_regions_hub_keeps_to_its_budget`, and `test_an_operators_or_a_readers_export_keeps_to_the_budget`.
 
-**What stays.** An operator's or a reader's credential has no region, so in a folder of no region or of all, nothing can tell whether its holder is far, and the budget's promise leaves readers out.
-Pacing every reader would slow local exports to the WAN's rate, and take that rate from training.
-Demanding `--region` there would break the manual's own command.
-Refusing only while some hub is down is no better: an operator beside a sound hub, whose export must work then, has the same files and gets the same answers as one beside the dead hub.
-`test_an_export_from_a_folder_of_no_region_keeps_to_the_budget` shows it, and is expected to fail.
+**The second fix.** An operator's or a reader's credential has no region, so in a folder of no region or of all, nothing can tell whether its holder is far.
+Pacing every reader would slow local exports to the WAN's rate, and take that rate from training. Demanding `--region` there was first turned down, since it would break the README's own command.
+But that command's hubs are all on loopback, where nothing can cross a WAN. So `export` now demands `--region` in every other run of several regions. At 13B, 52 GB would fill a 10 Gbps link for 42 s.
+`test_an_export_from_a_folder_of_no_region_must_name_one` shows it.
 
 **Cost.** An export on a site's machine fails while its hub is down, and names `--region`.

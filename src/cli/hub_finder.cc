@@ -379,7 +379,7 @@ void WarnIfUnconfirmed(const Status& confirmed) {
   if (!confirmed.ok()) fmt::print(stderr, "warning: {}\n", Printable(confirmed.error().message));
 }
 
-Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout) {
+Result<proto::Answer::Acknowledged> AskAcknowledged(HubChannel& hub, Duration timeout) {
   // Long enough for an election, and short enough to try another hub after one that was cut off.
   constexpr Duration kPatience = 4s;
   proto::Question question;
@@ -387,8 +387,7 @@ Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration t
   question.set_acknowledged_within_ms(std::min(kPatience, timeout * 9 / 10) / 1ms);
   const auto answer = hub.Ask(question, proto::Answer::kAcknowledged);
   HW_TRY(answer);
-  if (!answer->acknowledged().has_version()) return std::optional<std::uint64_t>();
-  return std::optional(answer->acknowledged().version());
+  return answer->acknowledged();
 }
 
 }  // namespace headwater

@@ -108,6 +108,6 @@ Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration time
 void WarnIfUnconfirmed(const Status& confirmed);
 
 // As HubView::Acknowledged. `timeout` is the channel's.
-Result<std::optional<std::uint64_t>> AskAcknowledged(HubChannel& hub, Duration timeout);
+Result<proto::Answer::Acknowledged> AskAcknowledged(HubChannel& hub, Duration timeout);
 
 }  // namespace headwater

@@ -50,7 +50,7 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   Result<proto::LedgerFindings> Find(const proto::LedgerQuery& /*query*/) override {
     return NotReady();
   }
-  Result<std::optional<std::uint64_t>> Acknowledged(Duration /*patience*/) override {
+  Result<proto::Answer::Acknowledged> Acknowledged(Duration /*patience*/) override {
     return NotReady();
   }
   Error NotReady() { return CannotAnswerYet(assignment_.monitor.status().waiting_for); }

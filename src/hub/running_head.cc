@@ -309,7 +309,7 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<std::optional<std::uint64_t>> Acknowledged(Duration patience) override {
+  Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) override {
     const auto ticket = Ask([this]() -> Result<std::uint64_t> {
       if (!head_->agreement().recovered()) return NotReady();
       return head_->ConfirmLedger();
@@ -318,16 +318,14 @@ class RunningHead final : private HubView, public StripeHost {
     for (const Instant deadline = Clock::now() + patience; Clock::now() < deadline;) {
       std::this_thread::sleep_for(kTick);
       const auto tip =
-          Ask([this, ticket = *ticket]() -> Result<std::pair<bool, std::optional<VersionNumber>>> {
-            return std::pair(head_->agreement().Confirmed(ticket) && !head_->closing_is_due(),
-                             head_->agreement().ledger().version());
+          Ask([this, ticket = *ticket]() -> Result<std::pair<bool, proto::Answer::Acknowledged>> {
+            proto::Answer::Acknowledged now;
+            if (const auto number = head_->agreement().ledger().version()) now.set_version(*number);
+            now.set_closing_is_due(head_->closing_is_due());
+            return std::pair(head_->agreement().Confirmed(ticket), now);
           });
       HW_TRY(tip);
-      if (tip->first) return std::optional<std::uint64_t>(tip->second);
-    }
-    const auto closing = Ask([this]() -> Result<bool> { return head_->closing_is_due(); });
-    if (closing.ok() && *closing) {
-      return Error{ErrorCode::kUnavailable, "the run's closing version is still being made"};
+      if (tip->first) return tip->second;
     }
     return Error{ErrorCode::kUnavailable,
                  fmt::format("no majority of the replicas confirmed the ledger of {} in time",

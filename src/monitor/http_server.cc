@@ -20,17 +20,6 @@ constexpr std::array kHeaders{
     std::pair("X-Content-Type-Options", "nosniff"), std::pair("Cache-Control", "no-store"),
     std::pair("Allow", "GET, HEAD"), std::pair("Connection", "close")};
 
-// Of "host", "host:port" or "[host]:port".
-std::string HostOf(std::string_view address) {
-  if (address.starts_with('[')) return std::string(address.substr(1, address.find(']') - 1));
-  return std::string(address.substr(0, address.rfind(':')));
-}
-
-bool IsLoopback(const std::string& host) {
-  asio::error_code error;
-  return host == "localhost" || asio::ip::make_address(host, error).is_loopback();
-}
-
 MHD_Result OnRequest(void* server, MHD_Connection* connection, const char* path, const char* method,
                      const char* /*version*/, const char* /*upload*/, std::size_t* /*upload_bytes*/,
                      void** /*state*/) {

@@ -230,6 +230,16 @@ class TlsListener final : public Listener {
 
 }  // namespace
 
+std::string HostOf(std::string_view address) {
+  if (address.starts_with('[')) return std::string(address.substr(1, address.find(']') - 1));
+  return std::string(address.substr(0, address.rfind(':')));
+}
+
+bool IsLoopback(const std::string& host) {
+  asio::error_code error;
+  return host == "localhost" || asio::ip::make_address(host, error).is_loopback();
+}
+
 Status CheckAddress(const std::string& address) {
   const auto parts = HostPort::Parse(address);
   return parts.ok() ? Status() : parts.error();

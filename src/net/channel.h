@@ -24,6 +24,9 @@ inline constexpr std::size_t kMaxBodyBytes = std::size_t{4} << 20;
 
 // Fails unless `address` has the form "host:port".
 Status CheckAddress(const std::string& address);
+// Of "host", "host:port" or "[host]:port".
+std::string HostOf(std::string_view address);
+bool IsLoopback(const std::string& host);
 
 // For each Listener. docs/reference.md adds up what they cost.
 inline constexpr std::size_t kMaxPendingHandshakes = 256;

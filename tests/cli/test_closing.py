@@ -35,8 +35,9 @@ def test_a_run_whose_hub_crashed_closes_by_itself(hubs):
     eventually(lambda: is_closed(hubs))
 
 
-def test_an_export_waits_for_that_closing(hubs):
-    output("export", hubs.folder, hubs.root / "exported")
+def test_an_export_waits_for_that_closing_past_its_timeout(hubs):
+    """The leader gives a crashed hub's sites 5 s to come back."""
+    output("export", hubs.folder, hubs.root / "exported", "--timeout-s=2")
     with safe_open(hubs.root / "exported", "np") as model:
         assert int(model.metadata()["headwater.version"]) == versions(hubs)[-1]["version"]
     assert is_closed(hubs)

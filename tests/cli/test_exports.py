@@ -13,6 +13,7 @@ from contextlib import contextmanager
 import numpy as np
 import pytest
 from command import BIN, call, eventually, output, refusal
+from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
@@ -214,14 +215,14 @@ def test_an_operators_or_a_readers_export_keeps_to_the_budget(north_is_down, hol
     assert done.returncode == 0 or "With --region" in done.stderr
 
 
-@pytest.mark.xfail(
-    reason="nothing says where this machine is, and readers aren't paced", strict=True
-)
-def test_an_export_from_a_folder_of_no_region_keeps_to_the_budget(north_is_down):
-    credentials = north_is_down.home("north") / "credentials"
-    (credentials / "hub-north.pem").unlink()
-    shutil.copy(north_is_down.folder / "credentials/operator.pem", credentials)
-    export_within_the_budget(north_is_down)
+def test_an_export_from_a_folder_of_no_region_must_name_one(tmp_path):
+    """East has no loopback address, and so may be far."""
+    run, out = tmp_path / "run", tmp_path / "out"
+    port = f"--base-port={reserve_ports(6)[0]}"
+    output("init", run, "--region=north", "--region=east=0.0.0.0", port)
+    for options in ([], ["--allow-old"], ["--version=1"]):
+        assert "with --region" in refusal("export", run, out, *options)
+    assert "with --region" not in refusal("export", run, out, "--region=north", "--timeout-s=0.1")
 
 
 def warnings_of_an_export(root, constants):

@@ -114,7 +114,7 @@ class FakeHub final : public HubView {
     *region.mutable_hub() = Summarize({.leader = 0}, {}, {.regions = {{}}});
     return picture;
   }
-  Result<std::optional<std::uint64_t>> Acknowledged(Duration /*patience*/) override {
+  Result<proto::Answer::Acknowledged> Acknowledged(Duration /*patience*/) override {
     return Error{ErrorCode::kUnavailable, "it has no peers"};
   }
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }

@@ -132,7 +132,10 @@ Status CheckRest(const Targets& targets, const Arguments& arguments) {
   if (!unclosed.empty()) return NotYet("no closing version has followed the work of " + unclosed);
   // Hubs that agree with each other may all be cut off from the majority.
   const auto newest = AskAcknowledged(*first->channel, FromSeconds(arguments.timeout_s));
-  if (newest.ok() && *newest == first->version()) return {};
+  if (newest.ok() && !newest->closing_is_due() &&
+      newest->version() == first->version().value_or(0)) {
+    return {};
+  }
   return NotYet("the run didn't come to rest: " +
                 (newest.ok() ? "it still makes versions" : newest.error().message));
 }

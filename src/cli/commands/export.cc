@@ -40,19 +40,29 @@ auto Persist(Duration timeout, const Attempt& attempt) {
 }
 
 // The leader calls for the closing version a moment after the last site has left. Until then, only
-// further versions show that the run goes on.
+// further versions show that the run goes on. A version may take far longer than a hub's answer.
 Result<std::optional<std::uint64_t>> AskSettled(HubChannel& hub, Duration timeout) {
   constexpr Duration kNewsOfLeaving = std::chrono::milliseconds(500);
-  const Instant settled_at = Clock::now() + kNewsOfLeaving;
-  auto answer = AskAcknowledged(hub, timeout);
-  if (!answer.ok() || !*answer) return answer;
-  const std::uint64_t first = **answer;
-  for (bool last = false; !last && answer.ok() && *answer < first + 2;) {
-    std::this_thread::sleep_for(kRetry);
-    last = Clock::now() >= settled_at;
-    answer = AskAcknowledged(hub, timeout);
+  constexpr Duration kLongestVersion = std::chrono::minutes(10);
+  const Instant began = Clock::now();
+  Instant grown_at = began;
+  std::optional<std::uint64_t> first;
+  std::uint64_t newest = 0;
+  for (bool told = false;; std::this_thread::sleep_for(kRetry)) {
+    const Instant now = Clock::now();
+    const auto answer = AskAcknowledged(hub, timeout);
+    HW_TRY(answer);
+    if (!answer->has_version()) return std::optional<std::uint64_t>();
+    if (std::exchange(newest, answer->version()) != answer->version()) grown_at = now;
+    first = first.value_or(newest);
+    if (!answer->closing_is_due()) {
+      if (now >= began + kNewsOfLeaving || newest >= *first + 2) return std::optional(newest);
+    } else if (now > grown_at + std::max(timeout, kLongestVersion)) {
+      return Error{ErrorCode::kUnavailable, "the run's closing version is overdue"};
+    } else if (now > began + timeout && !std::exchange(told, true)) {
+      fmt::print(stderr, "waiting for the closing version; --allow-old takes one before it\n");
+    }
   }
-  return answer;
 }
 
 // A version at least as new as any that was acknowledged before this call.
@@ -167,6 +177,15 @@ std::string OwnRegion(const ClusterFolder& cluster) {
   return regions.size() == 1 ? *regions.begin() : "";
 }
 
+bool MayCrossTheWan(const ClusterFolder& cluster) {
+  const auto is_here = [](const RegionConfig& region) {
+    return std::ranges::all_of(region.machines, [](const MachineConfig& machine) {
+      return IsLoopback(HostOf(machine.site_address));
+    });
+  };
+  return cluster.config.regions.size() > 1 && !std::ranges::all_of(cluster.config.regions, is_here);
+}
+
 Status RunExport(const Arguments& given) {
   Arguments arguments = given;
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
@@ -174,6 +193,11 @@ Status RunExport(const Arguments& given) {
   // No budget holds a reader back, so a model crosses the WAN only if the user says so.
   const std::string own = arguments.region.empty() ? OwnRegion(*cluster) : "";
   if (!own.empty()) arguments.region = own;
+  if (arguments.region.empty() && MayCrossTheWan(*cluster)) {
+    return Error{ErrorCode::kInvalid,
+                 "name the region whose hub sends the model, with --region. Choose the one that "
+                 "this machine is in, since no WAN budget holds an export back"};
+  }
   const auto dtype = WeightTypeNamed(arguments.dtype);
   HW_TRY(dtype);
   const auto source = FindSource(*cluster, arguments);

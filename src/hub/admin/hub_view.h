@@ -11,6 +11,7 @@
 #include "headwater/result.h"
 #include "proto/global.pb.h"
 #include "proto/manifest.pb.h"
+#include "proto/reader.pb.h"
 #include "proto/status.pb.h"
 
 namespace headwater {
@@ -42,7 +43,7 @@ class HubView {
   virtual Result<proto::History> History(const std::optional<proto::Wish>& wish) = 0;
   // The ledger's newest version, once a majority has confirmed that none newer was acknowledged
   // before this call. The hub may not hold its values yet.
-  virtual Result<std::optional<std::uint64_t>> Acknowledged(Duration patience) = 0;
+  virtual Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) = 0;
   virtual Result<std::vector<std::string>> Manifests(std::uint64_t first_index,
                                                      std::uint32_t most) = 0;
   virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query) = 0;

@@ -166,11 +166,10 @@ class Conversation {
   }
 
   Result<proto::Answer> Acknowledged(Duration patience) {
-    const auto version = hub_->Acknowledged(std::min(patience, kPatience));
-    HW_TRY(version);
+    const auto acknowledged = hub_->Acknowledged(std::min(patience, kPatience));
+    HW_TRY(acknowledged);
     proto::Answer answer;
-    proto::Answer::Acknowledged& acknowledged = *answer.mutable_acknowledged();
-    if (const std::optional<std::uint64_t> number = *version) acknowledged.set_version(*number);
+    *answer.mutable_acknowledged() = *acknowledged;
     return answer;
   }
 
