@@ -100,6 +100,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [published-models](published-models.md) | Starting from a published model, and exporting like one |
 | [device](device.md) | Coding and merging on a GPU, and checks that don't wait for it |
 | [split-models](split-models.md) | Tensor, pipeline and expert parallelism, master weights, and a restarted site's data |
+| [saved-names](saved-names.md) | Giving a run the tensors that a model saves, fused and tied ones too |
+| [flat-masters](flat-masters.md) | Masters that are ranges: Megatron, DeepSpeed and FSDP1 |
 | [wheel](wheel.md) | A wheel that needs only glibc |
 
 ## Operating a run

@@ -58,7 +58,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A program crashed at its exit while another thread's `Join` dialed](exit-crashes-while-join-waits.md)
 - [`sys.exit` in the middle of a step handed that half in](exit-hands-in-half-a-step.md)
 - [`export --version` failed for a version that a command had just named](export-asks-a-hub-that-is-behind.md)
-- [An export used another region's hub, outside the WAN budget (partly open)](export-crosses-the-wan-unbudgeted.md)
+- [An export used another region's hub, outside the WAN budget](export-crosses-the-wan-unbudgeted.md)
+- [An export of torchtitan's Llama lost its q, k and v matrices](export-lacks-fused-matrices.md)
 - [An export deleted another program's shards](export-deletes-other-shards.md)
 - [`export --parts` destroyed the earlier model, and saved no memory on frozen ones](export-in-parts.md)
 - [An export into another run's folder kept that run's configuration](export-keeps-other-configuration.md)
@@ -317,6 +318,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A replica that rebooted on a thin link lost all its region's work](thin-replica-reboots.md)
 - [With a spare, a replica that rebooted on a thin link still lost all its region's work](thin-replica-with-a-spare-reboots.md)
 - [One array under two names trained a far worse model](tied-arrays-diverge.md)
+- [Two stages' copies of a tied embedding drifted apart](tied-stages-drift.md)
 - [A counter of tokens had a slow site's every update refused](token-counter-stops-site.md)
 - [Work older than the bound was applied](too-old-work-is-applied.md)
 - [Sites read int64 values of a buffer that nobody wrote](torn-integer.md)

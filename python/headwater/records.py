@@ -1,8 +1,11 @@
 """The values that a site reports and plans with."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
+
+# For each dimension a slice, or a list of slices.
+Index = slice | tuple[slice | list[slice], ...]
 
 
 @dataclass(frozen=True)
@@ -48,9 +51,9 @@ class Place:
     """
 
     shape: Sequence[int] | None = None  # Of the whole tensor. The default is its own.
-    # For each dimension a slice, or a list of slices for a tensor that is fused from several.
-    index: slice | tuple[slice | list[slice], ...] = ()
+    index: Index = ()  # Indexes past the end of the whole are padding, which stays at the site.
     name: str | None = None  # In the whole model, if a stage numbers its own layers from 0.
+    parts: Mapping[str, Index] | None = None  # If the whole is fused from tensors of these names.
 
 
 class Plan(NamedTuple):

@@ -54,9 +54,11 @@ def _among_zeros(tensor: ModelTensor, piece: torch.Tensor) -> torch.Tensor:
     if tensor.place is None:
         return piece
     shape, indexes = declared(tensor.name, piece, tensor.place)
-    whole = piece.new_zeros(shape)
-    whole[tuple(map(torch.from_numpy, np.ix_(*indexes)))] = piece.detach()
-    return whole
+    padded = piece.new_zeros(
+        [max(n, 1 + each.max()) for n, each in zip(shape, indexes, strict=True)]
+    )
+    padded[tuple(map(torch.from_numpy, np.ix_(*indexes)))] = piece.detach()
+    return padded[tuple(map(slice, shape))]
 
 
 def _together(left: Fingerprint, right: Fingerprint) -> Fingerprint:
@@ -131,7 +133,7 @@ class Constants:
         """For the end. A change after the last step, as from merging an adapter, does no harm."""
         if self._agreed_once and not self.changed(Readings()):
             whole = [x for x in self._frozen if not x.place and not isinstance(x.value, DTensor)]
-            self._check({tensor.name: self._fingerprint(tensor) for tensor in whole})
+            self._check({tensor.run_name: self._fingerprint(tensor) for tensor in whole})
 
     def _of_site(self, tensors: list[ModelTensor]) -> dict[str, Fingerprint]:
         """With those of other stages, and of the other pieces of a tensor that has a place."""

@@ -2,9 +2,12 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -12,10 +15,12 @@ from torch.distributed.tensor import DTensor
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.aliases import aliases_of
-from headwater.pytorch.places import Piece, piece_of
+from headwater.pytorch.places import Indexes, Part, Piece, cut, held_indexes, parts_of
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import flat_of, plain
+from headwater.pytorch.selections import Selection
 from headwater.pytorch.tensors import ModelTensor, Role
+from headwater.records import Place
 
 
 class Spec(NamedTuple):
@@ -29,15 +34,17 @@ class Spec(NamedTuple):
     aliases: list[str]
 
 
-@dataclass
+@dataclass(eq=False)
 class Holding:
-    """This rank's piece of one tensor. The ranks of `replicas` all have the same one."""
+    """This rank's piece of one of the run's tensors. A fused tensor of the model has several."""
 
     spec: Spec
     tensor: ModelTensor  # An empty stand-in, if only other ranks have it.
     piece: Piece
-    replicas: dist.ProcessGroup | None = None
-    # For each replica, the slice of the piece's values that it exchanges with the hub.
+    shape: tuple[int, ...]  # Of this rank's tensor, which a master may have only a range of.
+    indexes: list[Indexes]  # Those that the piece has in that shape.
+    replicas: dist.ProcessGroup | None = None  # The ranks whose `local` is the same.
+    # For each replica, the slice of `local`, flattened, that it exchanges with the hub.
     dealt: list[slice] = field(default_factory=list)
 
     @property
@@ -46,49 +53,70 @@ class Holding:
         return _local(self.tensor.value)
 
     @property
-    def mine(self) -> slice:
-        return self.dealt[self.replicas.rank() if self.replicas else 0]
+    def is_part(self) -> bool:
+        return tuple(map(len, self.indexes)) != self.shape
+
+    @cached_property
+    def mine(self) -> Selection:
+        return self.within(self.dealt[self.replicas.rank() if self.replicas else 0])
+
+    def within(self, values: slice) -> Selection:
+        """The piece's values among those of `local`."""
+        first = self.tensor.first
+        span = range(first + values.start, first + values.stop)
+        return Selection(self.shape, self.indexes, span, first)
 
     def read(self) -> torch.Tensor:
-        """The model's values that this rank exchanges. A copy if the tensor isn't contiguous."""
-        return flat_of(self.local)[self.mine]
+        """The model's values that this rank exchanges. A view, if they lie side by side."""
+        return self.mine.read(flat_of(self.local))
 
     def write(self, values: torch.Tensor) -> None:
         local = self.local
         flat = local.reshape(-1)
-        flat[self.mine].copy_(values)
+        self.mine.write(flat, values)
         if not local.is_contiguous():
             local.copy_(flat.view(local.shape))
+
+
+_Pieces = tuple[tuple[str, Piece], ...]  # By the run's names.
+
+
+class _Claim(NamedTuple):
+    """What a rank has of one of the model's tensors."""
+
+    pieces: _Pieces
+    first: int
+    values: int
 
 
 def deal(ranks: Ranks, tensors: list[ModelTensor]) -> list[Holding]:
     """Gives every value to exactly one rank. All get a holding for each of the site's tensors."""
     aliases = aliases_of(ranks, tensors)
-    own = {tensor.run_name: _holding_of(tensor, aliases[tensor.run_name]) for tensor in tensors}
+    own = [each for tensor in tensors for each in _holdings_of(tensor, aliases)]
+    claims = _claims_of(own)
+    told = [(x.spec, claims[x.tensor], x.within(slice(0, x.local.numel())).count) for x in own]
     specs: dict[str, Spec] = {}
-    holders: dict[str, dict[Piece, list[int]]] = defaultdict(lambda: defaultdict(list))
-    for rank, theirs in enumerate(ranks.gather([(h.spec, h.piece) for h in own.values()])):
-        for spec, piece in theirs:
+    held: dict[str, dict[_Claim, int]] = defaultdict(dict)
+    holders: dict[_Claim, dict[int, None]] = defaultdict(dict)
+    for rank, theirs in enumerate(ranks.gather(told)):
+        for spec, claim, values in theirs:
             if (first := specs.setdefault(spec.name, spec))[:4] != spec[:4]:
                 raise HeadwaterError(
                     f"{spec.name!r} differs between ranks: it is {_describe(first)} on one, and "
                     f"{_describe(spec)} on rank {rank}. Declare a plain shard's place in places="
                 )
-            if all(piece.sizes):
-                holders[spec.name][piece].append(rank)
+            held[spec.name][claim] = values
+            if claim.values:
+                holders[claim][rank] = None
     for name, spec in specs.items():
-        _check_covered(spec, list(holders[name]))
+        _check_covered(spec, sum(held[name].values()))
 
-    meshes = [each.parameter.device_mesh for each in tensors if isinstance(each.parameter, DTensor)]
-    groups = ranks.groups(
-        [tuple(alike) for pieces in holders.values() for alike in pieces.values()],
-        [group for mesh in dict.fromkeys(meshes) for group in mesh.get_all_groups()],
-    )
-    device = tensors[0].value.device
-    holdings = [own.get(name) or _stand_in(spec, device) for name, spec in specs.items()]
-    for holding in holdings:
+    groups = ranks.groups([tuple(alike) for alike in holders.values()], _mesh_groups(tensors))
+    for holding in own:
         holding.spec = specs[holding.spec.name]
-        holding.replicas = groups.get(tuple(holders[holding.spec.name].get(holding.piece, ())))
+        holding.replicas = groups.get(tuple(holders[claims[holding.tensor]]))
+    named, device = {holding.spec.name: holding for holding in own}, tensors[0].value.device
+    holdings = [named.get(name) or _stand_in(spec, device) for name, spec in specs.items()]
     for replicas in dict.fromkeys(holding.replicas for holding in holdings):
         alike = [holding for holding in holdings if holding.replicas is replicas]
         _deal_among(replicas.size() if replicas else 1, alike)
@@ -97,6 +125,7 @@ def deal(ranks: Ranks, tensors: list[ModelTensor]) -> list[Holding]:
 
 def spread(holdings: list[Holding]) -> None:
     """Copies what each rank took from the hub to its replicas, and from masters to the model."""
+    holdings = list({holding.tensor: holding for holding in holdings}.values())
     sends = []
     for holding in holdings:
         if holding.replicas is None:
@@ -114,34 +143,78 @@ def spread(holdings: list[Holding]) -> None:
     for send in sends:
         send.wait()
     for holding in holdings:
-        if (copy := holding.tensor.copy) is not None:
-            _local(copy).copy_(holding.local.reshape(_local(copy).shape))
+        if holding.tensor.copy is not None:
+            rounded = holding.tensor.rounded
+            rounded.copy_(holding.local.reshape(rounded.shape))
+
+
+def fill_copies(ranks: Ranks, holdings: list[Holding]) -> None:
+    """Gives each parameter the ranges whose masters are other ranks', as its optimizer does after
+    each step. All ranks must call it, after `spread`."""
+    copies = {
+        claim: flat_of(_local(tensor.copy))
+        for tensor, claim in _claims_of(holdings).items()
+        if tensor.copy is not None
+    }
+    senders: dict[_Pieces, dict[int, slice]] = defaultdict(dict)  # By pieces, and then by rank.
+    for rank, theirs in enumerate(ranks.gather(list(copies))):
+        for pieces, first, values in theirs:
+            senders[pieces][rank] = slice(first, first + values)
+    ranged = {key: x for key, x in senders.items() if len({y.stop for y in x.values()}) > 1}
+    groups = ranks.groups([tuple(each) for each in ranged.values()], [])
+    own = {claim.pieces: copy for claim, copy in copies.items()}
+    for pieces, spans in ranged.items():
+        firsts = {(x.start, x.stop): at for at, x in enumerate(spans.values()) if x.start < x.stop}
+        for (first, end), sender in firsts.items() if pieces in own else ():
+            raw = own[pieces][first:end].view(torch.uint8)
+            dist.broadcast(raw, group_src=sender, group=groups[tuple(spans)])
 
 
 def _local(tensor: torch.Tensor) -> torch.Tensor:
     return (plain(tensor) if isinstance(tensor, DTensor) else tensor).data
 
 
-def _holding_of(tensor: ModelTensor, aliases: list[str]) -> Holding:
-    piece = piece_of(tensor.name, tensor.parameter, tensor.place)
-    facts = tensor.role, tensor.value.dtype, tensor.kind, aliases
-    return Holding(Spec(tensor.run_name, piece.shape, *facts), tensor, piece)
+def _holdings_of(tensor: ModelTensor, aliases: dict[str, list[str]]) -> Iterator[Holding]:
+    shape, held = held_indexes(tensor.name, tensor.parameter, tensor.place)
+    for part in _parts_of(tensor, shape):
+        kind = tensor.kind if len(part.shape) == len(shape) else "by shape"
+        facts = tensor.role, tensor.value.dtype, kind, aliases.get(part.name, [])
+        piece, indexes = cut(tensor.name, part, held)
+        spec = Spec(part.name, part.shape, *facts)
+        yield Holding(spec, tensor, piece, tuple(map(len, held)), indexes)
+
+
+def _parts_of(tensor: ModelTensor, shape: tuple[int, ...]) -> list[Part]:
+    return tensor.saved or parts_of(tensor.run_name, shape, (tensor.place or Place()).parts)
+
+
+def _claims_of(holdings: list[Holding]) -> dict[ModelTensor, _Claim]:
+    pieces = defaultdict(list)
+    for holding in holdings:
+        pieces[holding.tensor].append((holding.spec.name, holding.piece))
+    return {
+        x: _Claim(tuple(sorted(y)), x.first, _local(x.value).numel()) for x, y in pieces.items()
+    }
+
+
+def _mesh_groups(tensors: list[ModelTensor]) -> list[dist.ProcessGroup]:
+    meshes = [each.parameter.device_mesh for each in tensors if isinstance(each.parameter, DTensor)]
+    return [group for mesh in dict.fromkeys(meshes) for group in mesh.get_all_groups()]
 
 
 def _stand_in(spec: Spec, device: torch.device) -> Holding:
     nothing = torch.empty(0, dtype=spec.dtype, device=device)
     tensor = ModelTensor(spec.name, nn.Module(), "", nothing, spec.role)
-    return Holding(spec, tensor, Piece(spec.shape, ((),) * len(spec.shape)))
+    return Holding(spec, tensor, Piece(spec.shape, ((),) * len(spec.shape)), (0,), [np.arange(0)])
 
 
 def _describe(spec: Spec) -> str:
     return f"a {spec.role.name.lower()} of {spec.dtype} and the shape {list(spec.shape)}"
 
 
-def _check_covered(spec: Spec, pieces: list[Piece]) -> None:
+def _check_covered(spec: Spec, held: int) -> None:
     """The hub checks this exactly, but can't name the tensor."""
-    held, values = sum(math.prod(piece.sizes) for piece in pieces), math.prod(spec.shape)
-    if held != values:
+    if held != (values := math.prod(spec.shape)):
         raise HeadwaterError(
             f"the ranks' pieces of {spec.name!r} have {held} values, and the whole has {values}. "
             "Pieces must be equal or apart, and group= must have every rank that holds one"
@@ -149,12 +222,14 @@ def _check_covered(spec: Spec, pieces: list[Piece]) -> None:
 
 
 def _deal_among(replicas: int, holdings: list[Holding]) -> None:
-    sizes = [each.local.numel() * (each.tensor.role is Role.PARAMETER) for each in holdings]
-    share = math.ceil(sum(sizes) / replicas)
-    before = 0
-    for holding, size in zip(holdings, sizes, strict=True):
-        cuts = [min(max(rank * share - before, 0), size) for rank in range(replicas + 1)]
-        if holding.tensor.role is not Role.PARAMETER:  # The first rank's count, as they do in DDP.
-            cuts = [0] + [holding.local.numel()] * replicas
-        holding.dealt = [slice(cuts[rank], cuts[rank + 1]) for rank in range(replicas)]
-        before += size
+    sizes = {each.tensor: each.local.numel() for each in holdings}
+    share = math.ceil(sum(n for x, n in sizes.items() if x.role is Role.PARAMETER) / replicas)
+    before, dealt = 0, {}
+    for tensor, size in sizes.items():
+        cuts = [0] + [size] * replicas  # The first rank's buffers count, as they do in DDP.
+        if tensor.role is Role.PARAMETER:
+            cuts = [min(max(rank * share - before, 0), size) for rank in range(replicas + 1)]
+            before += size
+        dealt[tensor] = [slice(cuts[rank], cuts[rank + 1]) for rank in range(replicas)]
+    for holding in holdings:
+        holding.dealt = dealt[holding.tensor]

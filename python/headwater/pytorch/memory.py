@@ -35,9 +35,10 @@ class Slot:
     def __init__(self, holding: Holding, is_on_device: bool) -> None:
         self.holding = holding
         self.is_buffer = holding.tensor.role is not Role.PARAMETER
-        self.loan = None if self.is_buffer or is_on_device else Loan.of(holding.tensor.found.data)
+        may_lend = not (self.is_buffer or is_on_device or holding.is_part)
+        self.loan = Loan.of(holding.tensor.found.data) if may_lend else None
         if self.loan:
-            self.kept = self.host = self.loan.values[holding.mine]
+            self.kept = self.host = holding.mine.read(self.loan.values)
         else:
             self.kept = self.host = self.holding.read().to(holding.tensor.sent_type[0], copy=True)
         if is_on_device:
@@ -102,14 +103,14 @@ class Memory:
         ]
 
     def add_to(self, native: _native.Site) -> None:
-        hosts = {slot.holding.tensor: slot.host for slot in self.slots}
+        hosts = {slot.holding: slot.host for slot in self.slots}
         for holding in self._holdings:
-            spec, host = holding.spec, hosts.get(holding.tensor)
-            values: object = holding.mine.stop - holding.mine.start
+            spec, host = holding.spec, hosts.get(holding)
+            values: object = holding.mine.count
             if host is not None:
                 values = host.view(torch.uint8) if len(host) else torch.empty(0, device="cpu")
             whole = spec.name, spec.shape, spec.role is not Role.PARAMETER, spec.aliases
-            part = values, holding.mine.start, holding.tensor.sent_type[1], spec.kind
+            part = values, holding.mine.skipped, holding.tensor.sent_type[1], spec.kind
             native.add(*whole, *part, holding.piece.ranges)
         if self.on_device:
             native.set_device(self.on_device)
@@ -160,11 +161,10 @@ class Memory:
 
     def differs(self, parameter: ModelTensor) -> bool:
         """Whether this rank's share of it is other than the copy."""
-        holding = next(each for each in self._holdings if each.tensor is parameter)
         if self.on_device:
-            return self.on_device.differs(holding)
-        kept = next(slot.kept for slot in self.slots if slot.holding is holding)
-        return not torch.equal(kept, holding.read())
+            return any(self.on_device.differs(x) for x in self._holdings if x.tensor is parameter)
+        slots = (slot for slot in self.slots if slot.holding.tensor is parameter)
+        return not all(torch.equal(slot.kept, slot.holding.read()) for slot in slots)
 
     def release(self) -> None:
         """Comes before an optimizer step that will count, and `hold` after it."""

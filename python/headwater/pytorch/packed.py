@@ -123,7 +123,8 @@ class Packed:
         self._addresses, self._odd = addresses, []
         for place in self._places:
             local = place.holding.local
-            if place.is_range and local.is_contiguous() and local.device == self._spare.device:
+            is_view = local.is_contiguous() and place.holding.mine.is_range
+            if place.is_range and is_view and local.device == self._spare.device:
                 group = groups[local.dtype]
                 group.live.append(place.holding.read())
                 group.kept.append(place.read(self.state.kept.view(-1)))

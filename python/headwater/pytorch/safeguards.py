@@ -228,7 +228,7 @@ class Masters:
     def _gather(self) -> tuple[torch.Tensor, torch.Tensor]:
         return (
             self._samplers[0].gather([each.found for each in self._tensors]),
-            self._samplers[1].gather([each.parameter for each in self._tensors]),
+            self._samplers[1].gather([each.rounded for each in self._tensors]),
         )
 
 
@@ -241,7 +241,7 @@ def check_replicas(ranks: Ranks, holdings: list[Holding], edits: Edits) -> None:
     for holding in holdings:
         index = index_of.get(holding.tensor)
         if holding.replicas and index is not None and not isinstance(holding.tensor.found, DTensor):
-            key = holding.spec.name, holding.piece
+            key = holding.spec.name, holding.piece, holding.tensor.first, holding.local.numel()
             ours[key] = index, edits.sampler.of(index, edits.latest)
             if holding.replicas.rank() == 0:
                 led[key] = ranks.rank, ours[key][1]

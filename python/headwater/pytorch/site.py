@@ -17,19 +17,21 @@ from torch.optim import Optimizer
 
 from headwater import _native
 from headwater.errors import HeadwaterError, RefusedError
+from headwater.pytorch.aliases import check_ties
 from headwater.pytorch.constants import Constants
 from headwater.pytorch.edits import Edits
-from headwater.pytorch.holdings import deal, spread
+from headwater.pytorch.holdings import deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
 from headwater.pytorch.memory import Memory
+from headwater.pytorch.naming import join_as_saved
 from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers, was_skipped
 from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import Masks, Masters, RateSearches, UnseenSteps, check_replicas
 from headwater.pytorch.schedules import Schedulers
-from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
+from headwater.pytorch.tensors import GivenMasters, Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.pytorch.zeros import MaskedZeros
 from headwater.records import Place, Plan
@@ -86,6 +88,7 @@ class TorchSite(Site):
             self._memory.take()
             self._memory.release()
             self._spread()
+            fill_copies(ranks, self._holdings)
             self._memory.hold()
             self.first_step = ranks.most(self.progress.steps)
             self._run_is_new = ranks.most(self.version.number) == 0
@@ -470,7 +473,7 @@ def join(
     buffers: Patterns = (),
     local: Patterns = (),
     places: Mapping[str, Place] | None = None,
-    masters: Mapping[str, torch.Tensor] | None = None,
+    masters: GivenMasters | None = None,
 ) -> TorchSite:
     """Waits for the hub, then overwrites the model's weights with the run's current ones.
 
@@ -498,7 +501,8 @@ def join(
         local: Tensors that are this site's own, and are neither shared nor compared.
         places: By name, where plain tensors that this rank has only a piece of lie in the whole.
         masters: By a parameter's name, the optimizer's copy of it. The run shares that copy, and
-            rounds it into the parameter after each merge.
+            rounds it into the parameter after each merge. For a copy of a range of the flattened
+            parameter, give the pair of it and its first value's index.
 
     Raises:
         RefusedError: The run has another model, or the credential is not for this hub.
@@ -525,6 +529,9 @@ def join(
     settings = find_settings(hub, credentials, name, state)
     ranks = Ranks(group)
     settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
-    site = TorchSite(inventory, optimizers, ranks, settings)
+    check_ties(ranks, inventory.having(Role.PARAMETER))
+    site = join_as_saved(
+        inventory, ranks, lambda: TorchSite(inventory, optimizers, ranks, settings)
+    )
     site.tokens_per_step, site.unit = tokens_per_step, unit
     return site

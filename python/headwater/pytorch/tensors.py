@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
+from typing import NamedTuple
 
 import torch
 from torch import nn
@@ -17,7 +18,8 @@ from torch.distributed.tensor import DTensor
 from torch.utils.weak import WeakIdKeyDictionary
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.samples import addresses_of, in_memory_order, plain
+from headwater.pytorch.places import Part
+from headwater.pytorch.samples import addresses_of, flat_of, in_memory_order, plain
 from headwater.records import Place
 
 PARAMETER_TYPES = {torch.float32: "F32", torch.bfloat16: "BF16", torch.float16: "F16"}
@@ -39,7 +41,20 @@ TABLE_BYTES = 2**20
 MATRIX_MODULES = (nn.Linear, nn.Embedding, nn.EmbeddingBag, nn.modules.conv._ConvNd)
 PLAIN_MODULES = (nn.LayerNorm, nn.RMSNorm)
 
+# What wrappers call the module that they wrap.
+WRAPPED = ("_orig_mod", "_checkpoint_wrapped_module", "_forward_module")
+
 Patterns = Collection[str | torch.Tensor]
+
+
+class Master(NamedTuple):
+    """An optimizer's copy of this rank's parameter, flattened, from its value `first` on."""
+
+    values: torch.Tensor
+    first: int = 0
+
+
+GivenMasters = Mapping[str, torch.Tensor | tuple[torch.Tensor, int]]
 
 
 class Parts(nn.ModuleList):
@@ -60,18 +75,33 @@ SHARED = (Role.PARAMETER, Role.STATISTIC, Role.DISCRETE)
 
 @dataclass(eq=False)
 class ModelTensor:
-    name: str  # As in the state_dict of the model without its wrappers.
+    name: str  # As in named_parameters() of the model without its wrappers.
     owner: nn.Module
     attribute: str
     found: torch.Tensor
     role: Role = Role.LOCAL
-    aliases: list[str] = field(default_factory=list)
+    tied: list[str] = field(default_factory=list)  # Its other names in the model.
+    aliases: list[str] = field(default_factory=list)  # The same, as their places have them.
     place: Place | None = None
     copy: torch.Tensor | None = None  # The model's parameter, if `found` is its master.
+    first: int = 0  # Of the values of `copy` that its master has.
+    saved: list[Part] | None = None  # What the run has of it, if not the tensor as it is.
 
     @property
     def run_name(self) -> str:
-        return (self.place and self.place.name) or self.name
+        return self.saved[0].name if self.saved else (self.place and self.place.name) or self.name
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        """A DTensor's is that of the whole."""
+        return tuple(self.parameter.shape)
+
+    @property
+    def rounded(self) -> torch.Tensor:
+        """The values of `copy` that its master has."""
+        copy = (plain(self.parameter) if isinstance(self.copy, DTensor) else self.parameter).data
+        values = plain(self.found).numel()
+        return copy if values == copy.numel() else flat_of(copy).narrow(0, self.first, values)
 
     @property
     def parameter(self) -> torch.Tensor:
@@ -108,11 +138,11 @@ class ModelTensor:
     @property
     def kind(self) -> str:
         """TensorKind of include/headwater/types.h."""
-        if self.parameter.ndim < 2 or isinstance(self.owner, PLAIN_MODULES):
+        if len(self.shape) < 2 or isinstance(self.owner, PLAIN_MODULES):
             return "plain"
         if isinstance(self.owner, MATRIX_MODULES):
             return "matrix"
-        return "stack" if self.parameter.ndim == 3 and "expert" in self.run_name else "by shape"
+        return "stack" if len(self.shape) == 3 and "expert" in self.run_name else "by shape"
 
 
 class Inventory:
@@ -124,22 +154,22 @@ class Inventory:
         buffers: Patterns,
         local: Patterns,
         places: Mapping[str, Place],
-        masters: Mapping[str, torch.Tensor],
+        masters: GivenMasters,
     ) -> None:
         self.model = model
         self._buffers, self._local = buffers, local
         _size_observers(model)
-        found = list(_walk(model, ""))
+        found = list(_walk(model))
         for option, patterns in {"buffers": buffers, "local": local}.items():
             _check_patterns(option, patterns, found)
-        self._by_name: dict[str, ModelTensor] = {}
+        self.by_name: dict[str, ModelTensor] = {}
         self._by_object = WeakIdKeyDictionary()
         self._ties: dict[str, ModelTensor] = {}  # A tied tensor under each of its other names.
         by_memory: dict[object, ModelTensor] = {}
         for each in found:
             each.role, each.place = self._role_of(each), places.get(each.name)
             # Every part of a pipeline may have its own copy of a table.
-            first = self._by_name.get(each.name) or by_memory.setdefault(
+            first = self.by_name.get(each.name) or by_memory.setdefault(
                 _memory_of(each.found), each
             )
             if each.role in SHARED and _memory_of(first.found) != _memory_of(each.found):
@@ -147,8 +177,9 @@ class Inventory:
                     f"two of the model's parts have a tensor named {each.name!r}; name their "
                     "modules as in the whole model, or pass it in local="
                 )
-            self._by_name[each.name] = self._by_object[each.found] = first
+            self.by_name[each.name] = self._by_object[each.found] = first
             if each.name != first.name:
+                first.tied.append(each.name)
                 first.aliases.append(each.run_name)
                 if each.role not in (Role.UNSAVED, Role.LOCAL):
                     self._ties[each.name] = each
@@ -157,13 +188,13 @@ class Inventory:
         self._parameters = self.having(Role.PARAMETER)
         if not self._parameters:
             raise HeadwaterError("the model has no parameter with requires_grad=True")
-        for name in sorted(places.keys() - self._by_name.keys()):
+        for name in sorted(places.keys() - self.by_name.keys()):
             raise HeadwaterError(f"places= has {name!r}, which is none of the model's tensors")
         for name, count in Counter(tensor.run_name for tensor in self.tensors).items():
             if count > 1:
                 raise HeadwaterError(f"places= gives two of this rank's tensors the name {name!r}")
         for name, master in masters.items():
-            self._take_master(name, master)
+            self._take_master(name, Master(*master) if isinstance(master, tuple) else master)
         _check_apart(self.shared)
         self._note_form()
 
@@ -200,7 +231,7 @@ class Inventory:
             for name, alias in self._ties.items():
                 if not self._is_tied(name, alias):
                     raise HeadwaterError(
-                        f"{name!r} was one tensor with {self._by_name[name].name!r} at joining, "
+                        f"{name!r} was one tensor with {self.by_name[name].name!r} at joining, "
                         "and the run has only one. Tie them again, or give each its own memory "
                         "before headwater.join, in a new run"
                     )
@@ -208,11 +239,11 @@ class Inventory:
     def refresh(self) -> None:
         """Follows tensors that were replaced by others of the same name, as a load may do."""
         self._note_form()
-        missing = set(self._by_name)
-        for each in _walk(self.model, ""):
+        missing = set(self.by_name)
+        for each in _walk(self.model):
             is_first = each.name in missing
             missing.discard(each.name)
-            known = self._by_name.get(each.name)
+            known = self.by_name.get(each.name)
             if known is None:
                 if self._role_of(each) not in (Role.UNSAVED, Role.LOCAL):
                     raise HeadwaterError(
@@ -234,7 +265,7 @@ class Inventory:
                 known.owner = each.owner
                 setattr(known, "found" if known.copy is None else "copy", each.found)
         for name in sorted(missing):
-            if self._by_name[name].role not in (Role.UNSAVED, Role.LOCAL):
+            if self.by_name[name].role not in (Role.UNSAVED, Role.LOCAL):
                 raise HeadwaterError(
                     f"{name!r} was removed after joining; give the model its last form before "
                     "headwater.join"
@@ -242,7 +273,7 @@ class Inventory:
 
     def _is_tied(self, name: str, alias: ModelTensor) -> bool:
         """Two that no optimizer trains may also be apart, for as long as they are equal."""
-        first = self._by_name[name]
+        first = self.by_name[name]
         one, other = _in_module(first), _in_module(alias)
         if one is None or other is None:
             return False
@@ -269,18 +300,23 @@ class Inventory:
             if each is None and name not in module._non_persistent_buffers_set
         ]
 
-    def _take_master(self, name: str, master: torch.Tensor) -> None:
-        tensor = self._by_name.get(name)
+    def _take_master(self, name: str, given: torch.Tensor | Master) -> None:
+        tensor = self.by_name.get(name)
         if tensor is None or tensor.role is not Role.PARAMETER:
             raise HeadwaterError(f"masters= has {name!r}, which is none of the trained parameters")
-        values = plain(tensor.parameter).numel()
-        if master.dtype not in PARAMETER_TYPES or plain(master).numel() != values:
+        master = given if isinstance(given, Master) else Master(given)
+        held, values = plain(master.values).numel(), plain(tensor.parameter).numel()
+        fits = 0 <= master.first <= values - held if master is given else held == values
+        if master.values.dtype not in PARAMETER_TYPES or not fits:
             raise HeadwaterError(
-                f"the master of {name!r} must have this rank's {values} values of it, as float32"
+                f"the master of {name!r} must have this rank's {values} values of it, as float32. "
+                "If it has a range of them, give the pair of it and its first value's index"
             )
-        if _memory_of(master) != _memory_of(tensor.found):
-            tensor.copy, tensor.found = tensor.parameter, master
-        self._by_object[master] = tensor
+        if held < values and not plain(tensor.parameter).is_contiguous():
+            raise HeadwaterError(f"{name!r} must be contiguous, since its master is a range of it")
+        if _memory_of(master.values) != _memory_of(tensor.found):
+            tensor.copy, tensor.found, tensor.first = tensor.parameter, master.values, master.first
+        self._by_object[master.values] = tensor
 
     def _role_of(self, tensor: ModelTensor) -> Role:
         name, value = tensor.name, tensor.found
@@ -310,20 +346,25 @@ class Inventory:
         return role
 
 
-def _walk(module: nn.Module, prefix: str) -> Iterator[ModelTensor]:
-    """Leaves wrappers out of the names, so that sites may wrap one model differently."""
+def modules_of(module: nn.Module, prefix: str = "") -> Iterator[tuple[str, nn.Module]]:
+    """Leaves wrappers out of the prefixes, so that sites may wrap one model differently."""
     if type(module).__name__ == "FullyShardedDataParallel":
         raise HeadwaterError(
             "FSDP1 is not supported; shard with torch.distributed.fsdp.fully_shard"
         )
-    for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
-        if tensor is not None:
-            yield ModelTensor(prefix + attribute, module, attribute, tensor)
+    yield prefix, module
     is_wrapper = isinstance(module, nn.parallel.DistributedDataParallel | nn.DataParallel | Parts)
     for name, child in module._modules.items():
         if child is not None:
-            is_wrapped = is_wrapper or name in ("_orig_mod", "_checkpoint_wrapped_module")
-            yield from _walk(child, prefix if is_wrapped else f"{prefix}{name}.")
+            is_wrapped = is_wrapper or name in WRAPPED
+            yield from modules_of(child, prefix if is_wrapped else f"{prefix}{name}.")
+
+
+def _walk(model: nn.Module) -> Iterator[ModelTensor]:
+    for prefix, module in modules_of(model):
+        for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
+            if tensor is not None:
+                yield ModelTensor(prefix + attribute, module, attribute, tensor)
 
 
 def _in_module(tensor: ModelTensor) -> torch.Tensor | None:

@@ -144,7 +144,7 @@ def test_tied_weights_stay_tied_and_frozen_ones_stay_home(run, device):
     first, second = make(), make()
     frozen = second[0].bias.clone()
     leader, follower = Loop(run, first), Loop(run, second, region="south")
-    assert [each.mine.stop for each in follower.site._holdings] == [64, 8]
+    assert [each.mine.count for each in follower.site._holdings] == [64, 8]
     before = second[0].weight.clone()
     step_until(lambda: not torch.equal(second[1].weight, before), leader.step, follower.idle)
     assert second[1].weight is second[0].weight

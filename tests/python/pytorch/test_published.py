@@ -7,15 +7,15 @@ import pytest
 import torch
 from headwater.huggingface import HeadwaterCallback
 from local_run import PATIENCE_S, LocalRun
-from loops import RATE, Climber, make_model
+from loops import EXACT, RATE, Climber, make_model
 from safetensors.torch import load_file, load_model, save_file
 from torch import nn
 from transformers import (
+    AutoConfig,
+    AutoModelForCausalLM,
     GPT2Config,
     GPT2LMHeadModel,
     GPT2Model,
-    GPTNeoXConfig,
-    GPTNeoXForCausalLM,
     Trainer,
     TrainingArguments,
 )
@@ -87,21 +87,40 @@ def test_a_base_model_is_found_with_or_without_its_prefix(tmp_path, kinds):
     assert_near(model.base_model, published.base_model)
 
 
-def test_a_model_whose_tensors_are_renamed_starts_as_the_refusal_says(tmp_path):
-    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2}
-    published = GPTNeoXForCausalLM(GPTNeoXConfig(vocab_size=32, num_hidden_layers=1, **sizes))
-    published.save_pretrained(tmp_path / "published")
-    model = GPTNeoXForCausalLM.from_pretrained(tmp_path / "published")
-    with (
-        LocalRun(tmp_path / "run", start_from=tmp_path / "published", regions=["north"]) as run,
-        pytest.raises(headwater.RefusedError, match="save_original_format=False"),
-    ):
-        join(run, model)
-    model.save_pretrained(tmp_path / "in", save_original_format=False)
-    with LocalRun(tmp_path / "next", start_from=tmp_path / "in", regions=["north"]) as run:
-        join(run, model)
+SIZES = {"hidden_size": 16, "intermediate_size": 24, "num_attention_heads": 2, "vocab_size": 32}
+MIXTURE = SIZES | {"num_key_value_heads": 1, "num_experts_per_tok": 2}
+
+
+@pytest.mark.parametrize(
+    ("kind", "settings", "as_published"),
+    [
+        ("gpt_neox", SIZES, True),
+        ("gpt_neox", SIZES, False),
+        ("mixtral", MIXTURE | {"num_local_experts": 3}, True),
+        ("mixtral", MIXTURE | {"num_local_experts": 3}, False),
+        ("qwen3_moe", MIXTURE | {"num_experts": 3, "moe_intermediate_size": 8}, True),
+    ],
+)
+def test_a_model_that_is_saved_in_another_form_comes_back_in_that(
+    tmp_path, kind, settings, as_published
+):
+    config = AutoConfig.for_model(kind, num_hidden_layers=2, **settings)
+    published, model = (AutoModelForCausalLM.from_config(config) for _ in range(2))
+    published.save_pretrained(tmp_path / "in", save_original_format=as_published)
+    names = load_file(tmp_path / "in/model.safetensors").keys()
+    assert (names != model.state_dict().keys()) == as_published
+    with LocalRun(tmp_path / "run", EXACT, tmp_path / "in", regions=["north"]) as run:
+        loop = join(run, model)
         run.export(to=f"{tmp_path}/out/")
-    assert_same(GPTNeoXForCausalLM.from_pretrained(tmp_path / "out"), published)
+        assert_same(AutoModelForCausalLM.from_pretrained(tmp_path / "out"), published)
+        assert_same(model, published)
+        for each in model.parameters():
+            each.grad = torch.randn_like(each)
+        loop.optimizer.step()
+        assert loop.finish().keys() == names
+        run.export(to=f"{tmp_path}/out/")
+    trained = AutoModelForCausalLM.from_pretrained(tmp_path / "out")
+    torch.testing.assert_close(trained.state_dict(), model.state_dict())
 
 
 def net(width=8):

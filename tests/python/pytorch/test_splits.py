@@ -11,8 +11,10 @@ import torch.distributed as dist
 from headwater import Place
 from headwater.pytorch.places import piece_of
 from local_run import LocalRun, output_of
+from loops import EXACT
 from safetensors.torch import load_file
 from splits import SPLITS, Model, local, mesh_of, noise, split_tensors
+from stages import WORDS
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import Partial, Replicate, Shard, distribute_tensor
@@ -114,6 +116,9 @@ def test_pieces_are_those_of_torch_on_larger_meshes(as_rank, rank):
         ({"places": {"bias": Place((8,), slice(4))}}, "have 4 values, and the whole has 8"),
         ({"masters": {"wieght": torch.ones(4, 2)}}, "none of the trained parameters"),
         ({"masters": {"weight": torch.ones(4)}}, "this rank's 8 values"),
+        ({"masters": {"weight": (torch.ones(4), 5)}}, "this rank's 8 values"),
+        ({"masters": {"weight": (torch.ones(4), 4)}}, "have 4 values, and the whole has 8"),
+        ({"places": {"bias": Place(parts={"a": slice(3)})}}, "each of its values once"),
     ],
 )
 def test_a_wrong_place_or_master_is_named(run, options, error):
@@ -124,3 +129,21 @@ def test_a_wrong_place_or_master_is_named(run, options, error):
 def test_stages_that_repeat_a_name_are_refused(run):
     with pytest.raises(headwater.HeadwaterError, match="parts have a tensor named 'weight'"):
         run.join(headwater.join, [nn.Linear(2, 4), nn.Linear(4, 2)])
+
+
+def test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model(tmp_path):
+    def saved(name):
+        state = load_file(tmp_path / f"{name}-0") | load_file(tmp_path / f"{name}-1")
+        words, head = (state.pop(each)[:WORDS] for each in ("words.weight", "head.weight"))
+        assert torch.equal(words, head)
+        heads = state.pop("first.weight").view(2, 12, -1).split([4, 8], 1)
+        keys, values = (each.flatten(0, 1) for each in heads)
+        return state | {"words.weight": words, "keys": keys, "values": values}
+
+    with LocalRun(tmp_path / "run", EXACT, **ONE_REGION) as run:
+        launcher = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
+        script = Path(__file__).with_name("stages.py")
+        output_of(run.python(*launcher, "--nproc-per-node=4", script, tmp_path))
+        torch.testing.assert_close(load_file(run.export()), saved("stepped-1"))
+    rounded = {name: each.bfloat16() for name, each in saved("stepped-0").items()}
+    torch.testing.assert_close(saved("joined-1"), rounded)

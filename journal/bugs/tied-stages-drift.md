@@ -1,0 +1,11 @@
+# Two stages' copies of a tied embedding drifted apart
+
+**Found by** a tester, with a pipeline that ties its embedding and its head as Megatron does.
+
+**How it showed.** After 400 steps the copies were 0.4% of their way apart, and the export had two tensors.
+
+**Cause.** Each copy had its own name, so they were coded and merged apart. The manual didn't say that a place declares a tie.
+
+**Fix.** `join` refuses such copies until a place ties or parts them. [saved-names](../saved-names.md#tied-stages) has the options.
+
+**Test.** `test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model`.

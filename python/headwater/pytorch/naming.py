@@ -1,0 +1,169 @@
+"""The names and shapes that a model's tensors have in the run: those of a saved model.
+
+A module may save a tensor under another name, or in several parts, as with fused matrices.
+"""
+
+import logging
+import math
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
+from typing import TypeVar, cast
+
+import torch
+from torch import jit, nn
+from torch.distributed.tensor import DTensor
+
+from headwater.errors import HeadwaterError, RefusedError
+from headwater.events import say
+from headwater.pytorch.places import Part
+from headwater.pytorch.ranks import Ranks
+from headwater.pytorch.samples import PLAIN_TYPES
+from headwater.pytorch.tensors import WRAPPED, Inventory, ModelTensor, Role, modules_of
+from headwater.pytorch.tracing import Traced, parts_in
+
+Joined = TypeVar("Joined")
+Saved = dict[str, object]
+Naming = dict[ModelTensor, list[Part]]  # Only of the tensors that aren't saved as they are.
+
+
+def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]) -> Joined:
+    """A new run gets the names of the model's state_dict. One that began with a published model
+    has those of its files, and one of release 0.2 those of the model's modules."""
+    standing = _stand_ins(inventory)
+    shapes = {name: tuple(each.shape) for name, each in standing.items()}
+    saved = _trace(inventory, standing)
+    forms: dict[str, Callable[[], Saved]] = {
+        "its state_dict": lambda: saved,
+        "its published files": lambda: _publish(inventory.model, saved),
+        "its modules": dict,
+    }
+    tried: list[object] = []
+    refusals: dict[str, str] = {}
+    for source, form in forms.items():
+        naming = _naming_of(inventory, parts_in(form(), shapes), must_follow=not tried)
+        names = [part.name for parts in naming.values() for part in parts]
+        if (every := ranks.gather(names)) in tried:
+            continue
+        tried.append(every)
+        for tensor in inventory.tensors:
+            tensor.saved = naming.get(tensor)
+        try:
+            return join()
+        except RefusedError as error:
+            refusals.setdefault(str(error), source)
+    first, *others = refusals
+    notes = (f"With the names of {refusals[each]}: {each}" for each in others)
+    raise RefusedError("\n".join([first, *notes]))
+
+
+def _stand_ins(inventory: Inventory) -> dict[str, Traced]:
+    """Quantized weights have none."""
+    return {
+        name: Traced.of(name, tensor.shape, tensor.parameter.dtype)
+        for name, tensor in inventory.by_name.items()
+        if tensor.role not in (Role.UNSAVED, Role.LOCAL) and not tensor.parameter.is_quantized
+        if type(tensor.parameter) in (*PLAIN_TYPES, DTensor)
+    }
+
+
+def _trace(inventory: Inventory, standing: dict[str, Traced]) -> Saved:
+    """The model's state_dict, of stand-ins. Only modules that change theirs are asked."""
+    saved: Saved = dict(standing)
+    for prefix, module in _outermost_savers(inventory.model):
+        slots = {name: slot for name, slot in _slots_in(module, prefix) if name in standing}
+        tensors = [inventory.by_name[name] for name in slots]
+        if not any(each.role is Role.PARAMETER and not each.place for each in tensors):
+            continue
+        try:
+            with ExitStack() as undo, torch.no_grad():
+                for name, (held, key) in slots.items():
+                    undo.callback(held.__setitem__, key, held[key])
+                    held[key] = standing[name]
+                theirs = module.state_dict()
+        except Exception as error:  # It is the user's code, and may want real values.
+            say(
+                logging.WARNING,
+                f"can't tell how {type(module).__name__} saves its tensors, so an export has them "
+                f"as named_parameters() does: {error!r}",
+            )
+            continue
+        for name in slots:
+            saved.pop(name, None)
+        for key, value in theirs.items():
+            saved[prefix + ".".join(word for word in key.split(".") if word not in WRAPPED)] = value
+    return saved
+
+
+def _outermost_savers(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
+    inside: set[nn.Module] = set()
+    for prefix, module in modules_of(model):
+        if module not in inside and _changes_state_dict(module):
+            inside.update(each for each in module.modules() if each is not module)
+            yield prefix, module
+
+
+def _changes_state_dict(module: nn.Module) -> bool:
+    if isinstance(module, jit.ScriptModule) or not module._modules.keys().isdisjoint(WRAPPED):
+        return False
+    return bool(module._state_dict_hooks) or any(
+        getattr(type(module), method) is not getattr(nn.Module, method)
+        for method in ("state_dict", "_save_to_state_dict")
+    )
+
+
+def _slots_in(root: nn.Module, root_prefix: str) -> Iterator[tuple[str, tuple[Saved, str]]]:
+    for prefix, module in modules_of(root, root_prefix):
+        for held in (module._parameters, module._buffers):
+            if isinstance(held, dict):  # TorchScript's takes no stand-in.
+                yield from ((prefix + key, (cast(Saved, held), key)) for key in held)
+
+
+def _publish(model: nn.Module, saved: Saved) -> Saved:
+    """What `save_pretrained` of transformers 5 makes of a state_dict."""
+    loading = sys.modules.get("transformers.core_model_loading")
+    for prefix, module in modules_of(model) if loading else ():
+        if (
+            loading
+            and not prefix
+            and isinstance(module, sys.modules["transformers"].PreTrainedModel)
+        ):
+            with suppress(Exception):  # Some conversions have no reverse.
+                return dict(loading.revert_weight_conversion(module, saved))
+    return saved
+
+
+def _naming_of(
+    inventory: Inventory, found: dict[str, list[Part | None]], must_follow: bool
+) -> Naming:
+    naming: Naming = {}
+    for tensor in inventory.tensors:
+        names = [name for name in (tensor.name, *tensor.tied) if name in found]
+        if tensor.place or not names:
+            continue
+        parts = _merged([part for name in names for part in found[name] if part])
+        is_whole = sum(part.values for part in parts) == math.prod(tensor.shape)
+        is_trimmed = len(parts) == 1 and all(all(found[name]) for name in names)  # Of padding.
+        if is_whole and len(parts) == 1 and parts[0].shape == tensor.shape:
+            if parts[0].name != tensor.name:
+                naming[tensor] = parts
+        elif tensor.role is Role.PARAMETER and (is_whole or is_trimmed):
+            naming[tensor] = parts
+        elif tensor.role is Role.PARAMETER and must_follow:
+            raise HeadwaterError(
+                f"the model's state_dict has {tensor.name!r} only in another order, joined with "
+                "another tensor, or computed, so an export can't be loaded as one. To share and "
+                f"export it as it is, pass places={{{tensor.name!r}: headwater.Place()}}"
+            )
+    return naming
+
+
+def _merged(parts: list[Part]) -> list[Part]:
+    """Values that are saved under several names are shared under the first."""
+    firsts: dict[object, Part] = {}
+    for part in parts:
+        key = tuple(each.tobytes() for each in part.indexes)
+        first = firsts.setdefault(key, part)
+        if first is not part:
+            firsts[key] = first._replace(aliases=(*first.aliases, part.name))
+    return list(firsts.values())

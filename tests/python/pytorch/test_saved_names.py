@@ -1,0 +1,136 @@
+"""The run has a model's tensors as its state_dict has them."""
+
+import headwater
+import numpy as np
+import pytest
+import torch
+from headwater.pytorch.selections import Selection
+from local_run import PATIENCE_S, LocalRun
+from loops import EXACT
+from safetensors.torch import load_file, save_file
+from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+
+HEADS, WIDTH = 3, 20
+
+
+class Fused(nn.Module):
+    """Each head has two rows of q, one of k and one of v. `pair` has up and down side by side."""
+
+    def __init__(self):
+        super().__init__()
+        self.qkv = nn.Parameter(torch.randn(4 * HEADS, WIDTH))
+        self.pair = nn.Parameter(torch.randn(5, 2, WIDTH))
+        self.padded = nn.Parameter(torch.randn(8, WIDTH))
+        self.register_buffer("count", torch.randn(3))
+        self.register_state_dict_post_hook(split_on_save)
+
+
+def split_on_save(_, state, prefix, __):
+    heads = state.pop(f"{prefix}qkv").view(HEADS, 4, WIDTH).split([2, 1, 1], 1)
+    parts = {name: x.reshape(-1, WIDTH).contiguous() for name, x in zip("qkv", heads, strict=True)}
+    parts["up"], parts["down"] = (x.clone() for x in state.pop(f"{prefix}pair").unbind(1))
+    parts["words"] = state.pop(f"{prefix}padded")[:7].cpu()
+    parts["seen"] = state.pop(f"{prefix}count")
+    state.update({prefix + name: part for name, part in parts.items()})
+
+
+def fused(seed):
+    torch.manual_seed(seed)
+    return nn.Sequential(nn.Linear(2, 3), checkpoint_wrapper(Fused()))
+
+
+def unfused(seed):
+    model, state = nn.Sequential(nn.Linear(2, 3), nn.Module()), fused(seed).state_dict()
+    model[1].register_buffer("seen", state["1.seen"])
+    for name in ("q", "k", "v", "up", "down", "words"):
+        model[1].register_parameter(name, nn.Parameter(state[f"1.{name}"].clone()))
+    return model
+
+
+def train(run, model, **options):
+    """Returns what the model saved after its one step, which moves each value another way."""
+    optimizer = torch.optim.SGD(model.parameters(), 2**-6)
+    site = run.join(headwater.join, model, optimizer, **options)
+    for each in model.parameters():
+        each.grad = torch.randn_like(each)
+    optimizer.step()
+    saved = {name: each.clone() for name, each in model.state_dict().items()}
+    site.leave(PATIENCE_S)
+    return saved
+
+
+@pytest.fixture
+def exact(tmp_path):
+    with LocalRun(tmp_path / "run", EXACT, regions=["north"]) as run:
+        yield run
+
+
+def test_sites_that_fuse_differently_share_a_run_whose_export_they_load(exact, device):
+    for seed, make in enumerate([fused, unfused, fused]):
+        saved = train(exact, make(seed).to(device))
+        torch.testing.assert_close(load_file(exact.export(), device), saved)
+    assert (saved["1.q"].cpu() - fused(0).state_dict()["1.q"]).abs().max() < 0.2
+
+
+def test_a_run_starts_from_a_state_dict(tmp_path):
+    save_file(first := fused(0).state_dict(), tmp_path / "first")
+    with LocalRun(tmp_path / "run", EXACT, tmp_path / "first", regions=["north"]) as run:
+        run.join(headwater.join, model := fused(1))
+    torch.testing.assert_close(model.state_dict(), first)
+
+
+def test_a_run_that_has_the_names_of_the_modules_goes_on(exact):
+    """So has one that release 0.2 began."""
+    earlier, later = fused(0), fused(1)
+    earlier[1]._checkpoint_wrapped_module._state_dict_hooks.clear()
+    first = train(exact, earlier)
+    train(exact, later)
+    torch.testing.assert_close(found := load_file(exact.export())["1.qkv"], later[1].qkv.data)
+    assert 0 < (found - first["1.qkv"]).abs().max() < 0.1
+
+
+def test_a_refusal_names_the_difference_under_each_naming(exact):
+    train(exact, nn.Linear(2, 3))
+    with pytest.raises(headwater.RefusedError, match="differs at tensor 0"):
+        train(exact, fused(0))
+
+
+@pytest.mark.parametrize(
+    "change", [torch.t, torch.neg, lambda x: x.flip(0), lambda x: torch.cat([x, x])]
+)
+def test_a_save_that_cannot_be_followed_is_refused_until_it_has_a_place(exact, change):
+    model = nn.Linear(4, 4)
+    model.register_state_dict_post_hook(
+        lambda _, state, *__: state.update(weight=change(state["weight"]))
+    )
+    with pytest.raises(headwater.HeadwaterError, match=r"places=\{'weight': headwater.Place\(\)"):
+        train(exact, model)
+    train(exact, model, places={"weight": headwater.Place()})
+    torch.testing.assert_close(load_file(exact.export())["weight"], model.weight.data)
+
+
+def test_a_save_that_needs_real_values_is_warned_of(exact, caplog):
+    model = nn.Linear(4, 4)
+    model.register_state_dict_post_hook(lambda _, state, *__: state["bias"].sum().item() and None)
+    weight = model.weight
+    exact.join(headwater.join, model)
+    assert "can't tell how Linear saves" in caplog.text
+    assert model.weight is weight
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_selection_reads_and_writes_what_numpy_selects(seed):
+    random = np.random.default_rng(seed)
+    shape = tuple(random.integers(1, 6, random.integers(0, 4)).tolist())
+    indexes = [np.flatnonzero(random.random(n) < random.choice([0.5, 1])) for n in shape]
+    every = np.arange(np.prod(shape, dtype=int))
+    origin, first, end = np.sort(random.integers(0, len(every) + 1, 3)).tolist()
+    chosen = every.reshape(shape)[np.ix_(*indexes)].flatten()
+    wanted = chosen[(first <= chosen) & (chosen < end)]
+    selection = Selection(shape, indexes, range(first, end), origin)
+    flat = torch.from_numpy(every[origin:].copy())
+    assert selection.read(flat).tolist() == wanted.tolist()
+    assert (selection.skipped, selection.count) == ((chosen < first).sum(), len(wanted))
+    selection.write(flat, -1 - torch.from_numpy(wanted))
+    assert flat.tolist() == np.where(np.isin(every, wanted), -1 - every, every)[origin:].tolist()
