@@ -17,6 +17,7 @@ RuleSettings SettingsOf(const nlohmann::json& json) {
   take("bits", settings.bits);
   take("version_steps", settings.version_steps);
   take("delay_steps", settings.delay_steps);
+  take("drop_every", settings.drop_every);
   take("cut_from", settings.cut_from);
   take("cut_until", settings.cut_until);
   take("own_share", settings.hub.own_share);

@@ -17,6 +17,7 @@ void DeclareRule(CLI::App& app, RuleSettings& rule) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--preview-steps", rule.preview_steps, "From a seal to its step's first shard")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--drop-every", rule.drop_every, "Versions between hubs' losses of their rests");
   app.add_flag_callback("--adaptive-beat", [&rule] { rule.hub.beat = BeatKind::kAdaptive; });
   app.add_option("--eta", rule.hub.outer_rate, "The outer rate");
   app.add_option("--mu", rule.hub.outer_momentum, "The outer momentum");
@@ -63,8 +64,8 @@ void Declare(CLI::App& app, StudySettings& settings) {
 
 Status Run(const StudySettings& settings) {
   const double bits = settings.rule.bits;
-  if (!(bits >= 0.05 && bits <= 4) && bits != 8 && bits != 32) {
-    return Error{ErrorCode::kInvalid, "--bits must be from 0.05 to 4, or 8, or 32"};
+  if (!(bits >= 0.5 && bits <= 8) && bits != 32) {
+    return Error{ErrorCode::kInvalid, "--bits must be from 0.5 to 8, or 32"};
   }
   const auto curve = RunStudy(settings);
   if (!curve.ok()) return curve.error();

@@ -27,6 +27,8 @@ struct RuleSettings {
   PanelRule panel;  // As in a hub, it is off with an outer_rate or an outer_momentum.
   std::uint64_t panel_rows = kPanelRows;
   bool whitens = true;
+  // One hub after another loses its codecs' rests, this many versions apart. Zero for never.
+  std::uint64_t drop_every = 0;
   // The first region has no WAN between these two times.
   double cut_from = 0;
   double cut_until = 0;

@@ -29,11 +29,11 @@ UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
       threads_(threads),
       weights_(weights),
       velocity_(weights.size(), 0.0F),
-      uncombined_(velocity_),
+      rest_(velocity_),
       acknowledged_(weights),
       sealed_at_(settings.seal_lag_steps),
       next_seal_(sealed_at_ + settings.version_steps) {
-  for (const float share : shares) regions_.push_back({share, weights, velocity_});
+  for (const float share : shares) regions_.push_back({share, weights, velocity_, velocity_});
   const std::uint64_t most =
       std::max(kLeastShardValues, weights.size() / kShards / kBlockValues * kBlockValues);
   for (std::uint64_t first = 0; first < weights.size(); first += most) {
@@ -103,11 +103,10 @@ void UpdateRule::Rejoin(Region& region) {
 
 void UpdateRule::Seal(double now, bool closing) {
   const double steps = now - std::exchange(sealed_at_, now);
-  const double usual_bits =
+  const double bits =
       settings_.bits == kFewestBits
           ? ChooseBits(settings_.hub, settings_.version_steps / kFewestBits, 0, run_.drift)
           : settings_.bits;
-  const double bits = closing ? std::max(usual_bits, kClosingBits) : usual_bits;
   const double sending_steps = settings_.version_steps * bits / settings_.bits;
   const auto values = static_cast<double>(weights_.size());
   const float missing_share = CutOff(0, now) ? regions_[0].share : 0;
@@ -116,6 +115,7 @@ void UpdateRule::Seal(double now, bool closing) {
       .sending_steps = sending_steps,
       .acknowledged_at = now + settings_.delay_steps + sending_steps - settings_.version_steps,
       .deltas = std::vector<Floats>(regions_.size())};
+  Floats sum(weights_.size(), 0.0F);
   std::vector<float> shares;
   std::vector<double> drifts;
   std::vector<double> alignments;
@@ -128,11 +128,14 @@ void UpdateRule::Seal(double now, bool closing) {
     if (region.versions_missed > 0) Rejoin(region);
     drifts.push_back(std::sqrt(SumOfSquares(region.unsealed) / values));
     shares.push_back(region.share / (1 - missing_share));
-    flight.deltas[index] = Quantize(bits, region.unsealed);
+    flight.deltas[index] = std::exchange(region.unsealed, Floats(sum.size(), 0.0F));
     alignments.push_back(Cosine().Add(flight.deltas[index], velocity_).value());
-    AddScaled(flight.deltas[index], shares.back(), uncombined_);
+    AddScaled(Send(bits, flight.deltas[index], region.rest), shares.back(), sum);
   }
-  flight.values = Quantize(bits, uncombined_);
+  flight.values = Send(bits, sum, rest_);
+  if (const std::uint64_t every = settings_.drop_every; every > 0 && (versions_ + 1) % every == 0) {
+    DropRests(versions_ / every % regions_.size());
+  }
   flight.rule = closing ? ClosingRule(settings_.hub, last_rule_, run_)
                         : OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
   SetArithmetic(++versions_, last_rule_, flight.rule);
@@ -143,7 +146,7 @@ void UpdateRule::Seal(double now, bool closing) {
                             {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_, 1}),
                 settings_.bits};
   flights_.push_back(std::move(flight));
-  bits_ += bits;
+  bits_ += closing ? 0 : bits;
 }
 
 void UpdateRule::See(std::size_t flight, const Range& shard) {
@@ -170,14 +173,24 @@ void UpdateRule::See(std::size_t flight, const Range& shard) {
   }
 }
 
-Floats UpdateRule::Quantize(double bits, Floats& values) const {
-  const Codec codec{.bits = bits, .least_error = UndoesNoise(run_.drift)};
-  Floats decoded(values.size(), 0.0F);
+Floats UpdateRule::Send(double bits, const Floats& work, Floats& rest) {
+  const Codec codec{.bits = bits, .least_error = UndoesNoise(run_.drift), .dither = ++runs_sent_};
+  Floats decoded(work.size(), 0.0F);
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
-    const Range& shard = shards_[index];
-    AddDecoded(Encode(codec, shard.Of(values)), 1, shard.Of(decoded));
+    for (Range tile : CutIntoTiles(shards_[index].count)) {
+      tile.first += shards_[index].first;
+      AddDecoded(EncodeWithFeedback(codec, tile.Of(work), tile.Of(rest), {.first = tile.first}), 1,
+                 tile.Of(decoded));
+    }
   });
   return decoded;
+}
+
+void UpdateRule::DropRests(std::size_t hub) {
+  Scale(0, regions_[hub].rest);
+  for (std::size_t shard = hub; shard < shards_.size(); shard += regions_.size()) {
+    Scale(0, shards_[shard].Of(rest_));
+  }
 }
 
 }  // namespace headwater::lab

@@ -35,6 +35,7 @@ class UpdateRule {
     float share = 0;
     Floats model;
     Floats unsealed;
+    Floats rest;  // The noise of its last delta.
     std::uint64_t versions_missed = 0;
   };
   // A version, from its seal until it is acknowledged.
@@ -44,7 +45,7 @@ class UpdateRule {
     double acknowledged_at = 0;
     RunSoFar run;  // With this version.
     proto::OuterRule rule;
-    std::vector<Floats> deltas;  // Empty for a region that is cut off.
+    std::vector<Floats> deltas;  // The true work. Empty for a region that is cut off.
     Floats values;               // The step. A shard that regions have seen holds G instead.
     std::size_t shards_seen = 0;
   };
@@ -54,8 +55,9 @@ class UpdateRule {
   void Rejoin(Region& region);
   void Seal(double now, bool closing);
   void See(std::size_t flight, const Range& shard);
-  // Takes from `values` what the codec can carry.
-  [[nodiscard]] Floats Quantize(double bits, Floats& values) const;
+  // What `work` decodes to.
+  [[nodiscard]] Floats Send(double bits, const Floats& work, Floats& rest);
+  void DropRests(std::size_t hub);
 
   RuleSettings settings_;
   std::size_t threads_;
@@ -63,7 +65,7 @@ class UpdateRule {
   std::vector<Region> regions_;
   Floats weights_;
   Floats velocity_;
-  Floats uncombined_;  // What the steps' codec has missed so far.
+  Floats rest_;  // The noise of the last step.
   std::deque<Flight> flights_;
   Floats acknowledged_;
 
@@ -73,6 +75,7 @@ class UpdateRule {
   double acknowledged_at_ = 0;
   proto::OuterRule last_rule_;
   std::uint64_t versions_ = 0;
+  std::uint64_t runs_sent_ = 0;
   RunSoFar run_;
   float gain_ = 1;
   double step_size_ = 0;

@@ -74,15 +74,18 @@ std::span<std::byte> Room(std::size_t size) {
 
 class Encoder {
  public:
+  // The plain stream may be far the longest, so it lies last.
   explicit Encoder(std::size_t count)
-      : stream_room_(count * kMapBytesMax + (count / kBlockValues + 1) * kChunkBytesMax),
-        room_(Room(kStreams * stream_room_).data()) {}
+      : stream_room_(count + kChunkBytesMax),
+        room_(Room(kStreams * stream_room_ + count * kMapBytesMax +
+                   count / kBlockValues * kChunkBytesMax)
+                  .data()) {}
 
   // Returns its bytes.
   double Begin(const Map& map, std::size_t count) {
-    after_map_ = entropy::BitWriter(room_);
+    after_map_ = entropy::BitWriter(stream(0));
     WriteMap(map, count, after_map_);
-    return static_cast<double>(after_map_.end() - room_);
+    return static_cast<double>(after_map_.end() - stream(0));
   }
 
   // Replaces all that follows the map, and returns the bits a value that it took.
@@ -98,7 +101,7 @@ class Encoder {
     }
     sizes_.back() = out.planes - stream(kStreams - 1);
     const std::size_t chunks = (numbers.size() / kBlockValues + stride - 1) / stride;
-    return 8.0 * static_cast<double>(size() - sizeof header - (after_map_.end() - room_)) /
+    return 8.0 * static_cast<double>(size() - sizeof header - (after_map_.end() - stream(0))) /
            static_cast<double>(std::max<std::size_t>(chunks, 1) * kBlockValues);
   }
 
@@ -121,7 +124,9 @@ class Encoder {
   Header header;
 
  private:
-  [[nodiscard]] std::byte* stream(std::size_t index) const { return room_ + index * stream_room_; }
+  [[nodiscard]] std::byte* stream(std::size_t index) const {
+    return room_ + (kStreams - 1 - index) * stream_room_;
+  }
 
   std::size_t stream_room_;
   std::byte* room_;
@@ -195,7 +200,10 @@ std::size_t EncodeFrame(double bits, std::uint64_t seed, std::span<float> values
   double map_bytes = 0;
   for (const Detail detail : {Detail::kZeros, Detail::kSizes, Detail::kBlocks}) {
     std::optional<Map> found = MapOf(values, seams, detail);
-    if (!found) return encoder.Finish(out);  // With no coarseness, it is not valid.
+    if (!found) {
+      std::ranges::fill(values, 0.0F);
+      return encoder.Finish(out);  // With no coarseness, it is not valid.
+    }
     map = *std::move(found);
     map_bytes = encoder.Begin(map, values.size());
     if (map_bytes <= target / 3 + kFreeMapBytes) break;

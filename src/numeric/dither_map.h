@@ -31,7 +31,7 @@ using Map = std::vector<Segment>;
 // A map with less detail takes fewer bits.
 enum class Detail : std::uint8_t { kZeros, kSizes, kBlocks };
 
-// The most that a map takes for one value, and that a reader takes past its end.
+// The most that a map takes for one value.
 inline constexpr std::size_t kMapBytesMax = 8;
 
 // Empty if a value isn't finite.

@@ -13,6 +13,9 @@ namespace {
 
 // The noise of a far larger run would drown this one's work. And where work ends, so does noise.
 constexpr double kMostOverWork = 2;
+// Sites that converge within a period undo the noise themselves. To take it all back as well would
+// overshoot, and ring.
+constexpr double kShareIfUndone = 0.5;
 // Noise that is coded again comes back at a quarter of the coarseness times its size. Above this
 // coarseness, at about 1.1 bits, only a part is fed back, so that it still dies out.
 constexpr float kCoarsenessFedInFull = 3;
@@ -26,11 +29,12 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
   HW_CHECK(work.size() == rest.size() && work.size() <= kTileValues);
   const double work_squares = SumOfSquares(work);
   const double rest_squares = SumOfSquares(rest);
-  if (codec.least_error || !(rest_squares > 0 && std::isfinite(rest_squares))) {
+  if (!(rest_squares > 0 && std::isfinite(rest_squares))) {
     std::ranges::copy(work, rest.begin());
   } else {
     const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / rest_squares));
-    dither::FeedBack(work, static_cast<float>(share), rest);
+    dither::FeedBack(work, static_cast<float>(codec.least_error ? kShareIfUndone * share : share),
+                     rest);
   }
   Bytes encoded = EncodeTensors(codec, rest, seams);
   if (codec.bits == kLossless.bits) return encoded;

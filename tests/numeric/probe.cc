@@ -1,6 +1,7 @@
 // Runs one kernel from stdin to stdout, for test_reference.py.
 //
-//   numeric_probe encode BITS          values -> residual, decoded, encoded bytes
+//   numeric_probe encode|dither BITS   values -> residual, decoded, encoded bytes
+//   numeric_probe lengths              -> those of the dithered codec's words, a byte each
 //   numeric_probe outer RATE MOMENTUM  step, velocity, weights -> velocity, weights
 //   numeric_probe squares              values -> a double
 //   numeric_probe narrow|widen DTYPE   DTYPE is a DType's number
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "numeric/codec.h"
+#include "numeric/dither_codes.h"
 #include "numeric/kernels.h"
 #include "numeric/samples.h"
 
@@ -38,11 +40,19 @@ void Convert(bool narrow, DType dtype, std::span<const float> input) {
 
 void Probe(const std::vector<std::string>& words, std::span<float> input) {
   const std::string& verb = words.at(1);
-  if (verb == "encode") {
-    const Bytes encoded = Encode(Codec{std::stod(words.at(2))}, input);
+  if (verb == "encode" || verb == "dither") {
+    Codec codec{std::stod(words.at(2))};
+    if (verb == "dither") codec.dither = 1;
+    const Bytes encoded = Encode(codec, input);
     Write(input);
     Write(Decode(encoded, input.size()));
     Write(encoded);
+  } else if (verb == "lengths") {
+    for (const int fields : {2, 4}) {
+      for (const dither::Code& code : dither::CodesOf(fields).of_model) {
+        for (const auto& word : code.words) std::cout.put(static_cast<char>(word.length));
+      }
+    }
   } else if (verb == "outer") {
     const std::size_t count = input.size() / 3;
     OuterStep(input.first(count), std::stof(words.at(2)), std::stof(words.at(3)),

@@ -21,8 +21,8 @@ def sample(count=128 * 300):
     return (random.standard_t(3, count) * sizes).astype(np.float32)
 
 
-def encode(values, bits):
-    out = probe(values, "encode", bits)
+def encode(values, bits, verb="encode"):
+    out = probe(values, verb, bits)
     residual, decoded = np.frombuffer(out, np.float32, 2 * values.size).reshape(2, -1)
     return residual, decoded, out[2 * values.nbytes :]
 
