@@ -11,9 +11,12 @@ using testing::HasSubstr;
 
 constexpr std::uint64_t kEvery = ScriptedRun::kCheckpointEvery;
 
+Disk::Payloads& LastStripe(ScriptedRun& run, RegionId region) {
+  return run.world().machine(region).disk.stripes.at(run.world().stripes() - 1);
+}
+
 void Rot(ScriptedRun& run, RegionId region, VersionNumber version) {
-  Disk::Payloads& payloads = run.world().machine(region).disk.stripes.at(run.world().stripes() - 1);
-  payloads.at(run.CheckpointOf(version)).shards.back().flipped = true;
+  LastStripe(run, region).at(run.CheckpointOf(version)).shards.back().flipped = true;
 }
 
 TEST(Wishes, AFinishedUnpinNeverActsAgain) {
@@ -74,16 +77,52 @@ TEST(Wishes, AVersionThatOnlyOneHubCanRebuildIsPinnedAndRestored) {
   }
 }
 
+// Call it while the payload is written, so that its checksums fit.
+void Forge(Disk::Payload& payload) {
+  Disk::Shard& shard = payload.shards.front();
+  if (shard.bytes && !shard.forged)
+    shard = {.bytes = MakeBlob(Bytes(shard.bytes->size(), std::byte{})), .forged = true};
+}
+
+void ForgeIfWritten(ScriptedRun& run, RegionId region, VersionNumber version) {
+  Disk::Payloads& payloads = LastStripe(run, region);
+  const auto payload = payloads.find(run.CheckpointOf(version));
+  if (payload != payloads.end()) Forge(payload->second);
+}
+
+// No majority is alike, so the ledger never gets the checkpoint's own digest.
+TEST(Wishes, ARestoreIsUndoneThoughOneOfTwoReplicasWroteAWrongCheckpoint) {
+  for (const bool striped : {false, true}) {
+    for (const RegionId wrong : {0, 1}) {
+      ScriptedRun run({.regions = 2, .replicas = 2, .striped = striped});
+      ASSERT_TRUE(run.Advance(kEvery + 2) && run.Wish(0, Wish::PIN, kEvery).ok());
+      run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, run.version()); });
+      ASSERT_TRUE(run.Advance(2) && run.Drain());
+      const VersionNumber undo = run.version();
+      run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, undo); });
+      ASSERT_TRUE(run.Wish(0, Wish::RESTORE, kEvery).ok());
+      ASSERT_TRUE(run.Until([&] { return run.Holds(0, undo) && run.Holds(1, undo); }));
+      run.Watch([](RegionId /*region*/) {});
+      const auto is_right = [&] {
+        return run.Holds(wrong, undo) &&
+               !LastStripe(run, wrong).at(run.CheckpointOf(undo)).shards.front().forged;
+      };
+      ASSERT_FALSE(is_right());
+
+      EXPECT_TRUE(run.Until(is_right));
+      EXPECT_EQ(run.head(1 - wrong).damage().found(), 0);
+      EXPECT_TRUE(run.Wish(wrong, Wish::RESTORE, undo).ok());
+    }
+  }
+}
+
 TEST(Wishes, AWrongCheckpointThatTheOthersHaveCopiedIsNotRestored) {
   ScriptedRun run({.striped = true});
   VersionNumber recent = 0;
   ASSERT_NO_FATAL_FAILURE(LeaveOneHolder(run, recent));
   run.Watch([&, name = run.CheckpointOf(recent)](RegionId /*region*/) {
     Disk::Payloads& payloads = run.world().machine(0).disk.stripes.at(1);
-    if (!payloads.contains(name)) return;
-    Disk::Shard& shard = payloads.at(name).shards.front();
-    if (shard.bytes && !shard.forged)
-      shard = {.bytes = MakeBlob(Bytes(shard.bytes->size(), std::byte{})), .forged = true};
+    if (payloads.contains(name)) Forge(payloads.at(name));
   });
   ASSERT_TRUE(run.Wish(0, Wish::PIN, recent).ok());
   const Status refused = run.Wish(1, Wish::RESTORE, recent);

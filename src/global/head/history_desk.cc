@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kWishLasts = std::chrono::seconds(2);
 // A pin may still be granted after its command has gone, and a long read must outlast a hiccup.
 constexpr Duration kErrandLasts = std::chrono::seconds(60);
+// Reading a whole checkpoint is dear, and most get their digest sooner.
+constexpr Duration kDoubtAfter = std::chrono::seconds(30);
 
 template <typename... Parts>
 Error Refusal(fmt::format_string<Parts...> text, Parts&&... parts) {
@@ -61,21 +63,55 @@ Status HistoryDesk::Ask(const proto::Wish& wish) {
   pending.wish.set_pins_at(tip.pins_at);
   pending.asked_at = context_.now();
   if (pending.errand || wish.kind() == proto::Wish::UNPIN) return {};
-  proto::Errand& errand = pending.errand.emplace();
-  errand.set_serial(++errands_);
-  errand.set_version(wish.version());
-  errand.set_read(wish.kind() == proto::Wish::RESTORE);
+  pending.errand = NewErrand(wish.version());
+  pending.errand->set_read(wish.kind() == proto::Wish::RESTORE);
   return {};
+}
+
+proto::Errand HistoryDesk::NewErrand(VersionNumber version) {
+  proto::Errand errand;
+  errand.set_serial(++errands_);
+  errand.set_version(version);
+  return errand;
+}
+
+bool HistoryDesk::ReadWrongWeights(const proto::Errand& errand) const {
+  const std::optional<std::vector<Digest>> digests = reports_.Outcome(errand);
+  const std::optional<Digest> right = context_.ledger.Attested(errand.version());
+  return errand.read() && digests && right && *right != DigestOfParts(*digests);
+}
+
+// A checkpoint gets its digest in the ledger once a majority's copies are alike, and that exposes
+// the wrong ones. If a bare majority has a wrong one, each hub must judge its own by the weights.
+void HistoryDesk::SettleDoubts() {
+  const KeptVersions& all = *context_.ledger.tip().kept;
+  const auto is_open = [&](VersionNumber version) {
+    return all.contains(version) && !IsStored(all.at(version), context_.config.stripes) &&
+           !reports_.LackKept(version);
+  };
+  std::erase_if(doubts_, [&](const auto& each) {
+    const std::optional<proto::Errand>& errand = each.second.errand;
+    return errand && errand->set_aside() ? reports_.Outcome(*errand).has_value()
+                                         : !is_open(each.first);
+  });
+  for (const auto& [version, kept] : all) {
+    if (!is_open(version)) continue;
+    auto& [since, errand] = doubts_.try_emplace(version, Doubt{context_.now()}).first->second;
+    if (!errand && context_.now() - since >= kDoubtAfter) {
+      errand = NewErrand(version);
+      errand->set_read(true);
+    } else if (errand && ReadWrongWeights(*errand)) {
+      errand = NewErrand(version);
+      errand->set_set_aside(true);
+    }
+  }
 }
 
 // Hubs may have copied a checkpoint from the only one that could make it, so only the version's own
 // digest shows that it is right.
 Result<bool> HistoryDesk::Prepared(const Pending& pending) const {
   if (!pending.errand) return true;
-  const std::optional<std::vector<Digest>> digests = reports_.Outcome(*pending.errand);
-  const std::optional<Digest> right = context_.ledger.Attested(pending.wish.version());
-  if (!digests || !pending.errand->read() || !right || *right == DigestOfParts(*digests))
-    return digests.has_value();
+  if (!ReadWrongWeights(*pending.errand)) return reports_.Outcome(*pending.errand).has_value();
   return Refusal("the checkpoint of version {} has other weights than the hubs computed for it",
                  pending.wish.version());
 }
@@ -163,6 +199,10 @@ void HistoryDesk::Describe(proto::Course& course) {
   });
   for (const auto& [key, pending] : pending_) {
     if (pending.errand) *course.add_errands() = *pending.errand;
+  }
+  SettleDoubts();
+  for (const auto& [version, doubt] : doubts_) {
+    if (doubt.errand) *course.add_errands() = *doubt.errand;
   }
 }
 

@@ -36,6 +36,16 @@ class HistoryDesk {
     Instant asked_at;
   };
 
+  // Of a kept version that this hub holds, while the ledger has no digest of its checkpoint.
+  struct Doubt {
+    Instant since;
+    std::optional<proto::Errand> errand;
+  };
+
+  void SettleDoubts();
+  proto::Errand NewErrand(VersionNumber version);
+  // Whether the errand has read other weights than the ledger attests.
+  [[nodiscard]] bool ReadWrongWeights(const proto::Errand& errand) const;
   [[nodiscard]] Status CheckRestore(VersionNumber version) const;
   // `held` says that the stripes keep the version for this wish.
   [[nodiscard]] Status CheckPin(VersionNumber version, bool held) const;
@@ -46,6 +56,7 @@ class HistoryDesk {
   const HeadContext& context_;
   const StripeReports& reports_;
   std::map<std::pair<proto::Wish::Kind, VersionNumber>, Pending> pending_;
+  std::map<VersionNumber, Doubt> doubts_;
   std::uint64_t errands_ = 0;
 };
 

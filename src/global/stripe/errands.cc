@@ -17,8 +17,10 @@ void Errands::Advance(const proto::Course& course) {
     return std::ranges::count(course.errands(), each.first, &proto::Errand::serial) == 0;
   });
   for (const proto::Errand& errand : course.errands()) {
-    State& state = states_.try_emplace(errand.serial(), State{.errand = errand}).first->second;
-    if (errand.read()) Read(state);
+    const auto [state, is_new] = states_.try_emplace(errand.serial(), State{.errand = errand});
+    if (errand.read()) Read(state->second);
+    if (errand.set_aside() && is_new)
+      archive_.SetAside(context_.book.at(errand.version()).checkpoint);
   }
 }
 
@@ -85,7 +87,8 @@ void Errands::Describe(proto::StripeReport& report) const {
     const Archive::Entry* entry = Checkpoint(state);
     const bool read = entry != nullptr && entry->generation == state.generation &&
                       state.shard_digests.size() == entry->id.shards;
-    if (state.errand.read() ? !read : !chain_.Rebuilds(state.errand.version())) continue;
+    const bool kept = state.errand.read() ? read : chain_.Rebuilds(state.errand.version());
+    if (!kept && !state.errand.set_aside()) continue;
     proto::ErrandDone& done = *report.add_errands_done();
     done.set_serial(serial);
     for (const Digest& digest : state.shard_digests) *done.add_shard_digests() = ToProto(digest);

@@ -1,6 +1,7 @@
 // Makes sure of a version that an operator wants pinned or restored, before the ledger is asked.
 //
 // A recent version's steps could go while the wish travels, and a kept one may have rotted unseen.
+// The head also has a checkpoint read, and perhaps set aside, if the replicas' copies may differ.
 #pragma once
 
 #include <map>
