@@ -22,3 +22,4 @@ add_test(NAME sim.placement COMMAND headwater-sim --kind placement --seeds 1..30
 add_test(NAME sim.life COMMAND headwater-sim --kind life --seeds 1..2000 --jobs 2)
 set_tests_properties(sim.life sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
                      sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+add_subdirectory(checks)

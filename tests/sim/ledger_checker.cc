@@ -5,10 +5,9 @@
 namespace headwater::sim {
 
 LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
-    : world_(world),
-      rebuilds_(std::move(rebuilds)),
-      seen_(world.hosts()),
-      shown_(world.regions()) {}
+    : world_(world), rebuilds_(std::move(rebuilds)), seen_(world.hosts()), shown_(world.regions()) {
+  world.set_on_death(std::bind_front(&LedgerChecker::OnDeath, this));
+}
 
 // A hub that doesn't vote can rely only on a leader, and that leader must be a current one.
 void LedgerChecker::OnBoot(HostId host) {
@@ -18,14 +17,24 @@ void LedgerChecker::OnBoot(HostId host) {
   seen_[host] = {.shown = shown_[region]};
 }
 
+void LedgerChecker::Take(const proto::Manifest& manifest) {
+  World::Require(chosen_.Admits(manifest).ok(), "two ledgers have forked");
+  chosen_.Append(manifest);
+  heads_.push_back(chosen_.head());
+  durable_at_ = {};
+}
+
+// It may have told sites of an entry that no other hub knows. Only its journal counts, since the
+// rest of that step never happened.
+void LedgerChecker::OnDeath(HostId host) {
+  const Machine& machine = world_.machine(host);
+  const std::vector<std::string>& journal = machine.disk.journal.manifests;
+  for (proto::Manifest manifest; chosen_.size() < journal.size(); Take(manifest))
+    World::Require(manifest.ParseFromString(journal[chosen_.size()]), "an entry is malformed");
+}
+
 void LedgerChecker::Learn(const Ledger& ledger) {
-  while (chosen_.size() < ledger.size()) {
-    const proto::Manifest manifest = ledger.at(chosen_.size() + 1);
-    World::Require(chosen_.Admits(manifest).ok(), "two ledgers have forked");
-    chosen_.Append(manifest);
-    heads_.push_back(chosen_.head());
-    durable_at_ = {};
-  }
+  while (chosen_.size() < ledger.size()) Take(ledger.at(chosen_.size() + 1));
   World::Require(heads_[ledger.size()] == ledger.head(), "two manifests were chosen for one index");
 }
 

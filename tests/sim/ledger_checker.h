@@ -34,6 +34,8 @@ class LedgerChecker {
     std::uint64_t shown = 0;  // Its ledger must be this long once it has recovered.
   };
 
+  void Take(const proto::Manifest& manifest);
+  void OnDeath(HostId host);
   void CheckDurable();
   [[nodiscard]] bool Keeps(const Disk& disk) const {
     return HasNewestManifest(disk) && rebuilds_(disk);

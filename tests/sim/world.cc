@@ -106,6 +106,7 @@ void World::Step(HostId host, std::optional<std::uint64_t> life, const Action& a
   if (alive(host)) return on_step_(host);
   const std::function<void()> on_blown = std::move(machine.on_blown);
   Kill(host);
+  if (on_death_) on_death_(host);
   on_blown();
 }
 

@@ -142,6 +142,8 @@ class World {
 
   // `on_step` is called after each step of a process that survived it.
   void set_on_step(std::function<void(HostId)> on_step) { on_step_ = std::move(on_step); }
+  // `on_death` is called after each other step, with the disk as that step has left it.
+  void set_on_death(std::function<void(HostId)> on_death) { on_death_ = std::move(on_death); }
   void Start(HostId host, std::unique_ptr<Process> process);
   void Kill(HostId host);
   // Runs `arrival` on whichever processes `to` then has: never, once or twice on each.
@@ -181,6 +183,7 @@ class World {
   std::vector<Event> events_;  // A heap.
   std::uint64_t next_order_ = 0;
   std::function<void(HostId)> on_step_;
+  std::function<void(HostId)> on_death_;
 };
 
 // A machine's Journal.

@@ -1,0 +1,1 @@
+headwater_test(sim_checks LINK hw_sim)
