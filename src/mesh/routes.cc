@@ -38,7 +38,6 @@ Relays Routes::Shortest(RegionId target, RegionId origin, std::uint32_t least) c
   for (RegionId peer = 0; peer < neighbours_.size(); ++peer) {
     const std::optional<Detour> onward = Onward(peer, target);
     if (!onward || onward->relays < least || peer == origin) continue;
-    if (origin != self_ && !neighbours_[peer].reach.chains) continue;
     if (relays.empty() || onward->relays < best.onward) best = {.onward = onward->relays};
     if (onward->relays > best.onward) continue;
     relays.push_back(peer);

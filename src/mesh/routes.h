@@ -27,7 +27,6 @@ struct Reach {
   std::size_t regions = 0;  // of so many. None until it has said.
   // Those of them that it reaches by relays.
   std::map<RegionId, Detour> detours;
-  bool chains = false;  // It relays what has been relayed before, as earlier releases don't.
 
   friend bool operator==(const Reach&, const Reach&) = default;
 };

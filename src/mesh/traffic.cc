@@ -325,7 +325,7 @@ void Traffic::AdvertiseCuts() {
   advertise_at_ = now_ + kAdvertiseGap;
   // Doubts count too. Then, by the time that a hub gives up on a dead peer, the others have checked
   // and said so, and it wastes nothing on relays.
-  Reach reach{routes_.Cuts(), peers_.size(), routes_.SteadyDetours(now_), /*chains=*/true};
+  Reach reach{routes_.Cuts(), peers_.size(), routes_.SteadyDetours(now_)};
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     auto& out = peers_[peer].out;
     if (out && out->watchdog().Overdue(awake_.now(), out->round_trip() + 2 * lag_))
@@ -346,7 +346,6 @@ void Traffic::AdvertiseCuts() {
       (*told.mutable_detours())[region] = detour.relays;
       (*told.mutable_detour_widths())[region] = std::ilogb(detour.width);
     }
-    told.set_chains(reach.chains);
     Emit(peer, Path::kControl, std::move(frame));
   }
 }
@@ -397,8 +396,7 @@ Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
 }
 
 Status Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
-  Reach heard{.regions = reach.has_regions() ? reach.regions() : peers_.size(),
-              .chains = reach.chains()};
+  Reach heard{.regions = reach.regions()};
   for (const RegionId cut : reach.unreachable()) {
     if (cut >= kMaxRegions) return Error{ErrorCode::kInvalid, "malformed frame: no such region"};
     heard.cuts.insert(cut);

@@ -157,14 +157,12 @@ TEST_F(OutboxTest, PassesOnWhatWasRelayedOnlyToANeighbourThatIsNearer) {
     return Next();
   };
   SetDirect(1, false);
-  routes_.SetReach(3, {.regions = 4, .chains = true});
+  routes_.SetReach(3, {.regions = 4});
   EXPECT_FALSE(relay(1)) << "back to its origin";
   routes_.SetReach(2, {.regions = 4});
-  EXPECT_FALSE(relay(1)) << "to an earlier release";
-  routes_.SetReach(2, {.regions = 4, .chains = true});
   EXPECT_FALSE(relay(0));
   EXPECT_EQ(relay(1).value().hop, 2);
-  routes_.SetReach(2, {.cuts = {1}, .regions = 4, .detours = {{1, {.relays = 1}}}, .chains = true});
+  routes_.SetReach(2, {.cuts = {1}, .regions = 4, .detours = {{1, {.relays = 1}}}});
   EXPECT_FALSE(relay(1));
   EXPECT_EQ(relay(3).value().chunk.onward(), 1);
 }
@@ -197,12 +195,12 @@ TEST_F(OutboxTest, AThinRelayIsUsedOnlyIfThereIsNoWiderOne) {
 }
 
 TEST_F(OutboxTest, OneMoreRelayIsTakenToGetRoundAThinOne) {
-  routes_.SetReach(2, {.regions = 4, .chains = true});
+  routes_.SetReach(2, {.regions = 4});
   routes_.SetWidth(2, 40e3);
   routes_.SetWidth(3, 2500e3);
   SetDirect(1, false);
   const auto way = [&](Detour of_the_wide_one) {
-    routes_.SetReach(3, {{1}, 4, {{1, of_the_wide_one}}, true});
+    routes_.SetReach(3, {{1}, 4, {{1, of_the_wide_one}}});
     Add(1, "m", 0, wire::SMALL_MESSAGE);
     const Outgoing next = Next().value();
     return std::pair(next.hop, next.chunk.onward());
@@ -228,7 +226,7 @@ std::vector<RegionId> RelaysAlongAChainOf(std::size_t length) {
   }
   for (Instant now; now < Instant() + 30s; now += 1s) {
     for (RegionId self = 0; self <= thin; ++self) {
-      const Reach reach{hubs[self].Cuts(), length + 1, hubs[self].SteadyDetours(now), true};
+      const Reach reach{hubs[self].Cuts(), length + 1, hubs[self].SteadyDetours(now)};
       for (Routes& routes : hubs) routes.SetReach(self, reach);
     }
   }
@@ -247,11 +245,11 @@ TEST(Routes, KnownBugAWideChainOfTwoRelaysMoreBeatsAThinRelay) {
 TEST(Routes, KnownBugADetourStaysOnOfferWhenAShorterOneAppears) {
   Routes routes(0, 6);
   routes.SetDirect(1, 100ms);
-  routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}, true});
+  routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}});
   routes.SteadyDetours({});
   ASSERT_TRUE(routes.SteadyDetours(Instant() + 3s).contains(3));
   routes.SetDirect(5, 100ms);
-  routes.SetReach(5, {{}, 6, {}, true});
+  routes.SetReach(5, {{}, 6, {}});
   EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3));
 }
 
@@ -259,7 +257,7 @@ TEST(Routes, ADetourIsOfferedWithTheWidthOfItsThinnestRelay) {
   Routes routes(0, 6);
   routes.SetDirect(1, 100ms);
   routes.SetWidth(1, 2500e3);
-  routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}, true});
+  routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}});
   routes.SteadyDetours({});
   EXPECT_EQ(routes.SteadyDetours(Instant() + 3s),
             (std::map<RegionId, Detour>{{2, {1, 2097152}}, {3, {2, 32768}}}));

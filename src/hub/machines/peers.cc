@@ -65,7 +65,6 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   Frame frame;
   *frame.mutable_stance()->mutable_files() = files;
   frame.mutable_stance()->set_start(start);
-  frame.mutable_stance()->set_lends(true);
   frame.mutable_stance()->set_willing(stance.willing);
   frame.mutable_stance()->set_cut_off(stance.cut_off);
   if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
@@ -199,7 +198,6 @@ void Peers::Follow(MachineId machine, Followed& followed) {
     }
     Hear(machine, frame->stance());
     followed.files = frame->stance().files();
-    followed.lends = frame->stance().lends();
     if (!std::exchange(followed.complaint, "").empty())
       spdlog::info("machine {} is heard", machine);
   }
@@ -326,7 +324,7 @@ std::vector<MachineId> Peers::lenders() const {
   const std::scoped_lock lock(mutex_);
   std::vector<MachineId> lenders;
   for (const auto& [machine, followed] : followed_) {
-    if (followed.lends && placement_.StanceOf(machine)) lenders.push_back(machine);
+    if (placement_.StanceOf(machine)) lenders.push_back(machine);
   }
   return lenders;
 }

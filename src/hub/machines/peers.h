@@ -85,7 +85,6 @@ class Peers {
     Instant dial_at;
     std::string complaint;  // The last one that was logged.
     proto::MachineFiles files;
-    bool lends = false;
   };
   struct Conflict {
     std::string cause;
