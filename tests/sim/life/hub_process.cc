@@ -299,7 +299,7 @@ void HubProcess::Do(LifeCycle::Start /*start*/) {
     const HeadLife::Rules rules{self_, region_.has_spares(), region_.takeover};
     head_.emplace(Head{HeadLife(rules, world_.now())});
   } else {
-    worker_.emplace();
+    worker_ = Worker();
     links_.at(0)->Send(Ready());
   }
   world_.Trace(self_, "serves stripe " + std::to_string(open_.value().stripe));
