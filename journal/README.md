@@ -70,6 +70,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [regional-stripes](regional-stripes.md) | Rounds on several stripes |
 | [restriping](restriping.md) | Changing the number of stripes |
 | [spares](spares.md) | Who holds a stripe |
+| [life-cycle](life-cycle.md) | Starting, stopping and replacing a stripe, as state machines under the simulator |
 | [thin-lan](thin-lan.md) | The main job on a thin network inside its regions |
 | [data-path](data-path.md) | Using all of a machine's cores |
 | [hub-memory](hub-memory.md) | Doing without whole copies of the model |

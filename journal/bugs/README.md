@@ -19,6 +19,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A change that all regions made was taken for a bad region](change-by-all-is-limited.md)
 - [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
 - [Chaos seeds starved each other, and reported broken promises](chaos-seeds-starve-each-other.md)
+- [The simulator called a true verdict false](checker-misses-a-last-entry.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
 - [A checkpoint starved a thin hub's sketch for good](checkpoint-starves-sketch.md)
 - [A closing version applied a residual of any age as fresh](closing-applies-ancient-work.md)
@@ -354,6 +355,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
+- [One wrong checkpoint on two replicas kept a restore from being undone](wrong-checkpoint-blocks-undo.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
 - [A restart in a run's first rounds could be told that the run was new](young-run-looks-new.md)
 - [Weight decay inside ZeRO was reported by AdamW's rule](zero-hides-its-decay.md)
