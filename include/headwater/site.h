@@ -148,11 +148,13 @@ class Site {
   virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
 
   // Call before Step if the optimizer step had decoupled weight decay, as AdamW's has. `shares`
-  // has, for each of SiteOptions::tensors, the share of its values that the decay took: the
-  // learning rate times the weight decay. Hubs then keep the decay from being amplified with the
-  // rest of the step. A share that the tensor's type could round away, below 2^-8 in bf16 and 2^-11
-  // in fp16, is not taken: what is left of it counts as work.
-  virtual Status ReportDecay(std::span<const float> shares) = 0;
+  // has, for each of SiteOptions::tensors, the share of its values that the decay took. In AdamW
+  // that is the learning rate times the weight decay. Hubs then keep the decay from being amplified
+  // with the rest of the step.
+  virtual Status ReportDecay(std::span<const float> shares, Rounding rounding) = 0;
+  Status ReportDecay(std::span<const float> shares) {
+    return ReportDecay(shares, Rounding::kNearest);
+  }
 
   // For an optimizer that divides the gradient by its size, as Adam does: the share of that size
   // that is noise, which is nearly 1 in pretraining. It holds until the next call, and starts at 0,

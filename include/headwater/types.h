@@ -96,6 +96,15 @@ enum class DType {
   kWideInt64,  // A sum of 3 floats.
 };
 
+// How an optimizer rounds its results into a tensor's type.
+enum class Rounding {
+  // This drops a small weight decay. So a share below 2^-8 in bf16, or 2^-11 in fp16, is not taken
+  // as decay, and what is left of it counts as work.
+  kNearest,
+  // Stochastically, or with a Kahan sum. Any share then acts, on average.
+  kUnbiased,
+};
+
 // Which matrices a tensor holds. The update rule evens out the directions of each matrix's update,
 // and only averages other values.
 enum class TensorKind {

@@ -198,8 +198,10 @@ void BindTraining(nb::class_<PythonSite>& site) {
         }));
       },
       nb::arg("tokens"), nb::arg("decay").none());
-  site.def("report_decay", [](PythonSite& self, const std::vector<float>& shares) {
-    if (const Status status = self.site()->ReportDecay(shares); !status.ok()) Raise(status.error());
+  site.def("report_decay", [](PythonSite& self, const std::vector<float>& shares, bool unbiased) {
+    const Rounding rounding = unbiased ? Rounding::kUnbiased : Rounding::kNearest;
+    if (const Status status = self.site()->ReportDecay(shares, rounding); !status.ok())
+      Raise(status.error());
   });
   site.def("report_noise", [](PythonSite& self, float share) {
     if (const Status status = self.site()->ReportNoise(share); !status.ok()) Raise(status.error());

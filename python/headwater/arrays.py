@@ -9,7 +9,6 @@ import numpy.typing as npt
 from headwater import _native
 from headwater.batches import MOST_SIGNS, digest_of_step
 from headwater.errors import HeadwaterError
-from headwater.rebinding import Rebinding
 from headwater.settings import FilePath, find_settings
 from headwater.site import Site, checked_unit
 
@@ -42,7 +41,6 @@ class ArraySite(Site):
         checked_unit(unit)
         native = _native.Site()
         names = _names_by_memory(arrays, buffers)
-        self._rebinding = Rebinding(arrays)
         arrays = {key: arrays[key] for key in names}
         for key, array in arrays.items():
             kind = (BUFFER_TYPES if key in buffers else TYPES)[array.dtype.name]
@@ -87,13 +85,10 @@ class ArraySite(Site):
         with self._timed():
             tokens = self._count(tokens)
             shares = self._shares_of(decay) if decay else None
-            if tokens:
-                self._rebinding.check()
             self._count_step(tokens)
             if (batch := digest_of_step(self._sample_before, self._sample)) is not None:
                 self._native.report_batch(batch)
             self._native.plan_and_step(tokens, shares)
-            self._rebinding.note()
             self._sample_before = self._sample.copy()
 
     def _shares_of(self, decay: float | Mapping[str, float]) -> list[float]:

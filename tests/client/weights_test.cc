@@ -209,6 +209,14 @@ TEST(Weights, DecayThatANarrowTypeRoundsAwayIsNotGivenBack) {
   EXPECT_THAT(rank.Seal(), Each(FloatNear(0, 1e-6F)));
 }
 
+TEST(Weights, DecayThatIsRoundedWithNoBiasIsGivenBackHoweverSmall) {
+  std::vector<std::uint16_t> x(128);
+  Narrow(std::vector<float>(128, 1), DType::kBFloat16, x.data());
+  Rank rank({Whole("w", x, DType::kBFloat16)});
+  EXPECT_THAT(rank.weights.ReportDecay(std::vector{1e-3F}, Rounding::kUnbiased), Each(1e-3F));
+  EXPECT_THAT(rank.Seal(), Each(FloatNear(1e-3F, 1e-5F)));
+}
+
 TEST(Weights, AMergeAfterALongOutageGivesOnlyALittleDecayBack) {
   std::vector<float> x(128, 1);
   Rank rank({Whole("w", x)});

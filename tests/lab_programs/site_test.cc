@@ -36,7 +36,9 @@ class FakeSite : public Site {
   void ReportLoss(double /*loss*/) override {}
   void ReportBatch(std::uint64_t /*hash*/) override {}
   Status ReportNoise(float /*share*/) override { return {}; }
-  Status ReportDecay(std::span<const float> /*shares*/) override { return {}; }
+  Status ReportDecay(std::span<const float> /*shares*/, Rounding /*rounding*/) override {
+    return {};
+  }
   void BeforeUpdate() override { seen_.wrote_early |= Weights() != seen_.weights; }
   Status BeginAgain() override { return {}; }
   Status Leave(std::chrono::milliseconds /*durable_within*/) override {

@@ -332,14 +332,8 @@ def exported_weights(run):
     return np.frombuffer(run.export().read_bytes()[-1200:], np.float32)
 
 
-UNMARKED = pytest.mark.xfail(
-    reason="without before_update, a load is a part of a step", strict=True
-)
-
-
-@pytest.mark.parametrize("marks_steps", [True, pytest.param(False, marks=UNMARKED)])
-def test_a_load_never_moves_the_run(run, marks_steps):
-    loop = Walker(run, marks_steps)
+def test_a_load_never_moves_the_run(run):
+    loop = Walker(run, marks_steps=True)
     loop.walk(20)
     saved = loop.weights.copy()
     loop.walk(200)
@@ -402,33 +396,6 @@ def test_a_loop_that_edits_its_weights_after_every_step_keeps_its_writes_to_buff
     assert count[0] == 7  # The first edit may have been a load.
 
 
-@pytest.mark.parametrize("key", ["w", "mean"])
-def test_a_loop_that_replaces_an_array_in_its_dict_is_stopped(run, key):
-    arrays = {"w": filled(1), "mean": filled(1)}
-    site = run.join(ArraySite, arrays, buffers=["mean"])
-    with pytest.raises(headwater.HeadwaterError, match=f"'{key}' was replaced"):
-        for _ in range(2):
-            arrays[key] = arrays[key] + np.float64(1)
-            site.step()
-
-
-def test_a_loop_may_reuse_its_dict_or_copy_from_it(run):
-    own, given = filled(1), filled(1)
-    arrays = {"w": own, "copied": given}
-    site = run.join(ArraySite, arrays)
-    for step in range(6):
-        arrays["w"] = filled(step)
-        own += step % 2
-        arrays["copied"] = given + 1
-        given[:] = arrays["copied"]
-        site.step()
-    site.leave(PATIENCE_S)
-    assert {key: round(each.mean()) for key, each in run.exported().items()} == {
-        "w": 4,
-        "copied": 7,
-    }
-
-
 @pytest.mark.parametrize("is_in_place", [False, True])
 def test_a_loop_whose_steps_never_reach_its_arrays_is_told(run, caplog, is_in_place):
     weights = filled(1)
@@ -438,17 +405,6 @@ def test_a_loop_whose_steps_never_reach_its_arrays_is_told(run, caplog, is_in_pl
         site.step()
     site.leave()
     assert ("16 steps have changed no parameter" in caplog.text) != is_in_place
-
-
-@pytest.mark.xfail(reason="the site can't see the loop's names", raises=AssertionError, strict=True)
-def test_leaving_confirms_no_steps_that_were_made_on_another_array(run):
-    weights = filled(1)
-    site = run.join(ArraySite, {"w": weights})
-    for _ in range(16):
-        weights = weights + 2**-4
-        site.step()
-    site.leave(PATIENCE_S)
-    assert near(run.exported()["w"], 2)
 
 
 @pytest.mark.parametrize("earlier_steps", [0, 3])

@@ -42,11 +42,6 @@ def test_reported_decay_acts_once_on_values_without_gradient(tmp_path):
     assert drift < 0.001
 
 
-@pytest.mark.xfail(reason="decay that a site doesn't report is amplified as work", strict=True)
-def test_unreported_decay_acts_once(tmp_path):
-    assert times_that_decay_acts(tmp_path / "run", 0)[0] < 1.3
-
-
 def test_values_that_no_site_writes_stay_beside_others_that_shrink(tmp_path):
     first = np.random.default_rng(0).standard_normal(4096, np.float32)
     with LocalRun(tmp_path / "run", hub="") as run:

@@ -20,11 +20,9 @@ from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
 from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
-from headwater.pytorch.saves import Saves
 from headwater.pytorch.tensors import ModelTensor
 
 TIMES_USUAL = 4
-FEWEST_MOVED = 8  # Sampled values. With fewer, the library can't tell a load from an edit.
 # The steps with no change before them that earn trust. Each breach multiplies their number by this.
 TRUST_AFTER_STEPS = 8
 
@@ -60,7 +58,6 @@ class Edits:
         self._loads = 0
         self._is_loading = False
         self._sums: list[int] = []  # From before a load. Until the first step, from the join.
-        self._saves = Saves()
         on_load = Hook(lambda module, *_: self._note_load(module is model))
         self._hooks = [
             each.register_load_state_dict_pre_hook(on_load)  # type: ignore[no-untyped-call]
@@ -102,8 +99,6 @@ class Edits:
             self._is_loading = False
             pairs = enumerate(zip(self._sums, self._sum_bits(), strict=True))
             self._after_load(at for at, (old, new) in pairs if old != new)
-        elif may_have_changed and self._is_blind:
-            self._look_for_save()
         before, use = self._gathered, partial(self._use_look, self._steps)
         if not may_have_changed:
             use(self.latest)
@@ -131,11 +126,10 @@ class Edits:
             self._note_load(is_whole=False)
 
     def after_writing(self) -> None:
-        """The library has changed the weights."""
+        """The weights were changed by the library, or by an edit that the loop calls work."""
         self._read(self.judge.after_writing)
         if not self._has_stepped:
             self._sums = self._sum_bits()
-            self._saves.note(self._sums, self._steps)
 
     def begin_step(self, may_trust: bool) -> None:
         """Comes last in a site's step."""
@@ -144,11 +138,6 @@ class Edits:
         self._clean_steps += 1
         self.is_suspect, self.was_trust_breached = None, False
         self.readings.begin_step(may_trust and self._clean_steps > self._trust_after)
-
-    def note_weights(self) -> None:
-        """Comes when the loop gets them back after a site's step, and may copy them."""
-        if self._is_blind:
-            self._saves.note(self._sum_bits(), self._steps)
 
     def end_step(self, change: Change, echo: Echo, run_is_new: bool) -> bool:
         """Takes what the ranks have agreed on, and returns whether the step counts.
@@ -181,19 +170,6 @@ class Edits:
         """A load may put back the weights that the loop had changed just before it."""
         known = [at for at in changed if at not in self._ahead_of_copy]
         self.judge.after_load([at for at in known if self._differs_from_copy(self.parameters[at])])
-
-    def _look_for_save(self) -> None:
-        """A clamp that the samples show may bring a tiny model to the same bound again."""
-        sums = self._sum_bits()
-        if self._saves.is_back(sums, self._steps) and (self.are_as_left() or self.have_jumped()):
-            self.judge.before_load(self.latest)
-            self._after_load(range(len(self.parameters)))
-        self._saves.note(sums, self._steps)
-
-    @property
-    def _is_blind(self) -> bool:
-        """Whether the samples missed the last step. A trusted loop on a device must not wait."""
-        return not self.readings.is_late and differ(*self.last_step).sum() < FEWEST_MOVED
 
     def _sum_bits(self) -> list[int]:
         """A load of a few rows may miss every sampled value."""

@@ -10,7 +10,6 @@ from typing import Any, Protocol
 from weakref import WeakKeyDictionary, WeakSet
 
 import torch
-from torch import optim
 from torch.optim import Optimizer
 from torch.optim.optimizer import (
     register_optimizer_step_post_hook,
@@ -18,16 +17,14 @@ from torch.optim.optimizer import (
 )
 
 from headwater.errors import HeadwaterError
+from headwater.pytorch.decay import Formulas, Taken
 from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import Inventory, ModelTensor, Role
 
 HOOKED_STEP = Optimizer.profile_hook_step(Optimizer.step).__code__
 # Before a load, torch's checkpoints and torchtitan's make an optimizer's state by an empty step.
 STATE_MAKERS = ("_init_optim_state", "init_optim_state")
-# These add their weight decay to the gradient, and then normalize it.
-COUPLED = (optim.Adadelta, optim.Adagrad, optim.Adamax, optim.RMSprop)
 MOMENT_TYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
-DECOUPLING_KEYS = ("decoupled_weight_decay", "weight_decouple", "decouple")
 
 Gradients = dict[int, torch.Tensor]  # Those that a step used, by the id of the parameter.
 
@@ -50,7 +47,10 @@ class _Seen:
 
 
 class Optimizers:
-    def __init__(self, inventory: Inventory, given: list[object]) -> None:
+    def __init__(
+        self, inventory: Inventory, given: list[object], formulas: Formulas | None = None
+    ) -> None:
+        self.formulas = formulas or Formulas()
         self._given = given
         self._inventory = inventory
         self._index = {tensor: at for at, tensor in enumerate(inventory.having(Role.PARAMETER))}
@@ -148,16 +148,16 @@ class Optimizers:
                     found[id(each)] = noted[id(each)][0]
         return found
 
-    def stepped(self, optimizer: Optimizer, gradients: Gradients) -> dict[int, float]:
+    def stepped(self, optimizer: Optimizer, gradients: Gradients) -> dict[int, Taken]:
         """The indexes of the parameters that had a gradient, each with its weight decay."""
         decays, tensors = {}, iter(self._seen[optimizer].tensors)
         for group in optimizer.param_groups:
-            decay = _decay_of(optimizer, group)
+            decay_of = self.formulas.of(optimizer, group)
             for parameter, tensor in zip(group["params"], tensors, strict=False):
                 if id(parameter) not in gradients:
                     continue
                 if tensor in self._index:
-                    decays[self._index[tensor]] = decay
+                    decays[self._index[tensor]] = decay_of(parameter)
                 elif tensor is None and not self._inventory.is_local("", parameter):
                     raise HeadwaterError(
                         f"the optimizer also trains a tensor of shape {list(parameter.shape)} that "
@@ -264,20 +264,3 @@ def _innermost(optimizer: object) -> list[Optimizer]:
 def _parts_of(optimizer: object) -> list[object]:
     parts = getattr(optimizer, "__dict__", {}).get("optimizers")
     return list(parts) if isinstance(parts, list | tuple) else []
-
-
-def _decay_of(optimizer: Optimizer, group: dict[str, Any]) -> float:
-    """The share of a parameter that one step takes away, whatever its gradient is."""
-    optimizer = getattr(optimizer, "optim", optimizer)  # The one inside ZeRO has the rule.
-    is_decoupled = all(group.get(key, True) for key in DECOUPLING_KEYS)
-    if not group.get("weight_decay") or not is_decoupled or isinstance(optimizer, COUPLED):
-        return 0
-    if group.get("scale_parameter"):  # Its rate is no fixed share, but follows each tensor's size.
-        return 0
-    rate = float(group.get("lr") or 0)
-    if not isinstance(optimizer, optim.Adafactor):  # Its d is a threshold for clipping.
-        rate *= float(group.get("d", 1))  # Prodigy and its kind learn it.
-    share = rate * float(group["weight_decay"])
-    if isinstance(optimizer, optim.SGD) and 0 < group["momentum"] < 1:  # It adds up there.
-        share *= (1 - group["dampening"]) / (1 - group["momentum"])
-    return min(max(share, 0), 1)

@@ -1,8 +1,8 @@
 """A site that follows a model's optimizers through their step hooks."""
 
 import dataclasses
+import enum
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import SupportsFloat
@@ -19,6 +19,7 @@ from headwater import _native
 from headwater.errors import HeadwaterError, RefusedError
 from headwater.pytorch.aliases import check_ties
 from headwater.pytorch.constants import Constants
+from headwater.pytorch.decay import Decay, DecayOption, Formulas, Rounding
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
@@ -29,7 +30,8 @@ from headwater.pytorch.noise import NoiseGauge
 from headwater.pytorch.optimizers import Optimizers, was_skipped
 from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
-from headwater.pytorch.safeguards import Masks, Masters, RateSearches, UnseenSteps, check_replicas
+from headwater.pytorch.safeguards import Masters, UnseenSteps, check_replicas
+from headwater.pytorch.samples import Values
 from headwater.pytorch.schedules import Schedulers
 from headwater.pytorch.tensors import GivenMasters, Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
@@ -41,6 +43,14 @@ from headwater.site import Site, checked_unit, token_count
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
 
 _sites: dict[Inventory, "TorchSite"] = {}
+
+
+class Phase(enum.Enum):
+    """Where the loop stands in an optimizer's step. An exception in the step leaves it there."""
+
+    OUTSIDE = enum.auto()
+    WRITING = enum.auto()  # From the optimizer's first write until its step is kept whole.
+    WRITING_TO_LIBRARY = enum.auto()  # The same, while the library's memory is open to it.
 
 
 class TorchSite(Site):
@@ -59,12 +69,11 @@ class TorchSite(Site):
         self._schedulers: dict[object, Schedulers] = {}
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
-        self._decay: Counter[int] = Counter()  # In those steps, by the index of the parameter.
-        self._is_mid_step = False  # An optimizer has stepped, and another is due.
-        self._has_trained = False  # In the site's step, by a step that GradScaler didn't skip.
-        self._is_last_dropped = False  # No step has counted since one was dropped.
-        self._is_released = False  # An optimizer is writing to the library's memory.
-        self._is_writing = False  # From an optimizer's first write until its step is kept whole.
+        self._phase = Phase.OUTSIDE
+        # For each optimizer's turn in an unfinished step of the site, whether it trained.
+        # GradScaler may skip one.
+        self._turns: list[bool] = []
+        self._dropped_after: int | None = None  # So many counted steps, a step was last dropped.
         self._sealed_tokens = 0  # Of the last step, if it sealed.
         self._held_tokens = 0  # The same, if the device held that seal up and no step has followed.
         self._stopped_by: HeadwaterError | None = None
@@ -93,11 +102,10 @@ class TorchSite(Site):
             self.first_step = ranks.most(self.progress.steps)
             self._run_is_new = ranks.most(self.version.number) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
-            self._masks = Masks(inventory)
+            self._decay = Decay(self._edits, optimizers.formulas.rounding)
             self._zeros = MaskedZeros(self._edits, self._holdings)
             self._masters = Masters(self._edits)
             self._own_weights = OwnWeights(self._edits)
-            self._searches = RateSearches(self._edits)
             self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
             self._inputs = Inputs(inventory.model)
@@ -130,6 +138,22 @@ class TorchSite(Site):
             step = self._ranks.most(own)
             known.move_to(step if end is None else min(step, end))
             return step
+
+    @contextmanager
+    def editing(self) -> Iterator[None]:
+        """What the loop writes to parameters in this block is work, and goes with the next step.
+
+        It is for an edit that belongs to training but comes only after some steps, such as QK-clip.
+        Without it, a large one may be taken for a load or for pruning.
+        """
+        if self._phase is not Phase.OUTSIDE:  # An edit in an optimizer's step is a part of that.
+            yield
+            return
+        with self._timed(), self._stopping_on_error():
+            self._look()
+        yield
+        with self._timed():
+            self._edits.after_writing()
 
     def load_state_dict(self, state: Mapping[str, object]) -> None:
         """Like `join`'s `state=`, for torch.distributed.checkpoint. Call it on every rank.
@@ -165,33 +189,27 @@ class TorchSite(Site):
                 "a replayed CUDA graph runs no hooks; keep optimizer.step() out of the capture"
             )
         with self._timed(), self._stopping_on_error():
-            self._inventory.follow()
-            self._memory.check_forms()
+            self._optimizers.formulas.check(optimizer)
             is_late = self._edits.readings.is_late  # Unseen steps end the trust, and come again.
-            self._mend_broken_step()
-            if not self._run_is_new:
-                self._edits.expect_load()
-            left = self._edits.latest
-            self._edits.look(may_have_changed=not self._memory.is_as_kept())
+            left = self._look()
             if self._edits.change and not is_late:  # Any other change is sent with this step.
                 self._unseen.check()
             self._zeros.before_step(left)
-            self._searches.check(optimizer, self.version.number)
             self._masters.before_step()
 
     def before_writing(self, optimizer: Optimizer) -> None:
-        self._is_writing = True
+        self._phase = Phase.WRITING
         self._optimizers.note_gradients(optimizer)
         if not self._memory.device and not self._edits.may_drop_step:
             with self._timed():
                 self._native.before_update()
                 self._memory.release()
-                self._is_released = True
+                self._phase = Phase.WRITING_TO_LIBRARY
 
     def after_step(self, optimizer: Optimizer) -> None:
         with self._timed(), ExitStack() as scope:
             scope.callback(self._memory.hold)
-            self._is_released = False
+            self._phase = Phase.WRITING
             tokens = self._count(self.tokens_per_step)
             scope.enter_context(self._stopping_on_error())
             self._unseen.forget()  # A closure's passes are a part of the step.
@@ -208,16 +226,27 @@ class TorchSite(Site):
             if _is_audited(self._optimizers.steps_of(optimizer)):
                 self._edits.readings.catch_up()
                 self._own_weights.check(self._optimizers.involved_in(optimizer))
-            self._decay.update({index: share for index, share in decays.items() if share})
-            if steps_again and self._is_mid_step:
+            self._decay.add(decays)
+            self._decay.check(optimizer, self._optimizers.steps_of(optimizer), decays)
+            if steps_again and self._turns:
                 self._unreported.append(tokens)
-            self._has_trained = not is_skipped or (self._has_trained and self._is_mid_step)
-            self._is_mid_step = not is_last
+            self._turns.append(not is_skipped)
             if is_last:
-                scope.callback(self._edits.note_weights)
+                turns, self._turns = self._turns, []
                 scope.callback(self._zeros.end_step)
-                self._end_step(tokens)
-            self._is_writing = False
+                self._end_step(tokens, has_trained=any(turns))
+            self._phase = Phase.OUTSIDE
+
+    def _look(self) -> Values:
+        """Judges what the loop has done to the model. Returns the sample from before that."""
+        self._inventory.follow()
+        self._memory.check_forms()
+        self._mend_broken_step()
+        if not self._run_is_new:
+            self._edits.expect_load()
+        left = self._edits.latest
+        self._edits.look(may_have_changed=not self._memory.is_as_kept())
+        return left
 
     def _check_no_load_into_new_run(self) -> None:
         if self._run_is_new:
@@ -226,10 +255,10 @@ class TorchSite(Site):
                 self._edits.end_step(change, self._edits.echo, run_is_new=True)
                 self._edits.end_step(0, 0, run_is_new=True)  # No step will show it to be a habit.
 
-    def _end_step(self, tokens: int) -> None:
+    def _end_step(self, tokens: int, has_trained: bool) -> None:
         self._memory.check_forms()  # Again, since a closure may have made a pass.
         if self._ranks.apart:
-            self._unreported += [tokens] * self._has_trained
+            self._unreported += [tokens] * has_trained
             return
         edits = self._edits
         if _is_audited(self._steps + 1):
@@ -241,10 +270,10 @@ class TorchSite(Site):
         if self._zeros.may_be_undone() or self._steps == 0:
             plan = plan._replace(seal=False)
         frozen_changed = self._constants.changed(edits.readings)
-        flags = frozen_changed, edits.was_trust_breached, self._has_trained
+        flags = frozen_changed, edits.was_trust_breached, has_trained
         agreed = self._ranks.agree(Vote(plan, edits.change, edits.echo, *flags))
         if agreed is None:
-            self._unreported += [tokens] * self._has_trained
+            self._unreported += [tokens] * has_trained
             return
         if not agreed.has_trained:
             return
@@ -253,7 +282,6 @@ class TorchSite(Site):
             edits.begin_step(may_trust=False)
             return
         self._audit(agreed.frozen_changed)
-        self._masks.check()
         if agreed.trust_breached:
             self._release(was_load=False)
             self._spread()
@@ -263,7 +291,6 @@ class TorchSite(Site):
         if (batch := self._inputs.take_digest()) is not None:
             self._native.report_batch(batch)
         self._count_step(tokens)
-        self._is_last_dropped = False
         self._carry_out(tokens, agreed.plan)
         # Buffers pass through the host, which has to wait for them anyway.
         edits.begin_step(may_trust=bool(self._memory.on_device and not self._memory.slots))
@@ -300,7 +327,6 @@ class TorchSite(Site):
             self._spread()
             if own:
                 own.rebase()
-            self._masks.after_writing()
 
     def _differs_from_copy(self, parameter: ModelTensor) -> bool:
         return self._memory.differs(parameter)
@@ -320,11 +346,11 @@ class TorchSite(Site):
             super()._report_loss(loss)
 
     def _report_steps(self) -> None:
-        if self._decay:
+        for is_unbiased, sums in self._decay.take().items():
             shared = [holding.tensor for holding in self._holdings]
-            by_tensor = {self._edits.parameters[at]: share for at, share in self._decay.items()}
-            self._native.report_decay([min(by_tensor.get(tensor, 0), 1) for tensor in shared])
-            self._decay.clear()
+            by_tensor = {self._edits.parameters[at]: share for at, share in sums.items()}
+            shares = [min(by_tensor.get(tensor, 0), 1) for tensor in shared]
+            self._native.report_decay(shares, is_unbiased)
         for tokens in self._unreported:
             self._count_step(tokens)
             self._native.step(tokens, ONLY_COUNT)
@@ -332,20 +358,20 @@ class TorchSite(Site):
 
     def _mend_broken_step(self) -> None:
         """An exception in a step left the library's memory open to whatever came after it."""
-        if self._is_released:
+        if self._phase is Phase.WRITING_TO_LIBRARY:
             if self._edits.have_jumped():
                 raise HeadwaterError(
                     "optimizer.step() was interrupted and the weights were replaced after that, so "
                     "the last steps can't be sent; call site.leave() before loading weights"
                 )
-            self._is_released = False
+            self._phase = Phase.WRITING
             self._memory.hold()
             self._edits.after_writing()
 
     def _put_back(self) -> None:
-        self._is_last_dropped = True
+        self._dropped_after = self._steps
         self._unreported.clear()
-        self._decay.clear()
+        self._decay.take()
         self._release(was_load=True)
         self._memory.push()
         self._spread()
@@ -381,25 +407,25 @@ class TorchSite(Site):
             self._edits.after_writing()
             self._memory.pull()
             self._report_steps()
-            self._is_last_dropped = False
 
     def _before_leaving(self) -> None:
         """The model itself is read only if a step is unfinished, so a last load does no harm."""
         self._finish_seal()
         self._edits.readings.catch_up()
-        self._is_last_dropped |= bool(self._edits.change) and self._edits.was_trust_breached
+        if self._edits.change and self._edits.was_trust_breached:
+            self._dropped_after = self._steps
         self._release(was_load=bool(self._edits.change or self._stopped_by), is_leaving=True)
         self._mend_broken_step()
-        if self._stopped_by is None and (self._is_mid_step or self._steps == 0):
+        if self._stopped_by is None and (self._turns or self._steps == 0):
             self._edits.look()
-            if self._is_mid_step and self._edits.change:
-                self._is_last_dropped = True
-            elif self._is_mid_step and self._steps > 0:
+            if self._turns and self._edits.change:
+                self._dropped_after = self._steps
+            elif self._turns and self._steps > 0:
                 self._finish_seal()
                 self._memory.pull()
                 self._unreported.append(self._count(self.tokens_per_step))
                 self._report_steps()
-                self._is_mid_step = self._is_last_dropped = False
+                self._turns.clear()
         if self._held_tokens:  # The library sends only work that has a step.
             self._native.step(self._held_tokens, ONLY_COUNT)
             self._held_tokens = 0
@@ -422,11 +448,12 @@ class TorchSite(Site):
             optimizer.register_step_pre_hook(refuse)
 
     def _is_in_step(self) -> bool:
-        return self._is_writing and self._stopped_by is None
+        return self._phase is not Phase.OUTSIDE and self._stopped_by is None
 
     def _is_awaited(self) -> bool:
         """Whether another rank has left, and waits for this one's part of the last steps."""
-        return not (self._is_leaving or self._is_writing) and self._native.is_awaited()
+        is_free = not self._is_leaving and self._phase is Phase.OUTSIDE
+        return is_free and self._native.is_awaited()
 
     def _hand_in_early(self) -> None:
         self._before_leaving()
@@ -437,7 +464,7 @@ class TorchSite(Site):
             self._unseen.check()
             self._edits.check_steps_were_seen()
             self._constants.check_alone()
-            if self._is_last_dropped:
+            if self._dropped_after == self._steps:
                 raise RefusedError(
                     "the last step is in no version: it was dropped with a load, or another change "
                     "to the weights that isn't work. What came before that was handed in"
@@ -474,6 +501,8 @@ def join(
     local: Patterns = (),
     places: Mapping[str, Place] | None = None,
     masters: GivenMasters | None = None,
+    decay: DecayOption = None,
+    rounding: Rounding | None = None,
 ) -> TorchSite:
     """Waits for the hub, then overwrites the model's weights with the run's current ones.
 
@@ -503,6 +532,11 @@ def join(
         masters: By a parameter's name, the optimizer's copy of it. The run shares that copy, and
             rounds it into the parameter after each merge. For a copy of a range of the flattened
             parameter, give the pair of it and its first value's index.
+        decay: The share of a parameter that a step's weight decay takes, as a function of the
+            group and the parameter, or 0. A dict gives one for each class of optimizer. An
+            optimizer with weight decay needs it, unless its `step` is torch's own.
+        rounding: How the optimizers in `decay` round into parameters of 16 bits: to the
+            "nearest" value, or "unbiased", as stochastic rounding and Kahan sums are.
 
     Raises:
         RefusedError: The run has another model, or the credential is not for this hub.
@@ -523,7 +557,8 @@ def join(
         if theirs.trains_any_of(inventory):  # A framework may begin again without having ended.
             with suppress(HeadwaterError):
                 earlier.leave()
-    optimizers = Optimizers(inventory, [each for each in given if each is not None])
+    given = [each for each in given if each is not None]
+    optimizers = Optimizers(inventory, given, Formulas(decay, rounding))
     token_count(tokens_per_step)
     checked_unit(unit)
     settings = find_settings(hub, credentials, name, state)

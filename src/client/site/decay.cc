@@ -24,11 +24,13 @@ float LeastShare(const TensorSpec& tensor) {
 
 void Decay::AddTensor(const TensorSpec& tensor) { least_.push_back(LeastShare(tensor)); }
 
-std::vector<float> Decay::Report(std::span<const float> shares) {
+std::vector<float> Decay::Report(std::span<const float> shares, Rounding rounding) {
   HW_CHECK(shares.size() == least_.size());
   std::vector<float> left(shares.size());
   for (std::size_t tensor = 0; tensor < shares.size(); ++tensor) {
-    if (shares[tensor] < least_[tensor]) continue;
+    const bool is_trained = std::isfinite(least_[tensor]);
+    const bool survives = rounding == Rounding::kUnbiased || shares[tensor] >= least_[tensor];
+    if (!is_trained || !survives || shares[tensor] == 0) continue;
     taken_.resize(shares.size());
     const double before = taken_[tensor];
     taken_[tensor] = std::min(kMostTaken, before + shares[tensor] * (1 - before));

@@ -16,7 +16,7 @@ class Decay {
 
   // `shares` are a step's. Returns those that are to be left to the hub. The rest stays in the
   // weights, as work.
-  std::vector<float> Report(std::span<const float> shares);
+  std::vector<float> Report(std::span<const float> shares, Rounding rounding);
   // The share of itself that gives each tensor that decay back. Empty if there is none.
   [[nodiscard]] std::vector<float> Growth() const;
   void Clear() { taken_.clear(); }

@@ -297,7 +297,8 @@ Result<Edits::Verdict> Edits::Settle(const Undone& undone, bool run_is_new) {
   if (!undone.is_first && undone.step.change == Change::kPart) {
     return Invalid(fmt::format(
         "'{0}' was changed outside an optimizer step, by more than the run can take. Prune or "
-        "reset a layer before headwater.join, in a new run, or repeat the edit after every step. "
+        "reset a layer before headwater.join, in a new run. If the edit is a part of training, as "
+        "QK-clip is, make it under `with site.editing():`. "
         "If no optimizer trains it, as in a target network, pass buffers=['{0}'], or its module's "
         "name, in a new run. If it is a load, use load_state_dict",
         name));
@@ -306,7 +307,7 @@ Result<Edits::Verdict> Edits::Settle(const Undone& undone, bool run_is_new) {
       ++unexplained_ > kMostUnexplainedLoads) {
     return Invalid(fmt::format(
         "the loop keeps replacing '{}' between steps, which is undone like a load. If it is part "
-        "of training, do it after every step. If it is a load, use load_state_dict",
+        "of training, do it under `with site.editing():`. If it is a load, use load_state_dict",
         name));
   }
   return Verdict{.warning = LoadWasUndone(name)};

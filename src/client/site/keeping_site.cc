@@ -52,10 +52,10 @@ class KeepingSite final : public Site {
     return CarryOut(tokens, plan, mirroring_);
   }
 
-  Status ReportDecay(std::span<const float> shares) override {
+  Status ReportDecay(std::span<const float> shares, Rounding rounding) override {
     const std::scoped_lock lock(mutex_);
     step_is_due_ = true;
-    return site_->ReportDecay(shares);
+    return site_->ReportDecay(shares, rounding);
   }
 
   Status ReportNoise(float share) override {

@@ -188,15 +188,15 @@ class TrainingSite final : public Site {
     return {};
   }
 
-  Status ReportDecay(std::span<const float> shares) override {
+  Status ReportDecay(std::span<const float> shares, Rounding rounding) override {
     const auto valid = [](float share) { return share >= 0 && share <= 1; };
     if (shares.size() != tensors_ || !std::ranges::all_of(shares, valid)) {
       return Error{ErrorCode::kInvalid,
                    fmt::format("the weight decay must be a share from 0 to 1 for each of the {} "
-                               "tensors: the learning rate times the optimizer's weight decay",
+                               "tensors, such as the learning rate times AdamW's weight decay",
                                tensors_)};
     }
-    const std::vector<float> left = weights_->ReportDecay(shares);
+    const std::vector<float> left = weights_->ReportDecay(shares, rounding);
     work_.decay.resize(tensors_);
     for (std::size_t index = 0; index < tensors_; ++index)
       work_.decay[in_layout_[index]] += left[index];

@@ -66,7 +66,10 @@ class Weights {
   // Comes before a Seal.
   void BeginSeal(Codec codec) { arithmetic_->BeginSeal(codec, decay_.Growth()); }
   // As Decay::Report, in the order in which the site lists its tensors.
-  std::vector<float> ReportDecay(std::span<const float> shares) { return decay_.Report(shares); }
+  std::vector<float> ReportDecay(std::span<const float> shares,
+                                 Rounding rounding = Rounding::kNearest) {
+    return decay_.Report(shares, rounding);
+  }
   // Only before the background thread starts.
   [[nodiscard]] std::optional<Digest> DigestOfModel() const {
     return arithmetic_->DigestOfModel(layout_);

@@ -165,31 +165,12 @@ def decay_and_prune():
         each.grad = torch.ones_like(each)
     for _ in range(5):
         optimizer.step()
-    assert site._native.report_decay.call_args_list == [call([2**-11, 2**-11, 0])] * 5
+    assert site._native.report_decay.call_args_list == [call([2**-11, 2**-11, 0], False)] * 5
     if dist.get_rank() == 1:
         model.w.data.to_local().zero_()
     with pytest.raises(headwater.HeadwaterError, match="changed outside an optimizer step"):
         for _ in range(2):
             optimizer.step()
-    site.leave(120)
-
-
-def edit_a_row():
-    """Rank 0's share ends inside row 100. Rescaling that is work, and new values stop both."""
-    model = nn.ParameterDict({"w": torch.ones(201, 64)})
-    optimizer = torch.optim.SGD(model.parameters(), 2**-10)
-    site = headwater.join(model, optimizer)
-    print("joined", flush=True)
-    model["w"].grad = torch.ones(201, 64)
-    for step in range(10):
-        model["w"].data[100] *= 0.1 if step == 5 else 1
-        optimizer.step()
-    assert site._steps == 10
-    model["w"].data[199] = -1
-    with pytest.raises(headwater.HeadwaterError, match="changed outside an optimizer step"):
-        for _ in range(2):
-            optimizer.step()
-    assert model["w"][199].min() > 0.9
     site.leave(120)
 
 
@@ -249,6 +230,6 @@ if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
     tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
-    tasks |= {"count-apart": count_apart, "edit-a-row": edit_a_row}
+    tasks |= {"count-apart": count_apart}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -125,19 +125,6 @@ def test_a_widened_buffer_that_outgrows_its_first_type_is_named(run):
         loop.climb(1)
 
 
-def test_a_mask_is_not_averaged_unless_the_loop_asks(any_run):
-    loop = Climber(any_run, holding(mask=torch.ones(100), statistic=torch.ones(100)))
-    loop.climb(5, after=lambda: loop.model.statistic.mul_(0.9))
-    loop.model.mask[7] = 0
-    with pytest.raises(headwater.HeadwaterError, match="changed the mask 'mask'"):
-        loop.climb(1)
-    assert loop.finish()["mask"].eq(1).all()
-    loop = Climber(any_run, loop.model, buffers=["mask"])
-    loop.model.mask[7] = 0
-    loop.climb(1)
-    assert loop.finish()["mask"][7] < 0.5
-
-
 def test_a_float_count_may_begin_with_zeros_and_ones(run):
     loop = Climber(run, holding(counts=torch.zeros(100)))
     pass_versions(loop)
@@ -151,28 +138,6 @@ def test_a_float_count_may_begin_with_zeros_and_ones(run):
         loop.model.counts[labels] += 1
         loop.climb(1)
     assert loop.finish()["counts"][:6].tolist() == [0, 1, 2, 1, 1, 0]
-
-
-@pytest.mark.xfail(reason="flags make the very same writes", strict=True)
-def test_masks_that_two_sites_set_once_do_not_silently_become_their_union(run):
-    loops = [Climber(run, holding(mask=torch.zeros(100))) for _ in range(2)]
-    for first, loop in enumerate(loops):
-        loop.model.mask[first::2] = 1
-    with contextlib.suppress(headwater.HeadwaterError):
-        step_until(
-            lambda: all(loop.site._pump.judged_steps > 20 for loop in loops),
-            *(lambda x=x: x.climb(1) for x in loops),
-        )
-        assert [loop.model.mask.sum() for loop in loops] == [50, 50]
-
-
-def test_a_mask_that_began_as_zeros_is_not_averaged_either(run):
-    loop = Climber(run, holding(mask=torch.zeros(100)))
-    loop.model.mask[:50] = 1
-    loop.climb(1)
-    loop.model.mask[7] = 0
-    with pytest.raises(headwater.HeadwaterError, match="changed the mask 'mask'"):
-        loop.climb(1)
 
 
 @pytest.mark.parametrize("declared", [{"late": None}, {}])

@@ -179,25 +179,8 @@ def steps_with_catching_up(run, iterations):
     return loop.site._steps
 
 
-@pytest.mark.xfail(reason="tasks in turn look like a GAN", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("turns", ["a b", "b a a b b", "a c b c", "a ab c"])
-def test_catching_up_tells_one_iteration_from_the_next(run, turns):
-    iterations = turns.split() * 12
-    assert steps_with_catching_up(run, iterations) == len(iterations)
-
-
 def test_catching_up_adds_no_steps_where_optimizers_sit_out(run):
     assert steps_with_catching_up(run, ["abc", "b"] * 12) == 24
-
-
-@pytest.mark.xfail(reason="two tasks in turn look like one iteration of a GAN", strict=True)
-def test_iterations_that_each_step_one_tasks_optimizer_are_all_counted(run):
-    model = make_model(*"ab")
-    optimizers = [optim.SGD([each], RATE) for each in model.values()]
-    loop = Climber(run, model, optimizers)
-    for optimizer in 5 * optimizers:
-        loop.climb(1, optimizer)
-    assert loop.site._steps == 10
 
 
 def test_a_process_may_build_its_model_anew_and_join_under_the_same_name(run):

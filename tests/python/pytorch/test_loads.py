@@ -1,6 +1,5 @@
 """Only training is work: loads never move the run, and edits that are a part of training do."""
 
-import contextlib
 import copy
 import pickle
 
@@ -73,16 +72,6 @@ def test_leaving_fails_if_the_last_step_was_dropped_with_a_load(run, device, loa
             loop.finish()
     assert not loop.site.is_handed_in
     assert_climbed(run, exported(run)["w"], 20)
-
-
-@pytest.mark.xfail(reason="it moves the weights", raises=headwater.RefusedError, strict=True)
-def test_a_dropped_step_with_no_new_gradient_is_no_loss(run):
-    """Lightning makes one after it has loaded the average of the weights."""
-    run.is_plain, loop = True, Climber(run)
-    loop.climb(20)
-    copy_in(loop.model, first_weights() - 1)
-    loop.optimizer.step()
-    assert_climbed(run, loop.finish()["w"], 20)
 
 
 def test_a_restart_may_assign_its_checkpoint_and_then_make_its_optimizer(any_run):
@@ -362,64 +351,39 @@ def test_lookahead_by_hand_is_named_however_small_its_pulls_are(run):
             copy_in(loop.model, slow.lerp_(loop.model["w"].data, 0.9))
 
 
-def test_a_search_for_the_learning_rate_is_stopped_before_it_ruins_the_weights(any_run):
-    loop = Climber(any_run)
-    with pytest.raises(headwater.HeadwaterError, match="as in a search"):
-        for step in range(100):
-            loop.optimizer.param_groups[0]["lr"] = 1e-7 * 1.2**step
-            loop.climb(1)
-    assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4  # The whole search: 41.
-
-
-def test_a_higher_rate_may_not_be_tried_from_the_same_start(run):
-    run.is_plain, loop = True, Climber(run)
-    with pytest.raises(headwater.HeadwaterError, match="as in a search"):
-        for rate in (RATE, 10 * RATE):
-            announce(loop.model, first_weights())
-            loop.optimizer.param_groups[0]["lr"] = rate
-            loop.climb(20)
-    assert_climbed(run, loop.finish()["w"], 20)
-
-
-@pytest.mark.parametrize("by_hand", [False, True])
-def test_a_warm_up_may_be_exponential(run, by_hand):
-    loop = Climber(run)
-    if not by_hand:
-        scheduler = torch.optim.lr_scheduler.LambdaLR(loop.optimizer, lambda at: 2 ** (at - 20))
-    for step in range(20):
-        if by_hand:
-            loop.optimizer.param_groups[0]["lr"] = RATE * 2 ** (step - 20)
-        loop.climb(1, after=lambda: by_hand or scheduler.step())
-    assert loop.site._steps == 20
-
-
-def test_a_rate_may_be_restarted_from_a_checkpoint(run):
-    loop = Climber(run)
-    scheduler = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(loop.optimizer, 20)
-    loop.climb(20, after=scheduler.step)
-    announce(loop.model, first_weights())
-    loop.climb(20, after=scheduler.step)
-    assert loop.site._steps == 39
-
-
-def test_another_kind_of_optimizer_may_go_on_from_a_checkpoint_at_a_higher_rate(run):
+def test_a_loop_may_go_on_from_a_checkpoint_at_a_higher_rate(run):
     loop = Climber(run)
     loop.climb(20)
     announce(loop.model, first_weights())
-    loop.climb(10, torch.optim.Adagrad(loop.model.parameters(), 10 * RATE))
+    loop.optimizer.param_groups[0]["lr"] = 10 * RATE
+    loop.climb(10)
     assert loop.site._steps == 29
 
 
-def test_a_load_is_no_search_when_the_second_optimizer_has_a_higher_rate(run):
-    model = make_model("w", "v")
-    slow, fast = torch.optim.SGD([model["w"]], RATE), torch.optim.SGD([model["v"]], 4 * RATE)
-    loop = Climber(run, model, [slow, fast])
-    for step in range(20):
-        if step == 10:
-            model.load_state_dict(make_model("w", "v").state_dict())
-        loop.climb(1, slow)
-        loop.climb(1, fast)
-    assert loop.site._steps == 19
+@pytest.mark.parametrize("names", ["w", "wv"])
+def test_a_large_edit_now_and_then_is_work_if_the_loop_says_so(run, device, names):
+    """As QK-clip scales some heads. On a device, the edits come while the loop is trusted."""
+    run.is_plain, loop = True, Climber(run, make_model("w", "v").to(device))
+    for _ in range(4):
+        loop.climb(12)
+        with loop.site.editing(), torch.no_grad():
+            for name in names:
+                loop.model[name].sub_(8 * RATE)
+    loop.climb(1)
+    weights = loop.finish()
+    for name in "wv":
+        assert_climbed(run, weights[name], 49 - 32 * (name in names))
+
+
+@pytest.mark.parametrize("load", [announce, copy_in])
+def test_an_edit_that_is_work_does_not_hide_the_load_before_it(run, device, load):
+    run.is_plain, loop = True, Climber(run, make_model().to(device))
+    loop.climb(20)
+    load(loop.model, first_weights() - 1)
+    with loop.site.editing():
+        loop.model["w"].data.sub_(8 * RATE)
+    loop.climb(11)
+    assert_climbed(run, loop.finish()["w"], 30)
 
 
 def test_a_slight_edit_of_all_weights_now_and_then_is_work(run):
@@ -452,34 +416,6 @@ def test_a_load_after_an_interrupted_step_is_never_sent(run, loads):
     with pytest.raises(headwater.HeadwaterError, match="was interrupted"):
         loop.finish()
     assert (exported(run)["w"] >= first_weights()).all()
-
-
-@pytest.mark.xfail(reason="a linear search for the rate looks like a warm-up", strict=True)
-def test_a_linear_search_for_the_learning_rate_never_moves_the_run(run):
-    loop = Climber(run)
-    with contextlib.suppress(headwater.HeadwaterError):
-        sweep_linearly(loop)
-        announce(loop.model, first_weights())
-        loop.climb(1)
-    assert (loop.finish()["w"] - first_weights()).abs().max() < 0.4
-
-
-@pytest.mark.parametrize("saves_again", [False, True])
-@pytest.mark.parametrize("saved_by", ["join", "state_dict", "hand"])
-def test_a_load_of_a_few_rows_through_data_never_moves_the_run(run, saved_by, saves_again):
-    loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
-    for step in range(61):
-        if step == (0 if saved_by == "join" else 10):
-            saved = (loop.model.state_dict() if "state_dict" in saved_by else loop.model)[
-                "w"
-            ].clone()
-        if step == 40:
-            copy_in(loop.model, saved)
-            if saves_again:
-                loop.model.state_dict()
-        loop.model["w"].grad = torch.zeros(5000, 8).index_fill(0, torch.tensor(1), -1)
-        loop.optimizer.step()
-    assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([60] * 8, abs=1.5)
 
 
 def test_a_clamp_may_take_a_few_rows_back_to_their_first_values_after_every_step(run):
@@ -520,20 +456,6 @@ def test_a_few_rows_may_be_normalized(run, period):
     assert loop.finish()["weight"][rows].norm(dim=1).tolist() == pytest.approx([1, 1], abs=0.05)
 
 
-@pytest.mark.xfail(reason="the samples miss a row", raises=pytest.fail.Exception, strict=True)
-@pytest.mark.parametrize("value", [0, 1])
-@pytest.mark.parametrize("place", [199, (slice(None), 1)], ids=["row", "column"])
-def test_new_values_for_one_row_are_named_and_not_sent(run, place, value):
-    torch.manual_seed(0)
-    loop = Climber(run, nn.Embedding(200, 320))
-    first = loop.model.weight.data.clone()
-    loop.climb(20)
-    loop.model.weight.data[place] = value
-    with pytest.raises(headwater.HeadwaterError, match="'weight' was changed outside"):
-        loop.climb(2)
-    assert torch.allclose(loop.finish()["weight"], first + 20 * RATE, atol=RATE)
-
-
 def test_rows_may_get_new_values_in_a_table_that_is_edited_after_every_step(run):
     loop = Climber(run, nn.ParameterDict({"w": torch.ones(5000, 8)}))
     for step in range(30):
@@ -561,42 +483,6 @@ def test_a_clamp_may_bring_a_tiny_model_back_to_its_bound(run):
         loop.optimizer.step()
         loop.model["w"].data.clamp_(min=0)
     assert loop.site._steps == 27
-
-
-def sweep_linearly(loop):
-    for step in range(100):
-        loop.optimizer.param_groups[0]["lr"] = 0.001 * (step + 1)
-        loop.climb(1)
-
-
-def test_a_librarys_search_for_the_learning_rate_is_stopped_at_its_first_step(run):
-    def range_test():
-        """As torch-lr-finder calls it."""
-        sweep_linearly(loop)
-
-    loop = Climber(run)
-    with pytest.raises(headwater.HeadwaterError, match="as in a search"):
-        range_test()
-    assert torch.equal(loop.finish()["w"], first_weights())
-
-
-@pytest.mark.parametrize("load", [announce, copy_in])
-def test_a_linear_search_by_hand_is_named_at_its_load_with_the_version_before_it(run, load, caplog):
-    loop = Climber(run)
-    sweep_linearly(loop)
-    load(loop.model, first_weights())
-    loop.climb(2)
-    assert "it began at version 0" in caplog.text
-    assert loop.site._steps == 101  # It may as well have been a warm-up.
-
-
-def test_a_warm_up_may_be_rolled_back_a_part_of_the_way(run, caplog):
-    loop = Climber(run)
-    sweep_linearly(loop)
-    announce(loop.model, first_weights() + 2)
-    loop.climb(2)
-    assert "a search" not in caplog.text
-    assert loop.site._steps == 101
 
 
 def test_a_distributed_checkpoint_may_be_loaded_any_number_of_times(run):

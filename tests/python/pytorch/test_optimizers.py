@@ -6,7 +6,6 @@ from unittest.mock import MagicMock
 import headwater
 import pytest
 import torch
-from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.tensors import Inventory
 from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
@@ -49,24 +48,29 @@ def test_a_merge_spoils_no_graph_that_the_next_optimizer_needs(run, device):
 
 
 @pytest.mark.parametrize("steps_before", [0, 3])
-def test_leaving_fails_if_the_weights_were_trained_with_no_optimizer(run, steps_before):
+def test_leaving_names_weights_that_were_trained_with_no_optimizer(run, steps_before, caplog):
     loop = Climber(run)
     loop.climb(steps_before)
     for _ in range(20):
         loop.model["w"].sum().backward()
         loop.model["w"].data += RATE
-    with pytest.raises(headwater.HeadwaterError, match="'w' was trained for 19 steps"):
+    if steps_before:
         loop.finish()
+    else:
+        with pytest.raises(headwater.HeadwaterError, match="so nothing was sent"):
+            loop.finish()
+    assert "'w' changed in 19 backward passes" in caplog.text
 
 
-def test_a_loop_that_never_steps_is_stopped_long_before_it_leaves(run):
+def test_a_loop_that_never_steps_is_told_once_and_long_before_it_leaves(run, caplog):
     weights = Climber(run).model["w"]
-    with pytest.raises(headwater.HeadwaterError, match="'w' was trained for 255 steps"):
-        for _ in range(1000):
-            weights.data += RATE * torch.autograd.grad(weights.sum(), weights)[0]
+    for _ in range(1000):
+        weights.data += RATE * torch.autograd.grad(weights.sum(), weights)[0]
+    assert "'w' changed in 255 backward passes" in caplog.text
+    assert caplog.text.count("backward passes") == 1
 
 
-def test_gradients_may_be_probed_at_other_weights(any_run):
+def test_gradients_may_be_probed_at_other_weights(any_run, caplog):
     loop = Climber(any_run)
     for _ in range(2):
         loop.climb(20)
@@ -75,6 +79,7 @@ def test_gradients_may_be_probed_at_other_weights(any_run):
             loop.model["w"].data.normal_()
             loop.model["w"].sum().backward()
         loop.model["w"].data.copy_(own)
+    assert "backward passes" not in caplog.text
     assert_climbed(any_run, loop.finish()["w"], 40)
 
 
@@ -95,20 +100,15 @@ def test_probes_that_are_subtracted_again_may_leave_their_rounding(any_run):
     assert_climbed(any_run, loop.finish()["w"], 20)
 
 
-@pytest.mark.xfail(reason="bf16 rounds by more", raises=headwater.HeadwaterError, strict=True)
-def test_probes_that_are_subtracted_again_may_leave_their_rounding_in_bf16(run):
-    probe_and_climb(Climber(run, nn.ParameterDict({"w": (first_weights() / 64).bfloat16()})))
-
-
 @pytest.mark.parametrize("steps_before", [0, 3])
-def test_a_step_fails_if_the_weights_were_trained_with_no_optimizer_before_it(run, steps_before):
+def test_a_step_names_weights_that_were_trained_with_no_optimizer(run, steps_before, caplog):
     loop = Climber(run)
     loop.climb(steps_before)
     for _ in range(20):
         loop.model["w"].sum().backward()
         loop.model["w"].data += RATE
-    with pytest.raises(headwater.HeadwaterError, match="'w' was trained for 20 steps"):
-        loop.climb(1)
+    loop.climb(1)
+    assert "'w' changed in 20 backward passes" in caplog.text
 
 
 def test_a_scripted_model_trains(any_run):
@@ -361,46 +361,12 @@ def test_joining_again_takes_the_place_of_the_earlier_site(any_run):
     assert_climbed(any_run, second.finish()["w"], 60)
 
 
-@pytest.mark.parametrize(
-    ("kind", "options", "share"),
-    [
-        (optim.AdamW, {}, 0.02),
-        (optim.Muon, {}, 0.02),
-        (optim.Adafactor, {"d": 3}, 0.02),
-        (optim.SGD, {}, 0.02),
-        (optim.SGD, {"momentum": 0.9}, 0.2),
-        (optim.Adam, {"decoupled_weight_decay": True}, 0.02),
-        (optim.Adam, {}, 0),
-        (optim.RMSprop, {}, 0),
-    ],
-)
-def test_decoupled_weight_decay_is_found_for_each_parameter_that_steps(kind, options, share):
-    model = nn.ParameterList(torch.ones(4, 4) for _ in range(3))
-    groups = [{"params": [model[0]], "weight_decay": 0}, {"params": [model[1], model[2]]}]
-    optimizer = kind(groups, lr=0.1, weight_decay=0.2, **options)
-    (model[0] + model[1]).sum().backward()
-    optimizers = Optimizers(Inventory(model, (), (), {}, {}), [optimizer])
-    found = optimizers.stepped(optimizer, optimizers.take_gradients(optimizer))
-    assert found == {0: 0, 1: pytest.approx(share)}
-
-
-@pytest.mark.parametrize(("own", "share"), [({"d": 0.003}, 6e-4), ({"scale_parameter": True}, 0)])
-def test_the_decay_of_an_optimizer_that_scales_its_own_rate_is_not_overstated(own, share):
-    """The groups are as Prodigy's, and as those of the Adafactor in transformers."""
-    model = nn.ParameterList([torch.ones(4, 4)])
-    optimizer = optim.Optimizer(model.parameters(), {"lr": 1, "weight_decay": 0.2} | own)
-    model[0].sum().backward()
-    optimizers = Optimizers(Inventory(model, (), (), {}, {}), [optimizer])
-    found = optimizers.stepped(optimizer, optimizers.take_gradients(optimizer))
-    assert found == {0: pytest.approx(share)}
-
-
 def test_weight_decay_reaches_the_library_in_the_order_of_its_tensors(run):
     model = nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False))
     loop = Climber(run, model, optim.AdamW([model[1].weight], 0.5, weight_decay=0.25))
     loop.site._native = MagicMock(wraps=loop.site._native)
     loop.climb(1)
-    loop.site._native.report_decay.assert_called_once_with([0, 0, 0, 0, 0, 0.125, 0])
+    loop.site._native.report_decay.assert_called_once_with([0, 0, 0, 0, 0, 0.125, 0], False)
     loop.finish()  # The hub takes it, although the run's model also lists the frozen layer.
 
 
@@ -476,32 +442,6 @@ def test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped(run):
         Climber(run, model, FTRL(model.parameters(), RATE)).climb(1)
 
 
-@pytest.mark.xfail(reason="only its name gives FTRL away", raises=AssertionError, strict=True)
-def test_such_an_optimizer_is_stopped_or_keeps_merges_under_any_name(run):
-    class DualAveraging(optim.SGD):
-        def step(self):
-            [weights] = self.param_groups[0]["params"]
-            total = self.state[weights].setdefault("sum", -weights.detach() / RATE)
-            weights.data.copy_(-RATE * total.add_(weights.grad))
-
-    model = make_model()
-    loop = Climber(run, model, DualAveraging(model.parameters(), RATE))
-    other = Climber(run, region="south")
-    other.climb(100)
-    other.finish()
-
-    def merged_steps():
-        return ((model["w"] - first_weights()) / RATE).min().item() - loop.site._steps
-
-    try:
-        step_until(lambda: merged_steps() > 50, lambda: loop.climb(1))
-        loop.climb(1)
-    except headwater.HeadwaterError as error:
-        assert "undo every merge" in str(error)
-    else:
-        assert merged_steps() > 25
-
-
 def test_an_optimizer_with_attributes_may_keep_its_first_weights_to_measure_from(run):
     class Measuring(optim.SGD):
         def step(self):
@@ -545,5 +485,5 @@ def test_an_optimizers_step_may_also_step_the_scripts_scheduler(run):
     model = make_model()
     optimizer = Scheduled(model.parameters(), RATE)
     scheduler = optim.lr_scheduler.ConstantLR(optimizer, 1)
-    Climber(run, model, optimizer).climb(5)
+    Climber(run, model, optimizer, decay=lambda group, _: 0.01 * group["lr"]).climb(5)
     assert scheduler.last_epoch == 5

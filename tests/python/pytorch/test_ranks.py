@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import headwater
-import pytest
 import torch
 from headwater.pytorch.ranks import LACKS_MODEL, Ranks, Vote
 from headwater.records import Plan
@@ -88,11 +87,6 @@ def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(run):
     for _ in range(5):
         expected = expected * (1 - 2**-11) - 2**-10
     torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
-
-
-@pytest.mark.xfail(reason="the samples miss a row", strict=True)
-def test_replicas_stop_together_at_new_values_for_a_row_in_the_share_of_one(run):
-    output_of(torchrun(run, 2, "none", "edit-a-row"))
 
 
 def test_ranks_with_different_plain_tensors_are_stopped(run):

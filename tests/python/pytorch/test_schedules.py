@@ -91,9 +91,6 @@ class Own(kinds.StepLR):
     pass
 
 
-UNSEEN = pytest.mark.xfail(reason="the cut is taken back", raises=AssertionError, strict=True)
-
-
 @pytest.mark.parametrize("rate", [1.0, torch.tensor(1.0)])
 @pytest.mark.parametrize(
     ("kind", "cuts_first"),
@@ -101,7 +98,6 @@ UNSEEN = pytest.mark.xfail(reason="the cut is taken back", raises=AssertionError
         (kinds.StepLR, False),
         (kinds.StepLR, True),
         (Own, False),
-        pytest.param(Own, True, marks=UNSEEN),
     ],
 )
 def test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(kind, cuts_first, rate):

@@ -1,17 +1,22 @@
-"""AdamW's weight decay acts as it does alone, in each type and on each kind of device."""
+"""Weight decay acts as it does alone, whatever its formula, or the site is stopped at once."""
 
 from unittest.mock import Mock
 
+import headwater
 import pytest
 import torch
-from local_run import step_until
-from loops import Climber
-from torch import nn
+from headwater.pytorch.optimizers import Optimizers
+from headwater.pytorch.tensors import Inventory
+from local_run import LocalRun, step_until
+from loops import RATE, Climber, first_weights, make_model
+from torch import nn, optim
+from transformers import Adafactor
 
+GAIN = LocalRun.PLAIN.replace("outer_rate = 1.0", "outer_rate = 2.0")  # Work counts twice.
 SIZES = {"plain": 300, "decayed": 40_000, "short": 50, "also_plain": 77}
 
 
-def decay_alone(run, device, dtype, share, kind=torch.optim.AdamW, **options):
+def decay_alone(run, device, dtype, share, kind=torch.optim.AdamW, stated=None, **options):
     """Returns the export, and the weights of the same steps made alone."""
 
     def make():
@@ -25,7 +30,7 @@ def decay_alone(run, device, dtype, share, kind=torch.optim.AdamW, **options):
         return model, kind(groups, lr=1, **options)
 
     (model, optimizer), (alone, own_optimizer) = make(), make()
-    loop, steps = Climber(run, model, optimizer), []
+    loop, steps = Climber(run, model, optimizer, **stated or {}), []
 
     def step():
         for each in (*model.values(), *alone.values()):
@@ -53,19 +58,14 @@ class Lars(torch.optim.Optimizer):
                     each -= group["lr"] * group["trust"] * each.norm() / change.norm() * change
 
 
-SCALED = pytest.mark.xfail(
-    reason="its decay is taken to be lr * weight_decay", raises=AssertionError, strict=True
-)
-
-
 def test_each_tensor_gets_its_own_decay_once(run, device):
     assert_decayed_alike(*decay_alone(run, device, torch.float32, 1e-4))
 
 
-@pytest.mark.parametrize("weight_decay", [1e-4, pytest.param(1e-2, marks=SCALED)])
-def test_an_optimizer_that_scales_its_own_rate_gets_the_decay_it_has_alone(run, weight_decay):
+def test_an_optimizer_that_scales_its_own_rate_gets_the_decay_it_has_alone(run):
     """With no gradient, a step takes off `trust`, whatever the weight decay is."""
-    assert_decayed_alike(*decay_alone(run, "cpu", torch.float32, weight_decay, Lars))
+    stated = {"decay": lambda group, _: group["trust"] * bool(group["weight_decay"])}
+    assert_decayed_alike(*decay_alone(run, "cpu", torch.float32, 1e-2, Lars, stated))
 
 
 def assert_decayed_alike(export, alone):
@@ -95,3 +95,179 @@ def test_a_hook_that_clears_gradients_hides_only_a_step_that_it_prevents(run, cl
     decays = [each.args[0] for each in site._native.report_decay.call_args_list]
     assert decays == [[2**-11]] * 4 * (clears == "post")
     assert site._noise._report.called == (clears == "post")
+
+
+class Squared(optim.Optimizer):
+    """Its decay has the rate twice. Into bf16 it rounds stochastically."""
+
+    def __init__(self, parameters, lr=0.02, **settings):
+        super().__init__(parameters, {"lr": lr, **settings})
+        self.dice = torch.Generator().manual_seed(0)
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for each in group["params"]:
+                new = each.float() * (1 - squared(group, each)) - group["lr"] * each.grad
+                if each.dtype == torch.bfloat16:
+                    noise = torch.randint(2**16, new.shape, generator=self.dice, dtype=torch.int32)
+                    new = (new.view(torch.int32) + noise & -(2**16)).view(torch.float32)
+                each.copy_(new)
+
+
+def squared(group, _):
+    return group["lr"] ** 2 * group["weight_decay"]
+
+
+def usual(group, _):
+    return group["lr"] * group["weight_decay"]
+
+
+def idle_steps(loop, steps):
+    loop.model["w"].grad = torch.zeros_like(loop.model["w"])
+    step_until(
+        lambda: loop.site._steps >= steps and loop.site.version.number >= 10, loop.optimizer.step
+    )
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_stated_decay_is_in_no_update(tmp_path, dtype):
+    """So no gain can reach it. In bf16 the updates hold only the rounding's noise."""
+    model = nn.ParameterDict({"w": torch.linspace(1, 2, 40_000).to(dtype)})
+    stated = {"decay": {Squared: squared}, "rounding": "unbiased"}
+    optimizer = Squared(model.parameters(), weight_decay=0.5)
+    with LocalRun(tmp_path / "run", GAIN) as run:
+        loop = Climber(run, model, optimizer, **stated)
+        idle_steps(loop, 300)
+        left = loop.finish()["w"].float().mean().item() / 1.5
+    assert left == pytest.approx((1 - 2e-4) ** loop.site._steps, abs=0.01)
+
+
+@pytest.mark.parametrize("key", ["weight_decay", "wd", "muon_wd", "decay"])
+@pytest.mark.parametrize("is_attribute", [False, True])
+def test_a_decay_of_unknown_formula_stops_the_first_step(run, key, is_attribute):
+    model = make_model()
+    optimizer = Squared(model.parameters())
+    (vars(optimizer) if is_attribute else optimizer.param_groups[0])[key] = 1.2
+    loop = Climber(run, model, optimizer)
+    with pytest.raises(headwater.HeadwaterError, match=f"'{key}'.* decay={{Squared: lambda"):
+        loop.climb(1)
+    assert torch.equal(model["w"], first_weights())
+
+
+def test_a_step_of_its_own_makes_the_formula_of_a_subclass_unknown(run):
+    class Renamed(optim.AdamW):
+        pass
+
+    class Cautious(optim.AdamW):
+        def step(self):
+            super().step()
+
+    loop = Climber(run)
+    loop.climb(2, Renamed(loop.model.parameters()))
+    loop.climb(2, Cautious(loop.model.parameters(), weight_decay=0))
+    with pytest.raises(headwater.HeadwaterError, match="Cautious has a setting 'weight_decay'"):
+        loop.climb(1, Cautious(loop.model.parameters()))
+
+
+def test_a_stated_decay_of_narrow_parameters_needs_their_rounding(run):
+    model = make_model().bfloat16()
+    loop = Climber(run, model, Squared(model.parameters(), weight_decay=1), decay=squared)
+    with pytest.raises(headwater.HeadwaterError, match='rounding="unbiased" if'):
+        loop.climb(1)
+
+
+def test_each_optimizer_keeps_its_own_formula_and_rounding(run):
+    model = make_model("a", "b", "c")
+    optimizers = [
+        Squared([model["a"]], 2**-4, weight_decay=0.5),
+        optim.AdamW([model["b"]], 2**-4, weight_decay=0.5),
+        optim.SGD([model["c"]], 2**-4, weight_decay=0.5),
+    ]
+    stated = {"decay": {Squared: squared, optim.SGD: 0}, "rounding": "unbiased"}
+    loop = Climber(run, model, optimizers, **stated)
+    native = loop.site._native = Mock(wraps=loop.site._native)
+    for each in optimizers:
+        loop.climb(1, each)
+    found = [each.args for each in native.report_decay.call_args_list]
+    assert found == [([2**-9, 0, 0], True), ([0, 2**-5, 0], False)]
+
+
+def test_an_overstated_decay_is_stopped_before_the_weights_run_away(tmp_path):
+    model = make_model()
+    with LocalRun(tmp_path / "run", GAIN) as run:
+        loop = Climber(run, model, Squared(model.parameters(), weight_decay=0.2), decay=usual)
+        with pytest.raises(headwater.HeadwaterError, match=r"takes 0\.004 of 'w', but whole steps"):
+            idle_steps(loop, 10**6)
+    assert (model["w"] / first_weights()).max() < 3
+
+
+def test_a_stated_decay_may_cancel_the_gradient(run):
+    """The weights rise from near zero to where the two are equal, and steps then move nothing."""
+    model = nn.ParameterDict({"w": first_weights() / 100})
+    loop = Climber(run, model, Squared(model.parameters(), 0.1, weight_decay=5), decay=squared)
+    loop.climb(200)
+    assert loop.finish()["w"].tolist() == pytest.approx([2] * 256, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("options", "complaint"),
+    [
+        ({"decay": 0.1}, "decay= has 0.1; give a function"),
+        ({"decay": {"SGD": usual}}, "decay= has 'SGD'"),
+        ({"decay": usual, "rounding": "up"}, "rounding is 'up'"),
+        ({"rounding": "unbiased"}, "give that too"),
+        ({"decay": lambda *_: 1.5}, "decay= gave 1.5"),
+        ({"decay": lambda *_: torch.tensor(-1.0)}, "decay= gave -1.0"),
+        ({"decay": lambda _, each: each}, "give one share"),
+    ],
+)
+def test_a_bad_statement_of_decay_is_named(run, options, complaint):
+    with pytest.raises(headwater.HeadwaterError, match=complaint):
+        Climber(run, **options).climb(1)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "is_share"),
+    [
+        *((kind, {}, True) for kind in (optim.AdamW, optim.Muon, optim.SGD)),
+        *((kind, {}, False) for kind in (optim.Adam, optim.NAdam, optim.RAdam, optim.RMSprop)),
+        *((kind, {}, False) for kind in (optim.Adadelta, optim.Adagrad, optim.Adamax)),
+        *((x, {"decoupled_weight_decay": True}, True) for x in (optim.NAdam, optim.RAdam)),
+        (optim.Adam, {"decoupled_weight_decay": True}, True),
+        (optim.Adafactor, {"d": 3}, True),
+        (optim.ASGD, {"lambd": 0}, True),
+        (optim.SGD, {"momentum": 0.9}, True),
+        (optim.SGD, {"momentum": 0.9, "nesterov": True}, True),
+        (optim.SGD, {"momentum": 0.9, "dampening": 0.5}, True),
+        (Adafactor, {"relative_step": False, "scale_parameter": False}, True),
+        (Adafactor, {"relative_step": False}, False),
+    ],
+)
+def test_a_known_formula_is_what_a_step_with_no_gradient_takes(kind, options, is_share):
+    model = nn.ParameterList(torch.ones(4, 4) for _ in range(3))
+    groups = [{"params": [model[0]], "weight_decay": 0}, {"params": [model[1], model[2]]}]
+    optimizer = kind(groups, lr=0.001, weight_decay=0.2, **options)
+    (0 * model[0] + 0 * model[1]).sum().backward()
+    for _ in range(60):  # A momentum has then settled.
+        before = model[1][0, 0].item()
+        optimizer.step()
+    optimizers = Optimizers(Inventory(model, (), (), {}, {}), [optimizer])
+    optimizers.formulas.check(optimizer)
+    found = optimizers.stepped(optimizer, optimizers.take_gradients(optimizer))
+    taken = (1 - model[1][0, 0].item() / before) * is_share
+    assert {at: each.share for at, each in found.items()} == {0: 0, 1: pytest.approx(taken, 0.03)}
+
+
+def test_a_rate_that_is_a_tensor_is_read_with_the_steps_other_values(run, device):
+    """On a device those come a step late, so no step waits for them."""
+    model = make_model().to(device)
+    rate = torch.tensor(RATE, device=device)
+    optimizer = optim.AdamW(model.parameters(), rate, weight_decay=0.5, fused=True)
+    loop = Climber(run, model, optimizer)
+    native = loop.site._native = Mock(wraps=loop.site._native)
+    loop.climb(20)
+    is_late = loop.site._edits.readings.is_late
+    assert is_late == bool(loop.site._memory.on_device)
+    shares = [each.args[0][0] for each in native.report_decay.call_args_list]
+    assert sum(shares) == (20 - is_late) * RATE / 2
