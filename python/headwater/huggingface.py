@@ -11,6 +11,7 @@ from types import FrameType
 from typing import Any
 
 import torch
+import transformers
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 from transformers.trainer_utils import has_length
@@ -27,6 +28,14 @@ USUAL_WAIT_S = 30
 # Among a checkpoint's callbacks. Under the class's name, the Trainer would build a callback from
 # what was saved, and use that in place of the user's.
 STATE_KEY = "headwater"
+# The Trainer's methods that the callback stands around. Some are private, and came with 5.3.
+WRAPPED = (
+    "training_step",
+    "get_batch_samples",
+    "_run_epoch",
+    "_finalize_training",
+    "_load_rng_state",
+)
 
 
 class HeadwaterCallback(TrainerCallback):
@@ -44,6 +53,11 @@ class HeadwaterCallback(TrainerCallback):
         start_step: int = 0,
         **options: Any,
     ) -> None:
+        for name in (name for name in WRAPPED if not hasattr(Trainer, name)):
+            raise HeadwaterError(
+                f"the Trainer of transformers {transformers.__version__} has no {name}, so its "
+                "job couldn't follow the run's schedule. Install transformers 5.3 or a later 5.x"
+            )
         self.site: TorchSite | None = None
         self._hub = hub
         self._durable_within_s = durable_within_s
@@ -160,9 +174,9 @@ class HeadwaterCallback(TrainerCallback):
 
     def _wrap(self, name: str, wrapper: Callable[..., Any]) -> None:
         """Callbacks see no batch and no loss, and can't add an epoch."""
-        if method := getattr(self._trainer, name, None):
-            setattr(self._trainer, name, partial(wrapper, method))
-            self._cleanup.callback(setattr, self._trainer, name, method)
+        method = getattr(self._trainer, name)
+        setattr(self._trainer, name, partial(wrapper, method))
+        self._cleanup.callback(setattr, self._trainer, name, method)
 
     def _training_step(
         self, method: Callable[..., torch.Tensor], model: Any, inputs: Any, *more: Any, **named: Any

@@ -1,5 +1,6 @@
 """Checks that the tensors which stay at a site are the same as at the others."""
 
+import logging
 import math
 
 import numpy as np
@@ -8,6 +9,7 @@ from torch.distributed.tensor import DTensor
 
 from headwater._native import Fingerprinter, Site
 from headwater.errors import RefusedError
+from headwater.events import say
 from headwater.pytorch.aliases import aliases_of
 from headwater.pytorch.places import Piece, declared, piece_of
 from headwater.pytorch.ranks import Ranks
@@ -23,7 +25,7 @@ from headwater.pytorch.samples import (
 )
 from headwater.pytorch.tensors import Inventory, ModelTensor, Role
 
-# Machines compute the same table, such as RoPE's, with different last bits.
+# Machines may compute the same tensor with different last bits.
 TOLERANCE = 1e-5
 PIECE_VALUES = 2**24
 
@@ -74,15 +76,20 @@ def _checksum(tensor: torch.Tensor) -> tuple[object, ...]:
 
 
 def _agree(ours: Fingerprint, theirs: Fingerprint) -> bool:
+    if len(ours) != len(theirs):
+        return False
     rounding = 0.0 if ours[0] == theirs[0] else max(ours[0], theirs[0])
     limit = max(TOLERANCE, rounding) * ours[1]
-    pairs = zip(ours[1:], theirs[1:], strict=False)
-    return len(ours) == len(theirs) and all(abs(left - right) <= limit for left, right in pairs)
+    pairs = zip(ours[1:], theirs[1:], strict=True)
+    return all(abs(left - right) <= limit for left, right in pairs)
 
 
 class Constants:
-    """Unsaved buffers are compared at joining. Frozen weights are compared from the first step on,
-    since a framework may load them in between."""
+    """Frozen weights must be the run's, from the first step on: a framework may load them late.
+
+    An unsaved buffer is no part of a model's state, and may follow the job or the machine. So one
+    that differs at joining only gets a warning.
+    """
 
     def __init__(self, inventory: Inventory, ranks: Ranks) -> None:
         self._inventory, self._ranks = inventory, ranks
@@ -103,18 +110,23 @@ class Constants:
     def meet(self, runs: dict[str, Fingerprint]) -> None:
         """`runs` are version 0's, or else the first that the run got for each of ours."""
         self._runs = runs
-        for name in sorted(runs.keys() ^ self.own.keys()) if runs else ():
+        unsaved = {each.run_name: each.name for each in self._inventory.having(Role.UNSAVED)}
+        for name in sorted((runs.keys() ^ self.own.keys()) - unsaved.keys()) if runs else ():
             if not self._inventory.is_local(name):
                 raise RefusedError(
                     f"{name!r} is only in {'the run' if name in runs else 'this site'}'s model; "
                     f"build the same model everywhere, or pass local=[{name!r}]"
                 )
-        for tensor in self._inventory.having(Role.UNSAVED) if runs else ():
-            if not _agree(self.own[tensor.run_name], runs[tensor.run_name]):
-                raise RefusedError(
-                    f"the unsaved buffer {tensor.name!r} differs from the run's; build the model "
-                    f"with the same settings everywhere, or pass local=[{tensor.name!r}]"
-                )
+        others = [
+            name for key, name in unsaved.items() if not _agree(self.own[key], runs.get(key, []))
+        ]
+        if runs and others:
+            say(
+                logging.WARNING,
+                f"the unsaved buffer {others[0]!r} differs from the run's ({len(others)} in all). "
+                "Another context length or another machine's last bits do no harm, but another "
+                "setting of the model may. Name it in local= if you mean it to differ",
+            )
 
     def changed(self, readings: Readings) -> bool:
         """Whether a sample has shown a change since the last `check`."""

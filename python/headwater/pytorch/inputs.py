@@ -22,12 +22,13 @@ class Inputs:
         self._digest: int | None = None
         self._model, self._compiled = model, model._compiled_call_impl
         # Unlike a hook, this isn't in the way of a compiler, and isn't copied with the model.
+        # A wrapper such as Fabric's would pass an assignment on to the model inside it.
         if not isinstance(model, torch.jit.ScriptModule):
-            model._compiled_call_impl = self
+            vars(model)["_compiled_call_impl"] = self
 
     def close(self) -> None:
         if vars(self._model).get("_compiled_call_impl") is self:
-            self._model._compiled_call_impl = self._compiled
+            vars(self._model)["_compiled_call_impl"] = self._compiled
 
     def __call__(self, *given: object, **named: object) -> object:
         # DataParallel's replicas share the model's attributes, and so this object.

@@ -1,9 +1,11 @@
 """How the processes of a site stay in step."""
 
+from datetime import timedelta
 from typing import NamedTuple, TypeVar
 
 import torch
 import torch.distributed as dist
+from torch.distributed import distributed_c10d
 
 from headwater.pytorch.edits import Change, Echo
 from headwater.records import Plan
@@ -38,6 +40,8 @@ class Ranks:
         self.rank, self.count = (group.rank(), group.size()) if group else (0, 1)
         self._group = group if self.count > 1 else None
         self._members = dist.get_process_group_ranks(self._group) if self._group else []
+        self._made: list[Group] = []
+        self._timeout = _timeout_of(self._group)
         # Plans are agreed on the CPU, so that no rank has to wait for its device.
         self._control = self._group and self._new_group(tuple(range(self.count)), "gloo")
         self.apart = False  # Some rank has run out of batches.
@@ -47,12 +51,14 @@ class Ranks:
     def first_ranks(self, thing: Thing, rank: int = 0) -> Thing:
         things = [thing]
         if self._control:
+            self._follow_timeout()
             dist.broadcast_object_list(things, group_src=rank, group=self._control)
         return things[0]
 
     def gather(self, thing: Thing) -> list[Thing]:
         things = [thing] * self.count
         if self._control:
+            self._follow_timeout()
             dist.all_gather_object(things, thing, self._control)
         return things
 
@@ -109,8 +115,19 @@ class Ranks:
         members = [self._members[rank] for rank in ranks]
         # Such a group is found only by ranks that have made equally many groups before.
         is_local = self.count < dist.get_world_size()
-        group: Group = dist.new_group(members, backend=backend, use_local_synchronization=is_local)
+        group: Group = dist.new_group(
+            members, self._timeout, backend, use_local_synchronization=is_local
+        )
+        if self.rank in ranks:
+            self._made.append(group)
         return group
+
+    def _follow_timeout(self) -> None:
+        """A job may change its timeout later, as around an evaluation."""
+        if (timeout := _timeout_of(self._group)) != self._timeout:
+            self._timeout = timeout
+            for group in self._made:
+                distributed_c10d._set_pg_timeout(timeout, group)
 
     def _maxima(self, *numbers: int) -> list[int] | None:
         if not self._control:
@@ -123,5 +140,14 @@ class Ranks:
 
     def _reduce(self, numbers: list[int]) -> tuple[torch.Tensor, dist.Work]:
         """Every vote has the same length, so stepping out answers any of them."""
+        self._follow_timeout()
         votes = torch.tensor(numbers + [0] * (VOTE_NUMBERS - len(numbers)), device="cpu")
         return votes, dist.all_reduce(votes, dist.ReduceOp.MAX, self._control, async_op=True)
+
+
+def _timeout_of(group: Group | None) -> timedelta:
+    """The job's, but at least torch's default: ranks also wait for each other's downloads."""
+    backends = [group._get_backend(device) for device in group._device_types] if group else []
+    options = [getattr(backend, "options", None) for backend in backends]
+    timeouts: list[timedelta] = [each._timeout for each in options if each]
+    return max([distributed_c10d.default_pg_timeout, *timeouts])

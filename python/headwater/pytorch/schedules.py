@@ -150,8 +150,10 @@ def _step(scheduler: Any) -> None:
     """One that has ended may stop counting. Any other would be stepped again at every call."""
 
     def position() -> list[object]:
+        """Rates that are tensors are read only if the count stands still."""
         parts = list(_parts(scheduler))
-        return [*(getattr(part, "last_epoch", None) for part in parts), *_rates_of(parts)]
+        rates = [copy.deepcopy(group.get("lr")) for group in _groups_of(parts)]
+        return [*(getattr(part, "last_epoch", None) for part in parts), *rates]
 
     count, before = _count(scheduler), position()
     scheduler.step()

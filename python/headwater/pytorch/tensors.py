@@ -42,7 +42,7 @@ MATRIX_MODULES = (nn.Linear, nn.Embedding, nn.EmbeddingBag, nn.modules.conv._Con
 PLAIN_MODULES = (nn.LayerNorm, nn.RMSNorm)
 
 # What wrappers call the module that they wrap.
-WRAPPED = ("_orig_mod", "_checkpoint_wrapped_module", "_forward_module")
+WRAPPED = ("_orig_mod", "_checkpoint_wrapped_module", "_forward_module", "_original_module")
 
 Patterns = Collection[str | torch.Tensor]
 
@@ -66,7 +66,7 @@ class Role(enum.Enum):
     STATISTIC = enum.auto()  # Shared, and averaged.
     DISCRETE = enum.auto()  # Shared, and its last writer's.
     FROZEN = enum.auto()  # Stays here, must equal the run's, and may not change.
-    UNSAVED = enum.auto()  # Stays here, and must equal the run's at joining.
+    UNSAVED = enum.auto()  # Stays here, and gets a warning if it differs from the run's at joining.
     LOCAL = enum.auto()  # Stays here, and is nobody else's business.
 
 

@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import time
+from datetime import timedelta
 from unittest.mock import MagicMock, call
 
 import headwater
@@ -11,6 +12,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.distributed import distributed_c10d
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
@@ -174,6 +176,22 @@ def decay_and_prune():
     site.leave(120)
 
 
+def follow_timeout():
+    """The site's own groups wait as long as the job's, also after the job has changed that."""
+
+    def timeout_of(group):
+        return group._get_backend(torch.device("cpu")).options._timeout
+
+    distributed_c10d._set_pg_timeout(timedelta(hours=2))
+    site, step = join_sum(Sum())
+    assert timeout_of(site._ranks._control) == timedelta(hours=2)
+    for asked, expected in (180, 180), (1, 30):
+        distributed_c10d._set_pg_timeout(timedelta(minutes=asked))
+        step()
+        assert timeout_of(site._ranks._control) == timedelta(minutes=expected)
+    site.leave(120)
+
+
 def differ():
     """Like two stages of a pipeline, whether or not they start from the same seed."""
     model = Sum()
@@ -230,6 +248,6 @@ if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
     tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
-    tasks |= {"count-apart": count_apart}
+    tasks |= {"count-apart": count_apart, "timeout": follow_timeout}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

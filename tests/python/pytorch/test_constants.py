@@ -36,15 +36,28 @@ def test_frozen_weights_may_be_loaded_after_joining_or_be_of_another_type(any_ru
     adapter(any_run, base_of(0).bfloat16()).climb(2)
 
 
-def test_other_unsaved_constants_are_refused_at_joining_unless_they_are_local(any_run):
+@pytest.mark.parametrize(
+    "theirs", [torch.ones(32), torch.ones(64), None], ids=["values", "length", "absent"]
+)
+def test_an_unsaved_buffer_that_differs_is_named_and_trains(run, theirs, caplog):
+    first = make_model()
+    first.register_buffer("rope", theirs, persistent=False)
+    first["base"] = nn.Parameter(base_of(0), requires_grad=False)
+    Climber(run, first).finish()
+    run.is_plain, loop = True, adapter(run, base_of(0))
+    loop.climb(10)
+    assert_climbed(run, loop.finish()["w"], 10)
+    assert caplog.text.count("unsaved buffer 'rope' differs") == 1
+
+
+def test_other_constants_must_be_local(any_run, caplog):
     adapter(any_run, base_of(0))
-    with pytest.raises(headwater.RefusedError, match="unsaved buffer 'rope' differs"):
-        adapter(any_run, base_of(0), rope=500_000.0)
     with pytest.raises(headwater.RefusedError, match="'base' is only in the run's"):
         Climber(any_run)
     own = adapter(any_run, base_of(1), rope=500_000.0, local=["rope", "ba*"])
     own.optimizer.param_groups[0]["weight_decay"] = 1e-9
     own.climb(30)
+    assert "unsaved buffer" not in caplog.text
     assert_climbed(any_run, own.finish()["w"], 30)
 
 

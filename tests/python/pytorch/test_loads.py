@@ -383,7 +383,8 @@ def test_an_edit_that_is_work_does_not_hide_the_load_before_it(run, device, load
     with loop.site.editing():
         loop.model["w"].data.sub_(8 * RATE)
     loop.climb(11)
-    assert_climbed(run, loop.finish()["w"], 30)
+    is_seen_late = load is copy_in and bool(loop.site._memory.on_device)
+    assert_climbed(run, loop.finish()["w"], 30 - is_seen_late)
 
 
 def test_a_slight_edit_of_all_weights_now_and_then_is_work(run):

@@ -119,6 +119,29 @@ def test_a_scripted_model_trains(any_run):
     assert_climbed(any_run, loop.finish()["0.weight"][0], 40)
 
 
+def test_a_wrapper_may_pass_assignments_on_to_its_model(run):
+    class Wrapper(nn.Module):
+        """As the one that Lightning Fabric's `setup` returns."""
+
+        def __init__(self, model):
+            super().__init__()
+            self._forward_module = self._original_module = model
+
+        def __setattr__(self, name, value):
+            if "_original_module" in self._modules:
+                setattr(self._original_module, name, value)
+            super().__setattr__(name, value)
+
+        def forward(self, inputs):
+            return self._forward_module(inputs)
+
+    plain = nn.Linear(8, 8)
+    loop = Climber(run, Wrapper(plain))
+    loop.climb(3, after=lambda: loop.model(torch.ones(8)))
+    assert loop.finish().keys() == plain.state_dict().keys()
+    assert plain._compiled_call_impl is loop.model._compiled_call_impl is None
+
+
 def test_pruning_after_joining_is_named_at_the_next_step(run):
     loop = Climber(run, nn.Linear(8, 8))
     loop.climb(9)

@@ -89,6 +89,10 @@ def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(run):
     torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
 
 
+def test_a_sites_own_groups_have_the_jobs_timeout(run):
+    output_of(torchrun(run, 2, "none", "timeout"))
+
+
 def test_ranks_with_different_plain_tensors_are_stopped(run):
     output_of(torchrun(run, 2, "none", "differ"))
     assert torch.equal(exported(run)["w"], first_weights())

@@ -230,3 +230,9 @@ def test_the_tokens_of_all_ranks_are_counted(run):
     launch = "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"
     script = Path(__file__).with_name("padded_trainer.py")
     output_of(run.python(*launch, "--nproc-per-node=2", script, run.folder / "out"))
+
+
+def test_a_release_of_transformers_that_could_not_follow_the_run_is_named(monkeypatch):
+    monkeypatch.delattr(Trainer, "_run_epoch")
+    with pytest.raises(headwater.HeadwaterError, match=r"has no _run_epoch.*transformers 5\.3"):
+        HeadwaterCallback()

@@ -124,10 +124,13 @@ def usual(group, _):
 
 
 def idle_steps(loop, steps):
+    """With no gradient. The rate is zero until the hub knows the gain, from a first version."""
     loop.model["w"].grad = torch.zeros_like(loop.model["w"])
-    step_until(
-        lambda: loop.site._steps >= steps and loop.site.version.number >= 10, loop.optimizer.step
-    )
+    [group] = loop.optimizer.param_groups
+    rate, group["lr"] = group["lr"], 0
+    step_until(lambda: loop.site.version.number >= 2, loop.optimizer.step)
+    group["lr"], end = rate, loop.site._steps + steps
+    step_until(lambda: loop.site._steps == end, loop.optimizer.step)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
@@ -140,7 +143,7 @@ def test_a_stated_decay_is_in_no_update(tmp_path, dtype):
         loop = Climber(run, model, optimizer, **stated)
         idle_steps(loop, 300)
         left = loop.finish()["w"].float().mean().item() / 1.5
-    assert left == pytest.approx((1 - 2e-4) ** loop.site._steps, abs=0.01)
+    assert left == pytest.approx((1 - 2e-4) ** 300, abs=0.01)
 
 
 @pytest.mark.parametrize("key", ["weight_decay", "wd", "muon_wd", "decay"])
