@@ -95,6 +95,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 |---|---|
 | [client](client.md) | The site library, and what the training thread pays |
 | [what-is-work](what-is-work.md) | Telling training from loads, edits and constants |
+| [contracts](contracts.md) | Rules and explicit calls in place of guesses about a loop |
+| [decay-is-declared](decay-is-declared.md) | Learning what a step's weight decay took |
 | [training-code-retried](training-code-retried.md) | Those checks, tried with new training loops |
 | [library-contracts-client](library-contracts-client.md) | The wrapper and the export, read against PyTorch and safetensors |
 | [units-and-schedules](units-and-schedules.md) | One unit and one schedule for a run, and different data for its sites |

@@ -30,7 +30,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
 - [A NumPy line search in fp16 was stopped near convergence](converged-line-search-is-refused.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
-- [A float count that began at zero was refused as a mask (partly open)](count-is-taken-for-a-mask.md)
+- [A float count that began at zero was refused as a mask (a contract)](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
 - [A hub's crash dropped what its codecs held back (partly open)](crash-drops-residuals.md)
@@ -85,11 +85,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
-- [FTRL undid every merge, and wasn't refused (partly open)](ftrl-undoes-merges.md)
+- [FTRL undid every merge, and wasn't refused (a contract)](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [A site on a nearly full link never caught up](full-link-never-catches-up.md)
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
-- [Guessing loads at NumPy and C++ sites lost honest work (partly open)](guessed-loads.md)
+- [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
+- [Guessing loads at NumPy and C++ sites lost honest work (a contract)](guessed-loads.md)
 - [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
 - [A new head could serve an older version than the one that it replaced](head-serves-older-than-its-rival.md)
 - [A voting head stood aside for a spare that couldn't recover](head-stands-aside-for-stuck-spare.md)
@@ -111,7 +112,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An integer buffer that jumped up and down was exported stale](jumping-integer-is-exported-stale.md)
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
-- [An optimizer that scales its own rate gets less weight decay than alone (open)](lars-gets-less-decay.md)
+- [An optimizer that scales its own rate gets less weight decay than alone](lars-gets-less-decay.md)
 - [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
 - [A buffer that was filled late was missing from the export, with no word](late-buffer-is-missing.md)
 - [Thousands of late fingerprints stopped versions on thin links](late-fingerprints-stall-versions.md)
@@ -159,10 +160,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An old drain came back by itself](old-drain-returns.md)
 - [An earlier `unpin` undid a confirmed pin](old-unpin-comes-back.md)
 - [A site that once changed an integer buffer erased the others' later writes](old-write-erases-newer.md)
+- [With an older transformers, a fast member ended early](older-trainer-quits-early.md)
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
 - [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
-- [With one optimizer for each task, several iterations count as one step (open)](optimizers-in-turn-count-as-one.md)
+- [With one optimizer for each task, several iterations count as one step (a contract)](optimizers-in-turn-count-as-one.md)
 - [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
@@ -176,7 +178,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Replacing disks one at a time lost pinned versions](pin-lost-as-disks-are-replaced.md)
 - [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
-- [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits (open)](probes-are-taken-for-training.md)
+- [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)
@@ -243,7 +245,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`revoke` confirmed without telling every machine that admits sites](revoke-skips-machines.md)
 - [Two machines of a region took the other regions' sessions from each other](rivals-take-each-others-sessions.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
-- [One large edit of a row went out as work (open)](row-edit-overshoots.md)
+- [One large edit of a row went out as work (a contract)](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
@@ -258,7 +260,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site averaged an int64 buffer that the run holds exactly](site-keeps-its-own-int64.md)
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)
 - [A running site took another site's credential, and ended at its next dial](site-takes-anothers-credential.md)
-- [Sites accepted a revoked hub (partly open)](sites-accept-a-revoked-hub.md)
+- [Sites accepted a revoked hub (a contract)](sites-accept-a-revoked-hub.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
 - [A sketch of a small model took most of the link of a hub that could catch up](sketch-slows-catching-up.md)
 - [With sparse updates, a sketch kept a hub on an equal link from catching up](sketch-starves-catch-up.md)
@@ -329,17 +331,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two exports to one folder both succeeded, and left no model](two-exports-empty-a-folder.md)
 - [A spare that couldn't hear its head ended the work of a region that doesn't vote](two-heads-starve-a-non-voter.md)
 - [Two replicas with spares could choose two histories](two-replicas-fork.md)
-- [A search for the rate, or a write to a few rows, can pass as work (partly open)](unannounced-changes-pass-as-work.md)
+- [A search for the rate, or a write to a few rows, can pass as work (a contract)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
 - [With full disks, nothing said why `unpin` freed no room](unpin-frees-no-room.md)
-- [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
+- [Decay that a site doesn't report is amplified (a contract)](unreported-decay-is-amplified.md)
 - [The Trainer's callback shuffled the files of a stream that never shuffles](unshuffled-stream-is-shuffled.md)
 - [A tensor that was untied after `join` was trained but never sent](untied-tensor-is-never-sent.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
-- [An upgraded run's export said that it lacked tensors which no file needs (partly open)](upgraded-export-warns-of-buffers.md)
+- [An upgraded run's export said that it lacked tensors which no file needs (a contract)](upgraded-export-warns-of-buffers.md)
 - [A run from the first release never compared frozen weights](upgraded-run-admits-other-frozen.md)
 - [Textbook momentum was refused as an optimizer with master weights](velocity-is-taken-for-a-master.md)
 - [`verify --export` saved an earlier run's model](verify-mixes-runs.md)
@@ -351,7 +353,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)
 - [A head that was vouched for could vote beside its spare](vouched-head-forks-history.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
-- [A Lightning job with weight averaging ends in an error (open)](weight-averaging-ends-in-an-error.md)
+- [A Lightning job with weight averaging ends in an error (a contract)](weight-averaging-ends-in-an-error.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)

@@ -1,4 +1,4 @@
-# `catch_up` can take back the loop's own cut of the rate (open)
+# `catch_up` can take back the loop's own cut of the rate (a contract)
 
 **Found by** two independent tests of the clients. A loop gave its warm-up to `catch_up`, and also had a `ReduceLROnPlateau`. At 2.7 times the others' speed, 5 to 11 of 24 cuts were gone at the next step.
 Past `end=`, every step is a repeat, so a lone site lost its cuts too.
@@ -20,3 +20,5 @@ It also held a schedule that was ahead, which until then had run on. So a job th
 
 **What is left.** Beside a scheduler whose class isn't torch's, a cut that comes before `scheduler.step()` shows only in a trial, which its state may not bear. It is still taken back.
 That case of `test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler` is expected to fail. A cut is also taken back if the scheduler has made several steps since the last call.
+
+**Closed in 0.3.0 as [a contract](../contracts.md).** With `catch_up`, the rate depends only on the run's step. The tests that were expected to fail are deleted.

@@ -1,4 +1,4 @@
-# A float count that began at zero was refused as a mask (partly open)
+# A float count that began at zero was refused as a mask (a contract)
 
 **Found by** an independent test of the clients. `counts[labels] += 1` raised in the first step.
 
@@ -15,3 +15,5 @@
 
 **Not built.** A flag for each site, and the first step of a count, make the very same writes, and for them the union is right. So any check refuses some sound program. Refusing another site's ones after a single change of the loop's own would
 stop a rare count, or a mask that all sites grow alike, in the middle of a run and by chance. Negative zeros would show that the loop wrote the whole tensor, but `counts += bincount` does that too.
+
+**Closed in 0.3.0 as [a contract](../contracts.md).** Masks that sites fill differently are `local`. The guard is deleted, with its tests. The tests that were expected to fail are deleted.

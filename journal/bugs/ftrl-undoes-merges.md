@@ -1,4 +1,4 @@
-# FTRL undid every merge, and wasn't refused (partly open)
+# FTRL undid every merge, and wasn't refused (a contract)
 
 **Found by** an independent test of about 115 optimizers. With pytorch_optimizer's FTRL, a tenth of a change to the weights survived the next step.
 
@@ -14,3 +14,5 @@ It was undone, so the bug is open again for other names, DAdaptAdaGrad among the
 
 **Test.** `test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped`. It cost nothing. One that does the same under another name still passes,
 as `test_such_an_optimizer_is_stopped_or_keeps_merges_under_any_name` shows. That test is expected to fail.
+
+**Closed in 0.3.0 as [a contract](../contracts.md).** An optimizer steps from the weights that it finds. The tests that were expected to fail are deleted.

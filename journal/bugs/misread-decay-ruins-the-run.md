@@ -26,3 +26,5 @@ Limiting the share to what the step moved would still have left Prodigy's far to
 
 **What failed.** An independent test found that the first fix also multiplied by the `d` of torch's own Adafactor, which is a threshold for clipping. With `d=10` the export's loss was 0.52 for 0.24.
 That class is now excepted, and is a case of `test_decoupled_weight_decay_is_found_for_each_parameter_that_steps`.
+
+**Since 0.3.0** no formula is guessed: an unknown optimizer [states its decay](../decay-is-declared.md). Both cases of `d` and their test are gone.

@@ -7,3 +7,5 @@
 **Fix.** Each class of optimizer has its own history, since their rates can't be compared.
 
 **Test.** `test_another_kind_of_optimizer_may_go_on_from_a_checkpoint_at_a_higher_rate`.
+
+**Since 0.3.0** no search is looked for. That is [a contract](../contracts.md).

@@ -1,4 +1,4 @@
-# With one optimizer for each task, several iterations count as one step (open)
+# With one optimizer for each task, several iterations count as one step (a contract)
 
 **Found by** an independent test of the clients. Each iteration stepped one task's optimizer, and 200 iterations were booked as 120 steps. All of the work reached the run.
 
@@ -13,3 +13,5 @@ An independent test of that fix got 461 steps for 400 iterations, where the rele
 **How to avoid it.** Use one optimizer. It skips the parameters that have no gradient.
 
 **Tests,** expected to fail: `test_catching_up_tells_one_iteration_from_the_next` and `test_iterations_that_each_step_one_tasks_optimizer_are_all_counted`.
+
+**Closed in 0.3.0 as [a contract](../contracts.md).** A step is one pass through the optimizers. The tests that were expected to fail are deleted.

@@ -11,3 +11,5 @@
 **Test.** `test_a_load_of_a_few_rows_through_data_never_moves_the_run[state_dict-True]`.
 
 An independent test measured the pass over a sparse model: word2vec with tables of 1M rows of 128 values takes 76 ms of CPU a step, where it took 3.7.
+
+**Since 0.3.0** this check is deleted, and a load of a few rows through `.data` falls under [a contract](../contracts.md).

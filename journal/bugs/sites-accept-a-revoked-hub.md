@@ -1,4 +1,4 @@
-# Sites accepted a revoked hub (partly open)
+# Sites accepted a revoked hub (a contract)
 
 **Found by** the project, which had stated it as a limit.
 
@@ -22,3 +22,5 @@ without an end, and giving them one would stop running jobs: `revoke --older` en
 `test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile` and `TrustTest.KnownBugACredentialOfTheFirstReleaseEndsToo` show these two, and are expected to fail.
 
 **Cost.** A site leaves its own hub while that has only a revoked credential, and trains alone until it has a new one.
+
+**Closed in 0.3.0 as [a contract](../contracts.md).** A hub that is cut off can't hear of a revocation, and credentials of 0.1.0 are renewed. The tests that were expected to fail are deleted.

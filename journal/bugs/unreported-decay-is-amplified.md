@@ -1,4 +1,4 @@
-# Decay that a site doesn't report is amplified (open)
+# Decay that a site doesn't report is amplified (a contract)
 
 **Found by** the project's own study of the update rule. A NumPy or C++ site that applies decoupled weight decay and doesn't report it has it whitened and multiplied by the gain, like any work.
 
@@ -15,3 +15,5 @@ So the same steps come from a loop that wants the share treated apart, and from 
 Requiring it to would stop every NumPy and C++ program that has no decay, so the manual's loop says `decay=0`, and the default stays.
 
 **Test.** `test_unreported_decay_acts_once`, which is expected to fail. `test_values_that_no_site_writes_stay_beside_others_that_shrink` guards against the guess. The PyTorch wrapper reports decay by itself.
+
+**Closed in 0.3.0 as [a contract](../contracts.md).** Decay is what the site reports. The tests that were expected to fail are deleted.

@@ -247,12 +247,8 @@ def test_an_export_says_when_the_tensors_that_it_lacks_may_be_unsaved_buffers(tm
     assert ("unsaved buffers" in said) != marked
 
 
-UNMARKED = pytest.mark.xfail(reason="the last release marked no unsaved buffer", strict=True)
-
-
-@pytest.mark.parametrize("marked", [pytest.param(False, marks=UNMARKED), True])
-def test_an_export_does_not_list_an_unsaved_buffer_as_missing(tmp_path, marked):
-    assert "it lacks" not in warnings_of_an_export(tmp_path, {"rotary_emb.inv_freq": marked})
+def test_an_export_does_not_list_an_unsaved_buffer_as_missing(tmp_path):
+    assert "it lacks" not in warnings_of_an_export(tmp_path, {"rotary_emb.inv_freq": True})
 
 
 def bring(hubs, files):

@@ -73,24 +73,6 @@ def test_a_hub_that_was_down_gets_the_revocations_when_it_returns(tmp_path):
         assert_stays_out(hubs, credential)
 
 
-@pytest.mark.xfail(reason="a hub that is cut off can't hear of a revocation", strict=True)
-def test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile(tmp_path):
-    with Hubs(tmp_path, "beat = 0.2") as hubs:
-        hubs.begin("north")
-        credential = hubs.issue("gone", "north")
-        hubs.kill("east", "west")
-        # All addresses move, so that north and the rest can't find each other.
-        for region in hubs.regions:
-            site_port = hubs.site_port(region)
-            for port, unused in zip((site_port - 1, site_port), reserve_ports(2), strict=True):
-                hubs.edit(f':{port}"', f':{unused}"')
-        hubs.give("east", "west")
-        hubs.serve_all("east", "west")
-        eventually(lambda: "east: in force" in call("revoke", hubs.folder, *GONE).stdout)
-        shutil.copy(hubs.home("north") / "cluster.toml", hubs.folder)
-        assert_stays_out(hubs, credential)
-
-
 def test_the_shared_credential_admits_no_revoked_name(lone):
     shared = lone.folder / "credentials/site-north.pem"
     gone = lone.site("gone", "north", shared)

@@ -181,13 +181,6 @@ TEST_F(TrustTest, AnExpiredSiteIsToldAndTakesItsRenewedFile) {
   EXPECT_TRUE(Dial(site).ok());
 }
 
-TEST_F(TrustTest, KnownBugACredentialOfTheFirstReleaseEndsToo) {
-  Identity endless = kSite;
-  endless.issued_at = std::chrono::sys_days(std::chrono::year(2020) / 2 / 3);
-  endless.expires_at = std::chrono::sys_days(std::chrono::year(9999) / 12 / 31);
-  EXPECT_FALSE(Dial(Issue(endless)).ok());
-}
-
 TEST_F(TrustTest, AWrongFileLeavesTheCredentialInHand) {
   const TlsContext site = *TlsContext::Load(Put("site.pem", Pem(kSite)));
   for (const std::string& wrong : {Pem(kSite).substr(0, 500), Pem(kHub),

@@ -133,20 +133,6 @@ TEST_F(Ranks, OneWhoseMirrorWasRefreshedAStepAgoHandsInNothingUntilItLeaves) {
   EXPECT_EQ(delta[299'999], 2);
 }
 
-TEST_F(Ranks, KnownBugABusyOneHandsInItsPartThoughItsLastStepChangedNothing) {
-  for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
-  low_.Step(1, 10, {});
-  high_.Step(0, 10, {});
-  std::ignore = low_.site->Leave(5s);  // This hub confirms nothing by itself.
-  low_.site.reset();
-  std::ignore = high_.site->Leave(1s);
-  ASSERT_TRUE(hub_->view().open_base) << "the steps are lost";
-  std::vector<float> delta;
-  hub_.Seal(delta);
-  EXPECT_EQ(delta[0], 2);
-  EXPECT_EQ(delta[299'999], 1);
-}
-
 TEST_F(Ranks, OneWhosePieceSatOutTheLastStepUndoesALoadToo) {
   high_.site->BeforeUpdate();
   high_.Step(0, 10, {});

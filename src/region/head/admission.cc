@@ -61,7 +61,9 @@ Admission::Decision Admission::DecideOffer(const Applicant& rank) const {
   const std::map<std::string, TensorSpec>& known = constants_.value();
   for (const TensorSpec& own : ConstantsOf(rank.layout->tensors())) {
     const auto runs = known.find(own.name);
-    if (runs == known.end() || Agree(own.fingerprint, runs->second.fingerprint)) continue;
+    // An unsaved buffer may follow the job's settings or the machine.
+    if (own.buffer || runs == known.end() || Agree(own.fingerprint, runs->second.fingerprint))
+      continue;
     return {Decision::Kind::kRefuse,
             fmt::format("the frozen tensor {0:?} differs from the run's; load the run's weights "
                         "before joining, or pass local=[{0:?}]",

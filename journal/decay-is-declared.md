@@ -1,0 +1,34 @@
+# Learning what a step's weight decay took
+
+## The problem
+
+Hubs amplify work by a gain of up to 4 or 5, and [decay must act once](bugs/decay-is-amplified.md). So a site adds its reported share `r` back to its update, and the hub takes `r` off once.
+If the step really took `t`, the run gets a decay of `r - gain * (r - t)`. Too small a report makes the decay act several times. Once `t` is under about three quarters of `r`, the sign turns, and the weights grow without bound.
+
+Release 0.2.0 reported `lr * weight_decay` for every optimizer, with exceptions by the names of keys. A well-known Muon recipe has the rate twice, and [its export was ruined](bugs/guessed-decay-ruins-the-run.md).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Read the share off the weights | [Tried, and it gave wrong models](bugs/unreported-decay-is-amplified.md). A gradient has a part along the weights too |
+| Step a scratch copy of the optimizer, with and without its decay | A copy's `step` [reached the script's real scheduler](bugs/ftrl-undoes-merges.md) when that was tried for another check. It may also wait for other ranks. It would need repeating as the rate changes, and with real shapes and state, since recipes have factors for each parameter. Not built |
+| Add a tiny parameter to each group during the real step | An optimizer that deals its parameters to ranks, or makes its state at the start, would fail in the middle of a real step. Not built |
+| Follow the weights through the real step's operations, under a dispatch mode | It sees the real mask and factors, but no fused kernel. It would also take any dependence on the weights for decay, such as a schedule-free optimizer's pull or a clamp. Not built |
+| **Know a few classes, and ask for the rest** | Chosen |
+
+Each way of measuring has a class of optimizers on which it is wrong with no word. Asking costs one line, and its failure is an error at the first step.
+
+## The design
+
+- A formula is known by the package and class that define `step`, so a subclass with its own `step` is unknown. A test compares each formula of torch and transformers with what a real step takes.
+  The fused Adams of Apex, Transformer Engine and DeepSpeed were only read.
+- An unknown optimizer is asked only if it has a setting whose name looks like a decay, and isn't zero. The name decides whether to ask, and never a value. Asking every unknown optimizer would close the last hole,
+  but would stop all programs whose optimizers have no decay.
+- Rounding is a second statement. The same formula takes nothing in plain bf16, where a report would make the weights grow, and takes its share under stochastic rounding.
+- A user can paste the wrong formula. So every 8 steps the wrapper compares each sampled step with its stated decay. It raises if steps have stayed under 0.75 of that while the weights doubled.
+  A sound job can have such small steps only where its gradient cancels its decay, and on the way there its weights grow by at most 1.75 times.
+
+## Seen on the way
+
+A hub learns the gain from its first version. With a user's own `outer_rate` of 2, the decay in the very first delta therefore acted twice. The default rule begins at a gain of 1, so it isn't affected.
