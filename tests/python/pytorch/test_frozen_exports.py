@@ -246,7 +246,16 @@ def test_a_site_with_other_frozen_weights_sets_none_of_those_that_the_run_lacks(
     join(run, same).climb(2)
 
 
-def test_thousands_of_late_fingerprints_cross_thin_links_only_a_few_times(tmp_path):
+def test_a_site_with_another_unsaved_buffer_may_bring_fingerprints_that_the_run_lacks(run):
+    join(run, nn.Linear(8, 8)).site.leave()
+    for names in (["rope"], ["rope", "mask"]):
+        model = nn.Linear(8, 8)
+        for name in names:
+            model.register_buffer(name, torch.ones(len(names)), persistent=False)
+        join(run, model).climb(2)
+
+
+def test_thousands_of_late_fingerprints_cross_thin_links_only_a_few_times(tmp_path, caplog):
     """They take 200 kB, which go to the leader and then twice to each other hub."""
     run = LocalRun(tmp_path / "run", regions=["north", "east", "west"])
     file = run.folder / "cluster.toml"
@@ -258,8 +267,8 @@ def test_thousands_of_late_fingerprints_cross_thin_links_only_a_few_times(tmp_pa
     with run:
         join(run, nn.Linear(8, 8)).climb(2)
         join(run, same, region="east").site.leave()
-        with pytest.raises(headwater.RefusedError, match="differs from the run's"):
-            join(run, other, region="west")
+        join(run, other, region="west")
+        assert "'table999' differs from the run's" in caplog.text
         hubs = map(json.loads, headwater_command("status", run.folder, "--json").splitlines())
         assert sum(hub["control_bytes_out"] for hub in hubs) < 15 * 200_000
 
