@@ -63,11 +63,6 @@ inline bool ValidLanBits(std::int64_t bits) {
 
 inline bool ValidModelBits(std::int64_t bits) { return bits == 2 || ValidLanBits(bits); }
 
-// Whether work with this base may not be applied on top of version `parent`.
-inline bool TooStale(std::uint64_t base, std::uint64_t parent, std::uint64_t max_staleness) {
-  return parent > base && parent - base > max_staleness;
-}
-
 enum class BeatKind { kAdaptive, kFastest, kFixed };
 
 struct ClusterConfig {

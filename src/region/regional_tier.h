@@ -17,6 +17,7 @@
 #include "numeric/codec.h"
 #include "numeric/tiles.h"
 #include "work/books.h"
+#include "work/outage.h"
 #include "work/say.h"
 
 namespace headwater {
@@ -71,11 +72,6 @@ struct RunView {
     Instant until = Instant::max();
     bool operator==(const Lease&) const = default;
   };
-  struct MissedOutage {
-    std::uint64_t version = 0;  // The newest that ended an outage without this region.
-    std::uint64_t length = 0;
-    bool operator==(const MissedOutage&) const = default;
-  };
 
   // The region's books in the ledger: at the start, and again just before Grant.
   std::shared_ptr<const Books> books;
@@ -87,7 +83,7 @@ struct RunView {
   // The newest version that the hub has heard of, which the region may be far behind.
   std::uint64_t newest = 0;
   Lease lease;
-  MissedOutage missed_outage;
+  MissedOutage missed_outage;  // The newest.
   Intake intake = Intake::kAll;
 
   bool operator==(const RunView&) const = default;

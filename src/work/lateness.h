@@ -13,6 +13,11 @@ constexpr std::uint64_t AgeOf(VersionNumber base, VersionNumber parent) {
   return parent > base ? parent - base : 0;
 }
 
+// Whether such work no longer counts in full.
+constexpr bool IsStale(VersionNumber base, VersionNumber parent, std::uint64_t max_staleness) {
+  return AgeOf(base, parent) > max_staleness;
+}
+
 // What work of this age is multiplied by. Work that is at most S versions old counts in full.
 // Older work is rebased, so that all that a region did while it was away counts for no more than
 // S + 1 versions of its fresh work.

@@ -1,6 +1,7 @@
 // The one rule for what regions did while no versions were made. Each has then trained by itself,
 // and may have come most of the way to the same place. So one version takes the mean of their
 // models, with no gain, and what misses that version is as old as the outage was long.
+// global/leader/appraisal.h decides which work ends an outage.
 #pragma once
 
 #include <algorithm>
@@ -8,7 +9,6 @@
 #include <set>
 
 #include "base/ids.h"
-#include "work/lateness.h"
 
 namespace headwater {
 
@@ -28,29 +28,28 @@ constexpr double UsualAfter(double steps, double length) {
 // A busy machine stalls for less.
 constexpr bool TookLong(double took_s) { return took_s > 2; }
 
-// The version that ended an outage.
+// An outage that ended without some region's work. Zeros if there is none.
+struct MissedOutage {
+  VersionNumber version = 0;  // That ended it.
+  std::uint64_t length = 0;
+
+  // How much older that makes the region's long work from `base`, if it is to follow `parent`.
+  [[nodiscard]] std::uint64_t AddedAge(VersionNumber base, VersionNumber parent) const {
+    return base < version && version <= parent ? length : 0;
+  }
+  bool operator==(const MissedOutage&) const = default;
+};
+
 struct Outage {
-  VersionNumber version = 0;
+  VersionNumber version = 0;  // That ended it.
   double length = 0;
-  std::set<RegionId> regions;  // Whose work it holds.
-};
+  std::set<RegionId> regions;  // Whose work that version holds.
 
-struct Prospect {
-  bool ends_outage = false;  // The run has hardly moved since the work began.
-  double discount = 1;       // Below 1 if the outage has ended without it.
+  [[nodiscard]] bool EndedAfter(VersionNumber base) const { return base < version; }
+  [[nodiscard]] MissedOutage MissedBy(RegionId region) const {
+    if (regions.contains(region)) return {};
+    return {version, static_cast<std::uint64_t>(length)};
+  }
 };
-
-// For a region's work of this length and base, if it is to follow version `parent`.
-inline Prospect ProspectOf(RegionId region, double length, VersionNumber base, VersionNumber parent,
-                           const Outage& last, std::uint64_t max_staleness) {
-  const bool follows = base < last.version && last.version <= parent;
-  const bool missed = follows && !last.regions.contains(region);
-  const std::uint64_t age =
-      AgeOf(base, parent) + (missed ? static_cast<std::uint64_t>(last.length) : 0);
-  // If that version holds the region's earlier work, this work goes on from there.
-  const std::uint64_t passed = follows && !missed ? AgeOf(last.version, parent) : age;
-  if (length > 2 * static_cast<double>(passed + 1)) return {.ends_outage = true};
-  return {.discount = missed && length > 0 ? Discount(age, max_staleness) : 1};
-}
 
 }  // namespace headwater

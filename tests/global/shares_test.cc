@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "global/leader/appraisal.h"
 #include "global/leader/update_rule.h"
 
 namespace headwater {
@@ -25,14 +26,21 @@ class SharesTest : public testing::Test {
     return header;
   }
 
+  static double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent) {
+    return Appraiser(Ledger(), {}, 4).Of(delta, parent).discount;
+  }
+
   std::vector<float> Cut(std::vector<proto::DeltaHeader> deltas) {
     deltas_ = std::move(deltas);
     now_ += std::chrono::seconds(4);
+    std::vector<double> discounts;
+    for (const proto::DeltaHeader& delta : deltas_) discounts.push_back(DiscountOf(delta, parent_));
+    ++parent_;
     return sharer_.Deal(
-        deltas_, parent_++, [](RegionId) { return true; }, now_);
+        deltas_, discounts, [](RegionId) { return true; }, now_);
   }
 
-  Sharer sharer_{4};
+  Sharer sharer_;
   std::vector<proto::DeltaHeader> deltas_;
   std::uint64_t parent_ = 100;
   Instant now_;
@@ -65,7 +73,7 @@ TEST_F(SharesTest, EachRegionFollowsThePredictionOverAsManyOfItsOwnSteps) {
 
 TEST_F(SharesTest, TheRunCountsNoMoreStepsThanRegionsThatPauseInTurnUnlessTheirSitesLeft) {
   for (const bool have_sites : {true, false}) {
-    sharer_ = Sharer(4);
+    sharer_ = Sharer();
     double steps = 0;
     for (int version = 0; version < 100; ++version) {
       std::vector deltas{Header(0, 400, 4), Header(1, 400, 4)};
@@ -83,7 +91,7 @@ TEST_F(SharesTest, AnUpdateThatIsOlderThanItsRegionExpectedGetsTheRestOfItsDisco
   proto::DeltaHeader::Rebased& rebased = *delta.add_rebased();
   rebased.set_trained_from(parent_ - 7);
   rebased.set_age(5);
-  EXPECT_EQ(DiscountOf(delta, parent_ - 2, 4), 1);
+  EXPECT_EQ(DiscountOf(delta, parent_ - 2), 1);
   EXPECT_FLOAT_EQ(5.0F / 6 * Cut({delta})[0], 5.0F / 8);
 }
 

@@ -173,7 +173,7 @@ TEST_F(OpenDeltaTest, SitesThatAreKnownToReturnWaitForEachOtherAndCountInFull) {
 }
 
 TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {
-  delta_.SetMissedOutage(52, 96);
+  delta_.SetMissedOutage({52, 96});
   EXPECT_FLOAT_EQ(Round({LongUpdateOf("late")}, 52)[0].share, 0.05F);
 }
 

@@ -37,7 +37,6 @@ std::optional<Candidate> Adopter::Choose(const std::optional<Version>& exact,
   return sketch ? std::optional(Candidate{*sketch, true}) : std::nullopt;
 }
 
-// Whether work from this version could no longer be applied.
 bool Adopter::TooOldNow(VersionNumber base) const {
   const VersionNumber next_version =
       std::max(context_.ledger.version().value_or(0) + 1, situation_.agenda.next_version());

@@ -51,13 +51,13 @@ class Adopter {
   void StartAnew(proto::Judgement::Cause cause) { start_anew_ = cause; }
   [[nodiscard]] bool must_start_anew() const { return start_anew_.has_value(); }
 
+  // Whether work from this version could no longer be applied.
+  [[nodiscard]] bool TooOldNow(VersionNumber base) const;
   // The version that the region trains from, or is moving onto.
   [[nodiscard]] const std::optional<Version>& adopted() const { return adopted_; }
   [[nodiscard]] bool on_sketch() const { return on_sketch_; }
 
  private:
-  [[nodiscard]] bool TooOldNow(VersionNumber base) const;
-
   const HeadContext& context_;
   const Situation& situation_;
   RegionalTier& region_;

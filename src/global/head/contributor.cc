@@ -5,7 +5,6 @@
 #include "base/convert.h"
 #include "global/leader/closing.h"
 #include "headwater/reader.h"
-#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -212,9 +211,7 @@ void Contributor::Describe(proto::Report& report) const {
     report.set_wants_incarnation(context_.ledger.standing(context_.self).incarnation + 1);
   }
   const std::optional<VersionNumber>& open_base = situation_.open_base;
-  const bool fresh =
-      open_base && !TooOld(*open_base, std::max(situation_.agenda.next_version(), 1UL) - 1,
-                           context_.config.max_staleness);
+  const bool fresh = open_base && !adopter_.TooOldNow(*open_base);
   if (fresh) report.set_open_base(*open_base);
   report.set_uptime_s(static_cast<float>(ToSeconds(context_.now() - started_at_)));
   report.set_resting(situation_.intake != Intake::kAll);

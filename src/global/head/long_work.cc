@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "global/leader/reunion.h"
+#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -21,63 +21,65 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
   const Ledger& ledger = context_.ledger;
   adopted_ = version;
   drift_ = ledger.at(ledger.IndexOf(ledger.version().value())).drift();
-  if (sealed_ && sealed_->sequence <= settled_sequence) sealed_.reset();
-  const Outage& last = ledger.last_outage();
-  if (last.version > 0 && !last.regions.contains(context_.self)) {
-    missed_outage_ = {last.version, static_cast<std::uint64_t>(last.length)};
-  }
+  if (sealed_sequence_ <= settled_sequence) sealed_.reset();
+  const MissedOutage missed = ledger.last_outage().MissedBy(context_.self);
+  if (missed.version > 0) missed_outage_ = missed;
 }
 
-LongWork::Work LongWork::OnSeal(const ClosedDelta& delta) {
-  Work work{Length(delta.counted_steps, delta.stride.step_s), delta.base,
-            delta.counted_steps * delta.stride.step_s, delta.sequence};
+ReportedWork LongWork::OnSeal(const ClosedDelta& delta) {
+  ReportedWork work{context_.self, delta.base, Length(delta.counted_steps, delta.stride.step_s),
+                    delta.counted_steps * delta.stride.step_s};
   if (own_steps_.size() == kDeltasOfANewPace) own_steps_.pop_front();
   own_steps_.push_back(delta.counted_steps);
   const VersionNumber of_most = BaseOfMost(delta);
   if (work.length > 0 && of_most < work.base &&
-      RunWentOn(context_.ledger, of_most, delta.steps * delta.stride.step_s)) {
+      appraiser().RunWentOn(of_most, delta.steps * delta.stride.step_s)) {
     work.length = 0;
   }
-  if (work.length > 0) sealed_ = work;
+  if (work.length == 0) return work;
+  sealed_ = work;
+  sealed_sequence_ = delta.sequence;
   return work;
 }
 
 proto::Outlook LongWork::Review(VersionNumber newest) {
   const std::uint64_t max_staleness = context_.config.max_staleness;
   newest_ = newest;
-  const Work work = sealed_.value_or(Open());
+  const ReportedWork work = sealed_.value_or(Open());
   proto::Outlook outlook;
   if (work.length == 0) return outlook;
   if (reached_ <= adopted_ && adopted_ + max_staleness < newest) {
     reached_ = work.base + static_cast<VersionNumber>(work.length);
   }
-  const Outage& last = context_.ledger.last_outage();
-  if (work.base < last.version && !last.regions.contains(context_.self)) missed_ = last.version;
-  const Prospect prospect = Of(work, newest);
-  outlook.set_outage(prospect.ends_outage);
+  const MissedOutage missed = context_.ledger.last_outage().MissedBy(context_.self);
+  if (work.base < missed.version) missed_ = missed.version;
+  const Appraisal appraisal = Of(work, newest);
+  outlook.set_outage(appraisal.ends_outage);
   // A stripe leaves a sealed delta out of R by itself, once that is stale.
-  const double for_age = sealed_ ? 1 : Discount(AgeOf(work.base, newest), max_staleness);
-  const double discount = std::min(prospect.discount, for_age);
-  if (!prospect.ends_outage && discount < 1) outlook.set_discount(static_cast<float>(discount));
+  if (!appraisal.ends_outage && appraisal.discount < 1 && (!sealed_ || appraisal.missed_outage)) {
+    outlook.set_discount(static_cast<float>(appraisal.discount));
+  }
   return outlook;
 }
 
-LongWork::Work LongWork::Open() const {
-  const RegionView region = region_.view();
-  return {Length(region.open_steps, region.open_step_s), region.open_base.value_or(adopted_),
-          region.open_steps * region.open_step_s};
+Appraiser LongWork::appraiser() const {
+  return {context_.ledger, context_.ledger.last_outage(), context_.config.max_staleness};
 }
 
-Prospect LongWork::Of(const Work& work, VersionNumber parent) const {
-  if (work.length == 0 || RunWentOn(context_.ledger, work.base, work.took_s)) return {};
-  return ProspectOf(context_.self, work.length, work.base, parent, context_.ledger.last_outage(),
-                    context_.config.max_staleness);
+ReportedWork LongWork::Open() const {
+  const RegionView region = region_.view();
+  return {context_.self, region.open_base.value_or(adopted_),
+          Length(region.open_steps, region.open_step_s), region.open_steps * region.open_step_s};
+}
+
+Appraisal LongWork::Of(const ReportedWork& work, VersionNumber parent) const {
+  return appraiser().Of(work, parent);
 }
 
 bool LongWork::OpenIsAnOutage(VersionNumber parent) const {
-  const Work open = Open();
+  const ReportedWork open = Open();
   return Of(open, parent).ends_outage && !(sealed_ && Of(*sealed_, parent).ends_outage) &&
-         !FollowsOutage(open.base, context_.ledger.last_outage());
+         !context_.ledger.last_outage().EndedAfter(open.base);
 }
 
 // A user's own rule holds for every version. A region that is faster than the run also makes many

@@ -1,4 +1,5 @@
-// Tells when a region's work is far longer than usual, and what versions will make of it.
+// Measures whether a region's work is far longer than usual, for its report to the leader. Until
+// the leader has decided, it tells the stripes and the Adopter what to expect of that work.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +7,7 @@
 #include <optional>
 
 #include "global/head/head_context.h"
+#include "global/leader/appraisal.h"
 #include "proto/stripe.pb.h"
 #include "region/regional_tier.h"
 #include "work/outage.h"
@@ -18,25 +20,17 @@ VersionNumber BaseOfMost(const ClosedDelta& delta);
 
 class LongWork {
  public:
-  struct Work {
-    double length = 0;  // As in work/outage.h.
-    VersionNumber base = 0;
-    double took_s = 0;
-    std::uint64_t sequence = 0;
-  };
-
   LongWork(const HeadContext& context, const RegionalTier& region)
       : context_(context), region_(region) {}
 
   // The region moves onto `version`, which has settled its deltas up to `settled_sequence`.
   void OnAdopt(VersionNumber version, std::uint64_t settled_sequence);
-  Work OnSeal(const ClosedDelta& delta);
+  ReportedWork OnSeal(const ClosedDelta& delta);
   // For the sealed work and the open delta, while the run is at version `newest`.
   proto::Outlook Review(VersionNumber newest);
 
-  [[nodiscard]] const RunView::MissedOutage& missed_outage() const { return missed_outage_; }
-  [[nodiscard]] Work Open() const;
-  [[nodiscard]] Prospect Of(const Work& work, VersionNumber parent) const;
+  [[nodiscard]] const MissedOutage& missed_outage() const { return missed_outage_; }
+  [[nodiscard]] Appraisal Of(const ReportedWork& work, VersionNumber parent) const;
   // Whether the open delta ends an outage, and follows no other that is ending or has just ended.
   [[nodiscard]] bool OpenIsAnOutage(VersionNumber parent) const;
   // Whether the hub is catching up through this version, and the region got further by itself.
@@ -46,18 +40,21 @@ class LongWork {
   }
 
  private:
+  [[nodiscard]] Appraiser appraiser() const;
+  [[nodiscard]] ReportedWork Open() const;
   [[nodiscard]] double Length(double steps, double step_s) const;
 
   const HeadContext& context_;
   const RegionalTier& region_;
-  RunView::MissedOutage missed_outage_;
+  MissedOutage missed_outage_;
   VersionNumber adopted_ = 0;
   VersionNumber newest_ = 0;
   VersionNumber reached_ = 0;     // About as far as the region had got when it heard of the others.
   VersionNumber missed_ = 0;      // It ended an outage in which the region trained on.
   proto::Drift drift_;            // Of the run.
   std::deque<double> own_steps_;  // Of its last deltas, which may usually have more than a version.
-  std::optional<Work> sealed_;    // The newest long delta, until it is settled.
+  std::optional<ReportedWork> sealed_;  // The newest long delta, until it is settled.
+  std::uint64_t sealed_sequence_ = 0;
 };
 
 }  // namespace headwater

@@ -96,7 +96,7 @@ bool Sealer::WorkIsDue() const {
   const std::uint64_t max_staleness = context_.config.max_staleness;
   if (situation_.incarnation == 0 || version == 0 || !adopted || adopter_.must_start_anew() ||
       !situation_.open_base || context_.now() < situation_.seal_at ||
-      TooOld(*situation_.open_base, version - 1, max_staleness)) {
+      adopter_.TooOldNow(*situation_.open_base)) {
     return false;
   }
   // A delta that waits for a cut makes the next one longer. It never builds a queue.
@@ -148,9 +148,10 @@ Sealing Sealer::Begin(Instant held_since) {
   const double bits = in_full ? std::max(usual_bits, kClosingBits) : usual_bits;
   rest_is_large_ = !is_last && bits < kResidualBits;
   const ClosedDelta work = region_.Close(Codec{.bits = bits, .least_error = agenda.least_error()});
-  const LongWork::Work sealed = long_work_.OnSeal(work);
+  const ReportedWork sealed = long_work_.OnSeal(work);
+  const Appraisal appraisal = long_work_.Of(sealed, parent);
   const double of_rest =
-      std::min(DiscountOfRest(work.base), long_work_.Of(sealed, parent).discount);
+      std::min(DiscountOfRest(work.base), appraisal.missed_outage ? appraisal.discount : 1);
   const double discount = Discount(AgeOf(work.base, parent), context_.config.max_staleness);
   proto::Task::Seal order;
   shares_.Describe(/*closing=*/!situation_.open_base, order);

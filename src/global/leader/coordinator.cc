@@ -233,7 +233,7 @@ void Coordinator::CutIfDue(Instant now) {
   if (!std::ranges::all_of(closer_.awaited(), has_come)) return;
   Reunion::Due due;
   for (const RegionId region : ready) {
-    const bool of_outage = ProspectOf(*NextDelta(region), next_version() - 1).ends_outage;
+    const bool of_outage = Appraise(*NextDelta(region)).ends_outage;
     (of_outage ? due.of_outage : due.others).push_back(region);
   }
   if (!due.of_outage.empty()) {
@@ -265,13 +265,8 @@ Outage Coordinator::LastOutage() const {
   return last;
 }
 
-Prospect Coordinator::ProspectOf(const proto::DeltaHeader& delta, VersionNumber parent) const {
-  if (delta.length() == 0 ||
-      RunWentOn(ledger_, delta.base(), delta.steps() * delta.step_seconds())) {
-    return {};
-  }
-  return headwater::ProspectOf(delta.id().region(), delta.length(), delta.base(), parent,
-                               LastOutage(), config_.max_staleness);
+Appraisal Coordinator::Appraise(const proto::DeltaHeader& delta) const {
+  return Appraiser(ledger_, LastOutage(), config_.max_staleness).Of(delta, next_version() - 1);
 }
 
 void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
@@ -288,8 +283,10 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   sharer_.HoldSuspects(deltas, std::bind_front(&Coordinator::Works, this), now);
   Weigh(deltas, cut, now);
   HW_CHECK(cuts_.size() < kMostOpenCuts && cut.shares_size() == cut.deltas_size());
-  const bool is_fine = IsFine(cut.rule()) && (cut.rule().closing() ||
-                                              !FollowsOutage(deltas.front().base(), LastOutage()));
+  // Work from before the last outage's end gets the usual bits, or on a thin link each fine version
+  // would cause the next.
+  const bool is_fine = IsFine(cut.rule()) &&
+                       (cut.rule().closing() || !LastOutage().EndedAfter(deltas.front().base()));
   cut.set_bits(std::max(terms.step_bits, is_fine ? kClosingBits : 0));
   cut.set_least_error(terms.least_error);
   cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
@@ -321,8 +318,10 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
     *cut.mutable_rule() = ClosingRule(config_, last_rule(), run);
   } else {
     const auto working = std::bind_front(&Coordinator::Works, this);
-    std::vector<float> shares = sharer_.Deal(work, cut.version() - 1, working, now, LastOutage());
-    const bool ends_outage = ProspectOf(work.front(), cut.version() - 1).ends_outage;
+    std::vector<double> discounts;
+    for (const proto::DeltaHeader& delta : work) discounts.push_back(Appraise(delta).discount);
+    std::vector<float> shares = sharer_.Deal(work, discounts, working, now);
+    const bool ends_outage = Appraise(work.front()).ends_outage;
     if (ends_outage && IsWholeOutage(work, LastOutage())) MakeMean(work, shares);
     const proto::OuterRule wanted = ends_outage
                                         ? OutageRule(last_rule(), work, shares)
@@ -335,7 +334,7 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   }
   SetArithmetic(cut.version(), last_rule(), *cut.mutable_rule());
   for (proto::DeltaHeader& delta : closing) {
-    const double discount = DiscountOf(delta, cut.version() - 1, config_.max_staleness);
+    const double discount = Appraise(delta).discount;
     *delta.mutable_cutback() = MakeCutback(discount, 1, 1);
     cut.add_shares(static_cast<float>(discount * delta.closing_share()));
   }

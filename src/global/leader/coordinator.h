@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "global/leader/appraisal.h"
 #include "global/leader/closing.h"
 #include "global/leader/cut_policy.h"
 #include "global/leader/first_version.h"
@@ -69,7 +70,8 @@ class Coordinator {
   [[nodiscard]] RunFacts Facts() const;
   [[nodiscard]] bool Works(RegionId region) const;
   [[nodiscard]] Outage LastOutage() const;
-  [[nodiscard]] Prospect ProspectOf(const proto::DeltaHeader& delta, VersionNumber parent) const;
+  // For a delta of the next cut.
+  [[nodiscard]] Appraisal Appraise(const proto::DeltaHeader& delta) const;
 
   void RetireChosenCuts(Instant now);
   void AbandonCutsThatNeed(RegionId region, const std::string& why);
@@ -101,7 +103,7 @@ class Coordinator {
   Instant restore_began_;
   CutPolicy policy_;
   Reunion reunion_;
-  Sharer sharer_{config_.max_staleness};
+  Sharer sharer_;
 
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;

@@ -6,10 +6,10 @@
 
 #include "base/convert.h"
 #include "base/median.h"
+#include "global/leader/appraisal.h"
 #include "global/leader/beat.h"
 #include "global/leader/update_rule.h"
 #include "work/cutback.h"
-#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -71,11 +71,9 @@ std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& d
                                                      std::uint64_t max_staleness) {
   if (delta.base() < ledger.tip().restored_at) return proto::Judgement::RESTORED;
   if (delta.withdrawn()) return delta.cause();
-  std::uint64_t oldest = delta.base();
-  for (const auto& rebased : delta.rebased()) oldest = std::min(oldest, rebased.trained_from());
   // A leader's ledger has every version that any hub has shown, so a later one is another
   // history's.
-  if (delta.base() >= ledger.tip().versions || TooOld(oldest, parent, max_staleness)) {
+  if (delta.base() >= ledger.tip().versions || HasTooOldWork(delta, parent, max_staleness)) {
     return proto::Judgement::STALE;
   }
   return std::nullopt;

@@ -14,20 +14,9 @@ bool IsWholeOutage(std::span<const proto::DeltaHeader> work, const Outage& last)
   bool follows = false;
   for (const proto::DeltaHeader& delta : work) {
     absent.erase(delta.id().region());
-    follows = follows || FollowsOutage(delta.base(), last);
+    follows = follows || last.EndedAfter(delta.base());
   }
   return !follows || absent.empty();
-}
-
-bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s) {
-  const VersionNumber newest = ledger.version().value();
-  // An outage that has ended since is for ProspectOf to judge.
-  if (base >= newest || FollowsOutage(base, ledger.last_outage())) return false;
-  const Result<Progress> then = ledger.ProgressAt(base);
-  if (!then.ok()) return true;
-  const proto::Drift usual = ledger.at(ledger.IndexOf(newest)).drift();
-  return 2 * (ledger.progress().steps - then->steps) * usual.version_seconds() >
-         took_s * usual.version_steps();
 }
 
 std::set<RegionId> WorkedSince(const Ledger& ledger, VersionNumber first) {

@@ -14,18 +14,9 @@
 
 namespace headwater {
 
-// Whether long work is the rest of the last outage, or was done while that one's version was on the
-// links. It gets no more than the usual bits, or on a thin link each such version would cause the
-// next.
-inline bool FollowsOutage(VersionNumber base, const Outage& last) { return base < last.version; }
-
 // Whether this work is to count as if no other region had any. The rest of one region's work, from
 // sites that came back later, gets no more than its share.
 bool IsWholeOutage(std::span<const proto::DeltaHeader> work, const Outage& last);
-
-// Whether the versions since `base` hold training for half of the time that some work took. It then
-// ends no outage, whatever its region's pace and however long those versions were.
-bool RunWentOn(const Ledger& ledger, VersionNumber base, double took_s);
 
 // The regions with work in the versions from `first` on.
 std::set<RegionId> WorkedSince(const Ledger& ledger, VersionNumber first);

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "global/leader/update_rule.h"
 #include "work/cutback.h"
-#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -48,16 +47,6 @@ Weigher::Expected ByName(const std::function<bool(RegionId)>& working) {
 
 }  // namespace
 
-double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent,
-                  std::uint64_t max_staleness) {
-  double discount = Discount(AgeOf(delta.base(), parent), max_staleness);
-  for (const proto::DeltaHeader::Rebased& rebased : delta.rebased()) {
-    const double due = Discount(AgeOf(rebased.trained_from(), parent), max_staleness);
-    discount = std::min(discount, due / Discount(rebased.age(), max_staleness));
-  }
-  return discount;
-}
-
 void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> shares) {
   double total = 0;
   for (std::size_t index = 0; index < deltas.size(); ++index) {
@@ -84,23 +73,20 @@ void Sharer::Recall(const Ledger& ledger) {
   }
 }
 
-std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas, VersionNumber parent,
-                                const std::function<bool(RegionId)>& working, Instant now,
-                                const Outage& last_outage) {
-  HW_CHECK(!deltas.empty());
+std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas,
+                                std::span<const double> discounts,
+                                const std::function<bool(RegionId)>& working, Instant now) {
+  HW_CHECK(!deltas.empty() && discounts.size() == deltas.size());
   const std::vector<Contribution> work = ContributionsOf(deltas);
   const Weigher::Expected expected = ByName(working);
   const std::vector<Weight> weights = weigher_.Enter(work, expected, now);
   const Say say = weigher_.Close(expected, now).value();
   std::vector<float> shares;
   for (proto::DeltaHeader& delta : deltas) {
-    HW_CHECK(!TooOld(delta.base(), parent, max_staleness_));
     const auto& [claim, cap, limit] = weights[shares.size()];
     cuts_missed_.erase(delta.id().region());
     paces_[delta.id().region()] = say.together().step_s / work[shares.size()].stride.step_s;
-    const Prospect prospect = ProspectOf(delta.id().region(), delta.length(), delta.base(), parent,
-                                         last_outage, max_staleness_);
-    const double discount = std::min(DiscountOf(delta, parent, max_staleness_), prospect.discount);
+    const double discount = discounts[shares.size()];
     *delta.mutable_cutback() = MakeCutback(discount, cap, limit);
     shares.push_back(static_cast<float>(say.scale() * claim * cap * limit * discount));
   }

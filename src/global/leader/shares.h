@@ -18,26 +18,18 @@
 
 namespace headwater {
 
-// The most of a delta that may follow version `parent`, if none of its updates is to count for more
-// than the Discount of its age.
-double DiscountOf(const proto::DeltaHeader& delta, VersionNumber parent,
-                  std::uint64_t max_staleness);
-
 // Scales the shares that Deal gave to sum to 1 before their discounts and limits, so that they
 // leave no room for other regions.
 void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> shares);
 
 class Sharer {
  public:
-  explicit Sharer(std::uint64_t max_staleness) : max_staleness_(max_staleness) {}
-
   // A new leader goes on from the sizes and limits of the last versions.
   void Recall(const Ledger& ledger);
-  // Returns the deltas' shares in the step that follows version `parent`, and sets their cutbacks.
-  // The shares leave room for each region that is `working` and has no delta in this cut.
-  std::vector<float> Deal(std::span<proto::DeltaHeader> deltas, VersionNumber parent,
-                          const std::function<bool(RegionId)>& working, Instant now,
-                          const Outage& last_outage = {});
+  // Returns the shares of deltas that are to have these `discounts`, and sets their cutbacks. The
+  // shares leave room for each region that is `working` and has no delta in this cut.
+  std::vector<float> Deal(std::span<proto::DeltaHeader> deltas, std::span<const double> discounts,
+                          const std::function<bool(RegionId)>& working, Instant now);
 
   // After Deal. Adds to the deltas' made_up_steps, for regions that pause in turn.
   void CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares,
@@ -53,7 +45,6 @@ class Sharer {
   [[nodiscard]] std::optional<float> PaceOf(RegionId region) const;
 
  private:
-  std::uint64_t max_staleness_;
   Weigher weigher_;
   StepCount step_count_;
   std::map<RegionId, double> paces_;

@@ -7,6 +7,7 @@
 #include "numeric/buffer_writes.h"
 #include "numeric/cosine.h"
 #include "numeric/kernels.h"
+#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -70,7 +71,7 @@ void Predictor::Follow(const Digest& step, const proto::OuterRule& rule,
   std::erase_if(in_flight_,
                 [&](const InFlight& delta) { return delta.sequence <= settled_sequence; });
   for (const InFlight& delta : in_flight_) {
-    const bool stale = !outlook_.outage() && TooStale(delta.base, version, config_.max_staleness);
+    const bool stale = !outlook_.outage() && IsStale(delta.base, version, config_.max_staleness);
     if (!stale && delta.sequence > before.stale_sequence) break;
     basis_.stale_sequence = delta.sequence;
   }

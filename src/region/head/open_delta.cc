@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/panels.h"
 #include "work/cutback.h"
+#include "work/lateness.h"
 #include "work/outage.h"
 
 namespace headwater::regional {
@@ -154,9 +155,8 @@ bool OpenDelta::AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate
 // age, and takes off the rest if the update turns out to be older.
 void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
   const std::uint64_t base = entry.update.base_version;
-  const bool missed = IsLong(entry.update) && base < missed_.version && missed_.version <= version;
-  const std::uint64_t age =
-      AgeOf(base, open_ ? began_at_ : version) + lag_ + (missed ? missed_.length : 0);
+  const std::uint64_t age = AgeOf(base, open_ ? began_at_ : version) + lag_ +
+                            (IsLong(entry.update) ? missed_.AddedAge(base, version) : 0);
   // A region that is so far behind that no work of its can count trains on, without receipts.
   const bool is_lost = TooOld(version, newest_ + max_staleness_, max_staleness_);
   const std::uint64_t newest = is_lost ? version : std::max(version, newest_);

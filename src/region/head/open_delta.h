@@ -43,8 +43,7 @@ class OpenDelta {
   // The run's, as far as the hub knows.
   void SetNewest(std::uint64_t version) { newest_ = version; }
   void SetWeights(double size) { weights_ = size; }
-  // Long work from before that version is older by `length`.
-  void SetMissedOutage(std::uint64_t version, std::uint64_t length) { missed_ = {version, length}; }
+  void SetMissedOutage(const MissedOutage& outage) { missed_ = outage; }
 
   // Adds updates to the open round. Those without a weight are refused.
   std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
@@ -126,10 +125,7 @@ class OpenDelta {
   bool has_rounding_ = false;
   std::set<std::string> last_was_long_;  // Sites.
   std::optional<Reunion> reunion_;       // The last.
-  struct {
-    std::uint64_t version = 0;
-    std::uint64_t length = 0;
-  } missed_;
+  MissedOutage missed_;
 
   std::uint64_t sequence_ = 1;
   std::optional<ClosedDelta> open_;

@@ -57,7 +57,7 @@ void Region::SetRun(const RunView& run, Instant now) {
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   mail_.book().NoteIncarnation(run.incarnation);
   if (run.newest != last.newest) OnNewest();
-  model_.SetMissedOutage(run.missed_outage.version, run.missed_outage.length);
+  model_.SetMissedOutage(run.missed_outage);
   if (run.lease != last.lease) {
     MindOutlook(now);
     outlook_.SetCurrent(run.lease.current, run.lease.until);

@@ -53,9 +53,7 @@ class RegionalModel {
   void Grant(std::uint64_t incarnation) { delta_.Grant(incarnation); }
   void SetNewest(std::uint64_t version) { delta_.SetNewest(version); }
   void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
-  void SetMissedOutage(std::uint64_t version, std::uint64_t length) {
-    delta_.SetMissedOutage(version, length);
-  }
+  void SetMissedOutage(const MissedOutage& outage) { delta_.SetMissedOutage(outage); }
   [[nodiscard]] RegionalTier::Move MoveOnto(const Layout& layout, const Version& version) const;
   void Adopted(const std::shared_ptr<const Layout>& layout, const Version& version,
                const Progress& progress);
