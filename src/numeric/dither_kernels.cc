@@ -89,7 +89,7 @@ void FeedBackKernel(std::span<const float> work, float share, std::span<float> r
   });
 }
 
-void FadeKernel(std::span<const float> work, float share, float least, std::span<float> rest) {
+void FadeKernel(std::span<const float> work, float share, std::span<float> rest) {
   for (std::size_t first = 0; first < work.size(); first += kBlockValues) {
     const auto is_idle = [&](std::size_t at) {
       return hn::Eq(hn::LoadU(kFloat, &work[at]), hn::Zero(kFloat));
@@ -99,7 +99,7 @@ void FadeKernel(std::span<const float> work, float share, float least, std::span
       idle += hn::CountTrue(kFloat, is_idle(at));
     }
     if (idle == 0 && share == 1) continue;
-    const bool keeps_all = idle == kBlockValues && MeanMagnitude(&rest[first]) >= least;
+    const bool keeps_all = idle == kBlockValues;
     for (std::size_t at = first; at < first + kBlockValues; at += kLanes) {
       const Reals kept = hn::Mul(hn::LoadU(kFloat, &rest[at]), hn::Set(kFloat, share));
       hn::StoreU(keeps_all ? kept : hn::IfThenZeroElse(is_idle(at), kept), kFloat, &rest[at]);
@@ -137,8 +137,8 @@ void dither::FeedBack(std::span<const float> work, float share, std::span<float>
   HWY_DYNAMIC_DISPATCH(FeedBackKernel)(work, share, rest);
 }
 
-void dither::Fade(std::span<const float> work, float share, float least, std::span<float> rest) {
-  HWY_DYNAMIC_DISPATCH(FadeKernel)(work, share, least, rest);
+void dither::Fade(std::span<const float> work, float share, std::span<float> rest) {
+  HWY_DYNAMIC_DISPATCH(FadeKernel)(work, share, rest);
 }
 
 }  // namespace headwater

@@ -26,8 +26,8 @@ void AddLevels(const Map& map, std::span<const float> levels, float coarseness, 
 // rest = work + share * rest.
 void FeedBack(std::span<const float> work, float share, std::span<float> rest);
 
-// rest *= share. It becomes zero where a block has work and a value has none, and in a block with
-// no work once its mean magnitude is under `least`.
-void Fade(std::span<const float> work, float share, float least, std::span<float> rest);
+// rest *= share. It becomes zero where a block has work and a value has none, since that value
+// would otherwise take on the block's noise for ever.
+void Fade(std::span<const float> work, float share, std::span<float> rest);
 
 }  // namespace headwater::dither

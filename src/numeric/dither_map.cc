@@ -21,6 +21,11 @@ constexpr float kExponentSlack = 0.65F;
 constexpr double kUnevenRatio = 4;
 constexpr double kBitsOfEntry = 14;
 
+// A few values by themselves, such as a rare change, get a finer step for little more than their
+// entries take anyway.
+constexpr int kFewValues = 16;
+constexpr double kFinerForFew = 8;
+
 constexpr std::size_t kBitsToNameZeros = 14;
 constexpr std::size_t kLongRunOfZeros = 24;
 
@@ -124,6 +129,7 @@ class Mapper {
 
   void AddAroundZeros(std::size_t first, std::size_t end) {
     const Size size = SizeOf(first, end);
+    const double mean = size.mean() / (size.count <= kFewValues ? kFinerForFew : 1);
     std::size_t runs = values_[first] == 0 ? 1 : 0;
     for (std::size_t at = first + 1; at < end; ++at) {
       runs += static_cast<std::size_t>(values_[at] == 0) & (values_[at - 1] != 0 ? 1U : 0U);
@@ -137,7 +143,7 @@ class Mapper {
     for (std::size_t at = first; at < end; ++at) {
       if (values_[at] == 0) continue;
       if (at - live_end >= least_run) {
-        Append(first, live_end, size.mean(), std::exchange(rounded, false));
+        Append(first, live_end, mean, std::exchange(rounded, false));
         first = at;
       } else {
         rounded |= at > live_end;
@@ -145,7 +151,7 @@ class Mapper {
       live_end = at + 1;
     }
     if (end - live_end >= least_run || size.count == 0) end = live_end;
-    Append(first, end, size.mean(), rounded || end > live_end);
+    Append(first, end, mean, rounded || end > live_end);
   }
 
   void Append(std::size_t first, std::size_t end, double mean, bool rounded) {

@@ -1,48 +1,83 @@
 // How much of a run's noise the next run takes back. journal/dither.md has the trials.
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <vector>
 
 #include "base/check.h"
 #include "numeric/codec.h"
 #include "numeric/dither_frame.h"
 #include "numeric/dither_kernels.h"
 #include "numeric/kernels.h"
+#include "numeric/tiles.h"
 
 namespace headwater {
 namespace {
 
-// The noise of a far larger run would drown this one's work. And where work ends, so does noise.
+// In squares. The noise of a far larger run would drown this one's work. And where all work ends,
+// so does noise.
 constexpr double kMostOverWork = 2;
-// Sites that converge within a period undo the noise themselves. To take it all back as well would
-// overshoot, and ring.
-constexpr double kShareIfUndone = 0.5;
 // Noise that is coded again comes back at a quarter of the coarseness times its size. Above this
 // coarseness, at about 1.1 bits, only a part is fed back, so that it still dies out.
 constexpr float kCoarsenessFedInFull = 3;
 // An idle block's noise is taken back until it is this far below the tile's work.
-constexpr double kLeastOfWork = 0x1p-8;
+constexpr double kLeastOfWork = 0x1p-14;
+constexpr std::size_t kLeastIdleBlocks = 4;
+
+// The idle blocks that only keep their noise this time. A block takes as many bits for noise as for
+// work, so there is a turn for only one idle block to two busy ones, and the loudest go first.
+std::vector<Range> WaitingBlocks(std::span<const float> work, double least, std::span<float> rest) {
+  std::vector<std::pair<double, std::size_t>> idle;
+  std::size_t busy = 0;
+  for (Range block{0, kBlockValues}; block.first < work.size(); block.first = block.end()) {
+    if (work[block.first] != 0 || SumOfSquares(block.Of(work)) > 0) {
+      ++busy;
+    } else if (const double squares = SumOfSquares(block.Of(rest)); squares > least) {
+      idle.emplace_back(squares, block.first);
+    } else {
+      std::ranges::fill(block.Of(rest), 0.0F);
+    }
+  }
+  if (busy == 0) return {};
+  std::ranges::sort(idle, std::greater());
+  std::vector<Range> waiting;
+  for (std::size_t at = std::max(kLeastIdleBlocks, busy / 2); at < idle.size(); ++at) {
+    waiting.push_back({idle[at].second, kBlockValues});
+  }
+  return waiting;
+}
+
+void Swap(std::span<const Range> blocks, std::span<float> values, std::span<float> aside) {
+  for (std::size_t at = 0; at < blocks.size(); ++at) {
+    std::ranges::swap_ranges(blocks[at].Of(values), aside.subspan(at * kBlockValues));
+  }
+}
 
 }  // namespace
 
 Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<float> rest,
                          Seams seams) {
   HW_CHECK(work.size() == rest.size() && work.size() <= kTileValues);
+  HW_CHECK(codec.dither || codec.bits == kLossless.bits);
   const double work_squares = SumOfSquares(work);
-  const double rest_squares = SumOfSquares(rest);
-  if (!(rest_squares > 0 && std::isfinite(rest_squares))) {
-    std::ranges::copy(work, rest.begin());
+  const double of_block = work_squares * kBlockValues / static_cast<double>(work.size());
+  const std::vector<Range> waiting =
+      WaitingBlocks(work, kLeastOfWork * kLeastOfWork * of_block, rest);
+  const TileScratch aside(waiting.size() * kBlockValues);
+  Swap(waiting, rest, *aside);
+
+  if (const double squares = SumOfSquares(rest); squares > 0 && std::isfinite(squares)) {
+    const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / squares));
+    dither::FeedBack(work, static_cast<float>(codec.least_error ? share / 2 : share), rest);
   } else {
-    const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / rest_squares));
-    dither::FeedBack(work, static_cast<float>(codec.least_error ? kShareIfUndone * share : share),
-                     rest);
+    std::ranges::copy(work, rest.begin());
   }
   Bytes encoded = EncodeTensors(codec, rest, seams);
-  if (codec.bits == kLossless.bits) return encoded;
-  HW_CHECK(codec.dither.has_value());
-  const float coarseness = dither::Coarseness(ByteView(encoded).subspan(1));
-  const double least = kLeastOfWork * std::sqrt(work_squares / static_cast<double>(work.size()));
-  dither::Fade(work, std::min(1.0F, kCoarsenessFedInFull / coarseness), static_cast<float>(least),
-               rest);
+  if (codec.bits != kLossless.bits) {
+    const float coarseness = dither::Coarseness(ByteView(encoded).subspan(1));
+    dither::Fade(work, kCoarsenessFedInFull / std::max(coarseness, kCoarsenessFedInFull), rest);
+  }
+  Swap(waiting, rest, *aside);
   return encoded;
 }
 

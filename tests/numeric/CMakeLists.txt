@@ -1,5 +1,6 @@
 find_package(Eigen3 REQUIRED NO_MODULE)
 headwater_test(numeric LINK hw_numeric Eigen3::Eigen)
+target_compile_definitions(numeric_test PRIVATE HW_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
 # Lets test_reference.py run the kernels.
 add_executable(numeric_probe probe.cc)

@@ -254,7 +254,7 @@ TEST(Feedback, NoiseEndsWhereWorkHasEnded) {
   };
   for (const Case& each : {Case{"all", [](auto) { return true; }, 0},
                            Case{"a mask", [](auto at) { return at % 3 == 0; }, 1},
-                           Case{"rows", [](auto at) { return at / 256 % 2 == 0; }, 30}}) {
+                           Case{"rows", [](auto at) { return at / 256 % 2 == 0; }, 60}}) {
     for (const double bits : {0.5, 1.2, 8.0}) {
       Stream stream{bits};
       for (int run = 0; run < 10; ++run) stream.Send(Gaussian(Stream::kCount, run));
@@ -278,6 +278,33 @@ TEST(Feedback, ARowThatMovedOnceEndsNearlyExact) {
     stream.Send(work);
   }
   EXPECT_LT(SumOfSquares(row.Of(stream.error)), 1e-4 * static_cast<double>(row.count));
+}
+
+TEST(Feedback, AFewSmallChangesBesideBusyValuesArriveAtOnceAndEndNearlyExact) {
+  Stream stream;
+  const Range rare{1100, 10};
+  for (int run = 0; run < 10; ++run) {
+    Values work = Gaussian(Stream::kCount, run);
+    std::fill_n(&work[1024], 512, 0.0F);
+    if (run == 0) std::ranges::fill(rare.Of(work), 0.01F);
+    stream.Send(work);
+    for (const float error : rare.Of(stream.error)) {
+      EXPECT_LT(std::abs(error), run < 9 ? 0.0025 : 0.0005);
+    }
+  }
+}
+
+TEST(Feedback, TheNoiseOfIdleRowsLeavesMostBitsToThoseThatMove) {
+  constexpr std::size_t kRow = 2 * kBlockValues;
+  Stream stream;
+  Values work;
+  for (std::size_t run = 0; run < 20; ++run) {
+    work = Changed(Gaussian(Stream::kCount, run),
+                   [run](auto at, float x) { return at / kRow % 4 == run % 4 ? x : 0; });
+    stream.Send(work);
+  }
+  // With 1.2 bits for each row, the rows that moved last would have 0.43 alone.
+  EXPECT_LT(SumOfSquares(stream.error), 0.06 * SumOfSquares(work));
 }
 
 }  // namespace
