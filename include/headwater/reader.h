@@ -77,7 +77,8 @@ struct LedgerEntry {
   float outer_momentum = 0;
   float outer_carry = 0;  // How much of the momentum was added before the step.
   bool closing =
-      false;  // No site was training, and its deltas hold only what codecs had held back.
+      false;         // No site was training, and its deltas hold only what codecs had held back.
+  float outage = 0;  // If it ends one, that outage's length in versions.
   std::optional<double> loss;  // These two are of its applied deltas together.
   double size = 0;
   std::vector<Judgement> judgements;

@@ -180,6 +180,17 @@ TEST_F(Weighing, AnOutageEndsInTheMeanOfTheRegionsModelsAndLeavesNoMomentum) {
   EXPECT_LT(after.drift().peak(), 1.1 * before.drift().peak());
 }
 
+TEST_F(Weighing, TheEndOfAnOutageUndoesNoDiscount) {
+  Seal(0, 100, 1000, 9);
+  Seal(1, 100, 1000, 9);
+  Seal(2, 100, 1000, 4);
+  const proto::Manifest mean = Next();
+  EXPECT_GT(mean.rule().outage(), 0);
+  EXPECT_EQ(mean.rule().rate(), 1);
+  EXPECT_THAT(SharesOf(mean),
+              ElementsAre(FloatNear(1.0F / 6, 1e-6F), FloatNear(1.0F / 6, 1e-6F), kThird));
+}
+
 TEST_F(Weighing, APayOutOfAUsersMomentumGoesOnThroughAFailoverAndAnOutage) {
   ChangeRule(0.1F, 0.9F);
   Usual();

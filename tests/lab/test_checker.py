@@ -198,6 +198,34 @@ def stale_work_gets_a_new_label(record):
             model.update(version=0, digest=only(lines, "join")[0]["digest"])
 
 
+def end_an_outage(record, gain=1, total=1):
+    """In the version of a late delta, whose deltas all get a discount of a half."""
+    version = record.applied_in(late_delta(record))
+    for entry in entries(record):
+        if entry["version"] == version:
+            entry.update(outage=20, outer_rate=gain, outer_momentum=0)
+            for one in entry["judgements"]:
+                one.update(discount=0.5, limit=1, share=0.5 * total / len(entry["judgements"]))
+    return version
+
+
+@caught_by("outages_end_in_a_mean")
+def the_gain_after_an_outage_undoes_a_discount(record):
+    end_an_outage(record, gain=2)
+
+
+@caught_by("outages_end_in_a_mean")
+def the_shares_after_an_outage_undo_a_discount(record):
+    end_an_outage(record, total=2)
+
+
+@caught_by("no_loss_spike")
+def the_loss_jumps_at_the_end_of_an_outage(record):
+    ended_at = end_an_outage(record)
+    for version in record.acknowledged:
+        act(record, "loss", version=version, loss=2.5 if version >= ended_at else 2.0)
+
+
 @caught_by("one_digest_per_version")
 def a_site_gets_another_digest(record):
     only(site(record, "lima/0"), "model")[-1]["digest"] = "0" * 32

@@ -16,7 +16,6 @@ constexpr double kLosslessBits = 32;
 constexpr double kTolerance = 1e-4;
 constexpr double kMostWeight = 1.6;
 constexpr double kOutageSteps = 45;
-constexpr double kMostOutageRate = 2;
 
 // The rule of docs/guarantees.md, written apart from the product's.
 void CheckAge(const proto::Judgement& judgement, const ClosedDelta& work, std::uint64_t version,
@@ -58,9 +57,29 @@ void CheckCarry(const proto::OuterRule& rule, const proto::OuterRule& last) {
   if (rule.carry() == 0 && rule.outage() == 0) return;
   World::Require(rule.closing() || rule.outage() > 0,
                  "a version that ends neither the run nor an outage has a carry");
-  World::Require(rule.carry() == last.look_ahead() && rule.momentum() == 0 &&
-                     rule.rate() <= (rule.closing() ? 1 : kMostOutageRate),
+  World::Require(rule.carry() == last.look_ahead() && rule.momentum() == 0 && rule.rate() <= 1,
                  "the end of a run or an outage adds more than regions had trained from");
+}
+
+// The end of an outage has a gain of 1, so it undoes no discount. Before their cutbacks its shares
+// sum to 1, unless it holds the rest of only some of the `last` outage's work.
+void CheckMean(const proto::Manifest& manifest, const Outage& last) {
+  World::Require(manifest.rule().rate() == 1 && manifest.rule().momentum() == 0,
+                 "the end of an outage has a gain");
+  double total = 0;
+  bool goes_on = false;
+  std::set<RegionId> absent = last.regions;
+  for (const proto::Judgement& judgement : manifest.judgements()) {
+    if (!judgement.applied()) continue;
+    const Cutback cutback = FromProto(judgement.cutback());
+    total += judgement.share() / (cutback.discount * cutback.limit);
+    const std::uint64_t base =
+        judgement.has_trained_from() ? judgement.trained_from() : judgement.base();
+    goes_on = goes_on || base < last.version;
+    absent.erase(judgement.delta().region());
+  }
+  World::Require((goes_on && !absent.empty()) || std::abs(total - 1) < kTolerance,
+                 "the end of an outage is not the mean of the regions' work");
 }
 
 }  // namespace
@@ -200,8 +219,10 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
   for (std::size_t index = 0; index < step.size(); ++index) {
     if (index >= chosen_.layout()->parameter_values()) step[index] /= writers[index];
   }
-  if (manifest.rule().outage() > 0)
+  if (manifest.rule().outage() > 0 && !manifest.has_restore()) {
+    CheckMean(manifest, outage_);
     outage_ = {manifest.version(), manifest.rule().outage(), regions};
+  }
   return step;
 }
 

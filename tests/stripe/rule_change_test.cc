@@ -25,7 +25,7 @@ class Walk {
   void EndOutage(const ClusterConfig& config) {
     std::array<proto::DeltaHeader, 1> deltas;
     deltas[0].set_length(100);
-    Apply(RuleAfter(config, last_, OutageRule(last_, deltas, kOneRegion)), 5);
+    Apply(RuleAfter(config, last_, OutageRule(last_, deltas)), 5);
   }
   void Close(const ClusterConfig& config) { Apply(ClosingRule(config, last_, {100}), 1); }
   void Repeat() { Apply(RepeatedRule(last_), 1); }

@@ -47,6 +47,7 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P2", matrices_match_a_replay),
     ("P3", deltas.not_stale),
     ("P3", deltas.none_from_before_a_restore),
+    ("P3", deltas.outages_end_in_a_mean),
     ("P3", work.old_work_is_discounted),
     ("P4", order.one_digest_per_version),
     ("P4", order.sites_never_go_back),

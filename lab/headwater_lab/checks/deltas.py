@@ -1,6 +1,7 @@
 """P2 and P3, from the ledger and the sites' receipts."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -99,3 +100,22 @@ def not_stale(record: Record) -> Iterator[str]:
                 f"delta {delta} with base {base} was applied on version {judgement.parent}, "
                 f"and S is {most}"
             )
+
+
+def outages_end_in_a_mean(record: Record) -> Iterator[str]:
+    """The version that ends an outage has a gain of 1, so it undoes no discount. Before their
+    cutbacks its shares sum to 1, unless it holds the rest of only some regions' work."""
+    ended_at, held = 0, set[int]()
+    for version, entry in sorted(record.versions.items()):
+        if not entry.get("outage"):
+            continue
+        applied = [one for one in entry["judgements"] if one["verdict"] == "applied"]
+        regions = {delta_parts(one["delta"])[0] for one in applied}
+        gain = entry["outer_rate"] / (1 - entry["outer_momentum"])
+        if gain != 1:
+            yield f"version {version} ends an outage with a gain of {gain:.3f}"
+        total = sum(one["share"] / (one["discount"] * one["limit"]) for one in applied)
+        is_whole = regions >= held or all(one["trained_from"] >= ended_at for one in applied)
+        if is_whole and not math.isclose(total, 1, rel_tol=1e-4):
+            yield f"version {version} ends an outage with {total:.3f} times the regions' mean"
+        ended_at, held = version, regions

@@ -122,7 +122,7 @@ def _told(record: Record, region: Region, span: spans.Span) -> bool:
 
 
 def no_loss_spike(record: Record) -> Iterator[str]:
-    """After a region's first applied delta since an absence, the loss must not jump."""
+    """After a region's first applied delta since an absence or outage, the loss must not jump."""
     curve = [(version, loss) for version, _, loss in record.losses if loss is not None]
     yield from (f"version {v} has no finite loss" for v, _, loss in record.losses if loss is None)
     for region, version in _rejoins(record):
@@ -140,7 +140,7 @@ def _rejoins(record: Record) -> Iterator[tuple[Region, int]]:
     for judgement in record.each_judgement():
         region, version = delta_parts(judgement.line["delta"])[0], judgement.entry["version"]
         if judgement.applied and version is not None:
-            if version - last.get(region, version) > 2:
+            if version - last.get(region, version) > 2 or judgement.entry.get("outage"):
                 yield record.scenario.regions[region], version
             last[region] = version
 

@@ -42,12 +42,13 @@ inline std::string EntryJson(const LedgerEntry& entry) {
   fmt::format_to(
       out,
       R"({{"index":{},"digest":"{}","parent":"{}","version":{},"time_s":{},"step_bytes":{},)"
-      R"("outer_rate":{},"outer_momentum":{},"outer_carry":{},"closing":{},{},"judgements":[)",
+      R"("outer_rate":{},"outer_momentum":{},"outer_carry":{},"closing":{},"outage":{},{},)"
+      R"("judgements":[)",
       entry.index, entry.digest.Hex(), entry.parent.Hex(),
       entry.version ? fmt::to_string(*entry.version) : "null",
       entry.time_s == 0 ? "null" : fmt::to_string(entry.time_s), entry.step_bytes,
       JsonFloat(entry.outer_rate), JsonFloat(entry.outer_momentum), JsonFloat(entry.outer_carry),
-      entry.closing, HealthJson(entry.loss, entry.size));
+      entry.closing, JsonFloat(entry.outage), HealthJson(entry.loss, entry.size));
   for (const Judgement& one : entry.judgements) {
     fmt::format_to(
         out,

@@ -21,7 +21,8 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
                     .outer_rate = parsed.rule().rate(),
                     .outer_momentum = parsed.rule().momentum(),
                     .outer_carry = parsed.rule().carry(),
-                    .closing = parsed.rule().closing()};
+                    .closing = parsed.rule().closing(),
+                    .outage = parsed.has_restore() ? 0 : parsed.rule().outage()};
   if (parsed.has_payload()) entry.version = parsed.version();
   if (parsed.has_restore()) entry.restores = parsed.restore().from();
   entry.judgements.reserve(parsed.judgements_size());

@@ -324,7 +324,7 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
     const bool ends_outage = Appraise(work.front()).ends_outage;
     if (ends_outage && IsWholeOutage(work, LastOutage())) MakeMean(work, shares);
     const proto::OuterRule wanted = ends_outage
-                                        ? OutageRule(last_rule(), work, shares)
+                                        ? OutageRule(last_rule(), work)
                                         : OuterRuleFor(config_, shares, StepsIn(work, shares), run);
     *cut.mutable_rule() = RuleAfter(config_, last_rule(), wanted);
     sharer_.CountSteps(work, shares, [this](RegionId region) {

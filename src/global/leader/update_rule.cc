@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "global/leader/beat.h"
-#include "work/cutback.h"
 
 namespace headwater {
 namespace {
@@ -30,8 +29,6 @@ constexpr double kShortDecayingRunSteps = 800;
 constexpr double kFewVersions = 12;
 constexpr double kSettledDrift = 0.15;
 constexpr double kFineBits = 4;
-// No more than the usual gain.
-constexpr double kMostOutageRate = 2;
 // Of the constants, which are stored as floats.
 constexpr double kRounding = 1e-6;
 // A gain of 1, after the rounding of a momentum near 1.
@@ -144,9 +141,9 @@ proto::OuterRule PayingOutRule(const proto::OuterRule& last, const PayOut& pay_o
   return rule;
 }
 
-// It takes G to the prediction of the `last` rule, and on by `rate` times the step.
-proto::OuterRule SettlingRule(const proto::OuterRule& last, double rate) {
-  proto::OuterRule rule = RuleOf(rate, 0, 0);
+// It takes G to the prediction of the `last` rule, and on by the step.
+proto::OuterRule SettlingRule(const proto::OuterRule& last) {
+  proto::OuterRule rule = RuleOf(1, 0, 0);
   rule.set_carry(last.look_ahead());
   return rule;
 }
@@ -206,7 +203,7 @@ proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& 
     if (const auto pay_out = PayOutFor(config, last, wanted)) rule = PayingOutRule(last, *pay_out);
   } else if (!config.whitens() && last.hold() != 0 && last.momentum() != 0) {
     // Only the default rule holds regions back.
-    rule = SettlingRule(last, 1);
+    rule = SettlingRule(last);
   }
   rule.set_outage(wanted.outage());
   return rule;
@@ -228,26 +225,17 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
       run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps) &&
       !SettledInFewVersions(run);
   proto::OuterRule rule = RepeatedRule(last);
-  if (!mean_is_better && config.whitens() && !OwesMomentum(last)) rule = SettlingRule(last, 1);
+  if (!mean_is_better && config.whitens() && !OwesMomentum(last)) rule = SettlingRule(last);
   rule.set_closing(true);
   return rule;
 }
 
 proto::OuterRule OutageRule(const proto::OuterRule& last,
-                            std::span<const proto::DeltaHeader> deltas,
-                            std::span<const float> shares) {
-  double total = 0;
-  double undiscounted = 0;
-  float length = 0;
-  for (std::size_t index = 0; index < deltas.size(); ++index) {
-    total += shares[index];
-    undiscounted += shares[index] / FromProto(deltas[index].cutback()).discount;
-    length = std::max(length, deltas[index].length());
+                            std::span<const proto::DeltaHeader> deltas) {
+  proto::OuterRule rule = SettlingRule(last);
+  for (const proto::DeltaHeader& delta : deltas) {
+    rule.set_outage(std::max(rule.outage(), delta.length()));
   }
-  // The few versions around an outage age its work, but have made up for none of it.
-  proto::OuterRule rule = RuleOf(std::min(kMostOutageRate, undiscounted / total), 0, 0);
-  rule.set_carry(last.look_ahead());
-  rule.set_outage(length);
   return rule;
 }
 

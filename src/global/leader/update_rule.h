@@ -61,10 +61,9 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
                              const RunSoFar& run);
 
 // For the version that ends an outage: it goes from the prediction of the `last` rule to the mean
-// of the regions' models, and leaves no momentum.
+// of the regions' models, and leaves no momentum. Its gain is 1, so it undoes no discount.
 proto::OuterRule OutageRule(const proto::OuterRule& last,
-                            std::span<const proto::DeltaHeader> deltas,
-                            std::span<const float> shares);
+                            std::span<const proto::DeltaHeader> deltas);
 
 // Sets how a rule that is made now is applied to `version`, whose parent was made by `last`.
 void SetArithmetic(std::uint64_t version, const proto::OuterRule& last, proto::OuterRule& rule);
