@@ -28,7 +28,7 @@ Formula = Callable[[Group, torch.Tensor], Share] | Literal[0]
 DecayOption = Formula | Mapping[type, Formula] | None
 Rounding = Literal["nearest", "unbiased"]
 
-SETTING = re.compile(r"weight_?decay|(^|_)wd($|_)|^_?decay$", re.IGNORECASE)
+SETTING = re.compile(r"weight_?decay|(^|_)wd$|^_?decay$", re.IGNORECASE)
 CHECK_EVERY_STEPS = 8
 # Of the stated decay. Hubs make the weights grow if steps take less, at their usual gain.
 LEAST_MOVED = 0.75

@@ -105,16 +105,30 @@ def _settings_of(groups: Iterable[Values]) -> State:
 
 
 def _changes(earlier: Values, left: Values, alone: Values, again: Values) -> Values:
-    """The schedulers' step leads from `earlier` to `alone`, and from `left` to `again`.
-
-    If they build on the last rate, their step is divided out, or it would act twice. That never
-    gives a rate above both of the loop's, though a cosine ends near zero.
-    """
-    changes = {key: value for key, value in left.items() if value != alone[key]}
-    if "lr" in changes and again["lr"] != alone["lr"] and alone["lr"] > 0:
-        before, after = float(earlier["lr"]), float(left["lr"])
-        changes["lr"] = min(after * (before / float(alone["lr"])), max(before, after))
+    """The schedulers' step leads from `earlier` to `alone`, and from `left` to `again`."""
+    changes = {key: value for key, value in left.items() if key != "lr" and value != alone[key]}
+    if left.get("lr") is not None:
+        rate = _rate_without_step(*(_as_tensor(x["lr"]) for x in (earlier, left, alone, again)))
+        changes["lr"] = rate if isinstance(left["lr"], torch.Tensor) else rate.item()
     return changes
+
+
+def _rate_without_step(
+    earlier: torch.Tensor, left: torch.Tensor, alone: torch.Tensor, again: torch.Tensor
+) -> torch.Tensor:
+    """It reads no value, since a rate may be on a device.
+
+    If the schedulers build on the last rate, their step is divided out, or it would act twice. That
+    never gives a rate above both of the loop's, though a cosine ends near zero.
+    """
+    divided = (left * (earlier / alone)).minimum(earlier.maximum(left))
+    own = torch.where((again != alone) & (alone > 0), divided, left)
+    return torch.where(left != alone, own, earlier)
+
+
+def _as_tensor(rate: float | torch.Tensor) -> torch.Tensor:
+    device = rate.device if isinstance(rate, torch.Tensor) else "cpu"
+    return torch.as_tensor(rate, dtype=torch.float64, device=device)
 
 
 def _unwrap(given: Any, stride: int = 1) -> Iterator[tuple[Any, int]]:

@@ -87,6 +87,20 @@ def test_a_repeated_step_keeps_the_loops_own_cut_of_the_rate(cut_at, cuts_first)
         group["lr"] /= 8 if turn == cut_at and not cuts_first else 1
 
 
+@pytest.mark.parametrize("make", [kinds.LinearLR, lambda x: kinds.LambdaLR(x, lambda at: 0.9**at)])
+def test_steps_are_skipped_and_repeated_without_reading_a_rate_that_is_a_tensor(make):
+    """A read would wait for a device. On the meta device it raises."""
+    optimizer = make_optimizer(1.0)
+    optimizer.param_groups[0]["lr"] = torch.ones((), device="meta")
+    scheduler = make(optimizer)
+    follower = Schedulers(scheduler)
+    for step in (0, 3, 3, 4):
+        follower.move_to(step)
+        assert scheduler.last_epoch == step
+        optimizer.step()
+        scheduler.step()
+
+
 class Own(kinds.StepLR):
     pass
 
