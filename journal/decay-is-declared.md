@@ -29,6 +29,20 @@ Each way of measuring has a class of optimizers on which it is wrong with no wor
 - A user can paste the wrong formula. So every 8 steps the wrapper compares each sampled step with its stated decay. It raises if steps have stayed under 0.75 of that while the weights doubled.
   A sound job can have such small steps only where its gradient cancels its decay, and on the way there its weights grow by at most 1.75 times.
 
+## Figures
+
+Three sites in three regions train a small decoder for 600 steps with Muon, under the default rule. Each cell has the held-out loss and the matrices' norm, from one run.
+With a decay that acts once, the export's norm is about 1.3 times that of one site alone.
+
+| Decay | One site alone | Release 0.2.0 | Stated | Stated wrongly, as `lr * weight_decay` |
+|---|---|---|---|---|
+| The rate twice | 1.93, 59 | 2.49, 1,350,000 | 1.74, 80 | Stopped after 48 to 64 steps, at a norm of 60 |
+| Cautious, stated as half | 1.95, 40 | 1.74, 96 | 1.71, 53 | 1.75, 97, and not noticed |
+| bf16 with stochastic rounding | 1.96, 35 | 1.75, 35, measured with `rounding="nearest"` | 1.74, 44 | |
+
+In pytorch_optimizer 4.1.2, 110 names could be built with a `weight_decay`. 105 of them were asked for a formula, and the other five are torch's own.
+With their defaults, 101 optimizers were not asked. Of those, FTRL, Fromage, Nero and SRMM shrink weights that have no gradient. That is their step, and no setting, so it counts as work.
+
 ## Seen on the way
 
 A hub learns the gain from its first version. With a user's own `outer_rate` of 2, the decay in the very first delta therefore acted twice. The default rule begins at a gain of 1, so it isn't affected.

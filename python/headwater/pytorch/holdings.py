@@ -115,7 +115,8 @@ def deal(ranks: Ranks, tensors: list[ModelTensor]) -> list[Holding]:
     for holding in own:
         holding.spec = specs[holding.spec.name]
         holding.replicas = groups.get(tuple(holders[claims[holding.tensor]]))
-    named, device = {holding.spec.name: holding for holding in own}, tensors[0].value.device
+    named = {holding.spec.name: holding for holding in own}
+    device = min(tensors, key=lambda each: each.role is not Role.PARAMETER).value.device
     holdings = [named.get(name) or _stand_in(spec, device) for name, spec in specs.items()]
     for replicas in dict.fromkeys(holding.replicas for holding in holdings):
         alike = [holding for holding in holdings if holding.replicas is replicas]

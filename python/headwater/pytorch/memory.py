@@ -40,7 +40,11 @@ class Slot:
         if self.loan:
             self.kept = self.host = holding.mine.read(self.loan.values)
         else:
-            self.kept = self.host = self.holding.read().to(holding.tensor.sent_type[0], copy=True)
+            device, dtype = (
+                holding.local.device if is_on_device else "cpu",
+                holding.tensor.sent_type[0],
+            )
+            self.kept = self.host = holding.read().to(device, dtype, copy=True)
         if is_on_device:
             self.host = self.kept.to("cpu", copy=True)
 
@@ -87,7 +91,9 @@ class Memory:
         devices = {holding.local.device for holding in holdings if _is_on_device(holding.local)}
         if len(devices) > 1:
             raise HeadwaterError("the model is on several devices; use one process for each")
-        self.device = devices.pop() if devices else None
+        # Parameters that are offloaded stay on the host, wherever the buffers are.
+        trained = (each.local for each in holdings if each.tensor.role is Role.PARAMETER)
+        self.device = devices.pop() if any(map(_is_on_device, trained)) else None
         self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
         self._holdings = holdings
         self.slots = [

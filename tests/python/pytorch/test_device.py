@@ -171,6 +171,19 @@ def test_a_change_that_shows_a_step_late_loses_no_work(one_hub, due, later_steps
     assert_climbed(one_hub, exported(one_hub)["w"] - (0 if is_load else edit), steps)
 
 
+def test_a_buffer_on_the_device_leaves_offloaded_parameters_on_the_host(one_hub):
+    model = make_model()
+    model.register_buffer("mean", torch.zeros(4, device=BEST_DEVICE))
+    model.mean.untyped_storage().is_marked = True
+    loop = Climber(one_hub, model)
+    assert not loop.site._memory.on_device
+    model.mean.fill_(3)
+    loop.climb(20)
+    weights = loop.finish()
+    assert_climbed(one_hub, weights["w"], 20)
+    assert weights["mean"].tolist() == [3] * 4
+
+
 def test_a_merge_that_is_cut_short_sends_nothing_more(one_hub, monkeypatch):
     def fail(state, *_):
         state.kept.fill_(-100)
