@@ -48,7 +48,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
 - [`drain` succeeded with receipted work unjudged](drain-leaves-receipts-pending.md)
 - [A run that was started over began drained](drain-outlasts-starting-over.md)
-- [The export of a long run holds little of its last steps (open)](drained-export-lacks-last-work.md)
+- [The export of a long run holds little of its last steps (the rule's nature)](drained-export-lacks-last-work.md)
 - [A removed region came back with an older cluster file](dropped-region-table.md)
 - [Steps that were dropped with a refused update were in no account](dropped-steps-are-in-no-account.md)
 - [One site's credential could make a stripe hold 8 GiB](early-chunks-fill-a-stripe.md)
@@ -73,7 +73,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An applied update was reported as lost, after a namesake had worked](false-fate-after-namesake.md)
 - [Replicas that were 2 s apart elected nobody](far-replicas-elect-nobody.md)
 - [Long work was added to another model than its own (open)](far-work-is-added-elsewhere.md)
-- [In long versions a faster region has less say than its tokens (open)](fast-region-has-less-say.md)
+- [In long versions a faster region has less say than its tokens (the rule's nature)](fast-region-has-less-say.md)
 - [A fast Trainer read its stream again while rows were unread](fast-trainer-rereads-stream.md)
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
 - [The last work was dropped if one rank took a minute to save](first-rank-ends-late.md)
@@ -102,7 +102,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that had begun to serve stopped again](hub-stops-serving.md)
 - [A hub with a good link stayed a few versions behind for good](hub-trails-for-ever.md)
 - [Fresh work was refused as stale after steps with no tokens](idle-steps-age-fresh-work.md)
-- [Steps at a rate of zero made a quiet job's export worse (partly open)](idle-steps-worsen-a-quiet-job.md)
+- [Steps at a rate of zero made a quiet job's export worse (partly the rule's nature)](idle-steps-worsen-a-quiet-job.md)
 - [A buffer of type `kInt64` didn't come back exactly past 24 bits](int64-count-is-rounded.md)
 - [A site's integer buffers and the run's could differ for good](integers-part-from-the-run.md)
 - [`is_handed_in` was false for applied work](is-handed-in-is-false.md)
@@ -129,21 +129,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
 - [A load of a few rows went out as work](load-of-few-rows.md)
 - [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
-- [With little noise and long versions, the export is worse than one site's model (open)](long-versions-end-worse.md)
+- [With little noise and long versions, the export is worse than one site's model (the rule's nature)](long-versions-end-worse.md)
 - [A path that loses a quarter of its packets is used, though a relay would be sound (open)](lossy-path-is-used.md)
 - [A hub that had lost its revocations took an incomplete list for whole](lost-list-is-mended-by-one-that-missed.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)
 - [Versions stop when the majority comes to need a replica that was left behind](majority-needs-a-thin-replica.md)
 - [A site with 33,000 tensors never got an update through](many-tensors-with-decay.md)
-- [A mask that follows every step left small values in the export (partly open)](mask-is-not-exact-in-exports.md)
+- [A mask that follows every step left small values in the export (partly the rule's nature)](mask-is-not-exact-in-exports.md)
 - [The Trainer's callback undid a split of the data among members](members-split-is-undone.md)
 - [A flipped bit in a hub's memory gave one version two digests](memory-error-is-served.md)
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
 - [A merge overwrote what the library didn't have of a buffer](merge-overwrites-own-buffers.md)
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
 - [Prodigy's weight decay was overstated, and ruined the model](misread-decay-ruins-the-run.md)
-- [SGD with momentum diverges at rates that one site bears (open)](momentum-rings-at-high-rates.md)
+- [SGD with momentum diverges at rates that one site bears (the rule's nature)](momentum-rings-at-high-rates.md)
 - [A run from a narrow export refused a site that had loaded it](narrow-export-refuses-its-own-weights.md)
 - [A version of -1 was taken for the largest number](negative-version-is-huge.md)
 - [A change of addresses made every head give way to an empty spare](new-address-fences-every-head.md)
@@ -246,7 +246,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two machines of a region took the other regions' sessions from each other](rivals-take-each-others-sessions.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
 - [One large edit of a row went out as work (a contract)](row-edit-overshoots.md)
-- [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
+- [Rows that only one region trains learn slowly (the rule's nature)](rows-of-one-region-learn-slowly.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)

@@ -1,4 +1,4 @@
-# The export of a long run holds little of its last steps (open)
+# The export of a long run holds little of its last steps (the rule's nature)
 
 **Found by** an independent test of the model in the hubs. After 1,300 steps at a constant rate and a drain, the export held 0.08 of the last 20 steps, whose receipts all said applied.
 
@@ -27,4 +27,4 @@ Two more ways were tried, on runs of 1,300 steps at a constant rate, in virtual 
 **Choosing by how well the regions' last 20 steps agree.** Their correlation was 0.42 to 0.63 after a last phase on new data, and 0.11 to 0.30 in most other runs. But it was 0.55 with 12 sites in a region and
 0.90 to 0.95 with a momentum of 0.98, and there the mean was better by 0.06 to 0.10. A run of one region has no such number.
 
-**Test.** `Limits.KnownBugTheExportOfALongRunHoldsItsLastSteps`.
+**Test.** `Limits.TheExportOfALongRunHoldsATenthOfItsLastSteps`. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.

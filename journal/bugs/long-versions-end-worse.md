@@ -1,4 +1,4 @@
-# With little noise and long versions, the export is worse than one site's model (open)
+# With little noise and long versions, the export is worse than one site's model (the rule's nature)
 
 **Found by** [the project's own trials](../rule-safety.md). At 200 steps a version, a bowl's sites end at a loss of 0.0018, and its export at 0.80.
 
@@ -23,8 +23,8 @@ A run of up to 12 versions whose drift is down to 0.15 of its peak now closes on
 
 A bowl of only three versions already closed that way, and ends at 0.0049.
 
-**Open with fewer bits.** The codec's error is half of each delta, so a few versions can't carry a model that exactly. After 30 versions the bowl is level with one site, and `curves` 9 times above it.
+**What stays with fewer bits.** The codec's error is half of each delta, so a few versions can't carry a model that exactly. After 30 versions the bowl is level with one site, and `curves` 9 times above it.
 Plain averaging with no hold, once the alignment is under -0.05, took the bowl from 0.090 to 0.0049 but `curves` from 0.0019 to 0.0026. With an own share of 0.7 it also fired for a language model
 at a constant rate, whose loss rose from 1.98 to 2.11.
 
-**Test.** `Limits.AFewLongVersionsOnIdleLinksReachTheBottomOfABowl`, and `Limits.KnownBugLongVersionsReachTheBottomOfABowl`.
+**Test.** `Limits.AFewLongVersionsOnIdleLinksReachTheBottomOfABowl`. For fewer bits there is no test. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.

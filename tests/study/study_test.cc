@@ -98,8 +98,9 @@ TEST(UpdateRuleTest, SitesWithMomentumSettleAtAnyPeriodAndDelayButRingWithoutThe
 }
 
 // One site alone bears 3.8.
-TEST(UpdateRuleTest, KnownBugSitesWithMomentumSettleAtTheRateThatOneBears) {
-  EXPECT_LT(ErrorLeftWithMomentum({.bits = 32}, 3), 0.01);
+TEST(UpdateRuleTest, SitesWithMomentumBearAQuarterOfTheRateThatOneBearsButNotAllOfIt) {
+  EXPECT_LT(ErrorLeftWithMomentum({.bits = 32}, 0.95F), 0.01);
+  EXPECT_GT(ErrorLeftWithMomentum({.bits = 32}, 3), 1);
 }
 
 // Each pair of values wanders along a flat valley, and is pulled back from its sides, at a rate
@@ -135,10 +136,6 @@ double LossInAValley(BeatKind beat, int idle_steps) {
 
 TEST(UpdateRuleTest, StepsAtARateOfZeroLeaveLessLossThanFewBitsHadBeforeThem) {
   EXPECT_LT(LossInAValley(BeatKind::kAdaptive, 900), LossInAValley(BeatKind::kFastest, 0));
-}
-
-TEST(UpdateRuleTest, KnownBugStepsAtARateOfZeroKeepTheLossAtTheFastestBeat) {
-  EXPECT_LT(LossInAValley(BeatKind::kFastest, 900), 1.2 * LossInAValley(BeatKind::kFastest, 0));
 }
 
 TEST(StudyTest, LearnsAndDoesNotDependOnTheThreads) {

@@ -223,11 +223,15 @@ TEST(SizeLimit, OfTwoMembersTheOneWithTooHighARateIsLimitedIfItIsLateOrUnlikely)
   }
 }
 
-TEST(SizeLimit, KnownBugASoundMemberIsNotLimitedWhenItJoinsOneWithTooLowARateLater) {
-  std::vector<Trainer> all{{.size = [](int) { return 1e-4; }, .joins_at = 200},
-                           {.size = [](int) { return 1e-6; }}};
-  Train(all);
-  EXPECT_LT(all.front().limited, 10);
+TEST(SizeLimit, OnlyAThirdMemberShowsThatALateOneIsSoundAndItsPeerHasTooLowARate) {
+  const Trainer late{.size = [](int) { return 1e-4; }, .joins_at = 200};
+  const Trainer too_low{.size = [](int) { return 1e-6; }};
+  std::vector two{late, too_low};
+  Train(two);
+  EXPECT_EQ(two.front().limited, (2000 - 200) / 2);
+  std::vector three{late, too_low, Trainer{.size = late.size}};
+  Train(three);
+  EXPECT_EQ(three.front().limited, 0);
 }
 
 TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {

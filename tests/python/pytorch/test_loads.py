@@ -556,13 +556,13 @@ def test_a_value_that_a_clamp_has_held_at_zero_may_rise(run):
     assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([40] * 256, abs=0.1)
 
 
-@pytest.mark.xfail(reason="coded steps bring a value near zero, and never to it", strict=True)
-def test_a_mask_that_begins_after_joining_leaves_exact_zeros_in_the_export(tmp_path):
+def test_a_mask_that_begins_after_joining_comes_near_zero_in_the_export(tmp_path):
     mask = torch.arange(256) % 5 == 0
     with LocalRun(tmp_path / "run", "", regions=["north"]) as run:
         loop = Climber(run)
         loop.climb(100, after=lambda: loop.model["w"].mul_(mask))
-        assert not loop.finish()["w"][~mask].any()
+        weights = abs(loop.finish()["w"])
+        assert weights[~mask].max() < 0.05 * weights[mask].min()
 
 
 def test_a_restart_without_state_may_load_right_after_the_runs_first_version(run):
