@@ -35,6 +35,6 @@ int main(int count, char** words) {
     if (auto status = site.Step(/*tokens=*/1); !status.ok()) return Fail(status.error());
   }
 
-  if (auto status = site.Leave(1min); !status.ok()) return Fail(status.error());
+  if (auto status = site.Leave(); !status.ok()) return Fail(status.error());
   std::cout << "version " << site.version().number << ": " << weights[0] << '\n';
 }

@@ -52,4 +52,4 @@ while (step := site.catch_up(scheduler)) < options.steps:  # Headwater
         print_at = step // 100 * 100 + 100
         print(f"step {step}: loss {loss.item():.3f}, version {site.version.number}", flush=True)
 
-site.leave(durable_within_s=120)  # Headwater: optional, so that an export holds the last steps.
+site.leave()  # Headwater: optional, since the program's end does it too.

@@ -6,7 +6,7 @@
 //     ...forward, backward, optimizer...
 //     if (auto status = (*site)->Step(tokens); !status.ok()) return Fail(status.error());
 //   }
-//   (*site)->Leave(std::chrono::minutes(1));
+//   if (auto status = (*site)->Leave(); !status.ok()) return Fail(status.error());
 #pragma once
 
 #include <chrono>
@@ -53,7 +53,8 @@ struct ConstantFacts {
   bool saved = true;                 // Whether a saved model has it.
 };
 
-// The hub's word on updates `first_update` to `last_update` of this Site, which count from 1.
+// The hub's word on updates `first_update` to `last_update` of this Site, which count from 1. It
+// only names their delta. Whether a version holds that is their Fate.
 struct Receipt {
   std::uint64_t first_update = 0;
   std::uint64_t last_update = 0;
@@ -64,7 +65,9 @@ struct Receipt {
   std::uint64_t round = 0;  // Of the first regional model that holds them. Zero like the share.
 };
 
-// What became of some updates in the end. Each update gets one, also if its hub restarts.
+// What became of some updates in the end. Each update gets one, also if its hub restarts, and it is
+// the same for all ranks. A rank that had no part in a refused update gets one of no updates, whose
+// `last_update` is below its `first_update`.
 struct Fate {
   std::uint64_t first_update = 0;
   std::uint64_t last_update = 0;
@@ -77,7 +80,6 @@ struct Fate {
 // What a Site tells its owner. Each is optional, may run on any thread, and must return quickly.
 struct SiteEvents {
   // An update left, holding the work of this Site's steps `first_step` to `last_step`, from 1.
-  // Leave may send one with no steps, and so a lower `last_step`, to repeat lost writes to buffers.
   std::function<void(std::uint64_t update, std::uint64_t first_step, std::uint64_t last_step,
                      std::uint64_t tokens)>
       on_update;
@@ -123,7 +125,7 @@ struct StepPlan {
   bool merge = false;  // Add the regional models that have arrived to the weights.
   bool seal = false;   // Read the weights, and send an update.
   // Not zero: the hub refused an update, or another rank has restarted, so overwrite the weights
-  // with the regional model. The number only tells one such time from the next.
+  // and the buffers with the regional model. The number only tells one such time from the next.
   std::uint64_t refused_update = 0;
 };
 
@@ -133,6 +135,7 @@ class Site {
   // of a run gives its weights as version 0 instead. Fails if the hub refuses this site.
   static Result<std::unique_ptr<Site>> Join(SiteOptions options);
 
+  // Without a Leave, it ends the site at once: unsent work is dropped, and nothing is confirmed.
   virtual ~Site() = default;
 
   // Call after each optimizer step, with the tokens that the whole site trained on. It may change
@@ -178,12 +181,14 @@ class Site {
   // nothing is undone, and the call belongs right before each optimizer step.
   virtual void BeforeUpdate() = 0;
 
-  // Hands in the last work and leaves the region. Waits up to `durable_within` for that work to be
-  // in an acknowledged version, and fails if it isn't. With zero, waits only for the hub's receipt,
-  // for up to a minute. It doesn't change the weights. It also fails if the last steps had to be
-  // dropped. A later call doesn't wait, and succeeds only if what it asks for was confirmed by
-  // then. If another rank is still busy after its last Step, the library hands in that one's part.
-  virtual Status Leave(std::chrono::milliseconds durable_within) = 0;
+  // Hands in the last work, leaves the region, and waits for the verdict. It succeeds only if an
+  // acknowledged version holds the last step. It fails with kRefused if that step was refused or
+  // dropped, and with kUnavailable if it was lost with its hub or has no verdict `within` that
+  // time. Zero stands for a minute and ten of the run's periods between versions. It doesn't change
+  // the weights, and a later call gives the same answer. If another rank is still busy after its
+  // last Step, the library hands in that one's part.
+  virtual Status Leave(std::chrono::milliseconds within) = 0;
+  Status Leave() { return Leave({}); }
 
   // SiteOptions::constants of the run's first site. If that had none, each of this site's names has
   // those of the first site that had it.

@@ -79,11 +79,10 @@ enum class DType {
   kFloat32,
   kBFloat16,
   kFloat16,
-  // A count that is averaged. A buffer becomes a kWideInt64, unless its run began under an earlier
-  // release, and holds it to 24 bits. Sites may give any type of int64, and get the run's.
+  // A buffer becomes a kWideInt64, unless its run began under an earlier release, and holds it to
+  // 24 bits. Sites may give any type of int64, and get the run's.
   kInt64,
-  // The rest are only for buffers. All but kFloat64 and kWideInt64 aren't averaged: each value is
-  // its last writer's. Hubs hold these three as sums of 3, 3 and 2 floats.
+  // The rest are only for buffers. Hubs hold these three as sums of 3, 3 and 2 floats.
   kExactInt64,
   kFloat64,
   kInt32,
@@ -121,8 +120,10 @@ enum class TensorKind {
 struct TensorSpec {
   std::string name;
   std::vector<std::uint64_t> shape;
-  DType dtype = DType::kFloat32;     // How it is exported. Hubs hold every value as fp32.
-  bool buffer = false;               // A running statistic: averaged, with no outer momentum.
+  DType dtype = DType::kFloat32;  // How it is exported. Hubs hold every value as fp32.
+  // A statistic that the loop keeps refreshing. A running site keeps its own, and a version has a
+  // recent snapshot: the sites' mean for fp32, bf16 and fp16, and one site's for any other type.
+  bool buffer = false;
   std::vector<std::string> aliases;  // The other names of a tied tensor.
   TensorKind kind = TensorKind::kByShape;
   // Not empty for one of SiteOptions::constants. Those come last in a model, and have no values.

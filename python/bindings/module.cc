@@ -7,8 +7,11 @@
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/variant.h>
 #include <nanobind/stl/vector.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
 
 #include "base/dtypes.h"
 #include "client/site/keeping_site.h"
@@ -176,6 +179,17 @@ nb::bytes CodeBlocks(int bits, const nb::ndarray<float, nb::c_contig, nb::device
   return nb::bytes(blocks.data(), blocks.size());
 }
 
+// Python ignores what its own exit handlers raise. This one runs when the interpreter has ended.
+void FailAtExit() {
+  ::on_exit(
+      [](int status, void* /*unused*/) {
+        if (status != 0) return;
+        static_cast<void>(std::fflush(nullptr));
+        ::_exit(1);
+      },
+      nullptr);
+}
+
 void BindTraining(nb::class_<PythonSite>& site) {
   site.def("plan", [](PythonSite& self) {
     const StepPlan plan = self.site()->Plan();
@@ -227,9 +241,9 @@ void BindTraining(nb::class_<PythonSite>& site) {
       return Status();
     }));
   });
-  site.def("leave", [](PythonSite& self, std::int64_t durable_within_ms) {
-    static_cast<void>(self.WithDevice([site = self.site(), durable_within_ms] {
-      return site->Leave(std::chrono::milliseconds(durable_within_ms));
+  site.def("leave", [](PythonSite& self, std::int64_t within_ms) {
+    static_cast<void>(self.WithDevice([site = self.site(), within_ms] {
+      return site->Leave(std::chrono::milliseconds(within_ms));
     }));
   });
 }
@@ -278,6 +292,7 @@ NB_MODULE(_native, module) {
              self.Add({rows.data(), rows.size()});
            })
       .def("fingerprint", &Fingerprinter::fingerprint);
+  module.def("fail_at_exit", FailAtExit);
   module.def("code_blocks", CodeBlocks);
   module.def("holder_of", [](const std::string& credentials) {
     const Identity holder = WithoutGil([&] { return TlsContext::Load(credentials); })->identity();

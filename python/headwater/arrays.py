@@ -13,16 +13,15 @@ from headwater.settings import FilePath, find_settings
 from headwater.site import Site, checked_unit
 
 TYPES = {"float32": "F32", "float16": "F16", "int64": "I64"}
-BUFFER_TYPES = TYPES | {"int64": "I64 exact"}
 
 
 class ArraySite(Site):
     """Waits for the hub, then overwrites `arrays` with the run's current model.
 
     The first site of a run gives its arrays as version 0 instead. Update them in place, between
-    `before_update` and `step`. Those named in `buffers` are running statistics: they are averaged,
-    with no outer momentum. One array under several names is shared once. The other arguments are as
-    in `headwater.join`.
+    `before_update` and `step`. Those named in `buffers` are statistics that the loop keeps
+    refreshing: they stay this site's own, and a version has a recent snapshot of them. One array
+    under several names is shared once. The other arguments are as in `headwater.join`.
     """
 
     def __init__(
@@ -43,7 +42,7 @@ class ArraySite(Site):
         names = _names_by_memory(arrays, buffers)
         arrays = {key: arrays[key] for key in names}
         for key, array in arrays.items():
-            kind = (BUFFER_TYPES if key in buffers else TYPES)[array.dtype.name]
+            kind = TYPES[array.dtype.name]
             native.add(key, array.shape, key in buffers, names[key][1:], array, 0, kind)
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
         self.unit = unit

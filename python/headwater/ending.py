@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from multiprocessing.process import BaseProcess
 from types import FrameType
 
+from headwater import _native
 from headwater.pools import PoolWorker
 
 
@@ -43,6 +44,13 @@ class Ending:
     def cancel(self) -> None:
         self._on_end = None
         atexit.unregister(self._end)
+
+    def fail(self) -> None:
+        """At the end: makes the exit code 1 in place of 0, once all other cleaning up is done."""
+        _native.fail_at_exit()
+        if self._worker:  # A forked one ends with this call, which runs no handlers.
+            end = os._exit
+            os._exit = lambda code: end(code or 1)  # type: ignore[assignment]
 
     @property
     def is_abrupt(self) -> bool:

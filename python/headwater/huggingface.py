@@ -1,7 +1,6 @@
 """Joins a Hugging Face Trainer to a run."""
 
 import inspect
-import logging
 import sys
 import traceback
 from collections.abc import Callable, Mapping
@@ -16,15 +15,12 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 from transformers.trainer_utils import has_length
 
-from headwater.errors import HeadwaterError, UnavailableError
-from headwater.events import say
+from headwater.errors import HeadwaterError
 from headwater.pytorch import TorchSite, join
 from headwater.pytorch.loaders import reshuffle
 
 # The run's count of a finished job's steps may be a little short of its last step.
 FINISHED_SHARE = 0.95
-# A job that follows at once should find this one's steps in the run.
-USUAL_WAIT_S = 30
 # Among a checkpoint's callbacks. Under the class's name, the Trainer would build a callback from
 # what was saved, and use that in place of the user's.
 STATE_KEY = "headwater"
@@ -145,12 +141,7 @@ class HeadwaterCallback(TrainerCallback):
         if not self.site:
             return
         with self._cleanup:
-            try:
-                self.site.leave(self._durable_within_s or USUAL_WAIT_S)
-            except UnavailableError:
-                if self._durable_within_s or not self.site.is_handed_in:
-                    raise
-                say(logging.WARNING, "the hub has the last work, but no version holds it yet")
+            self.site.leave(self._durable_within_s)
 
     def _save(self, state: TrainerState) -> None:
         """The Trainer writes its state into each checkpoint."""

@@ -48,7 +48,7 @@ def checked_unit(unit: str) -> str:
 class Site:
     """A training loop's place in a run. Made by `headwater.join` or as an `ArraySite`.
 
-    It hands in its last work when the program or its `with` block ends without an exception.
+    It leaves when the program or its `with` block ends without an exception.
     `seed` differs from every other site's, and is the same on all ranks: shuffle the data with it.
     `unit` is what the loop's counts of tokens really count.
     """
@@ -67,9 +67,10 @@ class Site:
         self._pump = EventPump(native, self._record, rank)
         self._final: tuple[Version, Progress] | None = None
         self._is_leaving = False
-        # Why the last work has no receipt, and why it is in no version. They hold after leaving.
-        closed = UnavailableError("this site was closed, which drops the work that wasn't sent")
-        self._failures: list[HeadwaterError | None] = [closed, closed]
+        # Why the last work is in no version. It holds after leaving.
+        self._failure: HeadwaterError | None = UnavailableError(
+            "this site was closed, which drops the work that wasn't sent"
+        )
         self._pid = os.getpid()
         self._lock = threading.RLock()  # Another thread may leave, as when the program ends.
         self._steps = 0
@@ -127,11 +128,6 @@ class Site:
         """The share of the time since joining that the loop spent outside this library."""
         return 1 - self._inside_s / (time.monotonic() - self._joined_at)
 
-    @property
-    def is_handed_in(self) -> bool:
-        """After leaving: whether the hub took the last work, even if no version holds it yet."""
-        return self._final is not None and self._failures[0] is None
-
     def report_loss(self, loss: SupportsFloat) -> None:
         """Gives a batch's mean training loss, for `status` and the alert on a spike.
 
@@ -164,12 +160,12 @@ class Site:
         return {"version": version.number, "digest": version.digest, "seen": seen}
 
     def leave(self, durable_within_s: float = 0) -> None:
-        """Hands in the last work, and leaves the run. The weights stay as they are.
+        """Hands in the last work, leaves the run, and waits until a version holds that work.
 
-        With zero it waits up to a minute for the receipt of a hub that hears the run. Otherwise it
-        waits that long for the work to be in an acknowledged version. It raises RefusedError or
-        UnavailableError if the work wasn't confirmed; the site has left then too. A later call
-        doesn't wait, and raises unless what it asks for was confirmed by then.
+        It raises RefusedError if the work was refused or dropped, and UnavailableError if it was
+        lost or has no verdict in that many seconds. Zero stands for a minute and ten of the run's
+        periods between versions. Either way the site has left, its weights stay as they are, and a
+        later call gives the same answer.
         """
         if not durable_within_s >= 0:
             raise HeadwaterError(f"durable_within_s is {durable_within_s}; give zero or more")
@@ -177,8 +173,8 @@ class Site:
         if self._is_forked:
             return
         if self._final:
-            if failure := self._failures[within_ms > 0]:
-                raise failure
+            if self._failure:
+                raise self._failure
             return
         if self._is_leaving:  # A signal's handler has come during the first call, which will close.
             self._native.leave(within_ms)
@@ -196,7 +192,7 @@ class Site:
             self.close()
 
     def close(self) -> None:
-        """Leaves at once, and drops the work that hasn't been sent."""
+        """Leaves at once. It drops the work that hasn't been sent, and confirms nothing."""
         if self._final or self._is_forked:
             return
         self._ending.cancel()
@@ -227,29 +223,25 @@ class Site:
     def _give_way(self) -> None:
         """To a later site of this process with its name, as when a loop builds its model anew."""
         say(logging.WARNING, f"this process joins again as {self.name}, so its earlier site leaves")
-        with suppress(HeadwaterError):
+        self._leave_or_warn()
+
+    def _leave_or_warn(self) -> None:
+        try:
             self.leave()
+        except HeadwaterError as error:
+            say(logging.WARNING, str(error))
 
     def _hand_in(self, within_ms: int) -> None:
         try:
             with self._lock:
                 self._before_leaving()
                 self._is_leaving = True
-            failure = self._failure_to_leave(within_ms)
-            self._failures = [self._failure_to_leave(0), self._failure_to_leave(1)]
-            if not failure:
-                self._after_leaving()
-        except HeadwaterError as error:
-            failure, self._failures = error, [error, error]
-        if failure:
-            raise failure
-
-    def _failure_to_leave(self, within_ms: int) -> HeadwaterError | None:
-        try:
             self._native.leave(within_ms)
-        except HeadwaterError as failure:
-            return failure
-        return None
+            self._after_leaving()
+        except HeadwaterError as error:
+            self._failure = error
+            raise
+        self._failure = None
 
     def _stop(self) -> None:
         self._native.close()
@@ -345,4 +337,5 @@ class Site:
             else:
                 self.leave()
         except HeadwaterError as error:
-            say(logging.WARNING, str(error))
+            say(logging.ERROR, str(error))
+            self._ending.fail()

@@ -35,11 +35,10 @@ inline constexpr std::array<TypeFacts, 14> kTypes{{{"F32", 4},
 
 inline const TypeFacts& FactsOf(DType dtype) { return kTypes.at(static_cast<std::size_t>(dtype)); }
 
-// Tables, flags and positions. A mean of such values may be no valid one, so a buffer takes its
-// last writer's.
-inline bool IsDiscrete(DType dtype) {
-  return dtype > DType::kInt64 && dtype != DType::kFloat64 && dtype != DType::kWideInt64;
-}
+// Whether a version has the mean of a buffer's snapshots. Any other type has one site's values,
+// since a mean of counts, flags or positions may be no valid one, and hubs can't average a float64
+// exactly.
+inline bool IsAveraged(DType dtype) { return dtype < DType::kInt64; }
 
 inline bool IsInt64(DType dtype) {
   return dtype == DType::kInt64 || dtype == DType::kExactInt64 || dtype == DType::kWideInt64;

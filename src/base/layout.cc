@@ -7,7 +7,6 @@
 
 #include "base/digest.h"
 #include "base/dtypes.h"
-#include "base/terms.h"
 
 namespace headwater {
 namespace {
@@ -47,11 +46,9 @@ bool IsBytes(const TensorSpec& tensor) {
 }
 
 bool IsSameTensor(const TensorSpec& left, const TensorSpec& right) {
-  // Only some types of int64 are averaged. A site that is refused for its type takes the run's.
-  const bool are_counts = left.buffer && IsInt64(left.dtype) && IsInt64(right.dtype);
   return left.name == right.name && left.shape == right.shape && left.buffer == right.buffer &&
          CountValues(left) == CountValues(right) &&
-         (left.dtype == right.dtype || !(are_counts || IsBytes(left) || IsBytes(right)));
+         (left.dtype == right.dtype || !(IsBytes(left) || IsBytes(right)));
 }
 
 std::string Describe(std::span<const TensorSpec> tensors, std::size_t index) {
@@ -113,7 +110,7 @@ Result<Layout> Layout::Of(std::vector<TensorSpec> tensors) {
       if (tensors[index].buffer != buffers) continue;
       layout.ranges_[index] = {values, CountValues(tensors[index])};
       if (!buffers && layout.ranges_[index].count > 0) layout.seams_.push_back(values);
-      if (const DType dtype = tensors[index].dtype; dtype > DType::kInt64) {
+      if (const DType dtype = tensors[index].dtype; buffers && !IsAveraged(dtype)) {
         layout.typed_.push_back({layout.ranges_[index], dtype});
       }
       values = layout.ranges_[index].end();
@@ -145,14 +142,14 @@ std::vector<Layout::Typed> Layout::TypedIn(const Range& window) const {
   return found;
 }
 
-std::vector<Term> Layout::TermsIn(const Range& run) const {
-  std::vector<Term> terms(run.count);
+std::vector<bool> Layout::PickedIn(const Range& run) const {
+  std::vector<bool> picked(run.count);
   for (const auto& [range, dtype] : TypedIn(run)) {
     for (std::uint64_t at = range.first; at < std::min(range.end(), run.count); ++at) {
-      terms[at] = Term::Of(dtype, range.end() - 1 - at);
+      picked[at] = true;
     }
   }
-  return terms;
+  return picked;
 }
 
 bool Layout::CutsAValueAt(std::uint64_t offset) const {

@@ -14,8 +14,6 @@ namespace headwater {
 // The codec's unit. The vector's length and every shard's are multiples of it.
 inline constexpr std::uint64_t kBlockValues = 128;
 
-struct Term;
-
 struct Range {
   std::uint64_t first = 0;
   std::uint64_t count = 0;
@@ -55,8 +53,9 @@ class Layout {
   // Where the parameters begin, ascending. A stripe's layout has them too.
   [[nodiscard]] std::span<const std::uint64_t> seams() const { return seams_; }
 
-  // As in base/terms.h. A stripe's layout knows them too.
-  [[nodiscard]] std::vector<Term> TermsIn(const Range& run) const;
+  // For each float of the run, whether it is of a buffer that isn't averaged. A stripe's layout
+  // knows that too.
+  [[nodiscard]] std::vector<bool> PickedIn(const Range& run) const;
   // Whether the floats of one value lie on both sides of this offset, even if one is another
   // stripe.
   [[nodiscard]] bool CutsAValueAt(std::uint64_t offset) const;
@@ -84,7 +83,7 @@ class Layout {
   [[nodiscard]] bool MatchesInAnyOrder(const Layout& other) const;
 
  private:
-  // A buffer that is discrete or wide. In a stripe's layout its start is cut off, but not its end.
+  // A buffer that isn't averaged. In a stripe's layout its start is cut off, but not its end.
   struct Typed {
     Range range;
     DType dtype;

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/dtypes.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -17,8 +18,8 @@ namespace {
 using Exact = long double;
 static_assert(std::numeric_limits<Exact>::digits >= 64);
 
-// An integer that changes is cut into digits, each of which a float holds exactly.
-constexpr int kDigitBits = 22;
+// A billion values of this size are still within what a hub takes.
+constexpr float kLargestOrdinary = 1e9;
 
 struct StandIn {
   float term;
@@ -32,7 +33,7 @@ constexpr std::array<StandIn, 4> kStandIns{
      {0x1.000106p-100F, std::numeric_limits<Exact>::quiet_NaN()},
      {0x1.000108p-100F, -0.0L}}};
 
-// Calls use(a value of the C++ type). The 8-bit floats are discrete, so they go as bytes.
+// Calls use(a value of the C++ type). The 8-bit floats go as bytes.
 template <typename Use>
 auto WithType(DType dtype, const Use& use) {
   switch (dtype) {
@@ -129,12 +130,24 @@ void RevealStandIns(DType dtype, std::span<float> terms) {
   }
 }
 
-void Rewrite(DType dtype, const std::byte* now, std::span<float> terms) {
-  Exact left = Load(dtype, now);
-  for (std::size_t at = 0; at < terms.size(); ++at) {
-    const Exact unit = std::ldexp(Exact{1}, kDigitBits * static_cast<int>(terms.size() - 1 - at));
-    terms[at] = static_cast<float>(IsDiscrete(dtype) ? std::trunc(left / unit) * unit : left);
-    left -= terms[at];
+void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
+                std::span<float> writes) {
+  const TypeFacts& type = FactsOf(dtype);
+  const bool is_narrow_float = IsAveraged(dtype);
+  if (is_narrow_float) Widen(dtype, values, writes);
+  for (std::size_t at = 0, byte = 0; at < writes.size(); at += type.terms, byte += type.bytes) {
+    if (is_narrow_float && writes[at] != 0 && std::abs(writes[at]) <= kLargestOrdinary) continue;
+    const std::span<float> terms = writes.subspan(at, type.terms);
+    const Exact value = Load(dtype, values + byte);
+    if ((is_narrow_float || dtype == DType::kFloat64) && !(std::abs(value) <= kLargestOrdinary) &&
+        std::memcmp(values + byte, taken + byte, type.bytes) == 0) {
+      std::ranges::fill(terms, 0.0F);
+    } else if (!std::isfinite(value)) {
+      std::ranges::fill(terms, static_cast<float>(value));
+    } else {
+      Split(value, terms);
+      std::ranges::transform(terms, terms.begin(), WriteOf);
+    }
   }
 }
 

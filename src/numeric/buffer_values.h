@@ -1,8 +1,7 @@
 // A buffer's values, as floats of the flat vector. One that never changes comes back bit for bit.
 //
 // Each value takes FactsOf(dtype).terms floats. The vector holds only finite ones, so infinities
-// and NaN have stand-ins, and so has -0, which adding 0 would lose. They are next to zero, so a
-// running minimum that starts at infinity makes no huge change when it becomes finite.
+// and NaN have stand-ins, and so has -0, which adding 0 would lose.
 #pragma once
 
 #include <cstddef>
@@ -19,8 +18,10 @@ void FromTerms(std::span<const float> terms, DType dtype, std::byte* values);
 // Puts the values in place of their stand-ins. FromTerms takes the result too.
 void RevealStandIns(DType dtype, std::span<float> terms);
 
-// Makes one value's terms those of `now`, which the loop has written. A value that has ceased to be
-// finite gets no stand-in, so that the hub refuses it.
-void Rewrite(DType dtype, const std::byte* now, std::span<float> terms);
+// The loop's values as writes, as in numeric/buffer_writes.h. A float that is huge or not finite,
+// and still what was `taken` from the run, is left out: it is a mask, or a minimum of nothing yet.
+// Any other such value gets no stand-in, so that the hub refuses it.
+void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
+                std::span<float> writes);
 
 }  // namespace headwater

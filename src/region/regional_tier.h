@@ -66,13 +66,6 @@ enum class Intake { kAll, kLeavingSites, kNone };
 
 // What a region must know of the run. The global tier gives it whole, whenever a part has changed.
 struct RunView {
-  // Whether `newest` is up to date. Unless the hub is paused, it renews this before `until`.
-  struct Lease {
-    bool current = true;
-    Instant until = Instant::max();
-    bool operator==(const Lease&) const = default;
-  };
-
   // The region's books in the ledger: at the start, and again just before Grant.
   std::shared_ptr<const Books> books;
   // As Ledger::constants, from before the first Adopted. If version 0 has none, a new site waits
@@ -82,7 +75,7 @@ struct RunView {
   bool has_leader = false;
   // The newest version that the hub has heard of, which the region may be far behind.
   std::uint64_t newest = 0;
-  Lease lease;
+  double period_s = 0;         // As in proto::Agenda. Zero until a leader has said it.
   MissedOutage missed_outage;  // The newest.
   Intake intake = Intake::kAll;
 
@@ -102,6 +95,7 @@ struct RegionView {
   // Whether intake is limited or no site trains, and all that was taken has been folded.
   bool at_rest = false;
   bool has_sites = false;
+  bool is_awaited = false;  // The open delta has the last work of a site that waits to leave.
   // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
   // they may have been told that their work is lost, so the region's model must be given up.
   std::uint64_t promised = 0;

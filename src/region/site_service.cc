@@ -122,7 +122,6 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   void Tell(const Change& change) {
     const std::scoped_lock lock(mutex_);
     const Instant now = Clock::now();
-    region_.MindOutlook(now);
     change(now);
     const Instant wake = now < pause_until_ ? pause_until_ : Advance(now);
     WakeIfChanged();

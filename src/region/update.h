@@ -67,7 +67,6 @@ struct WeightedUpdate {
   // As in proto::RegionPass::Weighted.
   bool plain = false;
   bool is_rounding = false;
-  bool resends = false;
 };
 
 // An update as its sender numbers it.
@@ -86,8 +85,7 @@ struct SiteUpdate {
   std::uint64_t steps = 0;
   std::uint64_t base_version = 0;
   double step_s = 1;
-  double noise = 0;               // As in proto::Offer.
-  std::uint64_t lost_tokens = 0;  // Likewise.
+  double noise = 0;  // As in proto::Offer.
   Squares squares;
   std::vector<float> decay;  // These are as in proto::Offer.
   Unit unit = Unit::kUnknown;
@@ -95,8 +93,7 @@ struct SiteUpdate {
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;
   std::uint64_t incarnation = 0;  // As in proto::Credit.
-  bool is_rounding = false;       // These two are as in proto::Offer.
-  bool resends = false;
+  bool is_rounding = false;       // As in proto::Offer.
 };
 
 // Past these, a site's figures are a mistake that would take all the say, and overflow the books.
@@ -113,14 +110,12 @@ struct UpdateOutcome {
   std::vector<UpdateSource> sources;
   std::uint64_t tokens = 0;
   std::string refusal;         // Empty if it was folded.
-  std::uint64_t sequence = 0;  // Of the delta that holds it, or that books its refused tokens.
-  std::optional<std::uint64_t> base_version;  // Of work that was folded.
+  std::uint64_t sequence = 0;  // Of the delta that holds it.
   float share = 0;
   proto::Cutback cutback;
   Vitals vitals;
   std::vector<std::uint32_t> batches;
   bool is_rounding = false;
-  bool too_old = false;  // As in proto::Receipt.
 };
 
 // One stripe of a regional model, whole or as the difference from the one before it.

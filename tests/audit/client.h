@@ -1,9 +1,9 @@
 // The audit's workload. It uses only the public headers, and records all that it sends and gets.
 //
 // The model is `lanes` pairs of a parameter, "weights.L", and a buffer, "counts.L", each of `cells`
-// zeros. Every step of a run has a cell c of its own, and adds 1 to weights[c] and to
-// counts[cells - 1 - c] in every lane. With more lanes than stripes, each stripe gets a mark of
-// each step, and the mirror puts them with different ranks.
+// zeros. Every step of a run has a cell c of its own. In every lane it adds 1 to weights[c], and
+// makes counts[cells - 1 - c] the only 1 of that buffer. With more lanes than stripes, each stripe
+// gets a mark of each step, and the mirror puts them with different ranks.
 #pragma once
 
 #include <chrono>

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cmath>
 #include <csignal>
 #include <future>
 #include <limits>
@@ -160,6 +161,10 @@ class MarkingSite {
     Record("mark", {{"step", step}, {"cell", cell}, {"poisoned", poisoned}, {"seen", seen_}});
     // Only one tensor is poisoned, so the other stripes see nothing wrong with the update.
     for (std::size_t index = 0; index < tensors_.size(); ++index) {
+      if (index % 2 == 1) {  // Poison stays.
+        std::ranges::replace_if(
+            tensors_[index], [](float value) { return std::abs(value) < 2; }, 0);
+      }
       const bool spoil = poisoned && index == cell / kPoisons.size() % tensors_.size();
       tensors_[index].at(index % 2 == 1 ? settings_.cells - 1 - cell : cell) +=
           spoil ? kPoisons.at(cell % kPoisons.size()) : 1.0F;

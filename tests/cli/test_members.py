@@ -3,7 +3,6 @@
 import time
 from collections import Counter
 
-import pytest
 from command import REGIONS, eventually, objects, output, refusal
 from hubs import Hubs
 
@@ -48,7 +47,9 @@ def test_the_books_are_what_the_sites_were_told(tmp_path):
         eventually(lambda: tokens_by_fate(hubs, "stays")[0]["applied"] == applied)
         told, untold = tokens_by_fate(hubs, "stays")
         assert shown["stays"] == applied
-        assert books["stays"]["refused_tokens"] == told["refused_closed"]
+        assert books["stays"]["refused_tokens"] == told["refused_stale"]
+        assert [books[name]["hub_restarts"] for name in ("stays", "leaves")] == [1, 1]
+        assert "north's hub restarted 1 time" in output("members", hubs.folder)
         assert len(untold) <= 1, "only the update that the drain turned away has no fate"
         sent = sum(each["tokens"] for each in hubs.events("leaves", "update"))
         assert books["leaves"]["applied_tokens"] == sent
@@ -57,28 +58,7 @@ def test_the_books_are_what_the_sites_were_told(tmp_path):
         before = objects("members", hubs.folder, "--until", moment)
         after = objects("members", hubs.folder, "--since", moment)
         assert [line["site"] for line in before + after] == ["leaves", "stays", "stays"]
+        assert [line["hub_restarts"] for line in before + after] == [0, 0, 1]
         assert before[1]["applied_tokens"] + after[0]["applied_tokens"] == applied
         assert f"  {applied}  " in output("members", hubs.folder, "--since", "2020-01-01")
         assert "2027-03-01" in refusal("members", hubs.folder, "--since", "yesterday")
-
-
-@pytest.mark.xfail(reason="only a site can tell a new hub what the old one lost", strict=True)
-def test_the_books_have_the_lost_tokens_of_a_site_that_ended_with_its_hub(tmp_path):
-    home = REGIONS[0]
-    with Hubs(tmp_path, "beat = 1.0") as hubs:
-        hubs.serve_all()
-        hubs.site("ends", home)
-        eventually(lambda: hubs.events("ends", "fate"))
-        for region in REGIONS[1:]:
-            hubs.processes[region].kill()
-        taken = len(hubs.events("ends", "receipt"))
-        eventually(lambda: len(hubs.events("ends", "receipt")) > taken + 5)
-        for name in ("ends", home):
-            hubs.processes[name].kill()
-        for name in ("ends", *REGIONS):
-            hubs.processes[name].wait()
-        hubs.serve_all()
-        hubs.site("other", home)
-        hubs.advance(home, 3)
-        books = {line["site"]: line for line in objects("members", hubs.folder)}
-        assert books["ends"]["refused_tokens"] > 0

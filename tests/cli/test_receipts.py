@@ -33,7 +33,7 @@ def leave_while_cut_off(cluster):
     eventually(lambda: members(cluster) == ["bergen"])
 
 
-def test_a_cut_off_hub_confirms_the_last_work_once_it_hears_that_it_is_in_time(cluster):
+def test_a_cut_off_hub_confirms_the_last_work_only_once_a_version_holds_it(cluster):
     signal_others(cluster, signal.SIGSTOP)
     leave_while_cut_off(cluster)
     last = cluster.events("oslo", "update")[-1]["update"]

@@ -95,7 +95,7 @@ TEST_F(SessionTest, NeverOffersANewHubWhatAnOldOneMayHaveTaken) {
   Upload();
   Connect("hub_nonce: 2");
   Connect("hub_nonce: 2 remembers: true last_taken: 0");
-  EXPECT_EQ(session_.Outcome(false).value().error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(session_.Outcome());
   EXPECT_EQ(session_.OnModel(Text{"kind: WHOLE label { hub_nonce: 2 }"}), 1);
   EXPECT_EQ(Offer(), 2);
 }
@@ -133,12 +133,11 @@ TEST_F(SessionTest, SaysAtItsNextPlanThatItLacksItsPartOfAPeersUpdate) {
 }
 
 TEST_F(SessionTest, DroppedUpdatesDoNotStopItFromSealing) {
-  session_.OnCrew(1);
   for (std::uint64_t crash = 1; crash <= 2 * Session::kMaxUnsettled; ++crash) {
     Offer();
     Connect("hub_nonce: 1 remembers: true last_taken: 0");
-    session_.OnCrew(1 + crash);
-    session_.OnReset(session_.reset_due());
+    session_.OnPeers(
+        Text{fmt::format("updates {{ steps_before: {} credited_by: 7 }}", 4 * (crash - 1))});
   }
   session_.OnCall({});
   EXPECT_TRUE(session_.wants_seal());
@@ -181,30 +180,27 @@ TEST_F(SessionTest, ReportsEachReceiptOnceEvenIfARefusalOvertakes) {
   EXPECT_EQ(session_.reset_due(), 2);
 }
 
-TEST_F(SessionTest, WorkIsDurableOnlyOnceItsOwnDeltaIsApplied) {
+TEST_F(SessionTest, OnlyTheVerdictOnItsOwnDeltaConfirmsAnUpdate) {
   Offer();
-  EXPECT_FALSE(session_.Outcome(false));
+  EXPECT_FALSE(session_.Outcome());
   IsNews("first_update: 1 last_update: 1 delta { incarnation: 1 sequence: 2 }");
-  EXPECT_TRUE(session_.Outcome(false).value().ok());
+  EXPECT_FALSE(session_.Outcome());
   session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 1"});
-  EXPECT_FALSE(session_.Outcome(true));
+  EXPECT_FALSE(session_.Outcome());
   session_.OnJudged(Text{"delta { incarnation: 1 sequence: 2 } verdict: 1"});
-  EXPECT_TRUE(session_.Outcome(true).value().ok());
+  EXPECT_TRUE(session_.Outcome().value().ok());
+
+  Upload();
+  IsNews("first_update: 2 last_update: 2 delta { incarnation: 1 sequence: 3 }");
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 3 } verdict: 2"});
+  EXPECT_EQ(session_.Outcome().value().error().code, ErrorCode::kRefused);
 }
 
-TEST_F(SessionTest, AnUncheckedReceiptConfirmsNothingUntilItsDeltaIsCheckedOrJudged) {
-  Upload();
-  EXPECT_TRUE(IsNews("first_update: 1 last_update: 1 delta { sequence: 2 } unchecked: true"));
-  session_.OnChecked(Text{"sequence: 1"});
-  EXPECT_FALSE(session_.Outcome(false));
-  session_.OnChecked(Text{"sequence: 2"});
-  EXPECT_TRUE(session_.Outcome(false).value().ok());
-
-  Upload();
-  IsNews("first_update: 2 last_update: 2 delta { sequence: 3 } unchecked: true");
-  EXPECT_FALSE(session_.Outcome(false));
-  session_.OnJudged(Text{"delta { sequence: 3 } verdict: 2"});
-  EXPECT_EQ(session_.Outcome(false).value().error().code, ErrorCode::kRefused);
+TEST_F(SessionTest, KeepsTheLastPeriodThatAHubKnew) {
+  session_.OnCall(Text{"period_s: 90"});
+  Connect("hub_nonce: 2");
+  session_.OnCall({});
+  EXPECT_EQ(session_.period_s(), 90);
 }
 
 TEST_F(SessionTest, AsksEachNewHubForTheVerdictsThatItAwaits) {
@@ -215,41 +211,10 @@ TEST_F(SessionTest, AsksEachNewHubForTheVerdictsThatItAwaits) {
   Connect("hub_nonce: 2");
   Connect("hub_nonce: 3");
   ASSERT_EQ(session_.Hello().awaits_size(), 1);
-  EXPECT_FALSE(session_.Outcome(true));
+  EXPECT_FALSE(session_.Outcome());
   session_.OnJudged(Text{"delta { incarnation: 1 sequence: 2 } verdict: 3"});
   EXPECT_THAT(TakeFates(), ElementsAre("1-2 refused_closed"));
   EXPECT_EQ(session_.Hello().awaits_size(), 0);
-
-  session_.OnCall({});
-  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}));
-  EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 80);
-}
-
-TEST_F(SessionTest, ReportsRefusedTokensAgainIfTheirHubNeverHadItsIncarnation) {
-  Upload();
-  IsNews("first_update: 1 last_update: 1 refusal: 'NaN' booked_in { incarnation: 1 sequence: 1 }");
-  Connect("hub_nonce: 2");
-  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 1"});
-  session_.OnCall({});
-  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}));
-  EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 40);
-}
-
-TEST_F(SessionTest, ReportsRefusedTokensAgainIfTheirBookingIsLost) {
-  session_.OnPast(Text{"incarnation: 1"});
-  Upload();
-  IsNews("first_update: 1 last_update: 1 refusal: 'NaN' booked_in { incarnation: 1 sequence: 2 }");
-  Upload();
-  IsNews("first_update: 2 last_update: 2 refusal: 'NaN' booked_in { incarnation: 1 sequence: 3 }");
-  Connect("hub_nonce: 2");
-  ASSERT_EQ(session_.Hello().awaits_size(), 2);
-  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 2 } verdict: 1"});
-  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 3 } verdict: 3"});
-  EXPECT_THAT(TakeFates(), ElementsAre());
-
-  session_.OnCall({});
-  session_.OnSealed(session_.BeginSeal({.steps = 1, .tokens = 1}));
-  EXPECT_EQ(session_.TakeOffer().value().lost_tokens(), 40);
 }
 
 TEST_F(SessionTest, LearnsFromThePastWhatBecameOfUpdatesWithNoReceipt) {
@@ -267,95 +232,55 @@ TEST_F(SessionTest, LearnsFromThePastWhatBecameOfUpdatesWithNoReceipt) {
   EXPECT_EQ(session_.reset_due(), 0);
 }
 
-TEST_F(SessionTest, DoubtsWhatAnOldHubTookUntilItIsToldOrGivesUp) {
-  Upload();
-  Upload();
-  Offer();
-  Connect("hub_nonce: 2");
-  session_.OnPast(
-      Text{"updates { session: 9 first_update: 1 last_update: 1 judged { verdict: 1 } }"});
-  const OpenFates waiting = session_.TakeOpenFates(/*give_up=*/false);
-  EXPECT_TRUE(waiting.in_doubt);
-  EXPECT_FALSE(waiting.has_loss());
-  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/true).first_lost, 2);
-  EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/true).has_loss());
-
-  session_.OnCall({});
-  EXPECT_EQ(session_.TakeOffer().value().update(), 3);
-  EXPECT_TRUE(*session_.OnCredit(Text{"update: 3 site_session: 9 site_update: 3"}));
-  Connect("hub_nonce: 3");
-  EXPECT_TRUE(session_.in_doubt());
-  session_.OnPast(Text{"complete: true"});
-  EXPECT_FALSE(session_.in_doubt());
-  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).first_lost, 3);
+TEST_F(SessionTest, LosesAnUpdateWhoseOtherPartWentToAHubThatIsGone) {
+  for (const std::string peer : {"credited_by: 7", "credited_by: 2 abandoned: true"}) {
+    const std::uint64_t update = Offer();
+    const std::uint64_t before = session_.Hello().newest().steps_before();
+    Connect("hub_nonce: 2 remembers: true last_taken: 0");
+    session_.OnPeers(
+        Text{fmt::format("updates {{ steps_before: {} credited_by: 2 }}"
+                         "updates {{ steps_before: 99 credited_by: 7 }}",
+                         before)});
+    EXPECT_THAT(TakeFates(), ElementsAre());
+    session_.OnPeers(Text{fmt::format("updates {{ steps_before: {} {} }}", before, peer)});
+    EXPECT_THAT(TakeFates(), ElementsAre(fmt::format("{0}-{0} refused_closed", update)));
+    EXPECT_EQ(session_.reset_due(), 0);
+  }
 }
 
-TEST_F(SessionTest, AnUpdateThatItGaveUpOnKeepsNoLaterOneOpenAndIsLostOnlyOnce) {
+TEST_F(SessionTest, TakesTheRefusalThatOnlyAnotherRankHeardFromAHubThatIsGone) {
   Upload();
   Connect("hub_nonce: 2");
-  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/true).first_lost, 1);
-  Upload();
-  IsNews("first_update: 2 last_update: 2 delta { incarnation: 2 sequence: 1 }");
-  session_.OnJudged(Text{"delta { incarnation: 2 sequence: 1 } verdict: 1"});
-  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).oldest, 3);
+  session_.OnPeers(Text{"updates { credited_by: 1 refusal: 'NaN' }"});
   session_.OnPast(Text{"complete: true"});
-  EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/false).has_loss());
-}
-
-TEST_F(SessionTest, AnUpdateThatWasOnlyTooOldIsLostAndAnyOtherRefusalDropsItsWrites) {
-  Upload();
-  IsNews("first_update: 1 last_update: 1 refusal: 'stale' too_old: true");
+  EXPECT_THAT(TakeFates(), ElementsAre("1-1 refused_update"));
   EXPECT_EQ(session_.reset_due(), 1);
-  EXPECT_FALSE(session_.must_drop_writes());
-  EXPECT_EQ(session_.TakeOpenFates(/*give_up=*/false).first_lost, 1);
-  Upload();
-  IsNews("first_update: 2 last_update: 2 refusal: 'huge'");
-  EXPECT_TRUE(session_.must_drop_writes());
-  EXPECT_FALSE(session_.TakeOpenFates(/*give_up=*/false).has_loss());
-  session_.OnReset(2);
-  EXPECT_FALSE(session_.must_drop_writes());
+  EXPECT_EQ(session_.Hello().newest().refusal(), "NaN");
 }
 
-TEST_F(SessionTest, AnAppliedUpdateStaysOpenUntilTheLoopHasAVersionThatHoldsIt) {
+TEST_F(SessionTest, HearsOnceOfARefusedUpdateInWhichItHadNoPart) {
   Upload();
   IsNews("first_update: 1 last_update: 1 delta { incarnation: 1 sequence: 1 }");
-  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 1 held_by: 7"});
-  Upload();
-  Offer();
-  Connect("hub_nonce: 2");
-  session_.OnPast(Text{
-      "updates { session: 9 first_update: 2 last_update: 2 judged { verdict: 1 held_by: 9 } }"});
-  for (const auto& [merged, oldest] : {std::pair(6, 1), {7, 2}, {8, 2}, {9, 3}}) {
-    const OpenFates fates = session_.TakeOpenFates(/*give_up=*/true, merged);
-    EXPECT_EQ(fates.oldest, oldest);
-    EXPECT_EQ(fates.in_doubt, merged < 9);
-    EXPECT_FALSE(fates.has_loss());
+  for (int times = 0; times < 2; ++times) {
+    session_.OnPeers(Text{"updates { steps_before: 4 refusal: 'different steps' }"});
   }
-  session_.OnCall({});
-  EXPECT_TRUE(session_.TakeOffer().value().resends());
+  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 1"});
+  EXPECT_THAT(TakeFates(), ElementsAre("2-1 refused_update", "1-1 applied"));
+  EXPECT_THAT(session_.Outcome().value().error().message, testing::HasSubstr("different steps"));
 }
 
-TEST_F(SessionTest, AStaleUpdateStaysOpenUntilTheLoopHasAVersionWithoutIt) {
-  Upload();
-  IsNews("first_update: 1 last_update: 1 delta { incarnation: 1 sequence: 1 }");
-  session_.OnJudged(Text{"delta { incarnation: 1 sequence: 1 } verdict: 2 held_by: 7"});
-  for (const int merged : {6, 7}) {
-    const OpenFates fates = session_.TakeOpenFates(/*give_up=*/false, merged);
-    EXPECT_EQ(fates.oldest, merged - 5);
-    EXPECT_EQ(fates.has_loss(), merged == 7);
-  }
-}
-
-TEST_F(SessionTest, DropsItsPartOfAnUpdateWhenAnotherRankRestarts) {
+TEST_F(SessionTest, StartsAgainWhenAnotherRankRestartsAndLetsTheHubRefuseItsPart) {
   session_.OnCrew(5);
   Offer();
   Connect("hub_nonce: 1 remembers: true last_taken: 0");
   session_.OnCrew(5);
   EXPECT_EQ(session_.reset_due(), 0);
   session_.OnCrew(6);
-  EXPECT_THAT(TakeFates(), ElementsAre("1-1 refused_closed"));
   ASSERT_NE(session_.reset_due(), 0);
   session_.OnReset(40);
+  session_.OnCall({});
+  EXPECT_EQ(session_.TakeOffer().value().update(), 1);
+  IsNews("first_update: 1 last_update: 1 refusal: 'different steps'");
   EXPECT_EQ(Offer(), 2);
   EXPECT_EQ(session_.reset_due(), 0);
   IsNews("first_update: 2 last_update: 2 refusal: 'NaN'");

@@ -10,6 +10,7 @@
 
 #include "base/runs.h"
 #include "client/site/host_arithmetic.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -65,8 +66,10 @@ struct Rank {
     return Decode(*weights.Seal(++updates, codec, false));
   }
 
-  std::vector<float> SealFirst(std::size_t count) {
-    std::vector<float> values = Seal();
+  // What the next update makes of a model whose values are all 7.
+  std::vector<float> Snapshot(std::size_t count) {
+    std::vector<float> values(layout.values(), 7);
+    ApplyWrites(Seal(), values);
     values.resize(count);
     return values;
   }
@@ -230,17 +233,28 @@ TEST(Weights, AMergeAfterALongOutageGivesOnlyALittleDecayBack) {
   EXPECT_THAT(x, Each(FloatNear(1 / (1 - left_to_hub), 1e-6F)));
 }
 
-TEST(Weights, IntegersKeepTheirFractionsAndTheirLowBits) {
-  constexpr std::int64_t kLarge = (std::int64_t{1} << 40) + 1;
-  std::vector<std::int64_t> x{0, kLarge};
-  Rank rank({Whole("count", x, DType::kInt64, true)});
-  rank.weights.Reset();
-  for (int round = 0; round < 8; ++round) {
-    rank.weights.TakeDifference(rank.Model({0.25F * static_cast<float>(round + 1)}), 0);
+TEST(Weights, NoMergeTouchesABufferAndEveryUpdateHasAllOfIt) {
+  std::vector<float> mean{1, 0};
+  std::vector<std::int8_t> position{3};
+  Rank rank({Whole("mean", mean, DType::kFloat32, true),
+             Whole("position", position, DType::kInt8, true)});
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_THAT(rank.Snapshot(3), testing::ElementsAre(1, 0, 3));
+    rank.weights.TakeDifference(rank.Model({-5, 6, 9}), rank.updates);
     rank.weights.Merge();
   }
-  EXPECT_THAT(x, testing::ElementsAre(2, kLarge));
-  EXPECT_THAT(rank.Seal(), Each(0));
+  rank.weights.Reset();
+  EXPECT_THAT(mean, testing::ElementsAre(-5, 6));
+  EXPECT_THAT(position, Each(9));
+}
+
+TEST(Weights, TheNarrowCountOfAnEarlierReleaseKeepsItsLowBitsAtTheSite) {
+  constexpr std::int64_t kLarge = (std::int64_t{1} << 40) + 1;
+  std::vector<std::int64_t> count{kLarge};
+  Rank rank({Whole("count", count, DType::kInt64, true)});
+  rank.weights.Reset();
+  EXPECT_THAT(rank.Snapshot(1), Each(0x1p40F));
+  EXPECT_THAT(count, Each(kLarge));
 }
 
 TEST(Weights, ABufferMayChangeWhileItsSealRuns) {
@@ -264,7 +278,9 @@ void ExpectItArrivesBitForBit(std::vector<T> values, DType dtype) {
   second.weights.TakeWhole(second.Model(model), 0);
   second.weights.Reset();
   EXPECT_EQ(std::memcmp(values.data(), others.data(), values.size() * sizeof(T)), 0);
-  EXPECT_THAT(second.Seal(), Each(0));
+  std::vector<float> next = model;
+  ApplyWrites(second.Seal(), next);
+  EXPECT_EQ(next, model);
 }
 
 TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
@@ -284,238 +300,20 @@ TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
   ExpectItArrivesBitForBit<std::uint16_t>({0xFC00, 0x8000, 0x0001, 0x7BFF}, DType::kFloat16);
 }
 
-void ExpectACountPast24BitsToBeSentExactly(DType dtype) {
+TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
   std::vector<std::int64_t> count{0};
-  Rank rank({Whole("count", count, dtype, true)});
+  Rank rank({Whole("count", count, DType::kWideInt64, true)});
   count[0] = (1 << 24) + 1;
-  const std::vector<float> terms = rank.Seal();
+  const std::vector<float> terms = rank.Snapshot(3);
   EXPECT_EQ(std::accumulate(terms.begin(), terms.end(), 0.0), count[0]);
 }
 
-TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
-  ExpectACountPast24BitsToBeSentExactly(DType::kWideInt64);
-}
-
-TEST(Weights, KnownBugSoIsTheNarrowCountOfARunFromAnEarlierRelease) {
-  ExpectACountPast24BitsToBeSentExactly(DType::kInt64);
-}
-
-TEST(Weights, ALostWriteToATableIsSentAgainAndAnAppliedOneGivesWay) {
-  std::vector<std::int8_t> table{1, 1};
-  Rank rank({Whole("table", table, DType::kInt8, true)});
-  const auto merge = [&](std::vector<float> writes, OpenFates fates) {
-    rank.weights.TakeDifference(rank.Model(std::move(writes)), rank.updates);
-    rank.weights.Follow(fates);
-    rank.weights.Merge();
-  };
-  table[0] = 5;
-  rank.Seal();
-  merge({}, {.oldest = 1});
-  EXPECT_THAT(table, testing::ElementsAre(5, 1));
-  merge({}, {.oldest = 2, .first_lost = 1});
-  EXPECT_EQ(rank.Seal()[0], 5);
-  merge({7, 3}, {.oldest = 3});
-  EXPECT_THAT(table, testing::ElementsAre(7, 3));
-  merge({}, {.oldest = 3, .first_lost = 3});
-  EXPECT_THAT(rank.Seal(), Each(0));
-}
-
-TEST(Weights, ALostWriteOfFloatsIsSentAgainWithItsFlag) {
-  std::vector<float> table{0};
-  Rank rank({Whole("table", table, DType::kFloat32, true)});
-  table[0] = 5;
-  rank.Seal();
-  rank.weights.TakeDifference(rank.Model({}), rank.updates);
-  rank.weights.Follow({.oldest = 2, .first_lost = 1});
-  rank.weights.Merge();
-  EXPECT_EQ(rank.Seal()[0], 5);
-}
-
-TEST(Weights, SoIsOneThatAModelTookBackBeforeItsLossWasKnown) {
-  std::vector<float> table{0};
-  Rank rank({Whole("table", table, DType::kFloat32, true)});
-  table[0] = 5;
-  rank.Seal();
-  rank.weights.TakeWhole(rank.Model({0}), rank.updates);
-  rank.weights.Follow({.oldest = 1});
-  rank.weights.Merge();
-  rank.weights.Follow({.oldest = 2, .first_lost = 1});
-  EXPECT_EQ(rank.Seal()[0], 5);
-}
-
-TEST(Weights, AFloatStaysWhileItsWriteIsInDoubtAndOnlyALostOneIsSentAgain) {
-  std::vector<float> table{0, 0};
-  Rank rank({Whole("table", table, DType::kFloat32, true)});
-  const auto merge = [&](std::vector<float> model, OpenFates fates) {
-    rank.weights.TakeWhole(rank.Model(std::move(model)), rank.updates);
-    rank.weights.Follow(fates);
-    rank.weights.Merge();
-    return table;
-  };
-  for (float& value : table) {
-    value = 5;
-    rank.Seal();
-  }
-  table[1] = 6;
-  EXPECT_THAT(merge({7, 0}, {.oldest = 1, .in_doubt = true}), testing::ElementsAre(5, 6));
-  EXPECT_THAT(merge({7, 0}, {.oldest = 3, .first_lost = 2}), testing::ElementsAre(7, 6));
-  const std::vector<float> writes = rank.Seal();
-  EXPECT_THAT(std::span(writes).first(2), testing::ElementsAre(0, 6));
-  EXPECT_THAT(merge({7, 3}, {.oldest = 3}), testing::ElementsAre(7, 3));
-}
-
-TEST(Weights, OnlyAWriteThatWasLostOrRestsOnOneIsSentAgain) {
-  std::vector<float> table{0, 0, 0};
-  Rank rank({Whole("table", table, DType::kFloat32, true)});
-  table = {5, 5, 0};
-  rank.Seal();
-  table = {5, 6, 7};
-  rank.Seal();
-  rank.weights.Follow({.oldest = 2, .first_lost = 1, .last_lost = 1});
-  EXPECT_THAT(rank.SealFirst(3), testing::ElementsAre(5, 6, 0));
-}
-
-TEST(Weights, FloatsThatAreWrittenAfterThoseInDoubtTakeTheRegionsMeans) {
-  std::vector<float> table{0, 0, 0};
-  Rank rank({Whole("table", table, DType::kFloat32, true)});
-  const OpenFates doubt{.oldest = 1, .in_doubt = true, .last_doubted = 1};
-  table = {5, 5, 0};
-  rank.Seal();
-  table[1] = 6;
-  rank.weights.Follow(doubt);
-  EXPECT_THAT(rank.SealFirst(2), testing::ElementsAre(0, 6));
-  rank.weights.TakeWhole(rank.Model({0, 4, 9}), rank.updates);  // Another site writes too.
-  rank.weights.Follow(doubt);
-  rank.weights.Merge();
-  EXPECT_THAT(table, testing::ElementsAre(5, 4, 9));
-}
-
-TEST(Weights, AResetForAgeKeepsUnconfirmedWritesButForMeansUnlessOneIsNotFinite) {
-  enum { kApplied, kTakenBack, kMean, kUnsent };
-  std::vector<float> table(4);
-  Rank rank({Whole("table", table, DType::kFloat32, true)});
-  const auto merge = [&](std::vector<float> model, OpenFates fates) {
-    rank.weights.TakeWhole(rank.Model(std::move(model)), rank.updates);
-    rank.weights.Follow(fates);
-    rank.weights.Merge();
-  };
-  table[kApplied] = table[kMean] = 1;
-  rank.Seal();
-  merge({1, 0, 2}, {.oldest = 1});
-  table[kTakenBack] = table[kMean] = 5;
-  rank.Seal();
-  merge({9, 0, 9, 9}, {.oldest = 2, .has_applied = true});
-  table[kUnsent] = 5;
-  rank.weights.Follow({.oldest = 3, .first_lost = 2});
-  rank.weights.Reset(/*keep_writes=*/true);
-  EXPECT_THAT(table, testing::ElementsAre(9, 5, 9, 5));
-  EXPECT_THAT(rank.SealFirst(4), testing::ElementsAre(0, 5, 0, 5));
-  table[kUnsent] = NAN;
-  rank.weights.Reset(/*keep_writes=*/true);
-  EXPECT_THAT(table, testing::ElementsAre(9, 0, 9, 9));
-}
-
-template <typename T>
-void ExpectAResetForAgeToEraseNoLaterWrite(DType dtype) {
-  std::vector<T> table{0, 0, 0};
-  std::vector<T> first{0};
-  std::vector<T> own{0};
-  Rank rank({Whole("table", table, dtype, true), Whole("first", first, dtype, true),
-             Whole("own", own, dtype, true)});
-  table[0] = own[0] = 1;
-  rank.Seal();
-  table[0] = table[1] = first[0] = own[0] = 2;
-  rank.Seal();
-  rank.weights.TakeWhole(rank.Model({9, 0, 9, 9, 1}), rank.updates);
-  rank.weights.Follow({.oldest = 3, .first_lost = 2, .has_applied = true});
-  rank.weights.Reset(/*keep_writes=*/true);
-  EXPECT_THAT(rank.SealFirst(5), testing::ElementsAre(0, 2, 0, 0, 2));
-  EXPECT_THAT(table, testing::ElementsAre(9, 2, 9));
-}
-
-TEST(Weights, AResetForAgeErasesNoLaterWriteOfAnotherSite) {
-  ExpectAResetForAgeToEraseNoLaterWrite<float>(DType::kFloat32);
-  ExpectAResetForAgeToEraseNoLaterWrite<std::int8_t>(DType::kInt8);
-}
-
-TEST(Weights, NorOneThatTheRegionsOwnStaleWorkHidAtTheReset) {
-  std::vector<std::int8_t> table{0, 0};
-  Rank rank({Whole("table", table, DType::kInt8, true)});
-  table = {1, 1};
-  rank.Seal();
-  rank.weights.TakeWhole(rank.Model({1, 1}), rank.updates);
-  rank.weights.Follow({.oldest = 1});
-  rank.weights.Reset(/*keep_writes=*/true);
-  rank.weights.Follow({.oldest = 1, .first_lost = 1, .shows_old_work = true});
-  EXPECT_THAT(rank.Seal(), Each(0));
-  rank.weights.TakeWhole(rank.Model({2, 0}), rank.updates);
-  rank.weights.Follow({.oldest = 2});
-  rank.weights.Merge();
-  EXPECT_THAT(table, testing::ElementsAre(2, 1));
-  EXPECT_THAT(rank.SealFirst(2), testing::ElementsAre(0, 1));
-}
-
-// Each update writes all of the buffer, and another site may have begun to during the outage.
-TEST(Weights, AResetForAgeKeepsARunningValueOnlyIfTheRunsIsOneOfItsOwn) {
-  for (const auto& [runs, expected] : {std::pair(1.0F, 3.0F), {2.0F, 3.0F}, {2.5F, 2.5F}}) {
-    std::vector<float> mean{0};
-    Rank rank({Whole("mean", mean, DType::kFloat32, true)});
-    for (int step = 0; step < 3; ++step) {
-      ++mean[0];
-      rank.Seal();
-    }
-    rank.weights.Follow({.oldest = 2, .has_applied = true});
-    rank.weights.TakeWhole(rank.Model({runs}), rank.updates);
-    rank.weights.Follow({.oldest = 4, .first_lost = 2});
-    rank.weights.Reset(/*keep_writes=*/true);
-    EXPECT_EQ(mean[0], expected);
-  }
-}
-
-TEST(Weights, AFloatTakesTheMeansOnceAnAppliedUpdateShowsThatOthersWriteIt) {
-  std::vector<float> mean{0};
-  Rank rank({Whole("mean", mean, DType::kFloat32, true)});
-  const auto step = [&](float model, OpenFates fates) {
-    ++mean[0];
-    rank.Seal();
-    rank.weights.TakeWhole(rank.Model({model}), rank.updates);
-    rank.weights.Follow(fates);
-    rank.weights.Merge();
-    return mean[0];
-  };
-  EXPECT_EQ(step(1, {.oldest = 1}), 1);
-  EXPECT_EQ(step(1, {.oldest = 1}), 2);
-  EXPECT_EQ(step(1, {.oldest = 2, .has_applied = true}), 3);
-  EXPECT_EQ(step(4, {.oldest = 4, .first_lost = 2, .last_lost = 3}), 4);
-  rank.Seal();
-  EXPECT_EQ(step(9, {.oldest = 6, .has_applied = true}), 5);
-  EXPECT_EQ(step(9, {.oldest = 7, .has_applied = true}), 9);
-}
-
-TEST(Weights, ACountGoesOnFromAWriteThatAModelTookBackBeforeItsLossWasKnown) {
-  std::vector<float> count{0};
-  Rank rank({Whole("count", count, DType::kFloat32, true)});
-  count[0] = 5;
-  rank.Seal();
-  rank.weights.TakeWhole(rank.Model({0}), rank.updates);
-  rank.weights.Follow({.oldest = 1});
-  rank.weights.Merge();
-  ++count[0];
-  rank.weights.Follow({.oldest = 2, .first_lost = 1});
-  EXPECT_EQ(rank.Seal()[0], 6);
-}
-
-TEST(Weights, KnownBugAWriteThatIsLostAfterALaterUpdateWasRefusedIsSentAgain) {
-  std::vector<float> table{0, 0};
-  Rank rank({Whole("table", table, DType::kFloat32, true)});
-  table[0] = 5;
-  rank.Seal();
-  rank.weights.TakeWhole(rank.Model({5, 0}), rank.updates);
-  table[1] = NAN;
-  rank.Seal();
-  rank.weights.Reset();
-  rank.weights.Follow({.oldest = 3, .first_lost = 1, .last_lost = 1});
-  EXPECT_THAT(rank.SealFirst(2), testing::ElementsAre(5, 0));
+TEST(Weights, ASnapshotLeavesOutHugeValuesThatTheLoopHasNotChanged) {
+  std::vector<float> least{INFINITY, INFINITY, -3e38F, 3e38F};
+  Rank rank({Whole("least", least, DType::kFloat32, true)});
+  least[1] = 2;
+  least[3] = 1e30F;
+  EXPECT_THAT(rank.Snapshot(4), testing::ElementsAre(7, 2, 7, 1e30F));
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {
@@ -533,52 +331,26 @@ TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {
               testing::HasSubstr("F8_E4M3"));
 }
 
-TEST(Weights, ABufferMayLeaveInfinityButIsNamedIfItGetsThere) {
+TEST(Weights, ABufferMayLeaveInfinityButIsNamedIfItBecomesInfinite) {
   std::vector<float> weight{1};
   std::vector<float> least{INFINITY};
   Rank rank({Whole("w", weight), Whole("least", least, DType::kFloat32, true)});
   least[0] = -3;
   EXPECT_EQ(rank.Seal()[kBlockValues], -3);
   EXPECT_EQ(rank.weights.NameWhatWasNotFinite(), "");
-  least[0] = INFINITY;
+  least[0] = -INFINITY;
   EXPECT_FALSE(std::isfinite(rank.Seal()[kBlockValues]));
   EXPECT_THAT(rank.weights.NameWhatWasNotFinite(), testing::HasSubstr("\"least\""));
-}
-
-TEST(Weights, ABufferKeepsItsSignWhateverItsName) {
-  std::vector<float> value{1};
-  Rank rank({Whole("state_var", value, DType::kFloat32, true)});
-  rank.weights.TakeDifference(rank.Model({-0.25F}), 0);
-  rank.weights.Merge();
-  EXPECT_EQ(value[0], -0.25F);
-  EXPECT_EQ(rank.Seal()[0], 0);
-}
-
-TEST(Weights, AChangeOfABufferIsKeptAsFarAsTheOthersHaveNotMadeItToo) {
-  for (const bool sealed : {false, true}) {
-    std::vector<float> values{8, 8, 8, 8};
-    Rank rank({Whole("variance", values, DType::kFloat32, true)});
-    std::ranges::copy(std::vector{1, 1, 1, 8}, values.begin());
-    if (sealed) rank.Seal();
-    const auto merge = [&](const std::vector<float>& model, std::uint64_t settled) {
-      rank.weights.TakeWhole(rank.Model(model), settled);
-      rank.weights.Merge();
-      return values;
-    };
-    EXPECT_THAT(merge({1, 3, 20, 5}, 0), testing::ElementsAre(1, 1, 13, 5));
-    rank.Seal();
-    EXPECT_THAT(merge({2, 2, 2, 2}, rank.updates), Each(2));
-    EXPECT_THAT(rank.Seal(), Each(0));
-  }
 }
 
 TEST(Weights, ARankWritesOnlyThePartOfABufferThatItHolds) {
   std::vector<float> values(10, 1);
   Rank rank({{{"mean", {100}, DType::kFloat32, true}, values.data(), 20, values.size()}});
   rank.weights.TakeWhole(rank.Model(std::vector<float>(100, 5)), 0);
-  rank.weights.Merge();
+  rank.weights.Reset();
   values[3] = 6;
   std::vector<float> expected(kBlockValues);
+  std::fill_n(&expected[20], values.size(), 5);
   expected[23] = 6;
   EXPECT_EQ(rank.Seal(), expected);
 }

@@ -1,6 +1,7 @@
 // Passes TCP on to a port of this machine, and lets a test slow it down or tamper with it.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -36,6 +37,11 @@ class Relay {
     });
   }
 
+  // While so, what the target sends is lost.
+  void Mute(bool muted) { muted_ = muted; }
+  // The bytes that have gone to the target.
+  [[nodiscard]] std::size_t uploaded() const { return uploaded_; }
+
  private:
   using Socket = std::shared_ptr<asio::ip::tcp::socket>;
   static constexpr std::size_t kPieceBytes = 4096;
@@ -49,12 +55,13 @@ class Relay {
       callee->connect(target_);
       sockets_.push_back(caller);
       sockets_.push_back(callee);
-      asio::co_spawn(io_, Move(caller, callee, nullptr), asio::detached);
-      asio::co_spawn(io_, Move(callee, caller, std::exchange(tamper_, nullptr)), asio::detached);
+      asio::co_spawn(io_, Move(caller, callee, /*is_up=*/true, nullptr), asio::detached);
+      asio::co_spawn(io_, Move(callee, caller, /*is_up=*/false, std::exchange(tamper_, nullptr)),
+                     asio::detached);
     }
   }
 
-  asio::awaitable<void> Move(Socket from, Socket to, Tamper tamper) {
+  asio::awaitable<void> Move(Socket from, Socket to, bool is_up, Tamper tamper) {
     asio::steady_timer timer(io_);
     asio::error_code error;
     auto token = asio::redirect_error(asio::use_awaitable, error);
@@ -62,9 +69,11 @@ class Relay {
       std::string bytes(kPieceBytes, '\0');
       const std::size_t size = co_await from->async_read_some(asio::buffer(bytes), token);
       if (error) break;
+      if (muted_ && !is_up) continue;
       bytes.resize(size);
       if (tamper) std::exchange(tamper, nullptr)(bytes);
       co_await asio::async_write(*to, asio::buffer(bytes), token);
+      if (is_up) uploaded_ += size;
       co_await Wait(timer, pause_);
     }
     to->close(error);
@@ -77,6 +86,8 @@ class Relay {
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   std::vector<Socket> sockets_;
   Tamper tamper_;
+  std::atomic<bool> muted_ = false;
+  std::atomic<std::size_t> uploaded_ = 0;
   std::thread thread_;
 };
 

@@ -453,24 +453,6 @@ def test_a_step_that_has_changed_nothing_may_be_begun_twice(run):
     assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
 
 
-def test_a_position_that_comes_round_between_merges_stays_the_loops_own(run):
-    own, theirs = ({"w": filled(1), "at": np.zeros(1, np.int64)} for _ in range(2))
-    site, other = (run.join(ArraySite, arrays, buffers=["at"]) for arrays in (own, theirs))
-    site.step()
-    theirs["at"][0] = 7
-    other.step()
-    other.leave(PATIENCE_S)
-
-    def step_twice():
-        own["at"][0] = 1
-        site._native.step(1, (False, False, 0))
-        own["at"][0] = 0
-        site.step()
-        assert own["at"] == 0
-
-    step_until(lambda: site.version.number > other.version.number + 3, step_twice)
-
-
 def test_the_last_try_of_a_line_search_may_round_to_no_change_in_an_array(run):
     weights, bias = filled(1), np.ones(2, np.float16)
     site = run.join(ArraySite, {"w": weights, "b": bias})

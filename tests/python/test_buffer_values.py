@@ -1,6 +1,4 @@
-"""A buffer stays within the values that sites gave it, under the default settings."""
-
-import itertools
+"""A running site's buffers are its own, and a version has a recent snapshot of them."""
 
 import numpy as np
 import pytest
@@ -9,100 +7,105 @@ from local_run import PATIENCE_S, LocalRun, step_until
 from safetensors.numpy import load_file
 
 
-def join(run, region="north", first=1.0):
-    arrays = {"w": np.zeros(128, np.float32), "state_var": np.full(4, first, np.float32)}
-    return run.join(ArraySite, arrays, buffers=["state_var"], region=region), arrays["state_var"]
+def join(run, region="north", **buffers):
+    arrays = {"w": np.zeros(128, np.float32), **buffers}
+    return run.join(ArraySite, arrays, buffers=list(buffers), region=region)
+
+
+def pass_versions(site, *steps):
+    version = site.version.number
+    step_until(lambda: site.version.number > version + 3, *steps)
 
 
 @pytest.mark.parametrize("region", ["north", "south"])
-@pytest.mark.parametrize("value", [10, 0, -3])
-def test_a_value_that_two_sites_set_one_after_the_other_is_not_added_up(tmp_path, region, value):
-    with LocalRun(tmp_path / "run", hub="") as run:
-        (early, first), (late, second) = join(run), join(run, region)
-        first[:2] = second[1:3] = value
-        early.step(1)
-        early.leave(PATIENCE_S)
-        assert run.exported()["state_var"].tolist() == [value, value, 1, 1]
-        step_until(lambda: second[0] != 1, lambda: late.step(1))
-        late.leave(PATIENCE_S)
-        assert second.tolist() == run.exported()["state_var"].tolist() == [value] * 3 + [1]
+def test_a_version_has_the_mean_of_floats_and_the_largest_shares_integers(tmp_path, region):
+    with LocalRun(tmp_path / "run", LocalRun.PLAIN.replace("0.1", "0.5")) as run:
+        means, counts = np.zeros((2, 4), np.float32), np.zeros((2, 4), np.int64)
+        small, large = (
+            join(run, where, mean=mean, count=count)
+            for where, mean, count in zip(["north", region], means, counts, strict=True)
+        )
+        means[:], counts[:] = [[1], [5]], [[10], [2**60 + 1]]
+
+        def has_both():
+            pass_versions(small, lambda: small.step(10), lambda: large.step(30))
+            found = load_file(run.export())
+            assert 0 <= found["mean"].min() == found["mean"].max() <= 5
+            assert len(set(found["count"])) == 1 and found["count"][0] in (0, 10, 2**60 + 1)
+            return 3 < found["mean"][0] < 4.9 and found["count"][0] == 2**60 + 1
+
+        step_until(has_both)
+        assert means[:, 0].tolist() == [1, 5] and counts[:, 0].tolist() == [10, 2**60 + 1]
+
+
+def test_a_late_site_takes_the_runs_buffers_and_no_later_ones(run):
+    firsts, lates = np.zeros((2, 3), np.float32)
+    first = join(run, mean=firsts)
+    firsts[:] = [-3, 0, 7]
+    step_until(lambda: first.version.number > 3, first.step)
+    late = join(run, mean=lates)
+    firsts[:] = 9
+    pass_versions(late, first.step, lambda: late.step(0))
+    assert lates.tolist() == [-3, 0, 7]
 
 
 def test_a_counter_of_any_size_is_taken_and_a_huge_statistic_is_refused(run):
-    arrays = {"w": np.zeros(1, np.float32), "bytes": np.zeros(1, np.int64)}
-    arrays["mean"] = np.zeros(1, np.float32)
-    site = run.join(ArraySite, arrays, buffers=["bytes", "mean"])
-    arrays["bytes"] += 2**60
+    count, mean = np.zeros(1, np.int64), np.zeros(1, np.float32)
+    site = join(run, bytes=count, mean=mean)
+    count += 2**60
     site.step(1)
     step_until(lambda: site.receipts, lambda: site.step(0))
-    arrays["mean"] += 1e30
+    mean += 1e30
     site.step(1)
     step_until(lambda: len(site.receipts) > 1, lambda: site.step(0))
     assert [receipt.delta is None for receipt in site.receipts] == [False, True]
 
 
-def test_a_value_that_sites_of_unequal_paces_keep_overwriting_never_overshoots(tmp_path):
+def test_a_table_of_integers_is_always_one_sites_whole_also_where_a_shard_ends(tmp_path):
+    random, given = np.random.default_rng(0), {bytes(8000)}
     with LocalRun(tmp_path / "run", hub="") as run:
-        loops = [(*join(run, region), every) for region in ("north", "south") for every in (1, 4)]
-        turns = iter(range(10**6))
-
-        def step():
-            turn = next(turns)
-            for site, buffer, every in loops:
-                if turn % every == 0:
-                    assert 1 <= buffer.min() <= buffer.max() <= 5
-                    buffer[:] = 5 if turn // 20 % 2 else 1
-                    site.step(every)
-
-        step_until(lambda: loops[0][0].version.number >= 30, step)
-        for site, buffer, _ in loops:
-            buffer[:] = 3
-            site.step(1)
-        for site, _, _ in loops:
-            site.leave(PATIENCE_S)
-        assert all(1 <= each <= 5 for each in run.exported()["state_var"])
-
-
-def test_an_integer_is_always_one_that_a_site_gave_it(tmp_path):
-    """Its three floats must all come from one writer, in a version also where a shard ends."""
-    random, given = np.random.default_rng(0), {0}
-    in_one_shard = 3 * np.arange(1000) % 1024 < 1022  # Sites hear of each shard when it comes.
-    with LocalRun(tmp_path / "run", hub="") as run:
-        tables = [np.zeros(1000, np.int64) for _ in range(5)]
-        sites = [
-            run.join(ArraySite, {"w": np.zeros(1, "f"), "t": t}, buffers=["t"], region=region)
-            for t, region in zip(tables, ["north", "south"] * 2 + ["north"], strict=True)
-        ]
+        tables = np.zeros((4, 1000), np.int64)
+        sites = [join(run, x, t=t) for t, x in zip(tables, ["north", "south"] * 2, strict=True)]
 
         def step():
             for site, table in zip(sites, tables, strict=True):
-                if site is not sites[-1]:
-                    value = int(random.integers(-(2**62), 2**62)) >> int(random.integers(63))
-                    table[random.random(1000) < 0.1] = value
-                    given.add(value)
+                table[:] = random.integers(-(2**63), 2**63, 1000) >> random.integers(63, size=1000)
+                given.add(own := table.tobytes())
                 site.step(1)
-                assert given >= set(table[in_one_shard].tolist())
+                assert table.tobytes() == own
 
-        step_until(lambda: sites[0].version.number >= 30, step)
-        for site in sites:
-            site.leave(PATIENCE_S)
-        exported = set(load_file(run.export())["t"].tolist())
-        assert given >= exported and len(exported) > 4
+        for _ in range(5):
+            pass_versions(sites[0], step)
+            assert load_file(run.export())["t"].tobytes() in given - {bytes(8000)}
+            (late := join(run, t=(taken := np.ones(1000, np.int64)))).close()
+            assert taken.tobytes() in given, late.version
 
 
 def test_a_lone_sites_buffers_stay_as_it_left_them_however_far_they_move(run):
-    arrays = {"w": np.zeros(1, "f"), "count": np.zeros(1, np.int64), "best": np.full(1, 1e8, "f")}
-    site = run.join(ArraySite, arrays, buffers=["count", "best"])
-    arrays["count"] += 10**9
-    arrays["best"][0] = 0.01
-    counts = itertools.count(10**9 + 1)
-
-    def step():
-        arrays["count"] += 1
-        site.step(1)
-        assert (arrays["count"][0], arrays["best"][0]) == (next(counts), np.float32(0.01))
-
-    step_until(lambda: site.version.number >= 10, step)
+    count, best = np.zeros(1, np.int64), np.full(1, 1e8, np.float32)
+    site = join(run, count=count, best=best)
+    count += 10**9
+    best[0] = 0.01
+    step_until(lambda: site.version.number >= 10, lambda: np.add(count, 1, out=count), site.step)
     site.leave(PATIENCE_S)
     exported = load_file(run.export())
-    assert (exported["count"], exported["best"]) == (arrays["count"], arrays["best"])
+    assert exported["count"] == count == 10**9 + site._steps
+    assert exported["best"] == best == np.float32(0.01)
+
+
+def test_the_next_snapshot_replaces_those_that_a_hub_has_lost(tmp_path):
+    with LocalRun(tmp_path / "run", "beat = 30", regions=["north"]) as run:
+        rows = np.zeros(300, np.float32)
+        site = join(run, rows=rows)
+
+        def fill():
+            rows[site._steps % 300] += 1
+            site.step()
+
+        step_until(lambda: len(site.receipts) > 20, fill)
+        run.crash()
+        run.start()
+        step_until(lambda: any(x.verdict == "refused_closed" for x in site.receipts), fill)
+        fill()
+        site.leave()
+        assert run.exported()["rows"].sum() == rows.sum() == site._steps

@@ -136,7 +136,8 @@ def test_a_loss_must_be_one_number(any_run):
         Walker(any_run, 1).site.report_loss(np.ones(3))
 
 
-def test_the_books_have_the_steps_that_were_dropped_with_a_refused_update(tmp_path):
+def test_the_books_have_a_refused_update_and_the_record_the_dropped_steps(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADWATER_RECORD", str(record := tmp_path / "record"))
     with LocalRun(tmp_path / "run", regions=["north"]) as run:
         weights, tokens = np.zeros(1024, np.float32), []
         site = run.join(headwater.ArraySite, {"w": weights})
@@ -152,5 +153,9 @@ def test_the_books_have_the_steps_that_were_dropped_with_a_refused_update(tmp_pa
         step()
         site.leave(PATIENCE_S)
         books = json.loads(headwater_command("members", run.folder, "--json"))
-        assert books["refused_tokens"] > 0
-        assert books["applied_tokens"] + books["refused_tokens"] == sum(tokens)
+    events = [json.loads(line) for line in record.read_text().splitlines()]
+    sent = {each["update"]: each["tokens"] for each in events if each["event"] == "update"}
+    refused = sum(sent[receipt.last_update] for receipt in site.receipts if receipt.refusal)
+    assert books["refused_tokens"] == refused > 0
+    assert books["applied_tokens"] == sum(sent.values()) - refused
+    assert sum(each["tokens"] for each in events if each["event"] == "step") == sum(tokens)

@@ -1,9 +1,12 @@
-"""What `leave` and `is_handed_in` say of a site's last step."""
+"""Only a verdict confirms a site's last step, in `leave` and at a program's end."""
+
+import signal
+import subprocess
 
 import numpy as np
 import pytest
 from headwater import ArraySite, UnavailableError
-from local_run import PATIENCE_S
+from local_run import PATIENCE_S, LocalRun, step_until
 
 
 def site_after_a_step(run, before_step=lambda: None):
@@ -15,12 +18,19 @@ def site_after_a_step(run, before_step=lambda: None):
     return site
 
 
-def test_applied_work_is_handed_in_however_often_the_site_leaves(run):
+def test_a_version_holds_the_last_work_however_often_the_site_leaves(run):
     site = site_after_a_step(run)
-    assert not site.is_handed_in
-    for within_s in (PATIENCE_S, PATIENCE_S, 0):
+    for within_s in (0, PATIENCE_S, 0):
         site.leave(within_s)
-        assert site.is_handed_in
+        assert [receipt.verdict for receipt in site.receipts] == ["applied"]
+
+
+def test_the_last_work_does_not_wait_for_a_slow_beat(tmp_path):
+    with LocalRun(tmp_path / "run", "beat = 3600") as run:
+        stays = site_after_a_step(run)
+        for _ in range(3):
+            site_after_a_step(run).leave(PATIENCE_S)
+            stays.step()
 
 
 def test_leaving_again_confirms_nothing_that_the_first_call_did_not(run):
@@ -28,7 +38,6 @@ def test_leaving_again_confirms_nothing_that_the_first_call_did_not(run):
     for within_s in (0.1, PATIENCE_S, 0):
         with pytest.raises(UnavailableError, match="wasn't confirmed"):
             site.leave(within_s)
-        assert not site.is_handed_in
 
 
 def test_leaving_after_closing_confirms_nothing(run):
@@ -36,4 +45,58 @@ def test_leaving_after_closing_confirms_nothing(run):
         site.close()
     with pytest.raises(UnavailableError, match="was closed"):
         site.leave(PATIENCE_S)
-    assert not site.is_handed_in
+
+
+PROGRAM = """
+import atexit, multiprocessing, sys, numpy, headwater
+
+def train():
+    weights = numpy.zeros(300, numpy.float32)
+    site = headwater.ArraySite({"w": weights})
+    weights += float(sys.argv[2])
+    site._native.step(1, (False, False, 0))
+
+if __name__ == "__main__" and sys.argv[1] == "main":
+    atexit.register(print, "cleaned up")
+    train()
+elif __name__ == "__main__":
+    worker = multiprocessing.get_context(sys.argv[1]).Process(target=train)
+    worker.start()
+    worker.join()
+    print("cleaned up")
+    sys.exit(worker.exitcode)
+"""
+
+
+@pytest.mark.parametrize("where", ["main", "fork", "spawn", "forkserver"])
+def test_a_program_ends_with_an_error_if_its_last_work_is_refused(run, tmp_path, where):
+    (program := tmp_path / "program.py").write_text(PROGRAM)
+    for change, code in [("1", 0), ("nan", 1)]:
+        process = run.python(program, where, change)
+        output, errors = process.communicate(timeout=PATIENCE_S)
+        assert (process.returncode, output) == (code, "cleaned up\n"), errors
+        assert ("not finite" in errors) == bool(code)
+
+
+def test_a_program_ends_with_an_error_if_its_hub_loses_work_that_has_a_receipt(
+    tmp_path, monkeypatch
+):
+    run = LocalRun(tmp_path / "run", regions=["north", "east", "west"])
+    program = PROGRAM.replace("    weights +=", "    print(flush=True), input()\n    weights +=")
+    monkeypatch.setenv("HEADWATER_RECORD", str(record := tmp_path / "record"))
+    with run.served_apart() as hubs:
+        process = run.python("-c", program, "main", "1", stdin=subprocess.PIPE)
+        process.stdout.readline()
+        step_until(lambda: "connected" in record.read_text())
+        site_after_a_step(run).leave()  # So the hub has its incarnation, and gives receipts.
+        for region in ("east", "west"):
+            hubs[region].send_signal(signal.SIGSTOP)
+        receipts = record.read_text().count('"receipt"')
+        print(file=process.stdin, flush=True)
+        step_until(lambda: record.read_text().count('"receipt"') > receipts)
+        for region, hub in hubs.items():
+            hub.kill()
+            hub.wait()
+            hubs[region] = subprocess.Popen(hub.args)
+        _, errors = process.communicate(timeout=PATIENCE_S)
+    assert process.returncode == 1 and "its hub restarted" in errors, errors

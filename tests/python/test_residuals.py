@@ -99,13 +99,3 @@ def test_what_crashed_hubs_held_back_of_an_applied_delta_arrives_once(tmp_path):
         step_until(lambda: site.version.number >= 12, lambda: site.step(1))
         site.leave(PATIENCE_S)
         assert error_of(run.exported()["w"]) < 0.12
-
-
-def test_a_site_that_leaves_hands_in_the_rounding_of_its_last_update(tmp_path):
-    with LocalRun(tmp_path / "run", regions=["north"]) as run:
-        weights = np.zeros(VALUES, np.float32)
-        site = run.join(ArraySite, {"w": weights})
-        weights += noise()
-        site.step(1)
-        site.leave(PATIENCE_S)
-        assert np.abs(run.exported()["w"] - noise()).max() < 0.02

@@ -20,8 +20,8 @@ void ExpectItOutlives(const Relay::Tamper& tamper) {
   });
   ASSERT_TRUE(Eventually([&] { return tampered.load(); }));
   site.Step(1, 10, {});
-  const Status left = site.site->Leave(0ms);
-  EXPECT_TRUE(left.ok()) << left.error().message;
+  std::vector<float> delta;
+  LeaveAndApply(hub, {&site}, delta);
 }
 
 TEST(Dialing, ARunningSiteOutlivesAnHttpsServersAnswer) {
@@ -42,7 +42,8 @@ TEST(Dialing, ALinkIsNotSilentWhileOneFrameTakesLongerThanT) {
   site.options.hub.address = relay.address();
   ASSERT_TRUE(site.Join().ok());
   site.Step(1, 10, {});
-  EXPECT_TRUE(site.site->Leave(0ms).ok());
+  std::vector<float> delta;
+  LeaveAndApply(hub, {&site}, delta);
 }
 
 }  // namespace

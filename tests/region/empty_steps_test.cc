@@ -41,7 +41,7 @@ TEST_F(EmptySteps, TheyAreNeitherTimedNorCounted) {
 
 TEST_F(EmptySteps, WorkAfterThemIsAsFreshAsTheModelThatTheyMerged) {
   hub_.Adopt(100, 1);
-  ASSERT_TRUE(Eventually([&] { return site_.Step(0, 0), site_.Holds(1); }));
+  ASSERT_TRUE(Eventually([&] { return site_.Step(0, 0), site_.HasMerged(1); }));
   site_.Step(1e-3);
   EXPECT_EQ(HandIn().base, 100);
   EXPECT_EQ(site_.record().receipts.at(0).share, 1);
@@ -49,7 +49,7 @@ TEST_F(EmptySteps, WorkAfterThemIsAsFreshAsTheModelThatTheyMerged) {
 
 TEST_F(EmptySteps, ASiteThatOnlyFollowsLetsItsRegionRestUntilItTrains) {
   hub_.Adopt(1, 1);
-  ASSERT_TRUE(Eventually([&] { return site_.Step(0, 0), site_.Holds(1); }));
+  ASSERT_TRUE(Eventually([&] { return site_.Step(0, 0), site_.HasMerged(1); }));
   EXPECT_TRUE(Eventually([&] { return site_.Step(0, 0), hub_->view().at_rest; }));
   site_.Step(1e-3);
   HandIn();

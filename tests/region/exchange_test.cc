@@ -9,7 +9,6 @@ struct Part {
   std::uint32_t rank = 0;
   std::uint64_t update = 0;
   std::uint64_t steps = 0;
-  std::uint64_t lost_tokens = 0;
 };
 
 SiteUpdate UpdateOf(const std::vector<Part>& parts) {
@@ -21,7 +20,6 @@ SiteUpdate UpdateOf(const std::vector<Part>& parts) {
     offer.set_update(part.update);
     offer.set_steps(part.steps);
     offer.set_tokens(10 * part.steps);
-    offer.set_lost_tokens(part.lost_tokens);
     exchange.Offer(site.ranks[part.rank].hello, offer);
   }
   return exchange.update();
@@ -29,17 +27,10 @@ SiteUpdate UpdateOf(const std::vector<Part>& parts) {
 
 TEST(Exchange, BooksWhatTheOtherRanksKnowOfIfTheFirstWasRestarted) {
   const Part restarted{.rank = 0, .update = 1, .steps = 1};
-  const Part old{.rank = 1, .update = 8, .steps = 3, .lost_tokens = 40};
+  const Part old{.rank = 1, .update = 8, .steps = 3};
   for (const SiteUpdate& update : {UpdateOf({restarted, old}), UpdateOf({old, restarted})}) {
     EXPECT_EQ(update.tokens, 30);
-    EXPECT_EQ(update.lost_tokens, 40);
   }
-}
-
-TEST(Exchange, BooksALossOnceThoughOneRankLearnsOfItAnUpdateLater) {
-  const SiteUpdate first = UpdateOf({{1, 8, 3, 0}, {0, 8, 3, 40}});
-  const SiteUpdate second = UpdateOf({{1, 9, 3, 40}, {0, 9, 3, 0}});
-  EXPECT_EQ(first.lost_tokens + second.lost_tokens, 40);
 }
 
 }  // namespace

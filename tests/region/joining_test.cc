@@ -190,7 +190,7 @@ TEST_P(Joining, ARestartedHubThatAdoptsAnOlderVersionTakesNoSiteBack) {
   ASSERT_TRUE(Eventually([&] { return !hub->view().unvouched.empty(); }));
   hub->Vouch(TestHub::VersionOf(6), true);
   hub.Adopt(7, 8);
-  ASSERT_TRUE(Eventually([&] { return site.Step(), fresh.Step(), site.Holds(8); }));
+  ASSERT_TRUE(Eventually([&] { return site.Step(), fresh.Step(), site.HasMerged(8); }));
   for (const auto& version : site.record().versions) EXPECT_GE(version.number, 6);
 }
 
@@ -221,7 +221,7 @@ TEST_P(Joining, ARestartedHubResumesFromItsSitesAndAdmitsNewOnesOnceRecovered) {
   const std::size_t receipts = low.record().receipts.size();
   hub->Grant(2);
   hub.Adopt(6, 8);
-  ASSERT_TRUE(train_until([&] { return low.Holds(8) && high.Holds(8); }));
+  ASSERT_TRUE(train_until([&] { return low.HasMerged(8) && high.HasMerged(8); }));
   ASSERT_TRUE(fresh.FinishJoin().ok());
   EXPECT_EQ(low.record().receipts.at(receipts).delta, (DeltaId{0, 2, 1}));
 }
@@ -258,14 +258,12 @@ TEST_P(Joining, ASiteJoinsWholeWhileRoundsGoOn) {
   EXPECT_TRUE(Eventually([&] {
     first.Step();
     second.Step();
-    // The buffer has all of its one writer's changes, and parameters only that site's share.
-    return std::ranges::equal(
-        first.values, second.values, [](const auto& ours, const auto& theirs) {
-          return std::ranges::all_of(theirs,
-                                     [&](float v) { return std::abs(v - ours[0]) <= 1e-4F; });
-        });
+    const auto is_near = [&](float value) { return std::abs(value - first.values[0][0]) <= 1e-4F; };
+    return std::ranges::all_of(second.values[0], is_near) &&
+           std::ranges::all_of(second.values[1], is_near);
   }));
   EXPECT_GT(second.values[0][0], 1);
+  EXPECT_THAT(second.values[2], testing::Each(1)) << "the version's buffer";
 }
 
 TEST_P(Joining, RanksTakeTheNarrowCountOfARunFromAnEarlierRelease) {

@@ -111,7 +111,7 @@ TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
   EXPECT_THAT(delta_.Close(50).tally.refused_tokens(), testing::ElementsAre(100, 0));
 }
 
-TEST_F(OpenDeltaTest, SoundWorkOnAReplacedModelIsOnlyTooOld) {
+TEST_F(OpenDeltaTest, WorkOnAReplacedModelIsRefused) {
   SiteUpdate broken = UpdateOf("broken", 50);
   broken.squares.finite = false;
   const std::vector<SiteUpdate> updates{UpdateOf("sound", 50), broken};
@@ -119,8 +119,6 @@ TEST_F(OpenDeltaTest, SoundWorkOnAReplacedModelIsOnlyTooOld) {
   delta_.Reset(std::make_shared<const Layout>(*layout_));
   for (const auto& outcomes : {delta_.EndRound(50, 1, {}).outcomes, Round(updates, 50)}) {
     EXPECT_THAT(outcomes.at(0).refusal, HasSubstr("replaced"));
-    EXPECT_TRUE(outcomes.at(0).too_old);
-    EXPECT_FALSE(outcomes.at(1).too_old);
   }
 }
 

@@ -1,4 +1,7 @@
 // A site's ranks act as one, whenever a hub or one of them restarts.
+#include <cmath>
+
+#include "net/relay.h"
 #include "region/test_hub.h"
 
 namespace headwater::regional {
@@ -10,6 +13,8 @@ class Ranks : public testing::Test {
  protected:
   void SetUp() override {
     hub_.Begin(0);
+    low_.options.hub.address = lows_way_.address();
+    high_.options.hub.address = highs_way_.address();
     low_.StartJoin();
     ASSERT_TRUE(high_.Join().ok() && low_.FinishJoin().ok());
   }
@@ -22,6 +27,8 @@ class Ranks : public testing::Test {
 
   void RestartHub() {
     const std::uint64_t old = low_.record().hub_nonce;
+    hub_.Stop();
+    highs_way_.Mute(false);
     hub_.Restart();
     hub_.Begin(0);
     ASSERT_TRUE(Eventually(
@@ -30,15 +37,38 @@ class Ranks : public testing::Test {
 
   // Leaves, and expects that the delta holds `sum` for both ranks.
   void ExpectHandedIn(float sum) {
-    auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(0ms); });
-    ASSERT_TRUE(high_.site->Leave(0ms).ok() && leaving.get().ok());
     std::vector<float> delta;
-    hub_.Seal(delta);
+    LeaveAndApply(hub_, {&low_, &high_}, delta);
     EXPECT_EQ(delta[0], sum);
     EXPECT_EQ(delta[299'999], sum);
   }
 
+  // Applies the delta with the work of a rank that is leaving, and returns it.
+  std::vector<float> Apply() {
+    EXPECT_TRUE(Eventually([&] { return hub_->view().open_base.has_value(); }));
+    std::vector<float> delta;
+    hub_.Judge(hub_.Seal(delta), true);
+    return delta;
+  }
+
+  void ExpectOneFate(Verdict verdict, const std::string& reason) {
+    ASSERT_TRUE(Eventually([&] {
+      StepTogether(low_, high_, 0, 0);
+      return !low_.record().fates.empty() && !high_.record().fates.empty();
+    }));
+    for (const TestSite* rank : {&low_, &high_}) {
+      const Fate fate = rank->record().fates.front();
+      EXPECT_EQ(fate.verdict, verdict);
+      EXPECT_THAT(fate.refusal, HasSubstr(reason));
+    }
+  }
+
+  // Each rank's half of the model, without its hello and the rest.
+  static constexpr std::size_t kPartBytes = 600'000;
+
   TestHub hub_;
+  Relay lows_way_{hub_.address()};
+  Relay highs_way_{hub_.address()};
   TestSite low_{hub_, "big", 0, 0, 2};
   TestSite high_{hub_, "big", 0, 1, 2};
 };
@@ -68,10 +98,34 @@ TEST_F(Ranks, StartAgainIfOnlyOneOfThemSeals) {
   StepToASeal();
   low_.Step(1, 10, {.seal = true});
   high_.Step(1, 10, {});
+  ExpectOneFate(Verdict::kRefusedUpdate, "different steps");
   ASSERT_TRUE(
       Eventually([&] { return StepTogether(low_, high_), hub_->view().open_base.has_value(); }));
   StepTogether(low_, high_, 2);
   ExpectHandedIn(2);
+}
+
+TEST_F(Ranks, BothLoseAnUpdateAndKeepLaterStepsIfTheirHubIsLostBetweenTheirCredits) {
+  StepToASeal();
+  highs_way_.Mute(true);
+  StepTogether(low_, high_, 1);
+  ASSERT_TRUE(Eventually([&] { return lows_way_.uploaded() > kPartBytes; }));
+  StepTogether(low_, high_, 2);
+  RestartHub();
+  ExpectOneFate(Verdict::kRefusedClosed, "its hub restarted");
+  ExpectHandedIn(2);
+}
+
+TEST_F(Ranks, BothHearARefusalThatTheirLostHubHadToldOnlyOne) {
+  StepToASeal();
+  hub_.Hold();
+  StepTogether(low_, high_, NAN);
+  ASSERT_TRUE(Eventually([&] { return highs_way_.uploaded() > kPartBytes; }));
+  highs_way_.Mute(true);
+  hub_->Release();
+  ASSERT_TRUE(Eventually([&] { return !low_.record().fates.empty(); }));
+  RestartHub();
+  ExpectOneFate(Verdict::kRefusedUpdate, "not finite");
 }
 
 TEST_F(Ranks, EquallyManyStepsAreNotTheSameSteps) {
@@ -98,11 +152,11 @@ TEST_F(Ranks, LeavingFailsIfAnotherRanksRestartDroppedTheLastSteps) {
 TEST_F(Ranks, OneThatIsBusyAfterItsLastStepHandsInItsPartWhenAnotherLeaves) {
   for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
   std::ranges::fill(high_.values[0], 7.0F);  // It evaluates other weights.
-  ASSERT_TRUE(low_.site->Leave(0ms).ok());
+  std::future<Status> leaving = low_.StartLeave();
+  const std::vector<float> delta = Apply();
+  ASSERT_TRUE(leaving.get().ok());
   low_.site.reset();
-  EXPECT_TRUE(high_.site->Leave(0ms).ok());
-  std::vector<float> delta;
-  hub_.Seal(delta);
+  EXPECT_TRUE(high_.site->Leave().ok());
   EXPECT_EQ(delta[0], 1);
   EXPECT_EQ(delta[299'999], 1);
 }
@@ -110,26 +164,26 @@ TEST_F(Ranks, OneThatIsBusyAfterItsLastStepHandsInItsPartWhenAnotherLeaves) {
 TEST_F(Ranks, OneWithAStaleMirrorHandsInNothingUntilItLeaves) {
   low_.Step(1, 10, {});
   high_.Step(0, 10, {});
-  auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(0ms); });
+  std::future<Status> leaving = low_.StartLeave();
   EXPECT_EQ(leaving.wait_for(3s), std::future_status::timeout);
   for (auto& part : high_.values) std::ranges::fill(part, 1.0F);
-  ASSERT_TRUE(high_.site->Leave(0ms).ok() && leaving.get().ok());
-  std::vector<float> delta;
-  hub_.Seal(delta);
+  std::future<Status> highs = high_.StartLeave();
+  const std::vector<float> delta = Apply();
+  ASSERT_TRUE(highs.get().ok() && leaving.get().ok());
   EXPECT_EQ(delta[299'999], 1);
 }
 
-// Until its Leave, the high rank does just what it does in the next test.
+// A last step that changed nothing looks the same.
 TEST_F(Ranks, OneWhoseMirrorWasRefreshedAStepAgoHandsInNothingUntilItLeaves) {
   for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
   low_.Step(1, 10, {});
   high_.Step(0, 10, {});
-  auto leaving = std::async(std::launch::async, [&] { return low_.site->Leave(0ms); });
+  std::future<Status> leaving = low_.StartLeave();
   EXPECT_EQ(leaving.wait_for(3s), std::future_status::timeout);
   for (auto& part : high_.values) std::ranges::fill(part, 2.0F);
-  ASSERT_TRUE(high_.site->Leave(0ms).ok() && leaving.get().ok());
-  std::vector<float> delta;
-  hub_.Seal(delta);
+  std::future<Status> highs = high_.StartLeave();
+  const std::vector<float> delta = Apply();
+  ASSERT_TRUE(highs.get().ok() && leaving.get().ok());
   EXPECT_EQ(delta[299'999], 2);
 }
 

@@ -14,7 +14,7 @@ const Applicant kRank{.name = "oslo-1", .session = kSession};
 
 std::vector<proto::Receipt> TakeReceipts(ReceiptBook& book) {
   std::vector<proto::Receipt> receipts;
-  for (const proto::ToSite& message : book.TakeDue(kRank, {})) {
+  for (const proto::ToSite& message : book.TakeDue(kRank, {}, /*has_peers=*/true)) {
     if (message.has_receipt()) receipts.push_back(message.receipt());
   }
   return receipts;
@@ -38,52 +38,6 @@ TEST(ReceiptBook, HoldsReceiptsButNotRefusalsBackUntilTheGrant) {
   ASSERT_EQ(due.size(), 1);
   EXPECT_EQ(due[0].delta().ShortDebugString(), "region: 3 incarnation: 5 sequence: 1");
   EXPECT_TRUE(TakeReceipts(book).empty());
-}
-
-TEST(ReceiptBook, HoldsThoseOfADeltaWithOldWorkAndAllAfterThemUntilItsVerdict) {
-  for (const bool applied : {true, false}) {
-    ReceiptBook book(0);
-    book.Connect(kRank);
-    book.Settle({.sources = {{kSession, 1}}, .sequence = 1, .base_version = 30}, 1);
-    book.Settle({.sources = {{kSession, 2}}, .sequence = 1, .base_version = 9}, 2);
-    book.Settle({.sources = {{kSession, 3}}, .sequence = 2, .base_version = 30}, 3);
-    book.DoubtWorkBefore(10);
-    book.Grant(1);
-    EXPECT_TRUE(TakeReceipts(book).empty());
-    proto::Judgement judgement;
-    judgement.mutable_delta()->set_sequence(1);
-    judgement.set_applied(applied);
-    book.Judged(judgement, 50);
-    const std::vector<proto::Receipt> due = TakeReceipts(book);
-    ASSERT_EQ(due.size(), 3);
-    EXPECT_EQ(due[0].refusal().empty(), applied);
-    EXPECT_EQ(due[1].refusal().empty(), applied);
-    EXPECT_EQ(due[2].refusal(), "");
-  }
-}
-
-TEST(ReceiptBook, ChecksACutOffHubsReceiptsOnlyIfTheirDeltaProvesYoungAndIsUnjudged) {
-  ReceiptBook book(0);
-  book.Connect(kRank);
-  book.Grant(1);
-  book.SetOutlook(Outlook::kWoken);
-  for (const std::uint64_t update : {1, 2, 3}) {
-    book.Settle({.sources = {{kSession, update}}, .sequence = update, .base_version = 4 * update},
-                update);
-  }
-  EXPECT_TRUE(TakeReceipts(book).empty());
-  book.SetOutlook(Outlook::kCutOff);
-  EXPECT_EQ(std::ranges::count_if(TakeReceipts(book), &proto::Receipt::unchecked), 3);
-
-  proto::Judgement stale;
-  stale.mutable_delta()->set_sequence(1);
-  book.Judged(stale, 50);
-  EXPECT_TRUE(book.TakeDue(kRank, {}).empty());
-  book.DoubtWorkBefore(10);
-  book.SetOutlook(Outlook::kCurrent);
-  const std::vector<proto::ToSite> due = book.TakeDue(kRank, {});
-  ASSERT_EQ(due.size(), 1);
-  EXPECT_EQ(due[0].checked().sequence(), 3);
 }
 
 TEST(ReceiptBook, CoversEveryUpdateOfALongWaitInBoundedMemory) {
@@ -118,8 +72,9 @@ TEST(ReceiptBook, CoversNoUpdateThatItNeverHad) {
   EXPECT_EQ(covered, 5000 - 5000 / 3);
 }
 
-std::string TakePast(ReceiptBook& book, const Applicant& rank, const Books& books = {}) {
-  const std::vector<proto::ToSite> due = book.TakeDue(rank, books);
+std::string TakePast(ReceiptBook& book, const Applicant& rank, const Books& books = {},
+                     bool has_peers = true) {
+  const std::vector<proto::ToSite> due = book.TakeDue(rank, books, has_peers);
   const auto found = std::ranges::find_if(due, &proto::ToSite::has_past);
   if (found == due.end()) return "nothing";
   return std::to_string(found->past().updates_size()) + (found->past().complete() ? "" : " so far");
@@ -159,11 +114,19 @@ TEST(ReceiptBook, CallsNothingLostWhileAnotherHeadMayStillHandItIn) {
   back.unanswered.set_void_from(50);
   book.Connect(back);
   EXPECT_EQ(TakePast(book, back), "0 so far");
-  book.Judged({}, 49);
+  book.Judged(49);
   EXPECT_EQ(TakePast(book, back), "nothing");
-  book.Judged({}, 50);
+  book.Judged(50);
   EXPECT_EQ(TakePast(book, back), "0");
   EXPECT_EQ(TakePast(book, back), "nothing");
+}
+
+TEST(ReceiptBook, NorWhileARankIsMissingThatMayHaveHeardOfARefusal) {
+  ReceiptBook book(0);
+  book.Grant(2);
+  book.Connect(kRank);
+  EXPECT_EQ(TakePast(book, kRank, {}, /*has_peers=*/false), "0 so far");
+  EXPECT_EQ(TakePast(book, kRank), "0");
 }
 
 TEST(ReceiptBook, PromisesTheIncarnationAfterTheHighestThatItHasHeardOf) {

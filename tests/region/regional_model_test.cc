@@ -189,13 +189,11 @@ TEST(StripeModel, WorksAtOffsetsPast32Bits) {
   StripeModel::Work work{.updates = {{{upload.Take()}, 1}}};
   work.pass.set_kind(proto::RegionPass::FOLD);
   const StripeModel::Done done = stripe.Run(work);
-  std::vector<float> difference(range.count);
-  for (const EncodedChunk& chunk : *done.model) {
-    for (const auto& [run, bytes, gaps] : chunk.runs) {
-      AddDecoded(bytes.Of(chunk.body), 1, Range{run.first - range.first, run.count}.Of(difference));
-    }
-  }
-  EXPECT_EQ(difference, values);
+  EXPECT_EQ(done.model->front().runs.front().range.first, range.first);
+  const SealedDelta delta = stripe.Seal({1, kLossless});
+  std::vector<float> snapshot(range.count);
+  AddDecoded(*delta.pieces.at(0), 1, snapshot);
+  EXPECT_EQ(snapshot, values);
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ namespace headwater::regional {
 using namespace std::chrono_literals;
 
 inline constexpr Duration kPatience = 60s;
+inline constexpr std::chrono::milliseconds kPatienceToLeave = 60s;
 
 // Repeats `done` until it holds. False if it never did.
 template <typename Done>
@@ -252,6 +253,7 @@ class TestSite {
   struct Record {
     std::map<std::uint64_t, Update> updates;
     std::vector<Receipt> receipts;
+    std::vector<Fate> fates;
     std::vector<Version> versions;
     std::vector<std::string> members;
     std::uint64_t hub_nonce = 0;
@@ -275,6 +277,10 @@ class TestSite {
     options.events.on_receipt = [this](const Receipt& receipt) {
       const std::scoped_lock lock(mutex_);
       record_.receipts.push_back(receipt);
+    };
+    options.events.on_fate = [this](const Fate& fate) {
+      const std::scoped_lock lock(mutex_);
+      record_.fates.push_back(fate);
     };
     options.events.on_model = [this](const Version& version, auto nonce, auto, auto& members) {
       const std::scoped_lock lock(mutex_);
@@ -300,6 +306,10 @@ class TestSite {
     return FinishJoin();
   }
 
+  [[nodiscard]] std::future<Status> StartLeave() const {
+    return std::async(std::launch::async, [this] { return site->Leave(kPatienceToLeave); });
+  }
+
   void Step(float change = 0, std::uint64_t tokens = 10) { Step(change, tokens, site->Plan()); }
   void Step(float change, std::uint64_t tokens, const StepPlan& plan) {
     for (auto& part : values) {
@@ -308,10 +318,17 @@ class TestSite {
     EXPECT_TRUE(site->Step(tokens, plan).ok());
   }
 
-  [[nodiscard]] bool Holds(float expected, float tolerance = 0) const {
+  [[nodiscard]] bool Holds(float expected) const {
     return std::ranges::all_of(values, [&](const auto& part) {
-      return std::ranges::all_of(part,
-                                 [&](float v) { return std::abs(v - expected) <= tolerance; });
+      return std::ranges::all_of(part, [&](float value) { return value == expected; });
+    });
+  }
+  // The same for its parameters, which are all that a merge changes.
+  [[nodiscard]] bool HasMerged(float expected) const {
+    return std::ranges::all_of(options.tensors, [&](const Tensor& tensor) {
+      return tensor.spec.buffer ||
+             std::ranges::all_of(std::span(static_cast<const float*>(tensor.data), tensor.count),
+                                 [&](float value) { return value == expected; });
     });
   }
 
@@ -344,6 +361,28 @@ class TestSite {
  private:
   std::future<Result<std::unique_ptr<Site>>> joining_;
 };
+
+// These ranks leave, and the delta with their last work is applied. Expects that they all succeed.
+inline ClosedDelta LeaveAndApply(TestHub& hub, const std::vector<TestSite*>& ranks,
+                                 std::vector<float>& delta) {
+  std::vector<std::future<Status>> leaving;
+  leaving.reserve(ranks.size());
+  for (const TestSite* rank : ranks) leaving.push_back(rank->StartLeave());
+  const auto has_left = [&](const TestSite* rank) {
+    return hub.StatusOf(rank->options.name).reason.starts_with("it left");
+  };
+  EXPECT_TRUE(Eventually([&] {
+    return std::ranges::all_of(ranks, has_left) && hub->view().at_rest && hub->view().is_awaited;
+  }));
+  ClosedDelta closed = hub.Seal(delta);
+  EXPECT_FALSE(hub->view().is_awaited);
+  hub.Judge(closed, true);
+  for (std::future<Status>& each : leaving) {
+    const Status left = each.get();
+    EXPECT_TRUE(left.ok()) << left.error().message;
+  }
+  return closed;
+}
 
 // Of the two ranks of one site.
 inline void StepTogether(TestSite& low, TestSite& high, float change = 0,

@@ -16,6 +16,7 @@ INSTANTIATE_TEST_SUITE_P(Stripes, Training, testing::Values(1, 3),
 void ExpectAllNear(TestHub& hub, const std::vector<float>& delta, double expected,
                    double tolerance) {
   for (std::size_t index = 0; index < hub.layout->tensors().size(); ++index) {
+    if (hub.layout->tensors()[index].buffer) continue;
     for (const float value : hub.layout->tensor(index).Of(delta)) {
       ASSERT_NEAR(value, expected, tolerance);
     }
@@ -72,11 +73,8 @@ TEST_P(AtEachWidth, TheDeltaIsWhatTheReceiptsSay) {
     ++steps;
     return small.record().receipts.size() > 10 && low.record().receipts.size() > 10;
   }));
-  auto leaving = std::async(std::launch::async, [&] { return low.site->Leave(0ms); });
-  ASSERT_TRUE(high.site->Leave(0ms).ok() && leaving.get().ok() && small.site->Leave(0ms).ok());
-
   std::vector<float> delta;
-  const ClosedDelta closed = hub.Seal(delta);
+  const ClosedDelta closed = LeaveAndApply(hub, {&low, &high, &small}, delta);
   EXPECT_EQ(closed.sequence, 1);
   EXPECT_EQ(closed.tokens, steps * 40);
   const double tolerance = bits < 32 ? 0.02 * delta[0] : 1e-4 * delta[0];
@@ -121,6 +119,7 @@ TEST_P(Training, PoisonReachesNoModelAndItsSiteRecovers) {
     std::vector<float> delta;
     hub.Seal(delta);
     ExpectAllNear(hub, delta, 0, 0);
+    EXPECT_THAT(hub.layout->tensor(2).Of(std::as_const(delta)), testing::Each(1));
   }
 }
 
@@ -171,7 +170,7 @@ TEST_P(Training, ASiteThatLosesARankGivesNothingPartialAndGoesOnWhenItIsBack) {
   StepTogether(low, *high, 2);
   ASSERT_TRUE(
       Eventually([&] { return StepTogether(low, *high), low.record().receipts.size() > 2; }));
-  EXPECT_THAT(FirstRefusal(low).value().refusal, HasSubstr("another rank"));
+  EXPECT_THAT(FirstRefusal(low).value().refusal, HasSubstr("One of them was restarted"));
   std::vector<float> delta;
   hub.Seal(delta);
   ExpectAllNear(hub, delta, 2, 0);
@@ -185,11 +184,11 @@ TEST_P(Training, RanksThatOfferDifferentStepsAreRefusedTogether) {
   low.StartJoin();
   ASSERT_TRUE(high.Join().ok() && low.FinishJoin().ok());
   low.Step(1, 10, {});
-  auto leaving = std::async(std::launch::async, [&] { return high.site->Leave(0ms); });
-  const Status left = low.site->Leave(0ms);
-  ASSERT_FALSE(left.ok());
-  EXPECT_THAT(left.error().message, HasSubstr("rank 1 has 0, and rank 0 has 1"));
-  leaving.wait();
+  std::future<Status> leaving = high.StartLeave();
+  for (const Status& left : {low.site->Leave(), leaving.get()}) {
+    ASSERT_FALSE(left.ok());
+    EXPECT_THAT(left.error().message, HasSubstr("rank 1 has 0, and rank 0 has 1"));
+  }
   EXPECT_FALSE(hub->view().open_base);
 }
 
@@ -218,8 +217,8 @@ TEST_P(Training, DecayThatIsReportedTwiceInAStepMakesNoBadOffer) {
   const std::vector<float> all(site.values.size(), 1);
   ASSERT_TRUE(site.site->ReportDecay(all).ok() && site.site->ReportDecay(all).ok());
   site.Step(1, 10, {});
-  EXPECT_TRUE(site.site->Leave(0ms).ok());
-  EXPECT_TRUE(hub->view().open_base);
+  std::vector<float> delta;
+  EXPECT_EQ(LeaveAndApply(hub, {&site}, delta).tokens, 10);
 }
 
 TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
@@ -228,19 +227,13 @@ TEST_P(Training, AbsurdTokensAreRefusedAndLaterWorkCounts) {
   TestSite site(hub, "site");
   ASSERT_TRUE(site.Join().ok());
   site.Step(1, UINT64_MAX);
-  std::uint64_t sound_tokens = 0;
   ASSERT_TRUE(Eventually([&] {
     site.Step(0, 10);
-    sound_tokens += 10;
     return hub->view().open_base.has_value();
   }));
   EXPECT_THAT(FirstRefusal(site).value().refusal, HasSubstr("2^32 tokens a step"));
   std::vector<float> delta;
-  // Only the steps that the site dropped when it heard of the refusal are in the books.
-  const auto refused = hub.Seal(delta).tally.refused_tokens();
-  ASSERT_THAT(refused,
-              testing::ElementsAre(testing::AllOf(testing::Gt(0), testing::Lt(sound_tokens))));
-  EXPECT_EQ(refused[0] % 10, 0) << "the absurd count was added, and wrapped round";
+  EXPECT_THAT(hub.Seal(delta).tally.refused_tokens(), testing::IsEmpty());
   ExpectAllNear(hub, delta, 0, 0);
 }
 

@@ -16,7 +16,7 @@ void SimRegion::NoteGrant(std::uint64_t incarnation) {
 }
 
 // One region drives a buffer's value ever higher, and another ever lower. So each write shows in
-// the version that holds it, and no rebase alters it. Two heads of a region would overtake each
+// the version that holds it. Two heads of a region would overtake each
 // other.
 float SimRegion::NoteMark(const Layout& layout, std::uint64_t place, float weight,
                           std::span<float> marks) const {
@@ -63,10 +63,8 @@ void Mark(regional::SharedVectors& shared, std::uint64_t place, float mark) {
   const regional::SharedVectors::Locks locks = shared.Lock({place, 1});
   if (place < shared.layout().parameter_values()) {
     shared.progress()[place] += mark;
-  } else if (mark != 0) {
-    shared.progress()[place] += std::copysign(1e6F, mark);  // From beyond any version's value.
-    float& value = shared.regional()[place];  // A later round may have been folded first.
-    value = mark > 0 ? std::max(value, mark) : std::min(value, mark);
+  } else if (std::abs(mark) > std::abs(shared.progress()[place])) {
+    shared.progress()[place] = mark;  // Unless a later round was folded first.
   }
 }
 

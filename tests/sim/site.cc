@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "headwater/reader.h"
 
 namespace headwater::sim {
 namespace {
@@ -156,11 +157,16 @@ void SimSite::Talk(Rank& rank) {
   }
   for (const Fates::News& news : session.TakeNews()) {
     if (const auto* receipt = std::get_if<Receipt>(&news)) checker_.OnReceipt(rank.id, *receipt);
-    if (const auto* fate = std::get_if<Fate>(&news)) checker_.OnFate(rank.id, *fate);
+    if (const auto* fate = std::get_if<Fate>(&news)) {
+      world_.Trace(0, fmt::format("== site {}, rank {}: updates {} to {} were {} {}", name_,
+                                  IndexOf(rank), fate->first_update, fate->last_update,
+                                  VerdictName(fate->verdict), fate->refusal));
+      checker_.OnFate(rank.id, *fate);
+    }
   }
   if (wire.closed && (wire.down.empty() || rank.download)) HangUp(rank);
   // It waits for its last verdict for a while.
-  const bool done = rank.work.steps == 0 && session.Outcome(true) && session.dismissed();
+  const bool done = rank.work.steps == 0 && session.Outcome() && session.dismissed();
   if (rank.leaves_at && (done || world_.now() > *rank.leaves_at + 10s)) Stop(rank);
 }
 
@@ -173,7 +179,7 @@ void SimSite::Take(Rank& rank, const proto::ToSite& message) {
   if (message.has_peer_offered()) session.OnPeerOffered();
   if (message.has_receipt()) sound = session.OnReceipt(message.receipt()).ok();
   if (message.has_judged()) session.OnJudged(message.judged());
-  if (message.has_checked()) session.OnChecked(message.checked());
+  if (message.has_peers()) session.OnPeers(message.peers());
   if (message.has_past()) session.OnPast(message.past());
   if (message.has_model()) {
     sound = session.CheckModel(message.model()).ok();
@@ -252,6 +258,7 @@ void SimSite::Seal(Rank& rank) {
   rank.sealed = {name_,      IndexOf(rank), static_cast<std::uint32_t>(ranks_.size()),
                  rank.id,    update,        work.first_step,
                  work.steps, work.tokens,   work.base_version};
+  checker_.OnSealed(rank.sealed);
   StartNewWork(rank);
 }
 

@@ -36,6 +36,9 @@ void SiteChecker::OnFate(std::uint64_t session, const Fate& fate) {
     World::Require(!std::exchange(update.fate, fate), "an update got two fates");
     World::Require(!fate.delta || chosen_.Lookup(*fate.delta) == fate.verdict,
                    "a site was told a verdict that is not the ledger's");
+    const Part& part = update.part;
+    const auto told = verdicts_.try_emplace({part.site, part.first_step, part.steps}, fate.verdict);
+    World::Require(told.first->second == fate.verdict, "a site's ranks heard different fates");
     if (fate.verdict == Verdict::kApplied) CheckApplied(update);
   }
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -27,6 +28,7 @@ class SiteChecker {
       : config_(config), chosen_(chosen) {}
 
   void OnClosed(const DeltaId& delta, const Folded& folded);
+  void OnSealed(const Part& part) { updates_[{part.session, part.update}].part = part; }
   void OnReceipt(std::uint64_t session, const Receipt& receipt);
   void OnFate(std::uint64_t session, const Fate& fate);
   // What must hold however long after a fate was told.
@@ -50,8 +52,10 @@ class SiteChecker {
   const ClusterConfig& config_;
   const Ledger& chosen_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Update> updates_;  // By session and number.
-  std::map<std::string, std::set<std::uint64_t>> steps_;               // In deltas, by site.
-  std::map<std::string, std::uint64_t> folded_;                        // Updates, by site.
+  // What the first rank to hear it was told, by the update's site, first step and steps.
+  std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, Verdict> verdicts_;
+  std::map<std::string, std::set<std::uint64_t>> steps_;  // In deltas, by site.
+  std::map<std::string, std::uint64_t> folded_;           // Updates, by site.
   std::map<RegionId, Books> books_;
   std::uint64_t booked_ = 0;  // Entries.
 };

@@ -71,7 +71,7 @@ TEST_F(PredictorTest, TakesInEachSliceAsItArrivesAndLeavesTheModelAlone) {
   EXPECT_THAT(model_.weights(), Each(1));
 }
 
-TEST(Predictor, ShowsNoPartOfAValueAheadOfTheRest) {
+TEST(Predictor, ShowsNoBufferAheadOfItsVersion) {
   const auto layout = std::make_shared<const Layout>(*Layout::Of(
       {{"ids", {400}, DType::kExactInt64, true}, {"mean", {2000}, DType::kFloat32, true}}));
   ASSERT_TRUE(PassesCutAValue(*layout));
@@ -89,8 +89,7 @@ TEST(Predictor, ShowsNoPartOfAValueAheadOfTheRest) {
     Floats progress(regional.size());
     for (const Tile& tile : tiles) change(tile, tile.values.Of(progress), tile.values.Of(regional));
   });
-  EXPECT_THAT(layout->tensor(0).Of(regional), Each(1));
-  EXPECT_THAT(layout->shard(2).Of(regional), Each(4));
+  EXPECT_THAT(regional, Each(1));
   EXPECT_FALSE(PassesCutAValue(*Layout::Of({{"ids", {300}, DType::kExactInt64, true}})));
 }
 
@@ -122,37 +121,24 @@ TEST_F(PredictorTest, MovesPartOfTheWayForEachVersionButDropsAnAbandonedStepAtOn
   rule_.set_hold(0.75F);
   predictor_.Expect({{{1, 2}, 1, rule_, /*own_sequence=*/1}}, 0);
   Revised(0);
-  std::ranges::fill(model_.layout()->shard(2).Of(regional_), 100);
   for (const std::uint32_t shard : {0, 2}) predictor_.AddSlice({{1, 2}, shard, Constant(4)});
   EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
   EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
-  EXPECT_THAT(Revised(2), Each(4 + 8));  // Buffers have no momentum, no discount and no hold.
+  EXPECT_THAT(Revised(2), Each(1));  // Buffers wait for the version.
   predictor_.Expect({}, 0);
   EXPECT_THAT(Revised(0), Each(FloatEq(kBefore)));
 }
 
-TEST_F(PredictorTest, ACorrectionOfABufferThatOthersHaveMadeTooIsNotAddedToTheirs) {
-  std::ranges::fill(regional_, 1 + 2 + 8);
-  EXPECT_THAT(Revised(2), Each(11));
-  model_.Apply(Shards(3, Constant(11)), rule_);
-  predictor_.Follow({2, 1}, rule_, 0);
-  EXPECT_THAT(Revised(2), Each(11));
-}
-
-TEST_F(PredictorTest, AnOldDeltaKeepsItsWritesToBuffersUntilItIsJudged) {
+TEST_F(PredictorTest, BuffersAreTheVersionsAndAnOldDeltaIsNotCountedOn) {
   config_.max_staleness = 1;
   std::ranges::fill(progress_, 0);
-  std::ranges::fill(regional_, 1 + 2);
   for (std::uint64_t version = 1; version <= 3; ++version) {
-    model_.Apply(Shards(3, Constant(0)), rule_);
+    const auto written = static_cast<float>(10 * version);
+    model_.Apply({Constant(0), Constant(0), Constant(written)}, rule_);
     predictor_.Follow({2, version}, rule_, 0);
-    EXPECT_THAT(Revised(2), Each(1 + 2));
+    EXPECT_THAT(Revised(2), Each(written));
   }
   EXPECT_THAT(Revised(0), Each(1));
-
-  model_.Apply(Shards(3, Constant(0)), rule_);
-  predictor_.Follow({2, 4}, rule_, 1);
-  EXPECT_THAT(Revised(2), Each(1));
 }
 
 TEST_F(PredictorTest, AStoredStepOfFormat2IsAddedToBuffers) {
@@ -228,54 +214,45 @@ TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {
   EXPECT_THAT(Decode(*left, kValues), Each(testing::FloatNear(0, 1e-6)));
 }
 
-// Two regions write 1e9 + 31 and 1e9 + 33, whose nearest floats differ, to a whole float64 buffer.
-std::vector<double> MixWideWrites(std::uint64_t values) {
-  const Layout layout = *Layout::Of({{"x", {values}, DType::kFloat64, true}});
+// The nearest floats of these values differ, and shards end among the floats of some.
+TEST(SliceMixer, AFloat64IsExactlyThatOfTheFirstHeaviestDelta) {
+  constexpr std::uint64_t kCount = 1000;
+  const Layout layout = *Layout::Of({{"x", {kCount}, DType::kFloat64, true}});
   Floats mixed(layout.values());
   for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
     const Range range = layout.shard(shard);
     Shards pieces;
-    for (const double value : {1e9 + 31, 1e9 + 33}) {
-      const std::vector<double> buffer(values, value);
+    for (const double value : {1e9 + 33, 1e9 + 31.6, 1e9 + 97}) {
+      const std::vector<double> buffer(kCount, value);
       Floats terms(layout.values());
       ToTerms(DType::kFloat64, std::as_bytes(std::span(buffer)).data(), layout.tensor(0).Of(terms));
-      ToWrites(Floats(terms.size(), 1), terms);
+      std::ranges::transform(terms, terms.begin(), WriteOf);
       pieces.push_back(MakeBlob(Encode(kLossless, range.Of(terms))));
     }
     const Blob slice =
-        SliceMixer::MixWrites(layout.TermsIn(range), pieces, std::vector{0.7F, 0.3F}).slice;
+        SliceMixer::MixBuffers(layout.PickedIn(range), pieces, std::vector{0.2F, 0.4F, 0.4F}).slice;
     ApplyWrites(Decode(*slice, range.count), range.Of(mixed));
   }
-  std::vector<double> means(values);
+  std::vector<double> values(kCount);
   FromTerms(layout.tensor(0).Of(mixed), DType::kFloat64,
-            std::as_writable_bytes(std::span(means)).data());
-  return means;
-}
-
-TEST(SliceMixer, AFloat64IsAveragedAsOneValue) {
-  EXPECT_THAT(MixWideWrites(300), testing::Each(testing::DoubleNear(1e9 + 31.6, 1e-6)));
-}
-
-TEST(SliceMixer, KnownBugSoIsOneWhoseFirstFloatEndsAShard) {
-  EXPECT_THAT(MixWideWrites(400), testing::Each(testing::DoubleNear(1e9 + 31.6, 1e-6)));
+            std::as_writable_bytes(std::span(values)).data());
+  EXPECT_THAT(values, Each(1e9 + 31.6));
 }
 
 TEST(SliceMixer, ABufferBecomesTheMeanOfItsWritersWhateverTheirSharesAddUpTo) {
-  const auto piece = [](Floats values, Floats changes) {
-    values.resize(kBlockValues);
-    changes.resize(kBlockValues);
-    ToWrites(changes, values);
-    return MakeBlob(Encode(kLossless, values));
+  const auto piece = [](Floats writes) {
+    writes.resize(kBlockValues);
+    return MakeBlob(Encode(kLossless, writes));
   };
-  const Shards pieces{piece({0.1F, 2, 9, 0, 9}, {1, 1, 0, 1, 0}),
-                      piece({0.1F, 6, 3, 0, 9}, {1, 1, 1, 1, 0})};
+  const Shards pieces{piece({0.1F, 2, 0, kWrittenZero}), piece({0.1F, 6, 3, kWrittenZero})};
   const Blob slice =
-      SliceMixer::MixWrites(std::vector<Term>(kBlockValues), pieces, std::vector{1.2F, 0.4F}).slice;
+      SliceMixer::MixBuffers(std::vector<bool>(kBlockValues), pieces, std::vector{1.2F, 0.4F})
+          .slice;
   Floats values(kBlockValues, 1);
   ApplyWrites(Decode(*slice, kBlockValues), values);
   EXPECT_THAT(std::span(values).first(5), testing::ElementsAre(0.1F, FloatEq(3), 3, 0, 1));
-  EXPECT_EQ(SliceMixer::MixWrites(std::vector<Term>(kBlockValues), {pieces[0], Constant(1)},
-                                  std::vector{1.F, 1.F})
+  EXPECT_EQ(SliceMixer::MixBuffers(std::vector<bool>(kBlockValues), {pieces[0], Constant(1)},
+                                   std::vector{1.F, 1.F})
                 .bad_piece,
             1);
 }

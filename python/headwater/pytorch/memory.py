@@ -12,7 +12,6 @@ from headwater.errors import HeadwaterError
 from headwater.pytorch.device import DeviceWeights
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.loans import Loan
-from headwater.pytorch.own_buffers import OwnBuffers
 from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import ModelTensor, Role
 
@@ -66,26 +65,6 @@ class Slot:
         return True
 
 
-class DiscreteSlot(Slot):
-    """The library looks only at seals and merges, and so misses a position that has come round."""
-
-    def pull(self) -> None:
-        before = self.kept.clone()
-        super().pull()
-        self._is_moved = _comparable(self.kept) != _comparable(before)
-
-    def keep_moved(self) -> None:
-        """No merge takes a value that this step has changed. The library finds it as a write."""
-        own = self.holding.read().to(self.kept.dtype)
-        kept = _comparable(self.kept)
-        kept.copy_(torch.where(self._is_moved, _comparable(own), kept))
-
-
-def _comparable(values: torch.Tensor) -> torch.Tensor:
-    """Torch has few operations on fp8, and its NaN would differ from itself."""
-    return values.view(torch.uint8) if values.is_floating_point() else values
-
-
 class Memory:
     def __init__(self, holdings: list[Holding]) -> None:
         devices = {holding.local.device for holding in holdings if _is_on_device(holding.local)}
@@ -97,7 +76,7 @@ class Memory:
         self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
         self._holdings = holdings
         self.slots = [
-            (DiscreteSlot if each.tensor.role is Role.DISCRETE else Slot)(each, bool(self.device))
+            Slot(each, bool(self.device))
             for each in holdings
             if not self.on_device or each.tensor.role is not Role.PARAMETER
         ]
@@ -127,17 +106,15 @@ class Memory:
             slot.host.copy_(slot.kept)
 
     def take(self, is_merge: bool = False) -> None:
-        """Overwrites the model with what the library has written."""
-        for slot in self.slots if self.device else ():
-            slot.kept.copy_(slot.host)
-        for slot in self.slots if is_merge else ():
-            if isinstance(slot, DiscreteSlot):
-                slot.keep_moved()
-        self.push()
-
-    def own_buffers(self) -> OwnBuffers:
-        """Comes before `take`. Every rank must call it."""
-        return OwnBuffers([(x.holding, x.kept.dtype) for x in self.slots if x.is_buffer])
+        """Overwrites the model with what the library has written. A merge writes no buffer."""
+        for slot in self.slots:
+            if is_merge and slot.is_buffer:
+                continue
+            if self.device:
+                slot.kept.copy_(slot.host)
+            slot.push()
+        if self.on_device:
+            self.on_device.push()
 
     def check_forms(self) -> None:
         for tensor, shape, dtype, sent in self._forms:

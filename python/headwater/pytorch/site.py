@@ -4,7 +4,7 @@ import dataclasses
 import enum
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from typing import SupportsFloat
 
 import torch
@@ -24,6 +24,7 @@ from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
+from headwater.pytorch.masks import FixedMasks
 from headwater.pytorch.memory import Memory
 from headwater.pytorch.naming import join_as_saved
 from headwater.pytorch.noise import NoiseGauge
@@ -106,6 +107,7 @@ class TorchSite(Site):
             self._zeros = MaskedZeros(self._edits, self._holdings)
             self._masters = Masters(self._edits)
             self._own_weights = OwnWeights(self._edits)
+            self._fixed_masks = FixedMasks(inventory)
             self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
             self._inputs = Inputs(inventory.model)
@@ -282,6 +284,7 @@ class TorchSite(Site):
             edits.begin_step(may_trust=False)
             return
         self._audit(agreed.frozen_changed)
+        self._fixed_masks.check()
         if agreed.trust_breached:
             self._release(was_load=False)
             self._spread()
@@ -321,12 +324,11 @@ class TorchSite(Site):
         self._sealed_tokens = max(1, tokens) * plan.seal
         self._held_tokens *= not tokens
         if plan.writes:
-            own = None if plan.refused_update else self._memory.own_buffers()
             self._memory.take(is_merge=not plan.refused_update)
             self._zeros.show_step()
-            self._spread()
-            if own:
-                own.rebase()
+            self._spread(with_buffers=bool(plan.refused_update))
+            if plan.refused_update:
+                self._fixed_masks = FixedMasks(self._inventory)
 
     def _differs_from_copy(self, parameter: ModelTensor) -> bool:
         return self._memory.differs(parameter)
@@ -386,9 +388,9 @@ class TorchSite(Site):
             if not is_leaving:
                 self._memory.push()
 
-    def _spread(self) -> None:
+    def _spread(self, with_buffers: bool = True) -> None:
         """Follows every change that the library makes to the model."""
-        spread(self._holdings)
+        spread([x for x in self._holdings if with_buffers or x.spec.role is Role.PARAMETER])
         self._edits.after_writing()
 
     def _on_level(self) -> None:
@@ -525,8 +527,9 @@ def join(
             credential, or else this host and process.
         state: A `state_dict()` from before a restart. The site takes no older version.
         group: The ranks that make up this site. The default is all of them.
-        buffers: Tensors to average like running statistics, such as a frozen parameter that the
-            loop updates. Each is the name of a tensor or a module, with wildcards or not.
+        buffers: Tensors that the loop refreshes by itself, such as a frozen parameter that is a
+            router's bias. They stay this site's own, and a version has a recent snapshot of them.
+            Each is the name of a tensor or a module, with wildcards or not.
         local: Tensors that are this site's own, and are neither shared nor compared.
         places: By name, where plain tensors that this rank has only a piece of lie in the whole.
         masters: By a parameter's name, the optimizer's copy of it. The run shares that copy, and
@@ -555,8 +558,7 @@ def join(
     inventory = Inventory(model, buffers, local, places or {}, masters or {})
     for theirs, earlier in _sites.copy().items():
         if theirs.trains_any_of(inventory):  # A framework may begin again without having ended.
-            with suppress(HeadwaterError):
-                earlier.leave()
+            earlier._leave_or_warn()
     given = [each for each in given if each is not None]
     optimizers = Optimizers(inventory, given, Formulas(decay, rounding))
     token_count(tokens_per_step)

@@ -35,6 +35,10 @@ Result<std::int64_t> UnixTime(const char* option, const std::string& text, std::
                            option, text)};
 }
 
+std::string NameOf(const ClusterConfig& config, RegionId region) {
+  return region < config.regions.size() ? config.regions[region].name : fmt::to_string(region);
+}
+
 // The accounts of one period. A tally builds on those before it, so it must see every manifest.
 class Statement {
  public:
@@ -52,6 +56,22 @@ class Statement {
         region.sites[kUnnamed].Add({.tokens = judgement.tokens()}, judgement.applied());
       }
     }
+    for (const proto::Grant& grant : manifest.grants()) {
+      if (counts && grant.incarnation() > 1) ++regions_[grant.region()].hub_restarts;
+    }
+  }
+
+  // What no ledger can know.
+  [[nodiscard]] std::string Caveats(const ClusterConfig& config) const {
+    std::string text;
+    for (const auto& [id, region] : regions_) {
+      if (region.hub_restarts == 0) continue;
+      text += fmt::format(
+          "{}'s hub restarted {} time{}. Work that it lost then is in no column, and only its "
+          "sites' own records have it.\n",
+          Printable(NameOf(config, id)), region.hub_restarts, region.hub_restarts == 1 ? "" : "s");
+    }
+    return text;
   }
 
   [[nodiscard]] std::vector<Json> Lines(const ClusterConfig& config) const {
@@ -59,13 +79,13 @@ class Statement {
     for (const auto& [id, region] : regions_) {
       const std::size_t first = lines.size();
       for (const auto& [site, account] : region.sites) {
-        lines.push_back(
-            {{"region", id < config.regions.size() ? config.regions[id].name : fmt::to_string(id)},
-             {"site", site == kUnnamed ? Json() : Json(region.reader.names()[site])},
-             {"applied_tokens", account.applied_tokens},
-             {"refused_tokens", account.refused_tokens},
-             {"applied_steps", account.applied_steps},
-             {"newest_applied_update", account.newest_applied_update}});
+        lines.push_back({{"region", NameOf(config, id)},
+                         {"site", site == kUnnamed ? Json() : Json(region.reader.names()[site])},
+                         {"applied_tokens", account.applied_tokens},
+                         {"refused_tokens", account.refused_tokens},
+                         {"applied_steps", account.applied_steps},
+                         {"newest_applied_update", account.newest_applied_update},
+                         {"hub_restarts", region.hub_restarts}});
       }
       std::ranges::sort(std::span(lines).subspan(first), std::less(),
                         [](const Json& line) -> const Json& { return line.at("site"); });
@@ -79,6 +99,7 @@ class Statement {
   struct OfRegion {
     TallyReader reader;
     std::map<std::size_t, Account> sites;
+    std::uint64_t hub_restarts = 0;
   };
 
   std::int64_t since_;
@@ -134,7 +155,7 @@ Status RunMembers(const Arguments& arguments) {
   HW_TRY(ReadLedger(hub, statement));
 
   const std::vector<Json> lines = statement.Lines(cluster->config);
-  if (!arguments.json) fmt::print("{}", Table(lines));
+  if (!arguments.json) fmt::print("{}{}", Table(lines), statement.Caveats(cluster->config));
   for (const Json& line : lines) {
     if (arguments.json) fmt::print("{}\n", OneLine(line));
   }

@@ -11,10 +11,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/floats.h"
 #include "base/layout.h"
 #include "client/site/coded_vector.h"
-#include "client/site/open_fates.h"
 
 namespace headwater {
 
@@ -22,7 +20,6 @@ namespace headwater {
 struct Changes {
   std::vector<std::shared_ptr<CodedVector>> models;
   std::vector<std::shared_ptr<const CodedVector>> updates;
-  std::shared_ptr<const Floats> buffers;  // Those of P, after the last of `models`.
 };
 
 class Arithmetic {
@@ -38,23 +35,17 @@ class Arithmetic {
   virtual void ReplaceModel(CodedVector& model) = 0;
   // copy = P, with zeros for the values that aren't held here.
   virtual void CopyModel(CodedVector& copy) = 0;
-  // With zeros likewise.
-  [[nodiscard]] virtual Floats BuffersOfModel() const = 0;
-  // update = Q(x - P + known), with zeros likewise. For buffers it has the loop's writes, as in
+  // update = Q(x - P + known), with zeros likewise. For buffers it has a snapshot, as in
   // numeric/buffer_writes.h. `hurry` if the loop waits for it.
   virtual void Seal(const Changes& known, bool hurry, CodedVector& update) = 0;
 
   // The rest run on the training thread. This one comes before each Seal, and takes what the loop
   // may write to while that runs. That Seal takes x with its `growth`, as in client/site/decay.h.
   virtual void BeginSeal(Codec codec, std::span<const float> growth) = 0;
-  // x += growth x + changes, which have a model. Buffers are rebased onto it.
+  // x += growth x + changes, which have a model. Buffers stay as they are.
   virtual void Merge(const Changes& changes, std::span<const float> growth) = 0;
-  // Comes before a Merge, a BeginSeal or a Reset that keeps writes.
-  virtual void Follow(OpenFates fates) = 0;
-  // Notes the loop's writes to discrete buffers, which may come round before the next Merge.
-  virtual void NoticeWrites() = 0;
-  // x = P. With `keep_writes`, buffers go as in BufferChanges::StartOver.
-  virtual void Reset(bool keep_writes) = 0;
+  // x = P, with the buffers.
+  virtual void Reset() = 0;
 
   // From any thread. Where a Seal or a copy since the last Reset met a value that isn't finite.
   [[nodiscard]] virtual std::optional<std::uint64_t> not_finite_at() const = 0;

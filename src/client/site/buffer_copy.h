@@ -4,7 +4,6 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "base/dtypes.h"
 #include "base/floats.h"
 #include "headwater/site.h"
 
@@ -17,16 +16,14 @@ class BufferCopy {
   // As in numeric/buffer_values.h. They stay where they are when this object moves.
   [[nodiscard]] std::span<float> terms() { return terms_; }
 
-  [[nodiscard]] bool is_discrete() const { return IsDiscrete(buffer_.spec.dtype); }
-
-  // Takes the values that the loop has changed into the terms. False if there were none.
-  bool TakeChanges();
-  // Overwrites the buffer.
+  // Makes the terms the writes of an update.
+  void TakeSnapshot();
+  // Overwrites the buffer with the terms, which are those of a model.
   void WriteBack();
 
  private:
   Tensor buffer_;
-  Bytes seen_;  // The buffer, as of the last call.
+  Bytes taken_;  // The buffer, as of the last WriteBack.
   Floats terms_;
 };
 

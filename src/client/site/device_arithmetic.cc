@@ -192,8 +192,8 @@ class DeviceArithmetic final : public HostArithmetic {
     device_.Merge(staged, lossless, changes.updates.size(), growth);
   }
 
-  void Reset(bool keep_writes) override {
-    HostArithmetic::Reset(keep_writes);
+  void Reset() override {
+    HostArithmetic::Reset();
     device_.Reset(parameters_.Of(model()));
   }
 

@@ -53,37 +53,18 @@ void Exchange::OnPlan() {
   if (session_.OnPlan()) link_.Post([this] { OfferIfDue(); });
 }
 
-OpenFates Exchange::TakeOpenFates(bool give_up, std::uint64_t merged_version) {
-  const std::scoped_lock lock(mutex_);
-  return session_.TakeOpenFates(give_up, merged_version);
-}
-
 std::future<void> Exchange::Seal(const Work& work, bool hurry) {
   // Queued under the lock, so that any model that settles this update is queued behind it.
   return Update([&](Session& session) {
     const std::uint64_t update = session.BeginSeal(work);
     std::packaged_task<void()> task([this, work, hurry, update, codec = CodecOf(session)] {
-      auto sealed = work.steps > 0 ? weights_.Seal(update, codec, hurry)
-                                   : weights_.SealRounding(update, codec, /*with_buffers=*/true);
-      link_.Post([this, work, update, codes = std::move(sealed)] {
+      link_.Post([this, work, update, codes = weights_.Seal(update, codec, hurry)] {
         if (events_.on_update) {
           events_.on_update(update, work.first_step, work.first_step + work.steps - 1, work.tokens);
         }
         OnSealed(update, codes);
       });
     });
-    return asio::post(worker_, std::move(task));
-  });
-}
-
-std::future<void> Exchange::SealRounding() {
-  return Update([&](Session& session) {
-    std::packaged_task<void()> task(
-        [this, update = session.BeginRounding(), codec = CodecOf(session)] {
-          link_.Post([this, update, codes = weights_.SealRounding(update, codec)] {
-            OnSealed(update, codes);
-          });
-        });
     return asio::post(worker_, std::move(task));
   });
 }
@@ -96,12 +77,8 @@ void Exchange::OnSealed(std::uint64_t update, std::shared_ptr<const CodedVector>
   OfferIfDue();
 }
 
-bool Exchange::OnReset(std::uint64_t refused_update) {
-  return Update([&](Session& session) {
-    const bool must_drop = session.must_drop_writes();
-    session.OnReset(refused_update);
-    return must_drop;
-  });
+void Exchange::OnReset(std::uint64_t refused_update) {
+  Update([&](Session& session) { session.OnReset(refused_update); });
 }
 
 void Exchange::SetPace(double step_s) {
@@ -116,7 +93,6 @@ void Exchange::SetPace(double step_s) {
 }
 
 void Exchange::AnnounceLeaving() {
-  Update([](Session& session) { session.OnLeaving(); });
   link_.Post([this] {
     if (!std::exchange(leaving_, true) && welcomed_) SayLeaving();
   });
@@ -189,8 +165,8 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
     case proto::ToSite::kJudged:
       Update([&](Session& session) { session.OnJudged(frame.judged()); });
       return {};
-    case proto::ToSite::kChecked:
-      Update([&](Session& session) { session.OnChecked(frame.checked()); });
+    case proto::ToSite::kPeers:
+      Update([&](Session& session) { session.OnPeers(frame.peers()); });
       return {};
     case proto::ToSite::kAdrift:
       if (frame.adrift()) {
@@ -372,9 +348,11 @@ void Exchange::PassOn(Receipt receipt) {
 void Exchange::PassOn(Fate fate) {
   if (fate.verdict == Verdict::kRefusedUpdate) {
     fate.refusal += weights_.NameWhatWasNotFinite();
-    Log(true,
-        fmt::format("the hub refused update {}, so this site takes the regional model again: {}",
-                    fate.last_update, fate.refusal));
+    const std::string update = fate.first_update > fate.last_update
+                                   ? "the other ranks' update"
+                                   : fmt::format("update {}", fate.last_update);
+    Log(true, fmt::format("the hub refused {}, so this site takes the regional model again: {}",
+                          update, fate.refusal));
   } else if (fate.verdict != Verdict::kApplied && IsDue(warn_of_loss_at_)) {
     Log(true, fmt::format("update {} is in no version: {}", fate.last_update, fate.refusal));
   }

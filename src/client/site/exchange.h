@@ -44,14 +44,10 @@ class Exchange final : private HubLink::Handler {
   void WaitForNews();
 
   void OnPlan();
-  OpenFates TakeOpenFates(bool give_up, std::uint64_t merged_version);
   // Reads the weights on the worker. They must not change until the result is ready.
   std::future<void> Seal(const Work& work, bool hurry);
-  // The same for what the codec left of the last update.
-  std::future<void> SealRounding();
   void SetPace(double step_s);
-  // Returns what Session::must_drop_writes was.
-  bool OnReset(std::uint64_t refused_update);
+  void OnReset(std::uint64_t refused_update);
   void AnnounceLeaving();
   void OnLastWorkSealed();
 

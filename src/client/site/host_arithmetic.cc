@@ -24,11 +24,8 @@ void AddChanges(const Changes& changes, std::size_t run, std::span<float> sum) {
 }  // namespace
 
 HostArithmetic::HostArithmetic(LocalTensors tensors)
-    : tensors_(std::move(tensors)),
-      model_(tensors_.values()),
-      buffer_changes_(tensors_.terms(), tensors_.each_buffer()) {
+    : tensors_(std::move(tensors)), model_(tensors_.values()) {
   tensors_.Read(tensors_.here(), tensors_.here().Of(model_));
-  buffer_changes_.Reset(ReadBuffers());
 }
 
 std::optional<Digest> HostArithmetic::DigestOfModel(const Layout& layout) const {
@@ -72,41 +69,18 @@ void HostArithmetic::CopyModel(CodedVector& copy) {
   });
 }
 
-Floats HostArithmetic::BuffersOfModel() const {
-  const std::span<const float> held = tensors_.buffers().Of(model_);
-  Floats buffers(held.begin(), held.end());
-  for (std::size_t index = 0; waiting_ && index < waiting_->runs(); ++index) {
-    const std::span<float> values = BuffersIn(waiting_->range(index), buffers);
-    if (!values.empty()) waiting_->Apply(index, values);
-  }
-  tensors_.ZeroOthers(tensors_.buffers(), buffers);
-  return buffers;
-}
-
-Floats HostArithmetic::ReadBuffers() const {
-  Floats buffers(tensors_.buffers().count);
-  tensors_.Read(tensors_.buffers(), buffers);
-  return buffers;
-}
-
-std::span<float> HostArithmetic::BuffersIn(const Range& run, Floats& buffers) const {
-  const std::uint64_t first = tensors_.buffers().first;
-  return run.first < first ? std::span<float>() : Range{run.first - first, run.count}.Of(buffers);
-}
-
 void HostArithmetic::Seal(const Changes& known, bool hurry, CodedVector& update) {
-  Floats writes = ReadBuffers();
-  buffer_changes_.Seal(writes);
   loop_waits_ = hurry;
   const std::shared_ptr<const CodedVector> difference = std::exchange(waiting_, nullptr);
   ForEach(update.runs(), hurry, [&](std::size_t index) {
     const Range range = update.range(index);
     if (difference) difference->Apply(index, range.Of(model_));
     if (range.first < tensors_.here().first) return;
-    if (const std::span<float> own = BuffersIn(range, writes); !own.empty()) {
-      return EncodeRun(index, own, update);
-    }
     const TileScratch work(range.count);
+    if (update.holds_buffers(index)) {
+      tensors_.Read(range, *work);
+      return EncodeRun(index, *work, update);
+    }
     tensors_.ReadMinus(range, range.Of(model_), *work);
     tensors_.AddShares(range, growth_, *work);
     AddChanges(known, index, *work);
@@ -116,12 +90,11 @@ void HostArithmetic::Seal(const Changes& known, bool hurry, CodedVector& update)
 }
 
 void HostArithmetic::BeginSeal(Codec /*codec*/, std::span<const float> growth) {
-  tensors_.CopyBuffersIn();
+  tensors_.SnapshotBuffers();
   growth_.assign(growth.begin(), growth.end());
 }
 
 void HostArithmetic::Merge(const Changes& changes, std::span<const float> growth) {
-  tensors_.CopyBuffersIn();
   const CodedVector& any = *changes.models.front();
   ForEach(any.runs(), /*hurry=*/true, [&](std::size_t index) {
     const Range range = any.range(index);
@@ -136,25 +109,10 @@ void HostArithmetic::Merge(const Changes& changes, std::span<const float> growth
     AddChanges(changes, index, *change);
     tensors_.Add(range, *change);
   });
-  Floats buffers = ReadBuffers();
-  buffer_changes_.Merge(*changes.buffers, changes.updates.size(), buffers);
-  tensors_.Write(tensors_.buffers(), buffers);
-  tensors_.CopyBuffersOut();
 }
 
-void HostArithmetic::NoticeWrites() {
-  if (!tensors_.CopyDiscreteBuffersIn()) return;
-  for (const Range& range : tensors_.discrete()) {
-    Floats values(range.count);
-    tensors_.Read(range, values);
-    buffer_changes_.Notice(values, range.first - tensors_.buffers().first);
-  }
-}
-
-void HostArithmetic::Reset(bool keep_writes) {
+void HostArithmetic::Reset() {
   AddWaiting();
-  if (keep_writes) tensors_.CopyBuffersIn();
-  Floats own = ReadBuffers();
   not_finite_at_ = kNowhere;
   const Range here = tensors_.here();
   ForEach((here.count + kRunValues - 1) / kRunValues, /*hurry=*/true, [&](std::size_t index) {
@@ -162,12 +120,6 @@ void HostArithmetic::Reset(bool keep_writes) {
     const Range range{first, std::min(kRunValues, model_.size() - first)};
     tensors_.Write(range, range.Of(model_));
   });
-  if (keep_writes) {
-    buffer_changes_.StartOver(ReadBuffers(), own);
-    tensors_.Write(tensors_.buffers(), own);
-  } else {
-    buffer_changes_.Reset(ReadBuffers());
-  }
   tensors_.CopyBuffersOut();
 }
 

@@ -7,7 +7,6 @@
 
 #include "base/floats.h"
 #include "client/site/arithmetic.h"
-#include "client/site/buffer_changes.h"
 #include "client/site/local_tensors.h"
 
 namespace headwater {
@@ -21,13 +20,10 @@ class HostArithmetic : public Arithmetic {
   void AddToModel(const std::shared_ptr<const CodedVector>& difference) override;
   void ReplaceModel(CodedVector& model) override;
   void CopyModel(CodedVector& copy) override;
-  [[nodiscard]] Floats BuffersOfModel() const override;
   void Seal(const Changes& known, bool hurry, CodedVector& update) override;
   void BeginSeal(Codec codec, std::span<const float> growth) override;
   void Merge(const Changes& changes, std::span<const float> growth) override;
-  void Follow(OpenFates fates) override { buffer_changes_.Follow(fates); }
-  void NoticeWrites() override;
-  void Reset(bool keep_writes) override;
+  void Reset() override;
   [[nodiscard]] std::optional<std::uint64_t> not_finite_at() const override;
 
  protected:
@@ -43,14 +39,10 @@ class HostArithmetic : public Arithmetic {
   static constexpr std::uint64_t kNowhere = Layout::kMaxValues;
 
   void AddWaiting();
-  [[nodiscard]] Floats ReadBuffers() const;
-  // The part of `buffers`, which are all of them, that a run has. Empty for a run of parameters.
-  [[nodiscard]] std::span<float> BuffersIn(const Range& run, Floats& buffers) const;
 
   LocalTensors tensors_;
   Floats model_;  // P, less `waiting_`.
   std::shared_ptr<const CodedVector> waiting_;
-  BufferChanges buffer_changes_;
   std::vector<float> growth_;  // For the next Seal.
   bool loop_waits_ = true;     // For the last Seal.
   std::atomic<std::uint64_t> not_finite_at_ = kNowhere;

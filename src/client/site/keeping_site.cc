@@ -86,12 +86,12 @@ class KeepingSite final : public Site {
     return failure_;
   }
 
-  Status Leave(std::chrono::milliseconds durable_within) override {
+  Status Leave(std::chrono::milliseconds within) override {
     if (!std::exchange(is_leaving_, true)) {
       lingering_.reset();
       if (copy_ != Copy::kCurrent) Pull();
     }
-    return site_->Leave(durable_within);
+    return site_->Leave(within);
   }
 
   [[nodiscard]] Fingerprints constants() const override { return site_->constants(); }
@@ -126,11 +126,7 @@ class KeepingSite final : public Site {
     has_stepped_ = true;
     step_is_due_ = is_begun_ = false;
     HW_TRY(site_->Step(tokens, plan));
-    if (!writes) return {};
-    AsLibrary(*site_, [&] {
-      if (plan.refused_update == 0) kept_.KeepMoved();
-      kept_.Push();
-    });
+    if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
     return {};
   }
 

@@ -46,8 +46,6 @@ Result<KeptTensors> KeptTensors::Of(std::vector<Tensor>& tensors) {
                          tensor.count * FactsOf(tensor.spec.dtype).bytes);
     kept.copies_.push_back({tensor.spec.name, tensor.spec.buffer, live});
     kept.copies_.back().kept.resize(live.size());
-    kept.copies_.back().value_bytes = FactsOf(tensor.spec.dtype).bytes;
-    kept.copies_.back().before.resize(IsDiscrete(tensor.spec.dtype) ? live.size() : 0);
     tensor.data = kept.copies_.back().kept.data();
   }
   kept.Pull();
@@ -55,20 +53,7 @@ Result<KeptTensors> KeptTensors::Of(std::vector<Tensor>& tensors) {
 }
 
 void KeptTensors::Pull() {
-  for (Copy& copy : copies_) {
-    if (!copy.before.empty()) CopyBytes(copy.kept, copy.before);
-    CopyBytes(copy.live, copy.kept);
-  }
-}
-
-void KeptTensors::KeepMoved() {
-  for (Copy& copy : copies_) {
-    for (Range value{0, copy.value_bytes}; value.first < copy.before.size();
-         value.first = value.end()) {
-      if (std::ranges::equal(value.Of(copy.live), value.Of(copy.before))) continue;
-      std::ranges::copy(value.Of(copy.live), value.Of(copy.kept).begin());
-    }
-  }
+  for (Copy& copy : copies_) CopyBytes(copy.live, copy.kept);
 }
 
 void KeptTensors::Push() {

@@ -21,10 +21,6 @@ class KeptTensors {
   // From the loop's memory, and to it.
   void Pull();
   void Push();
-  // Comes between a merge and its Push. A discrete value that the last Pull found changed stays the
-  // loop's. The library looks only at seals and merges, and so misses a position that has come
-  // round.
-  void KeepMoved();
 
   [[nodiscard]] bool has_parameters() const;
   // The name of one that the loop has written to since the last Pull or Push.
@@ -38,8 +34,6 @@ class KeptTensors {
     bool is_buffer = false;
     std::span<std::byte> live;
     std::vector<std::byte, HugePageAllocator<std::byte>> kept;
-    std::size_t value_bytes = 0;
-    std::vector<std::byte> before;  // Of a discrete buffer: `kept`, before the last Pull.
   };
 
   std::vector<Copy> copies_;

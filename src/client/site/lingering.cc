@@ -5,7 +5,7 @@
 namespace headwater {
 namespace {
 
-// Ranks that leave together need no help, and hand in their rounding too.
+// Ranks that leave together need no help.
 constexpr std::chrono::seconds kLookEvery{1};
 
 }  // namespace

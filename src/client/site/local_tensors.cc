@@ -74,7 +74,6 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
   LocalTensors local;
   local.values_ = packing.values();
   local.first_buffer_ = packing.parameter_values();
-  local.terms_.resize(local.buffers().count);
   if (parameters == Parameters::kElsewhere) local.first_here_ = packing.parameter_values();
   for (std::size_t index = 0; index < tensors.size(); ++index) {
     const Tensor& tensor = tensors[index];
@@ -93,16 +92,7 @@ Result<LocalTensors> LocalTensors::Of(const Packing& packing, const std::vector<
     std::uint64_t done = 0;
     packing.place(index).ForEach([&](const Range& range) {
       local.parts_.push_back(all.Cut({done, range.count}, range));
-      if (tensor.spec.buffer) {
-        if (done == 0) local.each_buffer_.push_back({range.first - local.first_buffer_, 0});
-        Range& whole = local.each_buffer_.back();
-        whole.count = range.end() - local.first_buffer_ - whole.first;
-      }
       done += range.count;
-      if (IsDiscrete(tensor.spec.dtype)) local.discrete_.push_back(range);
-      for (std::uint64_t at = range.first; tensor.spec.buffer && at < range.end(); ++at) {
-        local.terms_[at - local.first_buffer_] = Term::Of(tensor.spec.dtype, range.end() - 1 - at);
-      }
     });
   }
   std::ranges::sort(local.parts_, {}, [](const Part& part) { return part.range.first; });
@@ -117,14 +107,8 @@ LocalTensors::Part LocalTensors::Part::Cut(Range own, Range place) const {
           .tensor = tensor};
 }
 
-void LocalTensors::CopyBuffersIn() {
-  for (BufferCopy& buffer : buffers_) buffer.TakeChanges();
-}
-
-bool LocalTensors::CopyDiscreteBuffersIn() {
-  bool changed = false;
-  for (BufferCopy& buffer : buffers_) changed |= buffer.is_discrete() && buffer.TakeChanges();
-  return changed;
+void LocalTensors::SnapshotBuffers() {
+  for (BufferCopy& buffer : buffers_) buffer.TakeSnapshot();
 }
 
 void LocalTensors::CopyBuffersOut() {

@@ -8,7 +8,6 @@
 #include "base/bytes.h"
 #include "base/floats.h"
 #include "base/layout.h"
-#include "base/terms.h"
 #include "client/site/buffer_copy.h"
 #include "client/site/packing.h"
 #include "headwater/site.h"
@@ -35,15 +34,9 @@ class LocalTensors {
   // They come last, and are always here.
   [[nodiscard]] Range buffers() const { return {first_buffer_, values_ - first_buffer_}; }
 
-  // For each of their floats.
-  [[nodiscard]] const std::vector<Term>& terms() const { return terms_; }
-
-  // A forward pass writes to buffers, so the calls below work on a private copy of them.
-  void CopyBuffersIn();
-  // From the first of each buffer's terms() to its last.
-  [[nodiscard]] const std::vector<Range>& each_buffer() const { return each_buffer_; }
-  [[nodiscard]] const std::vector<Range>& discrete() const { return discrete_; }  // Of buffers.
-  bool CopyDiscreteBuffersIn();  // False if none had changed.
+  // A forward pass writes to buffers, so the calls below work on a private copy of them. After
+  // SnapshotBuffers, that holds an update's writes.
+  void SnapshotBuffers();
   void CopyBuffersOut();
 
   // The run's own memory, if it is one stretch of fp32 values. Otherwise empty.
@@ -81,9 +74,6 @@ class LocalTensors {
   std::uint64_t values_ = 0;
   std::uint64_t first_here_ = 0;
   std::uint64_t first_buffer_ = 0;
-  std::vector<Range> discrete_;
-  std::vector<Range> each_buffer_;
-  std::vector<Term> terms_;
   std::vector<Part> parts_;          // In order.
   std::vector<Floats> remainders_;   // One for each tensor of a narrow type.
   std::vector<BufferCopy> buffers_;  // A buffer's parts are the terms of one of these.

@@ -6,7 +6,6 @@
 
 #include "base/convert.h"
 #include "config/config.h"
-#include "numeric/codec.h"
 
 namespace headwater {
 namespace {
@@ -25,6 +24,7 @@ proto::Hello Session::Hello() const {
     *hello.mutable_held() = *held_;
     hello.clear_weights();
   }
+  if (newest_offer_) *hello.mutable_newest() = newest_news_;
   fates_.Describe(hello);
   return hello;
 }
@@ -35,8 +35,7 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
     return Broken("an unknown codec");
   if (!welcome.remembers() || welcome.hub_nonce() != hub_nonce_) {
     fates_.Abandon();
-    // Its writes to buffers are no changes of this hub's model.
-    if (newest_offer_) newest_offer_->set_resends(true);
+    newest_news_.set_abandoned(newest_news_.credited_by() != 0);
     if (welcome.bits() != bits_) fates_.DropNewest("its hub restarted with other lan_bits");
     abandoned_ = updates_ - (fates_.unanswered(updates_) ? 1 : 0);
   }
@@ -56,15 +55,40 @@ void Session::OnConstants(const proto::ModelSpec& constants) {
   tensors.MergeFrom(constants.tensors());
 }
 
-void Session::OnDisconnect() {
-  connected_ = called_ = last_call_ = awaits_credit_ = false;
-  if (rounding_) rounding_->ended = true;
+void Session::OnDisconnect() { connected_ = called_ = last_call_ = awaits_credit_ = false; }
+
+// An update that is sealed already is still offered, so that the hub gives all ranks one answer.
+void Session::OnCrew(std::uint64_t crew) {
+  if (std::exchange(crew_, crew).value_or(crew) != crew) must_reset_ = true;
 }
 
-void Session::OnCrew(std::uint64_t crew) {
-  if (std::exchange(crew_, crew).value_or(crew) == crew) return;
-  must_reset_ = true;
-  if (untaken_) DropNewest("another rank of the site restarted, and its part is gone");
+void Session::OnPeers(const proto::NewestUpdates& peers) {
+  if (!held_) return;  // A rank that has just started had no part in any of it.
+  const auto is_own = [this](const proto::NewestUpdate& peer) {
+    return newest_offer_ && peer.last_reset() == newest_offer_->last_reset() &&
+           peer.steps_before() == newest_offer_->steps_before();
+  };
+  for (const proto::NewestUpdate& peer : peers.updates()) {
+    if (peer.refusal().empty()) continue;
+    const Start start(peer.last_reset(), peer.steps_before());
+    if (is_own(peer) && fates_.unheard(updates_)) {
+      proto::Receipt receipt;
+      receipt.set_first_update(updates_);
+      receipt.set_last_update(updates_);
+      receipt.set_refusal(peer.refusal());
+      TakeReceipt(receipt);
+      abandoned_ = updates_;
+    } else if (heard_of_ < start) {
+      heard_of_ = start;
+      fates_.OnPeersRefused(peer.refusal());
+    }
+  }
+  // No hub has this rank's part, and that peer won't offer its own again.
+  const auto is_lost = [&](const proto::NewestUpdate& peer) {
+    return is_own(peer) && peer.credited_by() != 0 &&
+           (peer.abandoned() || peer.credited_by() != hub_nonce_);
+  };
+  if (untaken_ && std::ranges::any_of(peers.updates(), is_lost)) DropNewest();
 }
 
 void Session::DropNewest(const std::string& reason) {
@@ -113,6 +137,7 @@ Result<proto::Gift> Session::Gift(const proto::Ask& ask) const {
 void Session::OnCall(const proto::Call& call) {
   called_ = true;
   last_call_ = call.last();
+  if (call.period_s() > 0) period_s_ = call.period_s();
   peer_offered_ = declines_ = false;
 }
 
@@ -138,34 +163,16 @@ std::uint64_t Session::BeginSeal(const Work& work) {
                                          : share);
   }
   offer.set_noise(work.noise);
-  offer.set_resends(work.resends);
   offer.set_unit(static_cast<std::uint32_t>(work.unit));
   if (work.losses > 0) {
     offer.set_loss(static_cast<float>(work.loss_sum / static_cast<double>(work.losses)));
   }
   offer.mutable_batches()->Add(work.batches.begin(), work.batches.end());
-  offer.set_lost_tokens(work.dropped_tokens);
-  fates_.OnSealed(offer);
-  sealed_in_doubt_ = work.is_in_doubt;
-  if (work.steps == 0) rounding_ = {.ended = true};
-  untaken_ = offer;
-  sealing_ = true;
-  return updates_;
-}
-
-bool Session::owes_rounding() const {
-  return !rounding_ && steps_before_ > 0 && bits_ != kLossless.bits && reset_due() == 0 &&
-         fates_.Outcome(/*durable=*/true).value_or(Status()).ok();
-}
-
-std::uint64_t Session::BeginRounding() {
-  rounding_ = {.ended = !connected_};
-  proto::Offer offer;
-  offer.set_update(++updates_);
-  offer.set_is_rounding(true);
-  offer.set_base_version(newest_offer_.value().base_version());
-  offer.set_last_reset(last_reset_);
-  offer.set_steps_before(steps_before_);
+  fates_.OnSealed(updates_);
+  newest_news_.Clear();
+  newest_news_.set_last_reset(offer.last_reset());
+  newest_news_.set_steps_before(offer.steps_before());
+  heard_of_ = {offer.last_reset(), offer.steps_before()};
   untaken_ = offer;
   sealing_ = true;
   return updates_;
@@ -177,10 +184,7 @@ void Session::OnSealed(std::uint64_t update) {
 
 std::optional<proto::Offer> Session::TakeOffer() {
   if (!called_ || sealing_ || (!untaken_ && !out_of_work_ && !declines_)) return std::nullopt;
-  if (wants_rounding()) return std::nullopt;
   called_ = false;
-  rounding_follows_ = last_call_ && untaken_ && has_more();
-  if (untaken_) untaken_->set_rounding_follows(rounding_follows_);
   awaits_credit_ = untaken_.has_value();
   if (untaken_ && !untaken_->decay().empty()) {
     untaken_->mutable_decay()->Resize(hello_.model().tensors_size(), 0);
@@ -192,6 +196,7 @@ Result<bool> Session::OnCredit(const proto::Credit& credit) {
   if (!awaits_credit_ || credit.update() != updates_) return Broken("credit that wasn't asked for");
   awaits_credit_ = false;
   fates_.OnCredit(credit);
+  if (!credit.skip()) newest_news_.set_credited_by(hub_nonce_);
   return !credit.skip();
 }
 
@@ -200,20 +205,16 @@ Status Session::OnReceipt(const proto::Receipt& receipt) {
   if (receipt.first_update() > last || last > updates_) {
     return Broken("a receipt for an update that wasn't made");
   }
-  if (rounding_ && last == updates_) {
-    rounding_->delta = FromProto(receipt.delta());
-    rounding_->ended = rounding_->ended || !receipt.has_delta();
-  }
-  if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
-  if (!receipt.has_delta() && !receipt.too_old()) last_unsound_ = std::max(last_unsound_, last);
-  if (last == updates_) untaken_.reset();
-  fates_.OnReceipt(receipt);
+  TakeReceipt(receipt);
   return {};
 }
 
-void Session::OnJudged(const proto::Judged& judged) {
-  if (rounding_ && rounding_->delta == FromProto(judged.delta())) rounding_->ended = true;
-  fates_.OnJudged(judged);
+void Session::TakeReceipt(const proto::Receipt& receipt) {
+  const std::uint64_t last = receipt.last_update();
+  if (last == updates_) newest_news_.set_refusal(receipt.refusal());
+  if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
+  if (last == updates_) untaken_.reset();
+  fates_.OnReceipt(receipt);
 }
 
 Fingerprints Session::constants() const {

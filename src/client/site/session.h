@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "client/site/fates.h"
@@ -21,15 +22,12 @@ struct Work {
   std::uint64_t empty_steps = 0;  // Those of them that had no tokens.
   std::uint64_t tokens = 0;
   std::uint64_t base_version = 0;
-  std::uint64_t dropped_tokens = 0;  // Of steps since the last update that a reset undid.
   float noise = 0;
   Unit unit = Unit::kTokens;
   double loss_sum = 0;
   std::uint64_t losses = 0;
-  std::vector<float> decay;  // These three are as in proto::Offer.
+  std::vector<float> decay;  // These two are as in proto::Offer.
   std::vector<std::uint32_t> batches;
-  bool resends = false;
-  bool is_in_doubt = false;  // Earlier writes to buffers may yet have to be repeated.
 };
 
 // A call that fails means that the hub broke the protocol, and the connection must end.
@@ -46,6 +44,8 @@ class Session {
   void OnConstants(const proto::ModelSpec& constants);
   void OnDisconnect();
   void OnCrew(std::uint64_t crew);
+  // Makes the fate of the site's newest update the same as it is for the other ranks.
+  void OnPeers(const proto::NewestUpdates& peers);
 
   // Judges a model by its header, before any of it is taken.
   [[nodiscard]] Status CheckModel(const proto::Model& model) const;
@@ -59,12 +59,9 @@ class Session {
   // The loop has carried out all earlier plans, and makes the next. Returns whether an Offer is
   // due.
   bool OnPlan();
-  // Numbers an update. One with no steps takes the place of the rounding.
+  // Numbers an update.
   std::uint64_t BeginSeal(const Work& work);
   void OnSealed(std::uint64_t update);
-  // Numbers the rounding of the last one. Nobody is told of its receipt or its fate.
-  std::uint64_t BeginRounding();
-  void OnLeaving() { fates_.OnLeaving(); }
   // The loop has ended, and has no work left to seal.
   void OnLastWorkSealed() { out_of_work_ = true; }
   // The answer to the open Call, once there is one.
@@ -73,8 +70,7 @@ class Session {
   Result<bool> OnCredit(const proto::Credit& credit);
 
   Status OnReceipt(const proto::Receipt& receipt);
-  void OnJudged(const proto::Judged& judged);
-  void OnChecked(const proto::DeltaId& delta) { fates_.OnChecked(delta); }
+  void OnJudged(const proto::Judged& judged) { fates_.OnJudged(judged); }
   void OnPast(const proto::Past& past) { fates_.OnPast(past); }
   void OnRefusal(const proto::Refusal& refusal) { runs_model_ = refusal.model(); }
   // Each receipt and each fate comes once.
@@ -83,10 +79,6 @@ class Session {
   // StepPlan::refused_update. After another rank's restart, the work that this rank has not handed
   // in lacks that rank's part, so it goes like refused work. It is larger for each reset.
   [[nodiscard]] std::uint64_t reset_due() const;
-  // Whether there is a cause for it other than work that was too old, and so may have been sound.
-  [[nodiscard]] bool must_drop_writes() const {
-    return must_reset_ || last_unsound_ > recovered_from_;
-  }
   // P is now a model with this last restore. Returns whether that is new to a site that had one.
   // The loop's weights must then be reset, and progress() shows the restore from that moment.
   bool OnApplied(const Restore& restore);
@@ -100,48 +92,28 @@ class Session {
   [[nodiscard]] bool wants_seal() const {
     return called() && updates_ - std::max(settled_, abandoned_) < kMaxUnsettled;
   }
-  // How the newest update ended, once that is known: its receipt, or if `durable` its verdict.
-  [[nodiscard]] std::optional<Status> Outcome(bool durable) const {
-    return fates_.Outcome(durable);
-  }
-
-  [[nodiscard]] bool wants_rounding() const { return last_call_ && called() && owes_rounding(); }
-  // Whether the rounding may yet get its receipt, or if `durable` its verdict.
-  [[nodiscard]] bool rounding_is_pending(bool durable) const {
-    return rounding_ && !rounding_->ended && (durable || !rounding_->delta);
-  }
+  // Whether a version holds the newest update, once that is known.
+  [[nodiscard]] std::optional<Status> Outcome() const { return fates_.Outcome(); }
+  // As in proto::Call. The last that any hub knew.
+  [[nodiscard]] double period_s() const { return period_s_; }
 
   [[nodiscard]] bool connected() const { return connected_; }
-  [[nodiscard]] bool dismissed() const {
-    return last_call_ && !called_ && !(rounding_follows_ && has_more());
-  }
+  [[nodiscard]] bool dismissed() const { return last_call_ && !called_; }
   [[nodiscard]] bool has_model() const { return held_.has_value(); }
   [[nodiscard]] std::uint32_t bits() const { return bits_; }
   [[nodiscard]] std::uint32_t model_bits() const { return model_bits_; }
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] Fingerprints constants() const;
-  [[nodiscard]] bool in_doubt() const { return fates_.in_doubt(); }
-  [[nodiscard]] bool newest_follows_doubt() const { return fates_.newest_follows_doubt(); }
-  [[nodiscard]] bool has_past() const { return fates_.has_past(); }
-  OpenFates TakeOpenFates(bool give_up, std::uint64_t merged_version = 0) {
-    return fates_.TakeOpen(give_up, merged_version);
-  }
   // Empty unless the hub has refused this site's model.
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
 
  private:
-  struct Rounding {
-    std::optional<DeltaId> delta;  // From its receipt.
-    bool ended = false;
-  };
+  // Where an update's steps begin, as in proto::Offer. It is the same for all ranks.
+  using Start = std::pair<std::uint64_t, std::uint64_t>;
 
-  void DropNewest(const std::string& reason);
-  [[nodiscard]] bool owes_rounding() const;
-  // Whether an update with no steps may follow the last one.
-  [[nodiscard]] bool has_more() const {
-    return owes_rounding() || (sealed_in_doubt_ && !out_of_work_);
-  }
+  void DropNewest(const std::string& reason = Fates::kLostWithHub);
+  void TakeReceipt(const proto::Receipt& receipt);
 
   proto::Hello hello_;
   std::optional<Version> newest_;
@@ -156,26 +128,25 @@ class Session {
   Restore shown_restore_;
   std::uint32_t bits_ = 0;
   std::uint32_t model_bits_ = 0;
+  double period_s_ = 0;
   bool called_ = false;
   bool last_call_ = false;
   bool peer_offered_ = false;  // These two are about the open Call.
   bool declines_ = false;
   bool out_of_work_ = false;
-  bool rounding_follows_ = false;  // As in its last Offer.
-  std::optional<Rounding> rounding_;
-  bool sealed_in_doubt_ = false;  // The newest update.
 
   std::uint64_t updates_ = 0;
   // The newest update, until the hub is known to have it. No other is sealed meanwhile.
   std::optional<proto::Offer> untaken_;
   std::optional<proto::Offer> newest_offer_;
+  proto::NewestUpdate newest_news_;  // Of that one.
+  std::optional<Start> heard_of_;    // The site's newest update, also if this rank has no part.
   bool sealing_ = false;
   bool awaits_credit_ = false;
   std::uint64_t settled_ = 0;
   std::uint64_t abandoned_ = 0;  // No model will say that it settles the updates up to this one.
 
   std::uint64_t last_refused_ = 0;
-  std::uint64_t last_unsound_ = 0;    // Refused, and not only for its age.
   std::uint64_t recovered_from_ = 0;  // The weights have been reset since this update.
   std::uint64_t last_reset_ = 0;      // These two are as in proto::Offer.
   std::uint64_t steps_before_ = 0;

@@ -26,26 +26,25 @@ namespace {
 
 using View = Exchange::View;
 
-// How long Leave waits for a receipt when it is given no time of its own.
-constexpr Duration kReceiptWithin = std::chrono::minutes(1);
-// And then for the hub to let it go, which a hub that lacks one of the ranks never does.
+// How long Leave waits when it is given no time of its own. A verdict takes two or three periods,
+// and the rest is slack for a new leader or a hub's restart.
+constexpr Duration kLeastPatience = std::chrono::minutes(1);
+constexpr double kPeriodsOfPatience = 10;
+constexpr double kLongestPatienceS = 365 * 86'400;
+// How long it waits for the hub to let it go, which a hub that lacks one of the ranks never does.
 constexpr Duration kDismissalWithin = std::chrono::seconds(3);
 constexpr Duration kExplainWaitAfter = std::chrono::seconds(10);
-// A restarted hub soon knows what its last process lost, unless it is cut off.
-constexpr Duration kFatesWithin = std::chrono::seconds(3);
-// A bit of StepPlan::refused_update: the work was only too old. So a rank that hasn't heard the
-// refusal yet keeps its writes to buffers too.
-constexpr std::uint64_t kOnlyTooOld = std::uint64_t{1} << 52;
 // A rank that has taken the run's order may be refused once more, with one that hasn't yet.
 constexpr int kMostTries = 4;
 constexpr std::string_view kWhyReset =
     "the site had to take the regional model again, as after a refused update, a restore or "
     "another rank's restart";
 
-Error Unconfirmed() {
+Error Unconfirmed(Duration waited) {
   return {ErrorCode::kUnavailable,
-          "the last work wasn't confirmed in time, though it may still count; check `headwater "
-          "status`, and give the next job's leave more time"};
+          fmt::format("the last work wasn't confirmed: it had no verdict after {:.3g} s, though it "
+                      "may still count. Check `headwater status`, or give leave more time",
+                      ToSeconds(waited))};
 }
 
 proto::Hello MakeHello(const SiteOptions& options, const Layout& layout, const Share& holds) {
@@ -79,7 +78,6 @@ class TrainingSite final : public Site {
                Packing packing, std::unique_ptr<Arithmetic> arithmetic)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
-        has_buffers_(layout.values() > layout.parameter_values()),
         tensors_(options.tensors.size()) {
     for (std::size_t index = 0; index < tensors_; ++index) {
       in_layout_.push_back(packing.index_in_layout(index));
@@ -116,7 +114,7 @@ class TrainingSite final : public Site {
 
   Status TakeFirstModel() {
     Instant explain_at = Clock::now() + kExplainWaitAfter;
-    HW_TRY(WaitUntil(Instant::max(), [&] {
+    HW_TRY(WaitUntil([&] {
       const auto [joined, connected] = exchange_->With(
           [](const View& view) { return std::pair(view.applied_any, view.session.connected()); });
       if (connected && Clock::now() > explain_at && events_.on_log) {
@@ -148,15 +146,12 @@ class TrainingSite final : public Site {
 
   StepPlan Plan() override {
     exchange_->OnPlan();
-    const bool may_seal = !AwaitsFates();
     return exchange_->With([&](const View& view) {
-      const std::uint64_t reset = view.session.reset_due();
-      const bool is_too_old = reset != 0 && has_buffers_ && !view.session.must_drop_writes();
       // After long work alone, the site has much the same progress as its peers, whose model would
       // add it a second time. So that waits until it holds this work too.
       return StepPlan{.merge = Length() == 0 && weights_->can_merge(long_update_),
-                      .seal = may_seal && view.session.wants_seal(),
-                      .refused_update = reset | (is_too_old ? kOnlyTooOld : 0)};
+                      .seal = view.session.wants_seal(),
+                      .refused_update = view.session.reset_due()};
     });
   }
 
@@ -172,15 +167,13 @@ class TrainingSite final : public Site {
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
     if (plan.refused_update != 0) {
-      const bool must_drop = exchange_->OnReset(plan.refused_update & ~kOnlyTooOld);
+      exchange_->OnReset(plan.refused_update);
       DropWork();
-      Reset(/*keep_writes=*/(plan.refused_update & kOnlyTooOld) != 0 && !must_drop);
+      Reset();
       return {};
     }
-    if (overlap_) weights_->NoticeWrites();
     if (plan.merge) {
       merged_version_ = AppliedVersion();
-      FollowFates(/*give_up=*/false);
       weights_->Merge();
     }
     if (work_.tokens == 0) work_.base_version = merged_version_;
@@ -236,16 +229,14 @@ class TrainingSite final : public Site {
                  "a site with `overlap` can't undo a step. Undo it in the loop, or join without"};
   }
 
-  Status Leave(std::chrono::milliseconds durable_within) override {
-    if (left_)
-      return Outcome(durable_within.count() > 0).value_or(Refusal().value_or(Unconfirmed()));
+  Status Leave(std::chrono::milliseconds within) override {
+    if (left_) return *left_;
     FinishSeal();
     // A signal's handler may call this from `interrupted`. The first call then goes on waiting.
-    if (std::exchange(leaving_, true)) return HandIn(durable_within);
-    const Status status = HandIn(durable_within);
+    if (std::exchange(leaving_, true)) return HandIn(within);
+    const Status status = HandIn(within);
     exchange_->Stop();
-    left_ = true;
-    return Outcome(durable_within.count() > 0).value_or(status);
+    return left_.emplace(Outcome().value_or(status));
   }
 
   [[nodiscard]] Fingerprints constants() const override {
@@ -296,54 +287,21 @@ class TrainingSite final : public Site {
     if (work_.tokens > 0) {
       dropped_ = Error{ErrorCode::kRefused,
                        fmt::format("the last steps are in no version: {}", kWhyReset)};
-      dropped_tokens_ += work_.tokens;
     }
     StartNewWork();
   }
 
-  void Reset(bool keep_writes = false) {
+  void Reset() {
     merged_version_ = AppliedVersion();
-    if (keep_writes) FollowFates(/*give_up=*/false);
-    weights_->Reset(keep_writes);
-    kept_through_ = keep_writes ? updates_ : 0;
+    weights_->Reset();
     long_update_ = 0;
     StartNewWork();
-    work_.resends = keep_writes;
-  }
-
-  // So that later writes to buffers don't reach the run ahead of lost ones.
-  bool AwaitsFates() {
-    if (!has_buffers_ ||
-        !exchange_->With([](const View& view) { return view.session.in_doubt(); })) {
-      give_up_at_.reset();
-      return false;
-    }
-    if (!give_up_at_) give_up_at_ = Clock::now() + kFatesWithin;
-    return Clock::now() < *give_up_at_;
-  }
-
-  void FollowFates(bool give_up) {
-    OpenFates fates = exchange_->TakeOpenFates(give_up, merged_version_);
-    fates.shows_old_work = fates.oldest <= kept_through_ && !leaving_;
-    work_.resends = work_.resends || fates.has_loss() || showed_old_work_;
-    showed_old_work_ = fates.shows_old_work;
-    work_.is_in_doubt = has_buffers_ && fates.in_doubt;
-    weights_->Follow(fates);
-  }
-
-  // What stays in doubt after the hub's answer is in no version, and only a head that was replaced
-  // could still hand it in.
-  void FollowFatesToSeal() {
-    FollowFates(exchange_->With([](const View& view) { return view.session.has_past(); }));
   }
 
   void Seal(bool overlap) {
-    FollowFatesToSeal();
-    work_.resends = work_.resends || work_.is_in_doubt;
     weights_->BeginSeal({static_cast<double>(Widths().first)});
     work_.noise = noise_;
     work_.unit = unit_;
-    work_.dropped_tokens = std::exchange(dropped_tokens_, 0);
     work_.batches.assign(batches_.begin(), batches_.end());
     seal_ = exchange_->Seal(work_, /*hurry=*/!overlap);
     ++updates_;
@@ -358,81 +316,53 @@ class TrainingSite final : public Site {
     if (seal_.valid()) seal_.get();
   }
 
-  Status HandIn(std::chrono::milliseconds durable_within) {
-    const bool durable = durable_within.count() > 0;
-    const Duration limit =
-        std::min<std::chrono::milliseconds>(durable_within, std::chrono::years(1));
-    const Instant deadline = Clock::now() + (durable ? limit : kReceiptWithin);
+  [[nodiscard]] Duration Patience(std::chrono::milliseconds within) const {
+    const double period_s =
+        exchange_->With([](const View& view) { return view.session.period_s(); });
+    const double seconds = within.count() > 0
+                               ? std::chrono::duration<double>(within).count()
+                               : ToSeconds(kLeastPatience) + kPeriodsOfPatience * period_s;
+    return FromSeconds(std::min(seconds, kLongestPatienceS));
+  }
+
+  Status HandIn(std::chrono::milliseconds within) {
+    const Instant began = Clock::now();
+    const auto is_late = [&] { return Clock::now() - began >= Patience(within); };
     exchange_->AnnounceLeaving();
-    HW_TRY(WaitUntil(deadline, [&] {
+    HW_TRY(WaitUntil([&] {
       const auto [reset_due, called] = exchange_->With([](const View& view) {
         return std::pair(view.session.reset_due() != 0, view.session.called());
       });
       if (reset_due) DropWork();
-      const bool waits = AwaitsFates() && give_up_at_ < deadline - kFatesWithin;
-      if (work_.tokens > 0 && called && !waits) Seal(/*overlap=*/false);
-      return work_.tokens == 0;
+      if (work_.tokens > 0 && called) Seal(/*overlap=*/false);
+      return work_.tokens == 0 || is_late();
     }));
-    HW_TRY(WaitUntil(deadline, [&] { return RepeatLostWrites(durable); }));
+    if (work_.tokens > 0) return Unconfirmed(Clock::now() - began);
     exchange_->OnLastWorkSealed();
-    HW_TRY(WaitUntil(deadline, [&] {
-      SealRoundingIfCalled();
-      return Outcome(durable).has_value();
-    }));
-    static_cast<void>(WaitUntil(std::min(deadline, Clock::now() + kDismissalWithin), [this] {
-      SealRoundingIfCalled();
-      return exchange_->With(
-          [](const View& view) { return view.session.dismissed() || !view.session.connected(); });
-    }));
-    static_cast<void>(WaitUntil(deadline, [&] {
-      return !Outcome(durable).value_or(Status()).ok() || exchange_->With([&](const View& view) {
-        return !view.session.rounding_is_pending(durable);
+    HW_TRY(WaitUntil([&] { return Outcome() || is_late(); }));
+    const Instant go_at = Clock::now() + kDismissalWithin;
+    static_cast<void>(WaitUntil([&] {
+      return is_late() || Clock::now() >= go_at || exchange_->With([](const View& view) {
+        return view.session.dismissed() || !view.session.connected();
       });
     }));
-    return Outcome(durable).value_or(Unconfirmed());
+    return Outcome().value_or(Unconfirmed(Clock::now() - began));
   }
 
-  // Those that the last update lacks go in one with no steps. Returns whether none is left.
-  bool RepeatLostWrites(bool durable) {
-    const std::optional<Status> outcome = Outcome(durable);
-    if (!has_buffers_ || !outcome.value_or(Status()).ok()) return true;
-    const std::uint64_t version = AppliedVersion();
-    const auto [is_over, is_in_doubt, called] = exchange_->With([](const View& view) {
-      const Session& session = view.session;
-      return std::tuple(session.dismissed() || session.reset_due() != 0,
-                        session.newest_follows_doubt() && !session.has_past(), session.called());
-    });
-    if (is_over || is_in_doubt) return is_over;
-    FollowFatesToSeal();
-    if (!work_.resends) return true;
-    // The outcome is the newest update's, so that of the last step comes first.
-    if (!outcome || !called) return false;
-    work_.base_version = version;
-    Seal(/*overlap=*/false);
-    return true;
-  }
-
-  void SealRoundingIfCalled() {
-    if (!exchange_->With([](const View& view) { return view.session.wants_rounding(); })) return;
-    weights_->BeginSeal({static_cast<double>(Widths().first)});
-    exchange_->SealRounding().get();
-  }
-
-  // How the last step ended, once that is known: with a receipt, or if `durable` in a version.
-  [[nodiscard]] std::optional<Status> Outcome(bool durable) const {
+  // Whether a version holds the last step, once that is known.
+  [[nodiscard]] std::optional<Status> Outcome() const {
     if (work_.tokens > 0) return std::nullopt;
-    const std::optional<Status> newest = exchange_->With(
-        [&](const View& view) { return view.session.Outcome(durable && dropped_.ok()); });
+    const std::optional<Status> newest =
+        exchange_->With([](const View& view) { return view.session.Outcome(); });
     return newest && newest->ok() ? dropped_ : newest;
   }
 
-  Status WaitUntil(Instant deadline, const std::function<bool()>& done) {
+  Status WaitUntil(const std::function<bool()>& done) {
     while (!done()) {
       if (std::optional<Error> refusal = Refusal()) return *refusal;
       if (events_.interrupted && events_.interrupted()) {
         return Error{ErrorCode::kCancelled, "interrupted while waiting for the hub"};
       }
-      if (Clock::now() >= deadline) return Unconfirmed();
       exchange_->WaitForNews();
     }
     return {};
@@ -440,26 +370,21 @@ class TrainingSite final : public Site {
 
   const SiteEvents events_;
   const bool overlap_;
-  const bool has_buffers_;
   const std::size_t tensors_;
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
   std::unique_ptr<Exchange> exchange_;
   const pid_t process_ = ::getpid();
   bool leaving_ = false;
-  bool left_ = false;
+  std::optional<Status> left_;  // What Leave said.
 
   Work work_;
   Status dropped_;  // Why steps that came after the newest update will be in none.
-  std::uint64_t dropped_tokens_ = 0;  // As in Work.
   std::future<void> seal_;
-  std::optional<Instant> give_up_at_;  // On the fates that are in doubt.
   std::uint64_t merged_version_ = 0;
   std::uint64_t updates_ = 0;
-  std::uint64_t kept_through_ = 0;  // The last update before a reset for age.
-  bool showed_old_work_ = false;    // So some writes may be held back.
-  std::uint64_t long_update_ = 0;   // The newest.
-  double usual_steps_ = 1;          // Of an update.
+  std::uint64_t long_update_ = 0;  // The newest.
+  double usual_steps_ = 1;         // Of an update.
   float noise_ = 0;
   Unit unit_ = Unit::kTokens;
   std::set<std::uint32_t> batches_;

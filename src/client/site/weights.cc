@@ -4,10 +4,8 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "base/runs.h"
 #include "base/try.h"
-#include "client/site/rounding.h"
 #include "numeric/tiles.h"
 
 namespace headwater {
@@ -68,19 +66,6 @@ void Weights::TakeWhole(std::shared_ptr<CodedVector> model, std::uint64_t settle
 }
 
 std::shared_ptr<const CodedVector> Weights::Seal(std::uint64_t update, Codec codec, bool hurry) {
-  last_update_.reset();  // Its memory may serve the next.
-  return last_update_ = SealUnsent(update, codec, hurry);
-}
-
-std::shared_ptr<const CodedVector> Weights::SealRounding(std::uint64_t update, Codec codec,
-                                                         bool with_buffers) {
-  HW_CHECK(last_update_ != nullptr);
-  std::shared_ptr<CodedVector> codes = SealUnsent(update, codec, /*hurry=*/true);
-  KeepOnlyRounding(*last_update_, *codes, with_buffers);
-  return codes;
-}
-
-std::shared_ptr<CodedVector> Weights::SealUnsent(std::uint64_t update, Codec codec, bool hurry) {
   const std::scoped_lock lock(model_mutex_);
   Changes known = unmerged_;  // Neither thread can be changing it.
   for (const Unsettled& earlier : unsettled_) known.updates.push_back(earlier.codes);
@@ -105,12 +90,12 @@ void Weights::Merge() {
   decay_.Clear();
 }
 
-void Weights::Reset(bool keep_writes) {
+void Weights::Reset() {
   const std::scoped_lock lock(model_mutex_);
   TakeUnmerged();
   unsettled_.clear();
   decay_.Clear();
-  arithmetic_->Reset(keep_writes);
+  arithmetic_->Reset();
 }
 
 std::string Weights::NameWhatWasNotFinite() const {
@@ -121,10 +106,8 @@ std::string Weights::NameWhatWasNotFinite() const {
 }
 
 void Weights::Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled) {
-  auto buffers = std::make_shared<const Floats>(arithmetic_->BuffersOfModel());
   Changes changes = TakeUnmerged();
   changes.models.push_back(std::move(change));
-  changes.buffers = std::move(buffers);
   for (; !unsettled_.empty() && unsettled_.front().update <= settled; unsettled_.pop_front()) {
     changes.updates.push_back(std::move(unsettled_.front().codes));
   }

@@ -50,19 +50,13 @@ class Weights {
   void TakeWhole(std::shared_ptr<CodedVector> model, std::uint64_t settled);
   // Encodes the work not sent yet. `hurry` spends more threads on it.
   std::shared_ptr<const CodedVector> Seal(std::uint64_t update, Codec codec, bool hurry);
-  // The same for only what the codec left of the last one.
-  std::shared_ptr<const CodedVector> SealRounding(std::uint64_t update, Codec codec,
-                                                  bool with_buffers = false);
   // P, lossless.
   std::shared_ptr<const CodedVector> CopyOfModel();
 
   // For the training thread. Merge reads only x and codes, and never waits for the other thread.
   void Merge();
-  // Comes before a Merge, a BeginSeal or a Reset that keeps writes.
-  void Follow(OpenFates fates) { arithmetic_->Follow(fates); }
-  void NoticeWrites() { arithmetic_->NoticeWrites(); }
-  // x = P, which drops all work that P doesn't hold, but as in Arithmetic::Reset.
-  void Reset(bool keep_writes = false);
+  // x = P, which drops all work that P doesn't hold.
+  void Reset();
   // Comes before a Seal.
   void BeginSeal(Codec codec) { arithmetic_->BeginSeal(codec, decay_.Growth()); }
   // As Decay::Report, in the order in which the site lists its tensors.
@@ -81,7 +75,6 @@ class Weights {
     std::shared_ptr<const CodedVector> codes;
   };
 
-  std::shared_ptr<CodedVector> SealUnsent(std::uint64_t update, Codec codec, bool hurry);
   void Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled);
   Changes TakeUnmerged();
   void Compact(Changes& changes);
@@ -97,7 +90,6 @@ class Weights {
 
   std::mutex model_mutex_;  // Held through each pass over P. Comes before unmerged_mutex_.
   std::deque<Unsettled> unsettled_;
-  std::shared_ptr<const CodedVector> last_update_;  // Only for the background thread.
 
   std::mutex unmerged_mutex_;  // Never held through a pass.
   Changes unmerged_;           // What x lacks.

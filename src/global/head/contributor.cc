@@ -108,6 +108,7 @@ void Contributor::TellRegion() {
   run_.incarnation = ledger.standing(context_.self).incarnation;
   run_.newest =
       std::max<VersionNumber>(ledger.version().value_or(0), situation_.agenda.chosen_version());
+  run_.period_s = situation_.agenda.period_s();
   run_.missed_outage = long_work_.missed_outage();
   run_.intake = situation_.intake;
   if (run_ != told_) region_.SetRun(told_ = run_);
@@ -189,11 +190,6 @@ bool Contributor::unclosed() const {
   return sealer_.owes_closing() || AwaitsClosing(context_.ledger);
 }
 
-void Contributor::SetLease(const RunView::Lease& lease) {
-  run_.lease = lease;
-  TellRegion();
-}
-
 void Contributor::SetIntake(Intake intake) {
   situation_.intake = intake;
   TellRegion();
@@ -219,6 +215,7 @@ void Contributor::Describe(proto::Report& report) const {
   // The region may have folded an update since its open base was read.
   const RegionView region = region_.view();
   report.set_idle(region.at_rest && (open_base || !region.open_base));
+  report.set_awaited(region.is_awaited);
   report.set_has_sites(region.has_sites);
   report.set_unclosed(sealer_.owes_closing());
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {

@@ -36,7 +36,6 @@ class Contributor {
   void OnStranger();
   [[nodiscard]] const Divergence& divergence() const { return divergence_; }
 
-  void SetLease(const RunView::Lease& lease);
   void SetIntake(Intake intake);
   [[nodiscard]] Intake intake() const { return situation_.intake; }
   // Whether intake is limited, and every update that was taken has its verdict.

@@ -119,7 +119,6 @@ void Head::Advance() {
     LogDamage();
     SeekFirstWeights();
     MoveModel();
-    contributor_.SetLease(bearings_.Advance(agreement_, context_.now()));
     if (leading_.Advance(current_, departure_.begun())) pacer_.Hurry();
     current_ = IsCurrent();
     Report();

@@ -7,7 +7,6 @@
 #include <string>
 
 #include "agreement/agreement.h"
-#include "global/head/bearings.h"
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
 #include "global/head/history_desk.h"
@@ -150,7 +149,6 @@ class Head : private AgreementHost {
   HistoryDesk history_{context_, reports_};
   Lockstep lockstep_;
   Contributor contributor_;
-  Bearings bearings_;
   SiteClaims claims_{agreement_, lockstep_, region_};
   Serving serving_;
   proto::Agenda agenda_;

@@ -437,6 +437,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   const Duration wait = std::max(seal_at, now) - now;
   agenda.set_seal_in_ms(
       static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
+  agenda.set_period_s(static_cast<float>(policy_.period_s()));
   agenda.mutable_owners()->Add(terms_.owners.begin(), terms_.owners.end());
   for (const DeltaId& delta : late_) *agenda.add_late() = ToProto(delta);
   for (RegionId region = 0; region < terms_.hubs.size(); ++region) {

@@ -6,6 +6,7 @@
 // a version once it has arrived.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -68,6 +69,8 @@ class CutPolicy {
   // What a version should take, from its cut until it is stored. It doubles each time that one
   // version is held up, as the estimates may be wrong and no hub to blame.
   [[nodiscard]] double version_s() const { return version_s_ * slack_; }
+  // From one version to the next.
+  [[nodiscard]] double period_s() const { return std::max(period_s_, version_s()); }
   // The bits that this time is for.
   [[nodiscard]] double usual_bits() const { return usual_.bits; }
 

@@ -123,7 +123,7 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
        codec = CodecOf(task.cut), pieces = std::move(pieces),
        shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
         if (layout->holds_buffers(shard)) {
-          return SliceMixer::MixWrites(layout->TermsIn(range), pieces, shares);
+          return SliceMixer::MixBuffers(layout->PickedIn(range), pieces, shares);
         }
         const Seams seams{layout->seams(), range.first};
         auto mixed = mixer_.Mix(step.name, shard, range.count, codec, pieces, shares, seams);

@@ -4,25 +4,11 @@
 #include <cmath>
 
 #include "global/leader/update_rule.h"
-#include "numeric/buffer_writes.h"
 #include "numeric/cosine.h"
 #include "numeric/kernels.h"
 #include "work/lateness.h"
 
 namespace headwater {
-namespace {
-
-// Tiles, runs and stripes all end between blocks.
-bool MayCutAValue(const Layout& layout, std::uint32_t shard) {
-  const Range values = layout.shard(shard);
-  if (!layout.holds_buffers(shard)) return false;
-  for (std::uint64_t at = values.first; at <= values.end(); at += kBlockValues) {
-    if (layout.CutsAValueAt(at)) return true;
-  }
-  return false;
-}
-
-}  // namespace
 
 Predictor::Predictor(const ClusterConfig& config, const GlobalModel& model)
     : config_(config), model_(model) {}
@@ -49,7 +35,7 @@ void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chos
 }
 
 void Predictor::AddSlice(const ArrivedSlice& slice) {
-  if (previews_.empty() || MayCutAValue(*model_.layout(), slice.shard)) return;
+  if (previews_.empty() || model_.layout()->holds_buffers(slice.shard)) return;
   for (auto& [version, preview] : previews_) {
     if (preview.step.name != slice.step) continue;
     preview.slices.at(slice.shard).emplace(slice.bytes, model_.layout()->shard(slice.shard).count);
@@ -149,52 +135,28 @@ const proto::OuterRule& Predictor::Foresee(const Tile& tile, std::span<float> we
   std::ranges::copy(tile.values.Of(model_.momentum()), momentum.begin());
   for (const Preview* preview : previews) {
     ApplySlice(preview->slices[tile.shard].value(), tile.index, preview->step.rule,
-               model_.layout()->holds_buffers(tile.shard), momentum, weights);
+               /*buffers=*/false, momentum, weights);
   }
   return previews.empty() ? rule_ : previews.back()->step.rule;
-}
-
-void Predictor::ForEachInFlight(const Tile& tile,
-                                const std::function<void(const TiledRun&)>& visit) const {
-  const Basis& basis = shown_[tile.shard];
-  const bool is_discounted = !model_.layout()->holds_buffers(tile.shard);
-  for (const InFlight& delta : in_flight_) {
-    if (delta.sequence <= basis.settled_sequence) continue;
-    if (is_discounted && delta.sequence <= basis.stale_sequence) continue;
-    visit(delta.pieces[tile.shard]);
-  }
 }
 
 void Predictor::AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
                            std::span<float> sum) const {
   AddScaled(progress, share, sum);
-  ForEachInFlight(tile, [&](const TiledRun& piece) { piece.AddDecoded(tile.index, share, sum); });
+  const Basis& basis = shown_[tile.shard];
+  for (const InFlight& delta : in_flight_) {
+    if (delta.sequence <= std::max(basis.settled_sequence, basis.stale_sequence)) continue;
+    delta.pieces[tile.shard].AddDecoded(tile.index, share, sum);
+  }
 }
 
-void Predictor::RebaseBuffers(const Tile& tile, std::span<const float> progress,
-                              std::span<const float> theirs, std::span<float> own) const {
-  const TileScratch change(own.size());
-  const TileScratch sizes(own.size());
-  AddToChange(progress, *change, *sizes);
-  ForEachInFlight(tile, [&](const TiledRun& piece) {
-    const TileScratch more(own.size());
-    piece.AddDecoded(tile.index, 1, *more);
-    AddToChange(*more, *change, *sizes);
-  });
-  RebaseAll(model_.layout()->TermsIn(tile.values), theirs, *change, *sizes, own);
-}
-
-// The guess is G + look-ahead * M + beta * (A + the deltas in flight). Buffers are rebased onto G.
+// The guess is G + look-ahead * M + beta * (A + the deltas in flight). Buffers are G's.
 void Predictor::Predict(const Tile& tile, float hold, std::span<const float> progress,
                         std::span<float> regional) const {
   const TileScratch gap(regional);
   const TileScratch momentum(tile.values.count);
   const proto::OuterRule& rule = Foresee(tile, regional, *momentum);
-  if (model_.layout()->holds_buffers(tile.shard)) {
-    RebaseBuffers(tile, progress, regional, *gap);
-    std::ranges::copy(*gap, regional.begin());
-    return;
-  }
+  if (model_.layout()->holds_buffers(tile.shard)) return;
   AddScaled(*momentum, rule.look_ahead(), regional);
   const float discount = outlook_.has_discount() ? outlook_.discount() : 1;
   AddOwnWork(tile, progress, outlook_.outage() ? 1 : discount * config_.own_share, regional);

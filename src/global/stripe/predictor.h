@@ -4,7 +4,7 @@
 // A step's slices arrive over a whole period, and it is chosen only after the last. The guess for a
 // shard takes in its slice at once, which halves the age of what sites know of the other regions.
 // Like the region's own unjudged work, that is only ever part of R. No version holds it until
-// chosen. A shard that may have only a part of some value waits for the whole version.
+// chosen. Buffers are no guess, but the version's.
 //
 // R moves only part of the way to each new guess, as the rule's `hold` says.
 #pragma once
@@ -77,8 +77,7 @@ class Predictor {
     Digest step;
     std::uint64_t version = 0;
     std::uint64_t settled_sequence = 0;
-    // R no longer counts on the parameters of deltas up to this, which will be discounted. Their
-    // writes to buffers arrive whole.
+    // R no longer counts on the deltas up to this, which will be discounted.
     std::uint64_t stale_sequence = 0;
     friend bool operator==(const Basis&, const Basis&) = default;
   };
@@ -87,10 +86,6 @@ class Predictor {
   // Gives G and M as the previews leave them, and returns the rule of the last step in them.
   const proto::OuterRule& Foresee(const Tile& tile, std::span<float> weights,
                                   std::span<float> momentum) const;
-  // Visits the deltas that the tile's guess counts on.
-  void ForEachInFlight(const Tile& tile, const std::function<void(const TiledRun&)>& visit) const;
-  void RebaseBuffers(const Tile& tile, std::span<const float> progress,
-                     std::span<const float> theirs, std::span<float> own) const;
   // sum += share * (A + the deltas in flight).
   void AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
                   std::span<float> sum) const;

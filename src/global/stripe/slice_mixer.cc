@@ -44,18 +44,19 @@ SliceMixer::Mixed SliceMixer::Mix(const Digest& step, std::uint32_t shard, std::
   return {.slice = (changes_[step][shard] = std::move(change)).slice};
 }
 
-SliceMixer::Mixed SliceMixer::MixWrites(const std::vector<Term>& terms, const Shards& pieces,
-                                        std::span<const float> shares) {
-  const std::size_t values = terms.size();
-  Floats means(values);
-  Floats writers(values);
+SliceMixer::Mixed SliceMixer::MixBuffers(std::vector<bool> picked, const Shards& pieces,
+                                         std::span<const float> shares) {
+  Floats values(picked.size());
+  Floats weights(picked.size());
+  const SnapshotMix mix{values, weights, std::move(picked)};
   for (std::size_t index = 0; index < pieces.size(); ++index) {
-    Floats writes(values);
+    Floats writes(values.size());
     if (!AddIfValid(*pieces[index], 1, writes)) return {.bad_piece = index};
-    WriteMeans{means, writers, terms}.Add(writes, shares[index]);
+    mix.Add(writes, shares[index]);
   }
-  ToWrites(writers, means);
-  return {.slice = MakeBlob(Encode(kLossless, means))};
+  Floats slice(values.size());
+  mix.MoveTo(slice);
+  return {.slice = MakeBlob(Encode(kLossless, slice))};
 }
 
 void SliceMixer::Settle(const Digest& step, bool chosen) {

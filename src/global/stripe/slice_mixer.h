@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/floats.h"
-#include "base/terms.h"
 #include "global/stripe/global_model.h"
 
 namespace headwater {
@@ -24,9 +23,10 @@ class SliceMixer {
 
   Mixed Mix(const Digest& step, std::uint32_t shard, std::uint64_t values, Codec codec,
             const Shards& pieces, std::span<const float> shares, Seams seams = {});
-  // For a shard of buffers: the mean of each value's writers. It is exact, so it has no E.
-  static Mixed MixWrites(const std::vector<Term>& terms, const Shards& pieces,
-                         std::span<const float> shares);
+  // For a shard of buffers: one snapshot of the deltas', as in SnapshotMix. It is exact, so it has
+  // no E.
+  static Mixed MixBuffers(std::vector<bool> picked, const Shards& pieces,
+                          std::span<const float> shares);
   // Forgets the step's change to E, after undoing it unless the step was `chosen`.
   void Settle(const Digest& step, bool chosen);
   // A shard's E, encoded. Null if it is zero.

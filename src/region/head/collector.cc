@@ -22,12 +22,14 @@ Collector::Collector(std::uint64_t max_staleness, const Parts& parts)
       feed_(parts.feed),
       mail_(parts.mail) {}
 
-void Collector::Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout) {
+void Collector::Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout,
+                     double period_s) {
   // The first call may be spent on an update that an earlier connection lost.
   const bool last = std::exchange(site.called, true) && site.leaving();
   exchanges_.try_emplace(site.id, site, layout, last);
   proto::ToSite message;
   message.mutable_call()->set_last(last);
+  message.mutable_call()->set_period_s(period_s);
   for (const auto& [index, rank] : site.ranks) {
     mail_.book().Called(rank.hello.session);
     driver_.Send(rank.connection, message);
@@ -85,6 +87,14 @@ void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason) {
   for (const auto& [index, update] : exchange.due()) {
     SendCredit(site.ranks.at(index).connection, update, nullptr);
     mail_.SendReceipts(site.ranks.at(index));
+  }
+  proto::ToSite message;
+  proto::NewestUpdate& refused = *message.mutable_peers()->add_updates();
+  refused.set_last_reset(exchange.start().first);
+  refused.set_steps_before(exchange.start().second);
+  refused.set_refusal(reason);
+  for (const auto& [index, rank] : site.ranks) {
+    if (!exchange.due().contains(index)) driver_.Send(rank.connection, message);
   }
 }
 

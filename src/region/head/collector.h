@@ -35,7 +35,8 @@ class Collector {
 
   Collector(std::uint64_t max_staleness, const Parts& parts);
 
-  void Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout);
+  // `period_s` is as in proto::Call.
+  void Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout, double period_s);
   Status OnOffer(const Roster::Place& place, const proto::Offer& offer, Instant now);
   void Credit(const SiteEntry& site);
   void OnUploaded(const Roster::Place& place, const Squares& squares, Instant now);

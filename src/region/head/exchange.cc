@@ -22,9 +22,6 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   due_[rank.rank] = offer.update();
   update_.base_version =
       counted_rank_ ? std::min(update_.base_version, offer.base_version()) : offer.base_version();
-  update_.is_rounding = offer.is_rounding() && (update_.sources.empty() || update_.is_rounding);
-  update_.resends = update_.resends || offer.resends();
-  rounding_follows_ = rounding_follows_ || offer.rounding_follows();
   update_.sources.push_back({rank.session, offer.update()});
   // A rank may know the decay of only the tensors that it holds.
   update_.decay.resize(std::max<std::size_t>(update_.decay.size(), offer.decay_size()));
@@ -35,13 +32,10 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   if (offer.has_loss() && std::abs(offer.loss()) <= kLargestLoss) {
     update_.loss = std::lerp(update_.loss.value_or(0), double{offer.loss()}, 1 / ++losses_);
   }
-  // A rank that was restarted has fewer steps and updates, and knows of no earlier loss.
-  if (Leads(most_steps_, offer.steps(), rank.rank)) {
+  // A rank that was restarted has fewer steps. Of those with the most, the lowest counts.
+  if (std::ranges::max_element(steps_) - steps_.begin() == rank.rank || !counted_rank_) {
     update_.tokens = offer.tokens();
     update_.steps = offer.steps();
-  }
-  if (Leads(most_updates_, offer.update(), rank.rank)) {
-    update_.lost_tokens = std::min(offer.lost_tokens(), kMostTokensAStep * kMostSteps);
   }
   if (!counted_rank_ || rank.rank < *counted_rank_) {
     counted_rank_ = rank.rank;
@@ -57,16 +51,9 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   return true;
 }
 
-bool Exchange::Leads(std::optional<Lead>& lead, std::uint64_t count, std::uint32_t rank) {
-  if (lead && (count == lead->count ? rank > lead->rank : count < lead->count)) return false;
-  lead = {count, rank};
-  return true;
-}
-
 void Exchange::Stage(std::uint32_t rank, const Squares& squares) {
   HW_CHECK(due_.erase(rank) == 1);
   update_.squares += squares;
-  if (due_.empty() && rounding_follows_) last_ = false;
 }
 
 std::string Exchange::Fault() const {

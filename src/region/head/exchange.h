@@ -15,7 +15,7 @@ namespace headwater::regional {
 
 class Exchange {
  public:
-  // `last` is whether the site leaves after it, unless it uploads an update whose rounding follows.
+  // `last` is whether the site leaves after it.
   Exchange(const SiteEntry& site, std::shared_ptr<const Layout> layout, bool last);
 
   // Each rank does one of these two, once. They return false if it has already.
@@ -38,25 +38,19 @@ class Exchange {
   // The ranks that have offered a part that isn't in yet, with their numbers for it.
   [[nodiscard]] const std::map<std::uint32_t, std::uint64_t>& due() const { return due_; }
 
+  // Offer's last_reset and steps_before. The latest, if the ranks differ. Requires an offer.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> start() const { return *starts_.rbegin(); }
+
   // Once all have answered: why the update is refused unseen. Empty if it isn't.
   [[nodiscard]] std::string Fault() const;
   // Requires that all have answered. Its squares are whole once none is due.
   [[nodiscard]] const SiteUpdate& update() const;
 
  private:
-  // The lowest of the ranks that have the highest count of something.
-  struct Lead {
-    std::uint64_t count = 0;
-    std::uint32_t rank = 0;
-  };
-  static bool Leads(std::optional<Lead>& lead, std::uint64_t count, std::uint32_t rank);
-
   bool last_;
-  bool rounding_follows_ = false;
   std::set<std::uint32_t> unanswered_;
   std::map<std::uint32_t, std::uint64_t> due_;
   std::optional<std::uint32_t> counted_rank_;
-  std::optional<Lead> most_steps_, most_updates_;
   std::vector<std::uint64_t> steps_;                          // By rank.
   std::set<std::pair<std::uint64_t, std::uint64_t>> starts_;  // Where the ranks' steps begin.
   double losses_ = 0;                                         // The ranks that have reported one.

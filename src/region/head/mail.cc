@@ -1,5 +1,7 @@
 #include "region/head/mail.h"
 
+#include <set>
+#include <string>
 #include <utility>
 
 namespace headwater::regional {
@@ -16,17 +18,26 @@ void Mail::OnJudged(const proto::Judgement& judgement) {
   SendAllReceipts();
 }
 
-void Mail::SetOutlook(Outlook outlook) {
-  if (book_.SetOutlook(outlook)) SendAllReceipts();
+void Mail::SendReceipts(const RankEntry& rank) {
+  const bool has_peers = roster_.places().at(rank.connection).site->complete();
+  for (proto::ToSite& message : book_.TakeDue(rank.hello, books_, has_peers)) {
+    driver_.Send(rank.connection, std::move(message));
+  }
 }
 
-void Mail::SendReceipts(const RankEntry& rank) {
-  for (proto::ToSite& message : book_.TakeDue(rank.hello, books_)) {
-    if (message.has_judged()) message.mutable_judged()->set_held_by(held_by_);
-    for (int at = 0; at < message.past().updates_size(); ++at) {
-      message.mutable_past()->mutable_updates(at)->mutable_judged()->set_held_by(held_by_);
+void Mail::Introduce(const SiteEntry& site) {
+  proto::ToSite message;
+  std::set<std::string> told;  // Most ranks know the same.
+  for (const auto& [index, rank] : site.ranks) {
+    const std::optional<proto::NewestUpdate>& newest = rank.hello.newest;
+    if (newest && told.insert(newest->SerializeAsString()).second) {
+      *message.mutable_peers()->add_updates() = *newest;
     }
-    driver_.Send(rank.connection, std::move(message));
+  }
+  for (const auto& [index, rank] : site.ranks) {
+    if (!rank.connected) continue;
+    if (message.has_peers() && site.ranks.size() > 1) driver_.Send(rank.connection, message);
+    SendReceipts(rank);
   }
 }
 
@@ -36,7 +47,7 @@ void Mail::SendAllReceipts() {
 
 void Mail::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
   book_.Settle(outcome, round);
-  if (!outcome.is_rounding) log_.Settled(outcome);
+  log_.Settled(outcome);
 }
 
 }  // namespace headwater::regional

@@ -16,17 +16,16 @@ class Mail {
       : driver_(driver), roster_(roster), log_(log), book_(self) {}
 
   void SetBooks(const Books& books) { books_ = books; }
-  // The hub has all that its books call applied in this version.
-  void NoteVersion(std::uint64_t version) { held_by_ = std::max(held_by_, version); }
   void OnGranted(std::uint64_t incarnation);
   void OnJudged(const proto::Judgement& judgement);
-  void SetOutlook(Outlook outlook);
   // The model of `round` is the first to account for this update. Send the receipts afterwards.
   void Settle(const UpdateOutcome& outcome, std::uint64_t round);
 
   // Whatever is due.
   void SendReceipts(const RankEntry& rank);
   void SendAllReceipts();
+  // All of the site's ranks have come. Tells each what the others know of their newest update.
+  void Introduce(const SiteEntry& site);
 
   ReceiptBook& book() { return book_; }
   [[nodiscard]] const ReceiptBook& book() const { return book_; }
@@ -38,7 +37,6 @@ class Mail {
   SiteLog& log_;
   ReceiptBook book_;
   Books books_;
-  std::uint64_t held_by_ = 0;  // As in proto::Judged.
 };
 
 }  // namespace headwater::regional

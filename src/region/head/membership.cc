@@ -107,10 +107,10 @@ void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant n
   const SiteEntry& site = roster_.Add(connection, std::move(applicant), now);
   RankEntry& rank = *roster_.places().at(connection).rank;
   rank.attached = attached;
-  mail_.SendReceipts(rank);
   log_.Arrived(site.name);
   review_due_ = true;
-  if (!site.complete()) return;
+  if (!site.complete()) return mail_.SendReceipts(rank);
+  mail_.Introduce(site);
   if (Status status = CheckRanks(site); !status.ok()) Refuse(site.id, status.error().message);
 }
 

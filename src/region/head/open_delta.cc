@@ -45,11 +45,6 @@ float OpenDelta::Entry::factor() const {
   return static_cast<float>(weight.claim * weight.cap * weight.limit * discount);
 }
 
-void OpenDelta::Entry::RefuseAsReplaced() {
-  too_old = too_old || refusal.empty();
-  refusal = kReplaced;
-}
-
 OpenDelta::OpenDelta(const ClusterConfig& config, Weigher::Expected seated)
     : max_staleness_(config.max_staleness),
       whitens_(config.whitens()),
@@ -70,7 +65,7 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   whitened_share_ = whitens_ ? ShareInMatrices(*layout) : 0;
   screen_ = Screen();
   weigher_ = Weigher();
-  for (Entry& entry : round_) entry.RefuseAsReplaced();
+  for (Entry& entry : round_) entry.refusal = kReplaced;
   open_.reset();
   closed_at_.reset();
   last_updates_.clear();
@@ -99,7 +94,7 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     }
     if (entry.refusal.empty()) Age(entry, version);
     if (entry.update.layout != layout_ || entry.update.incarnation < incarnation_) {
-      entry.RefuseAsReplaced();
+      entry.refusal = kReplaced;
     }
     if (entry.refusal.empty() && !update.is_rounding) sound.push_back(ContributionOf(entry.update));
   }
@@ -167,7 +162,6 @@ void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
         base, restore_.version, restore_.from);
   } else if (TooOld(base, newest + max_staleness_, max_staleness_)) {
     // It could become too old while the delta is still fresh, and take the delta with it.
-    entry.too_old = true;
     entry.refusal = fmt::format(
         "it is stale: it was trained from version {}, the run is at {}, and the region takes no "
         "work that is over {} versions behind",
@@ -233,7 +227,6 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
     last_updates_.erase(entry.update.site);
     if (!entry.refusal.empty()) {
       round.outcomes.push_back(Refuse(entry.update, std::move(entry.refusal)));
-      round.outcomes.back().too_old = entry.too_old;
     } else {
       round.outcomes.push_back(entry.update.is_rounding ? TakeRounding(entry)
                                                         : Take(entry, round.scale, version));
@@ -284,12 +277,10 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
   open.counted_steps += entry.factor() * scale * ContributionOf(update).steps;
   tally_.Add(LaunchOf(update), update.sources.at(0).update, update.tokens, update.steps);
-  tally_.AddRefused(LaunchOf(update), update.sources.at(0).update, update.lost_tokens);
   return {.site = update.site,
           .sources = update.sources,
           .tokens = update.tokens,
           .sequence = sequence_,
-          .base_version = update.base_version,
           .share = share,
           .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit),
           .vitals = VitalsOf(update),
@@ -304,12 +295,11 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
             .is_rounding = true};
   }
   tally_.AddRefused(LaunchOf(update), update.sources.at(0).update,
-                    Countable(update) ? update.lost_tokens + update.tokens : 0);
+                    Countable(update) ? update.tokens : 0);
   return {.site = update.site,
           .sources = update.sources,
           .tokens = update.tokens,
           .refusal = std::move(reason),
-          .sequence = Countable(update) ? sequence_ : 0,
           .vitals = VitalsOf(update),
           .batches = update.batches};
 }

@@ -75,13 +75,11 @@ class OpenDelta {
   struct Entry {
     SiteUpdate update;
     std::string refusal;
-    bool too_old = false;  // That is the reason.
     Weight weight;
     double discount = 1;
     std::optional<std::uint64_t> age;  // That the discount is for.
 
     [[nodiscard]] float factor() const;
-    void RefuseAsReplaced();
   };
 
   // What a site's rounding is weighed and screened by.

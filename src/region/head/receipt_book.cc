@@ -61,77 +61,32 @@ void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
   Intake& intake = intakes_[outcome.site];
   if (intake.unsettled > 0) --intake.unsettled;
   if (outcome.refusal.empty()) intake.last_sequence = outcome.sequence;
-  if (const std::optional<std::uint64_t>& base = outcome.base_version) {
-    std::uint64_t& oldest = oldest_work_.try_emplace(outcome.sequence, *base).first->second;
-    oldest = std::min(oldest, *base);
-  }
   for (const UpdateSource& source : outcome.sources) {
     const auto session = sessions_.find(source.session);
     if (session == sessions_.end()) continue;
     session->second.entries.push_back({source.update, source.update, round, outcome.sequence,
-                                       Promise(), outcome.share, outcome.refusal, outcome.cutback,
-                                       outcome.too_old});
+                                       outcome.share, outcome.refusal, outcome.cutback});
     Trim(session->second.entries);
   }
 }
 
-void ReceiptBook::Judged(const proto::Judgement& judgement, std::uint64_t parent) {
-  open_until_ = parent;
-  const std::uint64_t sequence = judgement.delta().sequence();
-  judged_ = sequence;
-  oldest_work_.erase(sequence);
-  if (judgement.applied() || judgement.cause() != proto::Judgement::STALE) return;
-  for (auto& [id, session] : sessions_) {
-    for (Entry& entry : session.entries) {
-      if (entry.sequence == sequence && entry.stage == Stage::kDue) entry.stale = true;
-    }
-  }
-}
-
-bool ReceiptBook::InDoubt(std::uint64_t sequence) const {
-  const auto oldest = oldest_work_.find(sequence);
-  return oldest != oldest_work_.end() && oldest->second < doubted_before_;
-}
-
-Outlook ReceiptBook::OutlookOf(std::uint64_t sequence) const {
-  return sequence <= judged_ ? Outlook::kCurrent : outlook_;
-}
-
-// A delta that is in doubt stays unchecked until its verdict, which says more.
-void ReceiptBook::TellChecked(Session& session, std::vector<proto::ToSite>& due) const {
-  std::erase_if(session.unchecked, [&](std::uint64_t sequence) {
-    if (sequence <= judged_) return true;
-    if (outlook_ != Outlook::kCurrent || InDoubt(sequence)) return false;
-    *due.emplace_back().mutable_checked() = ToProto(DeltaId{region_, incarnation_, sequence});
-    return true;
-  });
-}
-
-std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Books& books) {
+std::vector<proto::ToSite> ReceiptBook::TakeDue(const Applicant& rank, const Books& books,
+                                                bool has_peers) {
   Session& session = sessions_.at(rank.session);
   std::vector<proto::ToSite> due;
-  bool held_back = incarnation_ == 0;
   for (Entry& entry : session.entries) {
-    if (entry.stage != Stage::kDue) continue;
-    if (entry.refusal.empty()) {
-      held_back =
-          held_back || InDoubt(entry.sequence) || OutlookOf(entry.sequence) == Outlook::kWoken;
-      if (held_back) continue;
-    }
+    if (entry.stage != Stage::kDue || (entry.refusal.empty() && incarnation_ == 0)) continue;
     entry.stage = Stage::kSent;
     const proto::Receipt& receipt = *due.emplace_back().mutable_receipt() = ReceiptOf(entry);
     if (receipt.has_delta()) session.awaits.insert(FromProto(receipt.delta()));
-    if (receipt.has_booked_in()) session.awaits.insert(FromProto(receipt.booked_in()));
-    if (receipt.unchecked()) session.unchecked.insert(entry.sequence);
   }
-  TellChecked(session, due);
   // The ledger judges deltas in order.
   for (; !session.awaits.empty(); session.awaits.erase(session.awaits.begin())) {
     const std::optional<proto::Judged> judged = books.Lookup(*session.awaits.begin());
     if (!judged) break;
     *due.emplace_back().mutable_judged() = *judged;
   }
-  if (!session.knows_past && IntakeIsJudged(rank, books)) TellPast(rank, books, due);
+  if (!session.knows_past && IntakeIsJudged(rank, books)) TellPast(rank, books, has_peers, due);
   return due;
 }
 
@@ -144,16 +99,21 @@ bool ReceiptBook::IntakeIsJudged(const Applicant& rank, const Books& books) {
   return last && incarnation_ != 0 && (*last == 0 || books.Lookup({region_, incarnation_, *last}));
 }
 
-void ReceiptBook::TellPast(const Applicant& rank, const Books& books,
+void ReceiptBook::TellPast(const Applicant& rank, const Books& books, bool has_peers,
                            std::vector<proto::ToSite>& due) {
   Session& session = sessions_.at(rank.session);
   // A head that expects a later incarnation may yet get it, and hand in what it took.
-  session.knows_past =
-      incarnation_ >= rank.unanswered.incarnation() || open_until_ >= rank.unanswered.void_from();
+  session.knows_past = has_peers && (incarnation_ >= rank.unanswered.incarnation() ||
+                                     open_until_ >= rank.unanswered.void_from());
   if (std::exchange(session.has_heard_past, true) && !session.knows_past) return;
   proto::Past& past = *due.emplace_back().mutable_past() = books.PastOf(rank.name, rank.unanswered);
   past.set_complete(session.knows_past);
   past.set_incarnation(incarnation_);
+}
+
+std::uint64_t ReceiptBook::SettledIn(const std::string& site) const {
+  const auto found = intakes_.find(site);
+  return found == intakes_.end() || found->second.unsettled > 0 ? 0 : found->second.last_sequence;
 }
 
 bool ReceiptBook::has_offered(std::uint64_t session) const {
@@ -205,15 +165,8 @@ proto::Receipt ReceiptBook::ReceiptOf(const Entry& entry) const {
   receipt.set_first_update(entry.first_update);
   receipt.set_last_update(entry.last_update);
   receipt.set_refusal(entry.refusal);
-  if (!entry.refusal.empty()) {
-    const DeltaId books{region_, entry.incarnation, entry.sequence};
-    if (books.sequence != 0) *receipt.mutable_booked_in() = ToProto(books);
-    receipt.set_too_old(entry.too_old);
-    return receipt;
-  }
+  if (!entry.refusal.empty()) return receipt;
   *receipt.mutable_delta() = ToProto(DeltaId{region_, incarnation_, entry.sequence});
-  if (entry.stale) receipt.set_refusal("it is stale: the run had gone on too far without it");
-  receipt.set_unchecked(OutlookOf(entry.sequence) != Outlook::kCurrent);
   receipt.set_share(entry.share);
   if (entry.first_update == entry.last_update) receipt.set_round(entry.round);
   if (IsCutBack(entry.cutback)) *receipt.mutable_cutback() = entry.cutback;

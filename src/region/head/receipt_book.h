@@ -15,7 +15,6 @@
 #include "base/ids.h"
 #include "proto/site.pb.h"
 #include "region/applicant.h"
-#include "region/head/outlook.h"
 #include "region/update.h"
 #include "work/books.h"
 
@@ -40,22 +39,19 @@ class ReceiptBook {
   // The ledger has granted the region this one, to any process.
   void NoteIncarnation(std::uint64_t incarnation) { known_ = std::max(known_, incarnation); }
   // One of this process's deltas was judged against this version.
-  void Judged(const proto::Judgement& judgement, std::uint64_t parent);
-  // A delta with work from before this version may become too old, so its receipts wait for its
-  // verdict.
-  void DoubtWorkBefore(std::uint64_t version) { doubted_before_ = version; }
-  // Receipts for an unjudged delta wait while the hub has just woken, and are unchecked while it is
-  // cut off. Returns whether this is a change.
-  bool SetOutlook(Outlook outlook) { return std::exchange(outlook_, outlook) != outlook; }
+  void Judged(std::uint64_t parent) { open_until_ = parent; }
   // proto::Credit's incarnation. Before the grant, the first call fixes it.
   std::uint64_t Promise();
   // Zero unless one was made before the grant.
   [[nodiscard]] std::uint64_t promised() const { return promised_; }
   [[nodiscard]] bool granted() const { return incarnation_ != 0; }
 
-  // The receipts and verdicts that can go out now. They then count as sent.
-  std::vector<proto::ToSite> TakeDue(const Applicant& rank, const Books& books);
+  // The receipts and verdicts that can go out now. They then count as sent. `has_peers` is whether
+  // all of the site's ranks have come, and this one has been told what they know.
+  std::vector<proto::ToSite> TakeDue(const Applicant& rank, const Books& books, bool has_peers);
 
+  // The sequence of the delta with the site's newest update. Zero while that is in none.
+  [[nodiscard]] std::uint64_t SettledIn(const std::string& site) const;
   [[nodiscard]] bool has_offered(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t last_taken(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t SettledBy(std::uint64_t session, std::uint64_t round) const;
@@ -67,13 +63,10 @@ class ReceiptBook {
     std::uint64_t last_update = 0;
     std::uint64_t round = 0;
     std::uint64_t sequence = 0;
-    std::uint64_t incarnation = 0;  // Of a refusal.
     float share = 0;
     std::string refusal;
     proto::Cutback cutback;
-    bool too_old = false;  // As in proto::Receipt.
     Stage stage = Stage::kDue;
-    bool stale = false;  // Its delta was refused for that before any receipt named it.
   };
   struct Session {
     int connections = 0;  // More than one only if a peer reuses a session under two names.
@@ -81,7 +74,6 @@ class ReceiptBook {
     std::uint64_t taken = 0;
     std::deque<Entry> entries;
     std::set<DeltaId> awaits;
-    std::set<std::uint64_t> unchecked;  // The sequences that such receipts have named.
     // It is told its past once this delta is judged. Zero if no delta need be.
     std::optional<std::uint64_t> told_after;
     bool has_heard_past = false;
@@ -94,11 +86,9 @@ class ReceiptBook {
   };
 
   void Promote(std::uint64_t session, Stage from, Stage to);
-  [[nodiscard]] bool InDoubt(std::uint64_t sequence) const;
-  [[nodiscard]] Outlook OutlookOf(std::uint64_t sequence) const;
-  void TellChecked(Session& session, std::vector<proto::ToSite>& due) const;
   bool IntakeIsJudged(const Applicant& rank, const Books& books);
-  void TellPast(const Applicant& rank, const Books& books, std::vector<proto::ToSite>& due);
+  void TellPast(const Applicant& rank, const Books& books, bool has_peers,
+                std::vector<proto::ToSite>& due);
   static void Trim(std::deque<Entry>& entries);
   [[nodiscard]] proto::Receipt ReceiptOf(const Entry& entry) const;
 
@@ -107,10 +97,6 @@ class ReceiptBook {
   std::uint64_t known_ = 0;        // The region's highest incarnation, by its ledger or a site.
   std::uint64_t promised_ = 0;
   std::uint64_t open_until_ = 0;  // No later incarnation has work in the versions up to this one.
-  std::uint64_t doubted_before_ = 0;
-  std::uint64_t judged_ = 0;  // The last sequence that has its verdict.
-  Outlook outlook_ = Outlook::kCurrent;
-  std::map<std::uint64_t, std::uint64_t> oldest_work_;  // Of each unjudged delta, by sequence.
   std::map<std::uint64_t, Session> sessions_;
   std::map<std::string, Intake> intakes_;
   std::deque<std::uint64_t> departed_;

@@ -9,7 +9,6 @@
 
 #include "base/check.h"
 #include "base/try.h"
-#include "work/lateness.h"
 
 namespace headwater::regional {
 namespace {
@@ -20,8 +19,7 @@ using Pass = proto::RegionPass;
 
 Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_nonce,
                RegionDriver& driver)
-    : max_staleness_(config.max_staleness),
-      codec_{static_cast<double>(config.lan_bits)},
+    : codec_{static_cast<double>(config.lan_bits)},
       takeover_(config.regions[self].machines.size() > config.stripes
                     ? std::optional(config.takeover)
                     : std::nullopt),
@@ -39,7 +37,6 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       }) {}
 
 Instant Region::Advance(Instant now) {
-  MindOutlook(now);
   const Instant wake = membership_.Advance(now);
   if (in_touch() || !in_touch_at_) in_touch_at_ = now;
   membership_.SetAdrift(takeover_ && now - *in_touch_at_ > *takeover_);
@@ -56,13 +53,8 @@ void Region::SetRun(const RunView& run, Instant now) {
   if (run.books != last.books) mail_.SetBooks(*run.books);
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   mail_.book().NoteIncarnation(run.incarnation);
-  if (run.newest != last.newest) OnNewest();
+  model_.SetNewest(run.newest);
   model_.SetMissedOutage(run.missed_outage);
-  if (run.lease != last.lease) {
-    MindOutlook(now);
-    outlook_.SetCurrent(run.lease.current, run.lease.until);
-    MindOutlook(now);
-  }
   if (run.intake != last.intake) {
     SetAside(aside_, now);
     // Sites learn of a stop when their connections end.
@@ -78,23 +70,23 @@ RegionView Region::view(Instant now) const {
           .held = held(),
           .at_rest = rounds_.at_rest(now),
           .has_sites = !roster_.sites().empty(),
+          .is_awaited = IsAwaited(),
           .promised = mail_.book().promised(),
           .unvouched = membership_.admission().unvouched(),
           .offered_constants = membership_.offered_constants()};
+}
+
+bool Region::IsAwaited() const {
+  return std::ranges::any_of(roster_.sites(), [this](const auto& entry) {
+    const SiteEntry& site = entry.second;
+    return site.ranks.begin()->second.finished && mail_.book().SettledIn(site.name) > closed_;
+  });
 }
 
 void Region::SetAside(bool aside, Instant now) {
   aside_ = aside;
   rounds_.SetIntake(aside && run_.intake == Intake::kAll ? Intake::kLeavingSites : run_.intake,
                     now);
-}
-
-void Region::OnNewest() {
-  const std::uint64_t version = run_.newest;
-  model_.SetNewest(version);
-  if (!mail_.book().granted()) mail_.NoteVersion(version);
-  // Work that has half of its time left will be judged in time, if the hub stays in touch.
-  mail_.book().DoubtWorkBefore(version - std::min(version, OldestAge(max_staleness_) / 2));
 }
 
 void Region::Vouch(const Version& version, bool ours) {
@@ -107,9 +99,8 @@ void Region::OnGranted(std::uint64_t incarnation) {
 }
 
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
-  mail_.book().Judged(judgement, parent);
+  mail_.book().Judged(parent);
   model_.Judged(parent);
-  if (judgement.applied()) mail_.NoteVersion(parent + 1);
   mail_.OnJudged(judgement);
 }
 
@@ -160,6 +151,7 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
 ClosedDelta Region::Close(std::optional<Codec> codec) {
   HW_CHECK(held());
   ClosedDelta closed = model_.Close();
+  closed_ = closed.sequence;
   if (codec) passes_.SetSealing(SealOrder{closed.sequence, *codec});
   return closed;
 }
@@ -237,8 +229,10 @@ void Region::RunRounds(Instant now) {
     rounds_.WantModel();
   }
   const Rounds::Effects effects = rounds_.Advance(now);
+  const double period_s =
+      run_.period_s > 0 ? std::max(run_.period_s, ToSeconds(rounds_.length())) : 0;
   for (const SiteId site : effects.calls) {
-    collector_.Call(roster_.sites().at(site), membership_.admission().layout());
+    collector_.Call(roster_.sites().at(site), membership_.admission().layout(), period_s);
   }
   for (const SiteId site : effects.credits) collector_.Credit(roster_.sites().at(site));
   const auto collect = [&](const std::vector<SiteId>& sites) {

@@ -12,7 +12,6 @@
 #include "numeric/codec.h"
 #include "region/head/collector.h"
 #include "region/head/membership.h"
-#include "region/head/outlook.h"
 #include "region/head/pass_queue.h"
 #include "region/head/suspects.h"
 
@@ -58,8 +57,6 @@ class Region : private Membership::Listener {
   // As in SiteService.
   void SetAside(bool aside, Instant now);
 
-  // Call before any other change, since the process may just have been paused.
-  void MindOutlook(Instant now) { mail_.SetOutlook(outlook_.At(now)); }
   // Returns when to call it again at the latest.
   Instant Advance(Instant now);
 
@@ -74,12 +71,12 @@ class Region : private Membership::Listener {
   void OnRemoved(SiteId site) override { collector_.OnRemoved(site); }
   void Seed(SiteUpdate weights, const std::optional<RegionalLabel>& label) override;
 
-  void OnNewest();
   Status Handle(const Roster::Place& place, const proto::FromSite& message, Instant now);
   void OnUploaded(ConnectionId connection, const Squares& squares, Instant now);
   void FeedModels();
   void SeatSites(Instant now);
   void RunRounds(Instant now);
+  [[nodiscard]] bool IsAwaited() const;
   [[nodiscard]] bool Seated(const std::string& name) const;
 
   void Gather(std::vector<SiteUpdate> updates, Instant now);
@@ -87,7 +84,6 @@ class Region : private Membership::Listener {
   void CopyModel();
   void OnPublished(const Publication& publication);
 
-  std::uint64_t max_staleness_;
   Codec codec_;                       // Of updates.
   std::optional<Duration> takeover_;  // If the region has spares.
   RegionDriver& driver_;
@@ -98,13 +94,13 @@ class Region : private Membership::Listener {
   ModelFeed feed_;
   SiteLog log_;
   Mail mail_;
-  OutlookClock outlook_;
   Membership membership_;
   Collector collector_;
   Suspects suspects_{rounds_, model_};
   PassQueue passes_;
   RunView run_;
   bool aside_ = false;
+  std::uint64_t closed_ = 0;            // The sequence of the last delta.
   std::optional<Instant> in_touch_at_;  // From the first Advance.
   bool model_due_ = false;  // A version was adopted, which sites must get even if none works.
 };

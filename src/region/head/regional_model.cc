@@ -22,7 +22,6 @@ void AddUpdate(Pass& pass, const SiteUpdate& update, float weight, bool plain = 
   weighted.set_weight(weight);
   weighted.set_plain(plain);
   weighted.set_is_rounding(update.is_rounding);
-  weighted.set_resends(update.resends);
 }
 
 Pass Discard(const SiteUpdate& update) {

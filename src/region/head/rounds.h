@@ -89,6 +89,7 @@ class Rounds {
   [[nodiscard]] bool hung(SiteId site) const;
   // Positive, also before any site has said how long its steps take.
   [[nodiscard]] Duration typical_step() const;
+  [[nodiscard]] Duration length() const;  // Of a round.
 
  private:
   enum class Stage { kIdle, kCalled, kQueued, kUploading, kDelivered, kHeld, kFolding };
@@ -105,7 +106,6 @@ class Rounds {
 
   [[nodiscard]] bool may_call(const Seat& seat) const;
   [[nodiscard]] bool may_upload(const Seat& seat, Instant now) const;
-  [[nodiscard]] Duration length() const;
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] Instant end_of_grace() const;
   [[nodiscard]] std::optional<Instant> call_time(const Seat& seat) const;

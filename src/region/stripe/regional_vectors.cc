@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/parallel.h"
 #include "base/runs.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 
 namespace headwater::regional {
@@ -26,13 +27,11 @@ RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uin
       published_(range_.count),
       steps_(layout, {range_.first, shared_.layout().parameter_values()}, rule),
       written_(range_.count - shared_.layout().parameter_values()),
-      writers_(written_.size()),
-      resent_(written_.size()),
-      progress_ends_(written_.size()) {}
+      writers_(written_.size()) {}
 
 void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
   steps_.Gather(updates);
-  GatherWrites(updates, [](const Range& /*run*/, const WriteMeans& /*means*/) {});
+  MixSnapshots(updates, /*ends=*/false);
 }
 
 void RegionalVectors::AddRoundings(std::span<const WeightedUpdate> roundings) {
@@ -50,64 +49,30 @@ void RegionalVectors::AddRoundings(std::span<const WeightedUpdate> roundings) {
   ParallelFor(ThreadsForPass(range_.count * roundings.size()), runs_.size(), add, Urgency::kUrgent);
 }
 
-void RegionalVectors::GatherWrites(
-    std::span<const WeightedUpdate> updates,
-    const std::function<void(const Range&, const WriteMeans&)>& use) {
+void RegionalVectors::MixSnapshots(std::span<const WeightedUpdate> updates, bool ends) {
   const std::uint64_t first = range_.end() - written_.size();
   const std::span runs(std::ranges::lower_bound(runs_, first, {}, &Range::first), runs_.end());
-  const auto gather = [&](std::size_t index) {
+  const auto mix_run = [&](std::size_t index) {
     const Range own = InBuffers(runs[index]);
-    const WriteMeans means{own.Of(written_), own.Of(writers_),
-                           shared_.layout().TermsIn(Local(runs[index]))};
+    const Range local = Local(runs[index]);
+    const SnapshotMix mix{own.Of(written_), own.Of(writers_), shared_.layout().PickedIn(local)};
     const TileScratch writes(own.count);
     for (const WeightedUpdate& update : updates) {
       Decode(update, runs[index], *writes);
-      means.Add(*writes, update.weight);
-      for (std::size_t at = 0; update.resends && update.weight > 0 && at < own.count; ++at) {
-        if ((*writes)[at] != 0) resent_[own.first + at] = 1;
-      }
+      mix.Add(*writes, update.weight);
     }
-    use(runs[index], means);
+    if (!ends) return;
+    const SharedVectors::Locks locks = shared_.Lock(local);
+    mix.MoveTo(local.Of(shared_.progress()));
   };
-  ParallelFor(ThreadsForPass(written_.size() * updates.size()), runs.size(), gather,
+  ParallelFor(ThreadsForPass(written_.size() * updates.size()), runs.size(), mix_run,
               Urgency::kUrgent);
-}
-
-// Sites wrote onto P. What R has had from other regions since then must stay, or they would never
-// be told of it. But P may hold a lost write that R has dropped, or will drop, so one that is sent
-// again is no change of P.
-void RegionalVectors::FoldWrites(const Range& run, const WriteMeans& means) {
-  const Range local = Local(run);
-  const SharedVectors::Locks locks = shared_.Lock(local);
-  const std::span<float> regional = local.Of(shared_.regional());
-  const std::span<float> progress = local.Of(shared_.progress());
-  const std::span<const float> told = local.Of(published_);
-  const std::span<Ends> ends = InBuffers(run).Of(progress_ends_);
-  const std::span<char> resent = InBuffers(run).Of(resent_);
-  const TileScratch change(run.count);
-  const TileScratch sizes(run.count);
-  ForEachValue(means.terms, [&](const Range& value) {
-    if (std::ranges::max(value.Of(means.weights)) == 0) return;
-    const Term term = means.terms[value.first];
-    for (std::size_t at = value.first; at < value.end(); ++at) {
-      if (std::exchange(means.weights[at], 0) == 0) means.values[at] = told[at];
-      (*change)[at] = term.discrete ? 1 : means.values[at] - told[at];
-      (*sizes)[at] = resent[at] != 0 ? kFirmChange : std::abs((*change)[at]);
-    }
-    const std::span<float> mean = value.Of(means.values);
-    Rebase(term, value.Of(regional), value.Of(*change), value.Of(*sizes), mean);
-    AddChange(term, value.Of(regional), mean, value.Of(ends), value.Of(progress));
-    std::ranges::copy(mean, value.Of(regional).begin());
-    for (std::size_t at = value.first; at < value.end(); ++at) {
-      if (std::exchange(resent[at], 0) != 0) progress[at] = kFirmChange;
-    }
-  });
 }
 
 EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
                                    std::span<const float> decay) {
   Scale(gathered_weight, writers_);
-  GatherWrites(updates, std::bind_front(&RegionalVectors::FoldWrites, this));
+  MixSnapshots(updates, /*ends=*/true);
   steps_.Make(updates, gathered_weight, decay,
               [&](const Range& values, const RoundSteps::Step& step) {
                 const Range local = Local(values);
@@ -137,13 +102,10 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
 
 void RegionalVectors::PublishWrites(const Range& local, std::span<float> writes,
                                     std::span<std::byte> codes) {
-  const TileScratch changes(local.count);
   {
     const SharedVectors::Locks locks = shared_.Lock(local);
-    std::ranges::copy(local.Of(shared_.regional()), writes.begin());
+    std::ranges::transform(local.Of(shared_.regional()), writes.begin(), WriteOf);
   }
-  Subtract(writes, local.Of(published_), *changes);
-  ToWrites(*changes, writes);
   ApplyWrites(writes, local.Of(published_));
   Encode(kLossless, writes, codes);
 }

@@ -8,7 +8,6 @@
 
 #include "base/floats.h"
 #include "base/ids.h"
-#include "numeric/buffer_writes.h"
 #include "numeric/codec.h"
 #include "region/stripe/round_steps.h"
 #include "region/stripe/shared_vectors.h"
@@ -30,7 +29,7 @@ class RegionalVectors {
   void AddRoundings(std::span<const WeightedUpdate> roundings);
 
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
-  // For buffers, s takes R to the mean of the round's writes, and P = R, by writes too.
+  // For buffers, A takes the round's snapshot in place of an earlier one, and P = R, by writes.
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
                     std::span<const float> decay);
   // P = R.
@@ -51,10 +50,8 @@ class RegionalVectors {
   // Gets a run, scratch space of its length, and room for its codes.
   using RunWork = std::function<void(const Range&, std::span<float>, std::span<std::byte>)>;
 
-  // Adds to the means, and then calls `use` on each run of buffers, on several threads.
-  void GatherWrites(std::span<const WeightedUpdate> updates,
-                    const std::function<void(const Range&, const WriteMeans&)>& use);
-  void FoldWrites(const Range& run, const WriteMeans& means);
+  // Adds the updates' buffers to the round's snapshot, and gives that to A if the round `ends`.
+  void MixSnapshots(std::span<const WeightedUpdate> updates, bool ends);
   // P = R for a run of buffers. `writes` is scratch space.
   void PublishWrites(const Range& local, std::span<float> writes, std::span<std::byte> codes);
   [[nodiscard]] Codec CodecOf(Codec codec, const Range& run) const;
@@ -73,10 +70,8 @@ class RegionalVectors {
   std::vector<Range> runs_;
   Floats published_;
   RoundSteps steps_;  // Of the parameters.
-  Floats written_;    // These two are the WriteMeans of the buffers.
+  Floats written_;    // These two are the SnapshotMix of the buffers.
   Floats writers_;
-  std::vector<char> resent_;         // Whether one of those writers resends.
-  std::vector<Ends> progress_ends_;  // Of the buffers, for AddChange.
 };
 
 }  // namespace headwater::regional

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
-#include "numeric/buffer_writes.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
 #include "numeric/residual.h"
@@ -24,20 +23,17 @@ SealedDelta SharedVectors::Seal(const SealOrder& order) {
               [&](std::size_t index) { SealIfDue(index, order); });
   SealedDelta delta;
   std::vector<Bytes> shard;
-  std::vector<Bytes> writes;
   std::vector<Bytes> rests;
   for (std::size_t index = 0; index < tiles_.size(); ++index) {
     State& state = states_[index];
     HW_CHECK(state.sealed_sequence == order.sequence && !state.piece.empty());
     shard.push_back(std::exchange(state.piece, {}));
-    if (!state.writes.empty()) writes.push_back(std::exchange(state.writes, {}));
     if (!state.rest.empty()) rests.push_back(std::exchange(state.rest, {}));
     delta.squares += state.squares;
     delta.sent_squares += state.squares - std::exchange(state.rest_squares, 0);
     if (tiles_[index].values.end() == layout_.shard(tiles_[index].shard).end()) {
-      delta.changes.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
-      delta.pieces.push_back(writes.empty() ? delta.changes.back()
-                                            : MakeBlob(JoinTiles(std::exchange(writes, {}))));
+      delta.pieces.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
+      delta.changes.push_back(delta.pieces.back());
       delta.rests.push_back(rests.empty() ? nullptr
                                           : MakeBlob(JoinTiles(std::exchange(rests, {}))));
     }
@@ -92,13 +88,7 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   HW_CHECK(state.piece.empty());
   const Tile& tile = tiles_[index];
   const std::span<float> values = tile.values.Of(progress_);
-  if (layout_.holds_buffers(tile.shard)) {
-    const TileScratch writes(tile.values.Of(regional_));
-    ToWrites(values, *writes);
-    state.writes = Encode(kLossless, *writes);
-  } else {
-    state.squares = SumOfSquares(values);
-  }
+  if (!layout_.holds_buffers(tile.shard)) state.squares = SumOfSquares(values);
   const Codec codec = WanCodec(layout_, tile.shard, order.codec);
   const Seams seams{layout_.seams(), tile.values.first};
   state.piece = EncodeTensors(codec, values, seams);

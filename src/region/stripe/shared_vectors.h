@@ -43,9 +43,8 @@ class SharedVectors {
   struct State {
     std::shared_mutex mutex;
     std::atomic<std::uint64_t> sealed_sequence = 0;
-    Bytes piece;   // From when the tile is sealed until Seal hands it over.
-    Bytes writes;  // Of buffers. They are sent in place of `piece`.
-    Bytes rest;    // What `piece` left in A, unless that is next to nothing.
+    Bytes piece;  // From when the tile is sealed until Seal hands it over.
+    Bytes rest;   // What `piece` left in A, unless that is next to nothing.
     double squares = 0;
     double rest_squares = 0;
   };

@@ -1,16 +1,15 @@
 """P2, judged on the model's bytes: each step's mark is there once, at its share, or not at all."""
 
-import math
 from collections import defaultdict, namedtuple
 from itertools import pairwise
 
+import snapshots
 from record import region_of
 
 # `receipt` is None if the site never got one, and then the update may or may not have arrived.
 Update = namedtuple("Update", "life cells tokens poisoned receipt t seen fates")
 EXACT = 1e-5
 CALM_S = 8
-LOST = ("refused_closed", "refused_stale")
 
 
 def by_update(lines):
@@ -29,8 +28,6 @@ def updates_of(life):
     fates = by_update(life.events["fate"])
     by_steps, ends = defaultdict(list), defaultdict(list)
     for line in life.events["update"]:
-        if line["first_step"] > line["last_step"]:
-            continue
         key = line["first_step"], line["last_step"], line["tokens"]
         by_steps[key] += receipts[line.get("rank"), line["update"]]
         ends[key] += fates[line.get("rank"), line["update"]] or [None]
@@ -46,24 +43,13 @@ def updates_of(life):
         )
 
 
-def repeats_of(life):
-    """The receipts, or None, of the updates with no steps, which only repeat writes."""
-    receipts = by_update(life.events["receipt"])
-    for line in life.events["update"]:
-        if line["first_step"] > line["last_step"]:
-            yield next(iter(receipts[line.get("rank"), line["update"]]), None)
-
-
-def is_too_old(receipt):
-    """Such a refusal resets a site's weights, and leaves it its writes to buffers."""
-    return bool(receipt) and not receipt["delta"] and receipt["refusal"].startswith("it is stale")
-
-
 def check(record, count):
     updates = []
     for life in record.sites:
         for update, told in updates_of(life):
             updates.append(update)
+            if len({fate["verdict"] for fate in update.fates if fate}) > 1:
+                yield f"{life.name}: its ranks heard different fates: {update.fates}"
             if len({line["delta"] for line in told}) > 1 and not lost_with_its_hub(record, told):
                 yield f"{life.name}: one update has receipts for several deltas: {told}"
     yield from check_refusals(updates, count)
@@ -73,8 +59,9 @@ def check(record, count):
     yield from check_answers(record, updates, count)
     yield from check_leaves(record, updates, count)
     for reader in record.readers:
-        for kind in ["writes", "changes"] if record.plan["lossless"] else ["writes"]:
-            yield from check_values(record, updates, reader, kind, count)
+        yield from snapshots.check(record, updates, reader, count)
+        if record.plan["lossless"]:
+            yield from check_values(record, updates, reader, count)
 
 
 def lost_with_its_hub(record, receipts):
@@ -106,7 +93,7 @@ def on_poisoned_weights(update):
             break
         if line["event"] == "mark" and line["poisoned"]:
             poisoned = True
-        if line["event"] == "receipt" and not line["delta"] and not is_too_old(line):
+        if line["event"] == "receipt" and not line["delta"] and "stale" not in line["refusal"]:
             poisoned = False
     return poisoned
 
@@ -178,24 +165,20 @@ def check_leaves(record, updates, count):
                 yield f"{life.file}: Leave said durable, but the last update has {update.receipt}"
 
 
-def check_values(record, updates, reader, kind, count):
-    """Replays what one reader read: the weights' changes, or the writes to buffers. A cell is
-    judged when it changes, and when it should."""
+def check_values(record, updates, reader, count):
+    """Replays the changes that one reader read. A cell is judged when it changes, and when it
+    should."""
     owner = {cell: update for update in updates for cell in update.cells}
     due = defaultdict(list)
     for update in updates:
         if update.receipt and record.applied(update.receipt["delta"]):
             due[record.judged[update.receipt["delta"]].version] += update.cells
-    resends = resends_of(record, updates) if kind == "writes" else {}
-    for cell, (_, owed) in resends.items():
-        if owed:
-            due[record.judged[owed].version].append(cell)
     values, previous = defaultdict(float), 0
     for line in reader.events["values"]:
         version = line["version"]
         low, high = sorted((previous, version))
-        before = {cell: values[cell] for cell, _, _ in line[kind]}
-        for cell, least, most in line[kind]:
+        before = {cell: values[cell] for cell, _, _ in line["changes"]}
+        for cell, least, most in line["changes"]:
             values[cell] = max(least, most, key=abs)
             if most - least > EXACT:
                 yield f"r{reader.region}, version {version}: cell {cell} is torn, {least} to {most}"
@@ -209,13 +192,6 @@ def check_values(record, updates, reader, kind, count):
             update = owner.get(cell)
             old = 0 if restored else before.get(cell, values[cell])
             least, most = allowed(record, update, low, version, old, values)
-            if kind == "writes":  # Its one writer's value counts whole, at any share.
-                least, most = (float(bound > EXACT) for bound in (least, most))
-            if cell in resends:
-                carriers, owed = resends[cell]
-                least = max(least, record.holds(version, owed), old > EXACT and version > low)
-                count["lost writes owed again"] += record.holds(version, owed)
-                most = max(most, any(may_hold(record, version, each) for each in carriers))
             if not least - EXACT <= values[cell] <= most + EXACT:
                 receipt = update and (update.life.file, update.receipt)
                 yield (
@@ -223,62 +199,6 @@ def check_values(record, updates, reader, kind, count):
                     f"not {least:.6f} to {most:.6f}; {receipt}"
                 )
         previous = version
-
-
-def resends_of(record, updates):
-    """For each write that may have been lost: the receipts of the site's later updates, which may
-    repeat it, and the delta of the first that must."""
-    found = {}
-    for life in record.sites:
-        own, repeats = [each for each in updates if each.life is life], list(repeats_of(life))
-        was_too_old = False  # Since the site last dropped steps.
-        for index, update in enumerate(own):
-            was_too_old |= is_too_old(update.receipt)
-            cells = update.cells if may_be_lost(record, update) else []
-            end = own[index + 1].cells[0] if index + 1 < len(own) else 0
-            if dropped := range(update.cells[-1] + 1, end):
-                cells, was_too_old = [*cells, *dropped] if was_too_old else cells, False
-            if cells:
-                later = own[index + 1 :]
-                carriers = [each.receipt for each in later] + repeats
-                found |= dict.fromkeys(cells, (carriers, owed_in(record, update, later)))
-    return found
-
-
-def may_be_lost(record, update):
-    if is_too_old(update.receipt):
-        return True
-    if update.poisoned or any(fate and fate["verdict"] not in LOST for fate in update.fates):
-        return False
-    return not (update.receipt and record.applied(update.receipt["delta"]))
-
-
-def owed_in(record, update, later):
-    """Nothing is owed once the site has dropped its writes, for another refusal or a restore. If
-    the repeat is lost too, the next is owed once the site has heard that."""
-    heard = heard_at(update)
-    events = update.life.events
-    drops = [line for line in events["receipt"] if not line["delta"] and not is_too_old(line)]
-    drops = [line for line in drops if "hub restarted" not in line["refusal"]]
-    drops += [line for line in events["mark"] if line["poisoned"]]
-    for each in later:
-        if each.t > heard and each.receipt and record.applied(delta := each.receipt["delta"]):
-            restored = any(
-                update.seen < at <= record.judged[delta].version for at in record.restores
-            )
-            dropped = any(update.t <= line["t"] <= each.receipt["t"] for line in drops)
-            return None if restored or dropped else delta
-        if may_be_lost(record, each):
-            heard = max(heard, heard_at(each))
-    return None
-
-
-def heard_at(update):
-    return max(fate["t"] if fate else math.inf for fate in update.fates)
-
-
-def may_hold(record, version, receipt):
-    return not receipt or record.holds(version, receipt["delta"])
 
 
 def allowed(record, update, since, version, old, values):

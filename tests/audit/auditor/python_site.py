@@ -39,6 +39,8 @@ def train(site, arrays, options, asked):
         asked -= {signal.SIGUSR2, signal.SIGUSR1} if poisoned else {signal.SIGUSR2}
         record("mark", step=step, cell=cell, poisoned=poisoned, seen=seen)
         for index, array in enumerate(arrays):
+            if index % 2:
+                array[np.abs(array) < 2] = 0  # Poison stays.
             spoil = poisoned and index == cell // len(POISONS) % len(arrays)
             array[-1 - cell if index % 2 else cell] += POISONS[cell % len(POISONS)] if spoil else 1
         site.step(options.tokens)

@@ -118,22 +118,21 @@ def end_apart_mid_step():
 
 
 def count_apart():
-    """Each rank counts for itself, and follows the run in the buffers that all ranks have alike."""
+    """Each rank counts for itself, while models bring the first rank's counts back."""
     inner, rank = Sum(), dist.get_rank()
     inner.register_buffer("count", torch.zeros(10_000, dtype=torch.int64))
     inner.register_buffer("few", torch.zeros(2, dtype=torch.int64))
     inner.register_buffer("sum", torch.zeros(2))
-    inner.register_buffer("news", torch.zeros(()))
     inner.register_buffer("unknown", torch.full((2,), torch.nan))
     site, step = join_sum(nn.parallel.DistributedDataParallel(inner, broadcast_buffers=False))
-    while not inner.news:
+    while site.version.number < 10:
         inner.count[rank] += 1
         inner.few[rank] += 1
         inner.sum[rank] += 1
         step()
     for own in (inner.count, inner.few, inner.sum):
         assert (own[rank], own[1 - rank]) == (site._steps, 0), own
-    assert inner.unknown[0] == 2 and inner.unknown[1].isnan(), inner.unknown
+    assert inner.unknown.isnan().all(), inner.unknown
     site.leave(120)
 
 

@@ -1,20 +1,13 @@
 """Buffers stay valid at the sites and in exports."""
 
-import contextlib
 import copy
-import os
-import shutil
-import signal
 import subprocess
-import time
-from unittest.mock import MagicMock
 
 import headwater
 import pytest
 import torch
-from local_run import LocalRun, headwater_command, output_of, step_until
+from local_run import LocalRun, headwater_command, step_until
 from loops import RATE, Climber, exported, make_model
-from safetensors import safe_open
 from torch import nn
 from torch.ao import quantization
 
@@ -100,24 +93,6 @@ def test_positions_stay_the_loops_own_and_counters_reach_the_export(any_run):
     assert 40 <= weights["count"] <= 70
 
 
-def test_a_position_that_comes_round_between_merges_stays_the_loops_own(run):
-    loop, other = (Climber(run, holding(position=torch.tensor(0))) for _ in range(2))
-    native = loop.site._native
-    loop.site._native = MagicMock(wraps=native)
-    loop.site._native.plan = lambda: native.plan() if loop.site._steps % 2 else (False, False, 0)
-    other.model.position.fill_(7)
-    other.climb(1)
-    other.finish()
-    version = other.site.version.number
-
-    def step():
-        loop.model.position.fill_(position := 1 - loop.site._steps % 2)
-        loop.climb(1)
-        assert loop.model.position == position
-
-    step_until(lambda: loop.site.version.number > version + 3, step)
-
-
 def test_a_widened_buffer_that_outgrows_its_first_type_is_named(run):
     loop = Climber(run, holding(total=torch.zeros((), dtype=torch.float16)))
     loop.model.total = torch.tensor(1e5)
@@ -156,6 +131,20 @@ def test_a_local_buffer_is_left_alone(any_run):
     loops[1].model.queue = torch.zeros(9)
     loops[1].climb(5)
     assert set(loops[1].finish()) == {"w"}
+
+
+def test_a_boolean_mask_may_change_only_if_the_loop_says_that_it_is_a_buffer(run):
+    loop = Climber(run, holding(mask=torch.ones(4, dtype=torch.bool), flag=torch.tensor(False)))
+    loop.model.flag.fill_(True)
+    loop.climb(3)
+    loop.model.mask[1] = False
+    with pytest.raises(headwater.HeadwaterError, match="changed the mask 'mask'"):
+        loop.climb(1)
+    assert loop.finish()["mask"].all()
+    loop = Climber(run, loop.model, buffers=["mask"])
+    loop.model.mask[1] = False
+    loop.climb(1)
+    assert loop.finish()["mask"].tolist() == [True, False, True, True]
 
 
 def test_a_buffer_that_is_resized_is_named(any_run):
@@ -228,20 +217,6 @@ def test_a_position_that_goes_round_is_exported_as_its_only_site_left_it(run):
     assert loop.finish()["position"] == loop.model.position == 24
 
 
-@pytest.mark.parametrize("dtype", [torch.int64, torch.bool, torch.float8_e5m2])
-def test_a_site_that_once_wrote_a_table_does_not_erase_later_writes_of_others(run, dtype):
-    first, second = (Climber(run, holding(seen=torch.zeros(3).to(dtype))) for _ in range(2))
-    for index, loop in enumerate((first, second)):
-        loop.model.seen[index] = 1
-        loop.climb(2)
-    second.finish()
-    version = first.site.version.number
-    step_until(lambda: first.site.version.number > version + 3, lambda: first.climb(1))
-    first.finish()
-    with safe_open(run.export(), "pt") as model:
-        assert model.get_tensor("seen").float().tolist() == [1, 1, 0]
-
-
 def pass_versions(loop, after=lambda: None):
     version = loop.site.version.number
     step_until(lambda: loop.site.version.number > version + 3, lambda: loop.climb(1, after=after))
@@ -259,7 +234,7 @@ def test_a_site_and_its_export_have_the_same_table_after_a_refused_update(run):
 
 
 def test_a_restore_reaches_a_table_that_the_loop_has_changed(run):
-    loop = Climber(run, holding(active=torch.ones(4, dtype=torch.bool)))
+    loop = Climber(run, holding(active=torch.ones(4, dtype=torch.bool)), buffers=["active"])
     pass_versions(loop)
     good = str(loop.site.version.number)
     headwater_command("pin", run.folder, good)
@@ -288,19 +263,6 @@ def test_a_restore_brings_back_a_buffers_first_infinity(run):
     step_until(lambda: loop.site.progress.restored_at, step)
     pass_versions(loop)
     assert loop.finish()["least"] == loop.model.least == torch.inf
-
-
-def test_a_site_that_writes_the_same_mask_again_is_its_last_writer(run):
-    def start(mask):
-        loop = Climber(run, holding(active=torch.zeros(4, dtype=torch.bool)))
-        return loop, lambda: loop.model.active.copy_(torch.tensor(mask))
-
-    long, short = start([1, 1, 0, 0]), start([0, 1, 1, 0])
-    for each in (long, short):
-        pass_versions(*each)
-    short[0].finish()
-    pass_versions(*long)
-    assert long[0].finish()["active"].tolist() == [1, 1, 0, 0]
 
 
 def test_a_count_may_change_its_type_while_the_first_one_holds_its_values(run):
@@ -337,7 +299,7 @@ def test_a_load_never_rewinds_a_count_that_the_loop_keeps(run):
 
 
 @pytest.mark.parametrize("first", [0, 2**24 + 1])
-def test_an_averaged_count_begins_exactly_and_sites_take_the_runs_type(run, first):
+def test_a_named_count_begins_exactly_and_sites_take_the_runs_type(run, first):
     for count in (first, 2**40 + 1, 5):
         loop = Climber(run, holding(count=torch.tensor(count)), buffers=["count"])
         assert loop.model.count == first
@@ -345,21 +307,7 @@ def test_an_averaged_count_begins_exactly_and_sites_take_the_runs_type(run, firs
     assert loop.finish()["count"] == first
 
 
-def test_a_site_that_would_average_a_position_takes_the_runs_exact_type(run):
-    first = Climber(run, holding(position=torch.tensor(0)))
-    second = Climber(run, holding(position=torch.tensor(0)), buffers=["position"])
-
-    def step():
-        first.model.position.fill_(-800 - first.site._steps)
-        first.climb(1)
-        second.model.position.fill_(position := 1 + second.site._steps)
-        second.climb(1)
-        assert second.model.position == position
-
-    step_until(lambda: second.site.version.number > 8, step)
-
-
-def test_an_averaged_count_that_begins_small_stays_exact(any_run):
+def test_a_named_count_that_begins_small_stays_exact(any_run):
     loop = Climber(any_run, holding(count=torch.tensor(0)), buffers=["count"])
     pass_versions(loop, after=lambda: loop.model.count.add_(10**12 + 1))
     loop.climb(1)
@@ -383,19 +331,6 @@ def test_a_lone_writers_values_stay_exact_however_they_jump(any_run):
 
     step_until(lambda: loop.site.version.number > 8, step)
     assert torch.equal(loop.finish()["x"], loop.model.x)
-
-
-def test_a_reader_of_a_table_gets_only_keys_that_were_written(run):
-    first, later = torch.randint(2**63 - 1, (2, 300), generator=torch.Generator().manual_seed(0))
-    reader, writer = (Climber(run, holding(ids=first.clone())) for _ in range(2))
-    later //= 2 ** (torch.arange(300) % 40)
-    writer.model.ids.copy_(later)
-
-    def read():
-        reader.climb(1)
-        assert (reader.model.ids.eq(first) | reader.model.ids.eq(later)).all()
-
-    step_until(lambda: reader.model.ids.eq(later).all(), read, lambda: writer.climb(1))
 
 
 def test_a_table_has_no_holes_after_its_hub_has_crashed(run):
@@ -440,6 +375,8 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
             pass_together(other, 5)
             hubs["north"] = subprocess.Popen(hubs["north"].args)
         pass_together(loop, 5)
+        other.finish()
+        count()
         weights = loop.finish()
     assert made.equal(weights["ints"].float()) and made.equal(weights["floats"])
 
@@ -466,181 +403,6 @@ def test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag(tmp_path,
         weights = loop.finish()
     assert weights["filled"]
     assert weights["codebook"].tolist() == pytest.approx([5] * 8, abs=0.1)
-
-
-def test_a_table_has_no_holes_after_an_outage_that_made_its_update_stale(tmp_path):
-    run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"], silence_s=1)
-    with run.served_apart() as hubs:
-        loop, other = (Climber(run, holding(rows=torch.zeros(2)), region=x) for x in list(hubs)[:2])
-        pass_versions(loop)
-        hubs["north"].kill()
-        hubs["north"].wait()
-        loop.model.rows[0] = 2
-        loop.climb(1)
-        version = loop.site.version.number
-        step_until(lambda: other.site.version.number > version + 60, lambda: other.climb(1))
-        hubs["north"] = subprocess.Popen(hubs["north"].args)
-        step_until(lambda: loop.site.version.number > version + 60, lambda: loop.climb(1))
-        pass_versions(loop)
-        loop.model.rows[1] = 2
-        pass_versions(loop)
-        assert loop.finish()["rows"].tolist() == [2, 2]
-
-
-def test_such_an_outage_keeps_a_sites_own_values_and_spoils_no_mean_of_several(tmp_path):
-    run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"], silence_s=1)
-
-    def start(region):
-        model = holding(position=torch.tensor(0), mean=torch.zeros(()))
-        return Climber(run, model, region=region)
-
-    def step(change=0):
-        loop.model.position.add_(1)
-        loop.model.mean.add_(change)
-        loop.climb(1)
-
-    def others_step():
-        other.model.mean.add_(2**-10)
-        other.climb(1)
-        assert other.model.mean >= 0
-
-    with run.served_apart() as hubs:
-        loop, other = start("north"), start("east")
-        step_until(lambda: loop.site.version.number > 20, lambda: step(2**-20), others_step)
-        hubs["north"].kill()
-        hubs["north"].wait()
-        step(-1e6)
-        version = other.site.version.number
-        step_until(lambda: other.site.version.number > version + 60, others_step)
-        hubs["north"] = subprocess.Popen(hubs["north"].args)
-        version = other.site.version.number
-        step_until(lambda: loop.site.version.number > version + 20, step, others_step)
-        assert any("stale" in receipt.refusal for receipt in loop.site.receipts)
-        weights = loop.finish()
-    assert weights["position"] == loop.site._steps
-    assert weights["mean"] >= 0
-
-
-WRITER = """
-import os, signal, time, numpy as np, headwater
-arrays = {"w": np.ones(256, np.float32), "owner": np.zeros(1, np.int64)}
-site = headwater.ArraySite(arrays, buffers=["owner"], name="writer")
-
-def step_until(done):
-    while not done():
-        site.step()
-        time.sleep(0.003)
-
-step_until(lambda: site.version.number > 0)
-arrays["owner"][0], receipts = 5, len(site.receipts)
-step_until(lambda: len(site.receipts) > receipts + 3)
-os.kill(os.getpid(), signal.SIGSTOP)
-version = site.version.number
-step_until(lambda: site.version.number > version)
-site.leave(60)
-"""
-
-
-@contextlib.contextmanager
-def overwritten_unheard(run, when_paused=lambda: None):
-    """A site writes 5, and is paused before its verdict, until this ends. Another writes 7."""
-    other = Climber(run, holding(owner=torch.zeros(1, dtype=torch.int64)))
-    writer = run.python("-c", WRITER)
-    try:
-        step_until(lambda: other.model.owner == 5, lambda: other.climb(1))
-        os.waitpid(writer.pid, os.WUNTRACED)
-        when_paused()
-        other.model.owner.fill_(7)
-        other.climb(1)
-        assert other.finish()["owner"] == 7
-        yield writer
-    finally:
-        writer.send_signal(signal.SIGCONT)
-
-
-def test_a_write_that_a_version_got_is_not_sent_again_over_a_later_one(tmp_path):
-    with LocalRun(tmp_path / "run", "beat = 3", regions=["north"], silence_s=1) as run:
-        with overwritten_unheard(run) as writer:
-            run.crash()
-            run.start()
-            step_until(lambda: exported(run))
-        output_of(writer)
-        assert exported(run)["owner"] == 7
-
-
-def test_nor_is_it_if_the_hub_returns_cut_off_and_without_that_version(tmp_path):
-    run = LocalRun(tmp_path / "run", "beat = 3", regions=["north", "east", "west"], silence_s=1)
-    disk, earlier = run.folder / "data/north", tmp_path / "earlier"
-
-    def copy_disk():
-        hubs["north"].send_signal(signal.SIGSTOP)
-        shutil.copytree(disk, earlier)
-        hubs["north"].send_signal(signal.SIGCONT)
-
-    with run.served_apart() as hubs:
-        with overwritten_unheard(run, copy_disk) as writer:
-            for region in ("east", "west"):
-                hubs[region].send_signal(signal.SIGSTOP)
-            hubs["north"].kill()
-            hubs["north"].wait()
-            for folder in (disk, run.folder / "north.run"):
-                shutil.rmtree(folder)
-            earlier.rename(disk)
-            hubs["north"] = subprocess.Popen(hubs["north"].args)
-        time.sleep(8)  # The cut outlasts the site's wait for its fates.
-        for hub in hubs.values():
-            hub.send_signal(signal.SIGCONT)
-        output_of(writer)
-        assert exported(run)["owner"] == 7
-
-
-@pytest.mark.parametrize("goes_on", [False, True])
-def test_what_a_hub_lost_is_sent_again_when_its_cut_ends(tmp_path, goes_on):
-    """Unless the site goes on, its last step is in an update from before it could know."""
-    run = LocalRun(tmp_path / "run", "beat = 3", regions=["north", "east", "west"], silence_s=1)
-    with run.served_apart() as hubs:
-        tables = {"rows": torch.zeros(2), "ids": torch.zeros(2, dtype=torch.int64)}
-        loop = Climber(run, holding(**tables, codebook=torch.zeros(())))
-
-        def fill(row, code):
-            step_until(lambda: loop.site._native.plan()[1])
-            loop.model.rows[row] = loop.model.ids[row] = 2
-            loop.model.codebook.add_(code)
-            loop.climb(1)
-
-        step_until(lambda: loop.site.version.number > 0, lambda: loop.climb(1))
-        for region in ("east", "west"):
-            hubs[region].send_signal(signal.SIGSTOP)
-        for row, code in [(0, 5), (0, 0), (0, 0)]:
-            fill(row, code)
-        hubs["north"].kill()
-        hubs["north"].wait()
-        step_until(lambda: not loop.site._native.plan()[1])
-        hubs["north"] = subprocess.Popen(hubs["north"].args)
-        fill(1, 1)
-        for hub in hubs.values():
-            hub.send_signal(signal.SIGCONT)
-        if goes_on:
-            version = loop.site.version.number
-            step_until(lambda: loop.site.version.number > version + 1, lambda: loop.climb(1))
-        weights = loop.finish()
-    assert weights["rows"].tolist() == weights["ids"].tolist() == [2, 2]
-    assert weights["codebook"] == 6
-
-
-@pytest.mark.parametrize("dtype", [torch.int32, torch.float32])
-def test_a_site_that_leaves_as_its_hub_returns_sends_its_unconfirmed_writes_again(tmp_path, dtype):
-    with LocalRun(tmp_path / "run", "beat = 30", regions=["north"]) as run:
-        loop = Climber(run, holding(rows=torch.zeros(1000, dtype=dtype)))
-        for row in range(60):
-            if row == 50:
-                run.crash()
-            loop.model.rows[row] = 2
-            loop.climb(1)
-        run.start()
-        loop.site.leave()
-        step_until(lambda: exported(run)["rows"][59])
-        assert exported(run)["rows"].sum() == 120
 
 
 @pytest.mark.parametrize("by_copy", [False, True])

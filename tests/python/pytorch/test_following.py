@@ -187,7 +187,7 @@ def test_a_process_may_build_its_model_anew_and_join_under_the_same_name(run):
     run.is_plain, first = True, Climber(run, name="same")
     first.climb(5)
     second = Climber(run, name="same")
-    assert first.site.is_handed_in
+    assert first.site.receipts[-1].verdict == "applied"
     with pytest.raises(headwater.HeadwaterError, match="give each of a process's sites its own"):
         first.climb(1)
     second.climb(5)

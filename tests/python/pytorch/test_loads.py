@@ -70,7 +70,6 @@ def test_leaving_fails_if_the_last_step_was_dropped_with_a_load(run, device, loa
     for _ in range(2):
         with pytest.raises(headwater.RefusedError, match="the last step is in no version"):
             loop.finish()
-    assert not loop.site.is_handed_in
     assert_climbed(run, exported(run)["w"], 20)
 
 

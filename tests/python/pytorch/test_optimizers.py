@@ -453,7 +453,7 @@ def test_an_exit_with_code_zero_between_steps_hands_them_in_from_a_with_block(ru
     with pytest.raises(SystemExit), loop.site:
         loop.climb(1)  # A first step isn't sent alone.
         raise SystemExit
-    assert loop.site.is_handed_in
+    assert loop.site.receipts[-1].verdict == "applied"
 
 
 def test_an_optimizer_that_computes_the_weights_from_its_sums_is_stopped(run):

@@ -7,8 +7,8 @@ import torch
 from headwater.pytorch.ranks import LACKS_MODEL, Ranks, Vote
 from headwater.records import Plan
 from local_run import PATIENCE_S, output_of, step_until
-from loops import Climber, assert_climbed, exported, first_weights
-from rank import Sum, make_model
+from loops import assert_climbed, exported, first_weights
+from rank import make_model
 from safetensors.torch import load_file
 
 
@@ -42,20 +42,10 @@ def test_hybrid_sharding_trains(run):
 
 
 def test_a_merge_leaves_each_rank_what_it_has_counted_in_a_buffer(run):
-    ranks = torchrun(run, 2, "ddp", "count-apart")
-    model = Sum()
-    model.register_buffer("count", torch.zeros(10_000, dtype=torch.int64))
-    model.register_buffer("few", torch.zeros(2, dtype=torch.int64))
-    model.register_buffer("sum", torch.zeros(2))
-    model.register_buffer("news", torch.zeros(()))
-    model.register_buffer("unknown", torch.full((2,), torch.nan))
-    other = Climber(run, model, region="south")
-    step_until(lambda: model.count[0] > 20, lambda: other.climb(1))
-    model.unknown[0] = 2
-    model.news.fill_(1)
-    other.climb(1)
-    other.site.leave(PATIENCE_S)
-    output_of(ranks)
+    output_of(torchrun(run, 2, "ddp", "count-apart"))
+    found = exported(run)
+    assert found["count"][0] == found["few"][0] == found["sum"][0] > 0
+    assert found["count"][1] == found["few"][1] == found["sum"][1] == 0
 
 
 def test_ranks_may_run_out_of_batches_apart_and_load_a_checkpoint_alone(any_run):
