@@ -9,7 +9,7 @@ import inspect
 import math
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from numbers import Real
 from typing import Any, Literal, NamedTuple
@@ -105,12 +105,12 @@ class Formulas:
         if rounding == "unbiased" and not self._stated:
             raise HeadwaterError("rounding= describes the optimizers in decay=; give that too")
 
-    def check(self, optimizer: Optimizer) -> None:
-        """Comes before each step, and raises if its decay would be unknown."""
+    def check(self, optimizer: Optimizer, parts: Iterable[Optimizer] = ()) -> None:
+        """Raises if a step's decay would be unknown. `parts` have stepped inside its steps."""
         optimizer = _inner(optimizer)
         name, stated = type(optimizer).__name__, self._stated_for(optimizer)
         if stated is None and not _known_rule(optimizer):
-            for key in _settings_of_decay(optimizer):
+            for key in (key for each in (optimizer, *parts) for key in _settings_of_decay(each)):
                 raise HeadwaterError(
                     f"{name} has a setting {key!r}, and Headwater doesn't know its formula. Hubs "
                     "must be told what share of a parameter each step's weight decay takes: a "

@@ -95,6 +95,12 @@ class Optimizers:
         self._inner.add(optimizer)
         return False
 
+    def check_decay(self, optimizer: Optimizer) -> None:
+        """Comes before each step. Parts show only in the first, which is never sent alone."""
+        own = set(self._seen[optimizer].parameters)
+        parts = [each for each in self._inner if not own.isdisjoint(self._seen[each].parameters)]
+        self.formulas.check(optimizer, parts)
+
     def involved_in(self, optimizer: Optimizer) -> list[object]:
         """All that may hold state for its step."""
         return [optimizer, *self._given, *self._inner]

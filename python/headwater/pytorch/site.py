@@ -191,7 +191,7 @@ class TorchSite(Site):
                 "a replayed CUDA graph runs no hooks; keep optimizer.step() out of the capture"
             )
         with self._timed(), self._stopping_on_error():
-            self._optimizers.formulas.check(optimizer)
+            self._optimizers.check_decay(optimizer)
             is_late = self._edits.readings.is_late  # Unseen steps end the trust, and come again.
             left = self._look()
             if self._edits.change and not is_late:  # Any other change is sent with this step.

@@ -173,6 +173,18 @@ def test_a_step_of_its_own_makes_the_formula_of_a_subclass_unknown(run):
         loop.climb(1, Cautious(loop.model.parameters()))
 
 
+def test_an_optimizer_does_not_hide_the_decay_of_one_that_it_steps(run):
+    class Outer(optim.Optimizer):
+        def step(self):
+            inner.step()
+
+    model = make_model()
+    inner = optim.AdamW(model.parameters())
+    loop = Climber(run, model, Outer(model.parameters(), {}))
+    with pytest.raises(headwater.HeadwaterError, match="Outer has a setting 'weight_decay'"):
+        loop.climb(2)
+
+
 def test_a_stated_decay_of_narrow_parameters_needs_their_rounding(run):
     model = make_model().bfloat16()
     loop = Climber(run, model, Squared(model.parameters(), weight_decay=1), decay=squared)
