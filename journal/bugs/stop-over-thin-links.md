@@ -49,3 +49,6 @@ the version was chosen. The simulator's links send a parcel again that is on the
 
 **Cost.** A stop may take as long as three versions do on such a link. Each machine goes by its own data, so a stripe that has been done for a minute and four versions' time
 doesn't wait for another whose own link is far thinner. If all hubs stop and one's closing delta is slow, the closing version comes up to 20 s later, which a short `--stop-s` may not wait for. Agendas have a new field, which earlier releases ignore.
+
+**Why one seed of `sim.uneven` took 55.5 of its 60 s.** At 2d58fcf, seed 9 stops all of 32 hubs, some on links of a tenth. Their work was judged after 29 s. Closing deltas then took 16 s,
+and the thinnest hubs needed 10 s more to fetch that version. The next slowest of the 25 stops in CI's seeds took 24 s, and the median 6 s.
