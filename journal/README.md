@@ -45,6 +45,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [old-work](old-work.md) | One discount for late work, in both tiers |
 | [long-cuts](long-cuts.md) | Whether a cut-off region's work is worth keeping |
 | [one-bad-site](one-bad-site.md) | Limiting work that is far larger than its peers' |
+| [miscounts](miscounts.md) | A site that claims far too many tokens or steps |
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
 
 ## Between regions

@@ -119,6 +119,14 @@ groups:
           summary: "Training in {{ $labels.region }} has diverged, and its deltas are refused"
           action: "Lower the sites' learning rate, and check the model."
 
+      - alert: HeadwaterSiteMiscounts
+        expr: max_over_time(headwater_doubted_tokens_per_second[1m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} of {{ $labels.region }} claims far more tokens than its peers"
+          action: "`headwater status` has its figures. Mend its count, or give its true one to `headwater cap`."
+
       # Its value is the version to go back to. Only a hub that sees a spike has this series, and one
       # that is cut off never hears of the restore.
       - alert: HeadwaterLossSpike

@@ -142,6 +142,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
 - [A merge overwrote what the library didn't have of a buffer](merge-overwrites-own-buffers.md)
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
+- [One site's miscount took the run, and ended it](miscount-ends-the-run.md)
 - [Prodigy's weight decay was overstated, and ruined the model](misread-decay-ruins-the-run.md)
 - [SGD with momentum diverges at rates that one site bears (the rule's nature)](momentum-rings-at-high-rates.md)
 - [A run from a narrow export refused a site that had loaded it](narrow-export-refuses-its-own-weights.md)

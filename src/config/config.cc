@@ -161,11 +161,28 @@ std::vector<MachineConfig> ReadMachines(const Section& region, std::uint32_t str
   return machines;
 }
 
+SiteCaps ReadCaps(const Section& region) {
+  const toml::node* node = region.Find("caps");
+  if (node == nullptr) return {};
+  SiteCaps caps;
+  const toml::table* table = node->as_table();
+  if (table != nullptr) {
+    for (const auto& [site, cap] : *table)
+      caps[std::string(site.str())] = cap.is_number() ? cap.value_or(0.0) : 0;
+  }
+  if (table == nullptr || !table->is_inline() ||
+      !std::ranges::all_of(caps, ValidCap, &SiteCaps::value_type::second)) {
+    region.Refuse("caps",
+                  fmt::format(R"(like {{ "oslo-1" = 50000 }}, with {} for each site)", kCapRule));
+  }
+  return caps;
+}
+
 RegionConfig ReadRegion(const toml::table& table, std::uint32_t stripes, Mistake& mistake,
                         Taken& taken) {
   const Section section(table, "[[region]]", mistake,
                         {"name", "hub_address", "site_address", "metrics_address", "hub_listen",
-                         "site_listen", "machine", "replica", "removed", "budget_mbit_s"});
+                         "site_listen", "machine", "replica", "removed", "budget_mbit_s", "caps"});
   const auto flag = [&](std::string_view key) {
     return section.Get<bool>(key, "true or false", [](bool) { return true; });
   };
@@ -181,6 +198,7 @@ RegionConfig ReadRegion(const toml::table& table, std::uint32_t stripes, Mistake
   region.budget_mbit_s = section.Require<double>(
       "budget_mbit_s", "the Mbit/s that the hub may use on its WAN link, from 0.001 to 1e7",
       [](double budget) { return budget >= 0.001 && budget <= 1e7; });
+  region.caps = ReadCaps(section);
   if (region.removed && region.replica) {
     section.Refuse("removed",
                    "left out, as this region votes; only one with replica = false can "

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -36,6 +37,12 @@ struct MachineConfig {
   bool operator==(const MachineConfig&) const = default;
 };
 
+// The most tokens a second that count, by the site's name.
+using SiteCaps = std::map<std::string, double>;
+
+inline bool ValidCap(double tokens_s) { return tokens_s >= 0.001 && tokens_s <= 1e15; }
+inline constexpr std::string_view kCapRule = "a number of tokens a second from 0.001 to 1e15";
+
 struct RegionConfig {
   std::string name;
   // Machine m < K begins as stripe m and the rest as spares, but any may come to hold any stripe.
@@ -43,6 +50,7 @@ struct RegionConfig {
   bool replica = true;
   bool removed = false;      // Has left the run, and keeps its place. Never a replica.
   double budget_mbit_s = 0;  // Wire bytes that the hub may put on its WAN link, each way.
+  SiteCaps caps;
 };
 
 // The machine that holds a stripe when a run begins.

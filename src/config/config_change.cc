@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "config/config_edit.h"
 
 namespace headwater {
 namespace {
@@ -83,6 +84,9 @@ void Describe(const RegionConfig& before, const RegionConfig& after, Words& word
   if (after.budget_mbit_s != before.budget_mbit_s) {
     words.push_back(fmt::format("'{}' has a budget of {} Mbit/s", after.name, after.budget_mbit_s));
   }
+  if (after.caps != before.caps) {
+    words.push_back(fmt::format("'{}' has the caps {}", after.name, CapsText(after.caps)));
+  }
   if (after.machines != before.machines) {
     words.push_back(fmt::format("'{}' has other machines", after.name));
   }
@@ -97,6 +101,11 @@ std::vector<StartKey> StartKeys(const ClusterConfig& config) {
     keys.push_back({key, static_cast<std::uint32_t>(DigestOf(AsBytes(text)).low)});
   });
   return keys;
+}
+
+std::uint32_t DigestOfCaps(const RegionConfig& region) {
+  if (region.caps.empty()) return 0;
+  return static_cast<std::uint32_t>(DigestOf(AsBytes(CapsText(region.caps))).low);
 }
 
 ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wanted,

@@ -24,8 +24,11 @@ struct StartKey {
 // Always in the same order.
 std::vector<StartKey> StartKeys(const ClusterConfig& config);
 
-// Takes budgets, other regions' machines, and regions that don't vote being appended or removed.
-// From a file that describes another run, or changes who votes, it takes nothing.
+// Zero if it has none.
+std::uint32_t DigestOfCaps(const RegionConfig& region);
+
+// Takes budgets, caps, other regions' machines, and regions that don't vote being appended or
+// removed. From a file that describes another run, or changes who votes, it takes nothing.
 ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wanted, RegionId self);
 
 }  // namespace headwater

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <sstream>
+
 namespace headwater {
 namespace {
 
@@ -12,13 +14,17 @@ std::string_view LineEndOf(const std::string& text) {
   return text.find("\r\n") == std::string::npos ? "\n" : "\r\n";
 }
 
-// Columns count code points, but nothing before a key or a value on its line can be past ASCII.
+// Columns count code points.
 std::size_t OffsetOf(const std::string& text, const toml::source_position& position) {
   std::size_t offset = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   for (toml::source_index line = 1; line < position.line; ++line) {
     offset = text.find('\n', offset) + 1;
   }
-  return offset + position.column - 1;
+  for (toml::source_index column = 1; column < position.column; ++column) {
+    ++offset;
+    while ((static_cast<unsigned char>(text[offset]) & 0xC0U) == 0x80U) ++offset;
+  }
+  return offset;
 }
 
 // A new key goes before `neighbour`, which the table must have.
@@ -44,6 +50,13 @@ std::string WithRegionKey(std::string text, RegionId region, std::string_view ke
 std::string WithTopKey(std::string text, std::string_view key, std::string_view value) {
   const toml::table file = toml::parse(text);
   return WithKey(std::move(text), file, "run", key, value);
+}
+
+std::string CapsText(const SiteCaps& caps) {
+  toml::table table;
+  for (const auto& [site, cap] : caps) table.insert(site, cap);
+  table.is_inline(true);
+  return (std::ostringstream() << table).str();
 }
 
 Result<std::string> WithRegionAdded(std::string text, std::string_view tables) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "config/config.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
 
@@ -16,6 +17,9 @@ std::string WithRegionKey(std::string text, RegionId region, std::string_view ke
 
 // The same for a key of the top level. A new one goes on the line above `run`.
 std::string WithTopKey(std::string text, std::string_view key, std::string_view value);
+
+// As a value of TOML, on one line.
+std::string CapsText(const SiteCaps& caps);
 
 // Appends one more region's tables. Requires a valid cluster file.
 Result<std::string> WithRegionAdded(std::string text, std::string_view tables);

@@ -138,6 +138,7 @@ class RunningHead final : private HubView, public StripeHost {
     }
     HW_TRY(Open(region.stripe_addresses));
     region_ = SiteService::Start(options.config, options.self, sites(), std::move(region));
+    region_->SetCaps(options.live->get()->regions[options.self].caps);
     region_->Serve();
     return {};
   }
@@ -180,7 +181,10 @@ class RunningHead final : private HubView, public StripeHost {
     head_->OnMessage(from, message);
   }
 
-  void SetRegions(const std::vector<RegionConfig>& regions) override { head_->SetRegions(regions); }
+  void SetRegions(const std::vector<RegionConfig>& regions) override {
+    head_->SetRegions(regions);
+    region_->SetCaps(regions[assignment().options.self].caps);
+  }
 
   void OnTick() override {
     if (assignment().options.has_spares() && !head_->agreement().recovered()) {
@@ -199,6 +203,7 @@ class RunningHead final : private HubView, public StripeHost {
         .left = head_->left(),
         .at_rest = head_->at_rest(),
         .estrangement = head_->agreement().outvoted() ? head_->Estrangement() : ""};
+    region_->SetOtherRegions(head_->agreement().ledger().ClaimsBeside(assignment().options.self));
     HubStatus status = ControlStatus();
     const std::scoped_lock lock(mutex_);
     status_ = std::move(status);

@@ -112,6 +112,9 @@ class Ledger {
     return recent_.empty() ? Progress() : recent_.back().progress;
   }
   [[nodiscard]] proto::RunHealth health() const { return health_.Report(*tip_.kept); }
+  [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const {
+    return health_.ClaimsBeside(region);
+  }
 
   [[nodiscard]] const Outage& last_outage() const { return last_outage_; }
   [[nodiscard]] RegionStanding standing(RegionId region) const;

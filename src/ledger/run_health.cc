@@ -60,6 +60,7 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
     vitals.tokens = std::lerp(vitals.tokens, news.tokens / versions, weight);
     vitals.size = std::lerp(vitals.size, news.size, weight);
     if (news.loss) vitals.loss = std::lerp(vitals.loss.value_or(*news.loss), *news.loss, weight);
+    vitals.claimed = news.claimed;
     outliers.assign(judgement.tally().outliers().begin(), judgement.tally().outliers().end());
     newest = version;
     const VersionNumber from =
@@ -128,6 +129,14 @@ bool RunHealth::IsAncestor(VersionNumber version) const {
     if (restore->version <= newest) newest = restore->from;
   }
   return version <= newest;
+}
+
+std::vector<Throughput> RunHealth::ClaimsBeside(RegionId region) const {
+  std::vector<Throughput> claims;
+  for (const auto& [id, other] : regions_) {
+    if (id != region) claims.push_back(other.vitals.claimed);
+  }
+  return claims;
 }
 
 proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& kept) const {

@@ -22,6 +22,8 @@ class RunHealth {
   void Take(const proto::Manifest& manifest);
 
   [[nodiscard]] proto::RunHealth Report(const std::map<std::uint64_t, proto::Kept>& kept) const;
+  // What the median site of each other region last claimed.
+  [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const;
 
  private:
   struct Region {

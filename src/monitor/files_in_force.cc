@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "config/config_change.h"
+#include "config/config_edit.h"
 #include "monitor/diagnosis.h"
 
 namespace headwater {
@@ -45,6 +46,9 @@ std::string Difference(const ClusterConfig& config, const proto::MachineFiles& f
     if (Differ(files.budgets_mbit_s(id), region.budget_mbit_s)) {
       return fmt::format("gives {} {:.6g} Mbit/s", region.name, files.budgets_mbit_s(id));
     }
+    if (id < files.caps_size() && files.caps(id) != DigestOfCaps(region)) {
+      return "has other caps for " + region.name;
+    }
   }
   const std::string key = OtherKey(config, files.start_keys());
   return key.empty() ? "" : fmt::format("had another {} at its start", key);
@@ -65,6 +69,7 @@ proto::MachineFiles FilesOf(const ClusterConfig& config, const std::string& refu
   proto::MachineFiles files;
   for (const RegionConfig& region : config.regions) {
     files.add_budgets_mbit_s(static_cast<float>(region.budget_mbit_s));
+    files.add_caps(DigestOfCaps(region));
   }
   files.set_removed_regions(RemovedRegions(config));
   for (const StartKey& key : StartKeys(config)) files.add_start_keys(key.digest);
@@ -119,9 +124,12 @@ void NoteUncopied(const ClusterConfig& config, proto::Picture& picture) {
       } else if (id >= hub.listed_regions()) {
         note(filed, "lists " + name);
       } else if (std::cmp_equal(id, self) && filed && !Has(removed, id) &&
-                 hub.refused_change().empty() &&
-                 Differ(hub.budget_mbit_s(), config.regions[id].budget_mbit_s)) {
-        note(true, fmt::format("gives it {:.6g} Mbit/s", config.regions[id].budget_mbit_s));
+                 hub.refused_change().empty()) {
+        const RegionConfig& own = config.regions[id];
+        if (Differ(hub.budget_mbit_s(), own.budget_mbit_s)) {
+          note(true, fmt::format("gives it {:.6g} Mbit/s", own.budget_mbit_s));
+        }
+        if (hub.caps() != DigestOfCaps(own)) note(true, "gives it the caps " + CapsText(own.caps));
       }
     }
   }

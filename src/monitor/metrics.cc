@@ -83,8 +83,8 @@ void AddVersions(const HubStatus& status, const Rates& rates, Families& out) {
 }
 
 // One byte that isn't UTF-8 would fail the whole scrape.
-Families::Label SiteLabel(const proto::Outlier& site) {
-  return {"site", Json::parse(OneLine(Json(site.name()))).get<std::string>()};
+Families::Label SiteLabel(const std::string& site) {
+  return {"site", Json::parse(OneLine(Json(site))).get<std::string>()};
 }
 
 void AddHealth(const HubStatus& status, Families& out) {
@@ -106,10 +106,11 @@ void AddHealth(const HubStatus& status, Families& out) {
           region->size());
   for (const proto::Outlier& site : region->outliers()) {
     if (!site.has_loss()) continue;
-    out.Add("outlier_loss", "The loss of a site that stands out.", site.loss(), SiteLabel(site));
+    out.Add("outlier_loss", "The loss of a site that stands out.", site.loss(),
+            SiteLabel(site.name()));
   }
   for (const proto::Outlier& site : region->outliers()) {
-    out.Add("outlier_update_size", "The size of its updates.", site.size(), SiteLabel(site));
+    out.Add("outlier_update_size", "The size of its updates.", site.size(), SiteLabel(site.name()));
   }
 }
 
@@ -118,6 +119,12 @@ void AddRegion(const HubStatus& status, Families& out) {
   for (std::size_t state = 0; state < counts.size(); ++state) {
     out.Add("sites", "The region's sites, with the last 256 that have gone.", counts.at(state),
             Families::Label{"state", std::string(kSiteStates.at(state))});
+  }
+  for (const SiteStatus& site : status.region.sites) {
+    if (!site.doubted_tokens_s) continue;
+    out.Add("doubted_tokens_per_second",
+            "What a site claims that may be miscounting, and has no cap.", *site.doubted_tokens_s,
+            SiteLabel(site.name));
   }
   out.Add("drained", "Whether `headwater drain` has stopped its rounds.", status.drained);
   out.Add("rounds_total", "Regional rounds.", status.region.round);

@@ -114,6 +114,16 @@ void AddWarnings(const Divergence& divergence, proto::HubSummary& hub) {
       divergence.deltas, divergence.last_base));
 }
 
+void AddCaps(const RegionStatus& region, const RegionConfig& config, proto::HubSummary& hub) {
+  hub.set_caps(DigestOfCaps(config));
+  for (const auto& [name, cap] : config.caps) {
+    if (region.sites.empty() || std::ranges::count(region.sites, name, &SiteStatus::name) > 0)
+      continue;
+    hub.add_warnings(
+        fmt::format("it has a cap for a site {}, but has seen none of that name", name));
+  }
+}
+
 void AddSites(const RegionStatus& region, proto::HubSummary& hub) {
   hub.set_round(region.round);
   for (const std::uint32_t count : CountSites(region)) hub.add_site_counts(count);
@@ -180,6 +190,7 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   hub.set_removed_regions(RemovedRegions(config));
   for (const StartKey& key : StartKeys(config)) hub.add_start_keys(key.digest);
   AddFileWarnings(status, config, hub);
+  AddCaps(status.region, config.regions.at(status.self), hub);
   if (status.credentials) AddWarnings(*status.credentials, hub);
   for (const std::string& trouble : status.host_troubles) hub.add_warnings(trouble);
   if (!status.lacking.empty()) hub.add_warnings(status.lacking);

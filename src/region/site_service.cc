@@ -82,6 +82,16 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Tell([&](Instant) { region_.OnJudged(judgement, parent); });
   }
 
+  void SetCaps(const SiteCaps& caps) override {
+    const std::scoped_lock lock(mutex_);
+    region_.meter().SetCaps(caps);
+  }
+
+  void SetOtherRegions(std::vector<Throughput> regions) override {
+    const std::scoped_lock lock(mutex_);
+    region_.meter().SetOtherRegions(std::move(regions));
+  }
+
   void SetAside(bool aside) override {
     Tell([&](Instant now) { region_.SetAside(aside, now); });
   }

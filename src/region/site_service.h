@@ -27,6 +27,7 @@ struct SiteStatus {
   std::optional<float> loss;
   float size = 0;
   std::vector<std::uint32_t> batches;
+  std::optional<double> doubted_tokens_s;  // What it claims, if that needs an operator's eye.
 };
 
 struct RegionStatus {
@@ -71,6 +72,9 @@ class SiteService : public RegionalTier {
   virtual void Serve() = 0;
   // While the run counts another head, this one calls for no updates, so sites keep their steps.
   virtual void SetAside(bool aside) = 0;
+  // These two are as in Meter.
+  virtual void SetCaps(const SiteCaps& caps) = 0;
+  virtual void SetOtherRegions(std::vector<Throughput> regions) = 0;
   // Never waits for a pass. Fails if the report isn't due, and the link must then end.
   virtual Status OnReport(StripeId from, const proto::RegionReport& report) = 0;
 

@@ -85,7 +85,8 @@ struct SiteUpdate {
   std::uint64_t steps = 0;
   std::uint64_t base_version = 0;
   double step_s = 1;
-  double noise = 0;  // As in proto::Offer.
+  Throughput claimed;  // The Meter may have lowered the other figures.
+  double noise = 0;    // As in proto::Offer.
   Squares squares;
   std::vector<float> decay;  // These are as in proto::Offer.
   Unit unit = Unit::kUnknown;

@@ -1,5 +1,7 @@
 #include "work/books.h"
 
+#include <cmath>
+
 #include "base/convert.h"
 
 namespace headwater {
@@ -14,6 +16,16 @@ proto::Judged MakeJudged(const DeltaId& delta, Verdict verdict) {
   *judged.mutable_delta() = ToProto(delta);
   judged.set_verdict(static_cast<std::uint32_t>(verdict));
   return judged;
+}
+
+// The median site's size stands in for the site's own.
+Precedent PrecedentOf(const TallyReader::Row& row, const proto::Tally& tally) {
+  const auto steps = static_cast<double>(row.steps);
+  const auto updates = static_cast<double>(row.last_update + 1 - row.first_update);
+  return {{static_cast<double>(row.tokens) / steps, steps / tally.seconds(),
+           UnitNumbered(tally.counts())},
+          tally.size() * std::sqrt(steps / std::max(1.0, updates)),
+          row.ranks};
 }
 
 }  // namespace
@@ -52,9 +64,11 @@ std::vector<TallyReader::Row> Books::Take(const proto::Judgement& judgement) {
   std::vector<TallyReader::Row> rows = reader_.Read(judgement);
   sites_.resize(names().size());
   for (const TallyReader::Row& row : rows) {
-    auto& [account, sessions] = sites_[row.site];
+    auto& [account, precedents, sessions] = sites_[row.site];
     account.Add(row, judgement.applied());
     if (row.steps == 0) continue;
+    if (judgement.tally().seconds() > 0) precedents.push_back(PrecedentOf(row, judgement.tally()));
+    if (precedents.size() > kLeastPrecedents) precedents.pop_front();
     sessions[row.session].push_back({row.first_update, row.last_update, delta});
     Condense(sessions[row.session]);
   }

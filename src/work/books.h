@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -12,6 +13,7 @@
 #include "proto/manifest.pb.h"
 #include "proto/site.pb.h"
 #include "work/tally.h"
+#include "work/throughput.h"
 
 namespace headwater {
 
@@ -43,6 +45,10 @@ class Books {
   // Every site that the ledger names.
   [[nodiscard]] const std::vector<std::string>& names() const { return reader_.names(); }
   [[nodiscard]] Account AccountOf(const std::string& site) const;
+  // Of its last few deltas, oldest first. Requires one of names().
+  [[nodiscard]] const std::deque<Precedent>& PrecedentsOf(const std::string& site) const {
+    return sites_[reader_.Find(site).value()].precedents;
+  }
 
  private:
   struct Updates {
@@ -52,6 +58,7 @@ class Books {
   };
   struct Site {
     Account account;
+    std::deque<Precedent> precedents;
     std::map<std::uint64_t, std::vector<Updates>> sessions;  // Oldest first.
   };
 

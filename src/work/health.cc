@@ -31,17 +31,22 @@ void Vitals::Add(const Vitals& more) {
   tokens += more.tokens;
   const double share = tokens > 0 ? more.tokens / tokens : 1;
   size = std::lerp(size, more.size, share);
+  if (more.claimed.steps_s > 0) claimed = more.claimed;
   if (more.loss) loss = std::lerp(loss.value_or(*more.loss), *more.loss, share);
 }
 
 Health HealthOf(std::span<const Vitals> members) {
   std::vector<double> losses;
   std::vector<double> sizes;
+  std::vector<Throughput> claims;
+  double tokens = 0;
   for (const Vitals& member : members) {
     if (member.loss) losses.push_back(*member.loss);
     if (member.size > 0) sizes.push_back(member.size);
+    if (member.claimed.steps_s > 0) claims.push_back(member.claimed);
+    tokens += member.tokens;
   }
-  Health health{.size = LowerMedian(sizes)};
+  Health health{.size = LowerMedian(sizes), .claimed = MedianOf(claims), .tokens = tokens};
   const auto [median, room] = UsualLoss(losses);
   const double most_counted =
       median + (losses.size() == 2 ? kMostExcessOfTwo * std::abs(median) : room);
@@ -64,19 +69,23 @@ Health HealthOf(std::span<const Vitals> members) {
 void Write(const Health& health, proto::Tally& tally) {
   if (health.loss) tally.set_loss(static_cast<float>(*health.loss));
   tally.set_size(static_cast<float>(health.size));
+  tally.set_step_tokens(static_cast<float>(health.claimed.step_tokens));
+  tally.set_steps_s(static_cast<float>(health.claimed.steps_s));
   for (const Vitals& site :
        std::span(health.outliers).first(std::min(health.outliers.size(), kMostOutliers))) {
     proto::Outlier& added = *tally.add_outliers();
     added.set_name(site.member);
     if (site.loss) added.set_loss(static_cast<float>(*site.loss));
     added.set_size(static_cast<float>(site.size));
+    added.set_share(static_cast<float>(site.tokens / std::max(1.0, health.tokens)));
   }
 }
 
 Vitals VitalsOf(const proto::Judgement& judgement) {
   const proto::Tally& tally = judgement.tally();
   Vitals vitals{.tokens = static_cast<double>(judgement.tokens()),
-                .size = std::isfinite(tally.size()) ? tally.size() : 0};
+                .size = std::isfinite(tally.size()) ? tally.size() : 0,
+                .claimed = {tally.step_tokens(), tally.steps_s(), UnitNumbered(tally.counts())}};
   if (tally.has_loss() && std::isfinite(tally.loss())) vitals.loss = tally.loss();
   return vitals;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "proto/manifest.pb.h"
+#include "work/throughput.h"
 
 namespace headwater {
 
@@ -21,7 +22,8 @@ struct Vitals {
   std::string member;
   double tokens = 0;
   std::optional<double> loss;
-  double size = 0;  // The root mean square of the parameters' changes, divided by the steps.
+  double size = 0;     // The root mean square of the parameters' changes, divided by the steps.
+  Throughput claimed;  // Lately.
 
   // Becomes the mean of both, by tokens.
   void Add(const Vitals& more);
@@ -31,6 +33,8 @@ struct Health {
   // The mean by tokens, without members whose loss is far above the others'.
   std::optional<double> loss;
   double size = 0;               // The median member's.
+  Throughput claimed;            // Likewise.
+  double tokens = 0;             // Of all members.
   std::vector<Vitals> outliers;  // Well above the median in either, the furthest first.
 };
 

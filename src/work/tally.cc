@@ -77,6 +77,7 @@ TallyWriter::Known& TallyWriter::Introduce(const Launch& launch, std::uint64_t u
     added.set_name(launch.name);
     added.set_session(launch.session);
     added.set_updates_before(update - 1);
+    added.set_ranks(launch.ranks);
   }
   return known->second;
 }
@@ -92,7 +93,8 @@ std::vector<TallyReader::Row> TallyReader::Read(const proto::Judgement& judgemen
     if (is_new) names_.push_back(launch.name());
     launches_.push_back({.site = site->second,
                          .session = launch.session(),
-                         .last_update = launch.updates_before()});
+                         .last_update = launch.updates_before(),
+                         .ranks = launch.ranks()});
   }
   const int count = std::min(
       {tally.skipped_size(), tally.tokens_size(), tally.steps_size(), tally.updates_size()});

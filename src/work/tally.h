@@ -1,10 +1,12 @@
 // Writes and reads proto::Tally: which sites' work each delta of an incarnation holds.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -16,7 +18,12 @@ namespace headwater {
 struct Launch {
   std::string name;
   std::uint64_t session = 0;
-  friend auto operator<=>(const Launch&, const Launch&) = default;
+  std::uint32_t ranks = 0;  // It takes no part in comparisons.
+
+  bool operator==(const Launch& other) const { return (*this <=> other) == 0; }
+  std::strong_ordering operator<=>(const Launch& other) const {
+    return std::tie(name, session) <=> std::tie(other.name, other.session);
+  }
 };
 
 class TallyWriter {
@@ -63,6 +70,7 @@ class TallyReader {
     std::uint64_t tokens = 0;
     std::uint64_t steps = 0;
     std::uint64_t refused_tokens = 0;  // Beside the delta.
+    std::uint32_t ranks = 0;
   };
 
   // Empty for a delta from before the ledger had tallies.

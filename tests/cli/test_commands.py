@@ -21,6 +21,8 @@ COMMANDS = [
     "init",
     "plan",
     "budget",
+    "cap",
+    "uncap",
     "add-region",
     "remove-region",
     "issue",

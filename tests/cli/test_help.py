@@ -26,7 +26,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
 
     port, run = reserve_ports(8)[0], tmp_path / "my-run"
     output(*example("init"), "--base-port", port)
-    for command in ("plan", "budget", "issue", "credentials", "format"):
+    for command in ("plan", "budget", "cap", "uncap", "issue", "credentials", "format"):
         output(*example(command))
     for region in ("east", "west"):
         output("format", run, "--region", region)

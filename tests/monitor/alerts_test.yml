@@ -153,3 +153,20 @@ tests:
               action: >-
                 The last good kept version is 1234567. Mend the cause, then
                 `headwater restore DIR 1234567`.
+
+  - name: a site that keeps claiming too much is named, and one that did so for a moment is not
+    interval: 1m
+    input_series:
+      - {series: 'headwater_doubted_tokens_per_second{run="r",region="a",site="odd"}', values: 9x10}
+      - {series: 'headwater_doubted_tokens_per_second{run="r",region="a",site="b"}', values: _x5 9 stale}
+    promql_expr_test:
+      - expr: ALERTS{alertname="HeadwaterSiteMiscounts",alertstate="firing"}
+        eval_time: 4m
+    alert_rule_test:
+      - alertname: HeadwaterSiteMiscounts
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {run: r, region: a, site: odd, severity: warning}
+            exp_annotations:
+              summary: Site odd of a claims far more tokens than its peers
+              action: "`headwater status` has its figures. Mend its count, or give its true one to `headwater cap`."

@@ -15,6 +15,7 @@ HubStatus StatusOf(RegionId self, std::uint64_t version, const std::string& text
   HubStatus status = SampleStatus(self, version);
   status.region.sites.push_back({"slow" + text, "slow", "", 0});
   status.region.sites.push_back({"refused" + text, "refused", "reason" + text, 0});
+  status.region.sites.front().doubted_tokens_s = 1e9;
   status.mesh.unreachable = {2};
   status.mesh.refused = {{"peer" + text, "cause" + text}};
   if (self == 1) status.waiting_for = "waiting" + text;

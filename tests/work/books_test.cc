@@ -52,11 +52,11 @@ TEST(Books, LackAForgottenLaunchAndKeepTheOthersApart) {
   writer.Add(stranger, 6, 5, 1);
   EXPECT_EQ(writer.Forget(stranger), 35);
   EXPECT_THAT(books.Take(Judge({0, 1, 1}, false, writer)),
-              ElementsAre(FieldsAre(0, 1, 1, 1, 100, 2, 0), FieldsAre(1, 3, 1, 1, 70, 1, 0)));
+              ElementsAre(FieldsAre(0, 1, 1, 1, 100, 2, 0, 0), FieldsAre(1, 3, 1, 1, 70, 1, 0, 0)));
   writer.Add(bergen, 2, 7, 1);
   writer.Add({"molde", 4}, 1, 9, 1);
   EXPECT_THAT(books.Take(Judge({0, 1, 2}, true, writer)),
-              ElementsAre(FieldsAre(1, 3, 2, 2, 7, 1, 0), FieldsAre(2, 4, 1, 1, 9, 1, 0)));
+              ElementsAre(FieldsAre(1, 3, 2, 2, 7, 1, 0, 0), FieldsAre(2, 4, 1, 1, 9, 1, 0, 0)));
   EXPECT_THAT(books.names(), ElementsAre("oslo", "bergen", "molde"));
 }
 

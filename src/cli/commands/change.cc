@@ -1,5 +1,5 @@
-// `headwater budget`, `add-region` and `remove-region`. They edit the cluster file, and the hubs
-// that run on it follow.
+// `headwater budget`, `cap`, `uncap`, `add-region` and `remove-region`. They edit the cluster file,
+// and the hubs that run on it follow.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +10,7 @@
 #include "cli/commands/credentials.h"
 #include "cli/region_text.h"
 #include "config/config_edit.h"
+#include "region/applicant.h"
 
 namespace headwater {
 namespace {
@@ -17,7 +18,9 @@ namespace {
 struct Arguments {
   std::string dir;
   std::string region;
+  std::string site;
   double budget_mbit_s = 0;
+  double tokens_s = 0;
   std::optional<int> first_port;
   std::uint32_t spares = 0;
 };
@@ -114,6 +117,37 @@ Status RunBudget(const Arguments& arguments) {
                                              : "the machines of " + arguments.region);
 }
 
+// Without `tokens_s`, it takes the cap away.
+Status SetCap(const Arguments& arguments, std::optional<double> tokens_s) {
+  auto edit = Edit::Begin(arguments.dir);
+  HW_TRY(edit);
+  const auto region = edit->cluster().FindMember(arguments.region);
+  HW_TRY(region);
+  SiteCaps caps = edit->cluster().config.regions[*region].caps;
+  if (tokens_s) {
+    caps[arguments.site] = *tokens_s;
+  } else if (caps.erase(arguments.site) == 0) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("site {:?} has no cap; those of {} are {}", arguments.site,
+                             arguments.region, CapsText(caps))};
+  }
+  edit->Set(*region, "caps", CapsText(caps));
+  return edit->Save("the machines of " + arguments.region + ", spares too");
+}
+
+Status RunCap(const Arguments& arguments) {
+  if (!regional::IsSiteName(arguments.site)) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("--site {:?} can't be a site's name", arguments.site)};
+  }
+  if (!ValidCap(arguments.tokens_s)) {
+    return Error{ErrorCode::kInvalid, fmt::format("--tokens-s must be {}", kCapRule)};
+  }
+  return SetCap(arguments, arguments.tokens_s);
+}
+
+Status RunUncap(const Arguments& arguments) { return SetCap(arguments, std::nullopt); }
+
 Status RunAddRegion(const Arguments& arguments) {
   auto edit = Edit::Begin(arguments.dir);
   HW_TRY(edit);
@@ -166,6 +200,19 @@ void AddChanges(CommandLine& line) {
   budget.AddFolder(limit.dir);
   budget.Add("--region", &limit.region, "The default is every region");
   budget.Add("--mbit-s", &limit.budget_mbit_s, "What its hub may use, each way").Required();
+
+  auto [cap, capped] =
+      line.Add("cap", RunCap, "Count no more than so many of a site's tokens a second",
+               "my-run --region north --site north-1 --tokens-s 500000");
+  auto [uncap, uncapped] =
+      line.Add("uncap", RunUncap, "Take a site's cap away", "my-run --region north --site north-1");
+  for (const auto& [command, arguments] : {std::pair(cap, &capped), std::pair(uncap, &uncapped)}) {
+    command.AddFolder(arguments->dir);
+    command.Add("--region", &arguments->region, "The site's region").Required();
+    command.Add("--site", &arguments->site, "Its name, as `headwater status` shows it").Required();
+  }
+  cap.Add("--tokens-s", &capped.tokens_s, "Or samples or steps, if the run counts those")
+      .Required();
 
   auto [add, added] =
       line.Add("add-region", RunAddRegion, "Add a region that doesn't vote, with its credentials",

@@ -20,7 +20,8 @@ Collector::Collector(std::uint64_t max_staleness, const Parts& parts)
       rounds_(parts.rounds),
       model_(parts.model),
       feed_(parts.feed),
-      mail_(parts.mail) {}
+      mail_(parts.mail),
+      meter_(parts.meter) {}
 
 void Collector::Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout,
                      double period_s) {
@@ -72,16 +73,18 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
       rounds_.Offered(site, now);
       return {};
     }
-    RefuseUnseen(*place.site, fault);
+    RefuseUnseen(*place.site, fault, now);
   }
   rounds_.Passed(site);
   EndExchange(site);
   return {};
 }
 
-void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason) {
+void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason, Instant now) {
   const Exchange& exchange = exchanges_.at(site.id);
-  const UpdateOutcome outcome = model_.Refuse(exchange.update(), reason);
+  SiteUpdate refused = exchange.update();
+  meter_.Count(refused, now);
+  const UpdateOutcome outcome = model_.Refuse(refused, reason);
   mail_.book().Taken(exchange.update());
   mail_.Settle(outcome, feed_.round() + 1);
   for (const auto& [index, update] : exchange.due()) {
@@ -113,7 +116,10 @@ void Collector::OnUploaded(const Roster::Place& place, const Squares& squares, I
   Exchange& exchange = exchanges_.at(site);
   exchange.Stage(place.rank->hello.rank, squares);
   if (!exchange.due().empty()) return;
-  const SiteUpdate& update = delivered_[site] = exchange.update();
+  SiteUpdate& update = delivered_[site] = exchange.update();
+  if (update.step_s == 0) update.step_s = ToSeconds(rounds_.typical_step());
+  meter_.Count(update, now);
+  update.step_s = std::clamp(update.step_s, kShortestStepSeconds, kLongestStepSeconds);
   mail_.book().Taken(update);
   rounds_.Delivered(site, now);
   EndExchange(site);
@@ -132,9 +138,7 @@ void Collector::EndExchange(SiteId site) {
 std::vector<SiteUpdate> Collector::Collect(const std::vector<SiteId>& deliveries) {
   std::vector<SiteUpdate> updates;
   for (const SiteId site : deliveries) {
-    SiteUpdate& update = updates.emplace_back(std::move(delivered_.extract(site).mapped()));
-    if (update.step_s == 0) update.step_s = ToSeconds(rounds_.typical_step());
-    update.step_s = std::clamp(update.step_s, kShortestStepSeconds, kLongestStepSeconds);
+    updates.push_back(std::move(delivered_.extract(site).mapped()));
   }
   return updates;
 }

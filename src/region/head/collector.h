@@ -8,6 +8,7 @@
 
 #include "region/head/exchange.h"
 #include "region/head/mail.h"
+#include "region/head/meter.h"
 #include "region/head/model_feed.h"
 #include "region/head/rounds.h"
 
@@ -31,6 +32,7 @@ class Collector {
     RegionalModel& model;
     const ModelFeed& feed;
     Mail& mail;
+    Meter& meter;
   };
 
   Collector(std::uint64_t max_staleness, const Parts& parts);
@@ -45,7 +47,7 @@ class Collector {
   void OnRemoved(SiteId site);
 
  private:
-  void RefuseUnseen(const SiteEntry& site, const std::string& reason);
+  void RefuseUnseen(const SiteEntry& site, const std::string& reason, Instant now);
   void EndExchange(SiteId site);
   void SendCredit(ConnectionId connection, std::uint64_t update, const SiteUpdate* upload_as);
 
@@ -57,6 +59,7 @@ class Collector {
   RegionalModel& model_;
   const ModelFeed& feed_;
   Mail& mail_;
+  Meter& meter_;
 
   std::map<SiteId, Exchange> exchanges_;
   std::map<SiteId, SiteUpdate> delivered_;

@@ -25,10 +25,14 @@ Vitals VitalsOf(const SiteUpdate& update) {
   const double size = update.squares.finite ? SizeOf(update).parameters : 0;
   return {
       update.site, static_cast<double>(update.tokens), update.loss,
-      std::min(kLargestLoss, size / static_cast<double>(std::max<std::uint64_t>(1, update.steps)))};
+      std::min(kLargestLoss, size / static_cast<double>(std::max<std::uint64_t>(1, update.steps))),
+      update.claimed};
 }
 
-Launch LaunchOf(const SiteUpdate& update) { return {update.site, update.sources.at(0).session}; }
+Launch LaunchOf(const SiteUpdate& update) {
+  return {update.site, update.sources.at(0).session,
+          static_cast<std::uint32_t>(update.sources.size())};
+}
 
 double ShareInMatrices(const Layout& layout) {
   std::uint64_t values = 0;
@@ -318,6 +322,7 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   closed.weights = weights_;
   closed.tally = tally_.Close();
   closed.tally.set_counts(static_cast<std::uint32_t>(std::exchange(unit_, Unit::kUnknown)));
+  closed.tally.set_seconds(static_cast<float>(closed.seconds));
   closed.tally.set_fp32_tensors(std::exchange(fp32_tensors_, 0));
   std::vector<Vitals> sites;
   for (auto& [name, vitals] : std::exchange(vitals_, {})) sites.push_back(std::move(vitals));

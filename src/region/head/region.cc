@@ -31,7 +31,9 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       feed_(config.stripes, config.model_bits),
       mail_(self, driver, roster_, log_),
       membership_(config, hub_nonce, {driver, stripes_, roster_, feed_, mail_, log_, *this}),
-      collector_(config.max_staleness, {driver, stripes_, roster_, rounds_, model_, feed_, mail_}),
+      meter_(std::bind_front(&Region::Seated, this)),
+      collector_(config.max_staleness,
+                 {driver, stripes_, roster_, rounds_, model_, feed_, mail_, meter_}),
       passes_(stripes_, [this](const Pass& pass, const PassResult& result) {
         if (const auto publication = model_.Finish(pass, result)) OnPublished(*publication);
       }) {}
@@ -50,7 +52,10 @@ Instant Region::Advance(Instant now) {
 
 void Region::SetRun(const RunView& run, Instant now) {
   const RunView last = std::exchange(run_, run);
-  if (run.books != last.books) mail_.SetBooks(*run.books);
+  if (run.books != last.books) {
+    mail_.SetBooks(*run.books);
+    meter_.Recall(*run.books);
+  }
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   mail_.book().NoteIncarnation(run.incarnation);
   model_.SetNewest(run.newest);
@@ -183,6 +188,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
 
 RegionStatus Region::status() const {
   RegionStatus status = log_.Report(roster_, rounds_, mail_.books());
+  meter_.Describe(status.sites);
   status.round = feed_.round();
   return status;
 }

@@ -63,6 +63,7 @@ class Region : private Membership::Listener {
   // Whether the run counts this head's work now.
   [[nodiscard]] bool in_touch() const { return run_.has_leader && mail_.book().granted(); }
   [[nodiscard]] RegionStatus status() const;
+  [[nodiscard]] Meter& meter() { return meter_; }
   [[nodiscard]] const SiteLog& log() const { return log_; }
   [[nodiscard]] const RegionalModel& model() const { return model_; }
   [[nodiscard]] std::size_t connections() const { return roster_.places().size(); }
@@ -95,6 +96,7 @@ class Region : private Membership::Listener {
   SiteLog log_;
   Mail mail_;
   Membership membership_;
+  Meter meter_;
   Collector collector_;
   Suspects suspects_{rounds_, model_};
   PassQueue passes_;

@@ -1,0 +1,176 @@
+#include "region/head/meter.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "region/head/screen.h"
+
+namespace headwater::regional {
+namespace {
+
+// No machine becomes so much faster at once.
+constexpr double kAbsurd = 10;
+// Sites differ by less, as a rule.
+constexpr double kFar = 5;
+constexpr std::size_t kPrecedents = 16;
+constexpr double kShortestSeconds = 1e-6;
+
+Precedent PrecedentOf(const SiteUpdate& update, double seconds) {
+  const auto steps = static_cast<double>(update.steps);
+  return {{static_cast<double>(update.tokens) / steps, steps / seconds, update.unit},
+          SizeOf(update).parameters / std::sqrt(steps),
+          static_cast<std::uint32_t>(update.sources.size())};
+}
+
+// So neither one odd update nor a slow spell sets it.
+double SecondHighest(const std::deque<Precedent>& precedents, const auto& figure) {
+  std::vector<double> figures;
+  for (const Precedent& each : precedents) figures.push_back(figure(each));
+  std::ranges::nth_element(figures, figures.begin() + 1, std::greater());
+  return figures[1];
+}
+
+std::uint64_t AtMost(std::uint64_t count, double most) {
+  return static_cast<std::uint64_t>(
+      std::min(static_cast<double>(count), std::max(1.0, most + 0.5)));
+}
+
+void LowerSteps(SiteUpdate& update, double seconds, double steps_s) {
+  update.steps = AtMost(update.steps, seconds * steps_s);
+  update.step_s = 1 / steps_s;
+}
+
+}  // namespace
+
+void Meter::Recall(const Books& books) {
+  for (const std::string& name : books.names()) {
+    const std::deque<Precedent>& recent = books.PrecedentsOf(name);
+    if (recent.size() >= kLeastPrecedents) sites_[name].precedents = recent;
+  }
+}
+
+void Meter::Count(SiteUpdate& update, Instant now) {
+  if (update.steps == 0 || update.tokens == 0 || !Countable(update)) return;
+  Site& site = sites_[update.site];
+  // A site's step time is a mean, and lags behind a larger batch. The hub's clock doesn't.
+  double seconds = std::max(kShortestSeconds, static_cast<double>(update.steps) * update.step_s);
+  const std::uint64_t session = update.sources.at(0).session;
+  if (std::exchange(site.session, session) == session) {
+    seconds = std::max(seconds, ToSeconds(now - site.delivered_at));
+  }
+  site.delivered_at = now;
+  site.claimed = update.claimed = PrecedentOf(update, seconds).throughput;
+  std::erase_if(site.precedents,
+                [&](const Precedent& each) { return each.throughput.unit != update.unit; });
+
+  const std::pair claims(update.tokens, update.steps);
+  const auto cap = caps_.find(update.site);
+  if (cap != caps_.end()) {
+    site.distrusted_for = 0;
+    Cap(site, update, seconds, cap->second);
+  } else if (site.precedents.size() >= kLeastPrecedents) {
+    HoldBack(site, update, seconds);
+  }
+  if (site.distrusted_for == 0) site.precedents.push_back(PrecedentOf(update, seconds));
+  if (site.precedents.size() > kPrecedents) site.precedents.pop_front();
+
+  const bool was_lowered = std::exchange(site.counted_s, std::nullopt).has_value();
+  if (claims == std::pair(update.tokens, update.steps)) return;
+  site.counted_s = static_cast<double>(update.tokens) / seconds;
+  if (was_lowered || cap != caps_.end()) return;
+  spdlog::warn("site \"{}\" claims {} tokens in {} steps, which count as {} in {}", update.site,
+               claims.first, claims.second, update.tokens, update.steps);
+}
+
+void Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
+  const Precedent claim = PrecedentOf(update, seconds);
+  const auto earlier = [&](const auto& figure) { return SecondHighest(site.precedents, figure); };
+  const double steps_s = earlier([](const Precedent& each) { return each.throughput.steps_s; });
+  const double step_tokens = earlier([&](const Precedent& each) {
+    const double growth = each.ranks > 0 ? static_cast<double>(claim.ranks) / each.ranks : 1;
+    return each.throughput.step_tokens * std::max(1.0, growth);
+  });
+  if (site.distrusted_for > 0) --site.distrusted_for;
+
+  // Steps do become far quicker, as after a compilation. But real ones move the weights.
+  if (claim.throughput.steps_s > kAbsurd * steps_s &&
+      claim.size * std::sqrt(kAbsurd) < site.precedents.back().size) {
+    const double peers_s = Peers(update.unit, &site).steps_s;
+    if (peers_s > 0 && claim.throughput.steps_s > kFar * peers_s) {
+      LowerSteps(update, seconds, steps_s);
+      update.tokens = AtMost(update.tokens, static_cast<double>(update.steps) * step_tokens);
+      site.distrusted_for = kLeastPrecedents;
+      return;
+    }
+  }
+  if (claim.throughput.step_tokens <= kAbsurd * step_tokens ||
+      claim.throughput.step_tokens <= kFar * Peers(update.unit, &site).step_tokens) {
+    return;
+  }
+  // A batch that really is larger takes longer. So does a pause, but only for an update or two.
+  if (claim.throughput.tokens_s() > kFar * step_tokens * steps_s) {
+    site.distrusted_for = kLeastPrecedents;
+  }
+  if (site.distrusted_for == 0) return;
+  update.tokens = AtMost(update.tokens, static_cast<double>(update.steps) * step_tokens);
+}
+
+void Meter::Cap(const Site& site, SiteUpdate& update, double seconds, double tokens_s) const {
+  update.tokens = AtMost(update.tokens, seconds * tokens_s);
+  const double peers_s = Peers(update.unit, &site).steps_s;
+  if (peers_s > 0 && site.claimed.steps_s > kAbsurd * peers_s) LowerSteps(update, seconds, peers_s);
+}
+
+Throughput Meter::Peers(Unit unit, const Site* except) const {
+  std::vector<Throughput> peers = other_regions_;
+  for (const auto& [name, site] : sites_) {
+    if (&site != except && seated_(name)) peers.push_back(site.claimed);
+  }
+  std::erase_if(peers, [&](const Throughput& peer) {
+    return peer.unit != unit || !std::isnormal(peer.tokens_s());
+  });
+  return MedianOf(peers);
+}
+
+void Meter::Describe(std::vector<SiteStatus>& sites) const {
+  std::map<Unit, Throughput> typical;
+  for (SiteStatus& status : sites) {
+    const auto found = sites_.find(status.name);
+    if (found == sites_.end() || !seated_(status.name)) continue;
+    const Throughput& claimed = found->second.claimed;
+    if (!(claimed.tokens_s() > 0)) continue;
+    if (!typical.contains(claimed.unit)) {
+      typical[claimed.unit] = Peers(claimed.unit, nullptr);
+    }
+    const Throughput& peers = typical[claimed.unit];
+    // Beside a site that lags, a sound one is far quicker too.
+    const bool is_far = claimed.tokens_s() > kFar * peers.tokens_s() &&
+                        (claimed.step_tokens > kFar * peers.step_tokens ||
+                         claimed.steps_s > kFar * kAbsurd * peers.steps_s);
+    const auto cap = caps_.find(status.name);
+    std::string verdict;
+    if (cap != caps_.end()) {
+      verdict = fmt::format("and is capped at {:.6g}", cap->second);
+    } else if (const std::optional<double> counted_s = found->second.counted_s) {
+      verdict = fmt::format(
+          "which is an absurd jump, so only its earlier {:.3g} count. Mend its count of tokens or "
+          "steps, or allow more with `headwater cap`",
+          *counted_s);
+    } else if (is_far) {
+      verdict = fmt::format(
+          "where a typical site has {:.3g}. Check its count of tokens and steps, and give its "
+          "true figure to `headwater cap`",
+          peers.tokens_s());
+    } else {
+      continue;
+    }
+    if (cap == caps_.end()) status.doubted_tokens_s = claimed.tokens_s();
+    status.reason += fmt::format("{}it claims {:.3g} tokens a second, {}",
+                                 status.reason.empty() ? "" : "; ", claimed.tokens_s(), verdict);
+  }
+}
+
+}  // namespace headwater::regional

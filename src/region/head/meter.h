@@ -1,0 +1,57 @@
+// Decides how many of the tokens and steps that a site claims are counted. Shares, the run's
+// progress and the books all follow from its figures. A pure state machine. journal/miscounts.md
+// has the reasons.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "region/site_service.h"
+#include "region/update.h"
+#include "work/books.h"
+
+namespace headwater::regional {
+
+class Meter {
+ public:
+  // `seated` says whether a site is in the rounds.
+  explicit Meter(std::function<bool(const std::string&)> seated) : seated_(std::move(seated)) {}
+
+  void SetCaps(SiteCaps caps) { caps_ = std::move(caps); }
+  // What the median site of each other region claims.
+  void SetOtherRegions(std::vector<Throughput> regions) { other_regions_ = std::move(regions); }
+  // The ledger knows the sites' past better than a hub that has just started.
+  void Recall(const Books& books);
+
+  // Lowers the update's counts if it must, and notes in it what was claimed.
+  void Count(SiteUpdate& update, Instant now);
+  // Adds to each site's status what is wrong with its counts.
+  void Describe(std::vector<SiteStatus>& sites) const;
+
+ private:
+  struct Site {
+    std::deque<Precedent> precedents;  // Of recent updates, oldest first.
+    std::uint64_t session = 0;
+    Instant delivered_at;
+    Throughput claimed;               // These two are of its last update.
+    std::optional<double> counted_s;  // The tokens a second, if they were lowered.
+    std::size_t distrusted_for = 0;   // Updates.
+  };
+
+  // The median of those who count in `unit`. Zeros if there is none.
+  [[nodiscard]] Throughput Peers(Unit unit, const Site* except) const;
+  void HoldBack(Site& site, SiteUpdate& update, double seconds) const;
+  void Cap(const Site& site, SiteUpdate& update, double seconds, double tokens_s) const;
+
+  SiteCaps caps_;
+  std::function<bool(const std::string&)> seated_;
+  std::vector<Throughput> other_regions_;
+  std::map<std::string, Site> sites_;
+};
+
+}  // namespace headwater::regional

@@ -1,0 +1,194 @@
+#include "region/head/meter.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "work/health.h"
+
+namespace headwater::regional {
+namespace {
+
+using testing::HasSubstr;
+
+// What a site does in a round.
+struct Work {
+  std::uint64_t step_tokens = 512;
+  std::uint64_t steps = 2;
+  double seconds = 1;
+  double real_steps = 0;  // If they aren't `steps`.
+  double step_s = 0;      // If the site doesn't report the true mean.
+  std::uint32_t ranks = 1;
+  std::uint64_t session = 1;
+};
+
+class MeterTest : public testing::Test {
+ protected:
+  SiteUpdate Count(const std::string& site, const Work& work) {
+    const auto steps = static_cast<double>(work.steps);
+    SiteUpdate update{.site = site,
+                      .sources = std::vector<UpdateSource>(work.ranks, {work.session, ++updates_}),
+                      .layout = layout_,
+                      .tokens = work.step_tokens * work.steps,
+                      .steps = work.steps,
+                      .step_s = work.step_s > 0 ? work.step_s : work.seconds / steps,
+                      .squares = {.parameters = work.real_steps > 0 ? work.real_steps : steps},
+                      .unit = Unit::kTokens};
+    meter.Count(update, clocks_[site] += FromSeconds(work.seconds));
+    return update;
+  }
+
+  // Returns the last update of the site "odd".
+  SiteUpdate Train(int rounds, const Work& odd = {}, const Work& others = {}) {
+    SiteUpdate last;
+    for (int round = 0; round < rounds; ++round) {
+      for (const std::string& peer : peers) Count(peer, others);
+      last = Count("odd", odd);
+    }
+    return last;
+  }
+
+  SiteStatus StatusOf(const std::string& site) {
+    std::vector<SiteStatus> sites{{.name = site}};
+    meter.Describe(sites);
+    return sites.front();
+  }
+
+  // The hub starts again, with a ledger that has some deltas of the site "odd".
+  void Restart() {
+    TallyWriter writer;
+    Books books;
+    for (std::uint64_t sequence = 1; sequence <= 5; ++sequence) {
+      writer.Add({"odd", 1, 1}, sequence, 1024, 2);
+      proto::Judgement judgement;
+      judgement.mutable_delta()->set_incarnation(1);
+      judgement.mutable_delta()->set_sequence(sequence);
+      proto::Tally& tally = *judgement.mutable_tally() = writer.Close();
+      tally.set_seconds(1);
+      tally.set_size(0.7F);
+      tally.set_counts(static_cast<std::uint32_t>(Unit::kTokens));
+      books.Take(judgement);
+    }
+    meter = Meter(Seated);
+    meter.Recall(books);
+  }
+
+  static bool Seated(const std::string& /*site*/) { return true; }
+
+  std::vector<std::string> peers{"a", "b"};
+  Meter meter{Seated};
+
+ private:
+  const std::shared_ptr<const Layout> layout_ = std::make_shared<Layout>(*Layout::Of({{"w", {1}}}));
+  std::map<std::string, Instant> clocks_;
+  std::uint64_t updates_ = 0;
+};
+
+constexpr Work kMiscount{.step_tokens = 512 * 128};
+constexpr Work kTooManySteps{.steps = 256, .real_steps = 2, .step_s = 1e-5};
+
+TEST_F(MeterTest, AnAbsurdJumpCountsAtTheEarlierFigureUntilItIsMended) {
+  Train(5);
+  for (int round = 0; round < 100; ++round) ASSERT_EQ(Train(1, kMiscount).tokens, 1024);
+  EXPECT_THAT(StatusOf("odd").reason, HasSubstr("absurd jump, so only its earlier 1.02e+03 count"));
+  EXPECT_EQ(StatusOf("odd").doubted_tokens_s, 1024 * 128);
+  EXPECT_EQ(StatusOf("a").reason, "");
+  EXPECT_EQ(Train(1, {.step_tokens = 600}).tokens, 1200);
+  EXPECT_EQ(StatusOf("odd").reason, "");
+}
+
+TEST_F(MeterTest, PausesAndRestartsOfTheSiteDoNotEndThat) {
+  Train(5);
+  for (std::uint64_t session = 2; session < 20; ++session) {
+    Work work = kMiscount;
+    work.session = session;
+    ASSERT_EQ(Train(2, work).tokens, 1024);
+    work.seconds = 1000;
+    ASSERT_EQ(Train(1, work).tokens, 1024);
+  }
+}
+
+TEST_F(MeterTest, NorDoesARestartOfTheHubEvenWithNoOtherSite) {
+  peers.clear();
+  Restart();
+  EXPECT_EQ(Train(1, kMiscount).tokens, 1024);
+  EXPECT_EQ(Train(50, kMiscount).tokens, 1024);
+}
+
+TEST_F(MeterTest, StepsThatMoveNothingCountAtTheEarlierPace) {
+  Train(5);
+  const SiteUpdate update = Train(20, kTooManySteps);
+  EXPECT_EQ(update.steps, 2);
+  EXPECT_EQ(update.tokens, 1024);
+  EXPECT_EQ(update.step_s, 0.5);
+  Restart();
+  EXPECT_EQ(Train(20, kTooManySteps).tokens, 1024);
+}
+
+TEST_F(MeterTest, ARegionsOnlySiteHasOtherRegionsForPeers) {
+  peers.clear();
+  meter.SetOtherRegions({{512, 2, Unit::kTokens}, {512, 2, Unit::kTokens}});
+  Train(5);
+  EXPECT_EQ(Train(5, kTooManySteps).steps, 2);
+  EXPECT_EQ(Train(5, kMiscount).tokens, 1024);
+  meter.SetOtherRegions({{512 * 128, 2, Unit::kTokens}, {512 * 128, 2, Unit::kTokens}});
+  EXPECT_EQ(Train(1, kMiscount).tokens, 1024 * 128);
+}
+
+TEST_F(MeterTest, ARampCountsInFullEvenIfStepsTakeNoLonger) {
+  for (std::uint64_t batch = 512; batch < 1'000'000; batch *= 8) {
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_EQ(Train(1, {.step_tokens = batch}).tokens, 2 * batch);
+    }
+  }
+}
+
+TEST_F(MeterTest, SoDoesAFarLargerBatchThatTakesItsTime) {
+  Train(5);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_EQ(Train(1, {.step_tokens = 512 * 64, .seconds = 32, .step_s = 0.5}).tokens, 1024 * 64);
+  }
+}
+
+TEST_F(MeterTest, SoDoesASiteThatGetsMoreRanks) {
+  Train(5);
+  const Work grown{.step_tokens = 512 * 32, .ranks = 32, .session = 2};
+  for (int round = 0; round < 20; ++round) ASSERT_EQ(Train(1, grown).tokens, 1024 * 32);
+  Restart();
+  EXPECT_EQ(Train(1, grown).tokens, 1024 * 32);
+}
+
+TEST_F(MeterTest, SoDoesOneThatGrowsToItsPeersSizeOrReallySpeedsUp) {
+  Train(20, {.step_tokens = 4});
+  EXPECT_EQ(Train(1).tokens, 1024);
+  Train(20);
+  EXPECT_EQ(Train(1, {.steps = 200}).tokens, 512 * 200);
+}
+
+TEST_F(MeterTest, AMiscountFromTheFirstStepIsNamedAndCanBeCapped) {
+  EXPECT_EQ(Train(5, kMiscount).tokens, 1024 * 128);
+  EXPECT_THAT(StatusOf("odd").reason, HasSubstr("where a typical site has 1.02e+03"));
+  EXPECT_TRUE(StatusOf("odd").doubted_tokens_s);
+  meter.SetCaps({{"odd", 1500}});
+  EXPECT_EQ(Train(1, kMiscount).tokens, 1500);
+  EXPECT_THAT(StatusOf("odd").reason, HasSubstr("is capped at 1500"));
+  EXPECT_FALSE(StatusOf("odd").doubted_tokens_s);
+  EXPECT_EQ(Train(1, kTooManySteps).steps, 2);
+  EXPECT_EQ(Train(1).tokens, 1024);
+}
+
+TEST_F(MeterTest, ACapAllowsAJumpThatIsReal) {
+  Train(5);
+  ASSERT_EQ(Train(5, kMiscount).tokens, 1024);
+  meter.SetCaps({{"odd", 1e6}});
+  EXPECT_EQ(Train(3, kMiscount).tokens, 1024 * 128);
+  meter.SetCaps({});
+  EXPECT_EQ(Train(1, kMiscount).tokens, 1024 * 128);
+}
+
+TEST_F(MeterTest, ASiteIsNotNamedBecauseItsPeersLag) {
+  Train(5, {}, {.seconds = 20});
+  EXPECT_EQ(StatusOf("odd").reason, "");
+}
+
+}  // namespace
+}  // namespace headwater::regional
