@@ -135,9 +135,20 @@ groups:
         annotations:
           summary: "The training loss of {{ $labels.run }} has spiked"
           action: >-
-            {{ if lt $value 0.0 }}No kept version is from before it. See `headwater status`.
-            {{- else }}The last good kept version is {{ printf "%.0f" $value }}. Mend the cause, then
+            {{ if lt $value 0.0 }}No kept version is known to be good. See `headwater status`.
+            {{- else }}The last good kept version is {{ printf "%.0f" $value }}, by the losses that sites
+            reported from it. Mend the cause, then
             `headwater restore DIR {{ printf "%.0f" $value }}`.{{ end }}
+
+      - alert: HeadwaterVersionsInDoubt
+        expr: >
+          max by (run) (headwater_versions_in_doubt == 1
+            unless headwater_loss_spike == 1 unless headwater_has_leader == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A region or a version of {{ $labels.run }} is far from the others"
+          action: "The model may be worse than the sites' loss shows. `headwater status` says why, and where to go back to."
 
       - alert: HeadwaterPeerRefused
         expr: rate(headwater_peer_refusals_total[5m]) > 0

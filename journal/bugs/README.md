@@ -248,6 +248,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
 - [One large edit of a row went out as work (a contract)](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (the rule's nature)](rows-of-one-region-learn-slowly.md)
+- [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
+- [`status` called a ruined version good](ruined-version-is-called-good.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)

@@ -27,10 +27,13 @@ std::string Short(double value) {
 
 std::string HealthLine(const Diagnosis& found) {
   if (found.newest.size() == 0 && !found.newest.has_loss()) return "";
-  const std::string loss = found.newest.has_loss()
-                               ? fmt::format("Training loss {:.4g}{}", found.newest.loss(),
-                                             found.spike ? ", in a SPIKE" : "")
-                               : "No site reports its loss";
+  const std::string loss =
+      found.newest.has_loss()
+          ? fmt::format("Sites report a loss of {:.4g} on their own weights{}", found.newest.loss(),
+                        found.spike      ? ", in a SPIKE"
+                        : found.in_doubt ? ", but the versions are in DOUBT"
+                                         : "")
+          : "No site reports its loss";
   return fmt::format("{}. Updates are of size {:.3g} a step.\n", loss, found.newest.size());
 }
 

@@ -2,47 +2,61 @@
 
 #include <algorithm>
 #include <cmath>
-
-#include "base/median.h"
+#include <ranges>
 
 namespace headwater {
 namespace {
 
 // journal/run-health.md has the reasons for these.
 constexpr double kSmoothingSteps = 10;
-constexpr double kFallingSteps = 50;
-constexpr double kRisingSteps = 1000;
-constexpr double kLeastRise = 0.15;
-constexpr double kTimesJitter = 8;
-constexpr double kLeastSteps = 30;
-constexpr std::uint64_t kLeastVersions = 5;
-// A loss that stays high for so long is the new normal, as after a change of the data.
-constexpr double kLongestSpikeSteps = 10'000;
+// Members with different data can differ twofold.
+constexpr double kFarLoss = 2.5;
+constexpr double kFarSize = 10;
+constexpr std::size_t kLeastSizes = 8;
+// Of a version's tokens. One of two equal regions is a minority too.
+constexpr double kMinority = 0.4;
+constexpr double kMostDoubted = 0.1;
+// Sites mend their own weights sooner than versions follow.
+constexpr std::uint64_t kVersionsToMend = 16;
 // A region that has had no delta in so many versions no longer counts.
 constexpr std::uint64_t kFreshVersions = 32;
 constexpr std::size_t kRecentVersions = 240;
 
-// The weight of news that took `steps`, in a mean that forgets over `memory` steps.
-double WeightOf(double steps, double memory) { return 1 - std::exp(-steps / memory); }
+bool IsFar(double loss, double usual) { return loss - usual > (kFarLoss - 1) * std::abs(usual); }
 
 }  // namespace
 
-void RunHealth::Take(const proto::Manifest& manifest) {
-  for (const proto::Kept& kept : manifest.kept()) {
-    usual_at_kept_.try_emplace(kept.version(), usual_);
+double RunHealth::Region::MainLoss() const {
+  const auto main = std::ranges::find_if(
+      outliers, [](const proto::Outlier& site) { return site.has_loss() && site.share() > 0.5; });
+  return main == outliers.end() ? vitals.loss.value() : main->loss();
+}
+
+double RunHealth::Region::Doubted() const {
+  if (!vitals.loss || far || watch.high() || watch.worsened()) return 1;
+  double share = 0;
+  for (const proto::Outlier& site : outliers) {
+    if (site.has_loss() && IsFar(site.loss(), *vitals.loss)) share += site.share();
   }
+  return share;
+}
+
+void RunHealth::Take(const proto::Manifest& manifest) {
+  for (const proto::Kept& kept : manifest.kept())
+    watch_at_kept_.try_emplace(kept.version(), watch_);
   if (manifest.has_restore()) {
-    usual_ = usual_at_kept_[manifest.restore().from()];
+    const VersionNumber from = manifest.restore().from();
+    watch_ = watch_at_kept_[from];
+    watch_.Calm();
     // No sound loss will ever be measured on the versions that it leaves behind.
-    spikes_.push_back({.last_good = last_good_, .last = manifest.version() - 1});
-    restores_.push_back({.version = manifest.version(), .from = manifest.restore().from()});
-    last_good_ = manifest.version();
-    spiking_ = false;
+    good_.push_back({manifest.version() + (WasGood(from) ? 0 : kVersionsToMend)});
+    restores_.push_back({.version = manifest.version(), .from = from});
     regions_.clear();
+    leap_ = 0;
   } else if (manifest.has_payload()) {
     TakeVersion(manifest);
   }
-  for (const VersionNumber version : manifest.released()) usual_at_kept_.erase(version);
+  for (const VersionNumber version : manifest.released()) watch_at_kept_.erase(version);
 }
 
 void RunHealth::TakeVersion(const proto::Manifest& manifest) {
@@ -51,10 +65,10 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (!judgement.applied() || judgement.tokens() == 0) continue;
     const Vitals news = VitalsOf(judgement);
-    auto& [vitals, outliers, newest] = regions_[judgement.delta().region()];
+    auto& [vitals, outliers, newest, watch, far] = regions_[judgement.delta().region()];
     const auto& steps = judgement.tally().steps();
     const double most_steps = steps.empty() ? 1 : static_cast<double>(std::ranges::max(steps));
-    const double weight = newest == 0 ? 1 : WeightOf(most_steps, kSmoothingSteps);
+    const double weight = newest == 0 ? 1 : 1 - std::exp(-most_steps / kSmoothingSteps);
     // Tokens a version, since a slow region has a delta in only some.
     const double versions = newest == 0 ? 1 : std::max(1.0, static_cast<double>(version - newest));
     vitals.tokens = std::lerp(vitals.tokens, news.tokens / versions, weight);
@@ -65,60 +79,67 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
     newest = version;
     const VersionNumber from =
         judgement.has_trained_from() ? judgement.trained_from() : judgement.base();
-    if (news.loss) base = std::min(base.value_or(from), from);
+    if (!news.loss) continue;
+    watch.Take(vitals.loss.value(), most_steps);
+    base = std::min(base.value_or(from), from);
   }
   std::erase_if(regions_,
                 [&](const auto& each) { return version - each.second.version > kFreshVersions; });
   std::vector<Vitals> all;
-  std::vector<double> losses;
-  for (const auto& [id, region] : regions_) {
-    all.push_back(region.vitals);
-    if (region.vitals.loss) losses.push_back(*region.vitals.loss);
-  }
+  for (const auto& [id, region] : regions_) all.push_back(region.vitals);
   const Health health = HealthOf(all);
+  const auto before = recent_ | std::views::reverse | std::views::take(kFreshVersions);
+  if (before.size() >= kLeastSizes) {
+    const double largest = std::ranges::max(before, {}, &Point::size).size;
+    if (largest > 0 && health.size > kFarSize * largest) Doubt(leap_ = version);
+  }
   recent_.push_back({version, health.loss, health.size});
   if (recent_.size() > kRecentVersions) recent_.pop_front();
-  if (base) Watch(LowerMedian(std::move(losses)), manifest.steps(), version, *base);
+  if (base) Judge(manifest.steps(), version, *base);
 }
 
-void RunHealth::Watch(double loss, double steps, VersionNumber version, VersionNumber base) {
-  const bool knows = usual_.steps >= kLeastSteps && usual_.versions >= kLeastVersions;
-  const double room = std::max(kLeastRise * std::abs(usual_.loss), kTimesJitter * usual_.jitter);
-  const double rise = knows ? loss - usual_.loss : 0;
-  if (!spiking_ && rise > room) {
-    spikes_.push_back({.last_good = last_good_, .first = version});
-    spiking_ = true;
+// Sites measure their loss on their own weights, where their newest steps hide a bad version. Only
+// those whose work ruins it show how bad it is. So nearly all of the work must look sound.
+void RunHealth::Judge(double steps, VersionNumber version, VersionNumber base) {
+  std::vector<std::pair<double, double>> losses;  // With their tokens.
+  double reported = 0;
+  for (const auto& [id, region] : regions_) {
+    if (!region.vitals.loss) continue;
+    losses.emplace_back(region.MainLoss(), region.vitals.tokens);
+    reported += region.vitals.tokens;
   }
-  if (spiking_) {
-    Spike& spike = spikes_.back();
-    spike.last = version;
-    spike.steps += steps;
-    spiking_ = rise > room / 3 && spike.steps < kLongestSpikeSteps;
-    if (spike.steps >= kLongestSpikeSteps) usual_ = {};
-  } else {
-    if (rise <= room / 3) last_good_ = std::max(last_good_, base);
-    Learn(loss, steps);
+  std::ranges::sort(losses);
+  auto main = losses.begin();
+  for (double below = main->second; below < kMinority * reported; below += main->second) ++main;
+  if (!watch_.high()) spike_since_ = version;
+  watch_.Take(main->first, steps);
+
+  const double median = losses[(losses.size() - 1) / 2].first;
+  double tokens = 0;
+  double doubted = 0;
+  bool rising = watch_.rising();
+  for (auto& [id, region] : regions_) {
+    region.far = region.vitals.loss &&
+                 (IsFar(region.MainLoss(), median) || (region.watch.high() && !watch_.high()));
+    tokens += region.vitals.tokens;
+    doubted += region.vitals.tokens * region.Doubted();
+    rising = rising || region.watch.rising();
   }
-  median_loss_ = loss;
+  if (watch_.high() || watch_.worsened() || doubted > kMostDoubted * tokens) {
+    Doubt(version);
+  } else if (!rising) {
+    good_.back().end = std::max<std::uint64_t>(good_.back().end, base + 1);
+  }
 }
 
-void RunHealth::Learn(double loss, double steps) {
-  if (usual_.versions++ == 0) median_loss_ = usual_.loss = loss;
-  usual_.steps += steps;
-  // At first, both are plain means.
-  const double least_weight = 1 / static_cast<double>(usual_.versions);
-  const auto follow = [&](double& mean, double news, double memory) {
-    mean = std::lerp(mean, news, std::max(least_weight, WeightOf(steps, memory)));
-  };
-  // Only rises count, or the steep fall of a young run would pass for noise.
-  follow(usual_.jitter, 2 * std::max(0.0, loss - std::max(median_loss_, usual_.loss)),
-         kRisingSteps / 5);
-  follow(usual_.loss, loss, loss < usual_.loss ? kFallingSteps : kRisingSteps);
+void RunHealth::Doubt(VersionNumber version) {
+  if (good_.back().end > good_.back().first) good_.emplace_back();
+  good_.back().first = version + kVersionsToMend;
 }
 
 bool RunHealth::WasGood(VersionNumber version) const {
-  return std::ranges::none_of(spikes_, [&](const Spike& spike) {
-    return version > spike.last_good && version <= spike.last;
+  return std::ranges::any_of(good_, [&](const Stretch& stretch) {
+    return version >= stretch.first && version < stretch.end;
   });
 }
 
@@ -141,6 +162,7 @@ std::vector<Throughput> RunHealth::ClaimsBeside(RegionId region) const {
 
 proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& kept) const {
   proto::RunHealth report;
+  bool in_doubt = watch_.high();
   for (const Point& point : recent_) {
     proto::RunHealth::Point& added = *report.add_recent();
     added.set_version(point.version);
@@ -153,16 +175,21 @@ proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& k
     if (region.vitals.loss) added.set_loss(static_cast<float>(*region.vitals.loss));
     added.set_size(static_cast<float>(region.vitals.size));
     added.mutable_outliers()->Assign(region.outliers.begin(), region.outliers.end());
+    if (!region.far) continue;
+    added.set_far_loss(static_cast<float>(region.MainLoss()));
+    in_doubt = true;
   }
-  if (!spiking_) return report;
-  proto::RunHealth::Spike& spike = *report.mutable_spike();
-  spike.set_since(spikes_.back().first);
-  spike.set_usual_loss(static_cast<float>(usual_.loss));
-  spike.set_loss(static_cast<float>(median_loss_));
+  if (leap_ > 0 && recent_.back().version - leap_ < kFreshVersions) report.set_leap(leap_);
+  if (watch_.high()) {
+    proto::RunHealth::Spike& spike = *report.mutable_spike();
+    spike.set_since(spike_since_);
+    spike.set_usual_loss(static_cast<float>(watch_.usual()));
+    spike.set_loss(static_cast<float>(watch_.loss()));
+  }
+  if (!in_doubt && !report.has_leap()) return report;
   for (const auto& [version, each] : kept) {
-    if (version <= spikes_.back().last_good && each.has_payload() && WasGood(version) &&
-        IsAncestor(version)) {
-      spike.set_good_version(version);
+    if (each.has_payload() && WasGood(version) && IsAncestor(version)) {
+      report.set_good_version(version);
     }
   }
   return report;

@@ -1,5 +1,6 @@
-// The run's training loss, as the ledger tells it, and whether that has spiked. Every hub reads the
-// same from the same ledger, also after a restart. It decides only that a good version stays kept.
+// The loss that sites report, as the ledger tells it, and which versions that speaks for. Every hub
+// reads the same from the same ledger, also after a restart. It decides only that a good version
+// stays kept.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +11,7 @@
 
 #include "base/ids.h"
 #include "headwater/types.h"
+#include "ledger/loss_watch.h"
 #include "proto/manifest.pb.h"
 #include "proto/status.pb.h"
 #include "work/health.h"
@@ -30,19 +32,18 @@ class RunHealth {
     Vitals vitals;  // Smoothed over some steps.
     std::vector<proto::Outlier> outliers;
     VersionNumber version = 0;  // Of its newest delta.
+    LossWatch watch;
+    bool far = false;  // Above the other regions, or its own past.
+
+    // Of most of its work, which may be an outlier's. Requires a loss.
+    [[nodiscard]] double MainLoss() const;
+    // The share of its tokens that is not known to be sound.
+    [[nodiscard]] double Doubted() const;
   };
-  // Of the median region's loss, so that no one region raises the alarm.
-  struct Usual {
-    double loss = 0;
-    double jitter = 0;
-    double steps = 0;  // That it was learnt from.
-    std::uint64_t versions = 0;
-  };
-  struct Spike {
-    std::uint64_t last_good = 0;
+  // Versions that the evidence speaks for.
+  struct Stretch {
     std::uint64_t first = 0;
-    std::uint64_t last = 0;
-    double steps = 0;
+    std::uint64_t end = 0;
   };
   struct Point {
     VersionNumber version = 0;
@@ -51,22 +52,21 @@ class RunHealth {
   };
 
   void TakeVersion(const proto::Manifest& manifest);
-  // `loss` was measured on weights no older than version `base`.
-  void Watch(double loss, double steps, VersionNumber version, VersionNumber base);
-  void Learn(double loss, double steps);
+  // The version's losses were measured on weights no older than version `base`.
+  void Judge(double steps, VersionNumber version, VersionNumber base);
+  void Doubt(VersionNumber version);
   [[nodiscard]] bool WasGood(VersionNumber version) const;
   // Whether the newest version descends from it, which one that a restore went back over doesn't.
   [[nodiscard]] bool IsAncestor(VersionNumber version) const;
 
   std::map<RegionId, Region> regions_;
   std::deque<Point> recent_;
-  double median_loss_ = 0;
-  Usual usual_;
-  std::map<std::uint64_t, Usual> usual_at_kept_;
-  VersionNumber last_good_ = 0;
+  LossWatch watch_;  // Of the median token's region, so a minority raises no alarm.
+  std::map<std::uint64_t, LossWatch> watch_at_kept_;
+  VersionNumber spike_since_ = 0;
+  VersionNumber leap_ = 0;  // The last version whose updates were far larger than those before.
   std::vector<Restore> restores_;
-  std::vector<Spike> spikes_;
-  bool spiking_ = false;  // The last of them goes on.
+  std::vector<Stretch> good_{1};  // The last may still grow.
 };
 
 }  // namespace headwater

@@ -258,7 +258,12 @@ Diagnosis Diagnose(const Picture& picture) {
   const proto::RunHealth& health = picture.health();
   if (!health.recent().empty()) found.newest = *health.recent().rbegin();
   if (health.has_spike()) found.spike = health.spike();
+  if (health.has_good_version()) found.good_version = health.good_version();
   found.notes = HealthNotes(picture);
+  if (const std::string doubt = DoubtOf(picture); !doubt.empty()) {
+    found.in_doubt = true;
+    found.notes.insert(found.notes.begin(), {"", doubt});
+  }
   if (found.leader && found.voting < found.replicas && found.voting == found.replicas / 2 + 1) {
     found.notes.push_back({"", "the loss of one more replica would stop the run"});
   }

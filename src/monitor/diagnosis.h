@@ -34,6 +34,8 @@ struct Diagnosis {
   double trained_tokens_s = 0;     // By the regions that answered.
   proto::RunHealth::Point newest;  // The run's loss and size.
   std::optional<proto::RunHealth::Spike> spike;
+  bool in_doubt = false;  // The newest versions are. The first note then says why.
+  std::optional<std::uint64_t> good_version;
 
   std::vector<Note> notes;  // What needs an operator's eye, sites apart.
 };

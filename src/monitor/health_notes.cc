@@ -12,15 +12,25 @@ namespace {
 constexpr int kCommonBatches = 2;
 constexpr std::size_t kMostNamed = 6;
 
-std::string Describe(const proto::RunHealth::Spike& spike) {
-  return fmt::format(
-      "the loss has spiked since version {}, from {:.4g} to {:.4g}. {}", spike.since(),
-      spike.usual_loss(), spike.loss(),
-      spike.has_good_version()
-          ? fmt::format("The last good kept version is {0}: mend the cause, then `headwater "
-                        "restore DIR {0}`",
-                        spike.good_version())
-          : "No kept version is from before that");
+// One clause for each reason to doubt the newest versions.
+std::vector<std::string> Doubts(const proto::Picture& picture) {
+  const proto::RunHealth& health = picture.health();
+  std::vector<std::string> doubts;
+  if (health.has_spike()) {
+    doubts.push_back(fmt::format("the loss has spiked since version {}, from {:.4g} to {:.4g}",
+                                 health.spike().since(), health.spike().usual_loss(),
+                                 health.spike().loss()));
+  }
+  for (const proto::RunHealth::Region& region : health.regions()) {
+    if (!region.has_far_loss()) continue;
+    doubts.push_back(fmt::format("the loss in {} is {:.4g}, far above the others' or its own past",
+                                 NameOf(picture, region.id()), region.far_loss()));
+  }
+  if (health.has_leap()) {
+    doubts.push_back(fmt::format("the updates in version {} were far larger than those before it",
+                                 health.leap()));
+  }
+  return doubts;
 }
 
 std::string Describe(const proto::Outlier& site, const proto::RunHealth::Region& region) {
@@ -57,10 +67,22 @@ std::map<std::size_t, std::vector<std::string>> GroupByBatches(const proto::Pict
 
 }  // namespace
 
+std::string DoubtOf(const proto::Picture& picture) {
+  const std::vector<std::string> doubts = Doubts(picture);
+  if (doubts.empty()) return "";
+  return fmt::format(
+      "{}. The newest versions may be far worse than the sites' loss shows. {}",
+      fmt::join(doubts, "; "),
+      picture.health().has_good_version()
+          ? fmt::format("The last good kept version is {0}, by the losses that sites reported from "
+                        "it: mend the cause, then `headwater restore DIR {0}`",
+                        picture.health().good_version())
+          : "No kept version is known to be good");
+}
+
 std::vector<Note> HealthNotes(const proto::Picture& picture) {
   std::vector<Note> notes;
   const proto::RunHealth& health = picture.health();
-  if (health.has_spike()) notes.push_back({"", Describe(health.spike())});
   for (auto& [group, names] : GroupByBatches(picture)) {
     if (names.size() < 2) continue;
     if (const std::size_t count = names.size(); count > kMostNamed + 1) {

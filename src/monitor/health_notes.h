@@ -7,6 +7,8 @@
 
 namespace headwater {
 
+// Why the newest versions may be ruined, and where to go back to. Empty if nothing suggests that.
+std::string DoubtOf(const proto::Picture& picture);
 std::vector<Note> HealthNotes(const proto::Picture& picture);
 
 // Null if the region has had no delta of late.

@@ -91,17 +91,27 @@ void AddHealth(const HubStatus& status, Families& out) {
   const proto::RunHealth& health = status.health;
   if (health.recent().empty()) return;
   const proto::RunHealth::Point& run = *health.recent().rbegin();
-  if (run.has_loss()) out.Add("run_loss", "The run's training loss, by tokens.", run.loss());
+  if (run.has_loss()) {
+    out.Add("run_loss",
+            "The loss that sites report on their own weights, without outliers. No version's.",
+            run.loss());
+  }
   out.Add("run_update_size", "The median region's change of a parameter in a step.", run.size());
-  out.Add("loss_spike", "Whether the run's loss is far above its recent past.", health.has_spike());
+  out.Add("loss_spike", "Whether the sites' loss is far above its recent past.",
+          health.has_spike());
+  const bool in_doubt =
+      health.has_spike() || health.has_leap() ||
+      std::ranges::any_of(health.regions(), &proto::RunHealth::Region::has_far_loss);
+  out.Add("versions_in_doubt", "Whether a spike, a far region or a far version suggests ruin.",
+          in_doubt);
   if (health.has_spike()) {
-    out.Add("last_good_kept_version", "The newest kept version from before the spike, or -1.",
-            health.spike().has_good_version() ? static_cast<double>(health.spike().good_version())
-                                              : -1);
+    out.Add("last_good_kept_version",
+            "The newest kept version that the sites' losses speak for, or -1.",
+            health.has_good_version() ? static_cast<double>(health.good_version()) : -1);
   }
   const proto::RunHealth::Region* region = HealthOf(health, status.self);
   if (region == nullptr) return;
-  if (region->has_loss()) out.Add("region_loss", "The region's training loss.", region->loss());
+  if (region->has_loss()) out.Add("region_loss", "The loss that its sites report.", region->loss());
   out.Add("region_update_size", "Its median site's change of a parameter in a step.",
           region->size());
   for (const proto::Outlier& site : region->outliers()) {

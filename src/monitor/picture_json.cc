@@ -34,17 +34,20 @@ Json HealthJson(const Message& message, Json json = Json::object()) {
 void AddHealth(const proto::RunHealth::Region* found, Json& json) {
   const auto& health = found != nullptr ? *found : proto::RunHealth::Region::default_instance();
   json.update(HealthJson(health));
+  json["far_loss"] = OrNull(health.has_far_loss(), Short(health.far_loss()));
   Json& outliers = json["outliers"] = Json::array();
   for (const proto::Outlier& site : health.outliers()) {
     outliers.push_back(HealthJson(site, {{"site", site.name()}}));
   }
 }
 
-Json SpikeJson(const proto::RunHealth::Spike& spike) {
+Json SpikeJson(const Diagnosis& diagnosis) {
+  if (!diagnosis.spike) return {};
+  const proto::RunHealth::Spike& spike = *diagnosis.spike;
   return {{"since_version", spike.since()},
           {"usual_loss", Short(spike.usual_loss())},
           {"loss", Short(spike.loss())},
-          {"last_good_kept_version", OrNull(spike.has_good_version(), spike.good_version())}};
+          {"last_good_kept_version", OrNull(diagnosis.good_version)}};
 }
 
 void AddSites(const proto::HubSummary& hub, Json& json) {
@@ -143,7 +146,9 @@ Json ClusterJson(const Diagnosis& diagnosis) {
                      {"period_s", OrNull(diagnosis.period_s > 0, Short(diagnosis.period_s))},
                      {"goodput_tokens_s", Short(diagnosis.goodput_tokens_s)},
                      {"trained_tokens_s", Short(diagnosis.trained_tokens_s)},
-                     {"spike", diagnosis.spike ? SpikeJson(*diagnosis.spike) : Json()},
+                     {"spike", SpikeJson(diagnosis)},
+                     {"in_doubt", diagnosis.in_doubt},
+                     {"last_good_kept_version", OrNull(diagnosis.good_version)},
                      {"notes", std::move(notes)}});
 }
 

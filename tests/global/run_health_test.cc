@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <random>
+#include <utility>
 
 namespace headwater {
 namespace {
@@ -20,9 +21,12 @@ class RunHealthTest : public testing::Test {
         judgement.mutable_delta()->set_region(manifest.judgements_size());
         judgement.set_applied(true);
         judgement.set_base(version_ - std::min<std::uint64_t>(3, version_));
-        judgement.set_tokens(1000);
+        const bool is_last = std::cmp_equal(manifest.judgements_size(), losses.size());
+        judgement.set_tokens(is_last ? last_tokens : 1000);
+        if (is_last && outlier) *judgement.mutable_tally()->add_outliers() = *outlier;
+        judgement.mutable_tally()->set_size(size);
         judgement.mutable_tally()->add_steps(8);
-        judgement.mutable_tally()->set_loss(static_cast<float>(loss));
+        if (!std::isnan(loss)) judgement.mutable_tally()->set_loss(static_cast<float>(loss));
       }
       if (version_ % 10 == 0) {
         kept_[version_].set_version(version_);
@@ -46,6 +50,10 @@ class RunHealthTest : public testing::Test {
 
   [[nodiscard]] proto::RunHealth report() const { return health_.Report(kept_); }
 
+  std::uint64_t last_tokens = 1000;  // These two are of the last region.
+  std::optional<proto::Outlier> outlier;
+  float size = 1;
+
  private:
   proto::Manifest NextVersion() {
     proto::Manifest manifest;
@@ -64,7 +72,7 @@ TEST_F(RunHealthTest, NamesAKeptVersionThatASoundLossWasMeasuredOn) {
   Train(30, {3, 3, 3});
   ASSERT_TRUE(report().has_spike());
   EXPECT_EQ(report().spike().since(), 42);
-  EXPECT_EQ(report().spike().good_version(), 30);
+  EXPECT_EQ(report().good_version(), 30);
 }
 
 TEST_F(RunHealthTest, OneBrokenRegionIsNoSpike) {
@@ -74,13 +82,74 @@ TEST_F(RunHealthTest, OneBrokenRegionIsNoSpike) {
   EXPECT_EQ(report().recent().rbegin()->loss(), 2);
 }
 
+TEST_F(RunHealthTest, ButItIsNamedAndNoVersionWithItsWorkIsCalledGood) {
+  Train(45, {2, 2, 2});
+  EXPECT_FALSE(report().has_good_version());
+  Train(30, {2, 3, 2});
+  EXPECT_FALSE(report().regions(0).has_far_loss());
+  EXPECT_NEAR(report().regions(1).far_loss(), 3, 0.01);
+  EXPECT_EQ(report().good_version(), 40);
+  Train(5, {9, 9, 9});
+  EXPECT_EQ(report().good_version(), 40);
+}
+
+TEST_F(RunHealthTest, ARegionOrASiteThatHasMostOfTheTokensMakesASpike) {
+  last_tokens = 40'000;
+  Train(45, {2, 2, 2});
+  Train(5, {2, 2, 50});
+  EXPECT_TRUE(report().has_spike());
+  Restore(40);
+  outlier.emplace().set_loss(50);
+  outlier->set_share(0.98F);
+  Train(30, {2, 2, 2});
+  EXPECT_EQ(report().spike().loss(), 50);
+  EXPECT_EQ(report().good_version(), 40);
+}
+
+TEST_F(RunHealthTest, NoVersionIsGoodIfARegionWasAlwaysBrokenOrSilent) {
+  Train(45, {2, 2, 50});
+  EXPECT_TRUE(report().regions(2).has_far_loss());
+  Restore(40);
+  Train(45, {2, 2, std::nan("")});
+  Train(5, {9, 9, 9});
+  ASSERT_TRUE(report().has_spike());
+  EXPECT_FALSE(report().has_good_version());
+}
+
+TEST_F(RunHealthTest, ARegionWithOtherDataAndOneBrokenSiteOfManyCastNoDoubt) {
+  outlier.emplace().set_loss(50);
+  outlier->set_share(0.1F);
+  Train(45, {2, 2, 4});
+  EXPECT_FALSE(report().regions(2).has_far_loss());
+  Train(5, {9, 9, 9});
+  EXPECT_EQ(report().good_version(), 40);
+}
+
+TEST_F(RunHealthTest, ALossThatCreptUpIsNoEvidence) {
+  for (int version = 0; version < 3000; ++version) Train(1, {2 * std::pow(1.0002, version)});
+  ASSERT_FALSE(report().has_spike());
+  Train(5, {9});
+  EXPECT_GT(report().good_version(), 100);
+  EXPECT_LT(report().good_version(), 900);
+}
+
+TEST_F(RunHealthTest, AVersionWithFarLargerUpdatesIsNamedWithoutAnyLoss) {
+  Train(45, {std::nan("")});
+  size = 100;
+  Train(3, {std::nan("")});
+  EXPECT_EQ(report().leap(), 46);
+  EXPECT_FALSE(report().has_good_version());
+  Train(40, {std::nan("")});
+  EXPECT_FALSE(report().has_leap());
+}
+
 TEST_F(RunHealthTest, ASpikeThatPassesEndsAndItsVersionsAreNeverNamed) {
   Train(45, {2});
   Train(10, {5});
   Train(8, {2});
   EXPECT_FALSE(report().has_spike());
   Train(5, {5});
-  EXPECT_EQ(report().spike().good_version(), 40);
+  EXPECT_EQ(report().good_version(), 40);
 }
 
 TEST_F(RunHealthTest, AfterARestoreTheLossIsJudgedByTheOldVersions) {
@@ -101,7 +170,7 @@ TEST_F(RunHealthTest, TheVersionThatARestoreReplacedIsNotNamedAsGood) {
   Restore(30);
   Train(1, {9});
   ASSERT_TRUE(report().has_spike());
-  EXPECT_EQ(report().spike().good_version(), 30);
+  EXPECT_EQ(report().good_version(), 30);
 }
 
 TEST_F(RunHealthTest, VersionsThatARestoreWentBackOverAreNamedOnlyOnceItIsUndone) {
@@ -110,11 +179,11 @@ TEST_F(RunHealthTest, VersionsThatARestoreWentBackOverAreNamedOnlyOnceItIsUndone
   Restore(20);
   Train(2, {9});
   ASSERT_TRUE(report().has_spike());
-  EXPECT_EQ(report().spike().good_version(), 20);
+  EXPECT_EQ(report().good_version(), 20);
   Restore(70);
   Train(2, {9});
   ASSERT_TRUE(report().has_spike());
-  EXPECT_EQ(report().spike().good_version(), 60);
+  EXPECT_EQ(report().good_version(), 60);
 }
 
 TEST_F(RunHealthTest, ANoisyFallingLossIsNoSpikeButItsDoublingIs) {

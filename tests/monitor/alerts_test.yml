@@ -151,8 +151,22 @@ tests:
             exp_annotations:
               summary: The training loss of r has spiked
               action: >-
-                The last good kept version is 1234567. Mend the cause, then
+                The last good kept version is 1234567, by the losses that sites reported from it. Mend the cause, then
                 `headwater restore DIR 1234567`.
+
+  - name: versions in doubt warn, unless a spike already pages
+    interval: 1m
+    input_series:
+      - {series: 'headwater_versions_in_doubt{run="far",region="a"}', values: 1x5}
+      - {series: 'headwater_loss_spike{run="far",region="a"}', values: 0x5}
+      - {series: 'headwater_versions_in_doubt{run="spike",region="a"}', values: 1x5}
+      - {series: 'headwater_loss_spike{run="spike",region="a"}', values: 1x5}
+      - {series: 'headwater_versions_in_doubt{run="good",region="a"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname, run) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HeadwaterVersionsInDoubt",run="far"}', value: 1}
 
   - name: a site that keeps claiming too much is named, and one that did so for a moment is not
     interval: 1m

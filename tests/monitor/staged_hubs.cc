@@ -25,7 +25,8 @@ HubStatus StatusOf(RegionId self, std::uint64_t version, const std::string& text
     point.set_loss(loss);
     point.set_size(loss / 1000);
   }
-  status.health.mutable_spike()->set_good_version(32);
+  status.health.mutable_spike();
+  status.health.set_good_version(32);
   proto::RunHealth::Region& region = *status.health.add_regions();
   region.set_loss(7);
   proto::Outlier& outlier = *region.add_outliers();

@@ -102,6 +102,18 @@ def test_a_spike_on_all_sites_shows_in_status(run):
     assert "the loss has spiked" in headwater_command("status", run.folder)
 
 
+def test_status_doubts_the_versions_once_one_region_is_far_from_the_others(run):
+    walkers = [Walker(run, 1, loss=2.0), Walker(run, 2, loss=2.0, region="south")]
+    train(walkers, 100)
+    assert "Sites report a loss of 2 on their own weights." in headwater_command(
+        "status", run.folder
+    )
+    walkers[1].loss = 50.0
+    step_until(lambda: hubs_of(run)[1]["far_loss"], lambda: train(walkers, 10))
+    assert hubs_of(run)[0]["cluster"]["in_doubt"]
+    assert "the loss in south is" in headwater_command("status", run.folder)
+
+
 def test_the_last_good_version_stays_kept_while_a_spike_lasts(tmp_path):
     settings = LocalRun.PLAIN + "\ncheckpoint_every = 2\nhistory = 3"
     with LocalRun(tmp_path / "run", settings, regions=["north"]) as run:

@@ -183,10 +183,9 @@ void Historian::Thin(KeptVersions& kept, std::size_t quota) const {
   });
   std::vector<std::uint64_t> versions = Periodic(kept);
   if (versions.size() <= quota) return;
-  // While the loss is high, the operator is told to go back to that one.
-  if (const proto::RunHealth health = ledger_.health();
-      quota > 0 && health.spike().has_good_version()) {
-    quota -= std::erase(versions, health.spike().good_version());
+  // While newer ones are in doubt, the operator is told to go back to that one.
+  if (const proto::RunHealth health = ledger_.health(); quota > 0 && health.has_good_version()) {
+    quota -= std::erase(versions, health.good_version());
   }
   while (versions.size() > quota) {
     const VersionNumber version = LeastMissed(versions, config_.checkpoint_every);

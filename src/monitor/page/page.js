@@ -36,7 +36,7 @@ function showVerdict({ run, region, cluster }) {
     "Replicas voting": `${cluster.voting} of ${cluster.replicas}`,
     "Sites training": whole(cluster.working_sites),
     Goodput: `${short(cluster.goodput_tokens_s)} tok/s`,
-    "Training loss": shown(cluster.loss, precise),
+    "Sites' own loss": shown(cluster.loss, precise),
   };
   byId("figures").replaceChildren(
     ...Object.entries(figures).map(([name, value]) =>
@@ -73,8 +73,8 @@ function showHubs({ cluster, hubs }) {
       html("tr", { class: hub.role ?? "unreachable" }, ...cellsOf(hub).map((cell) => html("td", {}, cell)))),
   );
   const notes = [...cluster.notes];
-  byId("spike").textContent = cluster.spike ? notes.shift().text : ""; // Its note comes first.
-  byId("spike").hidden = !cluster.spike;
+  byId("spike").textContent = cluster.in_doubt ? notes.shift().text : ""; // Its note comes first.
+  byId("spike").hidden = !cluster.in_doubt;
   byId("notes").replaceChildren(
     ...notes.map(({ region, text }) => html("li", {}, region ? `${region}: ${text}` : text)),
     ...hubs.flatMap(siteNotes),
@@ -117,7 +117,7 @@ function plot(title, points, lines, { fromZero = true, format = short, byVersion
 function healthPlots(versions) {
   const points = [...versions].reverse();
   return [
-    ["Training loss of the run", "loss", { fromZero: false, format: precise }],
+    ["Loss that sites report on their own weights", "loss", { fromZero: false, format: precise }],
     ["Size of the run's updates, a step", "size", { format: tiny }],
   ]
     .filter(([, key]) => points.some((point) => point[key] !== null))
