@@ -25,6 +25,8 @@ update that came with a pause. For the same reason a site that was held back mus
 The factors 10 and 5 are judgement, and were not tuned. A miscount of 8 times, as by a site's 8 ranks, is therefore counted. It is named, and can be capped.
 A lower bar would cut ramps in jobs whose step time hardly depends on the batch.
 
+If all sites jump by over 10 times at once, with steps that take no longer, they count too little for the few versions until the regions hear of each other.
+
 Miscounted steps need a peer. A run's only site that becomes quick while its job converges would look the same, and it takes nobody's share.
 
 ## Restarts, and a region's only site
@@ -32,7 +34,8 @@ Miscounted steps need a peer. A run's only site that becomes quick while its job
 The ledger's tallies already had each site's counted tokens and steps. They gained the delta's seconds and each launch's ranks, so a new head
 knows the last three deltas of every site. Letting the site bring its own past would have failed when both restart, which is when launches go wrong.
 
-Peers are the region's other sites, and each other region's median site. Tallies carry what that site *claimed*. With counted figures, lone
+A site's peers are the median site of each region. Counting its neighbours one by one would let a region with a wrong launcher vouch for itself.
+Tallies carry what that site *claimed*. With counted figures, lone
 sites that all jumped together would hold each other back for ever. The three floats cost 15 bytes a delta.
 
 ## The cap

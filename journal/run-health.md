@@ -17,7 +17,8 @@ data can differ twofold, so the higher counts up to 3.5 times the lower. These c
 
 ## A spike
 
-It is judged by the lower median of the regions' losses, so one broken region raises no alarm.
+It is judged by the region in the middle of the tokens, so a broken minority pages nobody. At first it was the middle of the regions,
+which [missed a ruin](bugs/ruined-version-is-called-good.md).
 
 - The usual loss follows a fall within 50 steps, and a rise within 1,000. With one memory for both, it would either lag far
   above a young run's loss, or take a slow spike for the new normal.
@@ -28,6 +29,33 @@ It is judged by the lower median of the regions' losses, so one broken region ra
   version's deltas, and not that version itself. Versions inside an earlier spike are never named.
 - After a restore the usual loss is the one from when that version was kept. Keeping the newer one would take a restore to an
   early version for a spike. Starting afresh would miss sites that are still broken.
+
+## Evidence for a good version
+
+Sites' losses are poor witnesses of a version. While one region with 90% of the tokens took the versions to a loss of 80, the other two
+reported 2.7, against 2.3 before. They keep most of their own steps, and spend them on undoing each version. Only the region that did the harm
+reported anything like the truth. So no median of the regions can clear a version, and the burden was turned round: a version is not good unless
+nine tenths of the tokens look sound.
+
+- Each region has a `LossWatch` of its own, the same as the run's. Comparing regions with each other alone needs a bar of 2.5 times, since
+  their data may differ. A region's own past catches a rise of 15%. The comparison is still needed for a region that was broken from the start.
+- A region's loss leaves out its outliers, even one with nearly all of its tokens. So the ledger now has each outlier's share.
+- The usual loss follows a slow rise, so a version could be ruined slowly and then be named. Evidence is therefore also held against the lowest loss so far.
+- Versions stay in doubt for 16 more after the losses look sound again. That number is judgement. Naming too old a version costs little.
+- Nine tenths lets one broken site of 96 pass, which can't ruin a run under the size limit. One of 9 doesn't pass.
+
+Showing the plain mean by tokens was turned down: one site's loss of 10,000 would hide the curve. The figure is labelled instead.
+Only an evaluator can give a version's real loss. Its figures would be one more reason for `Doubt`, or stronger evidence.
+
+One of nine sites flips its gradients from step 100 of 400. One run each:
+
+| That site claims | The exports' loss | In doubt from | Version named as good, and its loss |
+|---|---|---|---|
+| 128 times its tokens, in 0.2.0 | up to 81 | Spikes came and went | 32, with 37.5 |
+| 128 times, from its first step | up to 103 | The first look, at step 124, and to the end | 12, with 2.67 |
+| 4 times, from its first step | 1.91 at the end | Step 143, and to the end | 12, with 2.37 |
+
+The last row is the price: that run was only slowed, and still got a warning and an old version. It was not paged.
 
 ## A broken run, restored
 

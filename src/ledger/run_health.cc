@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 namespace headwater {
 namespace {
@@ -88,10 +87,14 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
   std::vector<Vitals> all;
   for (const auto& [id, region] : regions_) all.push_back(region.vitals);
   const Health health = HealthOf(all);
-  const auto before = recent_ | std::views::reverse | std::views::take(kFreshVersions);
-  if (before.size() >= kLeastSizes) {
-    const double largest = std::ranges::max(before, {}, &Point::size).size;
-    if (largest > 0 && health.size > kFarSize * largest) Doubt(leap_ = version);
+  if (recent_.size() >= kLeastSizes) {
+    const auto since =
+        recent_.end() - std::min<std::ptrdiff_t>(std::ssize(recent_), kFreshVersions);
+    const double largest = std::ranges::max_element(since, recent_.end(), {}, &Point::size)->size;
+    if (largest > 0 && health.size > kFarSize * largest) {
+      leap_ = version;
+      Doubt(version);
+    }
   }
   recent_.push_back({version, health.loss, health.size});
   if (recent_.size() > kRecentVersions) recent_.pop_front();

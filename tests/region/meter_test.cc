@@ -134,6 +134,12 @@ TEST_F(MeterTest, ARegionsOnlySiteHasOtherRegionsForPeers) {
   EXPECT_EQ(Train(1, kMiscount).tokens, 1024 * 128);
 }
 
+TEST_F(MeterTest, SitesOfOneRegionDoNotVouchForEachOtherAgainstTheRest) {
+  meter.SetOtherRegions({{512, 2, Unit::kTokens}});
+  Train(5);
+  EXPECT_EQ(Train(5, kMiscount, kMiscount).tokens, 1024);
+}
+
 TEST_F(MeterTest, ARampCountsInFullEvenIfStepsTakeNoLonger) {
   for (std::uint64_t batch = 512; batch < 1'000'000; batch *= 8) {
     for (int round = 0; round < 3; ++round) {

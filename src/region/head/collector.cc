@@ -82,9 +82,9 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
 
 void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason, Instant now) {
   const Exchange& exchange = exchanges_.at(site.id);
-  SiteUpdate refused = exchange.update();
-  meter_.Count(refused, now);
-  const UpdateOutcome outcome = model_.Refuse(refused, reason);
+  SiteUpdate counted = exchange.update();
+  meter_.Count(counted, now);
+  const UpdateOutcome outcome = model_.Refuse(counted, reason);
   mail_.book().Taken(exchange.update());
   mail_.Settle(outcome, feed_.round() + 1);
   for (const auto& [index, update] : exchange.due()) {
@@ -137,6 +137,7 @@ void Collector::EndExchange(SiteId site) {
 
 std::vector<SiteUpdate> Collector::Collect(const std::vector<SiteId>& deliveries) {
   std::vector<SiteUpdate> updates;
+  updates.reserve(deliveries.size());
   for (const SiteId site : deliveries) {
     updates.push_back(std::move(delivered_.extract(site).mapped()));
   }

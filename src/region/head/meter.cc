@@ -28,6 +28,7 @@ Precedent PrecedentOf(const SiteUpdate& update, double seconds) {
 // So neither one odd update nor a slow spell sets it.
 double SecondHighest(const std::deque<Precedent>& precedents, const auto& figure) {
   std::vector<double> figures;
+  figures.reserve(precedents.size());
   for (const Precedent& each : precedents) figures.push_back(figure(each));
   std::ranges::nth_element(figures, figures.begin() + 1, std::greater());
   return figures[1];
@@ -119,20 +120,29 @@ void Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
 }
 
 void Meter::Cap(const Site& site, SiteUpdate& update, double seconds, double tokens_s) const {
+  if (site.claimed.tokens_s() <= tokens_s) return;
   update.tokens = AtMost(update.tokens, seconds * tokens_s);
   const double peers_s = Peers(update.unit, &site).steps_s;
   if (peers_s > 0 && site.claimed.steps_s > kAbsurd * peers_s) LowerSteps(update, seconds, peers_s);
 }
 
+// The own region has one voice too, since its sites may share a wrong launcher.
 Throughput Meter::Peers(Unit unit, const Site* except) const {
-  std::vector<Throughput> peers = other_regions_;
+  const auto median = [unit](std::vector<Throughput> peers) {
+    std::erase_if(peers, [unit](const Throughput& peer) {
+      return peer.unit != unit || !std::isnormal(peer.tokens_s());
+    });
+    Throughput typical = MedianOf(peers);
+    typical.unit = unit;
+    return typical;
+  };
+  std::vector<Throughput> neighbours;
   for (const auto& [name, site] : sites_) {
-    if (&site != except && seated_(name)) peers.push_back(site.claimed);
+    if (&site != except && seated_(name)) neighbours.push_back(site.claimed);
   }
-  std::erase_if(peers, [&](const Throughput& peer) {
-    return peer.unit != unit || !std::isnormal(peer.tokens_s());
-  });
-  return MedianOf(peers);
+  std::vector<Throughput> regions = other_regions_;
+  regions.push_back(median(std::move(neighbours)));
+  return median(std::move(regions));
 }
 
 void Meter::Describe(std::vector<SiteStatus>& sites) const {
