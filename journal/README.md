@@ -16,6 +16,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [baseline](baseline.md) | Commit `2b779bf`, and the target loss that it set |
 | [earlier-figures](earlier-figures.md) | What was measured on earlier commits, with the methods |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The main job before and after the fixes of 0.2.0 |
+| [shared-links](shared-links.md) | The main job when a hub's machines share their data centers' links |
 | [bottleneck](bottleneck.md) | What limits GeoMX, and such systems in general |
 | [other-systems](other-systems.md) | Running and tuning other systems through the same emulator |
 | [fair-rival](fair-rival.md) | Stronger setups of torchft, which undid our first lead |
