@@ -1,8 +1,13 @@
 # Each target first installs what it needs and doesn't find. docs/contributing.md lists them.
 
 JOBS ?= $(shell nproc)
-# A Python test runs a whole cluster against the real clock, so each gets four cores.
-CLUSTERS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
+# A Python test runs a whole cluster against the real clock. It mostly waits, and needs its cores
+# only in bursts, so a large machine runs the suites side by side, and a small one in turn.
+SIDE_BY_SIDE := $(shell test $(JOBS) -ge 16 && echo yes)
+part_of_cores = $(shell expr \( $(JOBS) + $(1) - 1 \) / $(1))
+CPP_TESTS ?= $(if $(SIDE_BY_SIDE),$(call part_of_cores,4),$(JOBS))
+PYTHON_TESTS ?= $(call part_of_cores,$(if $(SIDE_BY_SIDE),2,4))
+TORCH_TESTS ?= $(call part_of_cores,4)
 SANITIZERS ?= address,undefined thread
 FUZZ_S ?= 30
 CXX_FILES ?= $(shell find bench examples include lab python src tests -name '*.cc' -o -name '*.h')
@@ -12,10 +17,17 @@ FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 PYTHON := .venv/bin/python
 TORCH_PYTHON := .venv/torch/bin/python
 MYPY := $(PYTHON) -m mypy --python-executable $(TORCH_PYTHON)
-PYTEST := -m pytest -ra --numprocesses $(CLUSTERS) --dist loadgroup
+PYTEST := -m pytest -ra --durations 10 --dist loadgroup --numprocesses
+# What the short run under the sanitizers covers: bytes from peers and disks, and the state machines.
+SANITIZED_TESTS := numeric store stripe client
+SANITIZED_SIMULATIONS := agreement hubs stripes sites
+
+# Another checkout then finds this one's objects in the cache.
+export CCACHE_BASEDIR ?= $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 
 .PHONY: build deb wheel demo all test test-cpp test-python test-torch lint lint-style lint-types lint-tidy \
-        lint-compilers format sanitize fuzz packages dev-packages
+        lint-compilers format sanitize sanitize-short fuzz packages dev-packages
 
 # The programs in build/bin, the C++ library, and .venv/bin/headwater-lab.
 build: packages .venv/bin/headwater-lab
@@ -43,17 +55,18 @@ all: dev-packages .venv/tools-installed
 	cmake --build build -j $(JOBS)
 
 # Every suite runs, whichever fails.
-test: all
-	$(MAKE) --keep-going --jobs 1 test-cpp test-python test-torch
+test: all .venv/torch-installed
+	$(MAKE) --keep-going --old-file all $(if $(SIDE_BY_SIDE),--jobs --output-sync,--jobs 1) \
+	  test-cpp test-python test-torch
 
 test-cpp: all
-	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error
+	ctest --test-dir build -j $(CPP_TESTS) --output-on-failure --no-tests=error
 
 test-python: all
-	$(PYTHON) $(PYTEST) tests --ignore tests/python/pytorch
+	$(PYTHON) $(PYTEST) $(PYTHON_TESTS) tests --ignore tests/python/pytorch
 
 test-torch: all .venv/torch-installed
-	$(TORCH_PYTHON) $(PYTEST) tests/python/pytorch
+	$(TORCH_PYTHON) $(PYTEST) $(TORCH_TESTS) tests/python/pytorch
 
 lint: lint-style lint-types lint-tidy lint-compilers
 
@@ -88,6 +101,15 @@ sanitize: dev-packages
 	  cmake --build $$folder -j $(JOBS); \
 	  ctest --test-dir $$folder -j $(JOBS) --output-on-failure --exclude-regex '^spec\.'; \
 	done
+
+# A part of that, which is quick to build. Clang instruments code far sooner than GCC does.
+sanitize-short: dev-packages
+	CXX=clang++ cmake -S . -B build-short -G Ninja -DHEADWATER_SANITIZE=address,undefined
+	cmake --build build-short -j $(JOBS) --target headwater-sim $(SANITIZED_TESTS:%=%_test)
+	ctest --test-dir build-short -j $(CPP_TESTS) --output-on-failure --no-tests=error \
+	  --label-regex "^($$(echo $(SANITIZED_TESTS) | tr ' ' '|'))$$"
+	printf '%s\n' $(SANITIZED_SIMULATIONS) | xargs -P $(JOBS) -I {} \
+	  build-short/bin/headwater-sim --kind {} --spares --seeds 1..10 --jobs 1
 
 # Each fuzzer for FUZZ_S seconds. What they find stays in build-fuzz/.
 fuzz: dev-packages

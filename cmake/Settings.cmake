@@ -23,8 +23,10 @@ add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializ
 add_compile_definitions(HEADWATER_INTERNAL)
 
 if(HEADWATER_SANITIZE)
-  # GCC warns about each of Asio's fences, which TSan doesn't model.
+  # GCC warns about each of Asio's fences, which TSan doesn't model. Clang 14 can't
+  # assemble a coroutine with its check of function pointers.
   add_compile_options(-fsanitize=${HEADWATER_SANITIZE} -fno-sanitize-recover=all
-                      -fno-omit-frame-pointer $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+                      -fno-omit-frame-pointer $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>
+                      $<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)
   add_link_options(-fsanitize=${HEADWATER_SANITIZE})
 endif()

@@ -60,7 +60,7 @@ class DiskTroubleTest : public testing::Test, Wan, Jobs {
 };
 
 TEST_F(DiskTroubleTest, RunningOutOfDescriptorsLosesNoPayload) {
-#ifdef __SANITIZE_ADDRESS__
+#ifdef HEADWATER_CHECKS_UNDEFINED
   GTEST_SKIP() << "UBSan needs a pipe of its own to check a virtual call";
 #endif
   proto::WantShards want;
