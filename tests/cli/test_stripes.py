@@ -567,3 +567,18 @@ def test_up_runs_every_machine(tmp_path):
         finally:
             process.terminate()
     assert process.returncode == 0
+
+
+def test_a_spare_that_takes_over_has_a_cap_that_came_after_its_start(make):
+    cluster = make(1, 1)
+    cluster.train()
+
+    def reasons():
+        return "".join(site["reason"] for site in cluster.status().get("sites", ()))
+
+    output("cap", cluster.folder, "--region=north", "--site=oslo", "--tokens-s=7")
+    eventually(lambda: "is capped at 7" in reasons())
+    cluster.signal(0, signal.SIGKILL)
+    cluster.logs(1, "holding stripe 0")
+    cluster.advances()
+    eventually(lambda: "is capped at 7" in reasons())
