@@ -49,6 +49,26 @@ def test_a_jump_counts_at_the_earlier_figure_through_restarts_of_the_hubs_and_th
         assert sound.site.progress.tokens < 3 * books["applied_tokens"]
 
 
+def test_steps_that_a_regions_only_site_never_made_are_not_counted(tmp_path):
+    with LocalRun(tmp_path / "run") as run:
+        sound, odd = Walker(run, 1), Walker(run, 2, region="south", name="odd")
+        pass_versions([odd, sound], 20)
+        real_step = odd.step
+
+        def step():
+            real_step()
+            for _ in range(127):
+                odd.site.step(odd.tokens)
+
+        odd.step = step
+        pass_versions([odd, sound], 40)
+        for walker in (odd, sound):
+            walker.site.leave(PATIENCE_S)
+        made = books_of(run, "site-0")
+        assert books_of(run, "odd")["applied_tokens"] < 4 * made["applied_tokens"]
+        assert sound.site.progress.steps < 4 * made["applied_steps"]
+
+
 def test_a_miscount_from_the_first_step_is_named_and_its_cap_outlasts_a_restart(tmp_path):
     with LocalRun(tmp_path / "run") as run:
         walkers = [Walker(run, 1), Walker(run, 2, 10**9, region="south", name=ODD)]
