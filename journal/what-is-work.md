@@ -84,6 +84,8 @@ Both this and the next guess still ended honest loops. [training-code-retried.md
 
 ## Searches for the learning rate
 
+Release 0.3.0 deleted this guard, and states [a contract](contracts.md) in its place.
+
 Their steps are real steps, all sites may make them at once, and the load that ends them comes too late. Holding back work while the
 rate rises would make them work, but a long warm-up would then be stale. So the wrapper raises when the rate has grown by one factor
 three times in a row, unless it is below a scheduler's base rate, or when it doubles after a load. A linear sweep, and a grid that begins with its

@@ -131,7 +131,7 @@ def test_weight_decay_is_that_of_the_optimizer_inside_zero(mesh, kind, options, 
     model["w"].sum().backward()
     optimizers = Optimizers(Inventory(model, (), (), {}, {}), [outer])
     found = optimizers.stepped(outer, optimizers.take_gradients(outer))
-    assert found == {0: pytest.approx(share)}
+    assert found == {0: (pytest.approx(share), False)}
 
 
 def test_master_weights_inside_zero_are_named(mesh, run):
