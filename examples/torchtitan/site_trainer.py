@@ -5,10 +5,14 @@
     torchrun --nproc-per-node 4 site_trainer.py --parallelism.tensor_parallel_degree 2
 
 It takes torchtitan's options. Each site of a run, and each launch, may split the model differently.
+To go on with a job that has a checkpoint, start it as a new run's first site. Give every site
+--steps-before-run, with that checkpoint's step.
 """
 
-import sys
+import argparse
+import json
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import headwater
@@ -20,33 +24,46 @@ from torchtitan.trainer import Trainer
 
 
 class SiteTrainer(Trainer):
-    def __init__(self, config: Trainer.Config) -> None:
+    def __init__(self, config: Trainer.Config, steps_before_run: int) -> None:
         super().__init__(config)
-        dims, training = self.parallel_dims, config.training
-        batches = dims.dp_replicate * dims.dp_shard * self.gradient_accumulation_steps
-        self.step_tokens = batches * training.local_batch_size * training.seq_len
-        self.site = headwater.join(
-            self.model_parts, self.optimizers, tokens_per_step=self.step_tokens
-        )
-        self.checkpointer.states["site"] = self.site
+        self.steps_before_run = steps_before_run
+        # The site's state lies beside the checkpoints, so those of a plain job load too.
+        self.state_file = Path(config.dump_folder, "site.json")
 
     def batch_generator(self, data_iterable: Any) -> Iterator[Any]:
-        """Comes after the checkpoint is loaded, so the batches go on from its step."""
-        data_iterable.seek(self.site.seed, self.step * self.step_tokens)
+        """Comes after the checkpoint is loaded, so a first site gives the run those weights."""
+        dims, training = self.parallel_dims, self.config.training
+        batches = dims.dp_replicate * dims.dp_shard * self.gradient_accumulation_steps
+        tokens = batches * training.local_batch_size * training.seq_len
+        state = json.loads(self.state_file.read_text()) if self.state_file.exists() else None
+        self.site = headwater.join(
+            self.model_parts, self.optimizers, tokens_per_step=tokens, state=state
+        )
+        data_iterable.seek(self.site.seed, self.step * tokens)
         return iter(super().batch_generator(data_iterable))
 
     def should_continue_training(self) -> bool:
         """All sites follow the run's schedule, and end together."""
         steps: int = self.config.training.steps
-        return self.site.catch_up(self.lr_schedulers, end=steps - 1) < steps
+        step = self.site.catch_up(self.lr_schedulers, start=-self.steps_before_run, end=steps - 1)
+        if dist.get_rank() == 0 and self.step % self.config.checkpoint.interval == 0:
+            self.state_file.parent.mkdir(parents=True, exist_ok=True)
+            (draft := self.state_file.with_suffix(".new")).write_text(
+                json.dumps(self.site.state_dict())
+            )
+            draft.replace(self.state_file)
+        return step < steps
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    parser.add_argument("--steps-before-run", type=int, default=0)
+    own, others = parser.parse_known_args()
     init_logger()
-    options = ["--module=tiny_llama", "--config=tiny_llama", *sys.argv[1:]]
-    trainer = SiteTrainer(ConfigManager().parse_args(options))
-    with trainer.site:
-        trainer.train()
+    config = ConfigManager().parse_args(["--module=tiny_llama", "--config=tiny_llama", *others])
+    trainer = SiteTrainer(config, own.steps_before_run)
+    trainer.train()
+    trainer.site.leave()
     trainer.close()
     dist.destroy_process_group()
 

@@ -146,7 +146,8 @@ class Site:
         Args:
             per_steps: The optimizer steps in one step of the schedule, such as an epoch's.
             per_tokens: Follow tokens instead: so many of all sites make one step.
-            start: The run's steps, or its tokens, at the schedule's step 0.
+            start: The run's steps, or its tokens, at the schedule's step 0. It is negative if the
+                schedule began before the run did.
         """
         return self._schedule_step(None, per_steps, per_tokens, start)
 
@@ -272,11 +273,8 @@ class Site:
         self, schedule: Schedule | None, steps: int, tokens: int | None, start: int
     ) -> int:
         length = steps if tokens is None else tokens
-        if not length > 0 or not start >= 0:
-            raise HeadwaterError(
-                f"a schedule's step must be positive and its start zero or more, not {length} and "
-                f"{start}"
-            )
+        if not length > 0:
+            raise HeadwaterError(f"a schedule's step must be positive, not {length}")
         progress = self.progress
         run = progress.steps if tokens is None else progress.tokens
         each = 1 if tokens is None else self._tokens / max(1, self._steps)
