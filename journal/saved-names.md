@@ -34,6 +34,11 @@ A site can't ask which names a run has before it joins: a run that starts from a
 the `state_dict`'s names, then those of `save_pretrained`, then the modules'. A refusal costs one more copy of the rank's share, at joining only.
 An export of a 0.2 run keeps `wqkv`, since no stored byte says how to cut it.
 
+## Published models
+
+The same stand-ins go through the function with which `save_pretrained` reverts its conversions. In transformers 5.17 we could build 169 default configurations of causal and multimodal models, with at most 8 experts.
+122 are published as their `state_dict` is, and 46 in a form that `join` follows. Only `hrm_text` is not, since it joins several parameters in one tensor. The slowest trace took 11 s, and most under 1 s.
+
 ## Tied stages
 
 Two stages' copies of a tied embedding were coded as two tensors, and drifted 0.4% of their way apart in 400 steps. `Place(name=...)` already declared the tie, but nothing asked for it.

@@ -191,7 +191,7 @@ class Site {
   Status Leave() { return Leave({}); }
 
   // SiteOptions::constants of the run's first site. If that had none, each of this site's names has
-  // those of the first site that had it.
+  // those of the first site that had it. Unsaved ones that this site lacks are left out.
   [[nodiscard]] virtual Fingerprints constants() const = 0;
 
   // The newest version seen. It never goes back. These three may be called from any thread.

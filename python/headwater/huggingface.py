@@ -119,16 +119,8 @@ class HeadwaterCallback(TrainerCallback):
         if not self.site or not batches:
             return
         self.site.report_loss(sum(loss for loss, _ in batches))  # Each is a share of the mean.
-        if "tokens_per_step" in self._options:
-            return
-        rows = self._trainer._train_batch_size
-        all_rows = self._trainer.get_total_train_batch_size(args)
-        replicas = all_rows // (rows * args.gradient_accumulation_steps)
-        self._counts = {"samples": len(batches) * rows * replicas, "steps": None}
-        of_ranks = self.site._ranks.gather([int(n) for _, n in batches if n is not None])
-        if any(of_ranks):  # The ranks of one replica have the same batches.
-            self._counts["tokens"] = sum(map(sum, of_ranks)) * replicas // len(of_ranks)
-        self._count_in_runs_unit(self.site)
+        if not self._trainer.is_deepspeed_enabled:
+            self._count([tokens for _, tokens in batches])
 
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
@@ -149,6 +141,19 @@ class HeadwaterCallback(TrainerCallback):
         if site := self.site:
             own = {"site": site.state_dict(), "seed": site.seed, "first_step": self._first_step}
             callbacks[STATE_KEY] = own
+
+    def _count(self, batches: list[torch.Tensor | int | None]) -> None:
+        """Comes before the optimizer's step, with the tokens of each of its batches."""
+        if not self.site or "tokens_per_step" in self._options:
+            return
+        args, rows = self._trainer.args, self._trainer._train_batch_size
+        all_rows = self._trainer.get_total_train_batch_size(args)
+        replicas = all_rows // (rows * args.gradient_accumulation_steps)
+        self._counts = {"samples": len(batches) * rows * replicas, "steps": None}
+        of_ranks = self.site._ranks.gather([int(n) for n in batches if n is not None])
+        if any(of_ranks):  # The ranks of one replica have the same batches.
+            self._counts["tokens"] = sum(map(sum, of_ranks)) * replicas // len(of_ranks)
+        self._count_in_runs_unit(self.site)
 
     def _count_in_runs_unit(self, site: TorchSite) -> None:
         unit = site.progress.unit or "tokens"
@@ -173,6 +178,8 @@ class HeadwaterCallback(TrainerCallback):
         self, method: Callable[..., torch.Tensor], model: Any, inputs: Any, *more: Any, **named: Any
     ) -> torch.Tensor:
         tokens = _tokens_in(inputs)
+        if self._trainer.is_deepspeed_enabled and self._trainer.accelerator.sync_gradients:
+            self._count([*(n for _, n in self._batches), tokens])  # It steps in the backward pass.
         loss = method(model, inputs, *more, **named)
         self._batches.append((loss.detach(), tokens))
         return loss

@@ -15,6 +15,7 @@ def aliases_of(ranks: Ranks, tensors: list[ModelTensor]) -> dict[str, list[str]]
     """The other names, by name in the run, of every rank's tensors. All ranks must call it."""
     own = [(x.run_name, x.name, x.aliases) for x in tensors if not x.saved]
     own += [(y.name, y.name, list(y.aliases)) for x in tensors for y in x.saved or ()]
+    own += [(y, y, []) for x in tensors for y in (x.place and x.place.parts) or ()]
     held = [each for theirs in ranks.gather(own) for each in theirs]
     unrenamed = {run_name for run_name, name, _ in held if name == run_name}
     found: dict[str, list[str]] = {run_name: [] for run_name, _, _ in held}

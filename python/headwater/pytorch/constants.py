@@ -11,7 +11,7 @@ from headwater._native import Fingerprinter, Site
 from headwater.errors import RefusedError
 from headwater.events import say
 from headwater.pytorch.aliases import aliases_of
-from headwater.pytorch.places import Piece, declared, piece_of
+from headwater.pytorch.places import Part, Piece, declared, piece_of
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.readings import Readings
 from headwater.pytorch.samples import (
@@ -63,6 +63,12 @@ def _among_zeros(tensor: ModelTensor, piece: torch.Tensor) -> torch.Tensor:
     return padded[tuple(map(slice, shape))]
 
 
+def _values_of(part: Part, whole: torch.Tensor) -> torch.Tensor:
+    if part.shape == whole.shape:
+        return whole
+    return whole[tuple(map(torch.from_numpy, np.ix_(*part.indexes)))].reshape(part.shape)
+
+
 def _together(left: Fingerprint, right: Fingerprint) -> Fingerprint:
     projections = map(sum, zip(left[2:], right[2:], strict=True))
     return [left[0], math.hypot(left[1], right[1]), *projections]
@@ -96,7 +102,7 @@ class Constants:
         self._frozen = inventory.having(Role.FROZEN)
         self._sampler = Sampler()
         self._sample = self._sampler.take([tensor.value for tensor in self._frozen])
-        self._taken: dict[object, Fingerprint] = {}
+        self._taken: dict[object, dict[str, Fingerprint]] = {}
         self.own = self._of_site(inventory.having(Role.FROZEN, Role.UNSAVED))
         self._runs: dict[str, Fingerprint] = {}
         self._agreed_once = self._is_changed = False
@@ -145,22 +151,29 @@ class Constants:
         """For the end. A change after the last step, as from merging an adapter, does no harm."""
         if self._agreed_once and not self.changed(Readings()):
             whole = [x for x in self._frozen if not x.place and not isinstance(x.value, DTensor)]
-            self._check({tensor.run_name: self._fingerprint(tensor) for tensor in whole})
+            self._check({name: x for each in whole for name, x in self._fingerprints(each).items()})
 
     def _of_site(self, tensors: list[ModelTensor]) -> dict[str, Fingerprint]:
         """With those of other stages, and of the other pieces of a tensor that has a place."""
-        own = {(each.run_name, _declared_piece(each)): self._fingerprint(each) for each in tensors}
+        own = {
+            (name, _declared_piece(each)): taken
+            for each in tensors
+            for name, taken in self._fingerprints(each).items()
+        }
         found = {key: one for theirs in self._ranks.gather(own) for key, one in theirs.items()}
         sums: dict[str, Fingerprint] = {}
         for (name, _), piece in (found | own).items():
             sums[name] = _together(sums[name], piece) if name in sums else piece
         return sums
 
-    def _fingerprint(self, tensor: ModelTensor) -> Fingerprint:
+    def _fingerprints(self, tensor: ModelTensor) -> dict[str, Fingerprint]:
+        """Of each of its parts."""
         value = tensor.value
         whole = value.full_tensor() if isinstance(value, DTensor) else value
         if (key := (tensor.name, _checksum(whole))) not in self._taken:
-            self._taken[key] = fingerprint(_among_zeros(tensor, whole))
+            whole = _among_zeros(tensor, whole)
+            parts = tensor.parts(tuple(whole.shape))
+            self._taken[key] = {part.name: fingerprint(_values_of(part, whole)) for part in parts}
         return self._taken[key]
 
     def _compare(self, now: Values) -> None:

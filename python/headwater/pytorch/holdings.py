@@ -13,25 +13,22 @@ import torch.distributed as dist
 from torch import nn
 from torch.distributed.tensor import DTensor
 
-from headwater.errors import HeadwaterError
 from headwater.pytorch.aliases import aliases_of
-from headwater.pytorch.places import Indexes, Part, Piece, cut, held_indexes, parts_of
+from headwater.pytorch.claims import Census, Claim, Pieces, Spec
+from headwater.pytorch.places import Indexes, Piece, cut, held_indexes
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import flat_of, plain
 from headwater.pytorch.selections import Selection
 from headwater.pytorch.tensors import ModelTensor, Role
-from headwater.records import Place
 
 
-class Spec(NamedTuple):
-    """What every rank knows of a tensor, whether or not it has any of it."""
+class Relay(NamedTuple):
+    """This rank's end of a Link."""
 
-    name: str
-    shape: tuple[int, ...]
-    role: Role
-    dtype: torch.dtype
-    kind: str
-    aliases: list[str]
+    turn: int  # All ranks relay in one order.
+    values: slice  # Of `local`, flattened.
+    pair: dist.ProcessGroup
+    sender: int  # In the pair.
 
 
 @dataclass(eq=False)
@@ -46,6 +43,7 @@ class Holding:
     replicas: dist.ProcessGroup | None = None  # The ranks whose `local` is the same.
     # For each replica, the slice of `local`, flattened, that it exchanges with the hub.
     dealt: list[slice] = field(default_factory=list)
+    relays: list[Relay] = field(default_factory=list)
 
     @property
     def local(self) -> torch.Tensor:
@@ -78,49 +76,35 @@ class Holding:
             local.copy_(flat.view(local.shape))
 
 
-_Pieces = tuple[tuple[str, Piece], ...]  # By the run's names.
-
-
-class _Claim(NamedTuple):
-    """What a rank has of one of the model's tensors."""
-
-    pieces: _Pieces
-    first: int
-    values: int
-
-
 def deal(ranks: Ranks, tensors: list[ModelTensor]) -> list[Holding]:
     """Gives every value to exactly one rank. All get a holding for each of the site's tensors."""
     aliases = aliases_of(ranks, tensors)
-    own = [each for tensor in tensors for each in _holdings_of(tensor, aliases)]
-    claims = _claims_of(own)
-    told = [(x.spec, claims[x.tensor], x.within(slice(0, x.local.numel())).count) for x in own]
-    specs: dict[str, Spec] = {}
-    held: dict[str, dict[_Claim, int]] = defaultdict(dict)
-    holders: dict[_Claim, dict[int, None]] = defaultdict(dict)
-    for rank, theirs in enumerate(ranks.gather(told)):
-        for spec, claim, values in theirs:
-            if (first := specs.setdefault(spec.name, spec))[:4] != spec[:4]:
-                raise HeadwaterError(
-                    f"{spec.name!r} differs between ranks: it is {_describe(first)} on one, and "
-                    f"{_describe(spec)} on rank {rank}. Declare a plain shard's place in places="
-                )
-            held[spec.name][claim] = values
-            if claim.values:
-                holders[claim][rank] = None
-    for name, spec in specs.items():
-        _check_covered(spec, sum(held[name].values()))
-
-    groups = ranks.groups([tuple(alike) for alike in holders.values()], _mesh_groups(tensors))
-    for holding in own:
-        holding.spec = specs[holding.spec.name]
-        holding.replicas = groups.get(tuple(holders[claims[holding.tensor]]))
-    named = {holding.spec.name: holding for holding in own}
+    own = _by_claim([each for tensor in tensors for each in _holdings_of(tensor, aliases)])
+    contents = {
+        claim: [(each.spec, each.within(slice(0, claim.values)).count) for each in parts]
+        for claim, parts in own.items()
+    }
+    census = Census(ranks.gather(contents))
+    wanted = [*map(tuple, census.holders.values()), *(link.pair for link in census.links)]
+    groups = ranks.groups(wanted, _mesh_groups(tensors))
+    for claim, parts in own.items():
+        replicas = groups.get(tuple(census.holders.get(claim, ())))
+        for holding in parts:
+            holding.spec, holding.replicas = census.specs[holding.spec.name], replicas
+    named = {holding.spec.name: holding for parts in own.values() for holding in parts}
     device = min(tensors, key=lambda each: each.role is not Role.PARAMETER).value.device
-    holdings = [named.get(name) or _stand_in(spec, device) for name, spec in specs.items()]
+    holdings = [named.get(name) or _stand_in(spec, device) for name, spec in census.specs.items()]
     for replicas in dict.fromkeys(holding.replicas for holding in holdings):
         alike = [holding for holding in holdings if holding.replicas is replicas]
         _deal_among(replicas.size() if replicas else 1, alike)
+    for turn, link in enumerate(census.links):
+        for name, _ in link.pieces if ranks.rank in link.pair else ():
+            holding = named[name]
+            origin, sender = holding.tensor.first, link.pair.index(link.sender)
+            values = slice(link.values.start - origin, link.values.stop - origin)
+            holding.relays.append(Relay(turn, values, groups[link.pair], sender))
+            if ranks.rank == link.receiver:
+                holding.dealt = [slice(0, 0)]
     return holdings
 
 
@@ -143,6 +127,10 @@ def spread(holdings: list[Holding]) -> None:
             local.copy_(flat.view(local.shape))
     for send in sends:
         send.wait()
+    relays = [(relay, holding) for holding in holdings for relay in holding.relays]
+    for relay, holding in sorted(relays, key=lambda each: each[0].turn):
+        raw = flat_of(holding.local)[relay.values].view(torch.uint8)
+        dist.broadcast(raw, group_src=relay.sender, group=relay.pair)
     for holding in holdings:
         if holding.tensor.copy is not None:
             rounded = holding.tensor.rounded
@@ -153,11 +141,11 @@ def fill_copies(ranks: Ranks, holdings: list[Holding]) -> None:
     """Gives each parameter the ranges whose masters are other ranks', as its optimizer does after
     each step. All ranks must call it, after `spread`."""
     copies = {
-        claim: flat_of(_local(tensor.copy))
-        for tensor, claim in _claims_of(holdings).items()
-        if tensor.copy is not None
+        claim: flat_of(_local(tensor.parameter))
+        for claim, parts in _by_claim(holdings).items()
+        if (tensor := parts[0].tensor).master and not tensor.is_emptied
     }
-    senders: dict[_Pieces, dict[int, slice]] = defaultdict(dict)  # By pieces, and then by rank.
+    senders: dict[Pieces, dict[int, slice]] = defaultdict(dict)  # By pieces, and then by rank.
     for rank, theirs in enumerate(ranks.gather(list(copies))):
         for pieces, first, values in theirs:
             senders[pieces][rank] = slice(first, first + values)
@@ -176,8 +164,9 @@ def _local(tensor: torch.Tensor) -> torch.Tensor:
 
 
 def _holdings_of(tensor: ModelTensor, aliases: dict[str, list[str]]) -> Iterator[Holding]:
-    shape, held = held_indexes(tensor.name, tensor.parameter, tensor.place)
-    for part in _parts_of(tensor, shape):
+    like = torch.empty(tensor.shape, device="meta") if tensor.is_emptied else tensor.parameter
+    shape, held = held_indexes(tensor.name, like, tensor.place)
+    for part in tensor.parts(shape):
         kind = tensor.kind if len(part.shape) == len(shape) else "by shape"
         facts = tensor.role, tensor.value.dtype, kind, aliases.get(part.name, [])
         piece, indexes = cut(tensor.name, part, held)
@@ -185,17 +174,15 @@ def _holdings_of(tensor: ModelTensor, aliases: dict[str, list[str]]) -> Iterator
         yield Holding(spec, tensor, piece, tuple(map(len, held)), indexes)
 
 
-def _parts_of(tensor: ModelTensor, shape: tuple[int, ...]) -> list[Part]:
-    return tensor.saved or parts_of(tensor.run_name, shape, (tensor.place or Place()).parts)
-
-
-def _claims_of(holdings: list[Holding]) -> dict[ModelTensor, _Claim]:
-    pieces = defaultdict(list)
+def _by_claim(holdings: list[Holding]) -> dict[Claim, list[Holding]]:
+    by_tensor = defaultdict(list)
     for holding in holdings:
-        pieces[holding.tensor].append((holding.spec.name, holding.piece))
-    return {
-        x: _Claim(tuple(sorted(y)), x.first, _local(x.value).numel()) for x, y in pieces.items()
-    }
+        by_tensor[holding.tensor].append(holding)
+    claims = {}
+    for tensor, parts in by_tensor.items():
+        pieces = tuple(sorted((each.spec.name, each.piece) for each in parts))
+        claims[Claim(pieces, tensor.first, parts[0].local.numel())] = parts
+    return claims
 
 
 def _mesh_groups(tensors: list[ModelTensor]) -> list[dist.ProcessGroup]:
@@ -207,19 +194,6 @@ def _stand_in(spec: Spec, device: torch.device) -> Holding:
     nothing = torch.empty(0, dtype=spec.dtype, device=device)
     tensor = ModelTensor(spec.name, nn.Module(), "", nothing, spec.role)
     return Holding(spec, tensor, Piece(spec.shape, ((),) * len(spec.shape)), (0,), [np.arange(0)])
-
-
-def _describe(spec: Spec) -> str:
-    return f"a {spec.role.name.lower()} of {spec.dtype} and the shape {list(spec.shape)}"
-
-
-def _check_covered(spec: Spec, held: int) -> None:
-    """The hub checks this exactly, but can't name the tensor."""
-    if held != (values := math.prod(spec.shape)):
-        raise HeadwaterError(
-            f"the ranks' pieces of {spec.name!r} have {held} values, and the whole has {values}. "
-            "Pieces must be equal or apart, and group= must have every rank that holds one"
-        )
 
 
 def _deal_among(replicas: int, holdings: list[Holding]) -> None:

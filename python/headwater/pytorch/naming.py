@@ -8,10 +8,12 @@ import math
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import TypeVar, cast
 
 import torch
 from torch import jit, nn
+from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.distributed.tensor import DTensor
 
 from headwater.errors import HeadwaterError, RefusedError
@@ -24,6 +26,7 @@ from headwater.pytorch.tracing import Traced, parts_in
 
 Joined = TypeVar("Joined")
 Saved = dict[str, object]
+Slot = tuple[Saved, str]  # Where a module has a tensor, and its key there.
 Naming = dict[ModelTensor, list[Part]]  # Only of the tensors that aren't saved as they are.
 
 
@@ -71,19 +74,17 @@ def _trace(inventory: Inventory, standing: dict[str, Traced]) -> Saved:
     """The model's state_dict, of stand-ins. Only modules that change theirs are asked."""
     saved: Saved = dict(standing)
     for prefix, module in _outermost_savers(inventory.model):
-        slots = {name: slot for name, slot in _slots_in(module, prefix) if name in standing}
-        tensors = [inventory.by_name[name] for name in slots]
-        if not any(each.role is Role.PARAMETER and not each.place for each in tensors):
+        slots = {
+            name: slot for name, slot in _slots_in(inventory, module, prefix) if name in standing
+        }
+        roles = {each.role for name in slots if not (each := inventory.by_name[name]).place}
+        if not roles:
             continue
         try:
-            with ExitStack() as undo, torch.no_grad():
-                for name, (held, key) in slots.items():
-                    undo.callback(held.__setitem__, key, held[key])
-                    held[key] = standing[name]
-                theirs = module.state_dict()
+            theirs = _state_dict_with(standing, slots, module)
         except Exception as error:  # It is the user's code, and may want real values.
             say(
-                logging.WARNING,
+                logging.WARNING if Role.PARAMETER in roles else logging.DEBUG,
                 f"can't tell how {type(module).__name__} saves its tensors, so an export has them "
                 f"as named_parameters() does: {error!r}",
             )
@@ -93,6 +94,21 @@ def _trace(inventory: Inventory, standing: dict[str, Traced]) -> Saved:
         for key, value in theirs.items():
             saved[prefix + ".".join(word for word in key.split(".") if word not in WRAPPED)] = value
     return saved
+
+
+def _state_dict_with(standing: dict[str, Traced], slots: dict[str, Slot], root: nn.Module) -> Saved:
+    with ExitStack() as undo, torch.no_grad():
+        for name, (held, key) in slots.items():
+            _swap(undo, held, key, standing[name])
+        for wrapper in FullyShardedDataParallel.fsdp_modules(root):  # It would gather the model.
+            for hooks in ("_state_dict_hooks", "_state_dict_pre_hooks"):
+                _swap(undo, vars(wrapper), hooks, {})
+        return root.state_dict()
+
+
+def _swap(undo: ExitStack, held: Saved, key: str, value: object) -> None:
+    undo.callback(partial(held.update, {key: held[key]}) if key in held else partial(held.pop, key))
+    held[key] = value
 
 
 def _outermost_savers(model: nn.Module) -> Iterator[tuple[str, nn.Module]]:
@@ -112,22 +128,25 @@ def _changes_state_dict(module: nn.Module) -> bool:
     )
 
 
-def _slots_in(root: nn.Module, root_prefix: str) -> Iterator[tuple[str, tuple[Saved, str]]]:
+def _slots_in(
+    inventory: Inventory, root: nn.Module, root_prefix: str
+) -> Iterator[tuple[str, Slot]]:
     for prefix, module in modules_of(root, root_prefix):
-        for held in (module._parameters, module._buffers):
-            if isinstance(held, dict):  # TorchScript's takes no stand-in.
-                yield from ((prefix + key, (cast(Saved, held), key)) for key in held)
+        if module in inventory.shards:
+            held = cast(Saved, module._parameters)
+            yield from ((prefix + key, (held, key)) for key in inventory.shards[module].masters)
+        for tensors in (module._parameters, module._buffers):
+            if isinstance(tensors, dict):  # TorchScript's takes no stand-in.
+                yield from ((prefix + key, (cast(Saved, tensors), key)) for key in tensors)
 
 
 def _publish(model: nn.Module, saved: Saved) -> Saved:
     """What `save_pretrained` of transformers 5 makes of a state_dict."""
     loading = sys.modules.get("transformers.core_model_loading")
-    for prefix, module in modules_of(model) if loading else ():
-        if (
-            loading
-            and not prefix
-            and isinstance(module, sys.modules["transformers"].PreTrainedModel)
-        ):
+    if loading is None:
+        return saved
+    for prefix, module in modules_of(model):
+        if not prefix and isinstance(module, sys.modules["transformers"].PreTrainedModel):
             with suppress(Exception):  # Some conversions have no reverse.
                 return dict(loading.revert_weight_conversion(module, saved))
     return saved
@@ -147,7 +166,7 @@ def _naming_of(
         if is_whole and len(parts) == 1 and parts[0].shape == tensor.shape:
             if parts[0].name != tensor.name:
                 naming[tensor] = parts
-        elif tensor.role is Role.PARAMETER and (is_whole or is_trimmed):
+        elif tensor.role in (Role.PARAMETER, Role.FROZEN) and (is_whole or is_trimmed):
             naming[tensor] = parts
         elif tensor.role is Role.PARAMETER and must_follow:
             raise HeadwaterError(

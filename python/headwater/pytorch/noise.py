@@ -1,6 +1,7 @@
 """How much of what an optimizer divides its gradients by is noise. Hubs weigh sites with it."""
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
@@ -25,13 +26,16 @@ class NoiseGauge:
     def __init__(self, readings: Readings, report: Callable[[float], None]) -> None:
         self._readings, self._report = readings, report
         self._noise: float | None = None
-        self._steps: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
+        self._steps: WeakKeyDictionary[Optimizer, Counter[int]] = WeakKeyDictionary()
         self._signs: dict[int, torch.Tensor] = {}  # By the id of the parameter.
 
     def look(self, optimizer: Optimizer, gradients: Gradients) -> None:
         """Call it after each step. It reports the share, when it has a new one."""
-        steps = self._steps[optimizer] = self._steps.get(optimizer, 0) + 1
-        phase = steps % MEASURE_EVERY_STEPS
+        # ZeRO steps one optimizer for each of its flat tensors in turn.
+        first = next((id(x) for group in optimizer.param_groups for x in group["params"]), 0)
+        steps = self._steps.setdefault(optimizer, Counter())
+        steps[first] += 1
+        phase = steps[first] % MEASURE_EVERY_STEPS
         if phase not in (1, 2) or isinstance(optimizer, SGD | ASGD):  # SGD divides by nothing.
             return
         signs = _sample_signs(gradients)

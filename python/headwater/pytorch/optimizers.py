@@ -38,7 +38,7 @@ class Follower(Protocol):
 @dataclass
 class _Seen:
     parameters: list[int] = field(default_factory=list)  # Their ids, to notice a new group.
-    tensors: list[ModelTensor | None] = field(default_factory=list)
+    tensors: list[list[ModelTensor]] = field(default_factory=list)  # Those in each parameter.
     steps_model: bool = False
     steps: int = 0
     last_turn: int = 0
@@ -48,8 +48,13 @@ class _Seen:
 
 class Optimizers:
     def __init__(
-        self, inventory: Inventory, given: list[object], formulas: Formulas | None = None
+        self,
+        inventory: Inventory,
+        given: list[object],
+        formulas: Formulas | None = None,
+        last_stepped: torch.Tensor | None = None,
     ) -> None:
+        """If a stack gives `last_stepped`, only a step on that tensor ends the site's step."""
         self.formulas = formulas or Formulas()
         self._given = given
         self._inventory = inventory
@@ -57,6 +62,7 @@ class Optimizers:
         self._seen: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
         self._order: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
         self._inner: WeakSet[Optimizer] = WeakSet()  # These step inside another's step.
+        self._last_stepped = last_stepped
         self._turn = 0
         self._ended_at = 0  # The last turn of the site's last step.
         self._ended: set[int] = set()  # The parameters of a site's step that has just been counted.
@@ -113,6 +119,9 @@ class Optimizers:
         from that steps after the site's step was counted, so its work goes with the next.
         """
         seen = self._order.setdefault(optimizer, self._seen[optimizer])
+        if self._last_stepped is not None:
+            seen.steps += 1
+            return False, id(self._last_stepped) in seen.parameters
         order = list(self._order.values())
         place = next(at for at, each in enumerate(order) if each is seen)
         is_due = any(each.last_turn >= seen.last_turn for each in order[place + 1 :])
@@ -156,15 +165,16 @@ class Optimizers:
 
     def stepped(self, optimizer: Optimizer, gradients: Gradients) -> dict[int, Taken]:
         """The indexes of the parameters that had a gradient, each with its weight decay."""
-        decays, tensors = {}, iter(self._seen[optimizer].tensors)
+        decays: dict[int, Taken] = {}
+        tensors = iter(self._seen[optimizer].tensors)
         for group in optimizer.param_groups:
             decay_of = self.formulas.of(optimizer, group)
-            for parameter, tensor in zip(group["params"], tensors, strict=False):
+            for parameter, held in zip(group["params"], tensors, strict=False):
                 if id(parameter) not in gradients:
                     continue
-                if tensor in self._index:
-                    decays[self._index[tensor]] = decay_of(parameter)
-                elif tensor is None and not self._inventory.is_local("", parameter):
+                if indexes := [self._index[tensor] for tensor in held if tensor in self._index]:
+                    decays |= dict.fromkeys(indexes, decay_of(parameter))
+                elif not held and not self._inventory.is_local("", parameter):
                     raise HeadwaterError(
                         f"the optimizer also trains a tensor of shape {list(parameter.shape)} that "
                         "isn't in the model. Put it in the module that you give to headwater.join, "
@@ -193,10 +203,10 @@ class Optimizers:
         groups = [] if _parts_of(optimizer) else optimizer.param_groups  # Its parts know the rates.
         parameters = [each for group in groups for each in group["params"]]
         if (ids := list(map(id, parameters))) != seen.parameters:
-            if not all(map(self._inventory.find, parameters)):
+            if not all(map(self._inventory.within, parameters)):
                 self._inventory.refresh()
-            seen.parameters, seen.tensors = ids, list(map(self._inventory.find, parameters))
-            seen.steps_model = any(each and each.role is not Role.LOCAL for each in seen.tensors)
+            seen.parameters, seen.tensors = ids, list(map(self._inventory.within, parameters))
+            seen.steps_model = any(x.role is not Role.LOCAL for held in seen.tensors for x in held)
         return seen
 
 

@@ -92,10 +92,9 @@ class Masters:
         self._are_dead |= bool(flag.any())
 
     def _gather(self) -> tuple[torch.Tensor, torch.Tensor]:
-        return (
-            self._samplers[0].gather([each.found for each in self._tensors]),
-            self._samplers[1].gather([each.rounded for each in self._tensors]),
-        )
+        masters = self._samplers[0].gather([each.found for each in self._tensors])
+        copies = self._samplers[1].gather([each.rounded for each in self._tensors])
+        return masters, copies.to(masters.device)  # Masters may be offloaded.
 
 
 def check_replicas(ranks: Ranks, holdings: list[Holding], edits: Edits) -> None:

@@ -3,6 +3,7 @@
 import copy
 import math
 import warnings
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -95,6 +96,41 @@ class Schedulers:
     def _state(self) -> tuple[State, State]:
         parts = self._all_parts()
         return [(vars(part), dict(vars(part))) for part in parts], _settings_of(_groups_of(parts))
+
+
+class Computed(ABC):
+    """A scheduler that computes all from its count, and so can be put at any step."""
+
+    noted = None  # The site's state has its lead.
+
+    def __init__(self, scheduler: Any) -> None:
+        self.key = scheduler
+
+    def note(self, lead: Lead) -> None:  # noqa: B027
+        pass
+
+    @property
+    @abstractmethod
+    def step(self) -> int: ...
+
+    @abstractmethod
+    def move_to(self, step: int) -> None: ...
+
+
+class _OfDeepSpeed(Computed):
+    @property
+    def step(self) -> int:
+        return int(self.key.last_batch_iteration) + 1
+
+    def move_to(self, step: int) -> None:
+        if step != self.step:
+            self.key.step(step - 1)
+
+
+def schedule_of(given: object) -> Schedulers | Computed:
+    if hasattr(given, "last_batch_iteration"):
+        return _OfDeepSpeed(given)
+    return given if isinstance(given, Computed) else Schedulers([] if given is None else given)
 
 
 def _settings_of(groups: Iterable[Values]) -> State:

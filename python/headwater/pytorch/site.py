@@ -5,7 +5,7 @@ import enum
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from typing import SupportsFloat
+from typing import Any, SupportsFloat
 
 import torch
 import torch.distributed as dist
@@ -20,11 +20,13 @@ from headwater.errors import HeadwaterError, RefusedError
 from headwater.pytorch.aliases import check_ties
 from headwater.pytorch.constants import Constants
 from headwater.pytorch.decay import Decay, DecayOption, Formulas, Rounding
+from headwater.pytorch.deepspeed import Zero, is_engine
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
 from headwater.pytorch.masks import FixedMasks
+from headwater.pytorch.masters import GivenMasters
 from headwater.pytorch.memory import Memory
 from headwater.pytorch.naming import join_as_saved
 from headwater.pytorch.noise import NoiseGauge
@@ -33,8 +35,8 @@ from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import Masters, UnseenSteps, check_replicas
 from headwater.pytorch.samples import Values
-from headwater.pytorch.schedules import Schedulers
-from headwater.pytorch.tensors import GivenMasters, Inventory, ModelTensor, Parts, Patterns, Role
+from headwater.pytorch.schedules import Computed, Schedulers, schedule_of
+from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.pytorch.zeros import MaskedZeros
 from headwater.records import Place, Plan
@@ -67,7 +69,7 @@ class TorchSite(Site):
         self.tokens_per_step: int | None = None
         # Sets that and `unit` again, for a loop that can count in whichever unit the run gets.
         self._recount: Callable[[TorchSite], None] | None = None
-        self._schedulers: dict[object, Schedulers] = {}
+        self._schedulers: dict[object, Schedulers | Computed] = {}
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._phase = Phase.OUTSIDE
@@ -131,10 +133,10 @@ class TorchSite(Site):
     ) -> int:
         """As for any site, and moves `scheduler` to that step, but not past `end`.
 
-        That may be a list, or Accelerate's or torchtitan's. Under torchrun, call it on every rank.
+        That may be a list, or Accelerate's, torchtitan's or DeepSpeed's. Call it on every rank.
         """
         with self._timed():
-            given = Schedulers([] if scheduler is None else scheduler)
+            given = schedule_of(scheduler)
             known = self._schedulers.setdefault(given.key, given)
             own = self._schedule_step(known, per_steps, per_tokens, start)
             step = self._ranks.most(own)
@@ -513,7 +515,8 @@ def join(
     once the model is on its device and wrapped, and under torchrun on every rank.
 
     Args:
-        model: Or a list of this rank's pipeline stages, named as in the whole model.
+        model: Or a list of this rank's pipeline stages, named as in the whole model. Or a
+            DeepSpeed engine, which brings its optimizer.
         optimizer: Or several, in the order in which the loop steps them. Any other
             optimizer that steps the model's parameters is followed too.
         hub: "host:port", or several with commas between them. The default is $HEADWATER_HUB.
@@ -545,6 +548,9 @@ def join(
         RefusedError: The run has another model, or the credential is not for this hub.
         HeadwaterError: An argument or one of the model's tensors can't be used.
     """
+    if is_engine(model):
+        engine: Any = model
+        model, optimizer = engine.module, optimizer or engine.optimizer
     if isinstance(model, list | tuple) and model and all(isinstance(x, nn.Module) for x in model):
         model = Parts(model)
     if not isinstance(model, nn.Module):
@@ -555,20 +561,23 @@ def join(
     for module in model.modules():
         if isinstance(module, FSDPModule):  # A forward pass may have left gathered copies in it.
             module.reshard()
+    zero = Zero(model, [each for each in given if each is not None])
+    if zero.masters:
+        masters, local = {**zero.masters, **(masters or {})}, [*zero.emptied, *local]
     inventory = Inventory(model, buffers, local, places or {}, masters or {})
     for theirs, earlier in _sites.copy().items():
         if theirs.trains_any_of(inventory):  # A framework may begin again without having ended.
             earlier._leave_or_warn()
-    given = [each for each in given if each is not None]
-    optimizers = Optimizers(inventory, given, Formulas(decay, rounding))
+    optimizers = Optimizers(inventory, zero.others, Formulas(decay, rounding), zero.last_stepped)
     token_count(tokens_per_step)
     checked_unit(unit)
     settings = find_settings(hub, credentials, name, state)
     ranks = Ranks(group)
     settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
     check_ties(ranks, inventory.having(Role.PARAMETER))
-    site = join_as_saved(
-        inventory, ranks, lambda: TorchSite(inventory, optimizers, ranks, settings)
-    )
+    with zero.ungathered():
+        site = join_as_saved(
+            inventory, ranks, lambda: TorchSite(inventory, optimizers, ranks, settings)
+        )
     site.tokens_per_step, site.unit = tokens_per_step, unit
     return site

@@ -6,11 +6,11 @@ same layout before and after it loads a checkpoint.
 
 import enum
 import itertools
+import math
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
-from typing import NamedTuple
 
 import torch
 from torch import nn
@@ -18,7 +18,8 @@ from torch.distributed.tensor import DTensor
 from torch.utils.weak import WeakIdKeyDictionary
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.places import Part
+from headwater.pytorch.masters import GivenMasters, Master, shards_of_fsdp1
+from headwater.pytorch.places import Part, parts_of
 from headwater.pytorch.samples import addresses_of, flat_of, in_memory_order, plain
 from headwater.records import Place
 
@@ -42,19 +43,15 @@ MATRIX_MODULES = (nn.Linear, nn.Embedding, nn.EmbeddingBag, nn.modules.conv._Con
 PLAIN_MODULES = (nn.LayerNorm, nn.RMSNorm)
 
 # What wrappers call the module that they wrap.
-WRAPPED = ("_orig_mod", "_checkpoint_wrapped_module", "_forward_module", "_original_module")
+WRAPPED = (
+    "_orig_mod",
+    "_checkpoint_wrapped_module",
+    "_fsdp_wrapped_module",
+    "_forward_module",
+    "_original_module",
+)
 
 Patterns = Collection[str | torch.Tensor]
-
-
-class Master(NamedTuple):
-    """An optimizer's copy of this rank's parameter, flattened, from its value `first` on."""
-
-    values: torch.Tensor
-    first: int = 0
-
-
-GivenMasters = Mapping[str, torch.Tensor | tuple[torch.Tensor, int]]
 
 
 class Parts(nn.ModuleList):
@@ -84,7 +81,7 @@ class ModelTensor:
     aliases: list[str] = field(default_factory=list)  # The same, as their places have them.
     place: Place | None = None
     copy: torch.Tensor | None = None  # The model's parameter, if `found` is its master.
-    first: int = 0  # Of the values of `copy` that its master has.
+    master: Master | None = None
     saved: list[Part] | None = None  # What the run has of it, if not the tensor as it is.
 
     @property
@@ -92,13 +89,26 @@ class ModelTensor:
         return self.saved[0].name if self.saved else (self.place and self.place.name) or self.name
 
     @property
+    def first(self) -> int:
+        """Of the parameter's values that `found` has."""
+        return self.master.first if self.master else 0
+
+    @property
+    def is_emptied(self) -> bool:
+        """Whether the rank keeps no more of the parameter than its master's range."""
+        return bool(self.master and self.master.shape is not None)
+
+    @property
     def shape(self) -> tuple[int, ...]:
         """A DTensor's is that of the whole."""
-        return tuple(self.parameter.shape)
+        given = self.master.shape if self.master else None
+        return tuple(self.parameter.shape) if given is None else given
 
     @property
     def rounded(self) -> torch.Tensor:
         """The values of `copy` that its master has."""
+        if self.master and self.master.rounded is not None:
+            return self.master.rounded
         copy = (plain(self.parameter) if isinstance(self.copy, DTensor) else self.parameter).data
         values = plain(self.found).numel()
         return copy if values == copy.numel() else flat_of(copy).narrow(0, self.first, values)
@@ -114,6 +124,10 @@ class ModelTensor:
         buffers = self.owner._buffers  # TorchScript's has no get().
         buffer = buffers[self.attribute] if self.attribute in buffers else None  # noqa: SIM401
         return self.found if buffer is None else buffer
+
+    def parts(self, whole: tuple[int, ...]) -> list[Part]:
+        """The run's tensors that it has values of. `whole` is its shape in the whole model."""
+        return self.saved or parts_of(self.run_name, whole, (self.place or Place()).parts)
 
     def make_writable(self) -> None:
         """A buffer that was assigned under inference_mode, or expanded, takes no write in place."""
@@ -159,7 +173,8 @@ class Inventory:
         self.model = model
         self._buffers, self._local = buffers, local
         _size_observers(model)
-        found = list(_walk(model))
+        self.shards = shards_of_fsdp1(model)
+        found = list(self._walk())
         for option, patterns in {"buffers": buffers, "local": local}.items():
             _check_patterns(option, patterns, found)
         self.by_name: dict[str, ModelTensor] = {}
@@ -195,6 +210,10 @@ class Inventory:
                 raise HeadwaterError(f"places= gives two of this rank's tensors the name {name!r}")
         for name, master in masters.items():
             self._take_master(name, Master(*master) if isinstance(master, tuple) else master)
+        self._in_stepped: dict[torch.Tensor, list[ModelTensor]] = {}
+        for each in self.tensors:
+            if each.master and each.master.stepped is not None:
+                self._in_stepped.setdefault(each.master.stepped, []).append(each)
         _check_apart(self.shared)
         self._note_form()
 
@@ -209,8 +228,15 @@ class Inventory:
         found: ModelTensor | None = self._by_object.get(tensor)  # type: ignore[no-untyped-call]
         return found
 
+    def within(self, tensor: torch.Tensor) -> list[ModelTensor]:
+        """Those that an optimizer's tensor holds. A flat one has several."""
+        found = self.find(tensor)
+        return self._in_stepped.get(tensor, [found] if found else [])
+
     def trains_any_of(self, other: "Inventory") -> bool:
         """However each of the two models is wrapped."""
+        if self.shards.keys() & other.shards.keys():
+            return True
         places = {(each.owner, each.attribute) for each in self._parameters}
         return any((each.owner, each.attribute) in places for each in other._parameters)
 
@@ -240,7 +266,7 @@ class Inventory:
         """Follows tensors that were replaced by others of the same name, as a load may do."""
         self._note_form()
         missing = set(self.by_name)
-        for each in _walk(self.model):
+        for each in self._walk():
             is_first = each.name in missing
             missing.discard(each.name)
             known = self.by_name.get(each.name)
@@ -305,7 +331,10 @@ class Inventory:
         if tensor is None or tensor.role is not Role.PARAMETER:
             raise HeadwaterError(f"masters= has {name!r}, which is none of the trained parameters")
         master = given if isinstance(given, Master) else Master(given)
-        held, values = plain(master.values).numel(), plain(tensor.parameter).numel()
+        held = plain(master.values).numel()
+        values = (
+            plain(tensor.parameter).numel() if master.shape is None else math.prod(master.shape)
+        )
         fits = 0 <= master.first <= values - held if master is given else held == values
         if master.values.dtype not in PARAMETER_TYPES or not fits:
             raise HeadwaterError(
@@ -315,8 +344,18 @@ class Inventory:
         if held < values and not plain(tensor.parameter).is_contiguous():
             raise HeadwaterError(f"{name!r} must be contiguous, since its master is a range of it")
         if _memory_of(master.values) != _memory_of(tensor.found):
-            tensor.copy, tensor.found, tensor.first = tensor.parameter, master.values, master.first
+            tensor.copy, tensor.found = tensor.parameter, master.values
+        tensor.master = master
         self._by_object[master.values] = tensor
+
+    def _walk(self) -> Iterator[ModelTensor]:
+        for prefix, module in modules_of(self.model):
+            holder, masters = self.shards.get(module, (module, {}))
+            for name, master in masters.items():
+                yield ModelTensor(prefix + name, holder, name, master.values, master=master)
+            for name, tensor in (*module._parameters.items(), *module._buffers.items()):
+                if tensor is not None and name not in masters and name != "_flat_param":
+                    yield ModelTensor(prefix + name, module, name, tensor)
 
     def _role_of(self, tensor: ModelTensor) -> Role:
         name, value = tensor.name, tensor.found
@@ -348,23 +387,12 @@ class Inventory:
 
 def modules_of(module: nn.Module, prefix: str = "") -> Iterator[tuple[str, nn.Module]]:
     """Leaves wrappers out of the prefixes, so that sites may wrap one model differently."""
-    if type(module).__name__ == "FullyShardedDataParallel":
-        raise HeadwaterError(
-            "FSDP1 is not supported; shard with torch.distributed.fsdp.fully_shard"
-        )
     yield prefix, module
     is_wrapper = isinstance(module, nn.parallel.DistributedDataParallel | nn.DataParallel | Parts)
     for name, child in module._modules.items():
         if child is not None:
             is_wrapped = is_wrapper or name in WRAPPED
             yield from modules_of(child, prefix if is_wrapped else f"{prefix}{name}.")
-
-
-def _walk(model: nn.Module) -> Iterator[ModelTensor]:
-    for prefix, module in modules_of(model):
-        for attribute, tensor in (*module._parameters.items(), *module._buffers.items()):
-            if tensor is not None:
-                yield ModelTensor(prefix + attribute, module, attribute, tensor)
 
 
 def _in_module(tensor: ModelTensor) -> torch.Tensor | None:

@@ -102,7 +102,7 @@ Status CheckSource(const TensorSpec& tensor, const Entry* entry) {
     if (tensor.buffer) return {};
     return Error{ErrorCode::kRefused,
                  fmt::format("{} has no tensor {:?}. Build the same model here. To add tensors, "
-                             "or if `from_pretrained` renames them, save the model with "
+                             "or if `from_pretrained` transposes them, save the model with "
                              "`save_pretrained(FOLDER, save_original_format=False)`, and start a "
                              "new run from that",
                              kFile, tensor.name)};

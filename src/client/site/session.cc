@@ -15,7 +15,11 @@ Error Broken(std::string what) { return {ErrorCode::kCorrupt, "the hub sent " + 
 }  // namespace
 
 Session::Session(proto::Hello hello, std::optional<Version> newest_seen)
-    : hello_(std::move(hello)), newest_(newest_seen) {}
+    : hello_(std::move(hello)), newest_(newest_seen) {
+  for (const proto::TensorSpec& tensor : hello_.model().tensors()) {
+    if (!tensor.fingerprint().empty()) own_constants_.insert(tensor.name());
+  }
+}
 
 proto::Hello Session::Hello() const {
   proto::Hello hello = hello_;
@@ -220,7 +224,10 @@ void Session::TakeReceipt(const proto::Receipt& receipt) {
 Fingerprints Session::constants() const {
   Fingerprints constants;
   for (TensorSpec& tensor : FromProto(hello_.model())) {
-    if (!tensor.fingerprint.empty()) constants[tensor.name] = std::move(tensor.fingerprint);
+    if (tensor.fingerprint.empty() || (tensor.buffer && !own_constants_.contains(tensor.name))) {
+      continue;
+    }
+    constants[tensor.name] = std::move(tensor.fingerprint);
   }
   return constants;
 }

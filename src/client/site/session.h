@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -116,6 +118,7 @@ class Session {
   void TakeReceipt(const proto::Receipt& receipt);
 
   proto::Hello hello_;
+  std::set<std::string> own_constants_;
   std::optional<Version> newest_;
   std::optional<proto::ModelLabel> held_;
   proto::ModelSpec runs_model_;

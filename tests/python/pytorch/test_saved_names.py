@@ -50,9 +50,10 @@ def unfused(seed):
 
 def train(run, model, **options):
     """Returns what the model saved after its one step, which moves each value another way."""
-    optimizer = torch.optim.SGD(model.parameters(), 2**-6)
+    trained = [each for each in model.parameters() if each.requires_grad]
+    optimizer = torch.optim.SGD(trained, 2**-6)
     site = run.join(headwater.join, model, optimizer, **options)
-    for each in model.parameters():
+    for each in trained:
         each.grad = torch.randn_like(each)
     optimizer.step()
     saved = {name: each.clone() for name, each in model.state_dict().items()}
@@ -78,6 +79,20 @@ def test_a_run_starts_from_a_state_dict(tmp_path):
     with LocalRun(tmp_path / "run", EXACT, tmp_path / "first", regions=["north"]) as run:
         run.join(headwater.join, model := fused(1))
     torch.testing.assert_close(model.state_dict(), first)
+
+
+def test_frozen_parts_are_checked_and_exported_as_they_are_saved(tmp_path):
+    save_file(first := fused(0).state_dict(), tmp_path / "first")
+    right, wrong = fused(0), fused(0)
+    wrong[1].qkv.data[2] += 1
+    for model in (right, wrong):
+        model[1].requires_grad_(False)
+    with LocalRun(tmp_path / "run", EXACT, tmp_path / "first", regions=["north"]) as run:
+        with pytest.raises(headwater.RefusedError, match=r"frozen tensor '1\.k' differs"):
+            train(run, wrong)
+        saved = train(run, right)
+        torch.testing.assert_close(load_file(run.export()), saved)
+    assert torch.equal(saved["1.q"], first["1.q"])
 
 
 def test_a_run_that_has_the_names_of_the_modules_goes_on(exact):

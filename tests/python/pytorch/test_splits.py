@@ -21,6 +21,7 @@ from torch.distributed.tensor import Partial, Replicate, Shard, distribute_tenso
 from torch.distributed.tensor.debug import _clear_sharding_prop_cache
 from torch.distributed.tensor.placement_types import _StridedShard
 from torch.testing._internal.distributed.fake_pg import FakeStore
+from trials import launch
 
 ONE_REGION = {"regions": ["north"]}
 LOSSLESS = "beat = 0.1\nwan_bits = 32\nlan_bits = 32\nmodel_bits = 32"  # It still whitens.
@@ -147,3 +148,8 @@ def test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model(tmp_path):
         torch.testing.assert_close(load_file(run.export()), saved("stepped-1"))
     rounded = {name: each.bfloat16() for name, each in saved("stepped-0").items()}
     torch.testing.assert_close(saved("joined-1"), rounded)
+
+
+def test_fsdp1_trains_as_it_does_alone_and_follows_others():
+    output = launch(Path(__file__).with_name("with_fsdp1.py"), "flat", "original", ranks=2)
+    assert output.count("passed ") == 2

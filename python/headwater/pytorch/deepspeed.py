@@ -1,0 +1,122 @@
+"""Finds the master weights in DeepSpeed's optimizers. It doesn't import DeepSpeed."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import nn
+
+from headwater.errors import HeadwaterError
+from headwater.pytorch.masters import Master
+from headwater.pytorch.tensors import modules_of
+
+Found = Iterator[tuple[torch.Tensor, Master]]  # By the model's parameter.
+
+
+def is_engine(model: object) -> bool:
+    return _is_a(model, "DeepSpeedEngine")
+
+
+class Zero:
+    """What `join` must know of a DeepSpeed optimizer among those `given`. Empty with none."""
+
+    def __init__(self, model: nn.Module, given: list[Any]) -> None:
+        # DeepSpeed's own runs no hooks. The one inside it is followed from its first step on.
+        self.others = [each for each in given if _unwrapped(each) is None]
+        self._optimizer = next(filter(None, map(_unwrapped, given)), None)
+        found = dict(_masters_of(self._optimizer)) if self._optimizer else {}
+        named = {
+            prefix + key: each
+            for prefix, module in modules_of(model)
+            if found
+            for key, each in module.named_parameters(recurse=False)
+        }
+        names = {each: name for name, each in named.items()}  # One for a tied parameter.
+        self.masters = {name: found[each] for each, name in names.items() if each in found}
+        # Stage 3 empties frozen parameters too, so they can't be compared with the run's.
+        self.emptied = [x for x in names if hasattr(x, "ds_id") and x not in found]
+        flats = [master.stepped for master in found.values() if master.stepped is not None]
+        self.last_stepped = flats[-1] if flats else None  # It calls step() once for each.
+
+    @contextmanager
+    def ungathered(self) -> Iterator[None]:
+        """Stage 3 keeps whole copies of small parameters between steps."""
+        getattr(self._optimizer, "checkpoint_event_prologue", int)()
+        yield
+        getattr(self._optimizer, "checkpoint_event_epilogue", int)()
+
+
+def _is_a(thing: object, name: str) -> bool:
+    return any(kind.__name__ == name for kind in type(thing).__mro__)
+
+
+def _unwrapped(optimizer: Any) -> Any:
+    """Accelerate wraps DeepSpeed's."""
+    while optimizer is not None and not _is_a(optimizer, "DeepSpeedOptimizer"):
+        optimizer = getattr(optimizer, "optimizer", None)
+    return optimizer
+
+
+def _masters_of(optimizer: Any) -> Found:
+    if (kind := type(optimizer).__name__) not in FINDERS or getattr(optimizer, "zenflow", False):
+        raise HeadwaterError(
+            f"Headwater can't find the master weights of DeepSpeed's {kind}. It knows ZeRO's "
+            "stages 0 to 3, with no ZenFlow, SuperOffload or MiCS"
+        )
+    return FINDERS[kind](optimizer)
+
+
+def _of_stages_1_and_2(optimizer: Any) -> Found:
+    return _of_partitions(optimizer.bit16_groups, optimizer.single_partition_of_fp32_groups)
+
+
+def _of_bf16(optimizer: Any) -> Found:
+    return _of_partitions(optimizer.bf16_groups, optimizer.fp32_groups_flat_partition)
+
+
+def _of_partitions(groups: list[list[Any]], flats: list[torch.Tensor]) -> Found:
+    for group, flat in zip(groups, flats, strict=True):
+        for parameter in group:
+            offset = count = first = 0
+            if (mapping := parameter._hp_mapping) is not None:
+                address = mapping.hp_fragment_address
+                offset, count = address.start, address.numel
+                first = mapping.lp_fragment_address.start
+            yield parameter, Master(flat.detach().narrow(0, offset, count), first, stepped=flat)
+
+
+def _of_stage_3(optimizer: Any) -> Found:
+    """Each rank has an equal share of every parameter. The last shares may be padded."""
+    if optimizer.swap_optimizer or None in optimizer.fp16_partitioned_groups_flat:
+        raise HeadwaterError("Headwater can't merge into weights that ZeRO swaps out to NVMe")
+    for index, group in enumerate(optimizer.fp16_groups):
+        flat = optimizer.fp32_partitioned_groups_flat[index]
+        narrow = optimizer.fp16_partitioned_groups_flat[index]
+        rank = optimizer._get_sub_group_process_group(index).rank()
+        for parameter in group:
+            _, offset, share = optimizer.grad_position[optimizer.get_param_id(parameter)]
+            first = min(rank * share, parameter.ds_numel)
+            count = min(share, parameter.ds_numel - first)
+            values, rounded = (each.detach().narrow(0, offset, count) for each in (flat, narrow))
+            yield parameter, Master(values, first, flat, tuple(parameter.ds_shape), rounded)
+
+
+def _of_flat_copies(optimizer: Any) -> Found:
+    for group, flat in zip(optimizer.fp16_groups, optimizer.fp32_groups_flat, strict=True):
+        views = flat.detach().split([each.numel() for each in group])
+        yield from ((x, Master(view, stepped=flat)) for x, view in zip(group, views, strict=True))
+
+
+def _of_copies(optimizer: Any) -> Found:
+    for group, copies in zip(optimizer.fp16_groups, optimizer.fp32_groups, strict=True):
+        yield from zip(group, map(Master, copies), strict=True)
+
+
+FINDERS = {  # By the class's very name, since a subclass may step in another way.
+    "DeepSpeedZeroOptimizer": _of_stages_1_and_2,
+    "DeepSpeedZeroOptimizer_Stage3": _of_stage_3,
+    "BF16_Optimizer": _of_bf16,
+    "FP16_Optimizer": _of_flat_copies,
+    "FP16_UnfusedOptimizer": _of_copies,
+}

@@ -1,0 +1,106 @@
+"""Runs of both stacks, and what can't be checked against transformers. Under torchrun."""
+
+from contextlib import ExitStack
+from dataclasses import replace
+from types import SimpleNamespace
+
+import cpu_shims  # noqa: F401  It must come before Megatron.
+import headwater.megatron
+import pytest
+import torch
+import torch.distributed as dist
+import with_deepspeed
+from headwater.huggingface import HeadwaterCallback
+from headwater.megatron.published import config_of
+from megatron.core.models.gpt import GPTModel
+from megatron.core.utils import unwrap_model
+from safetensors.torch import load_file
+from tiny_gpt import WORDS, Settings
+from transformers import AutoConfig, AutoModelForCausalLM, Trainer, TrainingArguments
+from transformers.integrations.deepspeed import unset_hf_deepspeed_config
+from trials import DECAY, IN_FP32, ROWS, SPREAD, STEPS, Hub, distance, llama, try_run, whole_logits
+from with_megatron import Job
+
+PLAIN = Settings(
+    bf16=False, weight_decay=DECAY, model={"init_method_std": SPREAD, "layernorm_epsilon": 1e-6}
+)
+
+
+def another_architecture_keeps_megatrons_names():
+    gelu = {"activation_func": torch.nn.functional.gelu, "normalization": "LayerNorm"}
+    settings = replace(PLAIN, model=PLAIN.model | gelu)
+    with ExitStack() as stack:
+        hub, first = Hub(stack), Job(replace(settings, pipeline=2))
+        with first.join(name="first", **hub.options):
+            logits = first.logits(ROWS[-1])
+        dist.broadcast_object_list(shared := [logits], 1)
+        with pytest.raises(headwater.HeadwaterError, match="has normalization='LayerNorm'"):
+            headwater.megatron.save_config(first.model, hub.folder)
+        second = Job(replace(settings, tensor=2, seed=1))
+        with second.join(name="second", **hub.options):
+            assert distance(second, shared[0][0][..., :WORDS]) < IN_FP32[1]
+        names = load_file(hub.write() / "model.safetensors")
+        assert "decoder.layers.1.self_attention.linear_qkv.weight" in names
+        dist.barrier()
+
+
+def scaled_rope_is_in_the_configuration():
+    model = unwrap_model(Job(PLAIN).model[0])
+    rope = {"position_embedding_type": "rope", "rope_scaling": True, "rope_scaling_factor": 32}
+    scaled = GPTModel(model.config, model.transformer_layer_spec, 264, 32, rotary_base=5e5, **rope)
+    config = AutoConfig.for_model(**config_of(scaled, WORDS))
+    theirs = AutoModelForCausalLM.from_config(config).model.rotary_emb.inv_freq
+    torch.testing.assert_close(theirs, scaled.rotary_pos_emb.inv_freq, rtol=1e-5, atol=0)
+
+
+def mistakes_are_named():
+    job = Job(PLAIN)
+    with pytest.raises(headwater.HeadwaterError, match=r"vocabulary is 300, but .* has 264 rows"):
+        headwater.megatron.join(job.model, job.optimizer, vocabulary=300)
+    job.optimizer.config.optimizer_cpu_offload = True
+    with pytest.raises(headwater.HeadwaterError, match="has optimizer_cpu_offload"):
+        job.join()
+
+
+def the_trainer_steps_deepspeed():
+    with ExitStack() as stack:
+        hub = Hub(stack)
+        zero = {"zero_optimization": {"stage": 3}, "train_micro_batch_size_per_gpu": "auto"}
+        arguments = TrainingArguments(
+            hub.folder.parent / "trainer",
+            max_steps=STEPS,
+            per_device_train_batch_size=2,
+            gradient_accumulation_steps=2,
+            learning_rate=3e-3,
+            save_strategy="no",
+            use_cpu=True,
+            deepspeed=zero | {"gradient_accumulation_steps": "auto"},
+        )
+        model, callback = llama(0), HeadwaterCallback(name="trainer", **hub.options)
+        rows = [{"input_ids": row, "labels": row} for row in ROWS.flatten(0, 1)]
+        trainer = Trainer(model, arguments, train_dataset=rows, callbacks=[callback])
+        trainer.train()
+        if dist.get_rank() == 0:
+            model.config.save_pretrained(hub.folder)
+        job = SimpleNamespace(logits=lambda _: (whole_logits(trainer.deepspeed), 0))
+        unset_hf_deepspeed_config()
+        assert distance(job, hub.export()) < IN_FP32[0] < 0.1 < distance(job, llama(0))
+        with headwater.join(llama(1), name="late", **hub.options) as late:
+            assert (late.progress.tokens, late.progress.unit) == (ROWS[:STEPS].numel(), "tokens")
+        dist.barrier()
+
+
+def megatron(seed):
+    return Job(replace(PLAIN, pipeline=2, seed=seed))
+
+
+if __name__ == "__main__":
+    with_deepspeed.start_ranks()
+    another_architecture_keeps_megatrons_names()
+    scaled_rope_is_in_the_configuration()
+    mistakes_are_named()
+    try_run(megatron, with_deepspeed.job(3), IN_FP32)
+    try_run(with_deepspeed.job(2), megatron, IN_FP32)
+    the_trainer_steps_deepspeed()
+    print("passed")
+    dist.destroy_process_group()
