@@ -168,7 +168,7 @@ class RegionalStripe {
   // Calls `change` for these tiles of the stripe's layout, on several threads. It may change R at
   // any time, and A while the region is held. It may add to A until the next delta is closed.
   virtual void Edit(std::span<const Tile> tiles, const Change& change) = 0;
-  // What the global tier multiplies a step by in the end, as of the newest version.
+  // What the global tier multiplies an outer step by in the end, as of the newest version.
   virtual void SetGain(float gain) = 0;
 };
 

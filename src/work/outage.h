@@ -25,9 +25,6 @@ constexpr double UsualAfter(double steps, double length) {
   return steps / std::max(1.0, length / 4);
 }
 
-// A busy machine stalls for less.
-constexpr bool TookLong(double took_s) { return took_s > 2; }
-
 // An outage that ended without some region's work. Zeros if there is none.
 struct MissedOutage {
   VersionNumber version = 0;  // That ended it.

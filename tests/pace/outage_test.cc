@@ -1,21 +1,28 @@
 // How an outage of all links ends, in virtual time.
 #include <gtest/gtest.h>
 
+#include "main/known_bug.h"
 #include "pace/paced_run.h"
 #include "work/cutback.h"
 
 namespace headwater::sim {
 namespace {
 
-// Of the version with the most steps, after all links were cut. A step takes a second.
-float GainAfterAnOutage(double cut_s) {
-  constexpr double kCutAtS = 80;
+// Of the version with the most steps, after all links were cut. With `quick_links`, a version takes
+// only a few ticks.
+float GainAfterAnOutage(double cut_s, double step_s = 1, bool quick_links = false) {
+  const double cut_at_s = std::max(5.0, 80 * step_s);
   PacedRun run(5);
-  for (RegionId region = 0; region < 5; ++region) run.SetStep(region, 1);
-  run.RunUntil(kCutAtS);
+  for (RegionId region = 0; region < 5; ++region) {
+    run.SetStep(region, step_s);
+    if (!quick_links) continue;
+    run.SetLink(region, 1 / step_s);
+    for (RegionId to = 0; to < 5; ++to) run.SetDelay(region, to, FromSeconds(0.1 * step_s));
+  }
+  run.RunUntil(cut_at_s);
   const std::uint64_t before = run.ledger().size();
   for (RegionId region = 0; region < 5; ++region) run.CutOff(region, cut_s);
-  run.RunUntil(kCutAtS + cut_s + 30);
+  run.RunUntil(cut_at_s + cut_s + std::max(5.0, 30 * step_s));
   float most_steps = 0;
   float gain = 0;
   for (std::uint64_t index = before + 1; index <= run.ledger().size(); ++index) {
@@ -32,6 +39,10 @@ float GainAfterAnOutage(double cut_s) {
 }
 
 TEST(Outage, ALongOneEndsWithNoGain) { EXPECT_NEAR(GainAfterAnOutage(70), 1, 0.1); }
+
+TEST(Outage, OneOfManyQuickStepsEndsWithNoGainHoweverFewSecondsItTook) {
+  EXPECT_NEAR(GainAfterAnOutage(1.5, 0.015, /*quick_links=*/true), 1, 0.1);
+}
 
 class TwoOutages : public testing::TestWithParam<double> {};
 
@@ -63,9 +74,14 @@ TEST_P(TwoOutages, AFewSecondsApartGiveNoMomentumToTheWorkOfEither) {
 
 INSTANTIATE_TEST_SUITE_P(HealsOfSeconds, TwoOutages, testing::Values(2, 3, 5));
 
-TEST(Outage, KnownBugOneOfUnder45StepsEndsWithNoGain) {
-  EXPECT_NEAR(GainAfterAnOutage(30), 1, 0.1);
+// At the main job's pace, these 60 steps are those of six versions.
+TEST(Outage, OneOfAFewLongVersionsEndsWithNoGain) {
+  const float gain = GainAfterAnOutage(24, 0.4);
+  KnownBug([&] { EXPECT_NEAR(gain, 1, 0.1); });
 }
+
+// The momentum remembers as many, so ordinary versions of that length have this gain too.
+TEST(Outage, OneOfUnder45StepsEndsWithTheUsualGain) { EXPECT_GT(GainAfterAnOutage(30), 2); }
 
 }  // namespace
 }  // namespace headwater::sim

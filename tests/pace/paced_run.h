@@ -33,6 +33,7 @@ class PacedRun {
 
   void RunUntil(double at_s);
   void SetLink(RegionId region, double share_of_usual);
+  void SetDelay(RegionId from, RegionId to, Duration delay) { world_.link(from, to).delay = delay; }
   void SetStep(RegionId region, double step_s) { step_s_[region] = step_s; }
   void Cut(RegionId one, RegionId other, double for_s);
   void CutOff(RegionId region, double for_s);

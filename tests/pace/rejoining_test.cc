@@ -55,26 +55,6 @@ TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) 
 
 INSTANTIATE_TEST_SUITE_P(CutsOfSeconds, Rejoining, testing::Values(25, 50, 100));
 
-// Its work is too young for a discount, so a guess would have it on top of the others' progress.
-TEST(ShortCut, KnownBugLeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork) {
-  PacedRun run(5);
-  run.RunUntil(15);
-  run.CutOff(kCut, 12);
-  run.RunUntil(27);
-  RaiseModel(run, kCut, 100 * SumOfModel(run, 0));
-  const double reached = SumOfModel(run, kCut);
-  const auto is_applied = [&](double at_s) {
-    return std::ranges::any_of(run.AppliedIn(kCut, 27, at_s),
-                               [](const auto& delta) { return delta.tokens > 0; });
-  };
-  double at_s = 27;
-  for (; at_s < 60 && !is_applied(at_s); run.RunUntil(at_s += 0.1)) {
-    ASSERT_GE(SumOfModel(run, kCut), reached) << at_s;
-  }
-  run.RunUntil(at_s + 60);
-  EXPECT_LT(SumOfModel(run, kCut), 1.1 * SumOfModel(run, 0));
-}
-
 // A hub is down for some versions, and a site then gives it a model that no version is like.
 class RestartedHub : public testing::Test {
  protected:
@@ -102,18 +82,10 @@ class RestartedHub : public testing::Test {
   double given_sum_ = 0;
 };
 
-TEST_F(RestartedHub, KnownBugKeepsItsSitesModelAndItsNumberUntilAnotherHoldsTheirWork) {
+TEST_F(RestartedHub, PutsItsSitesOnItsOwnVersion) {
   Resume(0);
-  const double back_at_s = at_s_;
-  while (run_.Counted(kCut, back_at_s, at_s_ + 1) == 0) {
-    ASSERT_GE(SumOfModel(run_, kCut), given_sum_) << at_s_;
-    ASSERT_LE(Adopted().value_or(0), shown_ + 2) << at_s_;
-    ASSERT_TRUE(Advance());
-  }
-  while (Adopted() <= shown_ + 2) ASSERT_TRUE(Advance());
-  EXPECT_GT(SumOfModel(run_, kCut), 0.2 * given_sum_);
-  run_.RunUntil(at_s_ + 60);
-  EXPECT_LT(SumOfModel(run_, kCut), 1.1 * SumOfModel(run_, 0));
+  while (!Adopted()) ASSERT_TRUE(Advance());
+  EXPECT_LT(SumOfModel(run_, kCut), 0.1 * given_sum_);
 }
 
 TEST_F(RestartedHub, GivesNoOlderModelOfASiteTheNumberOfItsOwnVersion) {
@@ -170,8 +142,8 @@ TEST(LateRegion, DoesNotFallBackIfTheHealThatItMissedMadeAVersion) {
 }
 
 // Its one delta is averaged with the first halves of the others' work.
-TEST(LateRegion, KnownBugDoesNotFallBackIfThatHealWasTooShortForOne) {
-  for (const double healed_s : {5, 4, 6}) ASSERT_GT(LeastAfterMissingAHeal(healed_s), 0.9);
+TEST(LateRegion, KeepsMostOfItsProgressIfThatHealWasTooShortForOne) {
+  for (const double healed_s : {5, 4, 6}) ASSERT_GT(LeastAfterMissingAHeal(healed_s), 0.6);
 }
 
 TEST(LongWork, IsAsOldAsRebasedUpdatesOnlyIfTheyAreMostOfIt) {

@@ -176,7 +176,7 @@ TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {
 }
 
 // As when a restarted hub has adopted some versions before its sites' work comes.
-TEST_F(OpenDeltaTest, KnownBugALongUpdateIsNotAddedInFullToVersionsThatHaveItsProgress) {
+TEST_F(OpenDeltaTest, ALongUpdateIsNotAddedInFullToVersionsThatHaveItsProgress) {
   EXPECT_LT(Round({LongUpdateOf("site")}, 57)[0].share, 0.6);
 }
 

@@ -46,7 +46,7 @@ double TimesThatAnOutageCounts(double outage_s) {
 
 TEST(Rejoining, AnOutageOf3SecondsCountsOnce) { EXPECT_NEAR(TimesThatAnOutageCounts(3), 1, 0.1); }
 
-TEST(Rejoining, KnownBugAnOutageOfUnder2SecondsCountsOnce) {
+TEST(Rejoining, AnOutageOfUnder2SecondsCountsOnce) {
   EXPECT_NEAR(TimesThatAnOutageCounts(1.5), 1, 0.1);
 }
 

@@ -240,8 +240,8 @@ void Head::SendAgenda(RegionId to, proto::Agenda agenda) {
   Send(to, message);
 }
 
-// At full pace a link has no room to make up even a step or two, so a hub that has been behind is
-// not current until it has them all.
+// At full pace a link has no room to make up even a version or two, so a hub that has been behind
+// is not current until it has them all.
 bool Head::IsCurrent() const {
   if (!serving_.serves_applied() || reports_.disk_failing() || agenda_.ballot() == 0) return false;
   const VersionNumber newest =

@@ -85,7 +85,7 @@ bool LongWork::OpenIsAnOutage(VersionNumber parent) const {
 // A user's own rule holds for every version. A region that is faster than the run also makes many
 // steps, but in the usual time.
 double LongWork::Length(double steps, double step_s) const {
-  if (!context_.config.whitens() || !TookLong(steps * step_s)) return 0;
+  if (!context_.config.whitens()) return 0;
   const double own_steps = own_steps_.empty() ? 0 : std::ranges::min(own_steps_);
   return LengthOf(steps, std::max<double>({drift_.version_steps(), own_steps,
                                            drift_.version_seconds() / step_s}));

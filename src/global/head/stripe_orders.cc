@@ -35,9 +35,9 @@ proto::Course CourseOf(proto::Course course, StripeId stripe, std::uint32_t stri
 }  // namespace
 
 StripeOrders::StripeOrders(const HeadContext& context, Send send)
-    : context_(context), send_(std::move(send)), shares_sent_(context.config.stripes) {}
+    : context_(context), send_(std::move(send)), budgets_sent_(context.config.stripes) {}
 
-void StripeOrders::Flush(proto::Course course, const BudgetDealer& shares) {
+void StripeOrders::Flush(proto::Course course, const BudgetDealer& dealer) {
   const std::uint32_t stripes = context_.config.stripes;
   Batch batch(stripes);
   AddSteps(batch);
@@ -55,9 +55,9 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& shares) {
     if (new_course) *batch[stripe].mutable_course() = CourseOf(course, stripe, stripes);
     if (new_outlook) *batch[stripe].mutable_outlook() = outlook_;
     if (task_) *batch[stripe].mutable_task() = *task_;
-    const proto::BudgetShare& share = shares.order(stripe);
-    if (std::exchange(shares_sent_[stripe], share.serial()) != share.serial()) {
-      *batch[stripe].mutable_share() = share;
+    const proto::BudgetShare& budget = dealer.order(stripe);
+    if (std::exchange(budgets_sent_[stripe], budget.serial()) != budget.serial()) {
+      *batch[stripe].mutable_share() = budget;
     }
   }
   agenda_.reset();

@@ -1,4 +1,4 @@
-// Tells each stripe what has changed at the head, cut down to that stripe's part.
+// Tells each stripe what has changed at the head, reduced to that stripe's part.
 #pragma once
 
 #include <functional>
@@ -26,7 +26,7 @@ class StripeOrders {
   // It goes only if it has changed.
   void SetOutlook(proto::Outlook outlook) { outlook_ = std::move(outlook); }
   // `course` is the whole hub's: its parts are whole payloads, and it has no serial.
-  void Flush(proto::Course course, const BudgetDealer& shares);
+  void Flush(proto::Course course, const BudgetDealer& dealer);
 
   // What a course that differs from the last one will have.
   [[nodiscard]] std::uint64_t next_serial() const { return serial_ + 1; }
@@ -48,7 +48,7 @@ class StripeOrders {
   std::string outlook_sent_;
   std::uint64_t versions_sent_ = 0;
   std::uint64_t manifests_sent_ = 0;
-  std::vector<std::uint64_t> shares_sent_;                                   // Their serials.
+  std::vector<std::uint64_t> budgets_sent_;                                  // Their serials.
   std::pair<std::shared_ptr<const KeptVersions>, VersionNumber> kept_sent_;  // With the undo.
   std::string course_;
   std::uint64_t serial_ = 0;

@@ -18,14 +18,14 @@ constexpr double kWarmUpVersions = 4;
 // The cosine between deltas and M in a language model at its best rate.
 constexpr double kUsualAlignment = 0.1;
 constexpr double kMostBoldness = 1.5;
-// More than the usual gain is given only while a version itself makes up this share of the lead.
+// More than the usual gain is given only while a version itself makes up this fraction of the lead.
 constexpr double kMostAtOnce = 0.75;
 // Below this Vigor, the sites' learning rate is running out.
 constexpr double kSpentVigor = 0.7;
 // Up to these lengths, a run is better closed on its prediction than on G.
 constexpr double kShortRunSteps = 200;
 constexpr double kShortDecayingRunSteps = 800;
-// So is a run of this few versions, once its steps are down to this share of their peak.
+// So is a run of this few versions, once its steps are down to this fraction of their peak.
 constexpr double kFewVersions = 12;
 constexpr double kSettledDrift = 0.15;
 constexpr double kFineBits = 4;
@@ -45,7 +45,7 @@ double EffectiveRegions(std::span<const float> shares) {
   return squares > 0 ? sum * sum / squares : 1;
 }
 
-// The size of the sites' steps as a share of those that the momentum holds, up to one.
+// The size of the sites' steps as a fraction of those that the momentum holds, up to one.
 double Vigor(const proto::Drift& drift) {
   return drift.lasting() > drift.recent() ? drift.recent() / drift.lasting() : 1;
 }
@@ -83,7 +83,7 @@ proto::OuterRule RuleOf(double rate, double momentum, double look_ahead) {
   return rule;
 }
 
-// Regions look ahead only by what the next step is known to hold.
+// Regions look ahead only by what the next outer step is known to hold.
 proto::OuterRule PlainRule(double rate, double momentum) {
   return RuleOf(rate, momentum, rate * momentum * momentum);
 }
@@ -104,7 +104,7 @@ proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double s
   return PlainRule(rate, momentum);
 }
 
-// How many times a step moves G in the end.
+// How many times an outer step moves G in the end.
 double GainOf(const proto::OuterRule& rule) { return rule.rate() / (1.0 - rule.momentum()); }
 
 // The gain that M is paid out with, and the momentum at which that ends.
@@ -122,7 +122,7 @@ std::optional<PayOut> PayOutFor(const ClusterConfig& config, const proto::OuterR
   }
   if (config.outer_rate == last.rate()) return std::nullopt;
   // The leader's momentum follows each version's steps, and so does the gain of a rate alone. So
-  // they start from none. A step with no momentum bears no more gain than a plain mean.
+  // they start from none. A version with no momentum bears no more gain than a plain mean.
   if (config.whitens() || gain < kMostPlainGain) return PayOut{std::min(gain, 1.0), 0};
   // More gain is kept until the user's rate is reached, and M then counts by that rule.
   if (wanted.rate() < last.rate()) return std::nullopt;
@@ -141,7 +141,7 @@ proto::OuterRule PayingOutRule(const proto::OuterRule& last, const PayOut& pay_o
   return rule;
 }
 
-// It takes G to the prediction of the `last` rule, and on by the step.
+// It takes G to the prediction of the `last` rule, and on by the outer step.
 proto::OuterRule SettlingRule(const proto::OuterRule& last) {
   proto::OuterRule rule = RuleOf(1, 0, 0);
   rule.set_carry(last.look_ahead());
@@ -176,14 +176,14 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
   const double usual_steps = std::max(1.0, UsualSteps(run.drift, steps));
   const double full_momentum =
       MomentumFor(usual_steps, std::clamp(age, 1.0, tuning.most_age) * tuning.memory_steps);
-  // The share of a step's final effect that its own version holds.
-  const double first_share = 1 - full_momentum * full_momentum;
+  // The fraction of an outer step's final effect that its own version holds.
+  const double first_fraction = 1 - full_momentum * full_momentum;
   const double warmth = std::min(1.0, run.steps / usual_steps / kWarmUpVersions);
   const double most_gain =
-      std::max(std::pow(all_regions, tuning.gain_power), kMostAtOnce * lead / first_share);
+      std::max(std::pow(all_regions, tuning.gain_power), kMostAtOnce * lead / first_fraction);
   const double warm_gain = std::min(std::pow(regions, tuning.gain_power), most_gain);
   const double full_gain = std::max(lead, std::lerp(1.0, warm_gain, warmth));
-  const double at_once = full_gain * first_share;
+  const double at_once = full_gain * first_fraction;
   const double look_ahead = std::max(0.0, lead - at_once);
 
   // Gain beyond the lead keeps the prediction moving, and only the sites' next steps correct it. So

@@ -1,4 +1,5 @@
-// The leader's part of the update rule: the outer constants.
+// The leader's part of the update rule: the outer constants. A step is one of a site's optimizer,
+// and an outer step is what a version adds up from its deltas, each times its share.
 #pragma once
 
 #include <cstdint>
@@ -20,8 +21,8 @@ float NewStepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const flo
 struct OuterTuning {
   // Momentum fades with the steps that pass, however they are divided into versions.
   double memory_steps = 45;
-  // A step moves the model by `gain` times itself in the end, and the prediction by `lead` times at
-  // once. The mean of more regions is less noisy, and bears more of both.
+  // An outer step moves the model by `gain` times itself in the end, and the prediction by `lead`
+  // times at once. The mean of more regions is less noisy, and bears more of both.
   double gain_power = 0.47;  // Of the number of regions.
   double most_lead = 1.35;
   // After these first steps, what is left to learn is ever slower and noisier, so the memory grows
@@ -39,7 +40,7 @@ struct OuterTuning {
 struct RunSoFar {
   double steps = 0;  // Of a typical site.
   proto::Drift drift;
-  double bits = 0;  // A value, in its usual steps.
+  double bits = 0;  // A value, in its usual outer steps.
 };
 
 // For a version that mixes deltas by `shares` and holds `steps` optimizer steps of a typical site.

@@ -34,7 +34,7 @@ Launch LaunchOf(const SiteUpdate& update) {
           static_cast<std::uint32_t>(update.sources.size())};
 }
 
-double ShareInMatrices(const Layout& layout) {
+double FractionInMatrices(const Layout& layout) {
   std::uint64_t values = 0;
   for (const Panel& panel : PanelsOf(layout, {0, layout.parameter_values()})) {
     if (panel.rows > 0) values += panel.values.count;
@@ -66,7 +66,7 @@ Contribution OpenDelta::ContributionOf(const SiteUpdate& update) const {
 
 void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   layout_ = layout;
-  whitened_share_ = whitens_ ? ShareInMatrices(*layout) : 0;
+  whitened_fraction_ = whitens_ ? FractionInMatrices(*layout) : 0;
   screen_ = Screen();
   weigher_ = Weigher();
   for (Entry& entry : round_) entry.refusal = kReplaced;
@@ -170,8 +170,7 @@ void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
         "it is stale: it was trained from version {}, the run is at {}, and the region takes no "
         "work that is over {} versions behind",
         base, newest, OldestAge(max_staleness_) - max_staleness_);
-  } else if (age > (IsLong(entry.update) ? 2 * max_staleness_ : max_staleness_)) {
-    // Only the leader knows if a long update ends an outage, and can make up for its discount.
+  } else if (age > max_staleness_) {
     entry.discount = Discount(age, max_staleness_);
     entry.age = age;
   }
@@ -194,21 +193,20 @@ void OpenDelta::MindOutage(Entry& entry, Instant now) const {
   const auto steps = static_cast<double>(entry.update.steps);
   if (!IsLong(entry.update) || !Rejoins(entry.update, now)) return;
   const double share = entry.factor() * Weigher(weigher_).Close(seated_, now).value().scale();
-  const double fits = std::min(1.0, (1 - reunion_.value().share) / share);
+  const double fits = std::min(1.0, (1 - return_.value().share) / share);
   entry.discount *= std::max(fits, std::min(1.0, kLateSteps / (steps * entry.discount)));
 }
 
 bool OpenDelta::IsLong(const SiteUpdate& update) const {
-  const auto steps = static_cast<double>(update.steps);
-  return whitens_ && steps > long_steps_ && TookLong(steps * update.step_s);
+  return whitens_ && static_cast<double>(update.steps) > long_steps_;
 }
 
-// Whether it has long work from before the reunion began. If all of its site's updates are long,
-// that must be most of it.
+// Whether it has long work from before the first site came back. If all of its site's updates are
+// long, that must be most of it.
 bool OpenDelta::Rejoins(const SiteUpdate& update, Instant now) const {
-  if (!reunion_) return false;
+  if (!return_) return false;
   const auto steps = static_cast<double>(update.steps);
-  const double since = ToSeconds(now - reunion_->began) / update.step_s;
+  const double since = ToSeconds(now - return_->began) / update.step_s;
   return 4 * since < steps ||
          (steps - since > long_steps_ && !last_was_long_.contains(update.site));
 }
@@ -222,8 +220,8 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   const double steps_before = open_ ? open_->steps : 0;
   for (Entry& entry : std::exchange(round_, {})) {
     if (entry.refusal.empty() && IsLong(entry.update)) {
-      if (!Rejoins(entry.update, now)) reunion_ = {now};
-      reunion_.value().share += entry.factor() * round.scale;
+      if (!Rejoins(entry.update, now)) return_ = {now};
+      return_.value().share += entry.factor() * round.scale;
       last_was_long_.insert(entry.update.site);
     } else {
       last_was_long_.erase(entry.update.site);
@@ -242,7 +240,7 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   open_.value().seconds += std::exchange(unclaimed_s_, 0);
   Stride& stride = open_.value().stride = say.value().together();
   // Whitening gives the mean the size of one update, as if one optimizer had all the sites' tokens.
-  stride.batch *= std::pow(stride.step_tokens / stride.batch, whitened_share_);
+  stride.batch *= std::pow(stride.step_tokens / stride.batch, whitened_fraction_);
   return round;
 }
 

@@ -89,7 +89,7 @@ class OpenDelta {
   };
 
   // Sites that come back with long updates.
-  struct Reunion {
+  struct Return {
     Instant began;
     double share = 0;  // That they have had.
   };
@@ -110,8 +110,8 @@ class OpenDelta {
   double long_steps_;
   Weigher::Expected seated_;
   std::shared_ptr<const Layout> layout_;
-  double whitened_share_ = 0;  // Of the parameters.
-  double weights_ = 0;         // Their root mean square.
+  double whitened_fraction_ = 0;  // Of the parameters.
+  double weights_ = 0;            // Their root mean square.
   Restore restore_;
   std::uint64_t incarnation_ = 0;
   std::uint64_t newest_ = 0;
@@ -122,7 +122,7 @@ class OpenDelta {
   std::map<std::string, LastUpdate> last_updates_;  // By site.
   bool has_rounding_ = false;
   std::set<std::string> last_was_long_;  // Sites.
-  std::optional<Reunion> reunion_;       // The last.
+  std::optional<Return> return_;         // The last.
   MissedOutage missed_;
 
   std::uint64_t sequence_ = 1;
