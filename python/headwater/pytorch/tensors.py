@@ -145,7 +145,7 @@ class ModelTensor:
         dtype = self.value.dtype
         if dtype in PARAMETER_TYPES:
             return dtype, PARAMETER_TYPES[dtype]
-        if self.role is Role.DISCRETE:
+        if self.role is Role.DISCRETE or dtype == torch.bool:
             return dtype, DISCRETE_TYPES[dtype]
         return (dtype, "F64") if dtype == torch.float64 else (torch.int64, "I64")
 
