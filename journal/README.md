@@ -48,6 +48,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [one-bad-site](one-bad-site.md) | Limiting work that is far larger than its peers' |
 | [miscounts](miscounts.md) | A site that claims far too many tokens or steps |
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
+| [only-a-verdict-confirms](only-a-verdict-confirms.md) | Why `leave` always waits, and for how long |
 
 ## Between regions
 
@@ -96,6 +97,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | Entry | Subject |
 |---|---|
 | [client](client.md) | The site library, and what the training thread pays |
+| [buffers-are-snapshots](buffers-are-snapshots.md) | Giving up buffers that many sites write, for a snapshot in each version |
 | [what-is-work](what-is-work.md) | Telling training from loads, edits and constants |
 | [contracts](contracts.md) | Rules and explicit calls in place of guesses about a loop |
 | [decay-is-declared](decay-is-declared.md) | Learning what a step's weight decay took |

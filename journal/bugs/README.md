@@ -78,8 +78,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
 - [The last work was dropped if one rank took a minute to save](first-rank-ends-late.md)
 - [A region's first site capped all other regions for a version](first-step-caps-other-regions.md)
-- [A lost write of floats wasn't sent again, though a flag beside it was (partly open)](flag-outlives-its-floats.md)
-- [A float64 buffer of several writers left the values that they gave it (partly open)](float64-buffer-leaves-its-values.md)
+- [A lost write of floats wasn't sent again, though a flag beside it was](flag-outlives-its-floats.md)
+- [A float64 buffer of several writers left the values that they gave it](float64-buffer-leaves-its-values.md)
 - [`ledger` and `members` answered from a cut-off hub without a word](follow-sticks-to-cut-off-hub.md)
 - [A forked child never left the `with` block](forked-child-hangs.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
@@ -186,6 +186,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A rank's `Leave` blocked though its work was applied](rank-waits-out-its-leave.md)
 - [A site's ranks deadlocked after a restart](ranks-deadlock-after-restart.md)
 - [An update was applied whose ranks held different steps](ranks-fold-different-steps.md)
+- [A site's ranks heard different fates](ranks-hear-different-fates.md)
 - [A DDP site kept a buffer's NaN, and its updates were refused](ranks-keep-a-buffers-nan.md)
 - [A Trainer of several ranks counted its first rank's tokens for all](ranks-tokens-are-miscounted.md)
 - [A read error that passed made a hub overwrite its sound files](read-error-wipes-disk.md)
@@ -199,7 +200,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A Python site's record dated a step before the merge that it began from](recorded-step-begins-too-early.md)
 - [After the documented recovery, exports lacked the frozen tensors](recovered-run-lacks-frozen.md)
 - [A refused site's model kept a new start from beginning](refused-site-blocks-new-start.md)
-- [The books lost refused tokens in a hub's crash (partly open)](refused-tokens-vanish.md)
+- [The books lost refused tokens in a hub's crash](refused-tokens-vanish.md)
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
 - [A residual that was dropped on its way was never sent again](relay-drops-a-residual.md)
 - [A relay stopped before the hub behind it](relay-stops-before-its-hub.md)
@@ -214,7 +215,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
 - [A write that a version had was sent again, over a newer one](resent-write-erases-newer.md)
-- [A reset forgets the unconfirmed writes of earlier updates (open)](reset-forgets-earlier-writes.md)
+- [A reset forgets the unconfirmed writes of earlier updates](reset-forgets-earlier-writes.md)
 - [What a delta left took the share of the next](rest-takes-the-next-share.md)
 - [A restart during the first start made a replica wait like a rebooted one](restart-during-first-start.md)
 - [After a restart, `vouch` took a disk that it had refused as old](restart-hides-old-disk.md)

@@ -30,3 +30,5 @@ The tests are `test_a_table_has_no_holes_after_an_outage_that_made_its_update_st
 It also ended a fault that a test of the core found: after a stale delta and a reset, a float that was set to 5000 was rebased to 4809, as a change of a value that was then taken back.
 
 **Cost.** For each float of a buffer, 12 bytes at a site, and 1 at a hub. An update has a new flag, which an older hub ignores. A receipt has one too, and with an older hub a stale update still resets the buffers.
+
+**Closed** when [buffers became snapshots](../buffers-are-snapshots.md). No write is sent again, and no wide value is averaged, so the code and the tests above are gone.

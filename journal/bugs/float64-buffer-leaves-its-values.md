@@ -1,4 +1,4 @@
-# A float64 buffer of several writers left the values that they gave it (partly open)
+# A float64 buffer of several writers left the values that they gave it
 
 **Found by** an independent test of the fixes.
 
@@ -19,3 +19,5 @@ fell from 13% of such cut values to 0.09%, but the largest error stayed at 6e-8 
 
 **Not built.** Giving such a value to its last writer would be further from the mean than the rounding is. A layout with four aligned floats would end it, but only for new runs, and in a new format.
 Putting the smallest float first in such a value would give the mean 48 bits. But stored runs and older sites have the largest first, and the two parts are averaged and rebased apart, so a mix of both orders could be off by the whole value.
+
+**Closed** when [buffers became snapshots](../buffers-are-snapshots.md). No write is sent again, and no wide value is averaged, so the code and the tests above are gone.

@@ -19,3 +19,5 @@ which a pause ends. After a pause it gives no receipts for up to 10 s, so that w
 **Cost.** In a cut or an outage of the majority, `leave()` waits up to its minute, and then fails with "may still count". After an election it waits about a second more. The protocol has two more fields, which earlier releases ignore.
 
 **Limit.** A receipt is no verdict. A hub may crash, pause or be cut off just after it, and notices a cut only after 1.25 s, or 5 s if it is no replica. `leave` with a time waits for the verdict.
+
+**Replaced.** That limit lost work, and [`leave` now always waits for the verdict](../only-a-verdict-confirms.md). The lease and the unchecked receipts are gone.

@@ -1,4 +1,4 @@
-# The books lost refused tokens in a hub's crash (partly open)
+# The books lost refused tokens in a hub's crash
 
 **Found by** two independent tests, one from outside and one of the values.
 
@@ -32,3 +32,5 @@ A hub can't tell a dead site from a frozen one, so the books then took as many o
 
 Without the change, the last two are exact, so it was not kept. Counts that only grow, in place of reports, should mend the spare's case. For the ranks, a site needs an identity in the ledger that
 outlasts rank 0. Neither was built: they change what is stored and sent, and a reboot would still lose the count.
+
+**Closed** by [counting only what the ledger judged](../only-a-verdict-confirms.md). Sites report nothing, and `members` says how often each hub restarted.

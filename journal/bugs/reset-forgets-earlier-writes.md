@@ -1,4 +1,4 @@
-# A reset forgets the unconfirmed writes of earlier updates (open)
+# A reset forgets the unconfirmed writes of earlier updates
 
 **Found by** an independent test of the core, in its record of sites' requests.
 
@@ -11,3 +11,5 @@ A float that the site wrote in between was then rebased as a change of a lost va
 For a new site, the hub would have to say that its model is a resumed one.
 
 **Test.** `Weights.KnownBugAWriteThatIsLostAfterALaterUpdateWasRefusedIsSentAgain` is expected to fail. The new site has none.
+
+**Closed** when [buffers became snapshots](../buffers-are-snapshots.md). No write is sent again, and no wide value is averaged, so the code and the tests above are gone.

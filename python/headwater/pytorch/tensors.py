@@ -60,8 +60,8 @@ class Parts(nn.ModuleList):
 
 class Role(enum.Enum):
     PARAMETER = enum.auto()  # Trained, and shared under the update rule.
-    STATISTIC = enum.auto()  # Shared, and averaged.
-    DISCRETE = enum.auto()  # Shared, and its last writer's.
+    STATISTIC = enum.auto()  # A buffer, of which versions have a snapshot.
+    DISCRETE = enum.auto()  # The same, for integers and flags that `buffers` doesn't name.
     FROZEN = enum.auto()  # Stays here, must equal the run's, and may not change.
     UNSAVED = enum.auto()  # Stays here, and gets a warning if it differs from the run's at joining.
     LOCAL = enum.auto()  # Stays here, and is nobody else's business.

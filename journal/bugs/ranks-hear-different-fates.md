@@ -1,0 +1,26 @@
+# A site's ranks heard different fates
+
+**Found by** an independent record of sites' requests under faults, once.
+
+**How it showed.** One rank was cut off, and then its hub was killed. Rank 0 heard `refused_closed`, and rank 1 `refused_update` for unequal steps.
+The site dropped 65 later steps, and rank 0 was given no reason.
+
+**Cause.** Each rank decided an update's fate from what it alone had heard. There were four ways to differ:
+
+| What the ranks had heard | Before | Now |
+|---|---|---|
+| One had its credit from the lost hub, and one had not | The first gave the update up. The second offered its part alone, and the refusal reset the site | Both hear `refused_closed`, and later steps are kept |
+| One had its refusal from the lost hub | The other heard `refused_closed` | Both hear the refusal and its reason |
+| One had no part in a refused update | It heard nothing, and its `leave` succeeded | It gets a fate of no updates, and its `leave` fails too |
+| One sealed before the news of a third rank's restart, and one after | `refused_closed` and `refused_update` | Both offer their parts, and the hub refuses them |
+
+**Fix.** A rank's hello says what it knows of its newest update, which all ranks name by the steps before it. When all ranks have come, the hub passes that
+on. It calls no update lost until then. Only the newest update can be in doubt, since a hub calls again only after its answer.
+
+**Tests.** `Ranks.BothLoseAnUpdate...`, `Ranks.BothHearARefusal...`, `Ranks.StartAgainIfOnlyOneOfThemSeals`, and three of `SessionTest`. The simulator and the audit now compare the ranks' verdicts.
+
+**Wrong guess.** I had not thought of the last row: the simulator's new check found it in 3 of 250 seeds. I first had a rank drop what it sealed after such news,
+with a proof that the restarted rank could have no part in it. That failed 1 seed in 30, since a peer's vote to seal may rest on a call of its old connection.
+Taking the site's own decision out mended it: 600 seeds pass.
+
+**Limit.** A rank whose update is in no version, and whose peers have ended, gets no fate, since they might have heard a refusal. Its `leave` fails at its time limit.
