@@ -95,7 +95,9 @@ struct RegionView {
   // Whether intake is limited or no site trains, and all that was taken has been folded.
   bool at_rest = false;
   bool has_sites = false;
-  bool is_awaited = false;  // The open delta has the last work of a site that waits to leave.
+  // The sequence of the newest delta with the last work of a site that waits to leave, or zero. It
+  // may be the open one.
+  std::uint64_t awaited = 0;
   // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
   // they may have been told that their work is lost, so the region's model must be given up.
   std::uint64_t promised = 0;

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import threading
 
 import numpy as np
 import pytest
@@ -27,10 +28,13 @@ def test_a_version_holds_the_last_work_however_often_the_site_leaves(run):
 
 def test_the_last_work_does_not_wait_for_a_slow_beat(tmp_path):
     with LocalRun(tmp_path / "run", "beat = 3600") as run:
-        stays = site_after_a_step(run)
+        stays = run.join(ArraySite, {"w": np.zeros(300, np.float32)}, region="south")
         for _ in range(3):
-            site_after_a_step(run).leave(PATIENCE_S)
-            stays.step()
+            site = site_after_a_step(run)
+            leaving = threading.Thread(target=site.leave, args=[PATIENCE_S])
+            leaving.start()
+            step_until(lambda leaving=leaving: not leaving.is_alive(), stays.step)
+            site.leave()
 
 
 def test_leaving_again_confirms_nothing_that_the_first_call_did_not(run):

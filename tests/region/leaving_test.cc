@@ -64,7 +64,7 @@ TEST_F(Leaving, WaitsPastTheReceiptAndFailsIfTheHubThenLosesTheWork) {
 TEST_F(Leaving, FailsIfTheLedgerRefusesTheWork) {
   site_.Step(1, 10, {});
   auto leaving = std::async(std::launch::async, [&] { return site_.site->Leave(); });
-  ASSERT_TRUE(Eventually([&] { return hub_->view().is_awaited; }));
+  ASSERT_TRUE(Eventually([&] { return hub_->view().awaited != 0; }));
   hub_.Judge(hub_.Seal(delta_), false);
   const Status left = leaving.get();
   ASSERT_FALSE(left.ok());

@@ -372,10 +372,10 @@ inline ClosedDelta LeaveAndApply(TestHub& hub, const std::vector<TestSite*>& ran
     return hub.StatusOf(rank->options.name).reason.starts_with("it left");
   };
   EXPECT_TRUE(Eventually([&] {
-    return std::ranges::all_of(ranks, has_left) && hub->view().at_rest && hub->view().is_awaited;
+    return std::ranges::all_of(ranks, has_left) && hub->view().at_rest && hub->view().awaited != 0;
   }));
   ClosedDelta closed = hub.Seal(delta);
-  EXPECT_FALSE(hub->view().is_awaited);
+  EXPECT_EQ(hub->view().awaited, closed.sequence);
   hub.Judge(closed, true);
   for (std::future<Status>& each : leaving) {
     const Status left = each.get();

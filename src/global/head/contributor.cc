@@ -215,7 +215,7 @@ void Contributor::Describe(proto::Report& report) const {
   // The region may have folded an update since its open base was read.
   const RegionView region = region_.view();
   report.set_idle(region.at_rest && (open_base || !region.open_base));
-  report.set_awaited(region.is_awaited);
+  report.set_awaited(region.awaited);
   report.set_has_sites(region.has_sites);
   report.set_unclosed(sealer_.owes_closing());
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {

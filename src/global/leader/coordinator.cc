@@ -125,8 +125,14 @@ RunFacts Coordinator::Facts() const {
                .next_version = next_version(),
                .cut_is_open = !cuts_.empty(),
                .drift = drift_};
+  const bool is_awaited = IsAwaited();
   for (RegionId region = 0; region < roster_.size(); ++region) {
     HubFacts& hub = run.hubs.emplace_back(roster_.facts(region));
+    // A region may count as working only because it did of late, or has just started.
+    if (is_awaited && !hub.has_work && roster_.report(region).idle() &&
+        (run.next_version > 1 || !roster_.report(region).has_sites())) {
+      hub.working = false;
+    }
     if (lives_.contains(region)) hub.process = lives_.at(region);
     if (closing_ == proto::Agenda::NOW && hub.live && hub.current &&
         roster_.report(region).unclosed() && DeltasInCuts(region) == 0) {
@@ -201,9 +207,20 @@ void Coordinator::MindClosing(Instant now) {
   if (closing_ != proto::Agenda::NOT_DUE && cuts_.empty()) policy_.SealNow(now);
 }
 
+// Whether a site waits to leave. For a hub that isn't prompt, early versions would only age its
+// work.
+bool Coordinator::IsAwaited() const {
+  return std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
+    const proto::Report& report = roster_.report(region);
+    const RegionStanding standing = ledger_.standing(region);
+    return report.nonce() == standing.nonce && report.awaited() > standing.judged &&
+           region < terms_.hubs.size() && terms_.hubs[region].role == HubRole::kPrompt;
+  });
+}
+
 void Coordinator::MindLeavers(Instant now) {
   // A region's last delta doesn't wait for a slow beat. All seal early, so the version is whole.
-  if (cuts_.empty() && leavers_.HasLastDelta()) policy_.SealNow(now);
+  if (cuts_.empty() && (leavers_.HasLastDelta() || IsAwaited())) policy_.SealNow(now);
   if (leavers_.Review(policy_.terms().owners, cuts_, ledger_.version().value_or(0),
                       closing_ != proto::Agenda::NOT_DUE))
     ++revision_;

@@ -80,6 +80,7 @@ class Coordinator {
   void WatchCuts(Instant now);
   void ListLateDeltas();
   void MindClosing(Instant now);
+  [[nodiscard]] bool IsAwaited() const;
   void MindLeavers(Instant now);
   void CutIfDue(Instant now);
   void Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now);

@@ -44,7 +44,7 @@ std::optional<RegionId> Leavers::NextSuccessor(Instant now) {
 bool Leavers::HasLastDelta() const {
   return std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
     const proto::Report& report = roster_.report(region);
-    return (report.resting() || report.awaited()) &&
+    return report.resting() &&
            (report.has_open_base() ||
             std::ranges::any_of(report.deltas(), &proto::DeltaHeader::has_closing_share));
   });

@@ -25,7 +25,7 @@ class Leavers {
   // Whom to offer the lead now, if anyone. Requires handing_over().
   std::optional<RegionId> NextSuccessor(Instant now);
 
-  // Whether a hub that takes no more updates, or whose site waits to leave, has work to seal.
+  // Whether a hub that takes no more updates has work to seal.
   [[nodiscard]] bool HasLastDelta() const;
   // Returns whether `may_go` has changed for any hub. None goes before a closing version.
   bool Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, VersionNumber newest,

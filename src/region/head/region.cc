@@ -75,17 +75,19 @@ RegionView Region::view(Instant now) const {
           .held = held(),
           .at_rest = rounds_.at_rest(now),
           .has_sites = !roster_.sites().empty(),
-          .is_awaited = IsAwaited(),
+          .awaited = Awaited(),
           .promised = mail_.book().promised(),
           .unvouched = membership_.admission().unvouched(),
           .offered_constants = membership_.offered_constants()};
 }
 
-bool Region::IsAwaited() const {
-  return std::ranges::any_of(roster_.sites(), [this](const auto& entry) {
-    const SiteEntry& site = entry.second;
-    return site.ranks.begin()->second.finished && mail_.book().SettledIn(site.name) > closed_;
-  });
+std::uint64_t Region::Awaited() const {
+  std::uint64_t newest = 0;
+  for (const auto& [id, site] : roster_.sites()) {
+    if (!site.ranks.begin()->second.finished) continue;
+    newest = std::max(newest, mail_.book().SettledIn(site.name));
+  }
+  return newest;
 }
 
 void Region::SetAside(bool aside, Instant now) {
@@ -156,7 +158,6 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
 ClosedDelta Region::Close(std::optional<Codec> codec) {
   HW_CHECK(held());
   ClosedDelta closed = model_.Close();
-  closed_ = closed.sequence;
   if (codec) passes_.SetSealing(SealOrder{closed.sequence, *codec});
   return closed;
 }

@@ -77,7 +77,7 @@ class Region : private Membership::Listener {
   void FeedModels();
   void SeatSites(Instant now);
   void RunRounds(Instant now);
-  [[nodiscard]] bool IsAwaited() const;
+  [[nodiscard]] std::uint64_t Awaited() const;
   [[nodiscard]] bool Seated(const std::string& name) const;
 
   void Gather(std::vector<SiteUpdate> updates, Instant now);
@@ -102,7 +102,6 @@ class Region : private Membership::Listener {
   PassQueue passes_;
   RunView run_;
   bool aside_ = false;
-  std::uint64_t closed_ = 0;            // The sequence of the last delta.
   std::optional<Instant> in_touch_at_;  // From the first Advance.
   bool model_due_ = false;  // A version was adopted, which sites must get even if none works.
 };

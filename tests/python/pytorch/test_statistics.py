@@ -91,5 +91,5 @@ def test_batch_norms_statistics_are_as_good_as_those_of_the_test_data(tmp_path):
 def test_a_routers_bias_evens_out_its_experts(tmp_path):
     model = trained_export(tmp_path, Mixture)
     unbiased = with_buffers_of(model, Mixture())
-    assert loss_of(model) < 1.3 * loss_of(unbiased)
-    assert model.loads.max() < 1.5 < 2 < unbiased.loads.max()
+    assert loss_of(model) < 1.02 * loss_of(unbiased)
+    assert model.loads.max() < 1.3 < 1.4 < unbiased.loads.max()
