@@ -66,6 +66,7 @@ struct WeightedUpdate {
   float weight = 0;
   // As in proto::RegionPass::Weighted.
   bool plain = false;
+  bool old_buffers = false;
   bool is_rounding = false;
 };
 

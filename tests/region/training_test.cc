@@ -123,6 +123,21 @@ TEST_P(Training, PoisonReachesNoModelAndItsSiteRecovers) {
   }
 }
 
+TEST_P(Training, TheDeltaLacksTheBuffersOfWorkThatCountsForLessThanHalf) {
+  for (const auto& [version, snapshot] : {std::pair(6, 2.0F), {20, 0.0F}}) {
+    TestHub hub = MakeHub();
+    hub.Begin(1);
+    TestSite site(hub, "late");
+    ASSERT_TRUE(site.Join().ok());
+    site.Step(1, 10, {});
+    hub.Adopt(version, 5);
+    std::vector<float> delta;
+    LeaveAndApply(hub, {&site}, delta);
+    EXPECT_TRUE(0 < delta[0] && delta[0] < 1) << delta[0];
+    EXPECT_THAT(hub.layout->tensor(2).Of(std::as_const(delta)), testing::Each(snapshot));
+  }
+}
+
 TEST_P(Training, WorkFromBeforeALongPauseIsRefused) {
   TestHub hub = MakeHub();
   hub.Begin(1);

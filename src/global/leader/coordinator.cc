@@ -9,6 +9,7 @@
 #include "global/leader/manifests.h"
 #include "global/leader/update_rule.h"
 #include "work/cutback.h"
+#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -355,7 +356,10 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
     *delta.mutable_cutback() = MakeCutback(discount, 1, 1);
     cut.add_shares(static_cast<float>(discount * delta.closing_share()));
   }
-  for (const proto::DeltaHeader& delta : deltas) *cut.add_deltas() = delta.id();
+  for (const proto::DeltaHeader& delta : deltas) {
+    if (HasOldBuffers(FromProto(delta.cutback()).discount)) cut.add_old_buffers(cut.deltas_size());
+    *cut.add_deltas() = delta.id();
+  }
 }
 
 // No manifest is open, so no cut is proposed. Their deltas are refused afterwards.

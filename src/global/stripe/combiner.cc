@@ -117,11 +117,14 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   task.mixed[shard] = true;
   residuals_[shard] = task.step.version;
   const std::shared_ptr<const Layout> layout = context_.book.layout();
+  std::vector shares(task.cut.shares().begin(), task.cut.shares().end());
+  for (const std::uint32_t index : task.cut.old_buffers()) {
+    if (layout->holds_buffers(shard) && index < shares.size()) shares[index] = 0;
+  }
   context_.jobs.Run(
       Queue::kCombine,
       [this, step = task.step, shard, layout, range = layout->shard(shard),
-       codec = CodecOf(task.cut), pieces = std::move(pieces),
-       shares = std::vector(task.cut.shares().begin(), task.cut.shares().end())] {
+       codec = CodecOf(task.cut), pieces = std::move(pieces), shares = std::move(shares)] {
         if (layout->holds_buffers(shard)) {
           return SliceMixer::MixBuffers(layout->PickedIn(range), pieces, shares);
         }

@@ -113,7 +113,8 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     // After so many steps the update is no noisy direction, but a place, which whitening would
     // miss.
     const bool far = static_cast<double>(entry.update.steps) > std::max(kFarSteps, long_steps_);
-    weighted.back() = {entry.factor(), far || entry.discount < 1 || entry.weight.limit < 1};
+    weighted.back() = {entry.factor(), far || entry.discount < 1 || entry.weight.limit < 1,
+                       HasOldBuffers(entry.discount)};
   }
   return weighted;
 }

@@ -58,6 +58,7 @@ void RegionalVectors::MixSnapshots(std::span<const WeightedUpdate> updates, bool
     const SnapshotMix mix{own.Of(written_), own.Of(writers_), shared_.layout().PickedIn(local)};
     const TileScratch writes(own.count);
     for (const WeightedUpdate& update : updates) {
+      if (update.old_buffers) continue;
       Decode(update, runs[index], *writes);
       mix.Add(*writes, update.weight);
     }
