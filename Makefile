@@ -26,7 +26,7 @@ SANITIZED_SIMULATIONS := agreement hubs stripes sites
 export CCACHE_BASEDIR ?= $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: build deb wheel demo all test test-cpp test-python test-torch lint lint-style lint-types lint-tidy \
+.PHONY: build deb wheel demo all test test-cpp test-python test-torch test-stacks lint lint-style lint-types lint-tidy \
         lint-compilers format sanitize sanitize-short fuzz packages dev-packages
 
 # The programs in build/bin, the C++ library, and .venv/bin/headwater-lab.
@@ -55,18 +55,21 @@ all: dev-packages .venv/tools-installed
 	cmake --build build -j $(JOBS)
 
 # Every suite runs, whichever fails.
-test: all .venv/torch-installed
+test: all .venv/stacks-installed
 	$(MAKE) --keep-going --old-file all $(if $(SIDE_BY_SIDE),--jobs --output-sync,--jobs 1) \
-	  test-cpp test-python test-torch
+	  test-cpp test-python test-torch test-stacks
 
 test-cpp: all
 	ctest --test-dir build -j $(CPP_TESTS) --output-on-failure --no-tests=error
 
 test-python: all
-	$(PYTHON) $(PYTEST) $(PYTHON_TESTS) tests --ignore tests/python/pytorch
+	$(PYTHON) $(PYTEST) $(PYTHON_TESTS) tests --ignore tests/python/pytorch --ignore tests/python/stacks
 
 test-torch: all .venv/torch-installed
 	$(TORCH_PYTHON) $(PYTEST) $(TORCH_TESTS) tests/python/pytorch
+
+test-stacks: all .venv/stacks-installed
+	.venv/stacks/bin/python $(PYTEST) $(call part_of_cores,16) tests/python/stacks
 
 lint: lint-style lint-types lint-tidy lint-compilers
 
@@ -140,4 +143,8 @@ dev-packages: packages
 
 .venv/torch-installed: .ci/install-torch | .venv/bin/headwater-lab
 	$< $(PYTHON) "$(CURDIR)/.venv/torch"
+	touch $@
+
+.venv/stacks-installed: .ci/install-stacks .venv/torch-installed
+	$< "$(CURDIR)/.venv/torch" "$(CURDIR)/.venv/stacks"
 	touch $@
