@@ -45,6 +45,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [say](say.md) | Giving each site and region its share of the tokens |
 | [old-work](old-work.md) | One discount for late work, in both tiers |
 | [long-cuts](long-cuts.md) | Whether a cut-off region's work is worth keeping |
+| [loss-after-faults](loss-after-faults.md) | Whose loss jumps after a cut or a crash: the versions', or the sites' |
 | [one-bad-site](one-bad-site.md) | Limiting work that is far larger than its peers' |
 | [miscounts](miscounts.md) | A site that claims far too many tokens or steps |
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
@@ -74,6 +75,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [restriping](restriping.md) | Changing the number of stripes |
 | [spares](spares.md) | Who holds a stripe |
 | [life-cycle](life-cycle.md) | Starting, stopping and replacing a stripe, as state machines under the simulator |
+| [structure-of-a-head](structure-of-a-head.md) | The parts of a hub's head, and one home for age and outages |
 | [thin-lan](thin-lan.md) | The main job on a thin network inside its regions |
 | [data-path](data-path.md) | Using all of a machine's cores |
 | [hub-memory](hub-memory.md) | Doing without whole copies of the model |

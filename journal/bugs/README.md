@@ -72,7 +72,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An applied update was reported as lost, after its hub forgot the session](false-fate-after-many-sessions.md)
 - [An applied update was reported as lost, after a namesake had worked](false-fate-after-namesake.md)
 - [Replicas that were 2 s apart elected nobody](far-replicas-elect-nobody.md)
-- [Long work was added to another model than its own (open)](far-work-is-added-elsewhere.md)
+- [Long work was added to another model than its own (the rule's nature)](far-work-is-added-elsewhere.md)
 - [In long versions a faster region has less say than its tokens (the rule's nature)](fast-region-has-less-say.md)
 - [A fast Trainer read its stream again while rows were unread](fast-trainer-rereads-stream.md)
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
@@ -167,6 +167,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
 - [With one optimizer for each task, several iterations count as one step (a contract)](optimizers-in-turn-count-as-one.md)
 - [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)
+- [The version that ended an outage undid the discount of old work](outage-gain-undoes-discount.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
@@ -255,11 +256,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
-- [The work of a second outage was applied with momentum (partly open)](second-outage-gets-momentum.md)
+- [The work of a second outage was applied with momentum (partly the rule's nature)](second-outage-gets-momentum.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
 - [A loss that was a DTensor ended the step](sharded-loss.md)
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
-- [A short outage counts as ordinary late work (open)](short-outage-is-late-work.md)
+- [A short outage counts as ordinary late work (partly open)](short-outage-is-late-work.md)
 - [Silent connections used up the descriptors that a hub keeps for its disk](silent-connections-use-the-reserve.md)
 - [A site averaged an int64 buffer that the run holds exactly](site-keeps-its-own-int64.md)
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)

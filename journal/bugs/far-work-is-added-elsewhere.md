@@ -1,4 +1,4 @@
-# Long work was added to another model than its own (open)
+# Long work was added to another model than its own (the rule's nature)
 
 **Found by** tracing [what was left of the spikes](spike-after-outage.md), with a small network under Adam whose loss halves in 100 steps. Without a fault it rises at most 1.1 times.
 
@@ -33,7 +33,7 @@ exports had a loss of 0.011 to 0.013 for 0.0077.
 **Why it was undone.** An independent test of it found a wrong answer. A site that had been away for 80 versions gave a restarted hub its model, which the region kept and labelled with each new version.
 A new site then joined at version 110 with the weights of about 22, and work on them had no age (2 of 2 runs). Bounding the wait by the donor's version would narrow that, but a kept model still needs its own version as its label.
 
-**Tests.** `ShortCut.KnownBug*`, `RestartedHub.KnownBug*` and `LateRegion.KnownBug*` are expected to fail. `RestartedHub.GivesNoOlderModel*` has the case that undid the attempt.
+**Tests.** These jumps are [at sites, and not in versions](../loss-after-faults.md), and P6 says so. `RestartedHub.PutsItsSitesOnItsOwnVersion` and `LateRegion.KeepsMost*` pin what happens. `RestartedHub.GivesNoOlderModel*` has the case that undid the attempt.
 
 ## A second attempt, with a true label
 
@@ -61,4 +61,4 @@ The worst rise was thus no smaller, and the final losses were level. Against tha
 The version after an outage of the majority is off by what R was ahead of the prediction, and by the work that crashed hubs lost. That error is fixed when the outage begins, so it stands out the more, the further the loss falls meanwhile.
 To mend it, a delta would have to hold R less the prediction, which is no update and may be work that the ledger has refused. No test shows it.
 
-A site that was cut off from a running hub still has its long update added to a model that has moved on: `OpenDeltaTest.KnownBugALongUpdate*`.
+A site that was cut off from a running hub still has its long update added to a model that has moved on, though now with its discount from the age of S: `OpenDeltaTest.ALongUpdateIsNotAdded*`.

@@ -1,4 +1,4 @@
-# The work of a second outage was applied with momentum (partly open)
+# The work of a second outage was applied with momentum (partly the rule's nature)
 
 **Found by** an independent test of the model in the hubs, which healed all links for 2 s between two cuts.
 
@@ -21,7 +21,7 @@ the last outage is a whole mean. For two cuts, a new leader leaves room for the 
 | The worst final loss, where no fault gives 0.00035 | 0.0060 | 0.0009 |
 
 **What stays.** A region whose one delta spans both outages is first averaged with the others' first halves. Its sites then fall back until the second halves are in: 4 and 6 times, in 2 of those 8 runs.
-`LateRegion.KnownBugDoesNotFallBackIfThatHealWasTooShortForOne` shows it.
+`LateRegion.KeepsMostOfItsProgressIfThatHealWasTooShortForOne` shows it. [The versions' loss doesn't rise](../loss-after-faults.md).
 
 **Cost.** If a region died in the outage, its version waits 2 s longer. A pace that slows over 4 times makes up to three versions without momentum.
 

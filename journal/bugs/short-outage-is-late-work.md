@@ -1,12 +1,20 @@
-# A short outage counts as ordinary late work (open)
+# A short outage counts as ordinary late work (partly open)
 
-**Found by** the measurements of [the fix for long outages](spike-after-outage.md).
+**Found by** the measurements of [the fix for long outages](spike-after-outage.md), and then by [measuring versions and sites apart](../loss-after-faults.md).
 
-**How it showed.** In a network whose loss fell fourfold in 100 steps of 15 ms, a site's loss rose up to 2.4 times after such an outage.
+**How it showed.** In a network whose loss fell a hundredfold in 200 steps, the loss of acknowledged versions rose up to 1.8 times after such an outage. P6 allows 5%.
 
-**Cause.** Work ends an outage only if it has over 45 steps and took over 2 s. Anything less gets the usual gain, and sites that return one by one each add the same progress again.
+**Cause.** Work that ends no outage gets the usual gain. If all regions have come most of the way to the same place, that overshoots. Work ended no outage if it
 
-**Fix.** None. With no limit in seconds, a region with fast steps passed for an outage, and so would a busy machine's stall.
+1. took under 2 s,
+2. had under 45 steps, or
+3. was at most twice as long as its age plus one. Work is 2 to 4 versions old even if none was made meanwhile, so this hides an outage of up to 6 to 10 versions.
 
-**Tests.** In `Outage.KnownBugOneOfUnder45StepsEndsWithNoGain`, the version after a cut of 30 steps has a gain of 3.0. In `Rejoining.KnownBugAnOutageOfUnder2SecondsCountsOnce`,
-three sites' progress of 1.5 s counts 1.8 times. Both give 1 for a longer outage. Neither measures a loss.
+**Fix.** The limit of 2 s is gone: `Outage.OneOfManyQuickStepsEndsWithNoGainHoweverFewSecondsItTook` and `Rejoining.AnOutageOfUnder2SecondsCountsOnce`.
+Under 45 steps the versions' loss didn't rise in 5 runs, and ordinary versions of that length have the same gain: `Outage.OneOfUnder45StepsEndsWithTheUsualGain`.
+
+**Open.** The third case. With versions of 20 steps and a cut of 1 or 1.5 s, the versions' loss rose over 5% in 5 of 7 runs, and at most 1.8 times.
+`Outage.OneOfAFewLongVersionsEndsWithNoGain` is expected to fail: at the main job's pace, an outage of 24 s ends with a gain of 2.6.
+
+**Considered, and not built.** Leaving two versions out of the age would find most such outages. But one slow region's first deltas would then be at the border,
+and [taking one region's work for an outage](return-passes-for-outage.md) has raised a version's loss 76 times. Safer evidence would be that every working region's next delta is long.

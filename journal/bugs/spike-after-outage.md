@@ -42,8 +42,8 @@ A region now also ages a long update by an outage that it missed, as the leader 
 - A site that was later than its peer by over a third of the outage added it again (13 times). Any long work from before the first site's return now counts as late.
 - A region that missed the outage's version adopted the ones just before it, with its own work already discounted (7 to 28 times). It now passes over them.
 
-**Open.** After one hub was killed for 160 steps, its sites' loss rose 14 times for five steps in one run of 23, and at most 1.8 times in the others. It wasn't traced. A likely cause is that
-a region adds a long update in full up to an age of 2 S, until the next version takes it back: `OpenDeltaTest.KnownBugALongUpdate*`.
+**What was left.** After one hub was killed for 160 steps, its sites' loss rose 14 times for five steps in one run of 23, and at most 1.8 times in the others. It wasn't traced. A likely cause is that
+a region added a long update in full up to an age of 2 S, until the next version took it back. [That has ended](outage-gain-undoes-discount.md), and so has [the limit of 2 s](../loss-after-faults.md) below.
 [Two outages in a row](second-outage-gets-momentum.md) have their own page.
 
 **A mistake.** At first a delta was long by its steps alone. The first deltas of a region with far faster steps then passed for an outage, and were applied in full.
