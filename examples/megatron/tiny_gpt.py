@@ -57,6 +57,7 @@ class Settings:
     weight_decay: float = 0.1
     bf16: bool = True
     distributed_optimizer: bool = True
+    overlap: bool = False  # Of the gradients' and the weights' exchange with the passes.
     tied: bool = True
     model: dict[str, Any] = field(default_factory=dict)  # Changes to LLAMA.
 
@@ -83,6 +84,9 @@ class Job:
         )
         stages = range(settings.chunks) if settings.chunks else [None]
         self.model = [_chunk_of(config, settings, stage) for stage in stages]
+        config.no_sync_func = (
+            [chunk.no_sync for chunk in self.model] if settings.chunks else self.model[0].no_sync
+        )
         spread = {"use_distributed_optimizer": settings.distributed_optimizer}
         adam = OptimizerConfig(
             lr=3e-3, min_lr=3e-4, weight_decay=settings.weight_decay, **types | spread
@@ -176,7 +180,10 @@ def _chunk_of(config: TransformerConfig, settings: Settings, stage: int | None) 
         vp_stage=stage,
     ).cuda()
     sharing = DistributedDataParallelConfig(
-        grad_reduce_in_fp32=True, use_distributed_optimizer=settings.distributed_optimizer
+        grad_reduce_in_fp32=True,
+        use_distributed_optimizer=settings.distributed_optimizer,
+        overlap_grad_reduce=settings.overlap,
+        overlap_param_gather=settings.overlap,
     )
     return DistributedDataParallel(
         config, sharing, Float16Module(config, model) if settings.bf16 else model

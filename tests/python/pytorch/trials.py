@@ -38,6 +38,7 @@ SPREAD = 0.1  # Of first weights. With smaller ones, the logits hardly depend on
 
 # A site gets its decay from the hub a few steps late, and a job alone at once. So it must be small.
 DECAY = 1e-4
+ON_DEVICE = "-on-device"  # After the name of a case.
 # Bounds on the logits' error, after training and after a merge.
 IN_FP32, IN_BF16 = (1e-4, 1e-5), (0.03, 0.03)
 
@@ -162,7 +163,9 @@ def try_run(first, second, tolerances):
 def try_runs(cases):
     """Those that the command line names. Each is the arguments of `try_run`."""
     for name in sys.argv[1:]:
-        errors = try_run(*cases[name])
+        # The CUDA path's own operations, on host memory.
+        with patch("headwater.pytorch.memory._is_on_device", return_value=name.endswith(ON_DEVICE)):
+            errors = try_run(*cases[name.removesuffix(ON_DEVICE)])
         if dist.get_rank() == 0:
             print("passed", name, json.dumps(errors), flush=True)
     dist.destroy_process_group()

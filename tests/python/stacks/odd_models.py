@@ -1,5 +1,6 @@
 """Runs of both stacks, and what can't be checked against transformers. Under torchrun."""
 
+import time
 from contextlib import ExitStack
 from dataclasses import replace
 from types import SimpleNamespace
@@ -12,6 +13,7 @@ import torch.distributed as dist
 import with_deepspeed
 from headwater.huggingface import HeadwaterCallback
 from headwater.megatron.published import config_of
+from local_run import PATIENCE_S
 from megatron.core.models.gpt import GPTModel
 from megatron.core.utils import unwrap_model
 from safetensors.torch import load_file
@@ -19,29 +21,55 @@ from tiny_gpt import WORDS, Settings
 from transformers import AutoConfig, AutoModelForCausalLM, Trainer, TrainingArguments
 from transformers.integrations.deepspeed import unset_hf_deepspeed_config
 from trials import DECAY, IN_FP32, ROWS, SPREAD, STEPS, Hub, distance, llama, try_run, whole_logits
-from with_megatron import Job
+from with_megatron import MIXTURE, Job
 
 PLAIN = Settings(
     bf16=False, weight_decay=DECAY, model={"init_method_std": SPREAD, "layernorm_epsilon": 1e-6}
 )
+GPT = {"normalization": "LayerNorm", "activation_func": torch.nn.functional.gelu}
+BIASED = {"moe_router_score_function": "sigmoid", "moe_router_enable_expert_bias": True}
+BIASED |= MIXTURE | {"moe_shared_expert_intermediate_size": 32, "moe_router_bias_update_rate": 0.1}
 
 
-def another_architecture_keeps_megatrons_names():
-    gelu = {"activation_func": torch.nn.functional.gelu, "normalization": "LayerNorm"}
-    settings = replace(PLAIN, model=PLAIN.model | gelu)
+def another_architecture_keeps_megatrons_names(changes, split, tensor):
+    settings = replace(PLAIN, model=PLAIN.model | changes)
     with ExitStack() as stack:
         hub, first = Hub(stack), Job(replace(settings, pipeline=2))
         with first.join(name="first", **hub.options):
+            first.step(ROWS[0])
             logits = first.logits(ROWS[-1])
         dist.broadcast_object_list(shared := [logits], 1)
-        with pytest.raises(headwater.HeadwaterError, match="has normalization='LayerNorm'"):
+        with pytest.raises(headwater.HeadwaterError, match=f"has {next(iter(changes))}="):
             headwater.megatron.save_config(first.model, hub.folder)
-        second = Job(replace(settings, tensor=2, seed=1))
+        second = Job(replace(settings, seed=1, **split))
         with second.join(name="second", **hub.options):
             assert distance(second, shared[0][0][..., :WORDS]) < IN_FP32[1]
         names = load_file(hub.write() / "model.safetensors")
-        assert "decoder.layers.1.self_attention.linear_qkv.weight" in names
+        assert f"decoder.layers.1.{tensor}" in names
         dist.barrier()
+
+
+def a_ruined_range_is_reset_on_all_ranks():
+    def ruin(adam, *_):
+        if dist.get_rank() == 1:
+            adam.param_groups[0]["params"][0].grad[0] = torch.nan
+
+    with ExitStack() as stack:
+        hub, job = Hub(stack), Job(PLAIN)
+        site = job.join(name="ruined", **hub.options)
+        job.save_config(hub.folder)
+        job.freeze()
+        first, deadline = hub.export(), time.monotonic() + PATIENCE_S
+        with job.optimizer.optimizer.register_step_pre_hook(ruin):
+            job.step(ROWS[0])
+        assert distance(job, first) > 1
+        while distance(job, first) > IN_FP32[1]:
+            assert time.monotonic() < deadline
+            job.step(ROWS[0])
+        for _ in range(3):
+            job.step(ROWS[0])
+        site.leave()
+        assert distance(job, hub.export()) < IN_FP32[1]
 
 
 def scaled_rope_is_in_the_configuration():
@@ -96,9 +124,13 @@ def megatron(seed):
 
 if __name__ == "__main__":
     with_deepspeed.start_ranks()
-    another_architecture_keeps_megatrons_names()
+    another_architecture_keeps_megatrons_names(
+        GPT, {"tensor": 2}, "self_attention.linear_qkv.weight"
+    )
+    another_architecture_keeps_megatrons_names(BIASED, {"expert": 2}, "mlp.router.expert_bias")
     scaled_rope_is_in_the_configuration()
     mistakes_are_named()
+    a_ruined_range_is_reset_on_all_ranks()
     try_run(megatron, with_deepspeed.job(3), IN_FP32)
     try_run(with_deepspeed.job(2), megatron, IN_FP32)
     the_trainer_steps_deepspeed()

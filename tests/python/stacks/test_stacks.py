@@ -20,6 +20,8 @@ EXAMPLE = ROOT / "examples/megatron"
     [
         ("megatron", "tied-stages bf16 whole-masters interleaved"),
         ("megatron", "biases qwen3 mixtral qwen3-mixture"),
+        ("megatron", "tied-stages-on-device mixtral-on-device"),
+        ("deepspeed", "fused stages-3-and-2-on-device tied-stages-follow-on-device"),
         ("deepspeed", "stages-1-and-3 stages-3-and-2 bf16"),
         ("deepspeed", "other-bf16 offload tied-stages tied-stages-follow"),
     ],

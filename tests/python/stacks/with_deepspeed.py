@@ -3,6 +3,7 @@
 import os
 from functools import partial
 from importlib import import_module
+from unittest.mock import patch
 
 os.environ |= {"DS_ACCELERATOR": "cpu", "TORCHDYNAMO_DISABLE": "1"}
 
@@ -116,6 +117,15 @@ class Pipeline(Job):
         return None if logits is None else (logits.float(), 0)
 
 
+class Fused(Job):
+    """Without ZeRO, DeepSpeed gives only its FusedAdam flat masters. That would be compiled."""
+
+    def __init__(self, *given, **settings):
+        with patch("deepspeed.runtime.engine.FusedAdam", torch.optim.AdamW):
+            super().__init__(*given, **settings)
+        assert type(self.engine.optimizer).__name__ == "FP16_Optimizer"
+
+
 def job(stage, kind=Job, zero=None, **settings):
     return partial(kind, zero={"stage": stage, **(zero or {})}, **settings)
 
@@ -133,6 +143,7 @@ CASES = {
         job(1, data_types={"grad_accum_dtype": "fp32"}, **BF16),
         IN_BF16,
     ),
+    "fused": (job(0, Fused, **BF16), job(0, Fused, **BF16), IN_BF16),
     "offload": (job(2, **OFFLOAD), job(3, **OFFLOAD), IN_FP32),
     "tied-stages": (job(1, Pipeline), job(0), IN_FP32),
     "tied-stages-follow": (job(0), job(1, Pipeline), IN_FP32),

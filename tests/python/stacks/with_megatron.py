@@ -61,7 +61,7 @@ CASES = {
         tied=False,
         model={"num_layers": 4, "add_qkv_bias": True},
     ),
-    "biases": case({"tensor": 2}, {}, model={"add_bias_linear": True}),
+    "biases": case({"tensor": 2}, {}, overlap=True, model={"add_bias_linear": True}),
     "qwen3": case({}, {"tensor": 2}, model={"qk_layernorm": True, "kv_channels": 24}),
     "mixtral": case({"expert": 2}, {"expert": 2, "pipeline": 2}, model=MIXTURE),
     "qwen3-mixture": case(
