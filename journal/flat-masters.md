@@ -36,6 +36,8 @@ DeepSpeed first had a `join` of its own, like Megatron. Moving it into `headwate
 At joining, no step follows the write, so `join` broadcasts each range once. The first version skipped a master that is its whole fp32 parameter's own memory.
 One replica then kept its old norms, which showed as 1.3% in the logits. Later steps would have hidden it.
 
+Padding isn't shared, so a reset after a NaN first left it alone. Megatron's softmax includes the padded words, so every later step was NaN too. A reset now sets padding to zero.
+
 ## Megatron's names
 
 Megatron's q, k and v are rows of one matrix, group by group, and its RoPE pairs the same halves as that of transformers. So a Llama's tensors are [parts](saved-names.md) in their own order,
@@ -50,7 +52,9 @@ A site with another split joins, and a plain site moves every value. The figure 
 | Types | Cases | Export against the job alone | After joining or merging |
 |---|---|---|---|
 | fp32 | 6 of Megatron, 5 of DeepSpeed, 2 of FSDP1, 2 across stacks | At most 8e-7 | At most 9e-7 |
-| bf16 | 2 of Megatron, 2 of DeepSpeed | 0.008 to 0.010, the passes' own rounding | 0.008 to 0.019 |
+| bf16 | 2 of Megatron, 3 of DeepSpeed | 0.008 to 0.010, the passes' own rounding | 0.008 to 0.019 |
+
+Four of the cases also run the CUDA path's operations on host memory. Under the default rule, two Megatron sites with different splits reached a held-out loss of 2.10 in 300 steps, and one site 2.15 (one run each).
 
 Two traps cost time. With first weights of 0.02, a RoPE table of garbage changed the logits by only 2.5%, so the trials use 0.1.
 With a weight decay of 0.1, site and export differed by 4e-4, since a site gets its decay from the hub a few steps late. That flipped a mixture's routing, so the trials use a tiny decay.

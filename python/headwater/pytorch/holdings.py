@@ -137,6 +137,18 @@ def spread(holdings: list[Holding]) -> None:
             rounded.copy_(holding.local.reshape(rounded.shape))
 
 
+def clear_padding(holdings: list[Holding]) -> None:
+    """After a reset. The run has no values for it, and a NaN there would ruin the next step."""
+    for claim, parts in _by_claim(holdings).items():
+        selections = [each.within(slice(0, claim.values)) for each in parts]
+        if sum(each.count for each in selections) < claim.values:
+            local = parts[0].local
+            cleared = local.new_zeros(claim.values)
+            for each in selections:
+                each.write(cleared, each.read(flat_of(local)))
+            local.copy_(cleared.view(local.shape))
+
+
 def fill_copies(ranks: Ranks, holdings: list[Holding]) -> None:
     """Gives each parameter the ranges whose masters are other ranks', as its optimizer does after
     each step. All ranks must call it, after `spread`."""

@@ -22,7 +22,7 @@ from headwater.pytorch.constants import Constants
 from headwater.pytorch.decay import Decay, DecayOption, Formulas, Rounding
 from headwater.pytorch.deepspeed import Zero, is_engine
 from headwater.pytorch.edits import Edits
-from headwater.pytorch.holdings import deal, fill_copies, spread
+from headwater.pytorch.holdings import clear_padding, deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
 from headwater.pytorch.masks import FixedMasks
@@ -328,6 +328,8 @@ class TorchSite(Site):
         if plan.writes:
             self._memory.take(is_merge=not plan.refused_update)
             self._zeros.show_step()
+            if plan.refused_update:
+                clear_padding(self._holdings)
             self._spread(with_buffers=bool(plan.refused_update))
             if plan.refused_update:
                 self._fixed_masks = FixedMasks(self._inventory)

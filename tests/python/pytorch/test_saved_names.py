@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 import torch
 from headwater.pytorch.selections import Selection
-from local_run import PATIENCE_S, LocalRun
+from local_run import PATIENCE_S, LocalRun, step_until
 from loops import EXACT
 from safetensors.torch import load_file, save_file
 from torch import nn
@@ -93,6 +93,18 @@ def test_frozen_parts_are_checked_and_exported_as_they_are_saved(tmp_path):
         saved = train(run, right)
         torch.testing.assert_close(load_file(run.export()), saved)
     assert torch.equal(saved["1.q"], first["1.q"])
+
+
+def test_a_reset_leaves_no_nan_in_padding(exact, device):
+    model = fused(0).to(device)
+    first, optimizer = model[1].padded.detach().clone(), torch.optim.SGD(model.parameters(), 1)
+    exact.join(headwater.join, model, optimizer)
+    model[1].padded.grad = torch.full_like(first, torch.nan)
+    optimizer.step()
+    model[1].padded.grad.zero_()
+    step_until(lambda: model[1].padded[0].isfinite().all(), optimizer.step)
+    first[7] = 0
+    assert torch.equal(model[1].padded, first)
 
 
 def test_a_run_that_has_the_names_of_the_modules_goes_on(exact):
