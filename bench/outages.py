@@ -9,7 +9,7 @@ from measuring import ROOT, Bench, Document, Run, main
 
 JOB = [sys.executable, str(ROOT / "bench/client/falling_loss.py")]
 REGIONS = ("north", "south", "east")
-# The loss is about to fall a hundredfold in 200 steps.
+# From here on the loss halves every 45 steps.
 FAULT_AT_S = 6.8
 CALM_AFTER_S = 4
 ALL_HUBS = [f"aggregator:{name}" for name in REGIONS]

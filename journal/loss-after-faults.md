@@ -9,7 +9,7 @@ The machine was busy, so the same fault falls on somewhat different steps in eac
 
 **The job must be harsh.** With a `tanh` network whose loss halved in 300 steps, nothing rose over 1.7 times. Even the linear network showed almost nothing for a fault at 5 s.
 A jump needs a loss that falls many times during the fault, since the error is a fraction of the fault's progress, and is measured against the little that is left.
-So the fault now comes just before the loss falls a hundredfold.
+So the fault now comes where the loss halves every 45 steps.
 
 ## What we found
 

@@ -2,7 +2,7 @@
 
 **Found by** the measurements of [the fix for long outages](spike-after-outage.md), and then by [measuring versions and sites apart](../loss-after-faults.md).
 
-**How it showed.** In a network whose loss fell a hundredfold in 200 steps, the loss of acknowledged versions rose up to 1.8 times after such an outage. P6 allows 5%.
+**How it showed.** In a network whose loss halved every 45 steps, the loss of acknowledged versions rose up to 1.8 times after such an outage. P6 allows 5%.
 
 **Cause.** Work that ends no outage gets the usual gain. If all regions have come most of the way to the same place, that overshoots. Work ended no outage if it
 
