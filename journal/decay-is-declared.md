@@ -43,6 +43,9 @@ With a decay that acts once, the export's norm is about 1.3 times that of one si
 In pytorch_optimizer 4.1.2, 110 names could be built with a `weight_decay`. 105 of them were asked for a formula, and the other five are torch's own.
 With their defaults, 101 optimizers were not asked. Of those, FTRL, Fromage, Nero and SRMM shrink weights that have no gradient. That is their step, and no setting, so it counts as work.
 
+A joined step of fused AdamW over 300 tiny tensors took 9.2 to 9.6 ms of the loop's thread before, and takes 8.7 to 10.8 now. With a stated formula it takes 9.3 to 11.8.
+Those are the medians of three alternating runs on a busy machine.
+
 ## Seen on the way
 
 A hub learns the gain from its first version. With a user's own `outer_rate` of 2, the decay in the very first delta therefore acted twice. The default rule begins at a gain of 1, so it isn't affected.
