@@ -84,3 +84,8 @@ In bf16 they are 4 and 39.
 So at 1B the aim of 1% needs rounds of at least 4 steps. Merging straight into the parameters would save 8 of the 37, but needs a kernel over a list of tensors.
 
 `two_sites.py --steps 300` on the CPU's path, with one layer and one seed, exported a loss of 2.966, against 3.142 for one site alone.
+
+## Still no GPU for release 0.3.0
+
+A borrowed H200 was asked for six times in an hour, and none could be started. So the CUDA path still hasn't run on a GPU, and the goals for its cost and its loss are unmeasured.
+Two changes of this release are therefore tested only with stand-ins. A rate that is a tensor is tested on the meta device, where a read raises. Offloaded parameters are tested with host memory that is marked as a device's.
