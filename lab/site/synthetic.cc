@@ -6,6 +6,7 @@
 #include "base/layout.h"
 #include "base/try.h"
 #include "model/adamw.h"
+#include "numeric/codec.h"
 #include "numeric/kernels.h"
 #include "site/workload.h"
 
@@ -22,9 +23,6 @@ constexpr std::size_t kRunValues = 2048;
 // direction in which whitening would enlarge the codec's rounding.
 constexpr std::uint64_t kMarkedColumns = 256;
 constexpr std::uint64_t kMostMarkedRows = 64;
-// A mark is a thousand times a step of the matrix, and would make it wait in a frame of the entropy
-// codec. So a stripe with room has a frame of noise between the two.
-constexpr std::uint64_t kGapValues = 65'536;
 
 // A transformer's width, if it is 128 times its layers, as at 13B values. A layer has 12 squares.
 std::uint64_t WidthOf(std::uint64_t values) {
@@ -48,11 +46,12 @@ void AddLayers(std::uint64_t width, std::uint64_t count, std::vector<TensorSpec>
   }
 }
 
-// Each stripe begins with its own copy of the marks, a vector, and of the marked matrix.
+// Each stripe begins with its own copy of the marks, a vector, and of the marked matrix. Zeros lie
+// between the two, so that the few marks of a version have all the bits of their codec's frames.
 class Synthetic : public Workload {
  public:
   Synthetic(const SiteSettings& settings, std::vector<Range> stripes, std::uint64_t marks,
-            Random random)
+            std::uint64_t frame_values, Random random)
       : stripes_(std::move(stripes)),
         index_(settings.index),
         sites_(settings.sites),
@@ -63,10 +62,11 @@ class Synthetic : public Workload {
         first_(values_ * settings.rank / settings.ranks),
         weights_(values_ * (settings.rank + 1) / settings.ranks - first_),
         pool_(kPoolValues + kRunValues) {
-    const std::uint64_t room = std::ranges::min(stripes_, {}, &Range::count).count - cells();
+    std::uint64_t room = std::ranges::min(stripes_, {}, &Range::count).count - cells();
+    gap_ = room >= 2 * frame_values ? frame_values : 0;
+    room -= gap_;
     const std::uint64_t rows = std::min(kMostMarkedRows, room * 3 / 4 / kMarkedColumns);
     marked_rows_ = rows > 1 ? rows : 0;
-    gap_ = room >= 16 * kGapValues ? kGapValues : 0;
     Random shared(settings.seed + (std::uint64_t{settings.rank} << 32));
     std::ranges::generate(pool_, [&] { return shared.Normal(); });
     for (const Range& stripe : stripes_) AddNoiseIn(stripe, shared, kInitialDeviation);
@@ -117,7 +117,6 @@ class Synthetic : public Workload {
 
   void AddNoiseIn(const Range& stripe, Random& random, float deviation) {
     const std::uint64_t matrix = stripe.first + cells() + gap_;
-    AddNoise(random, deviation, Held(matrix - gap_, matrix));
     AddNoise(random, deviation, Held(matrix + matrix_values(), stripe.end()));
   }
 
@@ -174,7 +173,8 @@ Result<std::unique_ptr<Workload>> MakeSynthetic(const SiteSettings& settings,
     }
     stripes.push_back(range);
   }
-  return {std::make_unique<Synthetic>(settings, std::move(stripes), marks,
+  const std::uint64_t frame_values = std::min<std::uint64_t>(layout->shard(0).count, kTileValues);
+  return {std::make_unique<Synthetic>(settings, std::move(stripes), marks, frame_values,
                                       SiteRandom(settings, earlier_steps))};
 }
 

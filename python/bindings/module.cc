@@ -170,7 +170,7 @@ class PythonSite {
 
 // The blocks of some values, which then become what those stand for. codec.py is held to these.
 nb::bytes CodeBlocks(int bits, const nb::ndarray<float, nb::c_contig, nb::device::cpu>& array) {
-  const Codec codec{.bits = static_cast<double>(bits), .keeps_zero = true};
+  const Codec codec{.bits = static_cast<double>(bits), .keeps_zero = true, .at_random = bits > 2};
   const std::span values(array.data(), array.size());
   const Bytes run = Encode(codec, values);
   std::ranges::fill(values, 0.0F);

@@ -1,6 +1,7 @@
 // Digests: XXH3 with 128 bits.
 #pragma once
 
+#include <initializer_list>
 #include <memory>
 #include <span>
 
@@ -10,6 +11,11 @@
 namespace headwater {
 
 Digest DigestOf(ByteView bytes);
+
+// A seed for random numbers, which has nothing in common with that of any other `names`.
+inline std::uint64_t SeedOf(std::initializer_list<std::uint64_t> names) {
+  return DigestOf(std::as_bytes(std::span(names))).low;
+}
 
 // DigestOf, for bytes that come in pieces.
 class Digester {

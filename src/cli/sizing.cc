@@ -13,9 +13,9 @@
 #include "global/stripe/checkpointer.h"
 #include "mesh/wan.h"
 #include "numeric/codec.h"
-#include "numeric/residual.h"
 #include "region/head/model_feed.h"
 #include "region/head/rounds.h"
+#include "region/stripe/shared_vectors.h"
 
 namespace headwater {
 namespace {
@@ -23,7 +23,6 @@ namespace {
 constexpr double kVectorBytes = sizeof(float);
 constexpr double kCheckpointBytes = 2 * kVectorBytes;
 constexpr std::uint64_t kSampleValues = 1024 * kBlockValues;
-constexpr double kDebts = 6;  // As in global/stripe/arrears.h, if every share is new.
 constexpr double kBytesPerMbit = 1e6 / 8;
 
 // The rest of these are fitted to runs.
@@ -102,14 +101,14 @@ double MemoryBytes(const ClusterConfig& config, const Job& job, std::uint32_t hu
   const double staged =
       job.sites > credit ? credit * update + 3 * kVectorBytes : job.sites * update;
   const double differences = regional::ModelFeed::kDifferences * BytesPerValue(config.model_bits);
-  const double residuals = kVectorBytes / hubs;
-  const double debts = HoldsWorkBack(sizing.bits) ? kDebts * BytesPerValue(kDebtBits) : 0;
+  // An owner's rest, and the region's beside the work of its deltas in flight.
+  const double rests = kVectorBytes / hubs + 3 * BytesPerValue(regional::kAsideBits);
   const double in_flight = 6 * BytesPerValue(sizing.bits);
   const double joins = 2 * kVectorBytes / kMostPortions;
   const double checkpointing = 2 * kCheckpointBytes * job.values / shards;
   return kProcessBytes + checkpointing + job.sites * kConnectionBytes +
          std::floor(sizing.cores) * kThreadBytes +
-         values * (models + staged + differences + residuals + debts + in_flight + joins);
+         values * (models + staged + differences + rests + in_flight + joins);
 }
 
 double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizing) {

@@ -37,8 +37,8 @@ Status StripeHost::Open(std::vector<std::string> addresses) {
   settings_.regions = config_->regions;
   stripe_.emplace(settings_,
                   StripeOptions{options.self, assignment_.stripe, *std::move(first_weights)},
-                  StripePorts{*mesh_, store_->payloads(), store_->residuals(), sites_.vectors(),
-                              *this, *spdlog::default_logger(), Clock::now},
+                  StripePorts{*mesh_, store_->payloads(), sites_.vectors(), *this,
+                              *spdlog::default_logger(), Clock::now},
                   [this](const proto::StripeReport& report) { Report(report); });
   return {};
 }

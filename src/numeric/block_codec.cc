@@ -32,6 +32,15 @@ constexpr std::size_t kStepBytes = 2;
 // Decoded values are never denormal, so they don't depend on a thread's flush-to-zero mode.
 constexpr float kStepMin = 0x1p-120F;
 
+// Rounding at random works in these parts of a step.
+constexpr int kFineBits = 16;
+constexpr std::int32_t kFineMask = (1 << kFineBits) - 1;
+// Its multiples fill the range of kFineMask evenly, as those of the golden ratio do.
+constexpr std::int32_t kFineStride = 25033;
+// A value goes to a level whose distance is this many bits smaller than the value, or than a step.
+// So a step's rounding to bf16 adds no noise to equal values, nor that of floats to idle ones.
+constexpr int kExactBits = 7;
+
 // A block's levels, rounded down where none is zero.
 struct Levels {
   alignas(64) std::array<std::int8_t, kBlockValues> of;
@@ -60,6 +69,7 @@ struct Blocks {
   // Two bits can't spare a level to be symmetric about zero. So the step has a sign, which turns
   // the long side, of two steps, toward the block's largest value.
   static constexpr bool kSignedStep = kHasZero && kBits == 2;
+  static constexpr bool kMayRoundAtRandom = kHasZero && !kSignedStep;
   static constexpr float kTopLevel = kSignedStep ? kCenter : kTopCode - kCenter;
   static constexpr float kStepMax = 0x1p127F / (1 << (kBits - 1));  // No level overflows.
 
@@ -92,19 +102,45 @@ struct Blocks {
     return hn::And(hn::BitCast(kInt, rounded), hn::Set(kInt, kTopCode));
   }
 
+  // The same, but each value rounds up with a chance that is its distance from the level below.
+  // `places` count on from a random number for the block.
+  static HWY_INLINE Ints QuantizeAtRandom(float* values, float step, float inverse, Ints places) {
+    const auto value = hn::LoadU(kFloat, values);
+    const auto exact = hn::Clamp(hn::Mul(value, hn::Set(kFloat, inverse)),
+                                 hn::Set(kFloat, -kCenter), hn::Set(kFloat, kTopLevel));
+    const Ints fine = hn::ConvertTo(kInt, hn::Mul(exact, hn::Set(kFloat, 1 << kFineBits)));
+    const Ints mask = hn::Set(kInt, kFineMask);
+    const Ints size = hn::Max(hn::Abs(fine), mask);
+    const Ints near = hn::Min(hn::ShiftRight<kExactBits>(size), hn::ShiftRight<1>(mask));
+    const Ints lift = hn::And(hn::Mul(places, hn::Set(kInt, kFineStride)), mask);
+    const Ints level =
+        hn::ShiftRight<kFineBits>(hn::Add(fine, hn::Clamp(lift, near, hn::Sub(mask, near))));
+    const auto decoded = hn::Mul(hn::ConvertTo(kFloat, level), hn::Set(kFloat, step));
+    hn::StoreU(hn::Sub(value, decoded), kFloat, values);
+    return hn::Add(level, hn::Set(kInt, 1 << (kBits - 1)));
+  }
+
   static HWY_INLINE void StorePlane(Ints word, std::uint8_t* at) {
     const hn::RebindToUnsigned<decltype(kInt)> as_unsigned;
     hn::StoreU(hn::TruncateTo(kByte, hn::BitCast(as_unsigned, word)), kByte, at);
   }
 
-  static HWY_INLINE void EncodeBlock(float* values, float step, std::uint8_t* planes) {
+  // The bits of the block's `largest` value are its random number, so any device gives these codes.
+  template <bool kAtRandom>
+  static HWY_INLINE void EncodeBlock(float* values, float step, float largest,
+                                     std::uint8_t* planes) {
     const float inverse = step == 0 ? 0 : 1 / step;
+    const auto bits = std::bit_cast<std::int32_t>(largest);
+    const Ints places = hn::Iota(kInt, (bits ^ (bits >> kFineBits)) & kFineMask);
     for (std::size_t column = 0; column < kColumns; column += hn::Lanes(kFloat)) {
       auto word = hn::Zero(kInt);
       auto tops = hn::Zero(kInt);
       HWY_UNROLL(8)
       for (int row = 0; row < kRows; ++row) {
-        const Ints codes = Quantize(values + row * kColumns + column, step, inverse);
+        const auto at = static_cast<std::int32_t>(row * kColumns + column);
+        const Ints codes = kAtRandom ? QuantizeAtRandom(values + at, step, inverse,
+                                                        hn::Add(places, hn::Set(kInt, at)))
+                                     : Quantize(values + at, step, inverse);
         if constexpr (kBits == 8) {
           StorePlane(codes, planes + row * kColumns + column);
         } else if constexpr (kBits == 5) {
@@ -186,8 +222,7 @@ struct Blocks {
   }
 
   // Not a number if some value isn't finite.
-  static HWY_INLINE float StepOfBlock(std::span<const float> block) {
-    const float largest = LargestInBlocks(block);
+  static HWY_INLINE float StepOfBlock(std::span<const float> block, float largest) {
     if (!(largest <= std::numeric_limits<float>::max()))
       return std::numeric_limits<float>::quiet_NaN();
     const float step = StepFor(largest);
@@ -195,17 +230,22 @@ struct Blocks {
   }
 
   // A step takes long to find, so those of several blocks are found side by side.
+  template <bool kAtRandom>
   static void Encode(std::span<float> values, std::uint8_t* block) {
     std::array<float, 16> steps{};
+    std::array<float, 16> largest{};
     while (!values.empty()) {
       const std::size_t blocks = std::min(steps.size(), values.size() / kBlockValues);
       for (std::size_t index = 0; index < blocks; ++index) {
-        steps[index] = StepOfBlock(values.subspan(index * kBlockValues, kBlockValues));
+        const std::span<const float> own = values.subspan(index * kBlockValues, kBlockValues);
+        largest[index] = LargestInBlocks(own);
+        steps[index] = StepOfBlock(own, largest[index]);
       }
-      for (const float step : std::span(steps).first(blocks)) {
+      for (std::size_t index = 0; index < blocks; ++index) {
+        const float step = steps[index];
         StoreStep(step, block);
         if (HWY_LIKELY(!std::isnan(step))) {
-          EncodeBlock(values.data(), step, block + kStepBytes);
+          EncodeBlock<kAtRandom>(values.data(), step, largest[index], block + kStepBytes);
         } else {
           std::memset(block + kStepBytes, 0, kBytes - kStepBytes);
           std::fill_n(values.data(), kBlockValues, 0.0F);
@@ -326,8 +366,14 @@ std::size_t BlockBytesKernel(int format) {
   return WithWidth(format, [](auto blocks) { return decltype(blocks)::kBytes; });
 }
 
-void EncodeKernel(int format, std::span<float> values, std::uint8_t* body) {
-  WithWidth(format, [=](auto blocks) { decltype(blocks)::Encode(values, body); });
+void EncodeKernel(int format, bool at_random, std::span<float> values, std::uint8_t* body) {
+  WithWidth(format, [=]<typename Width>(Width /*blocks*/) {
+    if constexpr (Width::kMayRoundAtRandom) {
+      if (at_random) return Width::template Encode<true>(values, body);
+    }
+    HW_CHECK(!at_random);
+    Width::template Encode<false>(values, body);
+  });
 }
 
 std::optional<double> InspectKernel(int format, const std::uint8_t* body, std::size_t count) {
@@ -362,8 +408,9 @@ std::size_t BlockBodyBytes(int format, std::size_t count) {
   return count / kBlockValues * HWY_DYNAMIC_DISPATCH(BlockBytesKernel)(format);
 }
 
-void EncodeBlocks(int format, std::span<float> values, std::byte* body) {
-  HWY_DYNAMIC_DISPATCH(EncodeKernel)(format, values, reinterpret_cast<std::uint8_t*>(body));
+void EncodeBlocks(int format, bool at_random, std::span<float> values, std::byte* body) {
+  HWY_DYNAMIC_DISPATCH(EncodeKernel)
+  (format, at_random, values, reinterpret_cast<std::uint8_t*>(body));
 }
 
 std::optional<double> InspectBlocks(int format, ByteView body, std::size_t count) {

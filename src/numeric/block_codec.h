@@ -17,7 +17,8 @@ inline constexpr int kFiveBitsWithZero = 9;
 
 std::size_t BlockBodyBytes(int format, std::size_t count);
 
-void EncodeBlocks(int format, std::span<float> values, std::byte* body);
+// `at_random` is as in Codec.
+void EncodeBlocks(int format, bool at_random, std::span<float> values, std::byte* body);
 
 // The sum of squares, or nothing if the size or a step is out of range.
 std::optional<double> InspectBlocks(int format, ByteView body, std::size_t count);

@@ -248,7 +248,7 @@ std::size_t EncodeTile(Codec codec, std::span<float> values, Seams seams, bool p
   } else if (format == kRawFormat) {
     EncodeRaw(values, out + std::exchange(size, size + values.size_bytes()));
   } else {
-    EncodeBlocks(format, values, out + size);
+    EncodeBlocks(format, codec.at_random, values, out + size);
     size += BlockBodyBytes(format, values.size());
   }
   quiet.Restore(values);

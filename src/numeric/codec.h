@@ -37,6 +37,10 @@ struct Codec {
   // two runs that are summed may have one seed and one Seams::first. A value's error is zero on
   // average, whatever the values are, and a zero decodes to zero.
   std::optional<std::uint64_t> dither;
+  // Only for a block codec of 4 bits or more that keeps zeros: rounds up or down at random, so that
+  // a value decodes to itself on average, to within a 128th of itself or of a step. That doubles
+  // the error's squares.
+  bool at_random = false;
 };
 
 // Where tensors begin in a vector, ascending, and where in it a run begins.
@@ -54,7 +58,8 @@ inline constexpr double kDitherBitsMin = 0.5;
 // values that it doesn't hold. A block of buffers mixes sizes too far apart for any lossy codec: a
 // count of batches would drown the variances beside it.
 inline Codec LanCodec(Codec codec, bool buffers) {
-  return buffers ? kLossless : Codec{codec.bits, true, /*leveled=*/codec.bits != kLossless.bits};
+  if (buffers || codec.bits == kLossless.bits) return kLossless;
+  return {.bits = codec.bits, .keeps_zero = true, .leveled = true, .at_random = codec.at_random};
 }
 
 // The codec that a message orders for a delta or a step.

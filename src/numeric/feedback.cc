@@ -23,6 +23,8 @@ constexpr float kCoarsenessFedInFull = 3;
 // An idle block's noise is taken back until it is this far below the tile's work.
 constexpr double kLeastOfWork = 0x1p-14;
 constexpr std::size_t kLeastIdleBlocks = 4;
+// From here on there is too little noise to feed on itself, whatever sites make of it.
+constexpr double kHarmlessBits = 4;
 
 // The idle blocks that only keep their noise this time. A block takes as many bits for noise as for
 // work, so there is a turn for only one idle block to two busy ones, and the loudest go first.
@@ -68,7 +70,8 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
 
   if (const double squares = SumOfSquares(rest); squares > 0 && std::isfinite(squares)) {
     const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / squares));
-    dither::FeedBack(work, static_cast<float>(codec.least_error ? share / 2 : share), rest);
+    const bool halved = codec.least_error && codec.bits < kHarmlessBits;
+    dither::FeedBack(work, static_cast<float>(halved ? share / 2 : share), rest);
   } else {
     std::ranges::copy(work, rest.begin());
   }

@@ -47,12 +47,10 @@ struct SealOrder {
 // One stripe of it.
 struct SealedDelta {
   std::vector<Blob> pieces;  // For each shard.
-  // What it took out of A: the same, but for buffers, whose pieces hold writes.
+  // What it took out of A, for the prediction: the work without the pieces' noise.
   std::vector<Blob> changes;
-  std::vector<Blob> rests;  // What it left there. Null where the codec holds no work back.
-  double squares = 0;       // Of the parameters' changes.
-  double sent_squares = 0;  // Those, less the squares of the rests.
-  double alignment = 0;     // As in proto::Drift. The global tier fills it in.
+  double squares = 0;    // Of the parameters' work.
+  double alignment = 0;  // As in proto::Drift. The global tier fills it in.
 };
 
 // One stripe of the weights that are offered as version 0.
@@ -88,10 +86,7 @@ struct RegionView {
   std::optional<std::uint64_t> open_base;
   double open_steps = 0;   // Its ClosedDelta::counted_steps so far.
   double open_step_s = 1;  // And the time of each.
-  // Whether a site has handed in the rounding of its last update since the last Close. That opens
-  // no delta, but goes with the next.
-  bool has_rounding = false;
-  bool held = false;  // See Hold.
+  bool held = false;       // See Hold.
   // Whether intake is limited or no site trains, and all that was taken has been folded.
   bool at_rest = false;
   bool has_sites = false;
@@ -137,8 +132,7 @@ class RegionalTier {
   virtual void Release() = 0;
 
   // Requires a hold and Grant. With a `codec`, every stripe must then Seal the delta, and the
-  // region may be released at once. Without, they must clear A before it is. With no open base, the
-  // delta holds only what the codec left of earlier ones.
+  // region may be released at once. Without, they must clear A before it is.
   virtual ClosedDelta Close(std::optional<Codec> codec) = 0;
   // Requires a hold. A model that rests on a version before `void_before` is given up.
   virtual Move MoveOnto(const Layout& layout, const Version& version,
@@ -165,10 +159,10 @@ class RegionalStripe {
   virtual void Reset(const std::shared_ptr<const Layout>& layout) = 0;
   // The rest only after a Move.
 
-  // Takes the delta that was closed last out of A, and leaves there what its codec missed.
+  // Takes the delta that was closed last out of A.
   virtual SealedDelta Seal(const SealOrder& order) = 0;
   // Calls `change` for these tiles of the stripe's layout, on several threads. It may change R at
-  // any time, and A while the region is held. It may add to A until the next delta is closed.
+  // any time, and A while the region is held.
   virtual void Edit(std::span<const Tile> tiles, const Change& change) = 0;
   // What the global tier multiplies an outer step by in the end, as of the newest version.
   virtual void SetGain(float gain) = 0;

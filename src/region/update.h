@@ -67,7 +67,6 @@ struct WeightedUpdate {
   // As in proto::RegionPass::Weighted.
   bool plain = false;
   bool old_buffers = false;
-  bool is_rounding = false;
 };
 
 // An update as its sender numbers it.
@@ -95,7 +94,6 @@ struct SiteUpdate {
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;
   std::uint64_t incarnation = 0;  // As in proto::Credit.
-  bool is_rounding = false;       // As in proto::Offer.
 };
 
 // Past these, a site's figures are a mistake that would take all the say, and overflow the books.
@@ -117,7 +115,6 @@ struct UpdateOutcome {
   proto::Cutback cutback;
   Vitals vitals;
   std::vector<std::uint32_t> batches;
-  bool is_rounding = false;
 };
 
 // One stripe of a regional model, whole or as the difference from the one before it.

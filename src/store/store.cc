@@ -51,8 +51,7 @@ Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir
              const DiskOwner& owner, const Path& runtime_dir)
     : lock_(std::move(lock)),
       journal_(files, data_dir, owner, runtime_dir),
-      payloads_(files, data_dir / kPayloadFolder, owner.Mark(), DiskPayloads::Access::kReadWrite),
-      residuals_(files, runtime_dir / "residuals", owner) {}
+      payloads_(files, data_dir / kPayloadFolder, owner.Mark(), DiskPayloads::Access::kReadWrite) {}
 
 Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& files) {
   // The run isn't started over until this succeeds.

@@ -8,7 +8,6 @@
 #include "store/disk_journal.h"
 #include "store/disk_payloads.h"
 #include "store/file_system.h"
-#include "store/residual_files.h"
 #include "store/storage.h"
 
 namespace headwater {
@@ -41,7 +40,6 @@ class Store {
 
   DiskJournal& journal() { return journal_; }
   PayloadStore& payloads() { return payloads_; }
-  ResidualStore& residuals() { return residuals_; }
   // Gives its contents once.
   JournalContents TakeContents() { return std::move(contents_); }
 
@@ -52,7 +50,6 @@ class Store {
   std::unique_ptr<File> lock_;
   DiskJournal journal_;
   DiskPayloads payloads_;
-  ResidualFiles residuals_;
   JournalContents contents_;
 };
 

@@ -7,9 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Of a run at version 50, while a hub that owes a closing delta holds `applied`.
-proto::Agenda::Closing StageWhileBehindAt(std::uint64_t applied, bool run_stops,
-                                          bool has_work = false) {
+// Of a run at version 50, while a hub with work holds `applied`.
+Closing StageWhileBehindAt(std::uint64_t applied, bool run_stops, bool is_sealed = false) {
   const ClusterConfig config{.regions = {{.name = "north", .replica = true}, {.name = "south"}}};
   Instant now(1h);
   HubRoster roster(config, now);
@@ -23,8 +22,8 @@ proto::Agenda::Closing StageWhileBehindAt(std::uint64_t applied, bool run_stops,
   roster.Take(0, report, now);
   report.set_voting(false);
   report.set_current(false);
-  report.set_unclosed(true);
-  if (has_work) report.add_deltas()->mutable_id()->set_region(1);
+  report.set_open_base(applied);
+  if (is_sealed) report.add_deltas()->mutable_id()->set_region(1);
   report.mutable_applied()->set_number(applied);
   roster.Take(1, report, now);
   roster.SetTime(now += 10ms);
@@ -32,18 +31,18 @@ proto::Agenda::Closing StageWhileBehindAt(std::uint64_t applied, bool run_stops,
   return Closer(ledger, roster).Review(now);
 }
 
-TEST(ClosingStage, OnlyARunThatStopsAsksAHubThatIsALittleBehindForItsClosingDelta) {
-  EXPECT_EQ(StageWhileBehindAt(47, /*run_stops=*/true), proto::Agenda::NOW);
-  EXPECT_EQ(StageWhileBehindAt(20, /*run_stops=*/true), proto::Agenda::NOT_DUE);
-  EXPECT_EQ(StageWhileBehindAt(47, /*run_stops=*/false), proto::Agenda::NOT_DUE);
+TEST(ClosingStage, OnlyARunThatStopsWaitsForTheOpenDeltaOfAHubThatIsALittleBehind) {
+  EXPECT_EQ(StageWhileBehindAt(47, /*run_stops=*/true), Closing::kAfterLastWork);
+  EXPECT_EQ(StageWhileBehindAt(20, /*run_stops=*/true), Closing::kNotDue);
+  EXPECT_EQ(StageWhileBehindAt(47, /*run_stops=*/false), Closing::kNotDue);
 }
 
-TEST(ClosingStage, OnlyARunThatStopsWaitsForTheWorkOfAHubThatIsBehind) {
+TEST(ClosingStage, OnlyARunThatStopsWaitsForTheSealedWorkOfAHubThatIsBehind) {
   for (const std::uint64_t applied : {20, 47}) {
-    EXPECT_EQ(StageWhileBehindAt(applied, /*run_stops=*/true, /*has_work=*/true),
-              proto::Agenda::AFTER_LAST_WORK);
-    EXPECT_EQ(StageWhileBehindAt(applied, /*run_stops=*/false, /*has_work=*/true),
-              proto::Agenda::NOT_DUE);
+    EXPECT_EQ(StageWhileBehindAt(applied, /*run_stops=*/true, /*is_sealed=*/true),
+              Closing::kAfterLastWork);
+    EXPECT_EQ(StageWhileBehindAt(applied, /*run_stops=*/false, /*is_sealed=*/true),
+              Closing::kNotDue);
   }
 }
 

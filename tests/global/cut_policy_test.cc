@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "numeric/codec.h"
+
 namespace headwater {
 namespace {
 
@@ -205,7 +207,19 @@ TEST_F(CutPolicyTest, ALinkThatFallsToAFifthIsShunnedAtOnceAndSlowsNobody) {
   EXPECT_EQ(Wait(), 0s);
   EXPECT_LT(policy_.terms().seal_at - now_, 2s);
   EXPECT_EQ(policy_.terms().step_bits, 1.2);
-  EXPECT_LT(policy_.terms().hubs[kLast].delta_bits, 0.5);
+  EXPECT_EQ(policy_.terms().hubs[kLast].delta_bits, kDitherBitsMin);
+  EXPECT_TRUE(policy_.terms().hubs[kLast].streams);
+  EXPECT_FALSE(policy_.terms().hubs[0].streams);
+}
+
+TEST_F(CutPolicyTest, ALinkIsJudgedByTheStepsIfThoseAreLargerThanTheDeltas) {
+  for (HubFacts& hub : run_.hubs) hub.bytes_per_bit = static_cast<double>(run_.values) / 80;
+  last().bytes_per_s /= 5;
+  Pass(0s);
+  EXPECT_FALSE(policy_.terms().hubs[kLast].left_behind);
+  run_.step_bytes_per_bit = static_cast<double>(run_.values) / 8;
+  policy_.OnCut(run_, now_);
+  EXPECT_TRUE(policy_.terms().hubs[kLast].left_behind);
 }
 
 TEST_F(CutPolicyTest, RoomThatIsWithheldAfterARelapseIsNotUsedUp) {

@@ -46,6 +46,20 @@ TEST_F(HubRosterTest, AHubWithAStripeCutOffIsNotWaitedForThoughItsHeadIsHeard) {
   EXPECT_THAT(roster_.live_regions(), ElementsAre(0, 1));
 }
 
+TEST(HubRoster, ANewLeaderWaitsBrieflyForTheLastHubUnlessThatLedBefore) {
+  const ClusterConfig config{.regions = std::vector<RegionConfig>(3, {.replica = true})};
+  for (const Ballot former : {1, 3}) {  // Of the first hub, and of the last.
+    HubRoster roster(config, Instant(1h), former);
+    proto::Report report;
+    report.set_nonce(1);
+    for (const RegionId region : {0, 1}) roster.Take(region, report, Instant(1h));
+    roster.SetTime(Instant(1h + 100ms));
+    EXPECT_EQ(roster.settled(), former == 3);
+    roster.SetTime(Instant(1h + 1s));
+    EXPECT_TRUE(roster.settled());
+  }
+}
+
 TEST_F(HubRosterTest, ANewRegionCountsOnlyWhileEveryHubKnowsIt) {
   config_.regions.push_back({.name = "c", .replica = false});
   Hear({3, 2, 3});

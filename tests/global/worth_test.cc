@@ -59,6 +59,13 @@ TEST(Worth, AMajorityOfVotersFollowsWhateverItCosts) {
   EXPECT_TRUE(AllFollow(kUsual, hubs));
 }
 
+TEST(Worth, WhatTheFewestBitsOfAStepCannotSaveIsALongerPeriod) {
+  const std::vector<Follower> hubs = Hubs(5, 3, 0.05);
+  const Concession concession = Concede(kUsual, hubs, 3);
+  EXPECT_EQ(concession.step_bits, 0.9);
+  EXPECT_DOUBLE_EQ(concession.period_s, hubs.back().step_s * 0.9 / kUsual.bits);
+}
+
 TEST(Worth, SpareBitsAreGivenUpForNothingUnlessTheUserFixedThem) {
   UsualPace usual{.period_s = 3, .step_s = 0.4, .bits = 8};
   EXPECT_TRUE(AllFollow(usual, Hubs(28, 1, 0.1)));

@@ -46,7 +46,7 @@ ScriptedRun::ScriptedRun(const Options& options)
       layout_(
           std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {options.values}}}))),
       marks_(options.marks),
-      checker_(configs_.front(), chosen_) {
+      checker_(world_, configs_.front(), chosen_) {
   for (RegionId region = 0; region < options.regions; ++region) {
     world_.region(region).bytes_per_s =
         kStepsInASecond * static_cast<double>(sizeof(float) * options.values);

@@ -338,7 +338,7 @@ def striped(record, copies=3):
     """The same run, as if it had been on that many stripes."""
     regions = tuple(dataclasses.replace(r, stripes=copies) for r in record.scenario.regions)
     scenario = dataclasses.replace(record.scenario, regions=regions)
-    return dataclasses.replace(record, scenario=scenario, marks=record.marks * copies)
+    return dataclasses.replace(record, scenario=scenario, marks=record.marks * copies, earlier={})
 
 
 @pytest.mark.parametrize("factor", [0, 2])

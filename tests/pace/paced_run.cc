@@ -34,7 +34,7 @@ PacedRun::PacedRun(std::size_t regions, bool spares)
       step_s_(regions, 0.4),
       world_(1, {.spares = spares, .regions = regions, .replicas = kReplicas}, /*trace=*/false),
       began_at_(world_.now()),
-      checker_(config_, chosen_) {
+      checker_(world_, config_, chosen_) {
   for (RegionId region = 0; region < regions; ++region) {
     SetLink(region, 1);
     for (RegionId to = 0; to < regions; ++to) {

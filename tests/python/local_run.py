@@ -71,10 +71,7 @@ class LocalRun:
         try:
             for region in self.addresses:
                 headwater_command("format", self.folder, "--region", region)
-                with open(self.folder / f"{region}.log", "a") as log:
-                    command = [HEADWATER, "serve", self.folder, "--region", region]
-                    command += ["--runtime", self.folder / f"{region}.run"]
-                    hubs[region] = subprocess.Popen(command, stdout=log, stderr=log)
+                hubs[region] = self.serve(region)
             yield hubs
         finally:
             for site in self._sites:
@@ -82,6 +79,12 @@ class LocalRun:
             for hub in hubs.values():
                 hub.kill()
                 hub.wait()
+
+    def serve(self, region):
+        with open(self.folder / f"{region}.log", "a") as log:
+            command = [HEADWATER, "serve", self.folder, "--region", region]
+            command += ["--runtime", self.folder / f"{region}.run"]
+            return subprocess.Popen(command, stdout=log, stderr=log)
 
     def crash(self):
         """Kills every hub."""
@@ -119,9 +122,9 @@ class LocalRun:
         headwater_command("export", self.folder, file, "--region", region, *options)
         return file
 
-    def exported(self):
+    def exported(self, *options):
         """The export of a model that is all fp32, as flat arrays."""
-        data = self.export().read_bytes()
+        data = self.export(options=options).read_bytes()
         start = 8 + int.from_bytes(data[:8], "little")
         return {
             name: np.frombuffer(data[start:][slice(*entry["data_offsets"])], np.float32)

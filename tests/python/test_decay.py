@@ -57,11 +57,12 @@ def test_values_that_no_site_writes_stay_beside_others_that_shrink(tmp_path):
         assert run.exported()["w"][2560:] == pytest.approx(first[2560:], rel=1e-3)
 
 
-def test_a_site_with_very_many_tensors_may_report_decay(run):
-    weights = np.ones((40_000, 1), np.float32)
-    site = run.join(ArraySite, {str(index): row for index, row in enumerate(weights)})
-    weights *= np.float32(0.99)
-    site.step(1, decay=0.01)
-    step_until(lambda: site.receipts, lambda: site.step(0))
-    site.leave(PATIENCE_S)
-    assert np.concatenate([*run.exported().values()]) == pytest.approx(0.99)
+def test_a_site_with_very_many_tensors_may_report_decay(tmp_path):
+    with LocalRun(tmp_path / "run", LocalRun.PLAIN.replace("bits = 8", "bits = 32")) as run:
+        weights = np.ones((40_000, 1), np.float32)
+        site = run.join(ArraySite, {str(index): row for index, row in enumerate(weights)})
+        weights *= np.float32(0.99)
+        site.step(1, decay=0.01)
+        step_until(lambda: site.receipts, lambda: site.step(0))
+        site.leave(PATIENCE_S)
+        assert np.concatenate([*run.exported().values()]) == pytest.approx(0.99)

@@ -44,9 +44,10 @@ def test_two_regions_whose_sites_have_momentum_settle_on_idle_links(tmp_path):
 
 
 @pytest.mark.parametrize("ending", ["leave", "drain"])
-def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending):
-    """Without a closing version, most of it would be left in the momentum and the codec."""
-    with LocalRun(tmp_path / "run", hub="wan_bits = 1.2", regions=["north"]) as run:
+@pytest.mark.parametrize(("bits", "most_noise"), [(8, 0.15), (1.2, 1.5)])
+def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits, most_noise):
+    """Without a closing version, most of it would be left in the momentum."""
+    with LocalRun(tmp_path / "run", hub=f"wan_bits = {bits}", regions=["north"]) as run:
         weights, work = np.zeros(SHAPE[0] * SHAPE[1], np.float32), noise(1)
         site = run.join(ArraySite, {"w": weights})
         weights += work.ravel()
@@ -56,10 +57,11 @@ def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending):
         else:
             step_until(lambda: site.receipts, lambda: site.step(0))
             headwater_command("drain", run.folder)
-        assert np.linalg.norm(exported(run) - work) < 0.15 * np.linalg.norm(work)
+        assert np.vdot(exported(run), work) == pytest.approx(np.vdot(work, work), rel=0.15)
+        assert np.linalg.norm(exported(run) - work) < most_noise * np.linalg.norm(work)
         *earlier, last = versions(run)
         assert last["closing"] and not any(entry["closing"] for entry in earlier)
-        assert [judgement["tokens"] for judgement in last["judgements"]] == [0]
+        assert not last["judgements"]
 
 
 def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_path):

@@ -56,31 +56,6 @@ TEST_F(OpenDeltaTest, ADeltaIsAsOldAsItsOldestWork) {
   EXPECT_EQ(delta_.Close(50).base, 47);
 }
 
-TEST_F(OpenDeltaTest, ADeltaWithNoUpdateIsAsOldAsWhatTheLastOneLeft) {
-  Round({UpdateOf("site", 50)}, 50);
-  delta_.Close(51);
-  EXPECT_EQ(delta_.Close(70).base, 51);
-}
-
-TEST_F(OpenDeltaTest, ARoundingHasTheShareOfItsUpdateOnceAndIsNoLarger) {
-  const auto rounding = [this](const std::string& site, double size) {
-    SiteUpdate update = UpdateOf(site, 50, size);
-    update.tokens = update.steps = 0;
-    update.is_rounding = true;
-    return update;
-  };
-  Round({UpdateOf("one", 50), UpdateOf("other", 50)}, 50);
-  delta_.Close(50);
-  const auto outcomes =
-      Round({rounding("one", 1e-4), rounding("other", 1e-2), rounding("new", 1e-4)}, 50);
-  EXPECT_EQ(outcomes[0].share, 0.5F);
-  EXPECT_NE(outcomes[1].refusal, "");
-  EXPECT_NE(outcomes[2].refusal, "");
-  EXPECT_NE(Round({rounding("one", 1e-4)}, 50)[0].refusal, "");
-  EXPECT_TRUE(delta_.has_rounding());
-  EXPECT_FALSE(delta_.base());
-}
-
 TEST_F(OpenDeltaTest, OldWorkIsDiscountedOutsideTheWhiteningAndAgesNobodyElses) {
   const auto outcomes = Round({UpdateOf("new", 50), UpdateOf("old", 42)}, 50);
   EXPECT_EQ(outcomes[0].share, 0.5F);

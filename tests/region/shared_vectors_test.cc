@@ -3,8 +3,11 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <numeric>
 
 #include "numeric/codec.h"
+#include "numeric/kernels.h"
+#include "numeric/samples.h"
 
 namespace headwater::regional {
 namespace {
@@ -19,10 +22,32 @@ class SharedVectorsTest : public testing::Test {
   }
 
   [[nodiscard]] std::vector<float> Sealed(std::uint64_t sequence) {
-    const SealedDelta delta = vectors_.Seal({sequence, kLossless});
+    return Decoded(vectors_.Seal({sequence, kLossless}).pieces);
+  }
+
+  // Seals a delta of `size` times Work(sequence).
+  SealedDelta SealWork(std::uint32_t sequence, float size, double bits = 1.2) {
+    AddScaled(Work(sequence), size, vectors_.progress());
+    return vectors_.Seal({sequence, {.bits = bits, .dither = sequence}});
+  }
+
+  [[nodiscard]] std::vector<float> Work(std::uint32_t sequence) const {
+    return Gaussian(all_.count, sequence);
+  }
+
+  [[nodiscard]] double TimesIn(const std::vector<float>& values, std::uint32_t sequence) const {
+    const std::vector<float> work = Work(sequence);
+    return std::inner_product(work.begin(), work.end(), values.begin(), 0.0) / SumOfSquares(work);
+  }
+
+  [[nodiscard]] double MeanSquare(const std::vector<float>& values) const {
+    return SumOfSquares(values) / static_cast<double>(all_.count);
+  }
+
+  [[nodiscard]] std::vector<float> Decoded(const std::vector<Blob>& shards) const {
     std::vector<float> values(all_.count);
     for (std::uint32_t shard = 0; shard < layout_.shards(); ++shard) {
-      AddDecoded(*delta.pieces.at(shard), 1, layout_.shard(shard).Of(values));
+      AddDecoded(*shards.at(shard), 1, layout_.shard(shard).Of(values));
     }
     return values;
   }
@@ -64,6 +89,40 @@ TEST_F(SharedVectorsTest, APreviewDoesNotWaitForAFoldOfOtherTiles) {
     vectors_.Edit(TilesOf(layout_, 1), [](const Tile&, auto, auto regional) { regional[0] = 5; });
   }).get();
   EXPECT_EQ(vectors_.regional()[layout_.shard(1).first], 5);
+}
+
+// So the first may be refused, limited or discounted, and the second may have any share.
+TEST_F(SharedVectorsTest, ADeltaHoldsAllOfItsWorkAndNoneOfTheLastOnes) {
+  std::uint32_t sequence = 0;
+  for (const double bits : {0.5, 1.2, 1.2, 4.0}) {
+    const std::vector<float> sent = Decoded(SealWork(++sequence, 1, bits).pieces);
+    EXPECT_NEAR(TimesIn(sent, sequence), 1, 0.02) << bits;
+    EXPECT_NEAR(TimesIn(sent, sequence - 1), 0, 0.02) << bits;
+    EXPECT_THAT(vectors_.progress(), Each(0));
+  }
+}
+
+TEST_F(SharedVectorsTest, TheNoiseOfAHugeDeltaDoesNotMakeTheNextOneLarge) {
+  SealWork(1, 1000);
+  const SealedDelta next = SealWork(2, 1);
+  EXPECT_NEAR(next.squares / static_cast<double>(all_.count), 1, 0.02);
+  EXPECT_LT(MeanSquare(Decoded(next.pieces)), 5);
+}
+
+TEST_F(SharedVectorsTest, EachDeltaCancelsTheNoiseOfTheLast) {
+  std::vector<float> missed(all_.count);
+  for (std::uint32_t sequence = 1; sequence <= 20; ++sequence) {
+    AddScaled(Decoded(SealWork(sequence, 1).pieces), -1, missed);
+    AddScaled(Work(sequence), 1, missed);
+  }
+  EXPECT_LT(MeanSquare(missed), 1.5);  // It would be 9.
+}
+
+TEST_F(SharedVectorsTest, ThePredictionGetsTheWorkWithoutTheNoise) {
+  SealWork(1, 1);
+  std::vector<float> error = Decoded(SealWork(2, 1).changes);
+  AddScaled(Work(2), -1, error);
+  EXPECT_LT(MeanSquare(error), 1e-3);
 }
 
 }  // namespace

@@ -36,7 +36,6 @@ void Disk::SaveAcceptor(const std::string& record, bool recovered) {
 void Disk::LosePower(StripeId stripe) {
   if (stripe == 0 && journal.trust == DiskTrust::kCurrent) journal.trust = DiskTrust::kMaybeOld;
   if (stripe == 0) journal.shown.reset();
-  residuals.at(stripe).clear();
   std::erase_if(stripes.at(stripe), [](const auto& entry) { return !entry.second.sealed; });
 }
 

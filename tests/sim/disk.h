@@ -10,7 +10,6 @@
 
 #include "base/layout.h"
 #include "proto/agreement.pb.h"
-#include "store/residual_store.h"
 #include "store/storage.h"
 
 namespace headwater::sim {
@@ -38,9 +37,6 @@ struct Disk {
   JournalContents journal{.trust = DiskTrust::kFormatted};
   std::set<std::uint64_t> flipped_entries;  // Of the ledger.
   std::array<Payloads, kMostStripes> stripes;
-  // By serial. They are in the machine's memory, and stay when its disk is replaced.
-  using Residuals = std::map<std::uint64_t, std::pair<ResidualLabel, Blob>>;
-  std::array<Residuals, kMostStripes> residuals;
 
   // What the next start will be told.
   [[nodiscard]] JournalContents Contents() const;

@@ -77,7 +77,7 @@ class HubCluster : public Cluster {
         config_(DrawConfig(world)),
         plans_(DrawRegions(world, config_)),
         ledger_checker_(world, [this](const Disk& disk) { return Rebuilds(disk); }),
-        model_checker_(config_, ledger_checker_.chosen()) {
+        model_checker_(world, config_, ledger_checker_.chosen()) {
     world.Trace(
         0, fmt::format("== {} stripes, S {}, {} bits, a checkpoint every {}", config_.stripes,
                        config_.max_staleness, config_.wan_bits.value(), config_.checkpoint_every));

@@ -66,8 +66,7 @@ RegionView MarkingRegion::view() const {
 }
 
 ClosedDelta MarkingRegion::Close(std::optional<Codec> codec) {
-  World::Require(open_ || codec, "a delta with no work was dropped");
-  if (!open_) open_ = {.sequence = closed() + 1, .base = version_};
+  World::Require(open_.has_value(), "a delta has no work");
   ClosedDelta work = std::exchange(open_, std::nullopt).value();
   NoteClosed(work, marks_);
   if (codec) sealing_ = {work.sequence, *codec};

@@ -84,9 +84,10 @@ void CheckMean(const proto::Manifest& manifest, const Outage& last) {
 
 }  // namespace
 
-ModelChecker::ModelChecker(const ClusterConfig& config, const Ledger& chosen)
+ModelChecker::ModelChecker(World& world, const ClusterConfig& config, const Ledger& chosen)
     : config_(config),
       chosen_(chosen),
+      steps_(world),
       adopted_(config.regions.size()),
       contributed_(config.regions.size()) {}
 
@@ -193,11 +194,13 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
   std::vector<double> writers(step.size());
   std::optional<double> usual_share;
   std::set<RegionId> regions;
+  std::vector<StepChecker::Judged> deltas;
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const auto judged = unjudged_.extract(FromProto(judgement.delta()));
     World::Require(!judged.empty(), "the ledger judges a delta that no region closed");
-    if (!judgement.applied()) continue;
     const Delta& delta = judged.mapped();
+    deltas.push_back({judged.key().region, judgement.share(), delta.values});
+    if (!judgement.applied()) continue;
     World::Require(delta.work.base >= restored_at_, "work from before a restore was applied");
     const bool missed =
         delta.work.base < outage_.version && !outage_.regions.contains(judged.key().region);
@@ -221,6 +224,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
   for (std::size_t index = 0; index < step.size(); ++index) {
     if (index >= chosen_.layout()->parameter_values()) step[index] /= writers[index];
   }
+  if (!step.empty()) steps_.Check(*chosen_.layout(), manifest, step, std::move(deltas));
   if (manifest.rule().outage() > 0 && !manifest.has_restore()) {
     CheckMean(manifest, outage_);
     outage_ = {manifest.version(), manifest.rule().outage(), regions};

@@ -10,12 +10,13 @@
 #include "config/config.h"
 #include "ledger/ledger.h"
 #include "region/regional_tier.h"
+#include "sim/step_checker.h"
 
 namespace headwater::sim {
 
 class ModelChecker {
  public:
-  ModelChecker(const ClusterConfig& config, const Ledger& chosen);
+  ModelChecker(World& world, const ClusterConfig& config, const Ledger& chosen);
 
   void OnOffered(const FirstWeights& first);
   void OnClosed(const DeltaId& id, const ClosedDelta& work, std::span<const float> values);
@@ -42,6 +43,7 @@ class ModelChecker {
 
   const ClusterConfig& config_;
   const Ledger& chosen_;
+  StepChecker steps_;
   std::uint64_t followed_ = 0;
   std::map<Digest, std::vector<double>> offers_;
   std::map<DeltaId, Delta> unjudged_;

@@ -141,23 +141,6 @@ void SimStore::Remove(const Digest& name) {
   payloads().erase(name);
 }
 
-std::vector<ResidualLabel> SimResiduals::List() {
-  std::vector<ResidualLabel> labels;
-  for (const auto& [serial, residual] : residuals()) labels.push_back(residual.first);
-  return labels;
-}
-
-Status SimResiduals::Put(const ResidualLabel& label, ByteView bytes) {
-  residuals()[label.serial] = {label, MakeBlob(Bytes(bytes.begin(), bytes.end()))};
-  return {};
-}
-
-Result<Bytes> SimResiduals::Get(std::uint64_t serial) {
-  const auto found = residuals().find(serial);
-  if (found == residuals().end()) return Error{ErrorCode::kNotFound, "no such residual"};
-  return *found->second.second;
-}
-
 void SimWan::Send(RegionId to, std::string message) {
   World::Require(to != place_.region() && to < place_.world.regions(),
                  "a message has an impossible address");

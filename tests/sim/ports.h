@@ -67,23 +67,6 @@ class SimStore : public PayloadStore {
   Place place_;
 };
 
-class SimResiduals : public ResidualStore {
- public:
-  explicit SimResiduals(const Place& place) : place_(place) {}
-
-  std::vector<ResidualLabel> List() override;
-  Status Put(const ResidualLabel& label, ByteView bytes) override;
-  Result<Bytes> Get(std::uint64_t serial) override;
-  void Remove(std::uint64_t serial) override { residuals().erase(serial); }
-
- private:
-  Disk::Residuals& residuals() {
-    return place_.world.machine(place_.host).disk.residuals.at(place_.stripe);
-  }
-
-  Place place_;
-};
-
 // It promises less than Wan does: it has no relay, and may lose or double anything at any time.
 class SimWan : public Wan {
  public:

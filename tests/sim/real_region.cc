@@ -136,7 +136,8 @@ void RealRegion::MakePass(SimStripe& stripe, const proto::RegionPass& pass) {
   }
   if (pass.kind() == Pass::RESUME && pass.has_model()) stripe.Reset(first_.layout);
   if (pass.has_after_seal()) {
-    stripe.shared.value().Follow({pass.after_seal().sequence(), CodecOf(pass.after_seal())});
+    stripe.shared.value().Follow(
+        {pass.after_seal().sequence(), CodecOf(pass.after_seal(), pass.after_seal().dither())});
   }
   for (const Pass::Weighted& update : pass.updates()) {
     for (const auto& [part, holds] : stripe.staged[update.update()]) {

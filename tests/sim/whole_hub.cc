@@ -13,11 +13,10 @@ WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& con
   const auto now = [&world] { return world.now(); };
   for (StripeId stripe = 0; stripe < config.stripes; ++stripe) {
     Member& member = members_.emplace_back(Place{world, host, stripe});
-    member.stripe =
-        std::make_unique<Stripe>(config, StripeOptions{self, stripe},
-                                 StripePorts{member.wan, member.store, member.residuals,
-                                             region_->stripe(stripe), member.jobs, log_, now},
-                                 std::bind_front(&WholeHub::SendReport, this, stripe));
+    member.stripe = std::make_unique<Stripe>(
+        config, StripeOptions{self, stripe},
+        StripePorts{member.wan, member.store, region_->stripe(stripe), member.jobs, log_, now},
+        std::bind_front(&WholeHub::SendReport, this, stripe));
   }
   head_ = std::make_unique<Head>(
       config,

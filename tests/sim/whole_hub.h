@@ -41,13 +41,11 @@ class WholeHub : public WanProcess {
 
  private:
   struct Member {
-    explicit Member(const Place& place)
-        : place(place), wan(place), store(place), residuals(place), jobs(place) {}
+    explicit Member(const Place& place) : place(place), wan(place), store(place), jobs(place) {}
 
     Place place;
     SimWan wan;
     SimStore store;
-    SimResiduals residuals;
     SimJobs jobs;
     std::unique_ptr<Stripe> stripe;
     std::deque<proto::StripeOrders> orders;

@@ -158,47 +158,25 @@ TEST_F(PredictorTest, AClosingVersionBecomesTheModelThatSitesTrainedFrom) {
   EXPECT_THAT(model_.layout()->shard(2).Of(model_.weights()), Each(8));
 }
 
-TEST(SliceMixer, ChosenSlicesAddUpToTheirPiecesWhateverIsAbandoned) {
-  std::mt19937 random(1);
-  std::normal_distribution<float> normal;
+// What some slices of Gaussian work miss of its sum, as a share of one's squares.
+double MissedByAll(double bits, bool keeps_rests) {
+  constexpr std::uint64_t kValues = 3 * kTileValues;
   SliceMixer mixer;
-  Floats owed(kShardValues);
-  const std::vector shares{0.5F};
-  for (std::uint64_t serial = 1; serial <= 40; ++serial) {
-    Floats values(kShardValues);
-    std::ranges::generate(values, [&] { return normal(random); });
+  Floats missed(kValues);
+  for (std::uint32_t serial = 1; serial <= 20; ++serial) {
+    std::vector<float> values = Gaussian(kValues, serial);
     const Blob piece = MakeBlob(Encode(kLossless, values));
-    const Blob slice = mixer.Mix({1, serial}, 0, kShardValues, {2}, {piece}, shares).slice;
-    const bool chosen = serial % 3 != 0;
-    mixer.Settle({1, serial}, chosen);
-    if (!chosen) continue;
-    AddDecoded(*piece, shares[0], owed);
-    AddDecoded(*slice, -1, owed);
+    const Codec codec{.bits = bits, .dither = serial};
+    AddDecoded(*piece, 1, missed);
+    AddDecoded(*mixer.Mix(7, kValues, codec, {piece}, std::vector{1.0F}).slice, -1, missed);
+    mixer.KeepRestsOf(std::vector<std::uint32_t>{keeps_rests ? 7U : 8U});
   }
-  // A lossless step carries all that is left in the residual.
-  AddDecoded(*mixer.Mix({2, 1}, 0, kShardValues, kLossless, {Constant(0)}, shares).slice, -1, owed);
-  EXPECT_THAT(owed, Each(testing::FloatNear(0, 1e-4)));
+  return SumOfSquares(missed) / kValues;
 }
 
-TEST(SliceMixer, WhatAStarvedStepHeldBackFollowsItsShard) {
-  constexpr std::uint64_t kValues = 3 * kTileValues;
-  std::vector<float> owed = Gaussian(kValues, 1);
-  std::vector<float> values = owed;
-  const double whole = SumOfSquares(owed);
-  SliceMixer former;
-  const Blob piece = MakeBlob(Encode(kLossless, values));
-  AddDecoded(*former.Mix(kStep, 0, kValues, {0.3}, {piece}, std::vector{1.0F}).slice, -1, owed);
-  EXPECT_GT(SumOfSquares(owed), whole / 2);
-  former.Settle(kStep, /*chosen=*/true);
-  const Blob released = former.Release(0);
-  ASSERT_NE(released, nullptr);
-  EXPECT_EQ(former.Release(0), nullptr);
-
-  SliceMixer heir;
-  heir.Inherit(0, kValues, *released);
-  heir.Inherit(0, kValues, ByteView(*released).first(released->size() - 1));
-  AddDecoded(*heir.Mix({2, 1}, 0, kValues, kLossless, {}, {}).slice, -1, owed);
-  EXPECT_LT(SumOfSquares(owed), whole / 50);
+TEST(SliceMixer, EachSliceCancelsTheNoiseOfTheLastUnlessItsRestWasDropped) {
+  EXPECT_LT(MissedByAll(2, /*keeps_rests=*/true), 0.2);
+  EXPECT_GT(MissedByAll(2, /*keeps_rests=*/false), 1);
 }
 
 TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {
@@ -209,8 +187,8 @@ TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {
   const Blob bad = MakeBlob(Encode(kLossless, values));
   const std::vector shares{0.5F, 0.5F};
   SliceMixer mixer;
-  EXPECT_EQ(mixer.Mix(kStep, 0, kValues, {1.2}, {good, bad}, shares).bad_piece, 1);
-  const Blob left = mixer.Mix({2, 1}, 0, kValues, kLossless, {}, {}).slice;
+  EXPECT_EQ(mixer.Mix(0, kValues, {.bits = 1.2, .dither = 1}, {good, bad}, shares).bad_piece, 1);
+  const Blob left = mixer.Mix(0, kValues, kLossless, {}, {}).slice;
   EXPECT_THAT(Decode(*left, kValues), Each(testing::FloatNear(0, 1e-6)));
 }
 
@@ -259,8 +237,8 @@ TEST(SliceMixer, ABufferBecomesTheMeanOfItsWritersWhateverTheirSharesAddUpTo) {
 
 TEST(SliceMixer, NamesAPieceThatDoesNotDecode) {
   const auto mixed =
-      SliceMixer().Mix(kStep, 0, kShardValues, kLossless,
-                       {Constant(1), MakeBlob(Bytes(3, std::byte{7}))}, std::vector{0.5F, 0.5F});
+      SliceMixer().Mix(0, kShardValues, kLossless, {Constant(1), MakeBlob(Bytes(3, std::byte{7}))},
+                       std::vector{0.5F, 0.5F});
   EXPECT_EQ(mixed.slice, nullptr);
   EXPECT_EQ(mixed.bad_piece, 1);
 }

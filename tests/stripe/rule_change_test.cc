@@ -28,7 +28,6 @@ class Walk {
     Apply(RuleAfter(config, last_, OutageRule(last_, deltas)), 5);
   }
   void Close(const ClusterConfig& config) { Apply(ClosingRule(config, last_, {100}), 1); }
-  void Repeat() { Apply(RepeatedRule(last_), 1); }
 
   // What G has beyond the sum of the steps, once M has faded.
   [[nodiscard]] double Surplus(const ClusterConfig& config) {
@@ -64,7 +63,7 @@ std::vector<ClusterConfig> Rules() {
           {.outer_rate = 1.0F, .outer_momentum = 0.0F}};
 }
 
-enum class Event { kNone, kOutage, kClosing, kRepeat, kRestore, kFailover };
+enum class Event { kNone, kOutage, kClosing, kRestore, kFailover };
 
 Walk WalkThrough(const ClusterConfig& from, const ClusterConfig& to, Event event, int after) {
   Walk walk;
@@ -73,7 +72,6 @@ Walk WalkThrough(const ClusterConfig& from, const ClusterConfig& to, Event event
   // Only the default rule knows outages.
   if (event == Event::kOutage && to.whitens()) walk.EndOutage(to);
   if (event == Event::kClosing) walk.Close(to);
-  if (event == Event::kRepeat) walk.Repeat();
   // To a version of the old rule, which the new one then meets again.
   if (event == Event::kRestore) (walk = {}).Work(from, 10, 1);
   // To a hub that still has the old file.
@@ -87,8 +85,8 @@ TEST(RuleChange, GEndsWithWhatWasAppliedWhateverHappensMeanwhile) {
   for (std::size_t pair = 0; pair < rules.size() * rules.size(); ++pair) {
     const ClusterConfig& from = rules[pair / rules.size()];
     const ClusterConfig& to = rules[pair % rules.size()];
-    for (const Event event : {Event::kNone, Event::kOutage, Event::kClosing, Event::kRepeat,
-                              Event::kRestore, Event::kFailover}) {
+    for (const Event event :
+         {Event::kNone, Event::kOutage, Event::kClosing, Event::kRestore, Event::kFailover}) {
       for (const int after : {0, 1, 5, 46}) {
         EXPECT_NEAR(WalkThrough(from, to, event, after).Surplus(to), 0, 0.01)
             << "rule " << pair / rules.size() << " to " << pair % rules.size() << ", event "

@@ -4,70 +4,85 @@ A synthetic step adds 1 to a cell of its own in a vector. For vectors the update
 the ledger and the receipts say what each cell must hold: update's share x delta's share x the
 optimizer's gain. That is compared with a snapshot, over each update's cells and over each delta's.
 A step marks one cell in every stripe, so each stripe's copy must fit, and all copies must agree.
+Each delta is judged in the first snapshot that holds it, and again in the last.
 """
 
+import bisect
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
-from headwater_lab.checks.weights import Weights, codecs_near, is_lossless, snapshot_version
+from headwater_lab.checks import noise
+from headwater_lab.checks.weights import Weights, earlier_versions, snapshot_version
 from headwater_lab.records.record import Record, Update, only
-from headwater_lab.scenarios.scenario import BLOCK_VALUES
 
-# How far a cell may be off, as a share of its own value. journal/outside-checker.md has the errors
-# that sound runs show.
-EXACT = 0.001
-LOSSY = 0.3
-STARVED = 0.6  # Below one bit a value, a small shard has no room for all of a delta's marks.
+# How far a cell may be off besides its noise, as a share of its own value. A site's codec takes a
+# level that is within a 128th. journal/outside-checker.md has the errors that sound runs show.
+EXACT, LOSSY = 0.001, 0.01
 FLOAT_ERROR = 2e-6
-# What a codec rounds off a mark travels with a later delta, and gets that one's factor.
-CARRIED_OVER: dict[float, float] = defaultdict(lambda: 0.015, {4: 2 / 14})
-# These block codecs have no level for zero. They put an error into every cell of a marked block,
-# of up to this share of its largest mark: half a level at the region, and half at the owner.
-SPILL: dict[float, float] = {2: 2 / 3, 3: 2 / 7}
+# The fewest values that share their bits between hubs.
+FRAME_VALUES = 1024
+# A mark's noise is coded again in about this many versions, before and after its own.
+NOISY_VERSIONS = 2
+
+
+class Cells:
+    """The updates that marked each cell, and the variance of a mark's noise."""
+
+    def __init__(self, record: Record) -> None:
+        self.count = len(record.marks) // record.scenario.stripes
+        self.updates: dict[int, list[Update]] = defaultdict(list)
+        self._record = record
+        steps: dict[tuple[int | None, str], int] = defaultdict(int)
+        for update in record.updates:
+            steps[record.applied_in(update.delta), update.site.name] += len(update.steps)
+            for step in update.steps:
+                self.updates[step["mark"]].append(update)
+        self._most_steps: dict[int | None, int] = defaultdict(int)  # Of one site in a version.
+        for (version, _), count in steps.items():
+            self._most_steps[version] = max(self._most_steps[version], count)
+
+    def variance(self, update: Update) -> float:
+        """Over the square of the mark. The fewer cells a version marks, the more bits each gets."""
+        version = self._record.applied_in(update.delta)
+        if version is None:
+            version = update.steps[-1]["version"] + 1
+        near = range(version - NOISY_VERSIONS, version + NOISY_VERSIONS + 1)
+        marked = max(1, sum(self._most_steps[each] for each in near))
+        row = min(FRAME_VALUES, self.count / len(self._record.sites))
+        return noise.between_hubs(self._record, min(1, marked / row)) + noise.at_a_site(
+            self._record
+        )
 
 
 class Expectation:
-    """The least and the most that each cell may hold in `version`, and the codec's error in it."""
+    """What the cells may hold in `version`, whose snapshot has `marks`."""
 
-    def __init__(self, record: Record, version: int) -> None:
-        self._record = record
+    def __init__(self, record: Record, cells: Cells, version: int, marks: Sequence[float]) -> None:
+        self._record, self._cells, self._marks = record, cells, marks
         self.weights = Weights(record, version)
-        self.cells = len(record.marks) // record.scenario.stripes
-        self._low, self._high = [0.0] * self.cells, [0.0] * self.cells
-        self._error = [FLOAT_ERROR] * self.cells
-        self._spilled: dict[int, float] = defaultdict(float)  # For each block.
-        lossless, codecs = is_lossless(record), codecs_near(record)
-        lossy = STARVED if float(record.scenario.hub.get("wan_bits", 1)) < 1 else LOSSY
-        peak_shares = {
-            delta: max(update.receipts[0]["share"] or 1 for update in updates)
-            for delta, updates in record.carried.items()
-        }
-        for update in record.updates:
-            low, high = self.weights.bounds(update)
-            # What the codec holds back of an old delta is discounted, and may be again in the next.
-            judgement = None if lossless else record.judgements.get(update.delta or "")
-            discount = judgement.line.get("discount", 1) if judgement else 1
-            least = low * (1 - lossy * (1 - discount))
-            # An update or a delta that is refused may leave its rounding error behind too.
-            peak = peak_shares.get(update.delta or "", 1) * self.weights.most(update)
-            for step in update.steps:
-                cell, block = step["mark"], step["mark"] // BLOCK_VALUES
-                carried = max(CARRIED_OVER[bits] for bits in codecs[step["version"]])
-                self._low[cell] += least
-                self._high[cell] += high
-                self._error[cell] += EXACT * high if lossless else lossy * low + carried * peak
-                spill = max(SPILL.get(bits, 0) for bits in codecs[step["version"]])
-                self._spilled[block] = max(self._spilled[block], spill * peak)
+        self._rounding = EXACT if noise.is_lossless(record) else LOSSY
+        self._of_update: dict[int, tuple[float, float, float]] = {}
+
+    def _of(self, update: Update) -> tuple[float, float, float]:
+        """The least and the most that one of its marks adds, and the variance of that."""
+        if id(update) not in self._of_update:
+            # The next delta takes its noise back, at that one's factor, also after a refusal.
+            beside = self._record.carried.get(update.delta or "", [])
+            share = max((each.receipts[0]["share"] or 1 for each in beside), default=1)
+            variance = self._cells.variance(update) * (share * self.weights.most(update)) ** 2
+            self._of_update[id(update)] = (*self.weights.bounds(update), variance)
+        return self._of_update[id(update)]
 
     def misfit(self, cells: list[int], change: float = 0) -> str:
         """What is wrong with the sum of these cells, if `change` is added to it."""
-        low, high = (sum(bound[cell] for cell in cells) for bound in (self._low, self._high))
-        slack = sum(self._error[cell] + self._spilled[cell // BLOCK_VALUES] for cell in cells)
-        marks = self._record.marks
+        added = [self._of(update) for cell in cells for update in self._cells.updates.get(cell, [])]
+        low, high, variance = (sum(each[part] for each in added) for part in range(3))
+        slack = FLOAT_ERROR * len(cells) + self._rounding * high
+        slack += noise.DEVIATIONS * math.sqrt(variance)
         found = [
-            change + sum(marks[first + cell] for cell in cells)
-            for first in range(0, len(marks), self.cells)
+            change + sum(self._marks[first + cell] for cell in cells)
+            for first in range(0, len(self._marks), self._cells.count)
         ]
         least, most = min(found), max(found)
         if low - slack <= least and most <= high + slack and most - least <= 2 * slack:
@@ -90,29 +105,48 @@ def applied_exactly_once(record: Record) -> Iterator[str]:
 
 
 def _misfits(record: Record, version: int) -> Iterator[str]:
-    expectation, lossless = Expectation(record, version), is_lossless(record)
-    for delta, updates in record.carried.items():
-        if misfit := expectation.misfit(_cells(updates)):
-            applied = record.applied_in(delta)
-            fate = "not applied" if applied is None else f"applied in version {applied}"
-            yield f"in version {version}, the marks of delta {delta} ({fate}) {misfit}"
+    cells, lossless = Cells(record), noise.is_lossless(record)
+    earlier = earlier_versions(record, version)
+    new: dict[int, list[str]] = defaultdict(
+        list
+    )  # The deltas that a snapshot is the first to hold.
+    for delta in record.carried:
+        if (place := bisect.bisect_left(earlier, record.applied_in(delta) or version)) < len(
+            earlier
+        ):
+            new[earlier[place]].append(delta)
+    for first, deltas in sorted(new.items()):
+        marks = record.earlier[first].marks
+        yield from _of_deltas(record, Expectation(record, cells, first, marks), first, deltas)
+    expectation = Expectation(record, cells, version, record.marks)
+    yield from _of_deltas(record, expectation, version, record.carried)
     groups: dict[str, list[int]] = defaultdict(list)
     for update in record.updates:
         for step in update.steps:
             when = record.at((step if lossless else update.steps[0])["t"])
             name = f"{update.site.name}'s work from {when} (delta {update.delta})"
             groups[name].append(step["mark"])
-    for name, cells in groups.items():
-        if misfit := expectation.misfit(cells):
+    for name, marked in groups.items():
+        if misfit := expectation.misfit(marked):
             yield f"in version {version}, the marks of {name} {misfit}"
-    for cell in sorted(set(range(expectation.cells)) - set(_cells(record.updates))):
+    for cell in sorted(range(cells.count) - cells.updates.keys()):
         if misfit := expectation.misfit([cell]):
             yield f"in version {version}, no step marked cell {cell}, yet its values {misfit}"
 
 
+def _of_deltas(
+    record: Record, expectation: Expectation, version: int, deltas: Iterable[str]
+) -> Iterator[str]:
+    for delta in deltas:
+        if misfit := expectation.misfit(_cells(record.carried[delta])):
+            applied = record.applied_in(delta)
+            fate = "not applied" if applied is None else f"applied in version {applied}"
+            yield f"in version {version}, the marks of delta {delta} ({fate}) {misfit}"
+
+
 def unjudged(record: Record, version: int) -> list[str]:
     """The version's deltas whose marks would still pass if they were dropped, or doubled."""
-    expectation = Expectation(record, version)
+    expectation = Expectation(record, Cells(record), version, record.marks)
 
     def is_sharp(updates: list[Update]) -> bool:
         bounds = expectation.weights.bounds

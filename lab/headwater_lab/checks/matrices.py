@@ -6,18 +6,23 @@ from docs/internals/design.md, and each delta is the sum of its rounds.
 
 Patterns are nearly orthogonal. So if the snapshot holds a delta once too often or too seldom, what
 it has beyond the replay points along that delta. The codecs' errors point nowhere in particular.
+Each delta is judged in what changed from the snapshot before it to the first that holds it, which
+are usually one version apart, and again in the last snapshot.
 """
 
 import bisect
+import itertools
+import statistics
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import Any, TypeAlias
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
 
-from headwater_lab.checks.weights import Weights, codecs_near, is_lossless
-from headwater_lab.records.record import Record, Update
+from headwater_lab.checks import noise
+from headwater_lab.checks.weights import Weights, earlier_versions
+from headwater_lab.records.record import Record, Update, delta_parts
 
 Matrix: TypeAlias = npt.NDArray[np.floating[Any]]
 
@@ -25,13 +30,12 @@ Matrix: TypeAlias = npt.NDArray[np.floating[Any]]
 PLAIN, WHITE, AGREED, MOVERS, PEAK = 0.6, 3.4, 3.0, 0.5, 0.3
 
 COLUMNS = 256
-# Chance alone passes this many standard deviations once in 500 million deltas.
-DEVIATIONS = 6
 # An update of more steps than both is not whitened, as in src/region/head/open_delta.cc.
 FAR_STEPS, FAR_ROUNDS = 128, 16
 # Rounding, also of the hubs' products, changes a delta's size by less than this share.
-EXACT, LOSSY = 0.02, 0.1
-MOST_ENLARGED = 1.4  # The entropy codec lifts a level by at most 0.4 steps.
+EXACT, LOSSY = 0.02, 0.03
+# Of the work's squares: the sites' codec at 4 bits, after whitening, and the hubs' products.
+OTHER_NOISE = 0.1
 # An update that lost its receipt is in one of this many rounds after it left, or in none.
 ROUNDS_IN_DOUBT = 3
 
@@ -65,20 +69,55 @@ def whitened_step(updates: list[tuple[float, Matrix]]) -> Matrix:
     return mean + white
 
 
+class Finding(NamedTuple):
+    """How many times some values hold a delta, beside the `factor` that the ledger gives."""
+
+    factor: float
+    times: float
+    deviation: float  # Of the noise in `times`.
+
+    @staticmethod
+    def of(beyond: Matrix, matrix: Matrix, factor: float) -> "Finding":
+        size = float(np.linalg.norm(matrix))
+        along = float(np.vdot(beyond, matrix)) / size**2
+        return Finding(factor, factor + along, float(np.std(beyond - along * matrix)) / size + 1e-7)
+
+    @staticmethod
+    def pooled(findings: "list[Finding]") -> "Finding":
+        """Each counts by its precision, and the factor is 1."""
+        weight = sum((each.factor / each.deviation) ** 2 for each in findings)
+        times = sum(each.times * each.factor / each.deviation**2 for each in findings)
+        return Finding(1, times / weight, weight**-0.5)
+
+    def fits(self, rounding: float) -> bool:
+        slack = rounding * self.factor + noise.DEVIATIONS * self.deviation
+        return abs(self.times - self.factor) <= slack
+
+
 class Replay:
     def __init__(self, record: Record, version: int) -> None:
-        self._record, self._weights = record, Weights(record, version)
+        self._record, self._version = record, version
         self._rows = len(record.matrices) // record.scenario.stripes // COLUMNS
         self._whitens = not record.scenario.hub.keys() & {"outer_rate", "outer_momentum"}
         round_steps = int(record.scenario.hub.get("round_steps", 2))
         self._far_steps = max(FAR_STEPS, FAR_ROUNDS * round_steps)
-        self._codecs = codecs_near(record)
         self._in_doubt = _deltas_in_doubt(record)
-        self._uncorrected = _never_corrected(record)
         self.deltas = {delta: self._delta(updates) for delta, updates in record.carried.items()}
-        self.factors = {delta: self._weights.of_delta.get(delta, 0) for delta in self.deltas}
-        self._expected = sum(self.factors[delta] * matrix for delta, matrix in self.deltas.items())
-        self.snapshot = np.reshape(record.matrices, (-1, self._rows, COLUMNS))  # In each stripe.
+        self._rounding = EXACT if noise.is_lossless(record) else LOSSY
+        self._applied = Weights(record, version).of_delta
+        self.factors = {delta: self._applied.get(delta, 0) for delta in self.deltas}
+        self._expected = self._sum(self.factors)
+        self.snapshot = self._in_stripes(record.matrices)
+
+    def _in_stripes(self, values: Sequence[float]) -> Matrix:
+        return np.reshape(values, (-1, self._rows, COLUMNS))
+
+    def _sum(self, factors: dict[str, float]) -> Matrix:
+        terms = (factor * self.deltas[delta] for delta, factor in factors.items() if factor)
+        return sum(terms, np.zeros((self._rows, COLUMNS)))
+
+    def _can_judge(self, delta: str) -> bool:
+        return delta not in self._in_doubt and bool(self.deltas[delta].any())
 
     def _delta(self, updates: list[Update]) -> Matrix:
         total, rounds = np.zeros((self._rows, COLUMNS)), defaultdict(list)
@@ -97,34 +136,17 @@ class Replay:
     def misfit(self, delta: str, extra: float = 0) -> str:
         """What is wrong with the snapshot's part along a delta, if `extra` more of it is added."""
         matrix, factor = self.deltas[delta], self.factors[delta]
-        if delta in self._in_doubt or not matrix.any():
-            return ""
-        first = self._record.carried[delta][0]
-        most = self._weights.most_if_late(delta)
-        rounding = EXACT if is_lossless(self._record) else LOSSY
-        # What a codec holds back gets another factor, or none if the run ends first.
-        late = max(map(_held_back, self._codecs[first.steps[0]["version"] if first.steps else 0]))
-        low = factor * (1 - late) * (1 - rounding)
-        high = (factor + late * max(0, most - factor)) * (1 + rounding)
-        if delta in self._uncorrected:
-            high *= MOST_ENLARGED**2  # At its region, and again at the owner.
-        size = np.linalg.norm(matrix)
-        for stripe, copy in enumerate(self.snapshot):
-            beyond = copy - self._expected + extra * matrix
-            along = np.vdot(beyond, matrix) / size**2
-            chance = DEVIATIONS * np.std(beyond - along * matrix) / size + 1e-6
-            if not low - chance <= factor + along <= high + chance:
-                return (
-                    f"stripe {stripe}'s matrix holds delta {delta} {factor + along:.4g} times, "
-                    f"where the ledger gives {factor:.4g}"
-                )
+        for stripe, copy in enumerate(self.snapshot if self._can_judge(delta) else ()):
+            found = Finding.of(copy - self._expected + extra * matrix, matrix, factor)
+            if not found.fits(self._rounding):
+                return _misfit(f"stripe {stripe}'s matrix", delta, found)
         return ""
 
     def unjudged(self) -> list[str]:
         """The version's deltas that would still pass if they were dropped, or doubled."""
         return [
             delta
-            for delta, factor in self._weights.of_delta.items()
+            for delta, factor in self._applied.items()
             if delta not in self.deltas
             or not (self.misfit(delta, -factor) and self.misfit(delta, factor))
         ]
@@ -132,29 +154,60 @@ class Replay:
     def misfits(self) -> Iterator[str]:
         yield from filter(None, map(self.misfit, self.deltas))
         # An error in all deltas at once would pass for chance in each of them.
-        late = max(_held_back(bits) for near in self._codecs.values() for bits in near)
-        loose = self._in_doubt | self._uncorrected
-        doubt = sum(self.factors[d] ** 2 * np.sum(self.deltas[d] ** 2) for d in loose)
+        doubt = sum(self.factors[d] ** 2 * np.sum(self.deltas[d] ** 2) for d in self._in_doubt)
         if whole := np.vdot(self._expected, self._expected):
             for stripe, copy in enumerate(self.snapshot):
-                times = np.vdot(copy, self._expected) / whole
-                if abs(times - 1) > LOSSY + late + doubt / whole:
-                    yield f"stripe {stripe}'s matrix holds {times:.3g} times the replayed work"
+                found = Finding.of(copy - self._expected, self._expected, 1)
+                if not found.fits(self._rounding + doubt / whole):
+                    yield f"stripe {stripe}'s matrix holds all the work {found.times:.3g} times"
+        yield from self._misfits_in_own_versions()
+
+    def _changes(self) -> Iterator[tuple[range, dict[str, float], Matrix]]:
+        """From each snapshot to the next: the versions, what they added to each delta's factor, and
+        what each stripe's copy gained beyond that."""
+        record, before = self._record, dict.fromkeys(self.deltas, 0.0)
+        versions = [0, *earlier_versions(record, self._version), self._version]
+        copies = np.zeros_like(self.snapshot)
+        for last, version in itertools.pairwise(versions):
+            held = Weights(record, version).of_delta
+            added = {delta: held.get(delta, 0) - factor for delta, factor in before.items()}
+            is_last = version == self._version
+            now = self.snapshot if is_last else self._in_stripes(record.earlier[version].matrices)
+            yield range(last + 1, version + 1), added, now - copies - self._sum(added)
+            before, copies = {delta: held.get(delta, 0) for delta in before}, now
+
+    def _misfits_in_own_versions(self) -> Iterator[str]:
+        by_region: dict[int, list[Finding]] = defaultdict(list)
+        noises = []
+        for versions, added, beyond in self._changes():
+            new = [d for d in added if added[d] > 0 and self._record.applied_in(d) in versions]
+            for delta, stripe in itertools.product(
+                filter(self._can_judge, new), range(len(beyond))
+            ):
+                found = Finding.of(beyond[stripe], self.deltas[delta], added[delta])
+                if not found.fits(self._rounding):
+                    yield _misfit(
+                        f"in version {versions[-1]}, stripe {stripe}'s matrix", delta, found
+                    )
+                if stripe == 0:  # Stripes have the same work, and may have the same noise.
+                    by_region[delta_parts(delta)[0]].append(found)
+            if new and self._in_doubt.isdisjoint(new):
+                work = sum(f**2 * float(np.sum(self.deltas[d] ** 2)) for d, f in added.items())
+                noises.append(float(np.sum(beyond**2)) / len(beyond) / max(work, 1e-30))
+        # This shows what is too little to see in one delta.
+        for region, findings in sorted(by_region.items()):
+            if not (found := Finding.pooled(findings)).fits(self._rounding):
+                yield f"their own versions hold region {region}'s deltas {found.times:.3g} times"
+        stated = noise.between_hubs(self._record) + OTHER_NOISE
+        if noises and (usual := statistics.median(noises)) > stated:
+            yield f"a version's noise has {usual:.3g} times its work's squares, not {stated:.3g}"
 
 
-def _held_back(bits: float) -> float:
-    """The most of a delta that the entropy codec leaves for later, at its region and the owner.
-    Each misses about 2^(-1.3 bits) of Gaussian values. It doesn't make up for that while deltas
-    point against the momentum, as those of synthetic sites do."""
-    sent = 1 - 2 ** (-1.3 * bits)
-    return 0 if bits in (4, 8, 32) else float(1 - sent**2)
-
-
-def _never_corrected(record: Record) -> set[str]:
-    """A restore undoes the steps that carried the codec's errors in the restored version."""
-    restored = {entry.get("restores") for entry in record.ledger} - {None}
-    deltas = {delta for delta in record.carried if record.applied_in(delta) in restored}
-    return set() if is_lossless(record) else deltas
+def _misfit(where: str, delta: str, found: Finding) -> str:
+    return (
+        f"{where} holds delta {delta} {found.times:.4g} times, "
+        f"where the ledger gives {found.factor:.4g}"
+    )
 
 
 def _deltas_in_doubt(record: Record) -> set[str]:

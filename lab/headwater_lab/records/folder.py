@@ -51,6 +51,11 @@ class RunFolder:
         return self.record / "marks.f32"
 
     @property
+    def earlier_marks(self) -> Path:
+        """A folder with NUMBER.f32 for versions before that of `marks`."""
+        return self.record / "earlier-marks"
+
+    @property
     def report_json(self) -> Path:
         return self.root / "report.json"
 

@@ -4,10 +4,11 @@ import array
 import json
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 from headwater_lab.errors import UsageError
 from headwater_lab.records import spans
@@ -56,6 +57,11 @@ class Judgement:
         return bool(self.line["verdict"] == "applied")
 
 
+class Snapshot(NamedTuple):
+    marks: Sequence[float]
+    matrices: Sequence[float]
+
+
 @dataclass
 class Record:
     scenario: Scenario
@@ -66,6 +72,7 @@ class Record:
     wan: list[Line]
     marks: list[float]  # The last snapshot's, with one copy for each stripe.
     matrices: list[float]  # The marked matrix, likewise.
+    earlier: dict[int, Snapshot]  # By version.
 
     @staticmethod
     def load(folder: RunFolder) -> "Record":
@@ -74,6 +81,7 @@ class Record:
             raise UsageError(f"{folder.root} holds no finished run; give the --out of one")
         scenario = parse_scenario(json.loads(folder.scenario.read_text()))
         sites = {site: _site_lines(folder.site_record(site)) for site in scenario.sites}
+        last = _marked(folder.marks, scenario.stripes, sites)
         return Record(
             scenario,
             actions,
@@ -81,7 +89,12 @@ class Record:
             {region: read_lines(folder.observer_record(region)) for region in scenario.regions},
             read_lines(folder.lookups),
             read_lines(folder.wan),
-            *_marked(folder.marks, scenario.stripes, sites),
+            list(last.marks),
+            list(last.matrices),
+            {
+                int(file.stem): _marked(file, scenario.stripes, sites)
+                for file in folder.earlier_marks.glob("*.f32")
+            },
         )
 
     @cached_property
@@ -222,12 +235,9 @@ def lives(lines: list[Line]) -> list[list[Line]]:
     return out
 
 
-def _marked(
-    file: Path, stripes: int, sites: dict[Site, list[Line]]
-) -> tuple[list[float], list[float]]:
+def _marked(file: Path, stripes: int, sites: dict[Site, list[Line]]) -> Snapshot:
     """Splits a snapshot, in which each stripe has the marks and then the marked matrix."""
-    marks: list[float] = []
-    matrices: list[float] = []
+    marks, matrices = array.array("f"), array.array("f")
     if file.exists():
         values = array.array("f", file.read_bytes())
         start = next(line for lines in sites.values() for line in only(lines, "start"))
@@ -235,7 +245,7 @@ def _marked(
         for first in range(0, len(values), size):
             marks += values[first : first + cells]
             matrices += values[first + cells : first + size]
-    return marks, matrices
+    return Snapshot(marks, matrices)
 
 
 def _site_lines(file: Path) -> list[Line]:

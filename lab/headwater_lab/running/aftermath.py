@@ -16,6 +16,8 @@ from headwater_lab.running.process import Argument, Programs, call, flags
 from headwater_lab.running.schedule import Say
 from headwater_lab.scenarios.scenario import Machine, Model, Scenario
 
+EARLIER_MARKS_BYTES = 64_000_000
+
 
 def examine(scenario: Scenario, folder: RunFolder, programs: Programs, say: Say) -> None:
     open_disks(scenario.machines, folder, programs)
@@ -32,9 +34,15 @@ def examine(scenario: Scenario, folder: RunFolder, programs: Programs, say: Say)
 def _keep_marks(scenario: Scenario, folder: RunFolder, snapshots: dict[int, Path]) -> None:
     """The hubs may have been killed between a reader's last snapshot and its ledger entry."""
     lines = (line for r in scenario.regions for line in read_lines(folder.observer_record(r)))
-    if explained := snapshots.keys() & {entry["version"] for entry in only(lines, "entry")}:
-        shutil.copy(snapshots[max(explained)], folder.marks)
-        append_line(folder.actions, "marks", version=max(explained))
+    explained = sorted(snapshots.keys() & {entry["version"] for entry in only(lines, "entry")})
+    if not explained:
+        return
+    last = explained.pop()
+    shutil.copy(snapshots[last], folder.marks)
+    append_line(folder.actions, "marks", version=last)
+    folder.earlier_marks.mkdir(exist_ok=True)
+    for version in explained[::-1][: EARLIER_MARKS_BYTES // folder.marks.stat().st_size]:
+        shutil.copy(snapshots[version], folder.earlier_marks)
 
 
 def _cores() -> int:

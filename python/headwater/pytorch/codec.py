@@ -16,6 +16,7 @@ WORDS = COLUMNS // 4  # Of one plane.
 LOSSLESS = 32
 SMALLEST_STEP = 2.0**-120
 NAN_BITS = 0x7FC0  # Of a bf16.
+FINE_BITS, FINE_MASK, FINE_STRIDE, EXACT_BITS = 16, 0xFFFF, 25033, 7
 
 
 class Blocks(NamedTuple):
@@ -72,7 +73,7 @@ def encode(values: torch.Tensor, into: Blocks) -> None:
     step = (step_bits << 16).view(torch.float32)
     inverse = torch.where(step_bits == 0, 0, step.double().reciprocal().float())
     levels = (values * inverse).clamp(-center, center - 1)
-    codes = torch.where(is_finite, (levels + center).round(), 0).to(torch.uint8)
+    codes = torch.where(is_finite, _round_at_random(levels, largest) + center, 0).to(torch.uint8)
     into.steps.copy_(torch.where(is_finite, step_bits, NAN_BITS))
     # Four columns at a time. A compiler must then store the codes as bytes, and not the levels.
     words = codes.view(torch.int32)
@@ -81,6 +82,15 @@ def encode(values: torch.Tensor, into: Blocks) -> None:
     else:
         packed = _pack(words, bits)
     into.planes.copy_(packed)
+
+
+def _round_at_random(levels: torch.Tensor, largest: torch.Tensor) -> torch.Tensor:
+    fine = (levels * 2**FINE_BITS).int()
+    near = (fine.abs().clamp(min=FINE_MASK) >> EXACT_BITS).clamp(max=FINE_MASK >> 1)
+    bits = largest.view(torch.int32)
+    places = torch.arange(BLOCK_VALUES, dtype=torch.int32, device=levels.device)
+    lift = (((bits ^ bits >> FINE_BITS) & FINE_MASK) + places) * FINE_STRIDE & FINE_MASK
+    return fine + lift.clamp(near, FINE_MASK - near) >> FINE_BITS
 
 
 def _pack(words: torch.Tensor, width: int) -> torch.Tensor:

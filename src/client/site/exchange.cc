@@ -23,7 +23,10 @@ bool IsDue(Instant& warn_at) {
   return due;
 }
 
-Codec CodecOf(const Session& session) { return {static_cast<double>(session.bits())}; }
+// What an update leaves unsent is then only noise, so a site that ends takes no part of it along.
+Codec CodecOf(const Session& session) {
+  return {.bits = static_cast<double>(session.bits()), .at_random = true};
+}
 
 }  // namespace
 

@@ -40,7 +40,6 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const std::optional<proto::DeltaHeader> delta = outbox_.Judge(judgement, version);
     if (!delta) continue;
-    sealer_.OnJudged(*delta, judgement);
     if (!judgement.applied()) {
       context_.log.warn("delta {} was {}", FromProto(delta->id()).Text(),
                         VerdictName(VerdictOf(judgement)));
@@ -60,8 +59,6 @@ void Contributor::AwaitGrant(const proto::Manifest& manifest) {
   run_.books = std::make_shared<Books>(std::exchange(books_, {}));
   TellRegion();
   region_.Grant(incarnation());
-  orders_.SetSuccession(
-      SuccessionOf(context_.self, context_.ledger, context_.config.max_staleness));
   const std::uint64_t promised = region_.view().promised;
   if (promised != 0 && promised < incarnation()) adopter_.StartAnew(proto::Judgement::STALE);
 }
@@ -92,7 +89,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
   situation_.open_base = region.open_base;
   if (adoption_is_due()) BeginAdoption(candidate.value());
   if (!adoption_ && seal_is_due()) BeginSeal();
-  if (!(adoption_ && adoption_->holds_rounds) && !(sealing_ && sealing_->holds_rounds)) {
+  if (!(adoption_ && adoption_->holds_rounds)) {
     holding_since_.reset();
     region_.Release();
   }
@@ -126,15 +123,13 @@ void Contributor::BeginAdoption(const Candidate& candidate) {
   if (!adoption_) return;
   if (is_first && version == 0) working_until_ = context_.now() + kTimeToStart;
   const std::uint64_t settled_sequence = outbox_.Settle(version, adoption_->anew);
-  const bool drops_rest = sealer_.OnAdopt(*adoption_);
-  adoption_->holds_rounds = adoption_->holds_rounds || drops_rest;
   long_work_.OnAdopt(version, settled_sequence);
   TellOutlook();
   proto::Task task;
   proto::Task::Adopt& order = *task.mutable_adopt();
   order.set_settled_sequence(settled_sequence);
   if (candidate.is_sketch) order.set_sketched(version);
-  order.set_discard(adoption_->dropped || drops_rest);
+  order.set_discard(adoption_->dropped.has_value());
   order.set_anew(adoption_->anew);
   order.set_passing(adoption_->passing);
   orders_.SetTask(std::move(task));
@@ -187,7 +182,7 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
 }
 
 bool Contributor::unclosed() const {
-  return sealer_.owes_closing() || AwaitsClosing(context_.ledger);
+  return situation_.open_base || !outbox_.empty() || AwaitsClosing(context_.ledger);
 }
 
 void Contributor::SetIntake(Intake intake) {
@@ -198,8 +193,7 @@ void Contributor::SetIntake(Intake intake) {
 bool Contributor::more_to_seal() const {
   if (situation_.intake == Intake::kAll) return true;
   const RegionView region = region_.view();
-  return !region.at_rest || region.open_base || sealing_ || (adoption_ && adoption_->dropped) ||
-         sealer_.owes_rest();
+  return !region.at_rest || region.open_base || sealing_ || (adoption_ && adoption_->dropped);
 }
 
 void Contributor::Describe(proto::Report& report) const {
@@ -217,7 +211,6 @@ void Contributor::Describe(proto::Report& report) const {
   report.set_idle(region.at_rest && (open_base || !region.open_base));
   report.set_awaited(region.awaited);
   report.set_has_sites(region.has_sites);
-  report.set_unclosed(sealer_.owes_closing());
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;
   }

@@ -122,8 +122,7 @@ void Head::Advance() {
     if (leading_.Advance(current_, departure_.begun())) pacer_.Hurry();
     current_ = IsCurrent();
     Report();
-    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(),
-                    reports_.backlog_s() + (reports_.hand_over() ? Departure::kHandoverS : 0));
+    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go());
   }
   SendOrders();
 }
@@ -283,8 +282,7 @@ proto::Report Head::MakeReport() {
   }
   reports_.Describe(report);
   contributor_.Describe(report);
-  // It can't catch up, so no closing version may wait for it.
-  if (reports_.disk_failing()) report.clear_unclosed();
+  report.set_disk_failing(reports_.disk_failing());
   history_.Describe(report);
   claims_.Describe(config_, report);
   if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();

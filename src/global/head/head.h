@@ -63,7 +63,7 @@ class Head : private AgreementHost {
   [[nodiscard]] Intake intake() const { return contributor_.intake(); }
   [[nodiscard]] bool at_rest() const { return contributor_.at_rest(); }
   [[nodiscard]] bool unclosed() const { return contributor_.unclosed(); }
-  [[nodiscard]] bool closing_is_due() const { return agenda_.closing() != proto::Agenda::NOT_DUE; }
+  [[nodiscard]] bool closing_is_due() const { return agenda_.closing(); }
   // As Agreement::Vouch.
   Status Vouch();
   // With spares: no other machine is the head now, and none has shown more than this. A hub that

@@ -25,7 +25,7 @@ bool Leading::Advance(bool current, bool leaving) {
   if (begins) {
     coordinator_.emplace(context_.config, context_.ledger, agreement_.ballot(),
                          SlicePlan(agenda_.owners().begin(), agenda_.owners().end()),
-                         context_.now());
+                         context_.now(), agenda_.ballot());
   }
   Coordinator& coordinator = coordinator_.value();
   if (leaving) coordinator.WindDown(context_.self);

@@ -51,7 +51,6 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& dealer) {
   const bool new_outlook = std::exchange(outlook_sent_, outlook) != outlook;
   for (StripeId stripe = 0; stripe < stripes; ++stripe) {
     if (agenda_) *batch[stripe].mutable_agenda() = AgendaOf(*agenda_, stripe, stripes);
-    if (succession_) *batch[stripe].mutable_succession() = *succession_;
     if (new_course) *batch[stripe].mutable_course() = CourseOf(course, stripe, stripes);
     if (new_outlook) *batch[stripe].mutable_outlook() = outlook_;
     if (task_) *batch[stripe].mutable_task() = *task_;
@@ -62,7 +61,6 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& dealer) {
   }
   agenda_.reset();
   task_.reset();
-  succession_.reset();
   SendAll(batch);
 }
 

@@ -22,7 +22,6 @@ class StripeOrders {
   // These go with the next Flush. The agenda must be valid for the ledger's layout.
   void SetAgenda(const proto::Agenda& agenda) { agenda_ = agenda; }
   void SetTask(proto::Task task) { task_ = std::move(task); }
-  void SetSuccession(proto::Succession succession) { succession_ = std::move(succession); }
   // It goes only if it has changed.
   void SetOutlook(proto::Outlook outlook) { outlook_ = std::move(outlook); }
   // `course` is the whole hub's: its parts are whole payloads, and it has no serial.
@@ -43,7 +42,6 @@ class StripeOrders {
   Send send_;
   std::optional<proto::Agenda> agenda_;
   std::optional<proto::Task> task_;
-  std::optional<proto::Succession> succession_;
   proto::Outlook outlook_;
   std::string outlook_sent_;
   std::uint64_t versions_sent_ = 0;

@@ -125,8 +125,6 @@ std::optional<std::uint64_t> StripeReports::sketched() const {
   return std::ranges::min_element(reports_, {}, &Report::sketched)->sketched();
 }
 
-bool StripeReports::hand_over() const { return std::ranges::any_of(reports_, &Report::hands_over); }
-
 double StripeReports::backlog_s() const {
   return std::ranges::max_element(reports_, {}, &Report::backlog_s)->backlog_s();
 }

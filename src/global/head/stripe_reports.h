@@ -43,7 +43,6 @@ class StripeReports {
   // The version that all stripes' sketches have reached.
   [[nodiscard]] std::optional<std::uint64_t> sketched() const;
   [[nodiscard]] double backlog_s() const;
-  [[nodiscard]] bool hand_over() const;
   // How long until all of that version's step will have arrived. Empty if unknown.
   [[nodiscard]] std::optional<double> RemainingS(VersionNumber version) const;
 

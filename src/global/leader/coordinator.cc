@@ -27,11 +27,11 @@ bool IsFine(const proto::OuterRule& rule) { return rule.closing() || rule.outage
 }  // namespace
 
 Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ballot ballot,
-                         SlicePlan former_plan, Instant now)
+                         SlicePlan former_plan, Instant now, Ballot former)
     : config_(config),
       ledger_(ledger),
       ballot_(ballot),
-      roster_(config, now),
+      roster_(config, now, former),
       leavers_(roster_, ballot),
       policy_(config, std::move(former_plan), now),
       sent_(kMaxRegions) {
@@ -125,6 +125,7 @@ RunFacts Coordinator::Facts() const {
                .buffer_values = ledger_.layout()->values() - ledger_.layout()->parameter_values(),
                .next_version = next_version(),
                .cut_is_open = !cuts_.empty(),
+               .step_bytes_per_bit = step_bytes_per_bit_,
                .drift = drift_};
   const bool is_awaited = IsAwaited();
   for (RegionId region = 0; region < roster_.size(); ++region) {
@@ -135,10 +136,6 @@ RunFacts Coordinator::Facts() const {
       hub.working = false;
     }
     if (lives_.contains(region)) hub.process = lives_.at(region);
-    if (closing_ == proto::Agenda::NOW && hub.live && hub.current &&
-        roster_.report(region).unclosed() && DeltasInCuts(region) == 0) {
-      hub.working = hub.has_work = true;
-    }
     if (const proto::DeltaHeader* delta = NextDelta(region)) {
       hub.delta = {.aimed_version = delta->aimed_version(), .held = AllOwnersHold(delta->id())};
     }
@@ -203,9 +200,9 @@ void Coordinator::WatchCuts(Instant now) {
 }
 
 void Coordinator::MindClosing(Instant now) {
-  const proto::Agenda::Closing stage = closer_.Review(now);
+  const Closing stage = closer_.Review(now);
   if (std::exchange(closing_, stage) != stage) ++revision_;
-  if (closing_ != proto::Agenda::NOT_DUE && cuts_.empty()) policy_.SealNow(now);
+  if (closing_ != Closing::kNotDue && cuts_.empty()) policy_.SealNow(now);
 }
 
 // Whether a site waits to leave. For a hub that isn't prompt, early versions would only age its
@@ -222,8 +219,8 @@ bool Coordinator::IsAwaited() const {
 void Coordinator::MindLeavers(Instant now) {
   // A region's last delta doesn't wait for a slow beat. All seal early, so the version is whole.
   if (cuts_.empty() && (leavers_.HasLastDelta() || IsAwaited())) policy_.SealNow(now);
-  if (leavers_.Review(policy_.terms().owners, cuts_, ledger_.version().value_or(0),
-                      closing_ != proto::Agenda::NOT_DUE))
+  if (leavers_.Review(policy_.terms(), cuts_, ledger_.version().value_or(0),
+                      closing_ != Closing::kNotDue))
     ++revision_;
 }
 
@@ -241,14 +238,10 @@ void Coordinator::ListLateDeltas() {
 
 void Coordinator::CutIfDue(Instant now) {
   if (cuts_.size() == kMostOpenCuts) return;
-  if (closer_.needs_empty_cut() && cuts_.empty() && !policy_.terms().owners.empty()) {
+  if (closing_ == Closing::kNow && cuts_.empty() && !policy_.terms().owners.empty()) {
     return Cut({}, now);
   }
   const std::vector<RegionId> ready = policy_.Due(Facts(), now);
-  const auto has_come = [&](RegionId region) {
-    return DeltasInCuts(region) > 0 || std::ranges::count(ready, region) > 0;
-  };
-  if (!std::ranges::all_of(closer_.awaited(), has_come)) return;
   Reunion::Due due;
   for (const RegionId region : ready) {
     const bool of_outage = Appraise(*NextDelta(region)).ends_outage;
@@ -318,11 +311,7 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
 }
 
 // Puts the deltas into the cut, with their shares and the outer constants.
-void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now) {
-  const auto end_of_work = std::stable_partition(
-      deltas.begin(), deltas.end(), std::not_fn(&proto::DeltaHeader::has_closing_share));
-  const std::span work(deltas.begin(), end_of_work);
-  const std::span closing(end_of_work, deltas.end());
+void Coordinator::Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Instant now) {
   const VersionNumber version = ledger_.version().value();
   const Progress progress = ledger_.progress();
   const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_,
@@ -330,9 +319,7 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
   const auto last_rule = [&] {
     return cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
   };
-  if (work.empty() && closing_ != proto::Agenda::NOW) {
-    *cut.mutable_rule() = RepeatedRule(last_rule());
-  } else if (work.empty()) {
+  if (work.empty()) {
     *cut.mutable_rule() = ClosingRule(config_, last_rule(), run);
   } else {
     const auto working = std::bind_front(&Coordinator::Works, this);
@@ -351,12 +338,7 @@ void Coordinator::Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut
     cut.mutable_shares()->Add(shares.begin(), shares.end());
   }
   SetArithmetic(cut.version(), last_rule(), *cut.mutable_rule());
-  for (proto::DeltaHeader& delta : closing) {
-    const double discount = Appraise(delta).discount;
-    *delta.mutable_cutback() = MakeCutback(discount, 1, 1);
-    cut.add_shares(static_cast<float>(discount * delta.closing_share()));
-  }
-  for (const proto::DeltaHeader& delta : deltas) {
+  for (const proto::DeltaHeader& delta : work) {
     if (HasOldBuffers(FromProto(delta.cutback()).discount)) cut.add_old_buffers(cut.deltas_size());
     *cut.add_deltas() = delta.id();
   }
@@ -407,6 +389,9 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
   } else if (!cuts_.empty() && !cuts_.front().cut().proposed()) {
     if (auto step = cuts_.front().Stored(roster_)) {
       manifest = StepManifest(cuts_.front(), std::move(*step), drift_);
+      if (const proto::Cut& cut = cuts_.front().cut(); !IsFine(cut.rule())) {
+        step_bytes_per_bit_ = static_cast<double>(manifest.payload().bytes()) / cut.bits();
+      }
       drift_ = manifest.drift();
       HW_CHECK(manifest.version() == ledger_.tip().versions);
       cuts_.front().MarkProposed();
@@ -467,9 +452,10 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   }
   agenda.set_bits(terms_.hubs[to].delta_bits);
   agenda.set_least_error(terms_.least_error);
-  agenda.set_closing(closing_);
+  agenda.set_closing(closing_ != Closing::kNotDue);
   if (const std::optional<float> pace = sharer_.PaceOf(to)) agenda.set_pace(*pace);
   agenda.set_off_beat(off_beat);
+  agenda.set_streams(terms_.hubs[to].streams);
   agenda.set_left_behind(terms_.hubs[to].left_behind);
   if (terms_.hubs[to].sketches) agenda.set_sketch_bits(terms_.hubs[to].sketch_bits);
   return agenda;

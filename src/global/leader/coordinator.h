@@ -38,8 +38,9 @@ class Coordinator {
   };
 
   // Owners hold pieces by `former_plan`, the last leader's, so shards stay with them if they can.
+  // `former` is that one's ballot, if known.
   Coordinator(const ClusterConfig& config, const Ledger& ledger, Ballot ballot,
-              SlicePlan former_plan, Instant now);
+              SlicePlan former_plan, Instant now, Ballot former = 0);
 
   void OnReport(RegionId from, const proto::Report& report, Instant now);
   // This leader is leaving. If another could lead, it finishes its open cuts and makes no more.
@@ -83,7 +84,7 @@ class Coordinator {
   [[nodiscard]] bool IsAwaited() const;
   void MindLeavers(Instant now);
   void CutIfDue(Instant now);
-  void Weigh(std::vector<proto::DeltaHeader>& deltas, proto::Cut& cut, Instant now);
+  void Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Instant now);
   void Cut(const std::vector<RegionId>& regions, Instant now);
 
   std::optional<proto::Manifest> BeginRestore(Instant now);
@@ -109,8 +110,9 @@ class Coordinator {
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;
   std::vector<DeltaId> late_;
+  double step_bytes_per_bit_ = 0;
   proto::Drift drift_;
-  proto::Agenda::Closing closing_ = proto::Agenda::NOT_DUE;
+  Closing closing_ = Closing::kNotDue;
 
   Terms terms_;  // As agendas of this revision have them.
   std::uint64_t revision_ = 1;

@@ -226,7 +226,7 @@ bool CutPolicy::HasTheSameOwners(std::span<const double> rates) const {
   return true;
 }
 
-// A move sends pieces again, and residuals. When many links change, their reports come one by one,
+// A move sends pieces again. When many links change, their reports come one by one,
 // and a plan that followed each would leave the links time for nothing else.
 bool CutPolicy::Rests(std::span<const double> rates, Instant now) const {
   return moved_at_ && ToSeconds(now - *moved_at_) < version_s_ && HasTheSameOwners(rates);
@@ -265,9 +265,12 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
       hubs > 1 ? SecondsPerByte(terms_.owners, OwnerRates(run), hubs, config_.stripes) : 0;
   seconds_per_byte_ = seconds_per_byte;
   const double plain_bytes_per_bit = static_cast<double>(run.values) / 8;
-  const double bits =
-      ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte, round_s, run.drift);
-  const double bytes_per_bit = Typical(run, &HubFacts::bytes_per_bit);
+  // Before the first delta a round's time is unknown, and that delta's noise may stay for good.
+  const double bits = ChooseBits(config_, plain_bytes_per_bit * seconds_per_byte,
+                                 round_s > 0 ? round_s : kRoundTripsS, run.drift);
+  // A step is larger than its deltas if those are sparse.
+  const double bytes_per_bit =
+      std::max(run.step_bytes_per_bit, Typical(run, &HubFacts::bytes_per_bit));
   const double bytes = bits * (bytes_per_bit > 0 ? bytes_per_bit : plain_bytes_per_bit);
   const auto buffer_bytes = static_cast<double>(run.buffer_values * sizeof(float));
   const double links_s = bytes * seconds_per_byte;
@@ -319,7 +322,8 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     Terms::Hub& terms = terms_.hubs[region];
     const double period_s = std::max(usual_.period_s, period_s_);
-    terms.delta_bits = BitsToFit(usual_, link_s[region], terms.sketches ? period_s / 2 : period_s);
+    terms.delta_bits = DeltaBits(usual_, link_s[region], terms.sketches ? period_s / 2 : period_s);
+    terms.streams = Outlasts(usual_, terms.delta_bits, link_s[region], period_s);
     terms.left_behind = link_s[region] > concession.longest_step_s;
     const double share = terms.left_behind ? kWholeSketchShare : kSketchShare;
     terms.sketch_bits = SketchBits(usual_, link_s[region], share * period_s);

@@ -32,6 +32,7 @@ struct Terms {
   struct Hub {
     HubRole role = HubRole::kTrailing;
     double delta_bits = 0;
+    bool streams = false;      // As in Agenda.
     bool left_behind = false;  // Its link can't follow the run at a price worth paying.
     bool sketches = false;     // Its region trains from a sketch.
     double sketch_bits = 0;

@@ -45,6 +45,7 @@ struct RunFacts {
   std::uint64_t buffer_values = 0;  // Of those. They cross the links exactly.
   VersionNumber next_version = 0;
   bool cut_is_open = false;
+  double step_bytes_per_bit = 0;  // Of the last one. Zero until this leader has made one.
   proto::Drift drift;
   std::vector<HubFacts> hubs;  // By region.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "agreement/quorum.h"
 #include "base/convert.h"
 
 namespace headwater {
@@ -25,20 +26,22 @@ bool WellFormed(RegionId region, const proto::Report& report) {
          std::ranges::all_of(report.deltas(), [region](const proto::DeltaHeader& delta) {
            return delta.id().region() == region && Sensible(delta.seconds()) &&
                   Sensible(delta.steps()) && Sensible(delta.drift()) &&
-                  std::isfinite(delta.alignment()) && Sensible(delta.closing_share()) &&
-                  Sensible(delta.weights()) && Sensible(delta.length()) && delta.length() < 1e9;
+                  std::isfinite(delta.alignment()) && Sensible(delta.weights()) &&
+                  Sensible(delta.length()) && delta.length() < 1e9;
          });
 }
 
 }  // namespace
 
-HubRoster::HubRoster(const ClusterConfig& config, Instant now)
+HubRoster::HubRoster(const ClusterConfig& config, Instant now, Ballot former)
     : config_(config),
       replicas_(config.replicas()),
       members_(config.regions.size()),
       started_at_(now),
       now_(now),
-      clock_(now, kOwnStall) {}
+      clock_(now, kOwnStall) {
+  if (former != 0) former_leader_ = replicas_[paxos::Quorum(replicas_).OwnerOf(former)];
+}
 
 bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) {
   SetTime(now);
@@ -56,7 +59,6 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
     if (ValidWanBits(delta.bits())) {
       member.bytes_per_bit = static_cast<double>(delta.bytes()) / delta.bits();
     }
-    if (delta.has_closing_share()) continue;
     const double seconds = std::max(1e-6F, delta.seconds());
     member.step_s = {seconds / std::max(1.0F, delta.steps()),
                      member.step_s[0] > 0 ? member.step_s[0] : kUnknownStepS};
@@ -83,9 +85,11 @@ void HubRoster::SetTime(Instant now) {
 }
 
 bool HubRoster::settled() const {
-  // A leader is usually new because one hub is gone.
+  // A leader is usually new because the last one is gone. If that is heard, as after an outage, the
+  // last hub to report is only a little further away.
+  const bool one_is_gone = !former_leader_ || !live(*former_leader_);
   const auto hubs = std::ranges::count(config_.regions, false, &RegionConfig::removed);
-  const auto expected = static_cast<std::size_t>(hubs - (hubs > 2 ? 1 : 0));
+  const auto expected = static_cast<std::size_t>(hubs - (hubs > 2 && one_is_gone ? 1 : 0));
   return now_ - started_at_ >= kTimeToReport || live_regions().size() >= expected;
 }
 

@@ -16,8 +16,8 @@ namespace headwater {
 
 class HubRoster {
  public:
-  // `config` must outlive it, and may gain regions.
-  HubRoster(const ClusterConfig& config, Instant now);
+  // `config` must outlive it, and may gain regions. `former` is the last leader's ballot, if known.
+  HubRoster(const ClusterConfig& config, Instant now, Ballot former = 0);
 
   // Ignores a report that is malformed or overtaken. Returns whether it shows a new process.
   bool Take(RegionId region, const proto::Report& report, Instant now);
@@ -72,6 +72,7 @@ class HubRoster {
   std::vector<RegionId> replicas_;
   std::vector<Member> members_;
   std::uint32_t known_to_all_ = 0;  // How many regions.
+  std::optional<RegionId> former_leader_;
   Instant started_at_;
   Instant now_;
   AwakeClock clock_;

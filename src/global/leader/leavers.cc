@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "global/leader/closing.h"
+
 namespace headwater {
 namespace {
 
@@ -44,16 +46,14 @@ std::optional<RegionId> Leavers::NextSuccessor(Instant now) {
 bool Leavers::HasLastDelta() const {
   return std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
     const proto::Report& report = roster_.report(region);
-    return report.resting() &&
-           (report.has_open_base() ||
-            std::ranges::any_of(report.deltas(), &proto::DeltaHeader::has_closing_share));
+    return report.resting() && report.has_open_base();
   });
 }
 
-bool Leavers::Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, VersionNumber newest,
+bool Leavers::Review(const Terms& terms, const std::deque<OpenCut>& cuts, VersionNumber newest,
                      bool closing_is_due) {
   std::vector<RegionId> free;
-  if (roster_.settled() && !closing_is_due) free = FreeToGo(plan, cuts, newest);
+  if (roster_.settled() && !closing_is_due) free = FreeToGo(terms, cuts, newest);
   if (leaving_ && handing_over()) std::erase(free, *leaving_);
   return std::exchange(free_to_go_, free) != free;
 }
@@ -69,7 +69,7 @@ std::vector<RegionId> Leavers::Successors() const {
   return regions;
 }
 
-std::vector<RegionId> Leavers::FreeToGo(const SlicePlan& plan, const std::deque<OpenCut>& cuts,
+std::vector<RegionId> Leavers::FreeToGo(const Terms& terms, const std::deque<OpenCut>& cuts,
                                         VersionNumber newest) const {
   std::vector<RegionId> leavers = roster_.live_regions();
   std::erase_if(leavers, [&](RegionId region) { return !roster_.report(region).leaving(); });
@@ -78,7 +78,12 @@ std::vector<RegionId> Leavers::FreeToGo(const SlicePlan& plan, const std::deque<
   const auto finished = [&](RegionId region) {
     const proto::Report& report = roster_.report(region);
     // Each disk of a stopped run should hold its last version, unless that hub is far behind.
-    const bool lacks_last = run_stops && report.current() && report.applied().number() < newest;
+    const std::uint64_t applied = report.applied().number();
+    const bool lags_for_no_slices = region < terms.hubs.size() && terms.hubs[region].fetches &&
+                                    !terms.hubs[region].left_behind && !report.disk_failing() &&
+                                    applied + kLittleBehind >= newest;
+    const bool lacks_last =
+        run_stops && (report.current() || lags_for_no_slices) && applied < newest;
     return !report.working() && report.deltas().empty() && !lacks_last;
   };
   // Hubs that stop together need each other's votes and shards until the last has finished.
@@ -90,7 +95,7 @@ std::vector<RegionId> Leavers::FreeToGo(const SlicePlan& plan, const std::deque<
   const bool some_relayed = majority_stays && std::ranges::any_of(leavers, is_relayed);
   std::erase_if(leavers, [&](RegionId region) {
     if (some_relayed && !(all_finished && is_relayed(region))) return true;
-    if (std::ranges::count(plan, region) > 0 || !majority_stays) return !all_finished;
+    if (std::ranges::count(terms.owners, region) > 0 || !majority_stays) return !all_finished;
     return !finished(region) || std::ranges::any_of(cuts, [&](const OpenCut& cut) {
       return cut.Needs(region, roster_);
     });

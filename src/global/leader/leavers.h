@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "global/leader/cut_policy.h"
 #include "global/leader/hub_roster.h"
 #include "global/leader/open_cut.h"
-#include "global/leader/slice_plan.h"
 
 namespace headwater {
 
@@ -28,7 +28,7 @@ class Leavers {
   // Whether a hub that takes no more updates has work to seal.
   [[nodiscard]] bool HasLastDelta() const;
   // Returns whether `may_go` has changed for any hub. None goes before a closing version.
-  bool Review(const SlicePlan& plan, const std::deque<OpenCut>& cuts, VersionNumber newest,
+  bool Review(const Terms& terms, const std::deque<OpenCut>& cuts, VersionNumber newest,
               bool closing_is_due);
   [[nodiscard]] bool may_go(RegionId region) const;
 
@@ -37,8 +37,7 @@ class Leavers {
   [[nodiscard]] std::vector<RegionId> Successors() const;
   [[nodiscard]] bool ReachesMore(RegionId region, RegionId self) const;
   // The leaving hubs whose work is judged, and whose shards and votes nobody waits for.
-  [[nodiscard]] std::vector<RegionId> FreeToGo(const SlicePlan& plan,
-                                               const std::deque<OpenCut>& cuts,
+  [[nodiscard]] std::vector<RegionId> FreeToGo(const Terms& terms, const std::deque<OpenCut>& cuts,
                                                VersionNumber newest) const;
 
   const HubRoster& roster_;

@@ -48,10 +48,8 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
     proto::Judgement& judgement = AddJudgement(delta, manifest);
     judgement.set_applied(true);
     judgement.set_share(share);
-    if (!delta.has_closing_share()) {
-      judgement.set_size(delta.drift());
-      judgement.set_steps(delta.steps());
-    }
+    judgement.set_size(delta.drift());
+    judgement.set_steps(delta.steps());
     if (IsCutBack(delta.cutback())) *judgement.mutable_cutback() = delta.cutback();
     if (delta.cutback().has_discount()) {
       judgement.set_trained_from(delta.base());

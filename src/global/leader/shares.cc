@@ -106,7 +106,6 @@ void Sharer::CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const fl
 
 void Sharer::HoldSuspects(std::vector<proto::DeltaHeader>& deltas,
                           const std::function<bool(RegionId)>& working, Instant now) {
-  if (std::ranges::any_of(deltas, &proto::DeltaHeader::has_closing_share)) return;
   const std::vector<bool> suspects =
       weigher_.FindSuspects(ContributionsOf(deltas), ByName(working), now);
   std::vector<proto::DeltaHeader> passed;

@@ -209,13 +209,6 @@ proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& 
   return rule;
 }
 
-proto::OuterRule RepeatedRule(proto::OuterRule last) {
-  last.clear_carry();
-  last.clear_outage();
-  last.clear_closing();
-  return last;
-}
-
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
                              const RunSoFar& run) {
   // G is a running mean of the models that sites trained from. Once they move more by noise than
@@ -224,7 +217,9 @@ proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule
   const bool mean_is_better =
       run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps) &&
       !SettledInFewVersions(run);
-  proto::OuterRule rule = RepeatedRule(last);
+  proto::OuterRule rule = last;
+  rule.clear_carry();
+  rule.clear_outage();
   if (!mean_is_better && config.whitens() && !OwesMomentum(last)) rule = SettlingRule(last);
   rule.set_closing(true);
   return rule;

@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "config/config.h"
-#include "numeric/residual.h"
 #include "proto/global.pb.h"
 
 namespace headwater {
+
+// The bits a value of a closing version, and of the deltas and the step that end an outage.
+inline constexpr double kClosingBits = 8;
 
 // The optimizer steps of a typical site that a version made of these deltas holds.
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);
@@ -53,11 +55,8 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& last,
                            const proto::OuterRule& wanted);
 
-// For a version that holds no steps while the run goes on, but only what a codec held back.
-proto::OuterRule RepeatedRule(proto::OuterRule last);
-
-// For the version that takes in what the codecs held back, once no site trains. `last` is the rule
-// of the version before it. journal/closing-version.md has the measurements.
+// For the version with no deltas that is made once no site trains. `last` is the rule of the
+// version before it. journal/closing-version.md has the measurements.
 proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
                              const RunSoFar& run);
 

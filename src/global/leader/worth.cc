@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "global/leader/beat.h"
+#include "numeric/codec.h"
 
 namespace headwater {
 namespace {
@@ -22,7 +23,10 @@ constexpr double kLongerPeriod = 1.1;
 // The rest of a link is for messages, and for the error of its estimate.
 constexpr double kUsableShare = 0.9;
 
-constexpr double kLeastBits = 0.25;
+// A step's noise reaches every weight in full, and below this it is larger than the step's work. A
+// longer period costs less. A delta's noise counts only at its share, and a sketch has none.
+constexpr double kLeastStepBits = 0.9;
+constexpr double kLeastSketchBits = 0.25;
 constexpr double kMostEntropyBits = 3.5;
 constexpr double kBitsApart = 0.05;
 
@@ -41,6 +45,16 @@ double CostS(const UsualPace& usual, double step_s) {
   return std::max(0.0, ShareOfBitsThatCounts(usual) * step_s - usual.period_s);
 }
 
+double BitsWithin(const UsualPace& usual, double share, double least) {
+  return std::clamp(std::floor(usual.bits * share / kBitsApart) * kBitsApart, least,
+                    kMostEntropyBits);
+}
+
+double BitsToFit(const UsualPace& usual, double usual_s, double limit_s, double least) {
+  if (usual.bits_are_fixed || usual_s <= limit_s) return usual.bits;
+  return BitsWithin(usual, limit_s / usual_s, least);
+}
+
 }  // namespace
 
 double WorthS(const UsualPace& usual, double tokens, double other_tokens) {
@@ -53,14 +67,16 @@ double FollowS(double bytes, double link_bytes_per_s) {
   return bytes / (kUsableShare * link_bytes_per_s);
 }
 
-double BitsToFit(const UsualPace& usual, double usual_s, double limit_s) {
-  if (usual.bits_are_fixed || usual_s <= limit_s) return usual.bits;
-  return SketchBits(usual, usual_s, limit_s);
+bool Outlasts(const UsualPace& usual, double bits, double usual_s, double period_s) {
+  return kUsableShare * usual_s * SizeAt(usual, bits) > period_s;
+}
+
+double DeltaBits(const UsualPace& usual, double usual_s, double limit_s) {
+  return BitsToFit(usual, usual_s, limit_s, kDitherBitsMin);
 }
 
 double SketchBits(const UsualPace& usual, double usual_s, double limit_s) {
-  const double bits = std::floor(usual.bits * limit_s / usual_s / kBitsApart) * kBitsApart;
-  return std::clamp(bits, kLeastBits, kMostEntropyBits);
+  return BitsWithin(usual, limit_s / usual_s, kLeastSketchBits);
 }
 
 Concession Concede(const UsualPace& usual, std::span<const Follower> followers,
@@ -94,7 +110,7 @@ Concession Concede(const UsualPace& usual, std::span<const Follower> followers,
   for (const Follower& follower : quickest) {
     if (follower.step_s <= longest_s) step_s = std::max(step_s, follower.catch_up_s);
   }
-  const double bits = BitsToFit(usual, step_s, kLongerPeriod * usual.period_s);
+  const double bits = BitsToFit(usual, step_s, kLongerPeriod * usual.period_s, kLeastStepBits);
   return {.period_s = step_s * SizeAt(usual, bits), .step_bits = bits, .longest_step_s = longest_s};
 }
 

@@ -42,9 +42,13 @@ struct Concession {
 Concession Concede(const UsualPace& usual, std::span<const Follower> followers,
                    std::size_t majority);
 
-// The most bits, up to the usual ones, at which a delta or a step takes at most `limit_s` of a link
+// Whether a delta of these bits takes longer than `period_s` on a link that needs `usual_s` for the
+// usual ones, even if the link is as quick as can be hoped.
+bool Outlasts(const UsualPace& usual, double bits, double usual_s, double period_s);
+
+// The most bits, up to the usual ones, at which a delta takes at most `limit_s` of a link
 // that needs `usual_s` for the usual ones. If there are no such bits, the fewest.
-double BitsToFit(const UsualPace& usual, double usual_s, double limit_s);
+double DeltaBits(const UsualPace& usual, double usual_s, double limit_s);
 // The same for a sketch, which no setting binds.
 double SketchBits(const UsualPace& usual, double usual_s, double limit_s);
 

@@ -5,8 +5,6 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "global/leader/open_cut.h"
-#include "numeric/residual.h"
-#include "work/lateness.h"
 
 namespace headwater {
 namespace {
@@ -18,17 +16,12 @@ constexpr std::uint64_t kVersionsBroadcast = 2;
 
 }  // namespace
 
-Combiner::Combiner(const StripeContext& context, Archive& archive, ResidualKeeper& keeper)
-    : context_(context), archive_(archive), keeper_(keeper), flows_(kMaxRegions) {}
+Combiner::Combiner(const StripeContext& context, Archive& archive)
+    : context_(context), archive_(archive), flows_(kMaxRegions) {}
 
 void Combiner::OnAgenda(const proto::Agenda& agenda) {
-  // What the codec held back of the steps before a restore must not follow it.
-  if (agenda.restored_at() != agenda_.restored_at()) {
-    context_.jobs.Run(Queue::kCombine, [this, shards = std::exchange(residuals_, {})] {
-      mixer_ = SliceMixer();
-      for (const auto& [shard, version] : shards) keeper_.Release(shard);
-    });
-  }
+  // The noise of the steps that a restore has undone needs no cancelling.
+  if (agenda.restored_at() != agenda_.restored_at()) KeepRestsOf({});
   for (const RegionId region : agenda.fetching()) {
     if (GetsSlices(region)) CancelSlicesFor(region);
   }
@@ -46,7 +39,7 @@ void Combiner::OnAgenda(const proto::Agenda& agenda) {
       task.mixed.push_back(cut.proposed() || owner != context_.self);
     }
   }
-  // Residuals of abandoned steps go back before their replacements are mixed.
+  // The rests of abandoned steps go before their replacements are mixed.
   RetireTasks();
   for (auto& [name, task] : tasks_) {
     for (std::uint32_t shard = 0; shard < task.step.shards; ++shard) MixIfReady(task, shard);
@@ -76,14 +69,9 @@ void Combiner::CancelSlicesFor(RegionId to) {
   for (const auto& [step, task] : tasks_) context_.wan.Cancel(SliceGroup(step, to));
 }
 
-void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes,
-                       std::uint64_t handover) {
+void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes) {
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   if (delta.region != from || !layout || shard >= layout->shards()) return;
-  if (delta.incarnation == kResidualIncarnation) {
-    const std::uint64_t id = handover != 0 ? handover : DigestOf(*bytes).low + shard;
-    return OnResidual(from, {id, shard, delta.sequence}, std::move(bytes));
-  }
   if (context_.book.Judged(delta)) return;
   flows_[from].pieces_at = context_.now();
   pieces_[delta].try_emplace(shard, std::move(bytes));
@@ -115,7 +103,6 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
     if (!pieces.back()) return;
   }
   task.mixed[shard] = true;
-  residuals_[shard] = task.step.version;
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   std::vector shares(task.cut.shares().begin(), task.cut.shares().end());
   for (const std::uint32_t index : task.cut.old_buffers()) {
@@ -123,18 +110,14 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   }
   context_.jobs.Run(
       Queue::kCombine,
-      [this, step = task.step, shard, layout, range = layout->shard(shard),
-       codec = CodecOf(task.cut), pieces = std::move(pieces), shares = std::move(shares)] {
+      [this, shard, layout, range = layout->shard(shard),
+       codec = CodecOf(task.cut, SeedOf({task.step.name.high, task.step.name.low})),
+       pieces = std::move(pieces), shares = std::move(shares)] {
         if (layout->holds_buffers(shard)) {
           return SliceMixer::MixBuffers(layout->PickedIn(range), pieces, shares);
         }
-        const Seams seams{layout->seams(), range.first};
-        auto mixed = mixer_.Mix(step.name, shard, range.count, codec, pieces, shares, seams);
-        if (mixed.slice) {
-          keeper_.KeepMixed(step.name, step.version, shard,
-                            HoldsWorkBack(codec.bits) ? mixer_.Residual(shard, seams) : nullptr);
-        }
-        return mixed;
+        return mixer_.Mix(shard, range.count, codec, pieces, shares,
+                          {layout->seams(), range.first});
       },
       [this, step = task.step.name, shard](const auto& mixed) { OnMixed(step, shard, mixed); });
 }
@@ -167,122 +150,28 @@ void Combiner::RetireTasks() {
     } else {
       broadcasts_[task.step.version] = task.step.name;
     }
-    context_.jobs.Run(Queue::kCombine, [this, step = task.step.name, lost] {
-      mixer_.Settle(step, !lost);
-      keeper_.Settle(step, !lost);
-    });
-    return true;
-  });
-  if (succession_ && agenda_.ballot() != 0) Succeed(*std::exchange(succession_, std::nullopt));
-  HandOver();
-}
-
-// The hub that is to have the shard's residual now.
-RegionId Combiner::Heir(std::uint32_t shard) const {
-  const auto index = static_cast<int>(shard);
-  const auto is_mixed_here = [&](const auto& task) {
-    return task.second.cut.owners(index) == context_.self;
-  };
-  if (index >= agenda_.owners_size() || agenda_.owners(index) >= context_.regions() ||
-      std::ranges::any_of(tasks_, is_mixed_here)) {
-    return context_.self;
-  }
-  return agenda_.owners(index);
-}
-
-// A residual is more than noise. A slice can be just the largest piece, coded again, which leaves
-// all of a small region's delta behind. So it follows its shard to the next owner.
-void Combiner::HandOver() {
-  std::erase_if(residuals_, [this](const auto& entry) {
-    const std::uint32_t shard = entry.first;
-    const RegionId heir = Heir(shard);
-    if (heir == context_.self) return false;
-    // A step that was abandoned has left nothing.
-    const std::uint64_t version =
-        std::min(entry.second, std::max(context_.book.version().value(), agenda_.chosen_version()));
-    context_.jobs.Run(
-        Queue::kCombine,
-        [this, shard, heir, version, counts = StillCounts(version), serial = handovers_.NewSerial(),
-         layout = context_.book.layout()] {
-          const Blob residual =
-              mixer_.Release(shard, {layout->seams(), layout->shard(shard).first});
-          if (!residual || !counts) {
-            keeper_.Release(shard);
-            return std::pair<Handover, Blob>();
-          }
-          const Handover handover{DigestOf(*residual).low + serial, shard, version};
-          keeper_.KeepSent(handover, heir, *residual);
-          return std::pair(handover, residual);
-        },
-        [this, heir](const std::pair<Handover, Blob>& released) {
-          const auto& [handover, residual] = released;
-          if (residual) handovers_.Send(handover, heir, residual, OrderOfResidual(handover.shard));
-        });
+    KeepRestsOf(lost ? std::vector<std::uint32_t>() : OwnShards());
     return true;
   });
 }
 
-std::uint64_t Combiner::OrderOfResidual(std::uint32_t shard) const {
-  return ParcelOrder(agenda_.next_version(), shard, /*piece=*/true);
-}
-
-// What the model is owed of the region's deltas joins E too.
-void Combiner::Succeed(const proto::Succession& succession) {
-  handovers_.OnSuccession(succession.incarnation());
-  const std::shared_ptr<const Layout> layout = context_.book.layout();
-  for (const ResidualLabel& label : keeper_.FindOwed(context_.book, succession)) {
-    const auto take = [this, label] { return keeper_.Take(label); };
-    if (!StillCounts(label.version) || !layout || label.shard >= layout->shards()) {
-      keeper_.Discard(label);
-    } else if (label.kind != ResidualLabel::Kind::kSent) {
-      Inherit(label.version, label.shard, label.weight, take);
-    } else {
-      context_.jobs.Run(Queue::kCombine, take, [this, label](const Blob& residual) {
-        const auto heir = static_cast<RegionId>(label.source.low);
-        if (!residual || heir >= context_.regions()) return;
-        handovers_.Resume(HandoverOf(label), heir, residual, OrderOfResidual(label.shard));
-      });
-    }
+std::vector<std::uint32_t> Combiner::OwnShards() const {
+  std::vector<std::uint32_t> shards;
+  for (int shard = 0; shard < agenda_.owners_size(); ++shard) {
+    if (agenda_.owners(shard) == context_.self) shards.push_back(shard);
   }
+  return shards;
 }
 
-void Combiner::OnResidual(RegionId from, const Handover& handover, Blob bytes) {
-  if (!handovers_.OnArrival(from, handover)) return;
-  if (StillCounts(handover.version)) {
-    Inherit(handover.version, handover.shard, 1, [this, handover, bytes = std::move(bytes)] {
-      keeper_.KeepArrived(handover, *bytes);
-      return bytes;
-    });
-  }
-  context_.jobs.Post(
-      Queue::kCombine, [] {}, [this, from, id = handover.id] { handovers_.OnKept(from, id); });
-}
-
-// What is left of a version must not follow a restore, or come later than any work may. Until then
-// it counts in full, since the ledger has given its deltas their shares.
-bool Combiner::StillCounts(std::uint64_t version) const {
-  return version > agenda_.restored_at() &&
-         !TooOld(version, agenda_.chosen_version(), context_.config.max_staleness);
-}
-
-// If the shard is another hub's, it is passed on.
-void Combiner::Inherit(std::uint64_t version, std::uint32_t shard, double weight,
-                       std::function<Blob()> fetch) {
-  const std::shared_ptr<const Layout> layout = context_.book.layout();
-  context_.log.debug("shard {} comes with what was held back of version {}", shard, version);
-  residuals_[shard] = std::max(residuals_[shard], version);
-  context_.jobs.Run(Queue::kCombine, [this, shard, weight, layout, fetch = std::move(fetch)] {
-    const Blob bytes = fetch();
-    if (!bytes) return;
-    mixer_.Inherit(shard, layout->shard(shard).count, *bytes, static_cast<float>(weight));
-  });
+void Combiner::KeepRestsOf(std::vector<std::uint32_t> shards) {
+  context_.jobs.Run(Queue::kCombine,
+                    [this, shards = std::move(shards)] { mixer_.KeepRestsOf(shards); });
 }
 
 void Combiner::Advance(const std::vector<Digest>& needed) {
   const std::optional<std::uint64_t> newest = context_.book.version();
   if (!newest) return;
   RetireTasks();
-  handovers_.Advance(std::bind_front(&Combiner::StillCounts, this));
   while (!broadcasts_.empty() && broadcasts_.begin()->first + kVersionsBroadcast <= *newest) {
     CancelSlices(broadcasts_.begin()->second);
     broadcasts_.erase(broadcasts_.begin());
@@ -367,7 +256,6 @@ void Combiner::Repair() {
 
 void Combiner::Describe(proto::StripeReport& report) const {
   report.set_ballot(agenda_.ballot());
-  report.set_hands_over(handovers_.sending());
   if (const std::optional<double> remaining_s = RemainingS(agenda_.next_version() - 1)) {
     report.set_arriving_version(agenda_.next_version() - 1);
     report.set_remaining_s(static_cast<float>(*remaining_s));

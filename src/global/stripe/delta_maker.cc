@@ -8,15 +8,11 @@
 namespace headwater {
 
 DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model,
-                       RegionalStripe& region, ResidualKeeper& keeper)
-    : config_(config),
-      model_(model),
-      region_(region),
-      arrears_(region, keeper),
-      predictor_(config, model) {}
+                       RegionalStripe& region)
+    : config_(config), model_(model), region_(region), predictor_(config, model) {}
 
 std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
-  SealedDelta delta = arrears_.Seal(*model_.layout(), seal);
+  SealedDelta delta = region_.Seal({seal.delta().sequence(), CodecOf(seal, seal.dither())});
   if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.changes);
   delta.alignment = predictor_.Alignment();
@@ -29,10 +25,7 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
   rule_ = rule;
   passing_ = adopt.passing();
   if (adopt.anew()) region_.Reset(whole_layout);
-  if (adopt.anew() || adopt.discard()) {
-    predictor_.Forget();
-    arrears_.Forget();
-  }
+  if (adopt.anew() || adopt.discard()) predictor_.Forget();
   // The default rule has no momentum only in single versions, whose gain says nothing of the next.
   if (rule.rate() > 0 && (rule.momentum() > 0 || !config_.whitens()))
     region_.SetGain(rule.rate() / (1 - rule.momentum()));

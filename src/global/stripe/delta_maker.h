@@ -5,7 +5,6 @@
 #include <cstdint>
 
 #include "config/config.h"
-#include "global/stripe/arrears.h"
 #include "global/stripe/predictor.h"
 #include "proto/stripe.pb.h"
 #include "region/regional_tier.h"
@@ -15,10 +14,8 @@ namespace headwater {
 // Only for jobs on Queue::kModel.
 class DeltaMaker {
  public:
-  DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalStripe& region,
-             ResidualKeeper& keeper);
+  DeltaMaker(const ClusterConfig& config, const GlobalModel& model, RegionalStripe& region);
 
-  // q = Q(A);  A -= q.
   // Gives nothing if the delta could take a weight past the limit. The region must then start anew.
   std::optional<SealedDelta> Seal(const proto::Task::Seal& seal);
   // `step` and `rule` made the model's version, or the `sketch`'s.
@@ -36,7 +33,6 @@ class DeltaMaker {
   const ClusterConfig& config_;
   const GlobalModel& model_;
   RegionalStripe& region_;
-  Arrears arrears_;
   Predictor predictor_;
   bool passing_ = false;   // As in the last Adopt.
   proto::OuterRule rule_;  // Of the last version that was adopted.

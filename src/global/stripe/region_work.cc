@@ -12,10 +12,10 @@ constexpr Duration kPreviewEvery = std::chrono::milliseconds(100);
 }  // namespace
 
 RegionWork::RegionWork(const StripeContext& context, RegionalStripe& region, const Applier& applier,
-                       Combiner& combiner, ResidualKeeper& keeper)
+                       Combiner& combiner)
     : context_(context),
       applier_(applier),
-      maker_(context.config, applier.model(), region, keeper),
+      maker_(context.config, applier.model(), region),
       scatter_(context, combiner) {}
 
 void RegionWork::OnAgenda(const proto::Agenda& agenda) {

@@ -15,7 +15,7 @@ namespace headwater {
 class RegionWork {
  public:
   RegionWork(const StripeContext& context, RegionalStripe& region, const Applier& applier,
-             Combiner& combiner, ResidualKeeper& keeper);
+             Combiner& combiner);
 
   void OnAgenda(const proto::Agenda& agenda);
   void OnVerdicts();

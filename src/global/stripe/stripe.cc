@@ -36,16 +36,14 @@ Stripe::Stripe(const ClusterConfig& config, StripeOptions options, const StripeP
       fetcher_(context_, archive_),
       catch_up_(context_, archive_, chain_),
       applier_(context_, archive_, chain_),
-      keeper_(ports.residuals, ports.log),
-      combiner_(context_, archive_, keeper_),
-      region_work_(context_, ports.region, applier_, combiner_, keeper_),
+      combiner_(context_, archive_),
+      region_work_(context_, ports.region, applier_, combiner_),
       first_weights_(context_, archive_, ports.region, std::move(options.first_weights)) {}
 
 void Stripe::OnOrders(const proto::StripeOrders& orders) {
   awake_ = true;
   book_.Take(orders);
   if (!orders.steps().empty() || !orders.judged_through().empty()) region_work_.OnVerdicts();
-  if (orders.has_succession()) combiner_.OnSuccession(orders.succession());
   if (orders.has_agenda()) {
     last_cut_ = orders.agenda().last_serial();
     combiner_.OnAgenda(orders.agenda());
@@ -81,8 +79,6 @@ void Stripe::OnMessage(RegionId from, const proto::HubMessage& message) {
     }
     case proto::HubMessage::kWantSketch:
       return sketch_source_.OnWant(from, message.want_sketch());
-    case proto::HubMessage::kHandover:
-      return combiner_.OnHandover(from, message.handover());
     case proto::HubMessage::kInventory:
       return catch_up_.OnInventory(from, message.inventory());
     default:
@@ -94,8 +90,7 @@ void Stripe::OnParcel(RegionId from, const std::string& header, Blob body) {
   proto::ParcelHeader parcel;
   if (from >= context_.regions() || !parcel.ParseFromString(header)) return;
   if (parcel.has_delta()) {
-    combiner_.OnPiece(from, FromProto(parcel.delta()), parcel.shard(), std::move(body),
-                      parcel.handover());
+    combiner_.OnPiece(from, FromProto(parcel.delta()), parcel.shard(), std::move(body));
   } else if (parcel.has_sketch()) {
     region_work_.sketch().OnFrame(from, parcel.sketch(), parcel.shard(), std::move(body));
   } else if (parcel.fetched()) {

@@ -23,7 +23,6 @@ namespace headwater {
 struct StripePorts {
   Wan& wan;
   PayloadStore& payloads;
-  ResidualStore& residuals;
   RegionalStripe& region;
   Jobs& jobs;
   spdlog::logger& log;
@@ -102,7 +101,6 @@ class Stripe {
   Backlog backlog_{context_, archive_};
   Applier applier_;
   SketchSource sketch_source_{context_, applier_.model()};
-  ResidualKeeper keeper_;
   Combiner combiner_;
   RegionWork region_work_;
   LocalFirstWeights first_weights_;

@@ -71,9 +71,6 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   weigher_ = Weigher();
   for (Entry& entry : round_) entry.refusal = kReplaced;
   open_.reset();
-  closed_at_.reset();
-  last_updates_.clear();
-  has_rounding_ = false;
   tally_.RefuseAll();
   vitals_.clear();
 }
@@ -81,26 +78,19 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
 std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     std::span<const SiteUpdate> updates, std::uint64_t version, Instant now) {
   std::vector<UpdateSize> sizes;
-  for (const SiteUpdate& update : updates) {
-    if (!update.is_rounding) sizes.push_back(SizeOf(update));
-  }
+  for (const SiteUpdate& update : updates) sizes.push_back(SizeOf(update));
   screen_.SetWeights(weights_);
   std::vector<std::string> refusals = screen_.Judge(sizes);
 
   std::vector<Contribution> sound;
   auto refusal = refusals.begin();
   for (const SiteUpdate& update : updates) {
-    Entry& entry = round_.emplace_back(Entry{update});
-    if (update.is_rounding) {
-      WeighRounding(entry);
-    } else {
-      entry.refusal = std::move(*refusal++);
-    }
+    Entry& entry = round_.emplace_back(Entry{update, std::move(*refusal++)});
     if (entry.refusal.empty()) Age(entry, version);
     if (entry.update.layout != layout_ || entry.update.incarnation < incarnation_) {
       entry.refusal = kReplaced;
     }
-    if (entry.refusal.empty() && !update.is_rounding) sound.push_back(ContributionOf(entry.update));
+    if (entry.refusal.empty()) sound.push_back(ContributionOf(entry.update));
   }
   const std::vector<Weight> weights = weigher_.Enter(sound, seated_, now);
   auto weight = weights.begin();
@@ -108,7 +98,7 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
   for (Entry& entry : std::span(round_).last(updates.size())) {
     weighted.emplace_back();
     if (!entry.refusal.empty()) continue;
-    if (!entry.update.is_rounding) entry.weight = *weight++;
+    entry.weight = *weight++;
     MindOutage(entry, now);
     // After so many steps the update is no noisy direction, but a place, which whitening would
     // miss.
@@ -121,7 +111,7 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
 
 std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, Instant now) const {
   const auto is_sound = [this](const SiteUpdate& update) {
-    return update.squares.finite && update.layout == layout_ && !update.is_rounding;
+    return update.squares.finite && update.layout == layout_;
   };
   std::vector<Contribution> sound;
   for (const SiteUpdate& update : updates) {
@@ -177,17 +167,6 @@ void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
   }
 }
 
-void OpenDelta::WeighRounding(Entry& entry) const {
-  const SiteUpdate& update = entry.update;
-  const auto last = last_updates_.find(update.site);
-  if (last == last_updates_.end() || update.steps > 0 || !update.squares.finite ||
-      update.squares.buffers > 0 || SizeOf(update).parameters > last->second.size) {
-    entry.refusal = "it is not the rounding of an update that the hub has taken";
-  } else {
-    entry.weight = {.claim = last->second.share};
-  }
-}
-
 // As in work/outage.h, for sites that were without their hub. Those that return first may have had
 // all of the weight, and a later one must not add the same progress again.
 void OpenDelta::MindOutage(Entry& entry, Instant now) const {
@@ -227,12 +206,10 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
     } else {
       last_was_long_.erase(entry.update.site);
     }
-    last_updates_.erase(entry.update.site);
     if (!entry.refusal.empty()) {
       round.outcomes.push_back(Refuse(entry.update, std::move(entry.refusal)));
     } else {
-      round.outcomes.push_back(entry.update.is_rounding ? TakeRounding(entry)
-                                                        : Take(entry, round.scale, version));
+      round.outcomes.push_back(Take(entry, round.scale, version));
     }
   }
   if (!has_work) return round;
@@ -251,16 +228,6 @@ ClosedDelta& OpenDelta::Open(std::uint64_t version) {
   return open_.emplace(ClosedDelta{.sequence = sequence_, .base = version});
 }
 
-// It has no tokens, so the books have no row for it.
-UpdateOutcome OpenDelta::TakeRounding(const Entry& entry) {
-  has_rounding_ = true;
-  return {.site = entry.update.site,
-          .sources = entry.update.sources,
-          .sequence = sequence_,
-          .share = entry.factor(),
-          .is_rounding = true};
-}
-
 UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t version) {
   const SiteUpdate& update = entry.update;
   ClosedDelta& open = Open(version);
@@ -271,7 +238,6 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
     open.base = std::min(open.base, update.base_version);
   }
   const auto share = static_cast<float>(entry.factor() * scale);
-  last_updates_[update.site] = {share, SizeOf(update).parameters};
   open.tokens += update.tokens;
   unit_ = std::max(unit_, update.unit);
   fp32_tensors_ = std::max(fp32_tensors_, update.fp32_tensors);
@@ -291,12 +257,6 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
 }
 
 UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
-  if (update.is_rounding) {
-    return {.site = update.site,
-            .sources = update.sources,
-            .refusal = std::move(reason),
-            .is_rounding = true};
-  }
   tally_.AddRefused(LaunchOf(update), update.sources.at(0).update,
                     Countable(update) ? update.tokens : 0);
   return {.site = update.site,
@@ -314,9 +274,7 @@ void OpenDelta::Forget(const Launch& launch) {
 }
 
 ClosedDelta OpenDelta::Close(std::uint64_t version) {
-  // With no update, it holds only what the codec left of the last one, unless that was dropped.
-  const std::uint64_t last = std::exchange(closed_at_, version).value_or(version);
-  if (!open_) Open(version).base = TooOld(last, version, max_staleness_) ? version : last;
+  Open(version);
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
   closed.weights = weights_;
   closed.tally = tally_.Close();
@@ -326,7 +284,6 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   std::vector<Vitals> sites;
   for (auto& [name, vitals] : std::exchange(vitals_, {})) sites.push_back(std::move(vitals));
   Write(HealthOf(sites), closed.tally);
-  has_rounding_ = false;
   ++sequence_;
   unjudged_.push_back(began_at_);
   return closed;
@@ -339,9 +296,7 @@ void OpenDelta::Judged(std::uint64_t parent) {
 }
 
 bool OpenDelta::round_has_work() const {
-  return std::ranges::any_of(round_, [](const Entry& entry) {
-    return entry.refusal.empty() && !entry.update.is_rounding;
-  });
+  return std::ranges::any_of(round_, [](const Entry& entry) { return entry.refusal.empty(); });
 }
 
 std::optional<std::uint64_t> OpenDelta::base() const {

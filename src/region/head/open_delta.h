@@ -69,7 +69,6 @@ class OpenDelta {
   [[nodiscard]] std::optional<std::uint64_t> base() const;
   [[nodiscard]] double counted_steps() const { return open_ ? open_->counted_steps : 0; }
   [[nodiscard]] double step_s() const { return open_ ? open_->stride.step_s : 1; }
-  [[nodiscard]] bool has_rounding() const { return has_rounding_; }
 
  private:
   // An update of the open round.
@@ -83,12 +82,6 @@ class OpenDelta {
     [[nodiscard]] float factor() const;
   };
 
-  // What a site's rounding is weighed and screened by.
-  struct LastUpdate {
-    float share = 0;
-    double size = 0;
-  };
-
   // Sites that come back with long updates.
   struct Return {
     Instant began;
@@ -100,10 +93,8 @@ class OpenDelta {
   [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all) const;
   [[nodiscard]] Contribution ContributionOf(const SiteUpdate& update) const;
   void Age(Entry& entry, std::uint64_t version) const;
-  void WeighRounding(Entry& entry) const;
   void MindOutage(Entry& entry, Instant now) const;
   ClosedDelta& Open(std::uint64_t version);
-  UpdateOutcome TakeRounding(const Entry& entry);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
 
   std::uint64_t max_staleness_;
@@ -120,8 +111,6 @@ class OpenDelta {
   Weigher weigher_;
   StepCount step_count_;
   std::vector<Entry> round_;
-  std::map<std::string, LastUpdate> last_updates_;  // By site.
-  bool has_rounding_ = false;
   std::set<std::string> last_was_long_;  // Sites.
   std::optional<Return> return_;         // The last.
   MissedOutage missed_;
@@ -129,8 +118,7 @@ class OpenDelta {
   std::uint64_t sequence_ = 1;
   std::optional<ClosedDelta> open_;
   std::uint64_t began_at_ = 0;  // The region's version when the open delta took its first update.
-  std::optional<std::uint64_t> closed_at_;  // And when the last one was closed.
-  double unclaimed_s_ = 0;  // The time of rounds that had no update, while sites were working.
+  double unclaimed_s_ = 0;      // The time of rounds that had no update, while sites were working.
   TallyWriter tally_;
   Unit unit_ = Unit::kUnknown;            // Of the open delta's tokens.
   std::uint32_t fp32_tensors_ = 0;        // As in its tally.

@@ -71,7 +71,6 @@ RegionView Region::view(Instant now) const {
   return {.open_base = model_.open_base(),
           .open_steps = model_.open_steps(),
           .open_step_s = model_.open_step_s(),
-          .has_rounding = model_.has_rounding(),
           .held = held(),
           .at_rest = rounds_.at_rest(now),
           .has_sites = !roster_.sites().empty(),

@@ -21,7 +21,6 @@ void AddUpdate(Pass& pass, const SiteUpdate& update, float weight, bool plain = 
   weighted.set_update(update.id);
   weighted.set_weight(weight);
   weighted.set_plain(plain);
-  weighted.set_is_rounding(update.is_rounding);
 }
 
 Pass Discard(const SiteUpdate& update) {
@@ -77,7 +76,7 @@ Pass RegionalModel::Fold(std::span<const SiteUpdate> updates, double seconds, In
   Enter(updates, now, pass);
   OpenDelta::Round round = delta_.EndRound(version_.number, seconds, now);
   for (Pass::Weighted& update : *pass.mutable_updates()) {
-    if (!update.is_rounding()) update.set_weight(static_cast<float>(update.weight() * round.scale));
+    update.set_weight(static_cast<float>(update.weight() * round.scale));
   }
   for (const float share : std::exchange(decay_, {})) {
     pass.add_decay(static_cast<float>(std::min(1.0, share * round.scale)));

@@ -76,7 +76,6 @@ class RegionalModel {
 
   [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }
   [[nodiscard]] double open_step_s() const { return delta_.step_s(); }
-  [[nodiscard]] bool has_rounding() const { return delta_.has_rounding(); }
   // How far the newest P is behind R.
   [[nodiscard]] std::uint64_t versions_unpublished() const {
     return version_.number - label_.version.number;

@@ -151,8 +151,6 @@ Status OrderRunner::BeginPass(const Pass& pass) {
     work.updates.push_back(*std::move(update));
   }
   for (const UpdateId update : pass.refused()) FreeLater(staged_.extract(update));
-  std::stable_partition(work.updates.begin(), work.updates.end(),
-                        std::not_fn(&WeightedUpdate::is_rounding));
   if (pass.kind() == Pass::RESUME) range_ = range;
   passing_ = true;
   asio::post(worker_, [this, work = std::move(work)]() mutable { Run(std::move(work)); });
@@ -161,10 +159,8 @@ Status OrderRunner::BeginPass(const Pass& pass) {
 
 // An update has no part here if the ranks that hold this stripe had nothing new to offer.
 Result<WeightedUpdate> OrderRunner::Unstage(const Pass::Weighted& update, const Range& within) {
-  WeightedUpdate taken{.weight = update.weight(),
-                       .plain = update.plain(),
-                       .old_buffers = update.old_buffers(),
-                       .is_rounding = update.is_rounding()};
+  WeightedUpdate taken{
+      .weight = update.weight(), .plain = update.plain(), .old_buffers = update.old_buffers()};
   if (auto staged = staged_.extract(update.update())) taken.parts = std::move(staged.mapped());
   const auto sound = [&](const StagedPart& part) { return CanDecode(part, within); };
   if (!std::ranges::all_of(taken.parts, sound)) return BadOrder("a pass with a broken update");

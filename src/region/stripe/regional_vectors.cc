@@ -34,21 +34,6 @@ void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
   MixSnapshots(updates, /*ends=*/false);
 }
 
-void RegionalVectors::AddRoundings(std::span<const WeightedUpdate> roundings) {
-  if (roundings.empty()) return;
-  const auto add = [&](std::size_t index) {
-    const Range local = Local(runs_[index]);
-    const TileScratch values(local.count);
-    for (const WeightedUpdate& rounding : roundings) {
-      Decode(rounding, runs_[index], *values);
-      const SharedVectors::Locks locks = shared_.Lock(local);
-      AddScaled(*values, rounding.weight, local.Of(shared_.regional()));
-      AddScaled(*values, rounding.weight, local.Of(shared_.progress()));
-    }
-  };
-  ParallelFor(ThreadsForPass(range_.count * roundings.size()), runs_.size(), add, Urgency::kUrgent);
-}
-
 void RegionalVectors::MixSnapshots(std::span<const WeightedUpdate> updates, bool ends) {
   const std::uint64_t first = range_.end() - written_.size();
   const std::span runs(std::ranges::lower_bound(runs_, first, {}, &Range::first), runs_.end());

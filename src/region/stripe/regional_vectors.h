@@ -25,9 +25,6 @@ class RegionalVectors {
   // Adds to a sum that the next Fold takes in, so that the updates' memory can be freed.
   void Gather(std::span<const WeightedUpdate> updates);
 
-  // R += weight d;  A += weight d.
-  void AddRoundings(std::span<const WeightedUpdate> roundings);
-
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
   // For buffers, A takes the round's snapshot in place of an earlier one, and P = R, by writes.
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight,

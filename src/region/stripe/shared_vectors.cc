@@ -6,7 +6,6 @@
 #include "base/parallel.h"
 #include "numeric/codec.h"
 #include "numeric/kernels.h"
-#include "numeric/residual.h"
 
 namespace headwater::regional {
 
@@ -22,20 +21,18 @@ SealedDelta SharedVectors::Seal(const SealOrder& order) {
   ParallelFor(ThreadsForPass(layout_.values()), tiles_.size(),
               [&](std::size_t index) { SealIfDue(index, order); });
   SealedDelta delta;
-  std::vector<Bytes> shard;
-  std::vector<Bytes> rests;
+  std::vector<Bytes> pieces;
+  std::vector<Bytes> changes;
   for (std::size_t index = 0; index < tiles_.size(); ++index) {
     State& state = states_[index];
     HW_CHECK(state.sealed_sequence == order.sequence && !state.piece.empty());
-    shard.push_back(std::exchange(state.piece, {}));
-    if (!state.rest.empty()) rests.push_back(std::exchange(state.rest, {}));
+    pieces.push_back(std::exchange(state.piece, {}));
+    if (!state.change.empty()) changes.push_back(std::exchange(state.change, {}));
     delta.squares += state.squares;
-    delta.sent_squares += state.squares - std::exchange(state.rest_squares, 0);
     if (tiles_[index].values.end() == layout_.shard(tiles_[index].shard).end()) {
-      delta.pieces.push_back(MakeBlob(JoinTiles(std::exchange(shard, {}))));
-      delta.changes.push_back(delta.pieces.back());
-      delta.rests.push_back(rests.empty() ? nullptr
-                                          : MakeBlob(JoinTiles(std::exchange(rests, {}))));
+      delta.pieces.push_back(MakeBlob(JoinTiles(std::exchange(pieces, {}))));
+      delta.changes.push_back(changes.empty() ? delta.pieces.back()
+                                              : MakeBlob(JoinTiles(std::exchange(changes, {}))));
     }
   }
   return delta;
@@ -49,7 +46,7 @@ void SharedVectors::Edit(std::span<const Tile> tiles, const RegionalStripe::Chan
     if (state.piece.empty()) return change(tile, progress, tile.values.Of(regional_));
     // The global tier doesn't know of this delta yet, so it sees its work as still in A.
     const TileScratch unsealed(progress);
-    AddDecoded(state.piece, 1, *unsealed);
+    AddDecoded(state.change.empty() ? state.piece : state.change, 1, *unsealed);
     change(tile, *unsealed, tile.values.Of(regional_));
   });
 }
@@ -79,7 +76,7 @@ SealOrder SharedVectors::order() {
   return order_;
 }
 
-// q = Q(A);  A -= q.
+// q = Q(A + rest);  rest += A - q;  A = 0.
 void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   State& state = states_[index];
   if (state.sealed_sequence >= order.sequence) return;
@@ -88,15 +85,24 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   HW_CHECK(state.piece.empty());
   const Tile& tile = tiles_[index];
   const std::span<float> values = tile.values.Of(progress_);
-  if (!layout_.holds_buffers(tile.shard)) state.squares = SumOfSquares(values);
-  const Codec codec = WanCodec(layout_, tile.shard, order.codec);
-  const Seams seams{layout_.seams(), tile.values.first};
-  state.piece = EncodeTensors(codec, values, seams);
-  if (HoldsWorkBack(codec.bits)) {
-    state.rest = EncodeResidual(values, seams, kDebtBits);
-    state.rest_squares = SumOfSquares(values);
+  if (layout_.holds_buffers(tile.shard)) {
+    state.piece = Encode(kLossless, values);
+  } else {
+    SealParameters(order.codec, values, {layout_.seams(), tile.values.first}, state);
   }
   state.sealed_sequence = order.sequence;
+}
+
+void SharedVectors::SealParameters(Codec codec, std::span<float> work, Seams seams, State& state) {
+  state.squares = SumOfSquares(work);
+  const TileScratch rest(work.size());
+  if (!state.rest.empty()) AddDecoded(std::exchange(state.rest, {}), 1, *rest);
+  state.piece = EncodeWithFeedback(codec, work, *rest, seams);
+  if (codec.bits != kLossless.bits) {
+    state.rest = Encode({kAsideBits}, *rest);
+    state.change = EncodeTensors({kAsideBits}, work, seams);
+  }
+  std::ranges::fill(work, 0.0F);
 }
 
 }  // namespace headwater::regional

@@ -15,6 +15,9 @@
 
 namespace headwater::regional {
 
+// The bits a value of what a seal keeps for the hub itself. No version holds those roundings.
+inline constexpr double kAsideBits = 8;
+
 // One thread at a time may call Seal and Edit, and another, or its helpers, the rest.
 class SharedVectors {
  public:
@@ -43,15 +46,17 @@ class SharedVectors {
   struct State {
     std::shared_mutex mutex;
     std::atomic<std::uint64_t> sealed_sequence = 0;
-    Bytes piece;  // From when the tile is sealed until Seal hands it over.
-    Bytes rest;   // What `piece` left in A, unless that is next to nothing.
+    Bytes piece;   // These two last from when the tile is sealed until Seal hands them over.
+    Bytes change;  // As in SealedDelta. Empty if it is the piece.
+    // The noise of the last piece, negated, which the next one cancels. It holds no work.
+    Bytes rest;
     double squares = 0;
-    double rest_squares = 0;
   };
 
   [[nodiscard]] std::size_t TileAt(std::uint64_t value) const;
   [[nodiscard]] SealOrder order();
   void SealIfDue(std::size_t index, const SealOrder& order);
+  static void SealParameters(Codec codec, std::span<float> work, Seams seams, State& state);
 
   const Layout layout_;
   const std::vector<Tile> tiles_;

@@ -24,22 +24,20 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   if (pass.kind() == Pass::FIRST_WEIGHTS) return {.first_weights = FirstWeightsOf(work)};
   if (work.layout) Reset(*work.layout);
   RegionalVectors& vectors = vectors_.value();
-  vectors.shared().Follow({pass.after_seal().sequence(), CodecOf(pass.after_seal())});
+  vectors.shared().Follow(
+      {pass.after_seal().sequence(), CodecOf(pass.after_seal(), pass.after_seal().dither())});
   if (pass.kind() == Pass::RESUME) vectors.Resume(work.updates.at(0));
 
   Done done;
   if (pass.measure()) done.report.set_parameter_squares(vectors.ParameterSquares());
-  const auto roundings = std::ranges::find_if(work.updates, &WeightedUpdate::is_rounding);
-  const std::span updates(work.updates.begin(), roundings);
-  vectors.AddRoundings({roundings, work.updates.end()});
   if (pass.kind() == Pass::GATHER) {
-    vectors.Gather(updates);
+    vectors.Gather(work.updates);
   } else if (pass.kind() == Pass::FOLD) {
     // The global tier will multiply the step by the gain in the end.
     std::vector<float> decay(pass.decay().begin(), pass.decay().end());
     Scale(1 / gain_, decay);
     done.model =
-        std::make_shared<EncodedModel>(vectors.Fold(updates, pass.gathered_weight(), decay));
+        std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight(), decay));
   } else if (pass.kind() == Pass::COPY) {
     done.model = std::make_shared<EncodedModel>(
         vectors.EncodePublished(pass.portion(), std::max(1U, pass.portions())));

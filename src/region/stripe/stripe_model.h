@@ -19,7 +19,7 @@ class StripeModel {
   struct Work {
     proto::RegionPass pass;
     std::shared_ptr<const Layout> layout;  // Of pass.model, if it has one.
-    std::vector<WeightedUpdate> updates;   // Roundings come last.
+    std::vector<WeightedUpdate> updates;
   };
   struct Done {
     proto::RegionReport::Passed report;
