@@ -241,6 +241,29 @@ def own_words() -> Job:
     )
 
 
+def rare_words() -> Job:
+    """Few rows of a table move in any one version, and most of them move only a few times."""
+    words = 2048
+    targets = torch.randn(words, 128, generator=seeded(0))
+    chances = 1 / (1 + torch.randperm(words, generator=seeded(1)))
+
+    def loss_on(weights: Weights, ids: Tensor) -> Tensor:
+        return (models.look_up(weights[0], ids) - targets[ids]).square().mean()
+
+    def loss(weights: Weights, regions: Tensor, random: Generator) -> Tensor:
+        ids = torch.multinomial(chances, 16 * len(regions), replacement=True, generator=random)
+        return loss_on(weights, ids.view(len(regions), -1))
+
+    return Job(
+        [Shape(words, 128, 0.02, edge=True)],
+        loss,
+        lambda weights: {"loss": loss_on(weights, torch.arange(words)[None]).item()},
+        rate=0.1,
+        steps=400,
+        weight_decay=0,
+    )
+
+
 JOBS: dict[str, Callable[[], Job]] = {
     "window": lambda: window("english"),
     "transformer": lambda: transformer("english"),
@@ -250,6 +273,7 @@ JOBS: dict[str, Callable[[], Job]] = {
     "fine-tuning": fine_tuning,
     "four-texts": lambda: window(*TEXTS),
     "own-words": own_words,
+    "rare-words": rare_words,
     "lora": lora,
     "muon": lambda: replace(transformer("english"), optimizer="muon"),
     "window-sgd": lambda: replace(window("german"), optimizer="sgd", rate=0.03, weight_decay=1e-4),

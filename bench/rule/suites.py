@@ -42,6 +42,12 @@ SUITES = {
         for steps in (50, 100, 300)
         for decay in (True, False)
     ],
+    "sparse": [
+        Trial("rare-words", rate_factor=rate, momentum=momentum, rule={"drop_every": drops})
+        for rate in (0.3, 1)
+        for momentum in (0.0, 0.9)
+        for drops in (0, 10)
+    ],
     "long": [Trial(job, steps=10_000) for job in ("window", "convnet-adamw")],
     "large": [Trial("large-transformer", regions=2, sites=2)],
     "cuts": [

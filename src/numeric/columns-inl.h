@@ -9,6 +9,8 @@
 #include <hwy/highway.h>
 
 #include <array>
+#include <bit>
+#include <bitset>
 #include <cstdint>
 
 #include "base/layout.h"
@@ -28,6 +30,31 @@ inline constexpr hn::Rebind<std::uint8_t, decltype(kFloat)> kByte;
 using Ints = hn::Vec<decltype(kInt)>;
 using Reals = hn::Vec<decltype(kFloat)>;
 inline constexpr std::size_t kLanes = hn::MaxLanes(kFloat);
+
+// Gathers the masks of a block's vectors.
+class BlockFlags {
+ public:
+  HWY_INLINE void Mark(std::size_t at, hn::Mask<decltype(kInt)> mask) {
+    std::uint64_t bits = 0;
+    hn::StoreMaskBits(kInt, mask, reinterpret_cast<std::uint8_t*>(&bits));
+    halves_[at / 64] |= bits << (at % 64);
+  }
+
+  HWY_INLINE void ForEach(const auto& visit) const {
+    for (std::size_t half = 0; half < 2; ++half) {
+      for (std::uint64_t left = halves_[half]; left != 0; left &= left - 1) {
+        visit(half * 64 + std::countr_zero(left));
+      }
+    }
+  }
+
+  [[nodiscard]] HWY_INLINE std::bitset<kBlockValues> all() const {
+    return std::bitset<kBlockValues>(halves_[1]) << 64 | std::bitset<kBlockValues>(halves_[0]);
+  }
+
+ private:
+  std::array<std::uint64_t, 2> halves_{};
+};
 
 // Of one block. It is finite if the values are.
 HWY_INLINE float MeanMagnitude(const float* block) {

@@ -35,6 +35,8 @@ constexpr float kCoarsenessMax = 0x1p15F;
 // So much of a map comes on top of the target, for the sake of short frames.
 constexpr double kFreeMapBytes = 24;
 constexpr double kAimedShare = 0.99;
+// The rest is shared equally, since a value's noise must stay below its size if it is to fade.
+constexpr double kShareForLoud = 0.15;
 constexpr std::size_t kTrialChunks = 32;
 constexpr int kTrialsMax = 8;
 
@@ -205,6 +207,7 @@ std::size_t EncodeFrame(double bits, std::uint64_t seed, std::span<float> values
       return encoder.Finish(out);  // With no coarseness, it is not valid.
     }
     map = *std::move(found);
+    FavourLoud(kShareForLoud * 8 * target, map);
     map_bytes = encoder.Begin(map, values.size());
     if (map_bytes <= target / 3 + kFreeMapBytes) break;
   }

@@ -30,18 +30,19 @@ void SurveyKernel(std::span<const float> values, std::span<dither::BlockSurvey> 
     Prefetch(block + kPrefetchValues, kBlockValues * sizeof(float));
     dither::BlockSurvey survey{.mean = MeanMagnitude(block)};
     const Reals quiet_below = hn::Set(kFloat, survey.mean / 4);
+    BlockFlags live;
     HWY_UNROLL(8)
     for (int row = 0; row < kRows; ++row) {
-      std::size_t zeros = 0;
       std::size_t quiet = 0;
       for (std::size_t column = 0; column < kColumns; column += kLanes) {
         const Reals size = hn::Abs(hn::LoadU(kFloat, block + row * kColumns + column));
-        zeros += hn::CountTrue(kFloat, hn::Eq(size, hn::Zero(kFloat)));
-        quiet += hn::CountTrue(kFloat, hn::Lt(size, quiet_below));
+        const auto is_live = hn::Gt(size, hn::Zero(kFloat));
+        live.Mark(row * kColumns + column, hn::RebindMask(kInt, is_live));
+        quiet += hn::CountTrue(kFloat, hn::And(is_live, hn::Lt(size, quiet_below)));
       }
-      survey.zeros += zeros;
-      survey.uneven |= quiet >= kQuietInRow + zeros;
+      survey.uneven |= quiet >= kQuietInRow;
     }
+    survey.live = live.all();
     for (const std::size_t at : {std::size_t{0}, kBlockValues - 2}) {
       const float size = std::abs(block[at]) + std::abs(block[at + 1]);
       survey.uneven |= size > 0 && size < kQuietAtEdge * survey.mean;

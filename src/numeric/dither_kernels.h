@@ -1,16 +1,18 @@
 // The dithered codec's passes over a frame's values.
 #pragma once
 
-#include <cstddef>
+#include <bitset>
 #include <span>
 
 #include "numeric/dither_map.h"
 
 namespace headwater::dither {
 
+using Flags = std::bitset<kBlockValues>;
+
 struct BlockSurvey {
-  float mean = 0;  // Of the magnitudes.
-  std::size_t zeros = 0;
+  float mean = 0;       // Of the magnitudes.
+  Flags live;           // The values that aren't zero.
   bool uneven = false;  // A stretch of it is far below the mean.
 };
 

@@ -47,25 +47,7 @@ struct Chunk {
 };
 
 // The values whose digit is the largest, and so is followed by a number.
-class Escapes {
- public:
-  HWY_INLINE void Mark(std::size_t at, hn::Mask<decltype(kInt)> mask) {
-    std::uint64_t bits = 0;
-    hn::StoreMaskBits(kInt, mask, reinterpret_cast<std::uint8_t*>(&bits));
-    halves_[at / 64] |= bits << (at % 64);
-  }
-
-  HWY_INLINE void ForEach(const auto& visit) const {
-    for (std::size_t half = 0; half < 2; ++half) {
-      for (std::uint64_t left = halves_[half]; left != 0; left &= left - 1) {
-        visit(half * 64 + std::countr_zero(left));
-      }
-    }
-  }
-
- private:
-  std::array<std::uint64_t, 2> halves_{};
-};
+using Escapes = BlockFlags;
 
 HWY_INLINE Words Hash(std::uint32_t first) {
   Words words = hn::Add(hn::Set(kUnsigned, first), hn::Iota(kUnsigned, 0));

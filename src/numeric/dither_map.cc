@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cfloat>
 #include <cmath>
 #include <numbers>
-#include <utility>
 
 #include "numeric/dither_kernels.h"
 
@@ -18,13 +18,13 @@ constexpr int kExponentMax = 250;
 constexpr float kExponentSlack = 0.65F;
 
 // Tensors that differ by less than this share a scale.
-constexpr double kUnevenRatio = 4;
+constexpr float kUnevenRatio = 4;
 constexpr double kBitsOfEntry = 14;
 
 // A few values by themselves, such as a rare change, get a finer step for little more than their
 // entries take anyway.
-constexpr int kFewValues = 16;
-constexpr double kFinerForFew = 8;
+constexpr std::size_t kFewValues = 16;
+constexpr float kFinerForFew = 8;
 
 constexpr std::size_t kBitsToNameZeros = 14;
 constexpr std::size_t kLongRunOfZeros = 24;
@@ -41,22 +41,21 @@ float Log2(float number) {
   return static_cast<float>(bits) * 0x1p-23F - 127 + 0.346F * fraction * (1 - fraction);
 }
 
-// Of the values that aren't zero.
-struct Size {
-  double sum = 0;
-  int count = 0;
+// The first that is set from `first` on, or the size.
+std::size_t FirstFrom(std::size_t first, const Flags& flags) {
+  const Flags later = flags >> first;
+  const std::uint64_t low = (later & Flags(UINT64_MAX)).to_ullong();
+  const std::size_t at =
+      low != 0 ? std::countr_zero(low) : 64 + std::countr_zero((later >> 64).to_ullong());
+  return std::min(first + at, flags.size());
+}
 
-  void Add(float value) {
-    sum += std::abs(value);
-    count += value != 0 ? 1 : 0;
-  }
-  [[nodiscard]] double mean() const { return count > 0 ? sum / count : 0; }
-  [[nodiscard]] bool IsFarFrom(const Size& other) const {
-    const double low = std::min(mean(), other.mean());
-    return low > 0 && std::max(mean(), other.mean()) > kUnevenRatio * low;
-  }
-};
+bool AreFarApart(float one, float other) {
+  const float low = std::min(one, other);
+  return low > 0 && std::max(one, other) > kUnevenRatio * low;
+}
 
+// Indexes count from the start of the block that is being mapped.
 class Mapper {
  public:
   Mapper(std::span<const float> values, Detail detail) : values_(values), detail_(detail) {
@@ -64,51 +63,65 @@ class Mapper {
   }
 
   // `seams` are those inside the block.
-  void AddBlock(std::size_t first, const BlockSurvey& survey, Seams seams) {
-    if (survey.zeros == kBlockValues) return;
-    const std::size_t end = first + kBlockValues;
-    if (detail_ == Detail::kBlocks || (survey.zeros == 0 && !survey.uneven && seams.at.empty())) {
-      const double live = static_cast<double>(kBlockValues - survey.zeros) / kBlockValues;
-      return Append(first, end, survey.mean / live, survey.zeros > 0);
+  void AddBlock(std::size_t start, const BlockSurvey& survey, Seams seams) {
+    if (survey.live.none()) return;
+    start_ = start;
+    survey_ = survey;
+    if (detail_ == Detail::kBlocks || (survey.live.all() && !survey.uneven && seams.at.empty())) {
+      return Append(0, kBlockValues, MeanOf(0, kBlockValues), !survey.live.all());
     }
+    const auto seam_at = [&](std::size_t index) {
+      return index < seams.at.size() ? seams.at[index] - seams.first - start : kBlockValues;
+    };
+    std::size_t first = 0;
     for (std::size_t index = 0; index < seams.at.size(); ++index) {
-      const std::size_t seam = seams.at[index] - seams.first;
-      const std::size_t next =
-          index + 1 < seams.at.size() ? seams.at[index + 1] - seams.first : end;
-      if (!SizeOf(first, seam).IsFarFrom(SizeOf(seam, next))) continue;
-      AddPart(first, seam, survey.uneven);
+      const std::size_t seam = seam_at(index);
+      if (!AreFarApart(MeanOf(first, seam), MeanOf(seam, seam_at(index + 1)))) continue;
+      AddPart(first, seam);
       first = seam;
     }
-    AddPart(first, end, survey.uneven);
+    AddPart(first, kBlockValues);
   }
 
   Map Take() { return std::move(map_); }
 
  private:
-  [[nodiscard]] Size SizeOf(std::size_t first, std::size_t end) const {
-    Size size;
-    for (std::size_t at = first; at < end; ++at) size.Add(values_[at]);
-    return size;
+  [[nodiscard]] float MagnitudeAt(std::size_t at) const { return std::abs(values_[start_ + at]); }
+
+  [[nodiscard]] Flags LiveIn(std::size_t first, std::size_t end) const {
+    return survey_.live & (~Flags() << first) & ~(~Flags() << end);
+  }
+
+  // Of the magnitudes that aren't zero.
+  [[nodiscard]] float MeanOf(std::size_t first, std::size_t end) const {
+    double sum = 0;
+    if (end - first == kBlockValues) {
+      if (survey_.live.all()) return survey_.mean;
+      sum = static_cast<double>(survey_.mean) * kBlockValues;
+    } else {
+      for (std::size_t at = first; at < end; ++at) sum += MagnitudeAt(at);
+    }
+    const auto live = static_cast<double>(LiveIn(first, end).count());
+    return static_cast<float>(std::min<double>(sum / std::max(live, 1.0), FLT_MAX));
   }
 
   // The stretch that would gain most from a scale far below the part's, if that pays for its
   // entries. The gain is the log of the ratio of two Laplace densities.
-  [[nodiscard]] std::optional<Range> QuietStretch(std::size_t first, std::size_t end) const {
-    const double mean = SizeOf(first, end).mean();
-    if (mean == 0) return std::nullopt;
+  [[nodiscard]] std::optional<Range> QuietStretch(std::size_t first, std::size_t end,
+                                                  double mean) const {
     std::optional<Range> best;
     double most = kBitsOfEntry;
     for (const int halvings : {3, 8}) {
       const double slope = ((1 << halvings) - 1) * std::numbers::log2e / mean;
+      // A stretch's gain is how far the running sum has risen since its lowest point.
+      double sum = 0;
+      double lowest = 0;
       std::size_t from = first;
-      double gain = 0;
       for (std::size_t at = first; at < end; ++at) {
-        gain += values_[at] == 0 ? 0 : halvings - slope * std::abs(values_[at]);
-        if (gain < -kBitsOfEntry) {
-          from = at + 1;
-          gain = -kBitsOfEntry;
-        }
-        const double saved = gain + (at + 1 == end ? kBitsOfEntry : 0);
+        sum += MagnitudeAt(at) == 0 ? 0 : halvings - slope * MagnitudeAt(at);
+        from = sum + kBitsOfEntry < lowest ? at + 1 : from;
+        lowest = std::min(lowest, sum + kBitsOfEntry);
+        const double saved = sum - lowest + (at + 1 == end ? kBitsOfEntry : 0);
         if (saved <= most || at + 1 - from == end - first) continue;
         most = saved;
         best = {from, at + 1 - from};
@@ -118,55 +131,50 @@ class Mapper {
   }
 
   // NOLINTNEXTLINE(misc-no-recursion): a block has only so many values.
-  void AddPart(std::size_t first, std::size_t end, bool uneven) {
-    if (first == end) return;
-    const std::optional<Range> quiet = uneven ? QuietStretch(first, end) : std::nullopt;
-    if (!quiet) return AddAroundZeros(first, end);
-    AddPart(first, quiet->first, uneven);
-    AddPart(quiet->first, quiet->end(), uneven);
-    AddPart(quiet->end(), end, uneven);
+  void AddPart(std::size_t first, std::size_t end) {
+    if (LiveIn(first, end).none()) return;
+    const float mean = MeanOf(first, end);
+    const auto quiet = survey_.uneven && mean > 0 ? QuietStretch(first, end, mean) : std::nullopt;
+    if (!quiet) return AddAroundZeros(first, end, mean);
+    AddPart(first, quiet->first);
+    AddPart(quiet->first, quiet->end());
+    AddPart(quiet->end(), end);
   }
 
-  void AddAroundZeros(std::size_t first, std::size_t end) {
-    const Size size = SizeOf(first, end);
-    const double mean = size.mean() / (size.count <= kFewValues ? kFinerForFew : 1);
-    std::size_t runs = values_[first] == 0 ? 1 : 0;
-    for (std::size_t at = first + 1; at < end; ++at) {
-      runs += static_cast<std::size_t>(values_[at] == 0) & (values_[at - 1] != 0 ? 1U : 0U);
-    }
+  void AddAroundZeros(std::size_t first, std::size_t end, float mean) {
+    const Flags live = LiveIn(first, end);
+    const Flags zeros = (~Flags() << first) & ~(~Flags() << end) & ~live;
+    if (live.count() <= kFewValues) mean /= kFinerForFew;
     // A rounded value takes half a bit more for the same noise.
+    const std::size_t runs = (zeros & ~(zeros << 1)).count();
     const bool names_all =
         detail_ == Detail::kZeros && runs * kBitsToNameZeros <= (end - first) / 2;
-    const std::size_t least_run = names_all ? 1 : kLongRunOfZeros;
-    std::size_t live_end = first;  // After the last value that isn't zero.
-    bool rounded = false;
-    for (std::size_t at = first; at < end; ++at) {
-      if (values_[at] == 0) continue;
-      if (at - live_end >= least_run) {
-        Append(first, live_end, mean, std::exchange(rounded, false));
-        first = at;
-      } else {
-        rounded |= at > live_end;
-      }
-      live_end = at + 1;
+    Flags named = zeros;  // Where a run of zeros that is long enough begins.
+    for (std::size_t length = 1; !names_all && length < kLongRunOfZeros; length *= 2) {
+      named &= named >> std::min(length, kLongRunOfZeros - length);
     }
-    if (end - live_end >= least_run || size.count == 0) end = live_end;
-    Append(first, end, mean, rounded || end > live_end);
+    while (first < end) {
+      const std::size_t gap = std::min(end, FirstFrom(first, named));
+      Append(first, gap, mean, FirstFrom(first, zeros) < gap);
+      first = FirstFrom(gap, live);
+    }
   }
 
-  void Append(std::size_t first, std::size_t end, double mean, bool rounded) {
+  void Append(std::size_t first, std::size_t end, float mean, bool rounded) {
     if (first == end) return;
-    const float exact = std::clamp<float>(2 * Log2(static_cast<float>(mean)) - (rounded ? 1.0F : 0),
-                                          kExponentMin, kExponentMax);
+    const float exact =
+        std::clamp<float>(2 * Log2(mean) - (rounded ? 1.0F : 0), kExponentMin, kExponentMax);
     if (std::abs(exact - static_cast<float>(exponent_)) > kExponentSlack) {
-      exponent_ = static_cast<int>(exact - kExponentMin + 0.5F) + kExponentMin;
+      exponent_ = static_cast<int>(std::lrint(exact));
     }
-    map_.push_back({static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(end - first),
-                    exponent_, rounded});
+    map_.push_back({static_cast<std::uint32_t>(start_ + first),
+                    static_cast<std::uint32_t>(end - first), exponent_, rounded});
   }
 
   std::span<const float> values_;
   Detail detail_;
+  std::size_t start_ = 0;
+  BlockSurvey survey_;
   Map map_;
   int exponent_ = 0;
 };
@@ -200,6 +208,24 @@ std::optional<Map> MapOf(std::span<const float> values, Seams seams, Detail deta
     mapper.AddBlock(first, survey, {{inside, seam}, seams.first});
   }
   return mapper.Take();
+}
+
+void FavourLoud(double bits, Map& map) {
+  static constexpr int kMostLowered = 6;
+  constexpr double kBitsToLower = 0.45;  // For a value, by one.
+  const auto lowered = [](const Segment& segment, int level) {
+    return std::clamp(segment.exponent - level, 0, kMostLowered);
+  };
+  const auto costs_too_much = [&](int level) {
+    std::size_t times = 0;
+    for (const Segment& segment : map) times += segment.count * lowered(segment, level);
+    return kBitsToLower * static_cast<double>(times) > bits;
+  };
+  if (map.empty()) return;
+  const auto [low, high] = std::ranges::minmax(map, {}, &Segment::exponent);
+  int level = high.exponent;
+  while (level > low.exponent && !costs_too_much(level - 1)) --level;
+  for (Segment& segment : map) segment.exponent -= lowered(segment, level);
 }
 
 void WriteMap(const Map& map, std::size_t count, entropy::BitWriter& out) {

@@ -37,6 +37,9 @@ inline constexpr std::size_t kMapBytesMax = 8;
 // Empty if a value isn't finite.
 std::optional<Map> MapOf(std::span<const float> values, Seams seams, Detail detail);
 
+// Gives the loudest segments finer steps, for up to `bits` in all. They hold most of the noise.
+void FavourLoud(double bits, Map& map);
+
 void WriteMap(const Map& map, std::size_t count, entropy::BitWriter& out);
 // Empty if it isn't one for `count` values, or passes `end`.
 std::optional<Map> ReadMap(entropy::BitReader& in, const std::byte* end, std::size_t count);
