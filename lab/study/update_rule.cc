@@ -115,6 +115,7 @@ void UpdateRule::Seal(double now, bool closing) {
       .sending_steps = sending_steps,
       .acknowledged_at = now + settings_.delay_steps + sending_steps - settings_.version_steps,
       .deltas = std::vector<Floats>(regions_.size())};
+  const bool is_last = std::isinf(next_seal_);
   Floats sum(weights_.size(), 0.0F);
   std::vector<float> shares;
   std::vector<double> drifts;
@@ -130,9 +131,11 @@ void UpdateRule::Seal(double now, bool closing) {
     shares.push_back(region.share / (1 - missing_share));
     flight.deltas[index] = std::exchange(region.unsealed, Floats(sum.size(), 0.0F));
     alignments.push_back(Cosine().Add(flight.deltas[index], velocity_).value());
-    AddScaled(Send(bits, flight.deltas[index], region.rest), shares.back(), sum);
+    AddScaled(Send(is_last ? BitsOfLast(bits) : bits, flight.deltas[index], region.rest),
+              shares.back(), sum);
   }
-  flight.values = Send(bits, sum, rest_);
+  if (closing) std::swap(sum, rest_);
+  flight.values = Send(closing ? std::max(bits, kClosingBits) : bits, sum, rest_);
   if (const std::uint64_t every = settings_.drop_every; every > 0 && (versions_ + 1) % every == 0) {
     DropRests(versions_ / every % regions_.size());
   }
@@ -174,7 +177,8 @@ void UpdateRule::See(std::size_t flight, const Range& shard) {
 }
 
 Floats UpdateRule::Send(double bits, const Floats& work, Floats& rest) {
-  const Codec codec{.bits = bits, .least_error = UndoesNoise(run_.drift), .dither = ++runs_sent_};
+  const Codec codec{
+      .bits = bits, .half_feedback = HalvesFeedback(run_.drift), .dither = ++runs_sent_};
   Floats decoded(work.size(), 0.0F);
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
     for (Range tile : CutIntoTiles(shards_[index].count)) {

@@ -30,7 +30,7 @@ static_assert(std::endian::native == std::endian::little, "encoded runs are litt
 // A run starts with its format in one byte: the bits a value, for the fixed widths.
 constexpr std::size_t kHeaderBytes = 1;
 constexpr int kEntropyFormat = 1;
-constexpr int kSweptFormat = 6;
+constexpr int kSweptFormat = 6;  // Only in steps that earlier releases stored.
 constexpr int kDitheredFormat = 10;
 constexpr int kLeveled = 64;  // Added to a format, if each tile begins with its QuietStretches.
 constexpr int kRawFormat = 32;
@@ -49,7 +49,7 @@ int FormatOf(Codec codec) {
   if (codec.bits == 5) return kFiveBitsWithZero;
   if (IsBlockWidth(codec.bits) || codec.bits == kRawFormat) return static_cast<int>(codec.bits);
   HW_CHECK(codec.bits >= kEntropyBitsMin && codec.bits < 4);
-  return codec.swept ? kSweptFormat : kEntropyFormat;
+  return kEntropyFormat;
 }
 
 // A format whose tiles say how long they are.
@@ -73,8 +73,6 @@ std::optional<Frames> FramesOf(int format) {
       return std::nullopt;
   }
 }
-
-bool IsEntropy(int format) { return format == kEntropyFormat || format == kSweptFormat; }
 
 // Cuts a run into the fewest frames, of about equal length. Stops once visit(frame) is false.
 template <typename Visit>
@@ -221,7 +219,6 @@ std::size_t MaxTileBytes(Codec codec, std::size_t count) {
   if (format == kDitheredFormat) return dither::MaxFrameBytes(codec.bits, count);
   const std::size_t list = codec.leveled ? QuietStretches::MaxBytes(count) : 0;
   if (format == kEntropyFormat) return list + entropy::MaxFrameBytes(codec.bits, count);
-  if (format == kSweptFormat) return list + entropy::MaxSweptBytes(codec.bits, count);
   return list + (format == kRawFormat ? count * sizeof(float) : BlockBodyBytes(format, count));
 }
 
@@ -235,16 +232,13 @@ std::size_t EncodeTile(Codec codec, std::span<float> values, Seams seams, bool p
   QuietStretches quiet;
   std::size_t size = 0;
   if (codec.leveled) {
-    quiet = QuietStretches::Find(values, seams,
-                                 IsEntropy(format) ? std::optional(codec.bits) : std::nullopt);
+    quiet = QuietStretches::Find(
+        values, seams, format == kEntropyFormat ? std::optional(codec.bits) : std::nullopt);
     size = quiet.Write(padded ? QuietStretches::MaxBytes(values.size()) : 0, out);
   }
   quiet.Amplify(values);
-  if (IsEntropy(format)) {
-    // A stretch's error is scaled up again next time, so it fades only if no level overshoots.
-    const bool least_error = codec.least_error || !quiet.empty();
-    const auto encode = format == kSweptFormat ? entropy::EncodeSwept : entropy::EncodeFrame;
-    size += encode(codec.bits, least_error, values, out + size);
+  if (format == kEntropyFormat) {
+    size += entropy::EncodeFrame(codec.bits, values, out + size);
   } else if (format == kRawFormat) {
     EncodeRaw(values, out + std::exchange(size, size + values.size_bytes()));
   } else {

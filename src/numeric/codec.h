@@ -21,18 +21,16 @@ struct Codec {
   // 2, 3, 4, 5 or 8 bits a value with a bf16 scale for each block, or 32 for lossless. From 5 bits
   // up, a zero decodes to exactly zero. So does a block of zeros at any width.
   //
-  // Any other number from kEntropyBitsMin up to 4 is a target average for the entropy codec. Its
+  // Any other number from kEntropyBitsMin up to 4 is a target average for the entropy codec, which
+  // sketches use. It has the least error, and so decodes to less than the values' full size. Its
   // runs vary in size, a zero decodes to zero, and only its decoding is the same on every CPU.
   double bits = 32;
   // Only at 2 and 4 bits: gives up one of the levels, so that a zero decodes to exactly zero.
   bool keeps_zero = false;
   // Keeps a tensor from starving beside far larger ones, as numeric/quiet_stretches.h describes.
   bool leveled = false;
-  // Only for the entropy codec: decodes with the least error, and so to less than the values' full
-  // size. Training then needs 5% more steps, unless noise is what limits it (journal/ringing.md).
-  bool least_error = false;
-  // Only for the entropy codec: sends rare small changes too, as numeric/swept_frame.h describes.
-  bool swept = false;
+  // For EncodeWithFeedback: takes back only half of the last noise, as sites undo the rest.
+  bool half_feedback = false;
   // Chooses the dithered codec, at any `bits` up to 8 as a target average, and seeds its dither. No
   // two runs that are summed may have one seed and one Seams::first. A value's error is zero on
   // average, whatever the values are, and a zero decodes to zero.
@@ -64,13 +62,8 @@ inline Codec LanCodec(Codec codec, bool buffers) {
 
 // The codec that a message orders for a delta or a step.
 template <typename Order>
-Codec CodecOf(const Order& order) {
-  return {.bits = order.bits(), .least_error = order.least_error(), .swept = true};
-}
-
-template <typename Order>
 Codec CodecOf(const Order& order, std::uint64_t seed) {
-  return {.bits = order.bits(), .least_error = order.least_error(), .dither = seed};
+  return {.bits = order.bits(), .half_feedback = order.half_feedback(), .dither = seed};
 }
 
 // The codec of one shard between hubs. Running statistics must stay exact: a rounding error could
@@ -88,7 +81,7 @@ std::size_t Encode(Codec codec, std::span<float> values, std::span<std::byte> ou
                    Seams seams = {});
 Bytes Encode(Codec codec, std::span<float> values);
 
-// Encode for a step or a delta. It keeps zeros and is leveled, in no more bytes than that needs.
+// Encode for a run between hubs. It keeps zeros and is leveled, in no more bytes than that needs.
 Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams);
 
 // Encodes one tile of a delta or a step, dithered or lossless, so that it decodes to `work` on

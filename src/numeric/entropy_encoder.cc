@@ -1,12 +1,10 @@
 #include <cmath>
 #include <cstring>
-#include <numeric>
 #include <vector>
 
 #include "base/digest.h"
 #include "numeric/bit_stream.h"
 #include "numeric/entropy_frame.h"
-#include "numeric/kernels.h"
 #include "numeric/rate_control.h"
 
 namespace headwater::entropy {
@@ -17,13 +15,7 @@ constexpr std::size_t kFixedBytes = sizeof(FrameHeader) + 8;  // With the coder'
 constexpr double kTargetBitsMin = 64;
 // Past this multiple of the target, blocks wait for the next run.
 constexpr double kOvershootMax = 1.125;
-// A block with this many times the mean block's squares doesn't wait. What waits at a shard's owner
-// is lost if the shard moves, so it must be a small part.
-constexpr double kLoudOverMean = 16;
-constexpr double kChangeBits = 16;  // For a model that follows any other.
 constexpr std::size_t kOneBlockBytes = 80;
-// With no more than this, each value's error stays under one step, and error feedback dies away.
-constexpr double kLiftStepsMax = 0.4;
 
 double TargetBits(double bits, std::size_t count) {
   return std::max(bits * static_cast<double>(count) - 8 * kFixedBytes, kTargetBitsMin);
@@ -43,42 +35,21 @@ class FrameEncoder {
         coded_(values.size() + 2 * chosen_.size() + kFixedBytes),
         plain_(bytes_max + kBlockBytesMax) {}
 
-  // Sets up to `most_bits` aside for the loud blocks.
-  void ProtectLoud(double most_bits) {
-    const double least =
-        kLoudOverMean * SumOfSquares(values_) / static_cast<double>(chosen_.size());
-    loud_bits_.assign(chosen_.size(), 0);
-    QuantizedBlock block;
-    for (std::size_t index = 0; index < chosen_.size(); ++index) {
-      if (SumOfSquares(values_.subspan(index * kBlockValues, kBlockValues)) < least) continue;
-      Quantize(&values_[index * kBlockValues], quantizer_, block);
-      const double bits = ChooseModel(block, kEmptyModel).bits + kChangeBits;
-      if (bits > most_bits) continue;
-      most_bits -= bits;
-      loud_bits_[index] = bits;
-    }
-  }
-
-  // Encodes the blocks that fit in `budget_bits`, and returns the frame's size. The protected ones
-  // are served first, and then those from `favoured` on.
+  // Encodes the blocks that fit in `budget_bits`, and returns the frame's size. Those from
+  // `favoured` on are served first.
   std::size_t Try(double budget_bits, std::size_t favoured) {
-    double for_loud = std::reduce(loud_bits_.begin(), loud_bits_.end());
     const double reserved_bits = favoured == 0 ? 0 : BitsFrom(favoured, budget_bits);
     plain_writer_ = BitWriter(plain_.data());
     symbol_count_ = 0;
     sent_count_ = 0;
-    waiting_squares_ = 0;
+    some_wait_ = false;
     QuantizedBlock block;
     int previous = kEmptyModel;
     for (std::size_t index = 0; index < chosen_.size(); ++index) {
       Quantize(&values_[index * kBlockValues], quantizer_, block);
       const Choice choice = ChooseModel(block, previous);
-      const double own = loud_bits_.empty() ? 0 : loud_bits_[index];
-      for_loud -= own;
-      const double for_others = own > 0 ? 0 : for_loud + (index < favoured ? reserved_bits : 0);
-      const bool fits = choice.bits <= budget_bits - for_others;
-      if (!fits)
-        waiting_squares_ += SumOfSquares(values_.subspan(index * kBlockValues, kBlockValues));
+      const bool fits = choice.bits <= budget_bits - (index < favoured ? reserved_bits : 0);
+      some_wait_ |= !fits;
       previous = fits ? choice.model : kEmptyModel;
       chosen_[index] = static_cast<std::uint8_t>(previous);
       if (previous == kEmptyModel) continue;
@@ -89,11 +60,11 @@ class FrameEncoder {
     return sizeof(FrameHeader) + coded_stream_.size() + plain_stream().size();
   }
 
-  [[nodiscard]] bool some_wait() const { return waiting_squares_ > 0; }
+  [[nodiscard]] bool some_wait() const { return some_wait_; }
 
   // Writes the last try, and takes what it carries out of the values.
-  void Commit(bool least_error, std::byte* out) {
-    const FrameHeader header{.levels = least_error ? Centroids() : AtFullSize(Centroids()),
+  void Commit(std::byte* out) {
+    const FrameHeader header{.levels = Centroids(),
                              .coded_bytes = static_cast<std::uint16_t>(coded_stream_.size()),
                              .plain_bytes = static_cast<std::uint16_t>(plain_stream().size())};
     std::memcpy(out, &header, sizeof header);
@@ -181,39 +152,17 @@ class FrameEncoder {
             .step = quantizer_.step};
   }
 
-  // Centroids have the least error, but they shrink the frame by all that fell into the bin of
-  // zero. That part of the work would arrive a version late, which slows training more than noise
-  // does. So all levels are raised alike, until the decoded frame has the values' whole length
-  // along them.
-  [[nodiscard]] Levels AtFullSize(const Levels& centroids) const {
-    const LevelTable levels(centroids);
-    double missing = SumOfSquares(values_) - waiting_squares_;
-    double sent = 0;
-    for (const auto [at, magnitude] : std::span(sent_).first(sent_count_)) {
-      const double size = std::abs(values_[at]);
-      missing -= size * levels.Of(magnitude);
-      sent += size;
-    }
-    if (sent == 0) return centroids;
-    const double lift = std::clamp(missing / sent, 0.0, kLiftStepsMax * centroids.step);
-    const auto raised = [&](float level) {
-      return static_cast<float>(std::min<double>(level + lift, std::numeric_limits<float>::max()));
-    };
-    return {raised(centroids.one), raised(centroids.two), centroids.step};
-  }
-
   const Models& models_ = TheModels();
   std::span<float> values_;
   DeadZone quantizer_;
   Scratch<std::uint8_t> chosen_;  // Each block's model.
   Scratch<std::uint8_t> symbols_;
-  Scratch<Sent> sent_;             // The values that are not zero.
-  std::vector<double> loud_bits_;  // Of each block. Zero unless it is protected.
+  Scratch<Sent> sent_;  // The values that are not zero.
   Bytes coded_;
   Bytes plain_;
   std::size_t symbol_count_ = 0;
   std::size_t sent_count_ = 0;
-  double waiting_squares_ = 0;  // Of the blocks that wait for the next run.
+  bool some_wait_ = false;  // For the next run.
   BitWriter plain_writer_{nullptr};
   ByteView coded_stream_;
 };
@@ -229,7 +178,7 @@ float StepOfFrame(double bits, std::span<const float> values) {
   return ChooseQuantizer(values, LargestMagnitude(values), TargetBits(bits, values.size())).step;
 }
 
-std::size_t EncodeFrame(double bits, bool least_error, std::span<float> values, std::byte* out) {
+std::size_t EncodeFrame(double bits, std::span<float> values, std::byte* out) {
   const float largest = LargestMagnitude(values);
   if (!std::isfinite(largest)) {
     std::ranges::fill(values, 0.0F);
@@ -245,11 +194,10 @@ std::size_t EncodeFrame(double bits, bool least_error, std::span<float> values, 
     // Blocks take turns to wait, by chance, or the last ones might never be sent.
     const std::size_t favoured =
         DigestOf(std::as_bytes(values)).low % (values.size() / kBlockValues);
-    encoder.ProtectLoud(budget_bits / 2);
     // The budget is spent by estimates, so a frame can come out too long. An empty one always fits.
     while ((size = encoder.Try(budget_bits, favoured)) > bytes_max) budget_bits *= 0.9;
   }
-  encoder.Commit(least_error, out);
+  encoder.Commit(out);
   return size;
 }
 

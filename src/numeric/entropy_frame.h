@@ -62,7 +62,7 @@ std::size_t MaxFrameBytes(double bits, std::size_t count);
 float StepOfFrame(double bits, std::span<const float> values);
 
 // Returns the bytes written, and leaves the error in `values`.
-std::size_t EncodeFrame(double bits, bool least_error, std::span<float> values, std::byte* out);
+std::size_t EncodeFrame(double bits, std::span<float> values, std::byte* out);
 
 // Of the frame at the front of `bytes`, by its header. It may be more than they hold.
 std::size_t FrameBytes(ByteView bytes);

@@ -70,7 +70,7 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
 
   if (const double squares = SumOfSquares(rest); squares > 0 && std::isfinite(squares)) {
     const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / squares));
-    const bool halved = codec.least_error && codec.bits < kHarmlessBits;
+    const bool halved = codec.half_feedback && codec.bits < kHarmlessBits;
     dither::FeedBack(work, static_cast<float>(halved ? share / 2 : share), rest);
   } else {
     std::ranges::copy(work, rest.begin());

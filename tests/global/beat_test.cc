@@ -69,6 +69,13 @@ TEST(Beat, SeesSitesUndoTheLastVersionsAndForgetsItSlowly) {
   EXPECT_FALSE(undoes_after(0.1));
 }
 
+TEST(Beat, HalvesTheFeedbackUnlessVersionsAreShortAndNotUndone) {
+  EXPECT_TRUE(HalvesFeedback({}));
+  EXPECT_FALSE(HalvesFeedback(FollowDrift({}, {1, 8, 0.1})));
+  EXPECT_TRUE(HalvesFeedback(FollowDrift({}, {1, 8, -0.1})));
+  EXPECT_TRUE(HalvesFeedback(FollowDrift({}, {1, 48, 0.1})));
+}
+
 TEST(Beat, DoesNotStretchWhileSitesUndoTheLastVersions) {
   proto::Drift drift = DriftAfter({1, 1e-6});
   drift.set_alignment(-0.1F);

@@ -246,6 +246,23 @@ TEST(Feedback, IsStableAndUnbiasedAtEveryRateWithRestsDroppedAtRandom) {
   }
 }
 
+// As sites do that converge within a period: each run's work is to take back the error so far.
+TEST(Feedback, HalfOfItLetsNoiseFadeThatTheWorkUndoes) {
+  const auto error_after = [](bool half_feedback) {
+    Values error = Gaussian(Stream::kCount, 1);
+    Values rest(error.size());
+    for (std::uint64_t run = 0; run < 20; ++run) {
+      Values work = error;
+      Scale(-1, work);
+      const Codec codec{.bits = 1.2, .half_feedback = half_feedback, .dither = run};
+      AddDecoded(EncodeWithFeedback(codec, work, rest, {}), 1, error);
+    }
+    return SumOfSquares(error) / Stream::kCount;
+  };
+  EXPECT_LT(error_after(true), 0.01);
+  EXPECT_GT(error_after(false), 1);
+}
+
 TEST(Feedback, NoiseEndsWhereWorkHasEnded) {
   struct Case {
     const char* name;

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include <cstring>
-#include <numeric>
 
 #include "base/digest.h"
 #include "numeric/codec.h"
@@ -30,67 +29,12 @@ TEST(Entropy, MeetsItsTargetSize) {
   }
 }
 
-// The part of the values that the decoded ones have no share in, whatever their scale.
-double UnexplainedShare(double bits, const std::vector<float>& values) {
-  std::vector<float> residual = values;
-  const std::vector<float> decoded = Decode(Encode(Codec{bits}, residual), values.size());
-  const double along = std::inner_product(values.begin(), values.end(), decoded.begin(), 0.0);
-  return 1 - along * along / SumOfSquares(values) / SumOfSquares(decoded);
-}
-
-TEST(Entropy, DecodesToTheFullSizeOfItsValues) {
-  for (const auto sample : {Gaussian, HeavyTailed, UnevenRows}) {
-    for (const double bits : {1.2, 1.5, 2.5}) {
-      const std::vector<float> values = sample(kCount, 4);
-      std::vector<float> residual = values;
-      Encode(Codec{bits}, residual);
-      const double missed = std::inner_product(values.begin(), values.end(), residual.begin(), 0.0);
-      EXPECT_NEAR(missed / SumOfSquares(values), 0, 0.03) << bits;
-    }
-  }
-}
-
-// An owner's sums of coarse pieces are sparse and all of a size, so their frames overflow.
-TEST(Entropy, ALoudBlockNeverWaits) {
-  constexpr std::size_t kLoud = 290;
-  int overflowed = 0;
-  for (int seed = 0; seed < 40; ++seed) {
-    for (const double bits : {0.25, 0.42}) {
-      std::vector<float> values = Gaussian(kTileValues, seed);
-      const double usual = std::sqrt(SumOfSquares(values) / kTileValues);
-      for (float& value : values) {
-        value = std::abs(value) > 1.96 * usual ? std::copysign(4e-3F, value) : 0;
-      }
-      std::fill_n(values.begin(), 3072, 0.0F);
-      std::fill_n(values.begin() + kLoud, 12, 0.31F);
-      const std::array<std::uint64_t, 2> seams{0, 3072};
-      const Bytes coded = EncodeTensors(Codec{bits}, values, {seams, 0});
-      overflowed += 8.0 * static_cast<double>(coded.size()) > 1.1 * bits * kTileValues ? 1 : 0;
-      EXPECT_LT(std::abs(values[kLoud]), 0.1F) << seed << " at " << bits;
-    }
-  }
-  EXPECT_GT(overflowed, 0);
-}
-
-// Otherwise each delta takes back a part of the last one, even where the sites undo nothing.
-TEST(Entropy, TheLeastErrorLeavesNothingAlongWhatWasSent) {
-  const auto left_along_sent = [](Codec codec) {
-    std::vector<float> residual = Gaussian(kCount, 4);
-    const std::vector<float> sent = Decode(EncodeTensors(codec, residual, {}), kCount);
-    return std::inner_product(sent.begin(), sent.end(), residual.begin(), 0.0) / SumOfSquares(sent);
-  };
-  EXPECT_NEAR(left_along_sent({.bits = 1.2, .least_error = true}), 0, 0.01);
-  EXPECT_LT(left_along_sent({.bits = 1.2}), -0.1);
-}
-
 // No code can have less error than 4^-bits on Gaussian values, and an ideal entropy-coded scalar
 // quantizer needs up to 0.255 bits more.
 TEST(Entropy, IsNearTheRateDistortionBound) {
   for (const double bits : {0.5, 1.0, 1.5, 2.5, 3.5}) {
     const double bound = std::pow(4, 0.35 - bits);
-    EXPECT_LT(UnexplainedShare(bits, Gaussian(kCount, 2)), bound) << bits;
-    // That holds at any scale. Decoding to the full size may cost this much more, and no more.
-    EXPECT_LT(RelativeError(bits, Gaussian(kCount, 2)), bound / (1 - bound)) << bits;
+    EXPECT_LT(RelativeError(bits, Gaussian(kCount, 2)), bound) << bits;
   }
 }
 

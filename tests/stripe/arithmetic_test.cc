@@ -179,6 +179,19 @@ TEST(SliceMixer, EachSliceCancelsTheNoiseOfTheLastUnlessItsRestWasDropped) {
   EXPECT_GT(MissedByAll(2, /*keeps_rests=*/false), 1);
 }
 
+TEST(SliceMixer, AClosingSliceTakesTheLastNoiseBack) {
+  constexpr std::uint64_t kValues = 8192;
+  std::vector<float> values = Gaussian(kValues, 1);
+  const Blob piece = MakeBlob(Encode(kLossless, values));
+  std::vector<float> missed = Decode(*piece, kValues);
+  SliceMixer mixer;
+  const Blob last = mixer.Mix(0, kValues, {.bits = 1.2, .dither = 1}, {piece}, {{1.0F}}).slice;
+  AddDecoded(*last, -1, missed);
+  EXPECT_GT(SumOfSquares(missed), 0.3 * kValues);
+  AddDecoded(*mixer.Mix(0, kValues, {.bits = 8, .dither = 2}, {}, {}).slice, -1, missed);
+  EXPECT_LT(SumOfSquares(missed), 1e-4 * kValues);
+}
+
 TEST(SliceMixer, APieceThatIsBadInOneTileLeavesNoTraceInTheOthers) {
   constexpr std::uint64_t kValues = 3 * kTileValues;
   std::vector<float> values = Gaussian(kValues, 1);

@@ -21,18 +21,11 @@ constexpr double kMostBacklogS = 0.3;
 constexpr std::uint64_t kLeastStalenessToOverlap = 3;
 // One more off the beat, where a delta must arrive before its cut.
 constexpr std::size_t kMostUnjudged = 2;
-constexpr double kLastBits = 4;
 
 // Each slice waits for the slowest of its pieces, so with more deltas the last ones trail further.
 double SealAheadS(const proto::Agenda& agenda) {
   const double deltas = agenda.cuts().empty() ? 0 : agenda.cuts().rbegin()->deltas_size();
   return kSealAheadS * std::sqrt(std::max(1.0, deltas / kDeltasOfSealAhead));
-}
-
-// A region's last delta, whose noise no later one will cancel. The others wait for it, so it has at
-// most four times the usual bits.
-double BitsOfLast(double usual_bits) {
-  return std::max(usual_bits, std::min(kLastBits, 4 * usual_bits));
 }
 
 }  // namespace
@@ -79,7 +72,7 @@ Sealing Sealer::Begin(Instant held_since) {
   if (long_work_.OpenIsAnOutage(agenda.next_version() - 1)) bits = std::max(bits, kClosingBits);
   proto::Task::Seal order;
   order.set_bits(bits);
-  order.set_least_error(agenda.least_error());
+  order.set_half_feedback(agenda.half_feedback());
   order.set_dither(SeedOf({context_.self, situation_.incarnation, ++seals_}));
   const ClosedDelta work = region_.Close(CodecOf(order, order.dither()));
   *order.mutable_delta() = ToProto(DeltaId{context_.self, situation_.incarnation, work.sequence});

@@ -21,6 +21,7 @@ constexpr double kMostShrinking = 0.06;
 
 // journal/ringing.md has the measurements.
 constexpr double kUndoingBelow = -0.01;
+constexpr double kUndoingSteps = 32;  // See journal/dither.md.
 constexpr double kAlignmentSmoothing = 0.3;
 constexpr double kRecoverySmoothing = 0.03;
 
@@ -80,6 +81,10 @@ proto::Drift FollowDrift(const proto::Drift& before, const TypicalDelta& delta) 
 }
 
 bool UndoesNoise(const proto::Drift& drift) { return drift.alignment() < kUndoingBelow; }
+
+bool HalvesFeedback(const proto::Drift& drift) {
+  return UndoesNoise(drift) || drift.version_steps() == 0 || drift.version_steps() > kUndoingSteps;
+}
 
 double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,
                   const proto::Drift& drift) {

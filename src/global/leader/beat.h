@@ -23,10 +23,12 @@ proto::Drift FollowDrift(const proto::Drift& before, const TypicalDelta& delta);
 // With fewer, what the codec holds back delays the work more than the shorter period gains.
 inline constexpr double kFewestBits = 1.2;
 
-// Sites that converge within a period undo the codec's noise, and coding that makes new noise. At
-// few bits this feeds on itself, unless the codec has the least error. Deltas of pure noise give
-// the same sign, so the answer must never lengthen the period.
+// Sites that converge within a period undo the codec's noise, and coding that makes new noise.
 bool UndoesNoise(const proto::Drift& drift);
+
+// If the codec's feedback takes all of that noise back as well, the two overshoot and ring. The
+// sign comes some versions late, so a run's first versions and long periods don't wait for it.
+bool HalvesFeedback(const proto::Drift& drift);
 
 // The bits a value for the next version, given what each one costs the links and the time that
 // there is anyway: a round, or the period of a fixed beat. While the sites' steps shrink fast, the

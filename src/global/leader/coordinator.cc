@@ -299,7 +299,7 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   const bool is_fine = IsFine(cut.rule()) &&
                        (cut.rule().closing() || !LastOutage().EndedAfter(deltas.front().base()));
   cut.set_bits(std::max(terms.step_bits, is_fine ? kClosingBits : 0));
-  cut.set_least_error(terms.least_error);
+  cut.set_half_feedback(terms.half_feedback);
   cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
   OpenCut& made = cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
   for (const RegionId region : regions) {
@@ -451,7 +451,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
     if (terms_.hubs[region].fetches) agenda.add_fetching(region);
   }
   agenda.set_bits(terms_.hubs[to].delta_bits);
-  agenda.set_least_error(terms_.least_error);
+  agenda.set_half_feedback(terms_.half_feedback);
   agenda.set_closing(closing_ != Closing::kNotDue);
   if (const std::optional<float> pace = sharer_.PaceOf(to)) agenda.set_pace(*pace);
   agenda.set_off_beat(off_beat);

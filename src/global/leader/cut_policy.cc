@@ -318,7 +318,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   period_s_ = std::max({beat_s, concession.period_s, least_s});
   version_s_ = std::max(fastest_s, concession.period_s);
   terms_.step_bits = concession.step_bits;
-  terms_.least_error = UndoesNoise(run.drift);
+  terms_.half_feedback = HalvesFeedback(run.drift);
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     Terms::Hub& terms = terms_.hubs[region];
     const double period_s = std::max(usual_.period_s, period_s_);

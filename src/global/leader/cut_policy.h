@@ -43,7 +43,7 @@ struct Terms {
   std::vector<Hub> hubs;  // By region.
   SlicePlan owners;       // Empty until a hub is live.
   double step_bits = 0;
-  bool least_error = false;  // As in Codec, for deltas and steps alike.
+  bool half_feedback = false;  // As in Codec, for deltas and steps alike.
   Instant seal_at;
   friend bool operator==(const Terms&, const Terms&) = default;
 };

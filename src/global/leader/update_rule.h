@@ -2,6 +2,7 @@
 // and an outer step is what a version adds up from its deltas, each times its share.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -13,6 +14,12 @@ namespace headwater {
 
 // The bits a value of a closing version, and of the deltas and the step that end an outage.
 inline constexpr double kClosingBits = 8;
+
+// Of a region's last delta, whose noise no later one will cancel. The others wait for it, so it has
+// at most four times the usual bits.
+constexpr double BitsOfLast(double usual_bits) {
+  return std::max(usual_bits, std::min(4.0, 4 * usual_bits));
+}
 
 // The optimizer steps of a typical site that a version made of these deltas holds.
 float StepsIn(std::span<const proto::DeltaHeader> deltas, std::span<const float> shares);

@@ -85,8 +85,8 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
     sent_.assign(range.count, 0);
   }
 
-  // Decoding at full size would add more noise than a frame of few bits takes away.
-  const Codec codec = WanCodec(layout, shard, {.bits = bits, .least_error = true});
+  // A dither would add more noise than a frame of few bits takes away.
+  const Codec codec = WanCodec(layout, shard, {bits});
   const std::span<const float> weights = range.Of(model.weights());
   const std::span<const float> momentum = range.Of(model.momentum());
   std::vector<Bytes> coded;

@@ -26,6 +26,8 @@ SliceMixer::Mixed SliceMixer::Mix(std::uint32_t shard, std::uint64_t values, Cod
       bad_piece = index;
       return;
     }
+    // No step follows a closing one, which has no pieces, so it takes all the last noise back.
+    if (pieces.empty()) std::ranges::swap_ranges(*sum, tiles[tile].Of(rest));
     coded[tile] = EncodeWithFeedback(codec, *sum, tiles[tile].Of(rest),
                                      {seams.at, seams.first + tiles[tile].first});
   });

@@ -35,7 +35,7 @@ void PassQueue::Begin() {
   if (sealing_) {
     running_->order.mutable_after_seal()->set_sequence(sealing_->sequence);
     running_->order.mutable_after_seal()->set_bits(sealing_->codec.bits);
-    running_->order.mutable_after_seal()->set_least_error(sealing_->codec.least_error);
+    running_->order.mutable_after_seal()->set_half_feedback(sealing_->codec.half_feedback);
     running_->order.mutable_after_seal()->set_dither(sealing_->codec.dither.value_or(0));
   }
   stripes_.Pass(running_->order);
