@@ -200,6 +200,7 @@ std::size_t EncodeFrame(double bits, std::uint64_t seed, std::span<float> values
   Encoder encoder(values.size());
   Map map;
   double map_bytes = 0;
+  bool uneven = false;  // Then no sample tells the frame's size.
   for (const Detail detail : {Detail::kZeros, Detail::kSizes, Detail::kBlocks}) {
     std::optional<Map> found = MapOf(values, seams, detail);
     if (!found) {
@@ -207,7 +208,7 @@ std::size_t EncodeFrame(double bits, std::uint64_t seed, std::span<float> values
       return encoder.Finish(out);  // With no coarseness, it is not valid.
     }
     map = *std::move(found);
-    FavourLoud(kShareForLoud * 8 * target, map);
+    uneven = FavourLoud(kShareForLoud * 8 * target, map);
     map_bytes = encoder.Begin(map, values.size());
     if (map_bytes <= target / 3 + kFreeMapBytes) break;
   }
@@ -233,7 +234,7 @@ std::size_t EncodeFrame(double bits, std::uint64_t seed, std::span<float> values
   };
   // Each trial has a dither of its own. A step that was chosen to suit the frame's dither would
   // bias its errors, so the room has slack, and a second attempt at the whole frame is rare.
-  const std::size_t stride = (count / kBlockValues / kTrialChunks) | 1U;
+  const std::size_t stride = uneven ? 1 : (count / kBlockValues / kTrialChunks) | 1U;
   for (int trial = 0; trial < kTrialsMax; ++trial) {
     const double factor = attempt(stride);
     if (!correct(factor) || std::abs(factor - 1) < 0.08) break;

@@ -210,7 +210,7 @@ std::optional<Map> MapOf(std::span<const float> values, Seams seams, Detail deta
   return mapper.Take();
 }
 
-void FavourLoud(double bits, Map& map) {
+bool FavourLoud(double bits, Map& map) {
   static constexpr int kMostLowered = 6;
   constexpr double kBitsToLower = 0.45;  // For a value, by one.
   const auto lowered = [](const Segment& segment, int level) {
@@ -221,11 +221,12 @@ void FavourLoud(double bits, Map& map) {
     for (const Segment& segment : map) times += segment.count * lowered(segment, level);
     return kBitsToLower * static_cast<double>(times) > bits;
   };
-  if (map.empty()) return;
+  if (map.empty()) return false;
   const auto [low, high] = std::ranges::minmax(map, {}, &Segment::exponent);
   int level = high.exponent;
   while (level > low.exponent && !costs_too_much(level - 1)) --level;
   for (Segment& segment : map) segment.exponent -= lowered(segment, level);
+  return high.exponent - level > 2;
 }
 
 void WriteMap(const Map& map, std::size_t count, entropy::BitWriter& out) {

@@ -38,7 +38,8 @@ inline constexpr std::size_t kMapBytesMax = 8;
 std::optional<Map> MapOf(std::span<const float> values, Seams seams, Detail detail);
 
 // Gives the loudest segments finer steps, for up to `bits` in all. They hold most of the noise.
-void FavourLoud(double bits, Map& map);
+// Returns whether some steps became several times finer than others.
+bool FavourLoud(double bits, Map& map);
 
 void WriteMap(const Map& map, std::size_t count, entropy::BitWriter& out);
 // Empty if it isn't one for `count` values, or passes `end`.

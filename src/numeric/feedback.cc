@@ -18,8 +18,8 @@ namespace {
 // so does noise.
 constexpr double kMostOverWork = 2;
 // Noise that is coded again comes back at a quarter of the coarseness times its size. Above this
-// coarseness, at about 1.1 bits, only a part is fed back, so that it still dies out.
-constexpr float kCoarsenessFedInFull = 3;
+// coarseness, at about 1 bit, only a part is fed back, so that it still dies out.
+constexpr float kCoarsenessFedInFull = 3.6F;
 // An idle block's noise is taken back until it is this far below the tile's work.
 constexpr double kLeastOfWork = 0x1p-14;
 constexpr std::size_t kLeastIdleBlocks = 4;
@@ -78,7 +78,8 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
   Bytes encoded = EncodeTensors(codec, rest, seams);
   if (codec.bits != kLossless.bits) {
     const float coarseness = dither::Coarseness(ByteView(encoded).subspan(1));
-    dither::Fade(work, kCoarsenessFedInFull / std::max(coarseness, kCoarsenessFedInFull), rest);
+    const float part = kCoarsenessFedInFull / std::max(coarseness, kCoarsenessFedInFull);
+    dither::Fade(work, part * part, rest);
   }
   Swap(waiting, rest, *aside);
   return encoded;

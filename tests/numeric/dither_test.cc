@@ -246,14 +246,14 @@ TEST(Feedback, IsStableAndUnbiasedAtEveryRateWithRestsDroppedAtRandom) {
   }
 }
 
-// As sites do that converge within a period: each run's work is to take back the error so far.
+// As sites do that converge within a period: each run's work takes back most of the error.
 TEST(Feedback, HalfOfItLetsNoiseFadeThatTheWorkUndoes) {
   const auto error_after = [](bool half_feedback) {
     Values error = Gaussian(Stream::kCount, 1);
     Values rest(error.size());
     for (std::uint64_t run = 0; run < 20; ++run) {
       Values work = error;
-      Scale(-1, work);
+      Scale(-0.7F, work);
       const Codec codec{.bits = 1.2, .half_feedback = half_feedback, .dither = run};
       AddDecoded(EncodeWithFeedback(codec, work, rest, {}), 1, error);
     }
