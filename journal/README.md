@@ -55,7 +55,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 
 | Entry | Subject |
 |---|---|
-| [codec](codec.md) | The entropy codec |
+| [dither](dither.md) | The codec of deltas and steps, whose error is only noise |
+| [codec](codec.md) | The entropy codec, which sketches still use |
 | [quiet-tensors](quiet-tensors.md) | Tensors with small steps, and values that nobody moves |
 | [sliced-combining](sliced-combining.md) | Owners of slices, and cutting before the pieces arrive |
 | [cut-policy](cut-policy.md) | One policy for thin, slow and crashing regions |

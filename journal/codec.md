@@ -1,5 +1,7 @@
 # The codec between regions
 
+Deltas and steps have since moved to a [dithered codec](dither.md). This one remains for sketches.
+
 **Problem.** A version takes as long as its bytes need on the WAN, so bits a value set the period.
 The block codec stops at 2.125 bits, and is poor there: it has no zero level, and one large value
 stretches its whole block. On Student's t(3) its error has 2.7 times the energy of its input.

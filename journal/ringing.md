@@ -62,6 +62,8 @@ Through real hubs the bowl now ends at 8e-8, and the low-noise job at 8e-6, agai
 
 ## The codec's noise rings too
 
+This was the entropy codec. Under the [dither](dither.md), the same alarm halves the feedback.
+
 Decoding coarse frames [at their full size](delay.md) is worth 5.5% on the main job, and adds noise. Sites that converge within a
 period undo that noise, their deltas carry the undoing, and coding those makes new noise.
 
