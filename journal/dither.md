@@ -145,5 +145,5 @@ In the last column one hub after another drops its rests, every 10 versions. The
 | curves, 3 times the rate, 200 steps a version | 0.001924 | 0.001219 | 0.001219 |
 | bowl, 2 times the rate, 200 steps a version | 0.09013 | 0.06763 | 0.06763 |
 
-**What is still worse.** Rare words and own words lose 0.6% and 1.2%, since a quiet row still takes a bit a value. The bowl loses 3 to 6% at its lower rates. A fine-tuning of 100 steps at a
+**What is still worse.** Rare words and own words lose 0.6% and 1.2%, since a quiet row still takes a bit a value. The bowl loses 3 and 10% at its lower rates. A fine-tuning of 100 steps at a
 constant rate loses about 0.01 over three seeds, and we didn't find out why: the rests at its end account for at most 0.005.
