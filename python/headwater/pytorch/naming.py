@@ -33,18 +33,9 @@ Naming = dict[ModelTensor, list[Part]]  # Only of the tensors that aren't saved 
 def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]) -> Joined:
     """A new run gets the names of the model's state_dict. One that began with a published model
     has those of its files, and one of release 0.2 those of the model's modules."""
-    standing = _stand_ins(inventory)
-    shapes = {name: tuple(each.shape) for name, each in standing.items()}
-    saved = _trace(inventory, standing)
-    forms: dict[str, Callable[[], Saved]] = {
-        "its state_dict": lambda: saved,
-        "its published files": lambda: _publish(inventory.model, saved),
-        "its modules": dict,
-    }
     tried: list[object] = []
     refusals: dict[str, str] = {}
-    for source, form in forms.items():
-        naming = _naming_of(inventory, parts_in(form(), shapes), must_follow=not tried)
+    for source, naming in _namings(inventory, ranks):
         names = [part.name for parts in naming.values() for part in parts]
         if (every := ranks.gather(names)) in tried:
             continue
@@ -58,6 +49,26 @@ def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]
     first, *others = refusals
     notes = (f"With the names of {refusals[each]}: {each}" for each in others)
     raise RefusedError("\n".join([first, *notes]))
+
+
+def _namings(inventory: Inventory, ranks: Ranks) -> Iterator[tuple[str, Naming]]:
+    standing = _stand_ins(inventory)
+    shapes = {name: tuple(each.shape) for name, each in standing.items()}
+    saved = _trace(inventory, standing)
+    own = _naming_of(inventory, parts_in(saved, shapes), must_follow=True)
+    if not ranks.most(len(inventory.having(Role.FROZEN))):
+        yield "its state_dict", own
+    found = parts_in(_publish(inventory.model, saved), shapes)
+    published = _naming_of(inventory, found, must_follow=False)
+    # No hub refuses a file for lack of a frozen tensor, so a wrong try wouldn't show. transformers
+    # publishes a model in the form that it was loaded from, which is where those came from.
+    if not ranks.most(_trained_names(own) != _trained_names(published)):
+        yield "its published files", published
+    yield from {"its state_dict": own, "its published files": published, "its modules": {}}.items()
+
+
+def _trained_names(naming: Naming) -> list[str]:
+    return [part.name for x, parts in naming.items() if x.role is Role.PARAMETER for part in parts]
 
 
 def _stand_ins(inventory: Inventory) -> dict[str, Traced]:

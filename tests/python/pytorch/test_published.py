@@ -123,6 +123,22 @@ def test_a_model_that_is_saved_in_another_form_comes_back_in_that(
     torch.testing.assert_close(trained.state_dict(), model.state_dict())
 
 
+@pytest.mark.parametrize("as_published", [True, False])
+def test_frozen_experts_come_back_from_files_of_either_form(tmp_path, as_published):
+    config = AutoConfig.for_model("mixtral", num_hidden_layers=1, num_local_experts=3, **MIXTURE)
+    published = AutoModelForCausalLM.from_config(config)
+    published.save_pretrained(tmp_path / "in", save_original_format=as_published)
+    model = AutoModelForCausalLM.from_pretrained(tmp_path / "in")
+    model.model.layers[0].mlp.requires_grad_(False)
+    with LocalRun(tmp_path / "run", EXACT, tmp_path / "in", regions=["north"]) as run:
+        loop = join(run, model)
+        loop.climb(1)
+        loop.finish()
+        run.export(to=f"{tmp_path}/out/")
+    trained = AutoModelForCausalLM.from_pretrained(tmp_path / "out")
+    torch.testing.assert_close(trained.state_dict(), model.state_dict())
+
+
 def net(width=8):
     model = nn.Sequential(*(nn.Linear(width, width) for _ in range(3)), nn.BatchNorm1d(width))
     model[2].weight = model[1].weight
