@@ -15,7 +15,7 @@ def site_after_a_step(run, before_step=lambda: None):
     site = run.join(ArraySite, {"w": weights})
     before_step()
     weights += 1
-    site.step()
+    site.step(1)
     return site
 
 
@@ -33,7 +33,7 @@ def test_the_last_work_does_not_wait_for_a_slow_beat(tmp_path):
             site = site_after_a_step(run)
             leaving = threading.Thread(target=site.leave, args=[PATIENCE_S])
             leaving.start()
-            step_until(lambda leaving=leaving: not leaving.is_alive(), stays.step)
+            step_until(lambda leaving=leaving: not leaving.is_alive(), lambda: stays.step(1))
             site.leave()
 
 
@@ -91,8 +91,8 @@ def test_a_program_ends_with_an_error_if_its_hub_loses_work_that_has_a_receipt(
     with run.served_apart() as hubs:
         process = run.python("-c", program, "main", "1", stdin=subprocess.PIPE)
         process.stdout.readline()
-        step_until(lambda: "connected" in record.read_text())
         site_after_a_step(run).leave()  # So the hub has its incarnation, and gives receipts.
+        step_until(lambda: '"version": 1' in record.read_text())
         for region in ("east", "west"):
             hubs[region].send_signal(signal.SIGSTOP)
         receipts = record.read_text().count('"receipt"')

@@ -165,9 +165,12 @@ def test_buffers_are_averaged_with_no_outer_momentum(tmp_path, device):
         leader.optimizer.zero_grad()
         step_until(lambda: follower.site.version.number >= 8, leader.optimizer.step, follower.idle)
         assert other.bias.min() > 0.2  # Momentum has carried the parameter past 0.12.
-        assert torch.allclose(other.running_mean, torch.tensor(3.0), atol=0.2)
-        assert torch.allclose(other.running_var, torch.tensor(4.0), atol=0.4)
-        assert other.num_batches_tracked == 12
+        assert other.num_batches_tracked == 0
+        late = nn.BatchNorm1d(8).to(device)
+        Loop(run, late, region="south")
+        assert torch.allclose(late.running_mean, torch.tensor(3.0), atol=0.2)
+        assert torch.allclose(late.running_var, torch.tensor(4.0), atol=0.4)
+        assert late.num_batches_tracked == 12
 
 
 class Odd(nn.Module):
