@@ -17,6 +17,8 @@ RuleSettings SettingsOf(const nlohmann::json& json) {
   take("bits", settings.bits);
   take("version_steps", settings.version_steps);
   take("delay_steps", settings.delay_steps);
+  take("seal_lag_steps", settings.seal_lag_steps);
+  take("preview_steps", settings.preview_steps);
   take("drop_every", settings.drop_every);
   take("cut_from", settings.cut_from);
   take("cut_until", settings.cut_until);
@@ -40,6 +42,7 @@ struct Hubs {
   std::size_t values = 0;  // Without the layout's padding.
   std::size_t sites = 0;   // Of each region.
   std::vector<Panel> panels;
+  std::vector<float> factors;  // On each tensor's step.
   std::vector<Floats> steps;
   UpdateRule rule;
 };
@@ -60,6 +63,7 @@ void MakeRegionsStep(Hubs& hubs, std::size_t region, const float* updates, float
       AddToSums(work, weight, sums);
     }
     MakeStep(hubs.settings.panel, panel, sums);
+    if (hubs.factors[panel.tensor] != 1) Scale(hubs.factors[panel.tensor], step);
     AddScaled(regional, -decay / hubs.rule.gain(), step);
   }
 }
@@ -68,13 +72,20 @@ void MakeRegionsStep(Hubs& hubs, std::size_t region, const float* updates, float
 
 extern "C" {
 
-// `text` is JSON: `regions`, `sites`, the tensors' `shapes`, and any of SettingsOf's keys.
+// `text` is JSON: `regions`, `sites`, the tensors' `shapes`, and any of SettingsOf's keys. Two more
+// keys try out other treatments of some tensors: `unwhitened` lists those that get the plain mean,
+// and `factors` has numbers that the steps of the first few are multiplied by.
 [[gnu::visibility("default")]] void* HubsNew(const char* text, const float* weights) {
   const auto json = nlohmann::json::parse(text);
   std::vector<TensorSpec> tensors;
   for (const auto& shape : json["shapes"]) {
     tensors.push_back({.name = std::to_string(tensors.size()), .shape = shape});
   }
+  for (const std::size_t index : json.value("unwhitened", std::vector<std::size_t>())) {
+    tensors.at(index).kind = TensorKind::kPlain;
+  }
+  auto factors = json.value("factors", std::vector<float>());
+  factors.resize(tensors.size(), 1);
   const Layout layout = *Layout::Of(tensors);
   const std::size_t values = layout.tensor(tensors.size() - 1).end();
   const std::size_t regions = json["regions"];
@@ -83,9 +94,13 @@ extern "C" {
   const std::vector<Floats> steps(regions, first);
   std::copy_n(weights, values, first.begin());
   const std::vector<float> shares(regions, 1 / static_cast<float>(regions));
-  return new Hubs{settings,      values,
-                  json["sites"], PanelsOf(layout, {0, first.size()}),
-                  steps,         UpdateRule(settings, first, shares, 1)};
+  return new Hubs{settings,
+                  values,
+                  json["sites"],
+                  PanelsOf(layout, {0, first.size()}),
+                  factors,
+                  steps,
+                  UpdateRule(settings, first, shares, 1)};
 }
 
 [[gnu::visibility("default")]] void HubsCloseRound(void* handle, double now, const float* updates,

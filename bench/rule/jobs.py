@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import experts
 import models
 import torch
 from models import Shape
@@ -101,6 +102,18 @@ def transformer(*kinds: str, also: tuple[str, ...] = ()) -> Job:
 def large_transformer() -> Job:
     job = on_text(models.transformer, models.transformer_shapes(384, 6), (2, 65), ["english"])
     return replace(job, rate=0.001, steps=300)
+
+
+def mixture(*kinds: str, pace: float = 0.003) -> Job:
+    """Also judged by its busiest expert's load, over the mean load."""
+    model = experts.Mixture(pace)
+
+    def judge(weights: Weights) -> dict[str, float]:
+        texts = [draw(kind, (1, 1024 // len(kinds)), 33, None) for kind in kinds]
+        return model.judge(weights, torch.cat(texts, 1))
+
+    job = on_text(model.train, experts.shapes(), (4, 33), list(kinds))
+    return replace(job, judge=judge, steps=1200)
 
 
 def random_weights(shapes: list[Shape], random: Generator) -> Weights:
@@ -279,5 +292,7 @@ JOBS: dict[str, Callable[[], Job]] = {
     "window-sgd": lambda: replace(window("german"), optimizer="sgd", rate=0.03, weight_decay=1e-4),
     "convnet-adamw": lambda: replace(convnet(), optimizer="adamw", rate=0.004, weight_decay=0.05),
     "four-texts-transformer": lambda: transformer(*TEXTS),
+    "mixture": lambda: mixture("english"),
+    "four-texts-mixture": lambda: mixture(*TEXTS),
     "large-transformer": large_transformer,
 }

@@ -1,5 +1,6 @@
 """Prints a table of final held-out losses: the default rule against one site alone and against
-synchronous training. It needs `make all`, and the Debian packages that jobs.py names."""
+synchronous training. It needs `make all`, and the Debian packages that jobs.py names.
+`bench/run rule wide` has a larger transformer, with a table of its own."""
 
 import argparse
 import dataclasses
@@ -47,6 +48,11 @@ SUITES = {
         for rate in (0.3, 1)
         for momentum in (0.0, 0.9)
         for drops in (0, 10)
+    ],
+    "mixtures": [
+        Trial(job, rate_factor=rate)
+        for job in ("mixture", "four-texts-mixture")
+        for rate in (0.5, 1, 2)
     ],
     "long": [Trial(job, steps=10_000) for job in ("window", "convnet-adamw")],
     "large": [Trial("large-transformer", regions=2, sites=2)],

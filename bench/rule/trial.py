@@ -8,6 +8,7 @@ from typing import Any
 import torch
 from hubs import LIBRARY, Hubs
 from jobs import JOBS, Job, Weights, random_weights, seeded
+from rounds import Rounds
 from torch import Tensor
 
 
@@ -119,18 +120,11 @@ def train(trial: Trial, library: Path = LIBRARY) -> list[dict[str, float]]:
     links = {"version_steps": trial.version_steps, "delay_steps": trial.version_steps + 2.7}
     settings = {"regions": trial.regions, "sites": trial.sites, **links, **trial.rule}
     hubs = Hubs(values[0], sites.job.shapes, settings, library)
-    base, reply, shrink = values.clone(), None, 0.0
+    rounds = Rounds(values, hubs, trial.round_steps)
     for now in range(1, sites.steps + trial.idle_steps + 1):
-        shrink += sites.step(now)
-        # A round's model reaches the sites one step after it closes.
-        if reply is not None:
-            values += reply - base
-            base, reply = reply, None
-        if now % trial.round_steps == 0:
-            reply = hubs.close_round(now, values - base, shrink)[sites.regions]
-            base, shrink = values.clone(), 0.0
-            if not values[0].abs().max() < 1e6:
-                return [{"loss": math.inf}]
+        rounds.after_step(now, sites.step(now))
+        if not values[0].abs().max() < 1e6:
+            return [{"loss": math.inf}]
         if sites.loss_is_due(now):
             losses.append(sites.judge(hubs.version()))
     return [*losses, sites.judge(hubs.version(closing=True)) | {"bits": hubs.bits}]
