@@ -22,7 +22,6 @@ function(headwater_library name)
 endfunction()
 
 # headwater_test(NAME [LINK lib...]): the GoogleTest program NAME_test, from this folder's *_test.cc.
-# A test whose name begins with KnownBug shows an open bug, and is expected to fail.
 function(headwater_test name)
   cmake_parse_arguments(ARG "" "" "LINK" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
@@ -33,7 +32,5 @@ function(headwater_test name)
     target_compile_definitions(${name}_test PRIVATE HEADWATER_CHECKS_UNDEFINED)
   endif()
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER -*.KnownBug* PROPERTIES TIMEOUT 300 LABELS ${name})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_FILTER *.KnownBug*
-                       TEST_LIST ${name}_known_bugs PROPERTIES TIMEOUT 300 WILL_FAIL TRUE)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300 LABELS ${name})
 endfunction()

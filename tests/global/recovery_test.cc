@@ -2,6 +2,7 @@
 
 #include "agreement/quorum.h"
 #include "global/scripted_cluster.h"
+#include "main/known_bug.h"
 #include "store/disk_journal.h"
 
 namespace headwater {
@@ -68,7 +69,7 @@ TEST(Recovery, KnownBugARebootedReplicaInABareMajorityVotesWithNoOperator) {
   ChooseWithoutTheThird(cluster);
   cluster.Start(1, DiskTrust::kMaybeOld);
   cluster.Run(60);
-  EXPECT_TRUE(cluster[1].voting());
+  KnownBug([&] { EXPECT_TRUE(cluster[1].voting()); });
 }
 
 TEST(Recovery, NoWordIsTakenForADiskThatIsKnownToBeEmptyOrOld) {
@@ -186,7 +187,7 @@ TEST(Recovery, KnownBugAHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesI
   cluster.Stop(2);
   cluster.Start(1, DiskTrust::kCurrent, 0);
   cluster.Run(60);
-  EXPECT_TRUE(cluster[1].voting());
+  KnownBug([&] { EXPECT_TRUE(cluster[1].voting()); });
 }
 
 TEST(Recovery, ASpareThatHadOnlyAnnouncedItselfNeverVotesBesideAHeadThatWasVouchedFor) {

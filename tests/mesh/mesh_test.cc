@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "main/known_bug.h"
 #include "mesh/item.h"
 #include "net/channel.h"
 #include "net/connect.h"
@@ -223,14 +224,16 @@ TEST_F(MeshTest, KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
   DropPackets(config_.regions[1].machines[0].hub_address, kRandomWord, UINT32_MAX / 4 * 3);
   Start(0, config_);
   const Instant noticed = Clock::now() + 15s;
-  while (Clock::now() < noticed + 45s) {
+  bool relayed_in_time = true;
+  while (Clock::now() < noticed + 45s && (relayed_in_time || Clock::now() < noticed)) {
     const std::string header = std::to_string(++attempts_);
     meshes_[0]->Send(1, Parcel{header, body});
-    ASSERT_TRUE(Arrives({0, 1, header}, 1s) || Clock::now() < noticed);
-    ASSERT_TRUE(meshes_[0]->report().relayed == std::vector<RegionId>{1} || Clock::now() < noticed);
+    relayed_in_time =
+        Arrives({0, 1, header}, 1s) && meshes_[0]->report().relayed == std::vector<RegionId>{1};
     const std::scoped_lock lock(mutex_);
     arrived_.clear();
   }
+  KnownBug([&] { EXPECT_TRUE(relayed_in_time); });
 }
 
 TEST_F(MeshTest, RefusesAConflictingClusterFile) {

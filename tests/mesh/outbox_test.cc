@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "main/known_bug.h"
+
 namespace headwater {
 namespace {
 
@@ -238,7 +240,7 @@ TEST(Routes, AWideChainOfOneRelayMoreBeatsAThinRelay) {
 }
 
 TEST(Routes, KnownBugAWideChainOfTwoRelaysMoreBeatsAThinRelay) {
-  EXPECT_THAT(RelaysAlongAChainOf(5), ElementsAre(1));
+  KnownBug([&] { EXPECT_THAT(RelaysAlongAChainOf(5), ElementsAre(1)); });
 }
 
 // A hub that keeps crashing shortens the route for a moment, each time that it starts.
@@ -250,7 +252,7 @@ TEST(Routes, KnownBugADetourStaysOnOfferWhenAShorterOneAppears) {
   ASSERT_TRUE(routes.SteadyDetours(Instant() + 3s).contains(3));
   routes.SetDirect(5, 100ms);
   routes.SetReach(5, {{}, 6, {}});
-  EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3));
+  KnownBug([&] { EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3)); });
 }
 
 TEST(Routes, ADetourIsOfferedWithTheWidthOfItsThinnestRelay) {

@@ -1,6 +1,7 @@
 // What one weak region costs the others, in virtual time.
 #include <gtest/gtest.h>
 
+#include "main/known_bug.h"
 #include "pace/paced_run.h"
 
 namespace headwater::sim {
@@ -127,7 +128,8 @@ TEST(Pace, AReplicaWithSparesThatRestartsOnHalfALinkSoonHasWorkApplied) {
 }
 
 TEST(Pace, KnownBugASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied) {
-  EXPECT_GT(AppliedOnAThinLinkAfter(&PacedRun::TakeOver), 0);
+  const std::size_t applied = AppliedOnAThinLinkAfter(&PacedRun::TakeOver);
+  KnownBug([&] { EXPECT_GT(applied, 0); });
 }
 
 TEST(Pace, AHubThatHasCaughtUpWithAnIdleRunGivesUpItsSketch) {
@@ -289,7 +291,8 @@ TEST(Pace, WhenAllLinksFallShardsDoNotFollowEachReportAndAVersionThatIsNearlyInS
 }
 
 TEST(Pace, KnownBugWhenAllLinksFallAVersionTakesLittleMoreThanItsBytesNeed) {
-  EXPECT_TRUE(GoesOnAfterAllLinksFall(1.25));
+  const bool goes_on = GoesOnAfterAllLinksFall(1.25);
+  KnownBug([&] { EXPECT_TRUE(goes_on); });
 }
 
 constexpr double kNeededAtS = 80;
@@ -321,7 +324,7 @@ TEST(Pace, KnownBugVersionsGoOnWhenTheMajorityComesToNeedAThinReplica) {
   PacedRun run(5);
   ComeToNeedAThinReplica(run);
   run.RunUntil(170);
-  EXPECT_LT(run.PeriodsIn(80, 170).longest_s, 60);
+  KnownBug([&] { EXPECT_LT(run.PeriodsIn(80, 170).longest_s, 60); });
 }
 
 TEST(Pace, KnownBugALinkTooThinForASketchKeepsSomeOfItsWork) {
@@ -329,7 +332,7 @@ TEST(Pace, KnownBugALinkTooThinForASketchKeepsSomeOfItsWork) {
   run.RunUntil(kSettledS);
   run.SetLink(kWeak, 0.01);
   run.RunUntil(220);
-  EXPECT_GT(run.Counted(kWeak, 140, 220), 0);
+  KnownBug([&] { EXPECT_GT(run.Counted(kWeak, 140, 220), 0); });
 }
 
 }  // namespace

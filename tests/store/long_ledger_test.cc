@@ -1,4 +1,5 @@
 // What a long run's ledger costs.
+#include "main/known_bug.h"
 #include "store/fixture.h"
 
 namespace headwater {
@@ -13,7 +14,7 @@ TEST_F(StoreTest, KnownBugAStartReadsOnlyPartOfALongLedger) {
     return false;
   };
   Restart();
-  EXPECT_LT(read, disk_.bytes(kData / kLedgerFile).size() / 2);
+  KnownBug([&] { EXPECT_LT(read, disk_.bytes(kData / kLedgerFile).size() / 2); });
 }
 
 }  // namespace
