@@ -129,6 +129,15 @@ class LocalRun:
         self.await_versions(3)
         self.wait_until(lambda: all(map(settled, self.regions)), "every machine to be ready")
 
+    def await_long_calm(self, region):
+        """Until the record has a calm that is longer than any wait that the checker allows."""
+        command = [*self.auditor, "calm", self.run, f"--region={region}", "--records", self.records]
+        deadline = time.monotonic() + PATIENCE_S
+        while seconds := int(subprocess.check_output(command)):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"waited {PATIENCE_S} s for a long calm")
+            time.sleep(seconds)
+
     def wait_until(self, done, what):
         deadline = time.monotonic() + PATIENCE_S
         while not done():

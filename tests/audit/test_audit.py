@@ -3,7 +3,6 @@
 import json
 import shutil
 import signal
-import time
 
 import pytest
 from headwater_lab.running.ports import reserve_ports
@@ -28,7 +27,7 @@ def suffer(local):
     local.await_calm()
     local.command(0, "restore")
     local.command(0, "revoke", "s0-2")
-    time.sleep(40)  # Some checks need a long calm.
+    local.await_long_calm(2)
     local.stop_gently(local.of(2))
     local.start_machines(local.of(2))
     local.await_calm()

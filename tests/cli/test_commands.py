@@ -198,7 +198,12 @@ def test_up_never_formats_lost_disks(tmp_path, start):
     process.wait(60)
     shutil.rmtree(tmp_path / "data")
     up(start, tmp_path)
-    time.sleep(2)
+
+    def all_have_heard_the_others():
+        reasons = [hub.get("waiting_for", "") for hub in objects("status", tmp_path)]
+        return sum("too many replicas have empty" in reason for reason in reasons) == 3
+
+    eventually(all_have_heard_the_others)
     assert [hub["recovered"] for hub in objects("status", tmp_path)] == [False] * 3
     assert "no hub can answer" in refusal("ledger", tmp_path)
 

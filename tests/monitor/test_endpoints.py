@@ -2,14 +2,15 @@
 
 import http.client
 import re
+import select
 import socket
 import subprocess
-import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
 from browser import Browser
+from command import eventually
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -108,7 +109,14 @@ def test_idle_connections_are_bounded_and_dropped(hub):
     before = len(list(threads.iterdir()))
     with ExitStack() as held:
         idle = [held.enter_context(socket.create_connection((host, port), 60)) for _ in range(100)]
-        time.sleep(1)
-        assert len(list(threads.iterdir())) <= before + 32
+        dropped = select.poll()
+        for connection in idle:
+            dropped.register(connection, select.POLLIN)
+
+        def are_all_dropped():
+            assert len(list(threads.iterdir())) <= before + 32
+            return len(dropped.poll(0)) == len(idle)
+
+        eventually(are_all_dropped)
         assert all(connection.recv(1) == b"" for connection in idle)
         assert ask(hub, "/healthz")[0] == 200

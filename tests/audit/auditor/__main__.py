@@ -52,6 +52,10 @@ def check(options):
     sys.exit(failed)
 
 
+def calm(options):
+    print(liveness.calm_owed_s(Record(plan.load(options.run), [options.records]), options.region))
+
+
 def parse():
     parser = argparse.ArgumentParser(prog="auditor", description=__doc__)
     parser.add_argument("--bin", type=Path, default=Path("build/bin"), help="the programs' folder")
@@ -100,6 +104,8 @@ def parse():
     add = command("save", disks.save, "save one machine's disk, while every hub is stopped")
     add("--data", type=Path, required=True)
     add("--label", required=True, help="the same on every machine, and new for each stop")
+
+    command("calm", calm, "print how many more calm seconds the checks of a region need")
 
     add = command("check", check, "judge the records of all machines", on_a_machine=False)
     add("records", type=Path, nargs="+")

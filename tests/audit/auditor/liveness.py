@@ -12,6 +12,7 @@ from world import between, lives
 ROUND_WITHIN_S = 10
 VERSION_WITHIN_S = 15
 REJOIN_WITHIN_S = 30
+UNSETTLED_S = 3  # Lines that are still to come may change the last seconds of a record.
 MEMBER = ("training", "slow", "hung")
 
 
@@ -160,6 +161,13 @@ def may_contribute(record, region, second):
     if starts_behind(record, region, second):
         return set()
     return while_working(record.world, record.world.connected, region, second)
+
+
+def calm_owed_s(record, region):
+    """How much more calm the record needs, before it can show that this region waited too long."""
+    owed = record.world.whole, partial(may_contribute, record, region)
+    calm_s = min(max(map(len, record.world.waits([], each))) for each in owed)
+    return max(0, REJOIN_WITHIN_S + UNSETTLED_S - calm_s)
 
 
 def may_recover(record, region, second):

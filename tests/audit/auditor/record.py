@@ -50,7 +50,8 @@ class Record:
         self.majority = len(self.replicas) // 2 + 1
         # A later folder's copy of a file is the longer one.
         paths = {path.name: path for folder in folders for path in folder.rglob("*.jsonl")}
-        lives = sorted(map(Life, paths.values()), key=lambda life: life.t)
+        begun = (path for path in paths.values() if path.stat().st_size)
+        lives = sorted(map(Life, begun), key=lambda life: life.t)
         self.machines, self.hosts, self.sites, self.readers, self.disks, commands = (
             [life for life in lives if life.kind == kind] for kind in KINDS
         )
