@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from command import REGIONS, eventually, objects
 from hubs import Hubs
+from known_bug import known_bug
 from test_watching import get
 
 # A write past a file's limit then gets an error.
@@ -87,9 +88,8 @@ def test_a_stop_on_full_disks_loses_no_work_if_room_is_made_meanwhile(stopping):
     assert receipted <= {one["delta"] for one in judgements if one["verdict"] == "applied"}
 
 
-# Not strict, since a hub that loses its leader ends sooner.
-@pytest.mark.xfail(
-    reason="it waits about 90 s for room", raises=subprocess.TimeoutExpired, strict=False
-)
 def test_a_stop_on_full_disks_ends_soon(stopping):
-    stopping.processes["north"].wait(10)
+    """Of all three hubs, since one that loses its leader ends sooner."""
+    with known_bug("a stop waits about 90 s for room", subprocess.TimeoutExpired):
+        for region in REGIONS:
+            stopping.processes[region].wait(10)

@@ -71,7 +71,8 @@ def test_a_drained_run_rests_until_it_is_resumed_or_started(hubs):
     assert output("drain", hubs.folder).count("at rest on version") == len(REGIONS)
     assert_all_judged(hubs)
     at_rest, deltas = objects("ledger", hubs.folder), receipted(hubs)
-    time.sleep(1)
+    steps = {name: len(hubs.events(name, "step")) for name in SITES}
+    eventually(lambda: all(len(hubs.events(n, "step")) > c + 50 for n, c in steps.items()))
     ledger = objects("ledger", hubs.folder)
     assert ledger[: len(at_rest)] == at_rest
     # The leader may still record the last version's digest, in an entry that changes nothing.
@@ -147,18 +148,7 @@ def test_a_site_may_not_drain_and_a_hub_without_a_majority_still_stops(hubs, tmp
     hubs.stop("north")
 
 
-def simulate_uneven(seed):
+@pytest.mark.parametrize("seed", [318, 356, 582, 1346, 2408])
+def test_a_simulated_stop_on_uneven_links_ends_within_a_minute(seed):
     command = [BIN / "headwater-sim", "--kind=hubs", "--uneven", f"--seeds={seed}"]
     subprocess.run(command, check=True, timeout=600)
-
-
-@pytest.mark.parametrize("seed", [318, 356, 582])
-def test_a_simulated_stop_on_uneven_links_ends_within_a_minute(seed):
-    simulate_uneven(seed)
-
-
-# Not strict, since any change to the hubs gives these seeds other runs.
-@pytest.mark.xfail(reason="a stop on uneven links can take many versions", strict=False)
-@pytest.mark.parametrize("seed", [1346, 2408])
-def test_a_simulated_stop_of_many_versions_ends_within_a_minute(seed):
-    simulate_uneven(seed)

@@ -12,6 +12,7 @@ import pytest
 from command import BIN, REGIONS, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import SufferingHub
+from known_bug import known_bug
 from safetensors.numpy import load_file, save_file
 
 
@@ -316,7 +317,6 @@ def test_a_cut_off_hub_with_an_old_disk_leaves_its_sites_their_newer_model(make,
     assert not versions_at(cluster, "bergen")
 
 
-@pytest.mark.xfail(reason="the region has gone on from the disk's older version", strict=False)
 def test_a_site_that_is_late_to_such_a_hub_trains_with_its_region(make, tmp_path):
     cluster = cut_off_with_an_old_disk(make(1, 0), tmp_path)
     cluster.processes["oslo"].send_signal(signal.SIGSTOP)
@@ -327,7 +327,8 @@ def test_a_site_that_is_late_to_such_a_hub_trains_with_its_region(make, tmp_path
     cluster.processes["oslo"].send_signal(signal.SIGCONT)
     end = len(versions_at(cluster, "bergen")) + 40
     eventually(lambda: len(versions_at(cluster, "bergen")) >= end)
-    assert len(versions_at(cluster, "oslo")) >= rounds + 10
+    with known_bug("the region has gone on from the disk's older version"):
+        assert len(versions_at(cluster, "oslo")) >= rounds + 10
 
 
 def test_a_disk_that_a_spare_replaced_takes_no_word_while_that_spare_is_down(make):
@@ -410,7 +411,6 @@ def test_a_machine_that_is_stopped_as_it_returns_first_lends_its_disk_to_the_spa
     assert [cluster.process(number).wait(120) for number in range(3)] == [0, 0, 0]
 
 
-@pytest.mark.xfail(reason="the old head wins, and the spare has those rounds", strict=True)
 def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(make):
     cluster = make(1, 1)
     cluster.train()
@@ -421,7 +421,9 @@ def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(ma
     cluster.logs(1, "fenced")
     cluster.serve_all(*REGIONS[1:])
     cluster.advances()
-    assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
+    verdicts = {fate["verdict"] for fate in cluster.events("oslo", "fate")}
+    with known_bug("the old head wins, and the spare has those rounds"):
+        assert verdicts == {"applied"}
 
 
 @pytest.mark.parametrize("frozen", [False, True], ids=["stopped", "frozen"])
