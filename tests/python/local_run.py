@@ -1,98 +1,82 @@
-"""Real hubs on loopback, for the tests and benchmarks of the Python package."""
+"""A run for the tests and benchmarks of the Python package, whose sites are its callers."""
 
 import contextlib
 import json
 import os
-import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import numpy as np
-from headwater_lab.running.ports import reserve_ports
+from command import BIN
+from command import output as headwater_command
+from hubs import SharingHubs
 
-ROOT = Path(__file__).resolve().parents[2]
-HEADWATER = ROOT / "build/bin/headwater"
+ROOT = BIN.parents[1]
+HEADWATER = BIN / "headwater"
 REGIONS = ("north", "south")
 PATIENCE_S = 120
 
 
-def headwater_command(*words):
-    done = subprocess.run([HEADWATER, *words], capture_output=True, text=True, timeout=PATIENCE_S)
-    assert done.returncode == 0, done.stderr
-    return done.stdout
-
-
 class LocalRun:
-    """By default a version is the plain mean of its deltas, so tests can predict the weights."""
+    """`hub` has the settings. Without any, the run has the default rule and quick versions."""
 
-    PLAIN = "outer_rate = 1.0\nouter_momentum = 0.0\nown_share = 1.0\nwan_bits = 8\nbeat = 0.1"
+    QUICK = "beat = 0.1"
+    # A version is the plain mean of its deltas.
+    PLAIN = f"outer_rate = 1.0\nouter_momentum = 0.0\nown_share = 1.0\nwan_bits = 8\n{QUICK}"
+    # No codec adds noise to the work either, so a test can predict the weights.
+    PREDICTABLE = PLAIN.replace("wan_bits = 8", "wan_bits = 32\nlan_bits = 32")
 
-    def __init__(self, folder, hub=PLAIN, start_from=None, regions=REGIONS, silence_s=5):
+    def __init__(
+        self, folder, hub=None, start_from=None, regions=REGIONS, silence_s=5, non_voters=()
+    ):
         self.folder = folder
         self._sites = []
-        self._process = None
-        addresses = (f"127.0.0.1:{port}" for port in reserve_ports(2 * len(regions)))
-        self.addresses = {region: next(addresses) for region in regions}
-        text = f'run = "test"\n[promises]\nsilence_s = {silence_s}\n'
-        if "beat = 0.1" in hub and "own_share = 1.0" in hub:
+        settings = self.QUICK if hub is None else hub
+        self.is_plain = "outer_rate = 1.0\nouter_momentum = 0.0\n" in settings
+        options = ["--run=test", "--budget-mbit-s=10000"]
+        options += ["--from", start_from] if start_from else []
+        self._hubs = SharingHubs(
+            folder, settings, options=options, regions=regions, non_voters=non_voters
+        )
+        self._hubs.edit("[promises]\n", f"[promises]\nsilence_s = {silence_s}\n")
+        if hub is None or (self.QUICK in hub and "own_share = 1.0" in hub):
             # At this beat, a busy machine would soon make work old enough for a discount.
-            text += "max_staleness = 30\n"
-        text += f"[hub]\n{hub}\n"
-        for region, address in self.addresses.items():
-            text += f'[[region]]\nname = "{region}"\nbudget_mbit_s = 10000\n'
-            text += f'hub_address = "{next(addresses)}"\nsite_address = "{address}"\n'
-        folder.mkdir(parents=True)
-        (folder / "cluster.toml").write_text(text)
-        headwater_command("init", folder, *(["--from", start_from] if start_from else []))
+            self._hubs.edit("[promises]\n", "[promises]\nmax_staleness = 30\n")
+        self.addresses = {region: self._hubs.site_addresses(region)[0] for region in regions}
 
     def __enter__(self):
         self.start()
         return self
 
     def __exit__(self, *_):
-        for site in self._sites:
-            site.close()
-        self.stop()
-
-    def start(self):
-        with open(self.folder / "up.log", "a") as log:
-            self._process = subprocess.Popen([HEADWATER, "up", self.folder], stdout=log, stderr=log)
-
-    def stop(self):
-        self._process.terminate()
-        self._process.wait()
-
-    @contextlib.contextmanager
-    def served_apart(self):
-        """In place of entering the run: gives each region's hub, which may end by itself."""
-        hubs = {}
         try:
-            for region in self.addresses:
-                headwater_command("format", self.folder, "--region", region)
-                hubs[region] = self.serve(region)
-            yield hubs
-        finally:
             for site in self._sites:
                 site.close()
-            for hub in hubs.values():
-                hub.kill()
-                hub.wait()
+        finally:
+            self.crash()
+
+    def start(self):
+        self._hubs.serve_all()
 
     def serve(self, region):
-        with open(self.folder / f"{region}.log", "a") as log:
-            command = [HEADWATER, "serve", self.folder, "--region", region]
-            command += ["--runtime", self.folder / f"{region}.run"]
-            return subprocess.Popen(command, stdout=log, stderr=log)
+        return self._hubs.serve(region)
+
+    def stop(self):
+        for hub in self._hubs.processes.values():
+            hub.terminate()
+        for hub in self._hubs.processes.values():
+            hub.wait()
 
     def crash(self):
         """Kills every hub."""
-        up = self._process.pid
-        for hub in Path(f"/proc/{up}/task/{up}/children").read_text().split():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(int(hub), signal.SIGKILL)
-        self.stop()
+        self._hubs.kill(*self._hubs.processes)
+
+    @contextlib.contextmanager
+    def served_apart(self):
+        """Enters the run, and gives the process of each region's hub."""
+        with self:
+            yield self._hubs.processes
 
     def options(self, region="north"):
         credentials = self.folder / f"credentials/site-{region}.pem"

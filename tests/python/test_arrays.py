@@ -35,45 +35,45 @@ def near(weights, value):
     return np.allclose(weights, value, atol=0.02)
 
 
-def test_work_reaches_another_region_once(run):
+def test_work_reaches_another_region_once(plain_run):
     ours, theirs = filled(0), filled(0)
-    site = run.join(ArraySite, {"w": ours})
+    site = plain_run.join(ArraySite, {"w": ours})
     ours += 1
     site.step(7)
     site.leave(durable_within_s=PATIENCE_S)
 
     (receipt,) = site.receipts
-    assert "applied" in headwater_command("ledger", run.folder, "--delta", receipt.delta)
-    other = run.join(ArraySite, {"w": theirs}, region="south")
+    assert "applied" in headwater_command("ledger", plain_run.folder, "--delta", receipt.delta)
+    other = plain_run.join(ArraySite, {"w": theirs}, region="south")
     # The second version is the closing one.
     step_until(lambda: other.version.number == 2 and near(theirs, 1), lambda: other.step(0))
     assert other.progress == headwater.Progress(steps=1, tokens=7, unit="tokens")
     assert 0 < site.busy_share < 1
 
 
-def test_of_sites_that_start_together_one_gives_version_zero(run):
+def test_of_sites_that_start_together_one_gives_version_zero(tmp_path):
     def first_model(index):
         weights = filled(index)
         run.join(ArraySite, {"w": weights}, region=("north", "south")[index % 2], name=str(index))
         return weights
 
-    with ThreadPoolExecutor(6) as pool:
+    with LocalRun(tmp_path / "run") as run, ThreadPoolExecutor(6) as pool:
         models = list(pool.map(first_model, range(6)))
     assert len({model.tobytes() for model in models}) == 1
     assert models[0][0] in range(6)
 
 
-def test_random_weights_never_replace_the_model_even_if_everything_restarts(run):
+def test_random_weights_never_replace_the_model_even_if_everything_restarts(plain_run):
     weights = filled(3)
-    site = run.join(ArraySite, {"w": weights})
+    site = plain_run.join(ArraySite, {"w": weights})
     weights += 1
     site.step()
     site.leave(PATIENCE_S)
-    run.stop()
-    run.start()
+    plain_run.stop()
+    plain_run.start()
 
     weights = filled(-9)
-    again = run.join(ArraySite, {"w": weights}, state=site.state_dict())
+    again = plain_run.join(ArraySite, {"w": weights}, state=site.state_dict())
     assert near(weights, 4)
     assert again.version.number >= site.version.number
 
@@ -89,12 +89,12 @@ def test_training_goes_on_through_a_restart_of_the_hubs(run, caplog):
     step_until(lambda: site.version.number >= seen + 2, site.step)
 
 
-def test_a_clean_exit_hands_in_the_last_work_and_a_crash_does_not(run):
-    crashed = run.python("-c", ONE_STEP.replace("site.step(7)", "weights += 50; 1 / 0"))
+def test_a_clean_exit_hands_in_the_last_work_and_a_crash_does_not(plain_run):
+    crashed = plain_run.python("-c", ONE_STEP.replace("site.step(7)", "weights += 50; 1 / 0"))
     assert "ZeroDivisionError" in crashed.communicate(timeout=PATIENCE_S)[1]
-    output_of(run.python("-c", ONE_STEP))
+    output_of(plain_run.python("-c", ONE_STEP))
     weights = filled(0)
-    site = run.join(ArraySite, {"w": weights}, region="south")
+    site = plain_run.join(ArraySite, {"w": weights}, region="south")
     step_until(lambda: near(weights, 1), lambda: site.step(0))
 
 
@@ -169,7 +169,7 @@ def test_quick_versions_do_not_flood_the_log(run):
     began = time.monotonic()
     site = run.join(ArraySite, {"w": filled(0)})
     step_until(lambda: site.version.number >= 20, site.step)
-    lines = (run.folder / "up.log").read_text().count("north info: version ")
+    lines = (run.folder / "north.log").read_text().count("north info: version ")
     assert 1 <= lines <= 1 + (time.monotonic() - began) / 3
 
 
@@ -185,7 +185,7 @@ def test_a_wait_for_the_hub_releases_the_gil_and_is_logged(tmp_path, caplog):
 
 
 def test_a_long_pause_between_steps_neither_removes_the_site_nor_loses_work(tmp_path):
-    with LocalRun(tmp_path / "run", silence_s=2) as run:
+    with LocalRun(tmp_path / "run", LocalRun.PREDICTABLE, silence_s=2) as run:
         paused, busy = filled(0), filled(0)
         site, other = run.join(ArraySite, {"w": paused}), run.join(ArraySite, {"w": busy})
         busy += 1
@@ -332,15 +332,15 @@ def exported_weights(run):
     return np.frombuffer(run.export().read_bytes()[-1200:], np.float32)
 
 
-def test_a_load_never_moves_the_run(run):
-    loop = Walker(run, marks_steps=True)
+def test_a_load_never_moves_the_run(plain_run):
+    loop = Walker(plain_run, marks_steps=True)
     loop.walk(20)
     saved = loop.weights.copy()
     loop.walk(200)
     loop.weights[:] = saved
     loop.walk(50)
     loop.site.leave(PATIENCE_S)
-    assert 1.17 < exported_weights(run).mean() < 1.28
+    assert 1.17 < exported_weights(plain_run).mean() < 1.28
 
 
 def test_a_load_of_one_value_is_undone_and_a_buffers_is_not(run, caplog):
@@ -410,10 +410,10 @@ def test_a_loop_whose_steps_never_reach_its_arrays_is_told(run, caplog, is_in_pl
 @pytest.mark.parametrize("earlier_steps", [0, 3])
 @pytest.mark.parametrize("parts", [np.s_[:, :], np.s_[:150, 150:]], ids=["same", "apart"])
 def test_a_loop_that_begins_its_step_for_each_of_two_optimizers_is_stopped(
-    run, earlier_steps, parts
+    plain_run, earlier_steps, parts
 ):
     weights = filled(1)
-    site = run.join(ArraySite, {"w": weights})
+    site = plain_run.join(ArraySite, {"w": weights})
     for _ in range(earlier_steps):
         site.before_update()
         weights += 2**-4
@@ -424,25 +424,25 @@ def test_a_loop_that_begins_its_step_for_each_of_two_optimizers_is_stopped(
     with pytest.raises(headwater.HeadwaterError, match="Begin a step once"):
         site.step()
     site.leave(PATIENCE_S)
-    assert run.exported()["w"] == pytest.approx(1 + earlier_steps * 2**-4, abs=2**-8)
+    assert plain_run.exported()["w"] == pytest.approx(1 + earlier_steps * 2**-4, abs=2**-8)
 
 
-def test_a_line_search_may_begin_every_step_anew(run, caplog):
+def test_a_line_search_may_begin_every_step_anew(plain_run, caplog):
     weights = filled(1)
-    site = run.join(ArraySite, {"w": weights})
+    site = plain_run.join(ArraySite, {"w": weights})
     for _ in range(8):
         for rate in (1, 2**-4, 2**-8):
             site.begin_again()
             weights += rate
         site.step()
     site.leave(PATIENCE_S)
-    assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
+    assert plain_run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
     assert "'w'" not in caplog.text
 
 
-def test_a_step_that_has_changed_nothing_may_be_begun_twice(run):
+def test_a_step_that_has_changed_nothing_may_be_begun_twice(plain_run):
     weights, mean = filled(1), filled(1)
-    site = run.join(ArraySite, {"w": weights, "mean": mean}, buffers=["mean"])
+    site = plain_run.join(ArraySite, {"w": weights, "mean": mean}, buffers=["mean"])
     for _ in range(8):
         site.before_update()
         mean += 1  # A bad batch's forward pass.
@@ -450,12 +450,12 @@ def test_a_step_that_has_changed_nothing_may_be_begun_twice(run):
         weights += 2**-8
         site.step()
     site.leave(PATIENCE_S)
-    assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
+    assert plain_run.exported()["w"] == pytest.approx(1 + 8 * 2**-8, abs=2**-10)
 
 
-def test_the_last_try_of_a_line_search_may_round_to_no_change_in_an_array(run):
+def test_the_last_try_of_a_line_search_may_round_to_no_change_in_an_array(plain_run):
     weights, bias = filled(1), np.ones(2, np.float16)
-    site = run.join(ArraySite, {"w": weights, "b": bias})
+    site = plain_run.join(ArraySite, {"w": weights, "b": bias})
     for _ in range(8):
         for rate in (2**-8, 2**-12):
             site.begin_again()
@@ -463,7 +463,7 @@ def test_the_last_try_of_a_line_search_may_round_to_no_change_in_an_array(run):
             bias += rate
         site.step()
     site.leave(PATIENCE_S)
-    assert run.exported()["w"] == pytest.approx(1 + 8 * 2**-12, abs=2**-12)
+    assert plain_run.exported()["w"] == pytest.approx(1 + 8 * 2**-12, abs=2**-12)
 
 
 def test_a_load_into_a_new_run_is_an_error(run):
@@ -474,33 +474,33 @@ def test_a_load_into_a_new_run_is_an_error(run):
             loop.walk(1)
 
 
-def test_a_projection_now_and_then_is_no_load(run):
-    loop = Walker(run)
+def test_a_projection_now_and_then_is_no_load(plain_run):
+    loop = Walker(plain_run)
     for _ in range(4):
         loop.walk(50)
         for weights in (loop.weights, loop.sum):
             weights.clip(0.99, 1.01, out=weights)
     loop.walk(1)
     loop.site.leave(PATIENCE_S)
-    assert np.allclose(exported_weights(run), loop.sum, atol=0.02)
+    assert np.allclose(exported_weights(plain_run), loop.sum, atol=0.02)
 
 
-def test_a_rate_that_jumps_is_no_load(run):
-    loop = Walker(run)
+def test_a_rate_that_jumps_is_no_load(plain_run):
+    loop = Walker(plain_run)
     for rate in (1e-5, 0.001, 0.1, 0.001):
         loop.walk(20, rate)
     loop.site.leave(PATIENCE_S)
-    assert np.allclose(exported_weights(run), loop.sum, atol=0.05)
+    assert np.allclose(exported_weights(plain_run), loop.sum, atol=0.05)
 
 
-def test_a_few_values_that_move_far_are_no_load(run):
-    loop = Walker(run)
+def test_a_few_values_that_move_far_are_no_load(plain_run):
+    loop = Walker(plain_run)
     for step in range(20):
         for weights in (loop.weights, loop.sum):
             weights[step] += (-1) ** step
         loop.walk(10)
     loop.site.leave(PATIENCE_S)
-    assert np.allclose(exported_weights(run), loop.sum, atol=0.05)
+    assert np.allclose(exported_weights(plain_run), loop.sum, atol=0.05)
 
 
 def test_a_site_with_another_order_of_tensors_is_not_logged_as_refused(run):

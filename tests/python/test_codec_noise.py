@@ -71,7 +71,7 @@ def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
         hubs["north"].wait()
         site.close()
         shutil.rmtree(run.folder / "north.run")
-        hubs["north"] = run.serve("north")
+        run.serve("north")
         site = run.join(ArraySite, {"w": weights})
         step_until(lambda: site.version.number >= 8, lambda: site.step(1))
         site.leave(PATIENCE_S)

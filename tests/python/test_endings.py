@@ -60,16 +60,16 @@ def weights_after_one_more_step(run):
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
-def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(run, tmp_path, method):
+def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(plain_run, tmp_path, method):
     program = tmp_path / "program.py"
     program.write_text(PROGRAM + IN_A_WORKER)
     expected = 0
     ends = {"train": 1, "fail": 0, "exit_well": 1, "in_executor": 1, "exit_badly": 0}
     ends["in_late_thread"] = 1
     for target, adds in ends.items():
-        output_of(run.python(program, method, target))
+        output_of(plain_run.python(program, method, target))
         expected += adds
-        assert weights_after_one_more_step(run) == pytest.approx(expected, abs=0.05), target
+        assert weights_after_one_more_step(plain_run) == pytest.approx(expected, abs=0.05), target
 
 
 IN_A_POOL = """
@@ -101,13 +101,13 @@ if __name__ == "__main__":
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn"])
-def test_a_pools_idle_workers_hand_in_their_whole_steps_when_it_ends(run, tmp_path, method):
+def test_a_pools_idle_workers_hand_in_their_whole_steps_when_it_ends(plain_run, tmp_path, method):
     program = tmp_path / "program.py"
     program.write_text(PROGRAM + IN_A_POOL)
     sums = {"train": 1, "fail": 2, "hang": 2, "signalled_while_leaving": 3}
     for target, expected in sums.items():
-        output_of(run.python(program, method, target))
-        assert weights_after_one_more_step(run) == pytest.approx(expected, abs=0.05), target
+        output_of(plain_run.python(program, method, target))
+        assert weights_after_one_more_step(plain_run) == pytest.approx(expected, abs=0.05), target
 
 
 @pytest.mark.parametrize(
@@ -120,18 +120,18 @@ def test_a_pools_idle_workers_hand_in_their_whole_steps_when_it_ends(run, tmp_pa
         ("with site: weights[:100] += 1; sys.exit(1)", 0),
     ],
 )
-def test_a_main_program_that_exits_hands_in_only_whole_steps(run, end, adds):
-    run.python("-c", f"{PROGRAM}\ntrain()\n{end}").communicate(timeout=PATIENCE_S)
-    assert weights_after_one_more_step(run) == pytest.approx(adds, abs=0.05)
+def test_a_main_program_that_exits_hands_in_only_whole_steps(plain_run, end, adds):
+    plain_run.python("-c", f"{PROGRAM}\ntrain()\n{end}").communicate(timeout=PATIENCE_S)
+    assert weights_after_one_more_step(plain_run) == pytest.approx(adds, abs=0.05)
 
 
-def test_an_error_from_before_the_last_step_does_not_drop_it(run):
+def test_an_error_from_before_the_last_step_does_not_drop_it(plain_run):
     """A prompt, a notebook and pytest keep their last error in `sys`."""
-    output_of(run.python("-c", f"{PROGRAM}\nsys.last_value = KeyError()\ntrain()"))
-    assert weights_after_one_more_step(run) == pytest.approx(1, abs=0.05)
+    output_of(plain_run.python("-c", f"{PROGRAM}\nsys.last_value = KeyError()\ntrain()"))
+    assert weights_after_one_more_step(plain_run) == pytest.approx(1, abs=0.05)
 
 
-def test_a_forked_child_ends_and_leaves_its_parents_site_alone(run):
+def test_a_forked_child_ends_and_leaves_its_parents_site_alone(plain_run):
     program = f"""{PROGRAM}
 train()
 with site:
@@ -140,8 +140,8 @@ with site:
             end()
         os.wait()
 """
-    output_of(run.python("-c", program), PATIENCE_S / 2)
-    assert weights_after_one_more_step(run) == pytest.approx(1, abs=0.05)
+    output_of(plain_run.python("-c", program), PATIENCE_S / 2)
+    assert weights_after_one_more_step(plain_run) == pytest.approx(1, abs=0.05)
 
 
 def test_leaving_waits_for_a_step_in_another_thread_and_refuses_the_next(run):

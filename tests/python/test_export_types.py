@@ -27,13 +27,13 @@ def test_fp16_never_turns_a_large_value_into_infinity(tmp_path):
 
 
 @pytest.mark.parametrize("second", [{"a": "f2", "b": "f4"}, {"a": "f2", "b": "f2"}])
-def test_a_tensor_that_any_site_trains_in_fp32_is_exported_so(run, second):
+def test_a_tensor_that_any_site_trains_in_fp32_is_exported_so(plain_run, second):
     for types in ({"a": "f4", "b": "f2"}, second):
         arrays = {name: np.ones(300, dtype) for name, dtype in types.items()}
-        site = run.join(ArraySite, arrays)
+        site = plain_run.join(ArraySite, arrays)
         arrays["b"] += 2**-13
         site.step()
         site.leave(PATIENCE_S)
-    found = load_file(run.export())
+    found = load_file(plain_run.export())
     assert (found["a"].dtype, found["b"].dtype) == ("f4", second["b"])
     np.testing.assert_allclose(found["b"], arrays["b"], atol=2**-16)

@@ -101,6 +101,6 @@ def test_a_program_ends_with_an_error_if_its_hub_loses_work_that_has_a_receipt(
         for region, hub in hubs.items():
             hub.kill()
             hub.wait()
-            hubs[region] = subprocess.Popen(hub.args)
+            run.serve(region)
         _, errors = process.communicate(timeout=PATIENCE_S)
     assert process.returncode == 1 and "its hub restarted" in errors, errors

@@ -6,10 +6,10 @@ from headwater import ArraySite, HeadwaterError
 from local_run import PATIENCE_S, step_until
 
 
-def test_one_array_under_two_names_is_shared_once(run):
+def test_one_array_under_two_names_is_shared_once(plain_run):
     ours, theirs = np.zeros((2, 300), np.float32)
-    site = run.join(ArraySite, {"embedding": ours, "head": ours})
-    other = run.join(ArraySite, {"embedding": theirs, "head": theirs[:]}, region="south")
+    site = plain_run.join(ArraySite, {"embedding": ours, "head": ours})
+    other = plain_run.join(ArraySite, {"embedding": theirs, "head": theirs[:]}, region="south")
     ours += 1
     site.step(decay={"head": 0})
     site.leave(PATIENCE_S)

@@ -10,7 +10,7 @@ from safetensors.torch import load
 from torch import nn
 
 RATE = 2**-10
-EXACT = LocalRun.PLAIN.replace("wan_bits = 8", "wan_bits = 32\nlan_bits = 32\nmodel_bits = 32")
+EXACT = LocalRun.PREDICTABLE + "\nmodel_bits = 32"
 BEST_DEVICE = torch.device("cuda" if torch.cuda.is_available() else "cpu")
 DEVICES = ["cpu", "cuda" if torch.cuda.is_available() else "cpu-as-device"]
 

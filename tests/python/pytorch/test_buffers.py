@@ -1,7 +1,6 @@
 """Buffers stay valid at the sites and in exports."""
 
 import copy
-import subprocess
 
 import headwater
 import pytest
@@ -373,7 +372,7 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
             hubs["north"].kill()
             hubs["north"].wait()
             pass_together(other, 5)
-            hubs["north"] = subprocess.Popen(hubs["north"].args)
+            run.serve("north")
         pass_together(loop, 5)
         other.finish()
         count()

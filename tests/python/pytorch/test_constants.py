@@ -39,14 +39,14 @@ def test_frozen_weights_may_be_loaded_after_joining_or_be_of_another_type(any_ru
 @pytest.mark.parametrize(
     "theirs", [torch.ones(32), torch.ones(64), None], ids=["values", "length", "absent"]
 )
-def test_an_unsaved_buffer_that_differs_is_named_and_trains(run, theirs, caplog):
+def test_an_unsaved_buffer_that_differs_is_named_and_trains(plain_run, theirs, caplog):
     first = make_model()
     first.register_buffer("rope", theirs, persistent=False)
     first["base"] = nn.Parameter(base_of(0), requires_grad=False)
-    Climber(run, first).finish()
-    run.is_plain, loop = True, adapter(run, base_of(0))
+    Climber(plain_run, first).finish()
+    loop = adapter(plain_run, base_of(0))
     loop.climb(10)
-    assert_climbed(run, loop.finish()["w"], 10)
+    assert_climbed(plain_run, loop.finish()["w"], 10)
     assert caplog.text.count("unsaved buffer 'rope' differs") == 1
 
 

@@ -38,8 +38,9 @@ def on_device(model):
 
 @pytest.fixture
 def one_hub(tmp_path):
-    with LocalRun(tmp_path / "run", regions=["north"]) as run:
-        run.is_plain = True
+    """Updates are still packed, with too little noise to hide a tenth of a step."""
+    settings = LocalRun.PREDICTABLE.replace("lan_bits = 32", "lan_bits = 8")
+    with LocalRun(tmp_path / "run", settings, regions=["north"]) as run:
         yield run
 
 

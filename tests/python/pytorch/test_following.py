@@ -53,13 +53,13 @@ def test_sharding_after_joining_is_named(mesh, run):
         loop.climb(1, optim.SGD(loop.model.parameters(), RATE))
 
 
-def test_a_cast_after_joining_is_named_before_anything_is_sent(run, device):
-    run.is_plain, loop = True, Climber(run, make_model().to(device))
+def test_a_cast_after_joining_is_named_before_anything_is_sent(plain_run, device):
+    loop = Climber(plain_run, make_model().to(device))
     loop.climb(20)
     loop.model.bfloat16()
     with pytest.raises(headwater.HeadwaterError, match=r"'w' was cast from torch\.float32 to"):
         loop.climb(1)
-    assert_climbed(run, loop.finish()["w"], 20)
+    assert_climbed(plain_run, loop.finish()["w"], 20)
 
 
 def train_one_row(loop, steps):
@@ -77,12 +77,12 @@ def table(row=0.0):
 
 
 @pytest.mark.parametrize("when", ["later", "restart", "restart in place"])
-def test_a_load_of_a_few_rows_never_moves_the_run(run, when):
-    loop = Climber(run, nn.ParameterDict(table()))
+def test_a_load_of_a_few_rows_never_moves_the_run(plain_run, when):
+    loop = Climber(plain_run, nn.ParameterDict(table()))
     train_one_row(loop, 40)
     if when != "later":
         loop.finish()
-        loop = Climber(run, nn.ParameterDict(table()))
+        loop = Climber(plain_run, nn.ParameterDict(table()))
     if when == "restart in place":  # As torch.distributed.checkpoint does it.
         loop.model["w"].data.copy_(table(30 * RATE)["w"])
     loop.model.load_state_dict(table(30 * RATE))
@@ -90,8 +90,8 @@ def test_a_load_of_a_few_rows_never_moves_the_run(run, when):
     assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([60] * 8, abs=0.5)
 
 
-def test_a_few_rows_may_be_swapped_out_and_back(run):
-    loop = Climber(run, nn.ParameterDict(table()))
+def test_a_few_rows_may_be_swapped_out_and_back(plain_run):
+    loop = Climber(plain_run, nn.ParameterDict(table()))
     for _ in range(30):
         train_one_row(loop, 1)
         own = {"w": loop.model["w"].detach().clone()}
@@ -100,8 +100,8 @@ def test_a_few_rows_may_be_swapped_out_and_back(run):
     assert (loop.finish()["w"][1] / RATE).tolist() == pytest.approx([30] * 8, abs=0.5)
 
 
-def test_a_load_may_put_back_a_few_rows_that_the_loop_has_perturbed(run, device):
-    loop = Climber(run, nn.ParameterDict(table()).to(device))
+def test_a_load_may_put_back_a_few_rows_that_the_loop_has_perturbed(plain_run, device):
+    loop = Climber(plain_run, nn.ParameterDict(table()).to(device))
     for _ in range(30):
         train_one_row(loop, 1)
         own = {"w": loop.model["w"].detach().clone()}
@@ -149,18 +149,18 @@ def test_master_weights_inside_zero_are_named(mesh, run):
 
 @pytest.mark.parametrize("turns", ["a ab", "a a ab", "a abc", "a ac ab", "abc"])
 @pytest.mark.parametrize("are_given", [True, False])
-def test_an_optimizer_that_sits_out_adds_no_steps(run, turns, are_given):
+def test_an_optimizer_that_sits_out_adds_no_steps(plain_run, turns, are_given):
     model = make_model(*"abc")
     optimizers = {name: optim.SGD([model[name]], RATE) for name in "abc"}
     given = list(optimizers.values()) if are_given else optimizers["a"]
-    run.is_plain, loop = True, Climber(run, model, given, tokens_per_step=10)
+    loop = Climber(plain_run, model, given, tokens_per_step=10)
     iterations = turns.split() * 12
     for name in "".join(iterations):
         loop.climb(1, optimizers[name])
     weights = loop.finish()
     for name in "abc":
-        assert_climbed(run, weights[name], "".join(iterations).count(name))
-    booked = Climber(run, make_model(*"abc")).site.progress.tokens
+        assert_climbed(plain_run, weights[name], "".join(iterations).count(name))
+    booked = Climber(plain_run, make_model(*"abc")).site.progress.tokens
     assert booked == pytest.approx(10 * len(iterations), abs=10)
 
 
@@ -183,17 +183,17 @@ def test_catching_up_adds_no_steps_where_optimizers_sit_out(run):
     assert steps_with_catching_up(run, ["abc", "b"] * 12) == 24
 
 
-def test_a_process_may_build_its_model_anew_and_join_under_the_same_name(run):
-    run.is_plain, first = True, Climber(run, name="same")
+def test_a_process_may_build_its_model_anew_and_join_under_the_same_name(plain_run):
+    first = Climber(plain_run, name="same")
     first.climb(5)
-    second = Climber(run, name="same")
+    second = Climber(plain_run, name="same")
     assert first.site.receipts[-1].verdict == "applied"
     with pytest.raises(headwater.HeadwaterError, match="give each of a process's sites its own"):
         first.climb(1)
     second.climb(5)
-    third = Climber(run, first.model, first.optimizer, name="same")
+    third = Climber(plain_run, first.model, first.optimizer, name="same")
     third.climb(5)
-    assert_climbed(run, third.finish()["w"], 15)
+    assert_climbed(plain_run, third.finish()["w"], 15)
 
 
 def test_a_loop_may_make_a_new_optimizer_for_every_step_and_keep_them(run):
@@ -205,12 +205,12 @@ def test_a_loop_may_make_a_new_optimizer_for_every_step_and_keep_them(run):
     assert loop.site._steps == 11
 
 
-def test_joining_again_in_a_new_wrapper_takes_the_place_of_the_earlier_site(mesh, run):
-    run.is_plain, model = True, Weights()
+def test_joining_again_in_a_new_wrapper_takes_the_place_of_the_earlier_site(mesh, plain_run):
+    model = Weights()
     for _ in range(2):
-        loop = Climber(run, nn.parallel.DistributedDataParallel(model), name="same")
+        loop = Climber(plain_run, nn.parallel.DistributedDataParallel(model), name="same")
         loop.climb(30)
-    assert_climbed(run, loop.finish()["w"], 60)
+    assert_climbed(plain_run, loop.finish()["w"], 60)
 
 
 def test_the_empty_step_of_a_distributed_checkpoint_hides_no_load(run):

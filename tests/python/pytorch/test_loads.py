@@ -41,15 +41,15 @@ def test_no_load_moves_the_run_and_none_loses_work(any_run, load):
     assert_climbed(any_run, restarted.finish()["w"], 100)
 
 
-def test_a_load_and_an_edit_are_told_apart_beside_an_exchange(run, device):
-    run.is_plain, loop = True, Climber(run, make_model().to(device))
+def test_a_load_and_an_edit_are_told_apart_beside_an_exchange(plain_run, device):
+    loop = Climber(plain_run, make_model().to(device))
     loop.climb(1)
     for _ in range(2):
         loop.climb(20, after=lambda: loop.model["w"].add_(RATE))
         copy_in(loop.model, first_weights() - 1)
     # Each load takes the edit before it along, and the first also the step after it. The edit is
     # of the whole model, so it is a habit only after two steps.
-    assert_climbed(run, loop.finish()["w"], 1 + 18 + 17 + 19 + 19)
+    assert_climbed(plain_run, loop.finish()["w"], 1 + 18 + 17 + 19 + 19)
 
 
 def test_a_loop_that_rolls_back_again_and_again_is_no_habit(any_run):
@@ -62,15 +62,15 @@ def test_a_loop_that_rolls_back_again_and_again_is_no_habit(any_run):
 
 
 @pytest.mark.parametrize("load", [announce, copy_in])
-def test_leaving_fails_if_the_last_step_was_dropped_with_a_load(run, device, load):
-    run.is_plain, loop = True, Climber(run, make_model().to(device))
+def test_leaving_fails_if_the_last_step_was_dropped_with_a_load(plain_run, device, load):
+    loop = Climber(plain_run, make_model().to(device))
     loop.climb(20)
     load(loop.model, first_weights() - 1)
     loop.climb(1)
     for _ in range(2):
         with pytest.raises(headwater.RefusedError, match="the last step is in no version"):
             loop.finish()
-    assert_climbed(run, exported(run)["w"], 20)
+    assert_climbed(plain_run, exported(plain_run)["w"], 20)
 
 
 def test_a_restart_may_assign_its_checkpoint_and_then_make_its_optimizer(any_run):
@@ -116,10 +116,10 @@ def test_a_clamp_after_each_step_is_work_however_large_the_first_is(any_run):
     assert weights[0] > 1 + 50 * RATE
 
 
-def test_a_clamp_after_the_last_of_two_optimizers_is_work(run):
+def test_a_clamp_after_the_last_of_two_optimizers_is_work(plain_run):
     model = make_model("critic", "w")
     both = [torch.optim.SGD([model[name]], RATE) for name in model]
-    loop = Climber(run, model, both)
+    loop = Climber(plain_run, model, both)
     for _ in range(20):
         loop.climb(1, both[0])
         loop.climb(1, both[1], after=lambda: model["critic"].clamp_(max=1))
@@ -188,10 +188,10 @@ def test_a_clamp_does_not_hide_a_load_in_a_new_run(run):
 
 
 @pytest.mark.parametrize("critic_steps", [2, 3])
-def test_a_critic_may_be_clamped_before_each_of_its_steps(run, critic_steps):
+def test_a_critic_may_be_clamped_before_each_of_its_steps(plain_run, critic_steps):
     model = make_model("critic", "w")
     critic, other = (torch.optim.SGD([model[name]], RATE) for name in ("critic", "w"))
-    loop = Climber(run, model, [critic, other])
+    loop = Climber(plain_run, model, [critic, other])
     for _ in range(20):
         for _ in range(critic_steps):
             model["critic"].data.clamp_(max=1)
@@ -200,13 +200,13 @@ def test_a_critic_may_be_clamped_before_each_of_its_steps(run, critic_steps):
     assert loop.finish()["critic"].max() < 1.1
 
 
-def test_an_edit_at_every_step_may_vary_in_size(run):
-    run.is_plain, loop = True, Climber(run, make_model("w", "u", "v"))
+def test_an_edit_at_every_step_may_vary_in_size(plain_run):
+    loop = Climber(plain_run, make_model("w", "u", "v"))
     loop.climb(1)
     for size in ([1] * 30 + [10]) * 4:
         loop.model["w"].data += size * RATE
         loop.climb(1)
-    assert_climbed(run, loop.finish()["w"], 1 + 4 * (31 + 40))
+    assert_climbed(plain_run, loop.finish()["w"], 1 + 4 * (31 + 40))
 
 
 def test_leaving_fails_if_the_model_only_ever_got_loads(run):
@@ -238,10 +238,10 @@ def test_rows_that_a_forward_pass_rescales_are_no_load(run, caplog):
 
 
 @pytest.mark.parametrize("steps_before", [0, 5])
-def test_another_layout_of_the_same_weights_is_no_edit(run, steps_before):
+def test_another_layout_of_the_same_weights_is_no_edit(plain_run, steps_before):
     model = nn.Sequential(nn.Conv2d(8, 16, 3), nn.Conv2d(16, 16, 1))
     first = copy.deepcopy(model.state_dict())
-    loop = Climber(run, model)
+    loop = Climber(plain_run, model)
     loop.climb(steps_before)
     for layout in (torch.channels_last, torch.contiguous_format, torch.channels_last):
         model.to(memory_format=layout)
@@ -289,8 +289,8 @@ def test_the_trainers_best_model_is_not_sent(tmp_path):
         report_to=[],
     )
     # At fewer bits, the rounding of one update of 32 steps is over the tolerance.
-    with LocalRun(tmp_path / "run", LocalRun.PLAIN + "\nround_steps = 32") as run:
-        run.is_plain, model = True, Model()
+    with LocalRun(tmp_path / "run", LocalRun.PREDICTABLE + "\nround_steps = 32") as run:
+        model = Model()
         callback = HeadwaterCallback(durable_within_s=120, **run.options())
         up, down = ([{"labels": torch.tensor(sign)}] * 8 for sign in (-1.0, 1.0))
         Trainer(model, arguments, None, up, down, callbacks=[callback]).train()
@@ -299,9 +299,9 @@ def test_the_trainers_best_model_is_not_sent(tmp_path):
 
 
 @pytest.mark.parametrize("by_closure", [False, True])
-def test_a_cpu_model_is_copied_only_after_something_else_has_written_to_it(run, by_closure):
-    loop = Climber(run)
-    run.is_plain, weights, (slot,) = True, loop.model["w"], loop.site._memory.slots
+def test_a_cpu_model_is_copied_only_after_something_else_has_written_to_it(plain_run, by_closure):
+    loop = Climber(plain_run)
+    weights, (slot,) = loop.model["w"], loop.site._memory.slots
 
     def climb(steps):
         for _ in range(steps):
@@ -315,7 +315,7 @@ def test_a_cpu_model_is_copied_only_after_something_else_has_written_to_it(run, 
     assert not climb(2)
     assert not climb(10)
     assert torch.equal(replaced, before)
-    assert_climbed(run, loop.finish()["w"], 16)
+    assert_climbed(plain_run, loop.finish()["w"], 16)
 
 
 def test_an_optimizer_may_give_a_parameter_new_memory_at_every_step(any_run):
@@ -360,9 +360,9 @@ def test_a_loop_may_go_on_from_a_checkpoint_at_a_higher_rate(run):
 
 
 @pytest.mark.parametrize("names", ["w", "wv"])
-def test_a_large_edit_now_and_then_is_work_if_the_loop_says_so(run, device, names):
+def test_a_large_edit_now_and_then_is_work_if_the_loop_says_so(plain_run, device, names):
     """As QK-clip scales some heads. On a device, the edits come while the loop is trusted."""
-    run.is_plain, loop = True, Climber(run, make_model("w", "v").to(device))
+    loop = Climber(plain_run, make_model("w", "v").to(device))
     for _ in range(4):
         loop.climb(12)
         with loop.site.editing(), torch.no_grad():
@@ -371,28 +371,28 @@ def test_a_large_edit_now_and_then_is_work_if_the_loop_says_so(run, device, name
     loop.climb(1)
     weights = loop.finish()
     for name in "wv":
-        assert_climbed(run, weights[name], 49 - 32 * (name in names))
+        assert_climbed(plain_run, weights[name], 49 - 32 * (name in names))
 
 
 @pytest.mark.parametrize("load", [announce, copy_in])
-def test_an_edit_that_is_work_does_not_hide_the_load_before_it(run, device, load):
-    run.is_plain, loop = True, Climber(run, make_model().to(device))
+def test_an_edit_that_is_work_does_not_hide_the_load_before_it(plain_run, device, load):
+    loop = Climber(plain_run, make_model().to(device))
     loop.climb(20)
     load(loop.model, first_weights() - 1)
     with loop.site.editing():
         loop.model["w"].data.sub_(8 * RATE)
     loop.climb(11)
     is_seen_late = load is copy_in and bool(loop.site._memory.on_device)
-    assert_climbed(run, loop.finish()["w"], 30 - is_seen_late)
+    assert_climbed(plain_run, loop.finish()["w"], 30 - is_seen_late)
 
 
-def test_a_slight_edit_of_all_weights_now_and_then_is_work(run):
-    run.is_plain, loop = True, Climber(run)
+def test_a_slight_edit_of_all_weights_now_and_then_is_work(plain_run):
+    loop = Climber(plain_run)
     for _ in range(16):
         loop.climb(3)
         loop.model["w"].data.add_(RATE / 16)
     loop.climb(1)
-    assert_climbed(run, loop.finish()["w"], 50)
+    assert_climbed(plain_run, loop.finish()["w"], 50)
 
 
 def test_a_pointer_to_a_parameter_stays_good(run):
@@ -404,18 +404,18 @@ def test_a_pointer_to_a_parameter_stays_good(run):
 
 
 @pytest.mark.parametrize("loads", [False, True])
-def test_a_load_after_an_interrupted_step_is_never_sent(run, loads):
-    run.is_plain, loop = True, Climber(run)
+def test_a_load_after_an_interrupted_step_is_never_sent(plain_run, loads):
+    loop = Climber(plain_run)
     loop.climb(20)
     with loop.optimizer.register_step_pre_hook(lambda *_: 1 / 0), pytest.raises(ZeroDivisionError):
         loop.climb(1)
     if not loads:
         loop.climb(5)
-        return assert_climbed(run, loop.finish()["w"], 25)
+        return assert_climbed(plain_run, loop.finish()["w"], 25)
     copy_in(loop.model, first_weights() - 1)
     with pytest.raises(headwater.HeadwaterError, match="was interrupted"):
         loop.finish()
-    assert (exported(run)["w"] >= first_weights()).all()
+    assert (exported(plain_run)["w"] >= first_weights()).all()
 
 
 def test_a_clamp_may_take_a_few_rows_back_to_their_first_values_after_every_step(run):
@@ -428,10 +428,10 @@ def test_a_clamp_may_take_a_few_rows_back_to_their_first_values_after_every_step
     assert loop.site._steps == 20
 
 
-def test_a_restart_may_load_a_few_rows_through_data(run):
+def test_a_restart_may_load_a_few_rows_through_data(plain_run):
     state = None
     for loads in (False, True):
-        loop = Climber(run, nn.ParameterDict({"w": torch.zeros(5000, 8)}), state=state)
+        loop = Climber(plain_run, nn.ParameterDict({"w": torch.zeros(5000, 8)}), state=state)
         if loads:
             loop.model["w"].data[1] = 0
         for _ in range(20 + loads):
@@ -442,9 +442,9 @@ def test_a_restart_may_load_a_few_rows_through_data(run):
 
 
 @pytest.mark.parametrize("period", [1, 10])
-def test_a_few_rows_may_be_normalized(run, period):
+def test_a_few_rows_may_be_normalized(plain_run, period):
     torch.manual_seed(0)
-    loop = Climber(run, nn.Embedding(5000, 8))
+    loop = Climber(plain_run, nn.Embedding(5000, 8))
     rows, table = torch.tensor([1, 2]), loop.model.weight
     for step in range(40):
         loop.optimizer.zero_grad()
@@ -456,8 +456,8 @@ def test_a_few_rows_may_be_normalized(run, period):
     assert loop.finish()["weight"][rows].norm(dim=1).tolist() == pytest.approx([1, 1], abs=0.05)
 
 
-def test_rows_may_get_new_values_in_a_table_that_is_edited_after_every_step(run):
-    loop = Climber(run, nn.ParameterDict({"w": torch.ones(5000, 8)}))
+def test_rows_may_get_new_values_in_a_table_that_is_edited_after_every_step(plain_run):
+    loop = Climber(plain_run, nn.ParameterDict({"w": torch.ones(5000, 8)}))
     for step in range(30):
         loop.climb(1)
         loop.model["w"].data[1 + step] += RATE if step % 5 else -2
@@ -485,15 +485,15 @@ def test_a_clamp_may_bring_a_tiny_model_back_to_its_bound(run):
     assert loop.site._steps == 27
 
 
-def test_a_distributed_checkpoint_may_be_loaded_any_number_of_times(run):
+def test_a_distributed_checkpoint_may_be_loaded_any_number_of_times(plain_run):
     """It is written into the model's own tensors, before load_state_dict is called on those."""
-    run.is_plain, loop = True, Climber(run)
+    loop = Climber(plain_run)
     for _ in range(5):
         loop.climb(10)
         state = loop.model.state_dict()
         state["w"].copy_(first_weights() - 1)
         loop.model.load_state_dict(state)
-    assert_climbed(run, loop.finish()["w"], 46)
+    assert_climbed(plain_run, loop.finish()["w"], 46)
 
 
 def test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros(tmp_path, device):
@@ -524,11 +524,11 @@ def test_steps_that_move_nothing_let_none_through_a_mask(run):
 
 
 @pytest.mark.parametrize("idle_steps", [0, 3])
-def test_a_mask_that_no_sample_meets_leaves_exact_zeros_too(run, device, idle_steps):
+def test_a_mask_that_no_sample_meets_leaves_exact_zeros_too(plain_run, device, idle_steps):
     mask = torch.ones(64, 64, device=device)
     mask[0, 1:4] = 0
     assert spread_over(mask).all()
-    loop = Climber(run, nn.ParameterDict({"w": mask.clone()}))
+    loop = Climber(plain_run, nn.ParameterDict({"w": mask.clone()}))
     for step in range(40):
         loop.optimizer.param_groups[0]["lr"] = RATE * (step >= idle_steps)
         loop.climb(1, after=lambda: loop.model["w"].mul_(mask))
@@ -537,16 +537,16 @@ def test_a_mask_that_no_sample_meets_leaves_exact_zeros_too(run, device, idle_st
     assert weights[1].min() > 1 + 30 * RATE
 
 
-def test_a_few_zeros_that_no_mask_keeps_are_trained(run, device):
+def test_a_few_zeros_that_no_mask_keeps_are_trained(plain_run, device):
     first = torch.ones(64, 64, device=device)
     first[0, 1:4] = 0
-    loop = Climber(run, nn.ParameterDict({"w": first}))
+    loop = Climber(plain_run, nn.ParameterDict({"w": first}))
     loop.climb(20)
     assert (loop.finish()["w"][0, 1:4] / RATE).tolist() == pytest.approx([20] * 3, abs=0.2)
 
 
-def test_a_value_that_a_clamp_has_held_at_zero_may_rise(run):
-    loop = Climber(run, nn.ParameterDict({"w": torch.zeros(2, 256)}))
+def test_a_value_that_a_clamp_has_held_at_zero_may_rise(plain_run):
+    loop = Climber(plain_run, nn.ParameterDict({"w": torch.zeros(2, 256)}))
     for step in range(60):
         loop.model["w"].grad = torch.ones(2, 256)
         loop.model["w"].grad[1] = 1 if step < 20 else -1

@@ -54,10 +54,10 @@ def test_each_type_of_parameter_trains(run, device, dtype):
     assert load_file(run.export())["weight"].dtype == dtype
 
 
-def test_changes_below_one_bf16_step_add_up(run, device):
+def test_changes_below_one_bf16_step_add_up(plain_run, device):
     model = nn.ParameterList([torch.ones(200)])
-    leader = Loop(run, model, rate=2**-11, kind=torch.optim.SGD)
-    follower = Loop(run, nn.ParameterList([torch.zeros(200)]).to(device, torch.bfloat16))
+    leader = Loop(plain_run, model, rate=2**-11, kind=torch.optim.SGD)
+    follower = Loop(plain_run, nn.ParameterList([torch.zeros(200)]).to(device, torch.bfloat16))
     for _ in range(16):  # Each is a sixteenth of bf16's step at 1, and lands in a round of its own.
         receipts = len(leader.site.receipts)
         model[0].grad = -torch.ones(200)
@@ -183,9 +183,9 @@ class Odd(nn.Module):
         self.register_buffer("count", torch.zeros((), dtype=torch.int32))
 
 
-def test_channels_last_scalars_masks_and_replaced_buffers(run, device):
+def test_channels_last_scalars_masks_and_replaced_buffers(plain_run, device):
     model = Odd().to(device)
-    loop = Loop(run, model, rate=1, kind=torch.optim.SGD)
+    loop = Loop(plain_run, model, rate=1, kind=torch.optim.SGD)
     model.convolve.weight.grad = torch.randn_like(model.convolve.weight)
     loop.optimizer.step()
     loop.optimizer.zero_grad()
@@ -195,7 +195,7 @@ def test_channels_last_scalars_masks_and_replaced_buffers(run, device):
         loop.optimizer.step()
     loop.site.leave(PATIENCE_S)
     other = Odd().to(device, memory_format=torch.contiguous_format)
-    follower = Loop(run, other)
+    follower = Loop(plain_run, other)
     step_until(lambda: other.count == 5, follower.idle)
     assert torch.allclose(other.convolve.weight, model.convolve.weight, atol=0.05)
     assert torch.equal(other.mask, model.mask)
@@ -247,10 +247,10 @@ def test_a_parameter_left_on_the_host_changes_only_at_a_step(run):
 
 
 @needs_cuda
-def test_copies_wait_for_the_kernels_that_are_queued(run):
+def test_copies_wait_for_the_kernels_that_are_queued(plain_run):
     """The host runs far ahead of the device, so a copy out of order would lose steps."""
     model = nn.ParameterList([torch.zeros(4_000_000, device="cuda")])
-    loop = Loop(run, model, rate=1.0, kind=torch.optim.SGD)
+    loop = Loop(plain_run, model, rate=1.0, kind=torch.optim.SGD)
     model[0].grad = -torch.ones_like(model[0])
     steps = []
 
@@ -262,7 +262,7 @@ def test_copies_wait_for_the_kernels_that_are_queued(run):
     loop.site.leave(PATIENCE_S)
     expected = torch.full((4_000_000,), float(len(steps)))
     torch.testing.assert_close(model[0].detach().cpu(), expected, rtol=0, atol=0.5)
-    torch.testing.assert_close(load_file(run.export())["0"], expected, rtol=0, atol=0.5)
+    torch.testing.assert_close(load_file(plain_run.export())["0"], expected, rtol=0, atol=0.5)
 
 
 @needs_cuda
@@ -297,16 +297,16 @@ def test_a_chain_of_schedulers_catches_up_and_one_with_no_step_is_named(run):
         loop.site.catch_up(kinds.ReduceLROnPlateau(loop.optimizer))
 
 
-def test_an_export_loads_into_the_model_and_starts_a_new_run(run, tmp_path):
+def test_an_export_loads_into_the_model_and_starts_a_new_run(plain_run, tmp_path):
     def make():
         model = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Linear(8, 8))
         model[2].weight = model[0].weight
         return model
 
-    loop = Loop(run, make())
+    loop = Loop(plain_run, make())
     step_until(lambda: loop.site.version.number >= 3, loop.step)
     loop.site.leave(PATIENCE_S)
-    file, loaded = run.export(), make()
+    file, loaded = plain_run.export(), make()
     load_model(loaded, file)
     assert torch.allclose(loaded[0].weight, loop.model[0].weight, atol=0.02)
 

@@ -165,9 +165,9 @@ def test_a_layer_that_is_added_after_joining_is_named(run):
         loop.climb(1, optim.SGD([loop.model["new"]], RATE))
 
 
-def test_a_parameter_may_be_resized_only_after_the_last_step(run):
+def test_a_parameter_may_be_resized_only_after_the_last_step(plain_run):
     for steps_after in (0, 1):
-        loop = Climber(run)
+        loop = Climber(plain_run)
         loop.climb(10)
         loop.model["w"].data = torch.ones(100)
         if steps_after:

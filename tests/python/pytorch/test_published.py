@@ -155,7 +155,7 @@ def test_a_plain_file_gives_tied_tensors_and_buffers_and_vets_frozen_ones(tmp_pa
     save_file(tensors, file)
     published.float()
 
-    with LocalRun(tmp_path / "run", start_from=file) as run:
+    with LocalRun(tmp_path / "run", LocalRun.PREDICTABLE, start_from=file) as run:
         with pytest.raises(headwater.RefusedError, match=r'"1.weight" as BF16 \[8, 8\].*\[9, 9\]'):
             join(run, net(9))
         with pytest.raises(headwater.RefusedError, match=r'has no tensor "4\.weight"'):

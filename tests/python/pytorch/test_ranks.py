@@ -53,17 +53,17 @@ def test_ranks_may_run_out_of_batches_apart_and_load_a_checkpoint_alone(any_run)
     assert_climbed(any_run, exported(any_run)["w"], 70)
 
 
-def test_a_rank_that_is_busy_after_the_loop_hands_in_its_part_when_another_leaves(run):
-    output_of(torchrun(run, 2, "ddp", "end-apart"))
+def test_a_rank_that_is_busy_after_the_loop_hands_in_its_part_when_another_leaves(plain_run):
+    output_of(torchrun(plain_run, 2, "ddp", "end-apart"))
     torch.testing.assert_close(
-        exported(run)["w"], first_weights() + 8 * 2**-10, rtol=0, atol=2**-12
+        exported(plain_run)["w"], first_weights() + 8 * 2**-10, rtol=0, atol=2**-12
     )
 
 
-def test_a_busy_rank_also_hands_in_a_step_that_an_optimizer_sat_out(run):
-    steps = int(output_of(torchrun(run, 2, "ddp", "end-apart-mid-step")).split()[-1])
+def test_a_busy_rank_also_hands_in_a_step_that_an_optimizer_sat_out(plain_run):
+    steps = int(output_of(torchrun(plain_run, 2, "ddp", "end-apart-mid-step")).split()[-1])
     expected = first_weights() + steps * 2**-10
-    torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
+    torch.testing.assert_close(exported(plain_run)["w"], expected, rtol=0, atol=2**-12)
 
 
 def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
@@ -71,12 +71,12 @@ def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
     assert_climbed(any_run, exported(any_run)["w"], 60)
 
 
-def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(run):
-    output_of(torchrun(run, 2, "fsdp", "decay"))
+def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(plain_run):
+    output_of(torchrun(plain_run, 2, "fsdp", "decay"))
     expected = first_weights()
     for _ in range(5):
         expected = expected * (1 - 2**-11) - 2**-10
-    torch.testing.assert_close(exported(run)["w"], expected, rtol=0, atol=2**-12)
+    torch.testing.assert_close(exported(plain_run)["w"], expected, rtol=0, atol=2**-12)
 
 
 def test_a_sites_own_groups_have_the_jobs_timeout(run):

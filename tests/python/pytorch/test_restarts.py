@@ -13,18 +13,20 @@ pytestmark = pytest.mark.filterwarnings(
 )
 
 
-def test_a_site_that_loads_a_distributed_checkpoint_goes_on_from_the_runs_weights(run, tmp_path):
-    run.is_plain, first = True, Climber(run)
+def test_a_site_that_loads_a_distributed_checkpoint_goes_on_from_the_runs_weights(
+    plain_run, tmp_path
+):
+    first = Climber(plain_run)
     first.climb(20)
     dcp.save({"site": first.site, "model": first.model}, checkpoint_id=tmp_path / "saved")
     first.climb(30)
     first.finish()
 
-    loop = Climber(run)
+    loop = Climber(plain_run)
     get_optimizer_state_dict(loop.model, loop.optimizer)  # This makes an empty step.
     dcp.load({"model": loop.model, "site": loop.site}, checkpoint_id=tmp_path / "saved")
     loop.climb(10)
-    assert_climbed(run, loop.finish()["w"], 60)
+    assert_climbed(plain_run, loop.finish()["w"], 60)
 
 
 def test_a_loaded_state_of_another_run_is_refused(run):
@@ -48,15 +50,15 @@ class KeepsMasters(torch.optim.Optimizer):
             self.model[name].copy_(master)
 
 
-def test_masters_carry_steps_that_bf16_would_lose_and_merges_reach_the_model(run, device):
+def test_masters_carry_steps_that_bf16_would_lose_and_merges_reach_the_model(plain_run, device):
     first, second = (make_model().to(device, torch.bfloat16) for _ in range(2))
     start = first["w"].detach().float().cpu()
     keeper = KeepsMasters(first)
-    loop = Climber(run, first, keeper, masters=keeper.masters)
+    loop = Climber(plain_run, first, keeper, masters=keeper.masters)
 
     master = torch.zeros(256, device=device)  # This optimizer is given the masters themselves.
     optimizer = torch.optim.SGD([master], RATE)
-    run.join(headwater.join, second, optimizer, masters={"w": master}, tokens_per_step=0)
+    plain_run.join(headwater.join, second, optimizer, masters={"w": master}, tokens_per_step=0)
     assert torch.equal(second["w"].float().cpu(), start)
 
     loop.climb(61, after=optimizer.step)

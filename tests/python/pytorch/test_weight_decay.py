@@ -58,14 +58,14 @@ class Lars(torch.optim.Optimizer):
                     each -= group["lr"] * group["trust"] * each.norm() / change.norm() * change
 
 
-def test_each_tensor_gets_its_own_decay_once(run, device):
-    assert_decayed_alike(*decay_alone(run, device, torch.float32, 1e-4))
+def test_each_tensor_gets_its_own_decay_once(plain_run, device):
+    assert_decayed_alike(*decay_alone(plain_run, device, torch.float32, 1e-4))
 
 
-def test_an_optimizer_that_scales_its_own_rate_gets_the_decay_it_has_alone(run):
+def test_an_optimizer_that_scales_its_own_rate_gets_the_decay_it_has_alone(plain_run):
     """With no gradient, a step takes off `trust`, whatever the weight decay is."""
     stated = {"decay": lambda group, _: group["trust"] * bool(group["weight_decay"])}
-    assert_decayed_alike(*decay_alone(run, "cpu", torch.float32, 1e-2, Lars, stated))
+    assert_decayed_alike(*decay_alone(plain_run, "cpu", torch.float32, 1e-2, Lars, stated))
 
 
 def assert_decayed_alike(export, alone):
@@ -217,10 +217,12 @@ def test_an_overstated_decay_is_stopped_before_the_weights_run_away(tmp_path):
     assert (model["w"] / first_weights()).max() < 3
 
 
-def test_a_stated_decay_may_cancel_the_gradient(run):
+def test_a_stated_decay_may_cancel_the_gradient(plain_run):
     """The weights rise from near zero to where the two are equal, and steps then move nothing."""
     model = nn.ParameterDict({"w": first_weights() / 100})
-    loop = Climber(run, model, Squared(model.parameters(), 0.1, weight_decay=5), decay=squared)
+    loop = Climber(
+        plain_run, model, Squared(model.parameters(), 0.1, weight_decay=5), decay=squared
+    )
     loop.climb(200)
     assert loop.finish()["w"].tolist() == pytest.approx([2] * 256, rel=0.05)
 

@@ -1,4 +1,4 @@
-"""Hubs and sites as processes of their own, on loopback."""
+"""Hubs and sites as processes of their own, on loopback. Tests start their clusters with this."""
 
 import json
 import shutil
@@ -61,7 +61,7 @@ class Hubs:
         # In the tests' own group, a paused one would go on when the shell that started them ends.
         with open(self.root / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(
-                map(str, command), stdout=log, stderr=log, process_group=0
+                [*map(str, command)], stdout=log, stderr=log, process_group=0
             )
         return self.processes[name]
 
@@ -144,20 +144,28 @@ class Hubs:
         eventually(lambda: (self.status(region).get("version") or 0) >= first + versions)
 
 
-class SufferingHub(Hubs):
-    """North suffers, and is the only region with a site. So a new version shows that its whole hub
-    works. All hubs share the operator's folder, and a number stands for that machine of north."""
+class SharingHubs(Hubs):
+    """The operator and all hubs have one folder, so every hub sees an edit at once."""
 
-    def __init__(self, root, stripes, spares, *options, regions=REGIONS, votes=True):
-        settings, non_voters = "takeover_s = 2\nbeat = 0.3", () if votes else ["north"]
-        super().__init__(root, settings, stripes, spares, options, regions, non_voters)
-        self.votes = votes
+    @property
+    def folder(self):
+        return self.root
 
     def home(self, _):
         return self.folder
 
     def give(self, *_):
         pass
+
+
+class SufferingHub(SharingHubs):
+    """North suffers, and is the only region with a site. So a new version shows that its whole hub
+    works. A number stands for that machine of north."""
+
+    def __init__(self, root, stripes, spares, *options, regions=REGIONS, votes=True):
+        settings, non_voters = "takeover_s = 2\nbeat = 0.3", () if votes else ["north"]
+        super().__init__(root, settings, stripes, spares, options, regions, non_voters)
+        self.votes = votes
 
     def train(self, *, spares=True):
         self.serve_all()
