@@ -8,7 +8,9 @@ Each delta is judged in the first snapshot that holds it, and again in the last.
 """
 
 import bisect
+import functools
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -20,39 +22,25 @@ from headwater_lab.records.record import Record, Update, only
 # level that is within a 128th. journal/outside-checker.md has the errors that sound runs show.
 EXACT, LOSSY = 0.001, 0.01
 FLOAT_ERROR = 2e-6
-# The fewest values that share their bits between hubs.
-FRAME_VALUES = 1024
-# A mark's noise is coded again in about this many versions, before and after its own.
-NOISY_VERSIONS = 2
+# Deltas of one region within so many versions have about the same noise.
+NEAR_VERSIONS = 3
+# The scatter of a few marks may be this much less than their variance.
+SCATTER_MARGIN = 2
+LEAST_MARKS = 3
 
 
 class Cells:
-    """The updates that marked each cell, and the variance of a mark's noise."""
+    """The updates that marked each cell, and each version's deltas with their regions."""
 
     def __init__(self, record: Record) -> None:
         self.count = len(record.marks) // record.scenario.stripes
         self.updates: dict[int, list[Update]] = defaultdict(list)
-        self._record = record
-        steps: dict[tuple[int | None, str], int] = defaultdict(int)
         for update in record.updates:
-            steps[record.applied_in(update.delta), update.site.name] += len(update.steps)
             for step in update.steps:
                 self.updates[step["mark"]].append(update)
-        self._most_steps: dict[int | None, int] = defaultdict(int)  # Of one site in a version.
-        for (version, _), count in steps.items():
-            self._most_steps[version] = max(self._most_steps[version], count)
-
-    def variance(self, update: Update) -> float:
-        """Over the square of the mark. The fewer cells a version marks, the more bits each gets."""
-        version = self._record.applied_in(update.delta)
-        if version is None:
-            version = update.steps[-1]["version"] + 1
-        near = range(version - NOISY_VERSIONS, version + NOISY_VERSIONS + 1)
-        marked = max(1, sum(self._most_steps[each] for each in near))
-        row = min(FRAME_VALUES, self.count / len(self._record.sites))
-        return noise.between_hubs(self._record, min(1, marked / row)) + noise.at_a_site(
-            self._record
-        )
+        self.deltas: dict[int | None, list[tuple[int, str]]] = defaultdict(list)
+        for delta, updates in record.carried.items():
+            self.deltas[record.applied_in(delta)].append((updates[0].site.region.index, delta))
 
 
 class Expectation:
@@ -63,6 +51,7 @@ class Expectation:
         self.weights = Weights(record, version)
         self._rounding = EXACT if noise.is_lossless(record) else LOSSY
         self._of_update: dict[int, tuple[float, float, float]] = {}
+        self._scatter = functools.cache(self._scatter_of)
 
     def _of(self, update: Update) -> tuple[float, float, float]:
         """The least and the most that one of its marks adds, and the variance of that."""
@@ -70,9 +59,43 @@ class Expectation:
             # The next delta takes its noise back, at that one's factor, also after a refusal.
             beside = self._record.carried.get(update.delta or "", [])
             share = max((each.receipts[0]["share"] or 1 for each in beside), default=1)
-            variance = self._cells.variance(update) * (share * self.weights.most(update)) ** 2
+            peak = share * self.weights.most(update)
+            stated = noise.between_hubs(self._record) * peak**2
+            least = noise.between_hubs(self._record, at_least_bits=noise.FINEST_BITS) * peak**2
+            is_measured = bool(beside) and self._scatter(update.delta) is not None
+            size = share * self.weights.of_delta[update.delta or ""] if is_measured else peak
+            seen = SCATTER_MARGIN * self._scatter_near(update) * size**2 if size else 0
+            variance = max(least, min(stated, seen)) + noise.at_a_site(self._record) * peak**2
             self._of_update[id(update)] = (*self.weights.bounds(update), variance)
         return self._of_update[id(update)]
+
+    def _scatter_near(self, update: Update) -> float:
+        """The codec states its noise for a full frame. Marks that have one to themselves get more
+        bits, and how many shows in their scatter. A wrong factor on a delta adds none."""
+        version = self._record.applied_in(update.delta) or update.steps[-1]["version"] + 1
+        near = range(version - NEAR_VERSIONS, version + NEAR_VERSIONS + 1)
+        own, of_all = [], []
+        for region, delta in (pair for each in near for pair in self._cells.deltas[each]):
+            if (scatter := self._scatter(delta)) is not None:
+                of_all.append(scatter)
+                own += [scatter] if region == update.site.region.index else []
+        return max([*own, statistics.median_high(of_all)]) if of_all else math.inf
+
+    def _scatter_of(self, delta: str) -> float | None:
+        """Over the square of its largest mark."""
+        pairs = [
+            (self.weights.bounds(update)[1], step["mark"])
+            for update in self._record.carried[delta]
+            for step in update.steps
+        ]
+        if len(pairs) < LEAST_MARKS or not (total := sum(due for due, _ in pairs)):
+            return None
+        worst = 0.0
+        for first in range(0, len(self._marks), self._cells.count):
+            times = sum(self._marks[first + cell] for _, cell in pairs) / total
+            squares = sum((self._marks[first + cell] - times * due) ** 2 for due, cell in pairs)
+            worst = max(worst, squares / (len(pairs) - 1))
+        return worst / max(due for due, _ in pairs) ** 2
 
     def misfit(self, cells: list[int], change: float = 0) -> str:
         """What is wrong with the sum of these cells, if `change` is added to it."""

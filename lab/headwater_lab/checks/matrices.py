@@ -158,7 +158,7 @@ class Replay:
         if whole := np.vdot(self._expected, self._expected):
             for stripe, copy in enumerate(self.snapshot):
                 found = Finding.of(copy - self._expected, self._expected, 1)
-                if not found.fits(self._rounding + doubt / whole):
+                if not found.fits(self._rounding + float(doubt / whole)):
                     yield f"stripe {stripe}'s matrix holds all the work {found.times:.3g} times"
         yield from self._misfits_in_own_versions()
 
