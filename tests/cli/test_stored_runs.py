@@ -76,3 +76,12 @@ def test_a_run_with_a_wide_count_opens_whole(tmp_path):
     with safe_open(out, "numpy") as model:
         assert model.get_tensor("count").tolist() == [2**24 + 1, 2**60 + 1]
         assert '"exact"' not in model.metadata()["headwater.tensors"]
+
+
+def test_format_4_opens_whole():
+    """It has dithered steps, a restore and a closing version. stored/make.py made it."""
+    command = [HEADWATER, "verify", HERE / "stored" / "format-4", "--json"]
+    found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert (found["ledger_size"], found["version"]) == (20, 13)
+    assert found["digests"]["10"] == "74716fb9453494ffc91d0206edf27bd5"
+    assert found["digest"] == "bbd0251176a30718b8d3571726b83eaa"
