@@ -34,6 +34,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [delay](delay.md) | What each step of delay costs once updates are whitened |
 | [ringing](ringing.md) | Why sites with momentum oscillated, and the cure |
 | [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
+| [residuals](residuals.md) | What went once the codecs held back only noise, and what thin links get in place of few bits |
 | [closing-version](closing-version.md) | How a run ends, so that its export holds the last work |
 | [round-length](round-length.md) | How many steps a regional round has |
 | [beat](beat.md) | Making versions less often as the learning rate decays |

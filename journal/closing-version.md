@@ -40,6 +40,8 @@ made steady, three such runs rose by 4, 34 and 87%.
 
 ## The protocol
 
+[Closing deltas have since gone](residuals.md). The closing version stays, and holds no deltas.
+
 | Option | |
 |---|---|
 | A region marks its last delta | Saves a version, but a site that evaluates before it leaves has no last delta. And regions that leave one by one would each slow a version |

@@ -75,10 +75,9 @@ struct LedgerEntry {
   std::uint64_t step_bytes = 0;
   float outer_rate = 0;
   float outer_momentum = 0;
-  float outer_carry = 0;  // How much of the momentum was added before the step.
-  bool closing =
-      false;         // No site was training, and its deltas hold only what codecs had held back.
-  float outage = 0;  // If it ends one, that outage's length in versions.
+  float outer_carry = 0;       // How much of the momentum was added before the step.
+  bool closing = false;        // No site was training, and the version holds no update.
+  float outage = 0;            // If it ends one, that outage's length in versions.
   std::optional<double> loss;  // These two are of its applied deltas together.
   double size = 0;
   std::vector<Judgement> judgements;

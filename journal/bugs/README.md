@@ -33,7 +33,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A float count that began at zero was refused as a mask (a contract)](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
-- [A hub's crash dropped what its codecs held back (partly open)](crash-drops-residuals.md)
+- [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
 - [A hub that kept dying before it was ready fired no alert](crash-loop-fires-no-alert.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
 - [A crashing hub that shortens a chain slows versions (open)](crash-loop-shortens-a-chain.md)

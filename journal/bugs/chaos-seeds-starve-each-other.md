@@ -8,6 +8,6 @@
 
 **Fix.** The default is one seed for every four cores, as `make test` gives a cluster. The test uses the default, so it still runs both at once on 8 cores or more. No limit or seed changed.
 
-**Test.** That test, on 2 cores. With other work on those cores, seed 2 can still miss a time limit, and once it showed [an open bug](crash-drops-residuals.md#still-open).
+**Test.** That test, on 2 cores. With other work on those cores, seed 2 can still miss a time limit, and once it showed [an open bug](crash-drops-residuals.md#what-was-left-open).
 
 **Cost.** A range of seeds takes up to four times as long, unless `--jobs` says otherwise.

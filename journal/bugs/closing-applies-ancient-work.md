@@ -1,5 +1,7 @@
 # A closing version applied a residual of any age as fresh
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** an independent test of the model in the hubs. A region's sites left at version 8. The closing version, 126 later, applied what that region's codec had held back, with no discount.
 
 **Cause.** An idle region keeps its residual until the run closes, and a delta with no update was labelled with the current version.

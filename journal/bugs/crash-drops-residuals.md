@@ -1,4 +1,6 @@
-# A hub's crash dropped what its codecs held back (partly open)
+# A hub's crash dropped what its codecs held back
+
+**Closed** by [making the residuals mere noise](../residuals.md), which also removed the copies and handovers that this page describes.
 
 **Found by** the lab's replay of matrices, in `chaos --seed 990405`.
 
@@ -32,7 +34,7 @@ It says that one is missing only if its notes go back to before that residual's 
 
 **Cost.** One more write of each residual that moves, and a small file for each arrival. The runtime folder has three new kinds of label, and a question about a residual has one more field.
 
-## Still open
+## What was left open
 
 A reboot or a spare's takeover drops the copies, also those on their way to or from that hub. A restore goes back to a version's own bytes, which lack
 what later versions carried for it.
@@ -60,4 +62,4 @@ We also tried to leave none of a delta in the residual, which would then be mere
 
 The dither that works also raises that energy for eight equal regions, from 2.3 to 4.0 in every version, to mend a rare fault. Twice the bits in each slice mend only half of it. Neither was kept.
 
-**Test.** `HandoverTest.KnownBugWhatARebootedOwnerHeldBackReachesALaterVersion`.
+**Tests.** Now `test_a_reboot_takes_nothing_of_an_applied_delta`, and the simulator's `StepChecker`.

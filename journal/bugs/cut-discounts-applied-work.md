@@ -1,5 +1,7 @@
 # A cut took back part of the other regions' applied work
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** an independent test of the core, which cut one of three regions off for 20 s and later stopped the run cleanly.
 
 **How it showed.** The export was off from the sum of the applied deltas by one typical delta. All of the error was in the shards that the cut-off hub had owned.

@@ -1,5 +1,7 @@
 # The rounding of a leaving site's last update was never sent
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** the project's own trials of training code: a weight was 0.007 off after ten steps of 0.02, though `leave` confirmed them.
 
 **Cause.** What the codec rounds off an update goes with the next, and the last had none. At 5 bits that is up to a thirtieth of the largest change among 128 neighbours.

@@ -1,5 +1,7 @@
 # Applied deltas of a small or late region were missing from the model
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** independent runs of the lab, whose check of P2 failed in three ways. They had two causes.
 
 ## A slice can leave a whole delta behind

@@ -1,5 +1,7 @@
 # A residual that was dropped on its way was never sent again
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** an independent test of the core, as a lead.
 
 **How it showed.** A hub stopped cleanly, and its only relay was killed 0.9 s later. In about half of the model's parts, the export was then off by 0.5 to 0.7 of a delta, where 0.1 to 0.25 is usual.

@@ -1,5 +1,7 @@
 # What a delta left took the share of the next
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** running the test of [a clean stop](stop-drops-residuals.md) again after its fix. The stopped hub's deltas were all in the export 0.99 to 1.01 times, but that was off by
 1.8 typical deltas, in 3 of 3 runs. Without the restart it was off by 0.1. After a cut of 20 s, that region's next deltas were held 0.83 to 0.86 times.
 

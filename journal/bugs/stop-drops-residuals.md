@@ -1,5 +1,7 @@
 # A hub that stopped cleanly dropped what its codecs held back
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** an independent test of the core, with a rolling restart at the default 1.2 bits.
 
 **How it showed.** The final export was off by 1.1 typical deltas, and by 0.1 without the restart.

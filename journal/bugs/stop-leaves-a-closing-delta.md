@@ -1,5 +1,7 @@
 # A run that stopped left a hub's closing delta unjudged
 
+The cause is gone, and this page's fix with it: [a codec no longer holds work back](../residuals.md).
+
 **Found by** a sweep of the simulator, in 1 of 12,001 seeds: `headwater-sim --kind hubs --seeds 29204`.
 
 **How it showed.** All hubs were stopped while one was three versions behind. It sealed its closing delta, with what its codec had held back, after the others had gone.
