@@ -107,6 +107,19 @@ TEST_F(MeterTest, PausesAndRestartsOfTheSiteDoNotEndThat) {
   }
 }
 
+TEST_F(MeterTest, NorDoSlowStepsAfterARestart) {
+  Train(20);
+  Work work = kMiscount;
+  for (const int slow_updates : {2, 5, 40}) {
+    ++work.session;
+    work.seconds = 100;  // They compile, and that stays in the site's mean for a while.
+    Train(slow_updates, work);
+    work.seconds = 1;
+    ASSERT_EQ(Train(1, work).tokens, 1024) << slow_updates;
+    ASSERT_EQ(Train(100, work).tokens, 1024) << slow_updates;
+  }
+}
+
 TEST_F(MeterTest, NorDoesARestartOfTheHubEvenWithNoOtherSite) {
   peers.clear();
   Restart();
@@ -153,6 +166,12 @@ TEST_F(MeterTest, SoDoesAFarLargerBatchThatTakesItsTime) {
   for (int round = 0; round < 5; ++round) {
     ASSERT_EQ(Train(1, {.step_tokens = 512 * 64, .seconds = 32, .step_s = 0.5}).tokens, 1024 * 64);
   }
+}
+
+TEST_F(MeterTest, SoDoesARampThatGoesOnFromSuchABatch) {
+  Train(5);
+  Train(70, {.step_tokens = 512 * 64, .seconds = 32});
+  EXPECT_EQ(Train(5, {.step_tokens = 512 * 512, .seconds = 32}).tokens, 1024 * 512);
 }
 
 TEST_F(MeterTest, SoDoesASiteThatGetsMoreRanks) {

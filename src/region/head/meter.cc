@@ -16,6 +16,8 @@ constexpr double kAbsurd = 10;
 // Sites differ by less, as a rule.
 constexpr double kFar = 5;
 constexpr std::size_t kPrecedents = 16;
+// Updates. Steps that compile are slow too, and stay in a site's mean for some dozens more.
+constexpr std::size_t kProbation = 64;
 constexpr double kShortestSeconds = 1e-6;
 
 Precedent PrecedentOf(const SiteUpdate& update, double seconds) {
@@ -69,13 +71,17 @@ void Meter::Count(SiteUpdate& update, Instant now) {
 
   const std::pair claims(update.tokens, update.steps);
   const auto cap = caps_.find(update.site);
+  bool is_excused = false;
   if (cap != caps_.end()) {
     site.distrusted_for = 0;
     Cap(site, update, seconds, cap->second);
   } else if (site.precedents.size() >= kLeastPrecedents) {
-    HoldBack(site, update, seconds);
+    is_excused = HoldBack(site, update, seconds);
   }
-  if (site.distrusted_for == 0) site.precedents.push_back(PrecedentOf(update, seconds));
+  site.excused_for = is_excused ? site.excused_for + 1 : 0;
+  if (site.distrusted_for == 0 && (!is_excused || site.excused_for > kProbation)) {
+    site.precedents.push_back(PrecedentOf(update, seconds));
+  }
   if (site.precedents.size() > kPrecedents) site.precedents.pop_front();
 
   const bool was_lowered = std::exchange(site.counted_s, std::nullopt).has_value();
@@ -86,7 +92,7 @@ void Meter::Count(SiteUpdate& update, Instant now) {
                claims.first, claims.second, update.tokens, update.steps);
 }
 
-void Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
+bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
   const Precedent claim = PrecedentOf(update, seconds);
   const auto earlier = [&](const auto& figure) { return SecondHighest(site.precedents, figure); };
   const double steps_s = earlier([](const Precedent& each) { return each.throughput.steps_s; });
@@ -104,19 +110,20 @@ void Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
       LowerSteps(update, seconds, steps_s);
       update.tokens = AtMost(update.tokens, static_cast<double>(update.steps) * step_tokens);
       site.distrusted_for = kLeastPrecedents;
-      return;
+      return false;
     }
   }
   if (claim.throughput.step_tokens <= kAbsurd * step_tokens ||
       claim.throughput.step_tokens <= kFar * Peers(update.unit, &site).step_tokens) {
-    return;
+    return false;
   }
   // A batch that really is larger takes longer. So does a pause, but only for an update or two.
   if (claim.throughput.tokens_s() > kFar * step_tokens * steps_s) {
     site.distrusted_for = kLeastPrecedents;
   }
-  if (site.distrusted_for == 0) return;
+  if (site.distrusted_for == 0) return true;
   update.tokens = AtMost(update.tokens, static_cast<double>(update.steps) * step_tokens);
+  return false;
 }
 
 void Meter::Cap(const Site& site, SiteUpdate& update, double seconds, double tokens_s) const {

@@ -41,11 +41,13 @@ class Meter {
     Throughput claimed;               // These two are of its last update.
     std::optional<double> counted_s;  // The tokens a second, if they were lowered.
     std::size_t distrusted_for = 0;   // Updates.
+    std::size_t excused_for = 0;      // Updates in a row.
   };
 
   // The median of those who count in `unit`. Zeros if there is none.
   [[nodiscard]] Throughput Peers(Unit unit, const Site* except) const;
-  void HoldBack(Site& site, SiteUpdate& update, double seconds) const;
+  // Returns whether the update is an absurd jump that only its slow steps excuse.
+  bool HoldBack(Site& site, SiteUpdate& update, double seconds) const;
   void Cap(const Site& site, SiteUpdate& update, double seconds, double tokens_s) const;
 
   SiteCaps caps_;
