@@ -274,9 +274,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
 - [Three hubs that caught up at once took over 30 s to rejoin](slow-rejoin-of-several-hubs.md)
+- [Slow first steps hid a miscount](slow-start-hides-a-miscount.md)
 - [Slow weights from before the join pulled the run back](slow-weights-from-before-the-join.md)
 - [Some small tensors got none of their work](small-tensors-lose-their-work.md)
 - [Changes of under 50 fp32 units reached no version](small-updates-vanish.md)
+- [Three kinds of weight decay still didn't act once (one is open)](some-decay-still-acts-wrongly.md)
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)

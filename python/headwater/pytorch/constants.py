@@ -191,7 +191,7 @@ class Constants:
                 )
             raise RefusedError(
                 f"the frozen tensor {name!r} has changed on this site alone. If the loop updates "
-                f"it, pass buffers=[{name!r}] to average it, or local=[{name!r}]. To train it "
+                f"it, pass buffers=[{name!r}] to share it, or local=[{name!r}]. To train it "
                 "later, join while its requires_grad is True. To load it, do so before the run's "
                 "first site joins. All but local= need a new run"
             )

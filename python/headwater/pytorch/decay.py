@@ -26,6 +26,7 @@ Group = dict[str, Any]
 Share = float | torch.Tensor  # A rate may be a tensor on the device.
 Formula = Callable[[Group, torch.Tensor], Share] | Literal[0]
 DecayOption = Formula | Mapping[type, Formula] | None
+Rule = Callable[[Any, Group], Share | Callable[[torch.Tensor], Share]]
 Rounding = Literal["nearest", "unbiased"]
 
 SETTING = re.compile(r"weight_?decay|(^|_)wd$|^_?decay$", re.IGNORECASE)
@@ -49,9 +50,11 @@ def _of_fused_adam(optimizer: Any, group: Group) -> Share:
     return _decoupled(group, optimizer.adam_w_mode)
 
 
-def _of_scaling_adafactor(_: Optimizer, group: Group) -> Share:
-    """With either setting, it picks a rate of its own for each tensor."""
-    return _decoupled(group, not (group["scale_parameter"] or group["relative_step"]))
+def _of_scaling_adafactor(optimizer: Any, group: Group) -> Share | Callable[[torch.Tensor], Share]:
+    """It may pick a rate of its own for each tensor."""
+    if not (decay := group["weight_decay"]):
+        return 0
+    return lambda each: float(decay * optimizer._get_lr(group, optimizer.state[each]))
 
 
 def _of_sgd(_: Optimizer, group: Group) -> Share:
@@ -63,7 +66,7 @@ def _of_sgd(_: Optimizer, group: Group) -> Share:
 
 # By the package and the class that define `step`. A decay that is added to a gradient, which is
 # then normalized, is no fixed share. It stays a part of the work.
-KNOWN: dict[str, Callable[[Any, Group], Share]] = {
+KNOWN: dict[str, Rule] = {
     name: rule
     for names, rule in {
         "torch.Adam torch.NAdam torch.RAdam": _of_adam,
@@ -133,8 +136,8 @@ class Formulas:
         if stated := self._stated_for(optimizer):
             return lambda parameter: Taken(_checked(stated(group, parameter)), is_stated=True)
         rule = _known_rule(optimizer) if stated is None else None
-        taken = Taken(rule(optimizer, group) if rule else 0)
-        return lambda _: taken
+        share = rule(optimizer, group) if rule else 0
+        return lambda parameter: Taken(share(parameter) if callable(share) else share)
 
     def _stated_for(self, optimizer: Optimizer) -> Formula | None:
         return next((self._stated[x] for x in type(optimizer).__mro__ if x in self._stated), None)
@@ -197,7 +200,7 @@ def _inner(optimizer: Optimizer) -> Optimizer:
     return getattr(optimizer, "optim", optimizer) if is_zero else optimizer
 
 
-def _known_rule(optimizer: Optimizer) -> Callable[[Any, Group], Share] | None:
+def _known_rule(optimizer: Optimizer) -> Rule | None:
     """A subclass has its parent's only if it has no `step` of its own."""
     step = inspect.unwrap(type(optimizer).step)
     return KNOWN.get(f"{step.__module__.partition('.')[0]}.{step.__qualname__.partition('.')[0]}")

@@ -7,6 +7,7 @@ import pytest
 import torch
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.tensors import Inventory
+from known_bug import known_bug
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, first_weights, make_model
 from torch import nn, optim
@@ -217,6 +218,25 @@ def test_an_overstated_decay_is_stopped_before_the_weights_run_away(tmp_path):
     assert (model["w"] / first_weights()).max() < 3
 
 
+def test_a_fused_step_in_bf16_reports_the_decay_that_it_took(run):
+    """It rounds the decay and the update together, so the decay survives where values move."""
+    dice = torch.Generator().manual_seed(0)
+    first = torch.randn(100_000, generator=dice).div(50).bfloat16()
+    model, alone = (nn.ParameterDict({"w": first.clone()}) for _ in range(2))
+    options = {"lr": 1e-3, "eps": 1, "fused": True}  # A first step would be alike for all values.
+    optimizer = optim.AdamW(model.parameters(), weight_decay=1, **options)
+    undecayed = optim.AdamW(alone.parameters(), weight_decay=0, **options)
+    site = Climber(run, model, optimizer).site
+    site._native = Mock(wraps=site._native)
+    model["w"].grad = alone["w"].grad = torch.randn(100_000, generator=dice).bfloat16()
+    optimizer.step()
+    undecayed.step()
+    taken = (alone["w"].float() - model["w"].float()) @ first.float() / first.float().square().sum()
+    assert taken.item() == pytest.approx(1e-3, rel=0.2)
+    with known_bug("a share under 2^-8 counts as work, unless its rounding is called unbiased"):
+        assert site._native.report_decay.call_args.args == ([1e-3], True)
+
+
 def test_a_stated_decay_may_cancel_the_gradient(plain_run):
     """The weights rise from near zero to where the two are equal, and steps then move nothing."""
     model = nn.ParameterDict({"w": first_weights() / 100})
@@ -258,13 +278,14 @@ def test_a_bad_statement_of_decay_is_named(run, options, complaint):
         (optim.SGD, {"momentum": 0.9, "nesterov": True}, True),
         (optim.SGD, {"momentum": 0.9, "dampening": 0.5}, True),
         (Adafactor, {"relative_step": False, "scale_parameter": False}, True),
-        (Adafactor, {"relative_step": False}, False),
+        (Adafactor, {"relative_step": False}, True),
+        (Adafactor, {"lr": None}, True),
     ],
 )
 def test_a_known_formula_is_what_a_step_with_no_gradient_takes(kind, options, is_share):
     model = nn.ParameterList(torch.ones(4, 4) for _ in range(3))
     groups = [{"params": [model[0]], "weight_decay": 0}, {"params": [model[1], model[2]]}]
-    optimizer = kind(groups, lr=0.001, weight_decay=0.2, **options)
+    optimizer = kind(groups, **{"lr": 0.001, "weight_decay": 0.2} | options)
     (0 * model[0] + 0 * model[1]).sum().backward()
     for _ in range(60):  # A momentum has then settled.
         before = model[1][0, 0].item()
