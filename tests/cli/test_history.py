@@ -340,6 +340,6 @@ def test_an_undo_does_not_wait_long_for_a_slow_disk_in_a_bare_majority(tmp_path)
             if done.returncode:
                 break
             version = done.stdout.split()[-1].strip(".")
-        assert done.returncode == 0 or "is still being stored" in done.stderr, done.stderr
+        assert done.returncode == 0 or "isn't done in time" in done.stderr, done.stderr
         with known_bug("the undo's checkpoint waits behind the slow disk's steps"):
             assert done.returncode == 0, done.stderr
