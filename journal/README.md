@@ -138,6 +138,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [outside-checks](outside-checks.md) | The independent audit, and what it found at each commit |
 | [changed-checks](changed-checks.md) | A second reading of the tests and checks that were replaced |
 | [loosened-checks](loosened-checks.md) | Checks that were weakened after a failure, and which are strict again |
+| [quicker-ci](quicker-ci.md) | Where CI and the tests waited, and making every test able to fail |
 | [separate-machines](separate-machines.md) | The lab on up to 1,000 machines |
 | [manual](manual.md) | Cutting the manual to twelve pages, and generating its figures |
 | [thirteen-billion](thirteen-billion.md) | Halvard's size on separate machines, and what it broke |

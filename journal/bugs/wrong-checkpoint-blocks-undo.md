@@ -14,6 +14,6 @@ every stripe sets its part aside. The hub then rebuilds or fetches the version a
 
 Reading back every kept checkpoint would have needed no timer, but it reads 104 GB twice at 13B values, and a majority nearly always settles the matter first.
 
-**What is left.** The ledger attests weights, and not momentum. If two copies differ only in momentum, nothing says which is right, and the version stays unrestorable.
+**What is left.** The ledger attests weights, and not momentum. If two copies differ only in momentum, nothing says which is right, and the version stays unrestorable. That has no test.
 
 **Test.** `Wishes.ARestoreIsUndoneThoughOneOfTwoReplicasWroteAWrongCheckpoint`.
