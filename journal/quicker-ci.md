@@ -72,7 +72,7 @@ Now only the check that a bug fails is marked, and the test fails if that check 
 | A late site at a hub with an old disk | It was certain already |
 | A simulated stop of many versions | Both seeds stop in time now, and are ordinary tests |
 
-The last bug is not gone: seed 396 shows it now. Any change to the hubs gives a seed another run, so no seed can stand for it, and it has no test.
+The last bug is not gone: 3 of the first 3,000 seeds show it now. Any change to the hubs gives a seed another run, so no seed can stand for it, and it has no test.
 
 ## Sleeps
 
