@@ -12,7 +12,7 @@ which a pause ends. After a pause it gives no receipts for up to 10 s, so that w
 
 **Not chosen.** To hold back all receipts of a cut-off hub. Its sites would hear nothing of their shares and cutbacks for the whole cut.
 
-**Tests.** `tests/cli/test_receipts.py`, `test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale_work[frozen]`, `ReceiptBook.ChecksACutOffHubsReceipts...` and `SessionTest.AnUncheckedReceipt...`.
+**Tests.** `tests/cli/test_receipts.py`, `test_a_hub_that_was_stopped_for_too_many_versions_confirms_no_stale_work[frozen]`, `ReceiptBook.ChecksACutOffHubsReceipts...` and `SessionTest.AnUncheckedReceipt...`.
 
 **Wrong guess.** The frozen test also counted receipts from before the pause, when that work was young. No hub can foresee its pause, so the test now counts those after it.
 

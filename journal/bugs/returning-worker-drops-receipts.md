@@ -20,7 +20,7 @@ The regional tier is told the run's newest version. It refuses an update that is
 A delta with work of over half the oldest age gets no receipts until its verdict, and if that is `refused_stale`, its sites get refusals.
 
 **Tests.** `Restarts.WithSparesAHubGivesNoReceiptsUntilItHasFetchedItsStripes`, `Restarts.AHubWithIdleSparesServesAgainFromWhereItWas` and
-`Coordinator.ARestartWhileASpareFetchesIsNoSecondFailure`. For the fourth, `test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale_work`,
+`Coordinator.ARestartWhileASpareFetchesIsNoSecondFailure`. For the fourth, `test_a_hub_that_was_stopped_for_too_many_versions_confirms_no_stale_work`,
 `ReceiptBook.HoldsThoseOfADeltaWithOldWorkAndAllAfterThemUntilItsVerdict` and `OpenDeltaTest.WorkThatIsTooOldForTheRunDoesNotJoinThatOfARegionThatIsBehind`. The simulator checks that no hub serves an older version than its region has had.
 
 **Wrong guess.** A later commit was suspected. The script passes whenever the spare has its stripe within the 20 s, which is what varied.

@@ -97,11 +97,13 @@ def test_a_removed_region_that_lacks_the_file_is_named_and_the_run_is_not_called
     call("drain", run.folder, "--wait-s=1")
     eventually(lambda: "this folder's" not in output("status", run.folder))
     eventually(lambda: all(run.status(region)["drained"] for region in REGIONS))
-    assert "south: it is removed, but still takes part" in output("status", run.folder)
+    # One hub is asked throughout, since another's picture of the run may be a second older.
+    status = ("status", run.folder, "--region=north")
+    assert "south: it is removed, but still takes part" in output(*status)
     assert run.status("north")["cluster"]["state"] != "drained"
     run.give("south")
     eventually(lambda: run.status("north")["cluster"]["state"] == "drained")
-    assert "still takes part" not in output("status", run.folder)
+    assert "still takes part" not in output(*status)
 
 
 def test_revoke_reaches_a_removed_region_that_still_takes_part(run):

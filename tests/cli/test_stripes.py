@@ -427,7 +427,7 @@ def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(ma
 
 
 @pytest.mark.parametrize("frozen", [False, True], ids=["stopped", "frozen"])
-def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale_work(make, frozen):
+def test_a_hub_that_was_stopped_for_too_many_versions_confirms_no_stale_work(make, frozen):
     cluster = make(1, 0)
     cluster.train()
     cluster.site("riga", "east")
@@ -437,8 +437,7 @@ def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale
         cluster.stop("north")
     too_late = cluster.status("east")["version"] + 45
     eventually(lambda: cluster.status("east")["version"] > too_late)
-    # Work that was young when it got its receipt may freeze with the hub.
-    earlier = cluster.events("oslo", "receipt")[-1]["last_update"] if frozen else 0
+    earlier = cluster.events("oslo", "update")[-1]["update"]
     # Its rounds begin before it hears how far the run is, as they do over a slower link.
     others = [cluster.processes[name] for name in REGIONS[1:]]
     for process in others:
@@ -448,6 +447,8 @@ def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale
     else:
         cluster.serve("north")
     trains_on(cluster, "oslo")
+    eventually(lambda: cluster.events("oslo", "update")[-1]["update"] > earlier)
+    stale = range(earlier + 1, cluster.events("oslo", "update")[-1]["update"] + 1)
     for process in others:
         process.send_signal(signal.SIGCONT)
 
@@ -455,9 +456,10 @@ def test_a_hub_that_was_stopped_for_too_many_versions_gives_no_receipt_for_stale
         return [fate["verdict"] for fate in cluster.events("oslo", "fate")]
 
     eventually(lambda: "refused_stale" in verdicts() and verdicts()[-1] == "applied")
-    # A fate names the delta that its receipt named.
-    fates = [fate for fate in cluster.events("oslo", "fate") if fate["last_update"] > earlier]
-    assert {fate["verdict"] for fate in fates if fate["delta"]} == {"applied"}
+    fates = cluster.events("oslo", "fate")
+    for update in stale:
+        [fate] = (one for one in fates if one["first_update"] <= update <= one["last_update"])
+        assert fate["verdict"].startswith("refused"), fate
 
 
 def test_a_machine_with_another_cluster_file_is_refused_with_the_cause(make):

@@ -90,7 +90,8 @@ def _round_at_random(levels: torch.Tensor, largest: torch.Tensor) -> torch.Tenso
     bits = largest.view(torch.int32)
     places = torch.arange(BLOCK_VALUES, dtype=torch.int32, device=levels.device)
     lift = (((bits ^ bits >> FINE_BITS) & FINE_MASK) + places) * FINE_STRIDE & FINE_MASK
-    return fine + lift.clamp(near, FINE_MASK - near) >> FINE_BITS
+    rounded: torch.Tensor = (fine + lift.clamp(near, FINE_MASK - near)) >> FINE_BITS
+    return rounded
 
 
 def _pack(words: torch.Tensor, width: int) -> torch.Tensor:
