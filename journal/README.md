@@ -35,6 +35,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [ringing](ringing.md) | Why sites with momentum oscillated, and the cure |
 | [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
 | [residuals](residuals.md) | What went once the codecs held back only noise, and what thin links get in place of few bits |
+| [muon](muon.md) | The gap to tuned AdamW and Muon on a real vocabulary, and the embedding's rate |
+| [mixtures](mixtures.md) | Mixtures of experts, with a router's bias at each site |
 | [closing-version](closing-version.md) | How a run ends, so that its export holds the last work |
 | [round-length](round-length.md) | How many steps a regional round has |
 | [beat](beat.md) | Making versions less often as the learning rate decays |

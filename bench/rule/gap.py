@@ -16,16 +16,16 @@ from hubs import LIBRARY
 from wide import Recipe, Run, steps_to_target
 
 TUNING_SEED = 1
-# The best that were found on TUNING_SEED.
+# The best that were found on TUNING_SEED. journal/muon.md has the others.
 TUNED = [
     Run(Recipe("adamw", 2, 64, 4, 16, 0.995), synchronous=True),
-    Run(Recipe("muon", 8, 128, 4, 8, 0.995), synchronous=True),
+    Run(Recipe("muon", 8, 128, 4, 4, 0.995), synchronous=True),
     Run(Recipe("adamw", 3, 64, 4, 16, 0.995)),
     Run(Recipe("muon", 4, 64, 4, 16, 0.995)),
     Run(Recipe("adamw", 0.5, 8, None, 32, 0.995), synchronous=True),
     Run(Recipe("muon", 4, 16, None, 8, 0.995), synchronous=True),
     Run(Recipe("adamw", 2, 8, None, 16, 0.995)),
-    Run(Recipe("muon", 4, 16, None, 16, 0.995)),
+    Run(Recipe("muon", 3, 16, None, 16, 0.995)),
 ]
 NAMES = {"adamw": "AdamW", "muon": "Muon"}
 
