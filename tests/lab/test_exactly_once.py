@@ -56,6 +56,22 @@ def test_the_marks_show_every_delta_or_report_it(run, times):
 
 
 @pytest.mark.parametrize("times", [0, 2])
+def test_one_wrong_update_in_a_delta_does_not_pass_for_noise(run, times):
+    record = Record.load(run[1])
+    version, cells = snapshot_version(record), marks.Cells(record)
+    weights = Weights(record, version)
+
+    def is_caught(update):
+        forged, marked = list(record.marks), [step["mark"] for step in update.steps]
+        for cell in marked:
+            forged[cell] += (times - 1) * weights.bounds(update)[0]
+        return bool(marks.Expectation(record, cells, version, forged).misfit(marked))
+
+    updates = [update for delta in weights.of_delta for update in record.carried.get(delta, [])]
+    assert sum(map(is_caught, updates)) > 0.9 * len(updates)
+
+
+@pytest.mark.parametrize("times", [0, 2])
 def test_the_replay_of_matrices_shows_every_delta_or_reports_it(run, times):
     codec, folder = run
     record = Record.load(folder)

@@ -19,6 +19,13 @@ def plain_run(tmp_path):
         yield started
 
 
+@pytest.fixture
+def voting_run(tmp_path):
+    """As `plain_run`, but both hubs vote, so a restart needs their agreement."""
+    with LocalRun(tmp_path / "run", LocalRun.PREDICTABLE) as started:
+        yield started
+
+
 @pytest.fixture(params=["plain", "default"])
 def any_run(request, tmp_path):
     """One hub, with the settings of `plain_run` and then with no settings at all."""

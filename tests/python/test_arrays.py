@@ -63,29 +63,29 @@ def test_of_sites_that_start_together_one_gives_version_zero(tmp_path):
     assert models[0][0] in range(6)
 
 
-def test_random_weights_never_replace_the_model_even_if_everything_restarts(plain_run):
+def test_random_weights_never_replace_the_model_even_if_everything_restarts(voting_run):
     weights = filled(3)
-    site = plain_run.join(ArraySite, {"w": weights})
+    site = voting_run.join(ArraySite, {"w": weights})
     weights += 1
     site.step()
     site.leave(PATIENCE_S)
-    plain_run.stop()
-    plain_run.start()
+    voting_run.stop()
+    voting_run.start()
 
     weights = filled(-9)
-    again = plain_run.join(ArraySite, {"w": weights}, state=site.state_dict())
+    again = voting_run.join(ArraySite, {"w": weights}, state=site.state_dict())
     assert near(weights, 4)
     assert again.version.number >= site.version.number
 
 
-def test_training_goes_on_through_a_restart_of_the_hubs(run, caplog):
+def test_training_goes_on_through_a_restart_of_the_hubs(voting_run, caplog):
     weights = filled(0)
-    site = run.join(ArraySite, {"w": weights})
+    site = voting_run.join(ArraySite, {"w": weights})
     step_until(lambda: site.version.number >= 2, site.step)
-    run.stop()
+    voting_run.stop()
     step_until(lambda: "lost the hub" in caplog.text, site.step)
     seen = site.version.number
-    run.start()
+    voting_run.start()
     step_until(lambda: site.version.number >= seen + 2, site.step)
 
 

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from headwater import ArraySite
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
+from safetensors.numpy import load_file
 
 VALUES = 2**18
 RANDOM = np.random.default_rng(1)
@@ -56,7 +57,7 @@ def test_a_delta_with_a_small_share_is_whole_in_its_own_version(tmp_path):
         steps = busy_step(site, small), busy_step(other, large, tokens=9)
         step_until(lambda: site.version.number >= 3 and first_applied(run), *steps)
         version, share = first_applied(run)
-        assert times_in(step_of(run, version), 2 * WORK) == pytest.approx(share, rel=0.3)
+        assert times_in(step_of(run, version), 2 * WORK) == pytest.approx(share, rel=0.12)
 
 
 def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
@@ -78,6 +79,39 @@ def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
         assert times_in(run.exported()["w"], change) == pytest.approx(1, abs=0.3)
 
 
+def test_an_applied_delta_counts_once_after_all_hubs_have_crashed(tmp_path):
+    with LocalRun(tmp_path / "run", settings(1.2, lan_bits=5)) as run:
+        weights = np.zeros(VALUES, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+        weights += WORK
+        step_until(lambda: site.version.number >= 1, lambda: site.step(1))
+        run.crash()
+        site.close()
+        run.start()
+        site = run.join(ArraySite, {"w": weights})
+        step_until(lambda: site.version.number >= 12, lambda: site.step(1))
+        site.leave(PATIENCE_S)
+        assert times_in(run.exported()["w"], WORK) == pytest.approx(1, abs=0.02)
+
+
+def test_a_hub_that_stops_takes_nothing_of_an_applied_delta(tmp_path):
+    run = LocalRun(tmp_path / "run", settings(1.2), regions=["north", "south", "west"])
+    with run.served_apart() as hubs:
+        weights = np.zeros(VALUES, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+        other = run.join(ArraySite, {"w": weights.copy()}, region="west")
+        step_until(lambda: site.version.number >= 3, lambda: other.step(1), lambda: site.step(0))
+        weights += WORK
+        site.step(1)
+        step_until(lambda: first_applied(run), lambda: other.step(1))
+        _, share = first_applied(run)
+        hubs["north"].terminate()
+        step_until(lambda: hubs["north"].poll() is not None, lambda: other.step(1))
+        other.leave(PATIENCE_S)
+        exported = load_file(run.export("west"))["w"]
+        assert times_in(exported, WORK) == pytest.approx(share, rel=0.02)
+
+
 @pytest.mark.parametrize(("wan_bits", "lan_bits", "size"), [(1.2, 32, 0.3), (32, 5, 0.04)])
 def test_a_small_change_in_a_busy_block_is_in_its_own_version(tmp_path, wan_bits, lan_bits, size):
     change = np.where(IS_BUSY, 0, size).astype(np.float32)
@@ -86,4 +120,4 @@ def test_a_small_change_in_a_busy_block_is_in_its_own_version(tmp_path, wan_bits
         site = run.join(ArraySite, {"w": weights})
         weights += change
         step_until(lambda: site.version.number >= 1, busy_step(site, weights, where=IS_BUSY))
-        assert times_in(step_of(run, 1), change) == pytest.approx(1, abs=0.3)
+        assert times_in(step_of(run, 1), change) == pytest.approx(1, abs=0.12)

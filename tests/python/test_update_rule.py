@@ -44,7 +44,7 @@ def test_two_regions_whose_sites_have_momentum_settle_on_idle_links(tmp_path):
 
 
 @pytest.mark.parametrize("ending", ["leave", "drain"])
-@pytest.mark.parametrize(("bits", "most_noise"), [(8, 0.15), (1.2, 1.5)])
+@pytest.mark.parametrize(("bits", "most_noise"), [(8, 0.15), (1.2, 1.0)])
 def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits, most_noise):
     """Without a closing version, most of it would be left in the momentum."""
     with LocalRun(tmp_path / "run", hub=f"wan_bits = {bits}", regions=["north"]) as run:
@@ -57,7 +57,7 @@ def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits,
         else:
             step_until(lambda: site.receipts, lambda: site.step(0))
             headwater_command("drain", run.folder)
-        assert np.vdot(exported(run), work) == pytest.approx(np.vdot(work, work), rel=0.15)
+        assert np.vdot(exported(run), work) == pytest.approx(np.vdot(work, work), rel=0.1)
         assert np.linalg.norm(exported(run) - work) < most_noise * np.linalg.norm(work)
         *earlier, last = versions(run)
         assert last["closing"] and not any(entry["closing"] for entry in earlier)

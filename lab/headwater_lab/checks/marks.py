@@ -71,21 +71,25 @@ class Expectation:
 
     def _scatter_near(self, update: Update) -> float:
         """The codec states its noise for a full frame. Marks that have one to themselves get more
-        bits, and how many shows in their scatter. A wrong factor on a delta adds none."""
+        bits, and how many shows in their scatter. A wrong factor on a delta adds none. The update's
+        own marks are left out, or losing it would pass for noise."""
         version = self._record.applied_in(update.delta) or update.steps[-1]["version"] + 1
         near = range(version - NEAR_VERSIONS, version + NEAR_VERSIONS + 1)
         own, of_all = [], []
         for region, delta in (pair for each in near for pair in self._cells.deltas[each]):
-            if (scatter := self._scatter(delta)) is not None:
+            is_own = delta == update.delta
+            scatter = self._scatter_of(delta, update) if is_own else self._scatter(delta)
+            if scatter is not None:
                 of_all.append(scatter)
                 own += [scatter] if region == update.site.region.index else []
         return max([*own, statistics.median_high(of_all)]) if of_all else math.inf
 
-    def _scatter_of(self, delta: str) -> float | None:
+    def _scatter_of(self, delta: str, without: Update | None = None) -> float | None:
         """Over the square of its largest mark."""
         pairs = [
             (self.weights.bounds(update)[1], step["mark"])
             for update in self._record.carried[delta]
+            if update is not without
             for step in update.steps
         ]
         if len(pairs) < LEAST_MARKS or not (total := sum(due for due, _ in pairs)):
@@ -130,13 +134,11 @@ def applied_exactly_once(record: Record) -> Iterator[str]:
 def _misfits(record: Record, version: int) -> Iterator[str]:
     cells, lossless = Cells(record), noise.is_lossless(record)
     earlier = earlier_versions(record, version)
-    new: dict[int, list[str]] = defaultdict(
-        list
-    )  # The deltas that a snapshot is the first to hold.
+    # The deltas that a snapshot is the first to hold.
+    new: dict[int, list[str]] = defaultdict(list)
     for delta in record.carried:
-        if (place := bisect.bisect_left(earlier, record.applied_in(delta) or version)) < len(
-            earlier
-        ):
+        place = bisect.bisect_left(earlier, record.applied_in(delta) or version)
+        if place < len(earlier):
             new[earlier[place]].append(delta)
     for first, deltas in sorted(new.items()):
         marks = record.earlier[first].marks

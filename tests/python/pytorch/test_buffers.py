@@ -332,15 +332,15 @@ def test_a_lone_writers_values_stay_exact_however_they_jump(any_run):
     assert torch.equal(loop.finish()["x"], loop.model.x)
 
 
-def test_a_table_has_no_holes_after_its_hub_has_crashed(run):
-    loop = Climber(run, holding(rows=torch.zeros(20_000, dtype=torch.int32)))
+def test_a_table_has_no_holes_after_its_hub_has_crashed(voting_run):
+    loop = Climber(voting_run, holding(rows=torch.zeros(20_000, dtype=torch.int32)))
 
     def fill():
         loop.model.rows[loop.site._steps % 20_000] = 1
 
     pass_versions(loop, after=fill)
-    run.crash()
-    run.start()
+    voting_run.crash()
+    voting_run.start()
     pass_versions(loop, after=fill)
     steps = loop.site._steps
     pass_versions(loop)

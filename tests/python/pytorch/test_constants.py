@@ -61,13 +61,13 @@ def test_other_constants_must_be_local(any_run, caplog):
     assert_climbed(any_run, own.finish()["w"], 30)
 
 
-def test_the_constants_outlive_the_hubs_and_follow_an_export_into_a_new_run(run, tmp_path):
-    adapter(run, base_of(0)).finish()
-    file = run.export()
-    run.stop()
-    run.start()
+def test_the_constants_outlive_the_hubs_and_follow_an_export_into_a_new_run(voting_run, tmp_path):
+    adapter(voting_run, base_of(0)).finish()
+    file = voting_run.export()
+    voting_run.stop()
+    voting_run.start()
     with LocalRun(tmp_path / "second", start_from=file) as second:
-        for each in (run, second):
+        for each in (voting_run, second):
             with pytest.raises(headwater.RefusedError, match="'base' differs"):
                 adapter(each, base_of(1)).climb(1)
 
