@@ -179,3 +179,53 @@ Two new tests were mended. `test_a_hub_that_has_lost_both_lists_admits_nobody_un
 
 The new tests of tests/cli, tests/python and tests/region passed on two busy cores: once, twice and five times. That can't show a rare failure.
 `test_a_spare_that_cannot_hear_a_working_head...` keeps a `takeover_s` of 2, since it waits for a back-off of twelve times that. Every mutant still applies to the source, and only two were run.
+
+## After 2d58fcf
+
+A reader who wrote none of them read the changes to tests/ and to the lab's checks, up to 8ed1b97. No scenario changed. The tests that were deleted with residuals,
+shared buffers and the swept encoder were judged by their names and by what replaced them. No mutant was run.
+
+### Weaker, and strict again
+
+| Check | What it let through | Now, and what that showed |
+|---|---|---|
+| The lab's marks, under a lossy codec | A lost or doubled update. The slack followed the scatter of a delta's marks, and the fault itself was that scatter. Of single updates dropped from two real records, it saw 76 of 267 and 31 of 163 | An update's own marks are left out of its slack. It sees 264 and 161, and `test_exactly_once.py` requires nine in ten. Nine real records, six of them of chaos, had no false alarm |
+| The tests of an applied delta after all hubs crash, and after its hub stops, went with the residuals | No test in tests/python had those faults under a coarse codec | Both are back in `test_codec_noise.py`. They require the delta's share to 2%, and pass |
+| Two more tests in that file allowed 30% | The tests that they replaced allowed 12% | 12%. The largest error in four runs was 1% |
+| Four tests of a restart or a crash of the hubs | The common fixture had come to have one voter, so the restart needed no agreement | They have two voters again, and pass |
+| The export of a short run at 1.2 bits | Noise of 1.5 times the work, and 15% of the work missing | 1.0 and 10%. It has 0.89 and 2%. The old bound on the noise was 0.15: see below |
+
+### Weaker, and left so
+
+| Check | Why |
+|---|---|
+| No test bounds an export's whole error to 12% at 1.2 bits, or requires a site's last rounding | No closing delta cancels the last delta's noise any more. That is [a cost of the design](residuals.md), and P2 states it |
+| `test_a_reboot_takes_nothing_of_an_applied_delta` allows 30% | Its noise grows with the number of steps that the machine manages. Four runs were within 3.3%, and the test of crashed hubs is sharp |
+| The lab's marks, if most deltas lose an update | The neighbours' scatter then widens the slack. Lossless runs and the replay of matrices still judge those deltas |
+| The lab's bound on a version's noise | It is new, but hardly binds: 10 times the work's squares at 1.2 bits, and 94 times if the scenario leaves the bits to the hubs. `dither_test.cc` has the sharp bound, for one coding |
+| The audit without `--lossless` sees only the last round of each delta | Only buffers cross a lossy link exactly, and they are now snapshots. It gained exact shares, and the audit in CI is lossless |
+| Tests that predict weights run at 32 bits, not 8 and 5, as does the test of 40,000 tensors | The dither's noise is over their tolerances, which are unchanged. `any_run[default]` and `test_codec_noise.py` have the lossy codecs |
+| The other tests on the common fixtures have one voter, and their hubs are killed at the end | They test the client, and never checked that stop |
+| A rare small change may have 25% of noise at first, where the sweep left 10% | The swept encoder is gone. The noise is 5% after nine runs |
+| The books need not have tokens that were lost with a hub, or dropped after a refusal | P2 now says so. Applied tokens, and those that a running hub refused, are still exact |
+| Searches for the rate, loads of a few rows through `.data`, averaged masks and rebound arrays | Their guards were deleted on purpose, and they are [contracts](contracts.md) now. Training with no optimizer, and an unsaved buffer that differs, get a warning where they got an error |
+| Expected failures that became properties of the rule, or were deleted as contracts | No passing check was lost, but no behaviour got better either. The new bounds were fitted to what happens: a late region keeps 0.6 of its progress, not 0.9, and a restarted hub's sites go back to its version. `ShortCut` and the two cases of jobs with almost no noise have no test now |
+| The audit's run in CI is up to 15 s shorter | It waits for a long calm, not for 40 s, so it has fewer random faults of sites |
+
+### As strict
+
+| Check | Reading |
+|---|---|
+| `KnownBug` and `known_bug` | Stricter: only the marked check may fail, and it must. The stop on full disks could not fail before |
+| The simulator's ledger, after a hub dies in mid-step | It learns only entries that are in the journal on disk, and checks them for forks too |
+| The simulator's and the lab's end of an outage, and the fates of a site's ranks | Stricter or new. P3 now looks at the outer rate |
+| The replay of matrices | Stricter: 3% for 10%, no allowance for held-back work, and each delta in its own version |
+| Tests that left with a receipt, or used `is_handed_in` | Stricter: the same values, and the verdict |
+| Tests of buffers in the audit, the simulator, tests/region and tests/python | They follow snapshots, with exact values as before |
+| `ThinStopTest`, `ClosingStage`, `SlowJoin`, `SharesTest`, `OutboxTest`, the migrations, and sleeps that became conditions | The same limits, or tighter ones |
+| The test of a restarted torchtitan job, and of renamed tensors | Exact as before. The step is no longer dropped, and the model no longer refused |
+
+Corrected copies of four scripts that once showed bugs were read too. Those of a stalled head and of `is_handed_in` are as strict. The two of
+refused tokens now pass with any count up to the true one after a restart, which is the new contract. They require exact applied tokens, and that the restart is named.
+An outside checker of sites' weights now judges a site by an earlier version during any 4 s without a receipt. A site with a long update
+does merge nothing, by design, but that excuse also covers gaps with other causes.
