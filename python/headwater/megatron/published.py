@@ -94,6 +94,9 @@ def config_of(model: Any, vocabulary: int | None) -> dict[str, object]:
     differing = [key for key, usual in SETTINGS.items() if getattr(config, key, usual) != usual]
     for key in differing + [key for key in UNUSED_SETTINGS.split() if getattr(config, key, None)]:
         raise NoCounterpartError(f"{key}={getattr(config, key)!r}")
+    # That router doesn't scale the chosen experts' weights to a sum of one.
+    if config.num_moe_experts and config.moe_router_load_balancing_type == "sinkhorn":
+        raise NoCounterpartError("moe_router_load_balancing_type='sinkhorn'")
     experts, has_biases = config.num_moe_experts, config.add_bias_linear
     traits = bool(experts), config.qk_layernorm, config.add_qkv_bias or has_biases, has_biases
     if traits not in MODELS:

@@ -43,8 +43,10 @@ def fingerprint(tensor: torch.Tensor) -> Fingerprint:
     return taker.fingerprint()
 
 
-def _declared_piece(tensor: ModelTensor) -> Piece | None:
+def _declared_piece(tensor: ModelTensor) -> Piece | range | None:
     """None for the whole, even if it has a place for the sake of its name."""
+    if tensor.is_emptied:
+        return range(tensor.first, tensor.first + tensor.value.numel())
     if tensor.place is None:
         return None
     piece = piece_of(tensor.name, torch.empty(tensor.value.shape, device="meta"), tensor.place)
@@ -53,6 +55,9 @@ def _declared_piece(tensor: ModelTensor) -> Piece | None:
 
 def _among_zeros(tensor: ModelTensor, piece: torch.Tensor) -> torch.Tensor:
     """The fingerprints of all the pieces then add up to that of the whole."""
+    if tensor.is_emptied:  # FSDP1 keeps a range of its values.
+        after = math.prod(tensor.shape) - tensor.first - piece.numel()
+        piece = torch.nn.functional.pad(piece.detach(), (tensor.first, after)).view(tensor.shape)
     if tensor.place is None:
         return piece
     shape, indexes = declared(tensor.name, piece, tensor.place)
@@ -150,7 +155,8 @@ class Constants:
     def check_alone(self) -> None:
         """For the end. A change after the last step, as from merging an adapter, does no harm."""
         if self._agreed_once and not self.changed(Readings()):
-            whole = [x for x in self._frozen if not x.place and not isinstance(x.value, DTensor)]
+            plains = (each for each in self._frozen if not isinstance(each.value, DTensor))
+            whole = [each for each in plains if not each.place and not each.is_emptied]
             self._check({name: x for each in whole for name, x in self._fingerprints(each).items()})
 
     def _of_site(self, tensors: list[ModelTensor]) -> dict[str, Fingerprint]:

@@ -68,22 +68,28 @@ def _masters_of(optimizer: Any) -> Found:
 
 
 def _of_stages_1_and_2(optimizer: Any) -> Found:
-    return _of_partitions(optimizer.bit16_groups, optimizer.single_partition_of_fp32_groups)
+    shares = optimizer.parallel_partitioned_bit16_groups
+    flats = optimizer.single_partition_of_fp32_groups
+    return _of_partitions(optimizer, optimizer.bit16_groups, shares, flats)
 
 
 def _of_bf16(optimizer: Any) -> Found:
-    return _of_partitions(optimizer.bf16_groups, optimizer.fp32_groups_flat_partition)
+    shares, flats = optimizer.bf16_partitioned_groups, optimizer.fp32_groups_flat_partition
+    return _of_partitions(optimizer, optimizer.bf16_groups, shares, flats)
 
 
-def _of_partitions(groups: list[list[Any]], flats: list[torch.Tensor]) -> Found:
-    for group, flat in zip(groups, flats, strict=True):
+def _of_partitions(optimizer: Any, groups: Any, shares: Any, flats: list[torch.Tensor]) -> Found:
+    """A group's parameters are views of one buffer, and each rank has a master for a share of that.
+
+    DeepSpeed's own map, `_hp_mapping`, is wrong once `round_robin_gradients` reorders the buffer.
+    """
+    for index, (group, flat) in enumerate(zip(groups, flats, strict=True)):
+        start = shares[index][optimizer.real_dp_process_group[index].rank()].storage_offset()
         for parameter in group:
-            offset = count = first = 0
-            if (mapping := parameter._hp_mapping) is not None:
-                address = mapping.hp_fragment_address
-                offset, count = address.start, address.numel
-                first = mapping.lp_fragment_address.start
-            yield parameter, Master(flat.detach().narrow(0, offset, count), first, stepped=flat)
+            offset = parameter.storage_offset() - start
+            values = flat.detach()[max(offset, 0) : max(offset + parameter.numel(), 0)]
+            first = max(-offset, 0) if len(values) else 0
+            yield parameter, Master(values, first, stepped=flat)
 
 
 def _of_stage_3(optimizer: Any) -> Found:

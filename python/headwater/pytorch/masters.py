@@ -36,7 +36,7 @@ def shards_of_fsdp1(model: nn.Module) -> dict[nn.Module, Shards]:
     for wrapper in FullyShardedDataParallel.fsdp_modules(model):  # The root comes first.
         _lazy_init(wrapper, wrapper)  # With an offload, this moves the shard.
         if handle := wrapper._handle:
-            _reshard(wrapper, handle, free_unsharded_flat_param=True)  # After an evaluation.
+            _reshard(wrapper, handle, handle.uses_sharded_strategy)  # After an evaluation.
             for module, name, master in _shards_in(handle.flat_param):
                 holder, masters = shards.setdefault(module, Shards(nn.Module(), {}))
                 masters[name] = master

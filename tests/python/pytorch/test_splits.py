@@ -151,5 +151,6 @@ def test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model(tmp_path):
 
 
 def test_fsdp1_trains_as_it_does_alone_and_follows_others():
-    output = launch(Path(__file__).with_name("with_fsdp1.py"), "flat", "original", ranks=2)
-    assert output.count("passed ") == 2
+    cases = "flat", "original", "unsharded"
+    output = launch(Path(__file__).with_name("with_fsdp1.py"), *cases, ranks=2)
+    assert output.count("passed ") == len(cases)

@@ -85,6 +85,9 @@ def mistakes_are_named():
     job = Job(PLAIN)
     with pytest.raises(headwater.HeadwaterError, match=r"vocabulary is 300, but .* has 264 rows"):
         headwater.megatron.join(job.model, job.optimizer, vocabulary=300)
+    sinkhorn = Job(replace(PLAIN, model=MIXTURE | {"moe_router_load_balancing_type": "sinkhorn"}))
+    with pytest.raises(headwater.HeadwaterError, match="has moe_router_load_balancing_type="):
+        config_of(unwrap_model(sinkhorn.model[0]), WORDS)
     job.optimizer.config.optimizer_cpu_offload = True
     with pytest.raises(headwater.HeadwaterError, match="has optimizer_cpu_offload"):
         job.join()

@@ -22,7 +22,7 @@ EXAMPLE = ROOT / "examples/megatron"
         ("megatron", "biases qwen3 mixtral qwen3-mixture"),
         ("megatron", "tied-stages-on-device mixtral-on-device"),
         ("deepspeed", "fused stages-3-and-2-on-device tied-stages-follow-on-device"),
-        ("deepspeed", "stages-1-and-3 stages-3-and-2 bf16"),
+        ("deepspeed", "stages-1-and-3 stages-3-and-2 bf16 round-robin"),
         ("deepspeed", "other-bf16 offload tied-stages tied-stages-follow"),
     ],
 )

@@ -134,6 +134,7 @@ BF16 = {"bf16": {"enabled": True}}
 # Norms stay gathered, and the matrices are stepped in several parts.
 SMALL_PARTS = {"stage3_param_persistence_threshold": 100, "sub_group_size": 5000}
 OFFLOAD = {"zero": {"offload_optimizer": {"device": "cpu"}}, "zero_force_ds_cpu_optimizer": False}
+ROUND_ROBIN = {"round_robin_gradients": True}  # It reorders the flat buffers.
 CASES = {
     "stages-1-and-3": (job(1), job(3, zero=SMALL_PARTS), IN_FP32),
     "stages-3-and-2": (job(3, zero=SMALL_PARTS), job(2, gradient_accumulation_steps=2), IN_FP32),
@@ -145,6 +146,7 @@ CASES = {
     ),
     "fused": (job(0, Fused, **BF16), job(0, Fused, **BF16), IN_BF16),
     "offload": (job(2, **OFFLOAD), job(3, **OFFLOAD), IN_FP32),
+    "round-robin": (job(2, zero=ROUND_ROBIN), job(1, zero=ROUND_ROBIN), IN_FP32),
     "tied-stages": (job(1, Pipeline), job(0), IN_FP32),
     "tied-stages-follow": (job(0), job(1, Pipeline), IN_FP32),
 }
