@@ -82,6 +82,20 @@ Feedback is worth 0.03 of loss on the window model: 1.906 with all of it, 1.915 
 The [alarm](ringing.md) comes some versions late, so the first versions, and periods over 32 steps, don't wait for it. We had expected that to cost language models, but at long periods it helps them too.
 Half is not enough for sites that would undo all the noise at once: a model of that barely fades at 1.2 bits. The pull of at most 0.5 keeps real sites from it.
 
+**Very short versions ignore the alarm.** A model that merely overshoots raises it too: a noisy bowl's alignment fell to -0.29. But sites can undo only the noise
+that the pull shows them, which is about a quarter at 6 steps a version. The half that wasn't fed back then piled up. Through real hubs, at about 5 steps a version,
+that bowl ended at 0.0042 to 0.0054 in three runs. It now ends at 0.0023 to 0.0036 in seven, and at 0.0022 under 0.2.0. Three of the seven came before the condition on bits.
+
+The limit of 6 steps comes from the study's stiff bowl, with two regions at twice the rate, and no decay of the rate. Its least loss is 0.0016.
+
+| Steps a version | 4 | 6 | 8 | 10 | 12 |
+|---|---|---|---|---|---|
+| Half on the alarm | 0.0016 | 0.0016 | 0.0016 | 0.0016 | 0.0016 |
+| All feedback | 0.0016 | 0.0016 | 0.0068 | 0.72 | 5.2 |
+
+We first went by the steps alone. But at 0.9 bits and 6 steps, one region rang up to a loss of 1.9. So the alarm still counts if any delta or step has under 1.2 bits,
+and under a user's own rule, which has no pull. From 7 steps up, an overshoot still halves the feedback. A share of 1 less the pull might suit every period, and wasn't tried.
+
 **Closing deltas can go.** On eight jobs of 50 and 100 steps, sending every rest at the end gained 0.000 to 0.005. The owner's rest is the larger part, and the closing step carries it for nothing.
 
 ## Bits for loud blocks

@@ -177,8 +177,9 @@ void UpdateRule::See(std::size_t flight, const Range& shard) {
 }
 
 Floats UpdateRule::Send(double bits, const Floats& work, Floats& rest) {
-  const Codec codec{
-      .bits = bits, .half_feedback = HalvesFeedback(run_.drift), .dither = ++runs_sent_};
+  const Codec codec{.bits = bits,
+                    .half_feedback = HalvesFeedback(settings_.hub, bits, run_.drift),
+                    .dither = ++runs_sent_};
   Floats decoded(work.size(), 0.0F);
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
     for (Range tile : CutIntoTiles(shards_[index].count)) {

@@ -70,10 +70,19 @@ TEST(Beat, SeesSitesUndoTheLastVersionsAndForgetsItSlowly) {
 }
 
 TEST(Beat, HalvesTheFeedbackUnlessVersionsAreShortAndNotUndone) {
-  EXPECT_TRUE(HalvesFeedback({}));
-  EXPECT_FALSE(HalvesFeedback(FollowDrift({}, {1, 8, 0.1})));
-  EXPECT_TRUE(HalvesFeedback(FollowDrift({}, {1, 8, -0.1})));
-  EXPECT_TRUE(HalvesFeedback(FollowDrift({}, {1, 48, 0.1})));
+  EXPECT_TRUE(HalvesFeedback({}, 1.2, {}));
+  EXPECT_FALSE(HalvesFeedback({}, 1.2, FollowDrift({}, {1, 8, 0.1})));
+  EXPECT_TRUE(HalvesFeedback({}, 1.2, FollowDrift({}, {1, 8, -0.1})));
+  EXPECT_TRUE(HalvesFeedback({}, 1.2, FollowDrift({}, {1, 48, 0.1})));
+}
+
+TEST(Beat, FeedsAllNoiseBackWhileAGentlePullHidesItFromSites) {
+  ClusterConfig config;
+  const proto::Drift overshooting = FollowDrift({}, {1, 5, -0.3});
+  EXPECT_FALSE(HalvesFeedback(config, 1.2, overshooting));
+  EXPECT_TRUE(HalvesFeedback(config, 0.9, overshooting));
+  config.outer_rate = 0.7;  // A user's rule has no pull.
+  EXPECT_TRUE(HalvesFeedback(config, 1.2, overshooting));
 }
 
 TEST(Beat, DoesNotStretchWhileSitesUndoTheLastVersions) {

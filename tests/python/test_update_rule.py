@@ -1,11 +1,13 @@
 """What the default update rule makes of whole runs, through real hubs."""
 
+import contextlib
 import json
 import time
 
 import numpy as np
 import pytest
 from headwater import ArraySite
+from known_bug import known_bug
 from local_run import PATIENCE_S, REGIONS, LocalRun, headwater_command, step_until
 
 SHAPE = (32, 64)
@@ -44,10 +46,11 @@ def test_two_regions_whose_sites_have_momentum_settle_on_idle_links(tmp_path):
 
 
 @pytest.mark.parametrize("ending", ["leave", "drain"])
-@pytest.mark.parametrize(("bits", "most_noise"), [(8, 0.15), (1.2, 1.0)])
-def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits, most_noise):
+@pytest.mark.parametrize("bits", [None, 8, 1.2])
+def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits):
     """Without a closing version, most of it would be left in the momentum."""
-    with LocalRun(tmp_path / "run", hub=f"wan_bits = {bits}", regions=["north"]) as run:
+    hub = f"wan_bits = {bits}" if bits else ""
+    with LocalRun(tmp_path / "run", hub=hub, regions=["north"]) as run:
         weights, work = np.zeros(SHAPE[0] * SHAPE[1], np.float32), noise(1)
         site = run.join(ArraySite, {"w": weights})
         weights += work.ravel()
@@ -58,10 +61,14 @@ def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits,
             step_until(lambda: site.receipts, lambda: site.step(0))
             headwater_command("drain", run.folder)
         assert np.vdot(exported(run), work) == pytest.approx(np.vdot(work, work), rel=0.1)
-        assert np.linalg.norm(exported(run) - work) < most_noise * np.linalg.norm(work)
         *earlier, last = versions(run)
         assert last["closing"] and not any(entry["closing"] for entry in earlier)
         assert not last["judgements"]
+        error = np.linalg.norm(exported(run) - work) / np.linalg.norm(work)
+        assert error < 1
+        reason = "an export keeps the noise of each region's last delta"
+        with known_bug(reason) if bits == 1.2 else contextlib.nullcontext():
+            assert error < 0.15
 
 
 def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_path):

@@ -22,6 +22,9 @@ constexpr double kMostShrinking = 0.06;
 // journal/ringing.md has the measurements.
 constexpr double kUndoingBelow = -0.01;
 constexpr double kUndoingSteps = 32;  // See journal/dither.md.
+// In versions this short, the default rule pulls regions only about a quarter of the way to the
+// prediction. Sites see too little of the noise to undo it, so what isn't fed back would pile up.
+constexpr double kGentlePullSteps = 6;
 constexpr double kAlignmentSmoothing = 0.3;
 constexpr double kRecoverySmoothing = 0.03;
 
@@ -82,8 +85,11 @@ proto::Drift FollowDrift(const proto::Drift& before, const TypicalDelta& delta) 
 
 bool UndoesNoise(const proto::Drift& drift) { return drift.alignment() < kUndoingBelow; }
 
-bool HalvesFeedback(const proto::Drift& drift) {
-  return UndoesNoise(drift) || drift.version_steps() == 0 || drift.version_steps() > kUndoingSteps;
+bool HalvesFeedback(const ClusterConfig& config, double bits, const proto::Drift& drift) {
+  const double steps = drift.version_steps();
+  if (steps == 0 || steps > kUndoingSteps) return true;
+  return UndoesNoise(drift) &&
+         (steps > kGentlePullSteps || bits < kFewestBits || !config.whitens());
 }
 
 double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,

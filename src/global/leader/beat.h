@@ -28,7 +28,8 @@ bool UndoesNoise(const proto::Drift& drift);
 
 // If the codec's feedback takes all of that noise back as well, the two overshoot and ring. The
 // sign comes some versions late, so a run's first versions and long periods don't wait for it.
-bool HalvesFeedback(const proto::Drift& drift);
+// Under the default rule, very short versions ignore it, unless their runs have very few `bits`.
+bool HalvesFeedback(const ClusterConfig& config, double bits, const proto::Drift& drift);
 
 // The bits a value for the next version, given what each one costs the links and the time that
 // there is anyway: a round, or the period of a fixed beat. While the sites' steps shrink fast, the

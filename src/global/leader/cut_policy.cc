@@ -318,7 +318,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   period_s_ = std::max({beat_s, concession.period_s, least_s});
   version_s_ = std::max(fastest_s, concession.period_s);
   terms_.step_bits = concession.step_bits;
-  terms_.half_feedback = HalvesFeedback(run.drift);
+  double fewest_bits = terms_.step_bits;
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     Terms::Hub& terms = terms_.hubs[region];
     const double period_s = std::max(usual_.period_s, period_s_);
@@ -328,7 +328,9 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
     const double share = terms.left_behind ? kWholeSketchShare : kSketchShare;
     terms.sketch_bits = SketchBits(usual_, link_s[region], share * period_s);
     keeps_up_[region] = !terms.left_behind;
+    fewest_bits = std::min(fewest_bits, terms.delta_bits);
   }
+  terms_.half_feedback = HalvesFeedback(config_, fewest_bits, run.drift);
 }
 
 // A region whose round lasts longer than it is worth waiting for joins the cut that it meets.
