@@ -184,6 +184,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
 - [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
+- [A site that joins just after another has left gets older buffers (open)](quick-join-gets-old-buffers.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)
