@@ -29,6 +29,23 @@ Each way of measuring has a class of optimizers on which it is wrong with no wor
 - A user can paste the wrong formula. So every 8 steps the wrapper compares each sampled step with its stated decay. It raises if steps have stayed under 0.75 of that while the weights doubled.
   A sound job can have such small steps only where its gradient cancels its decay, and on the way there its weights grow by at most 1.75 times.
 
+## Steps that round once
+
+Fused AdamW on bf16 adds the decay and the update in fp32, and rounds once. Values that move keep their decay on average, and idle rows lose none.
+Unreported, that decay left 0.45 of a tensor in the export, against 0.60 alone. Only the last option was built, and the others were judged on paper.
+
+| Option | Verdict |
+|---|---|
+| Report the formula's share, or a measured mean for the tensor | Idle rows get back a decay that they never lost, and grow |
+| The wrapper takes the decay out of the step, and applies it with stochastic rounding | It acts once, but it is another optimizer than the user's. A weight near 1 whose updates are all rounded away would decay with nothing against it. It also costs a pass over the weights, and replicas need the same dice |
+| Divide `weight_decay` by the gain | The hub whitens updates, so there is no one gain |
+| A share for each value | Right, but it needs a new message and a mask on the wire |
+| **Raise before the first step writes** | Chosen. `decay=0` accepts the stronger decay |
+
+The error doesn't depend on the rate. A warm-up begins at 0, and a share that is large enough to report falls with the schedule, so such a check would stop a job in its middle.
+A test makes real bf16 steps with eleven optimizers and settings, and demands the error from exactly those that took any decay. Those are fused Adam and AdamW, SGD, ASGD and transformers' Adafactor.
+The fused Adams of Apex, Transformer Engine and DeepSpeed are refused too, but were not run.
+
 ## Figures
 
 Three sites in three regions train a small decoder for 600 steps with Muon, under the default rule. Each cell has the held-out loss and the matrices' norm, from one run.

@@ -282,7 +282,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Slow weights from before the join pulled the run back](slow-weights-from-before-the-join.md)
 - [Some small tensors got none of their work](small-tensors-lose-their-work.md)
 - [Changes of under 50 fp32 units reached no version](small-updates-vanish.md)
-- [Three kinds of weight decay still didn't act once (one is open)](some-decay-still-acts-wrongly.md)
+- [Three kinds of weight decay still didn't act once (one is now refused)](some-decay-still-acts-wrongly.md)
+- [An edit after the last step was not sent](last-edit-is-not-sent.md)
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)

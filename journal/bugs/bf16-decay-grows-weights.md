@@ -11,4 +11,4 @@ A fused optimizer rounds once, so its decay does survive on average, but only in
 
 **Tests.** `test_decay_that_bf16_rounds_away_leaves_the_weights_as_they_are` and `Weights.DecayThatANarrowTypeRoundsAwayIsNotGivenBack`.
 
-**Cost.** What survives of a fused bf16 optimizer's decay gets the same gain as its gradient.
+**Cost.** What survives of a fused bf16 optimizer's decay gets the same gain as its gradient. The PyTorch wrapper therefore [stops such a job](some-decay-still-acts-wrongly.md).

@@ -80,6 +80,9 @@ KNOWN: dict[str, Rule] = {
     for name in names.split()
 }
 
+# Unless they are fused, these round the decay by itself, so it takes alike from all values.
+DECAYS_APART = {f"torch.{x}" for x in ("Adam", "AdamW", "NAdam", "RAdam", "Muon", "Adafactor")}
+
 
 class Taken(NamedTuple):
     """By one step, off one parameter."""
@@ -128,6 +131,28 @@ class Formulas:
                 f"{name} trains parameters of 16 bits, whose rounding can drop a step's weight "
                 'decay. Give headwater.join rounding="unbiased" if it rounds stochastically or '
                 'keeps a Kahan sum, and rounding="nearest" otherwise'
+            )
+
+    def check_rounding(self, optimizer: Optimizer, group: Group, narrow: str) -> None:
+        """Raises if no one share describes the decay of `narrow`, a shared tensor of 16 bits.
+
+        The rate doesn't count, since a schedule may take it anywhere.
+        """
+        optimizer = _inner(optimizer)
+        rule = _known_rule(optimizer) if self._stated_for(optimizer) is None else None
+        rounds_once = group.get("fused") or _step_of(optimizer) not in DECAYS_APART
+        if rule and rounds_once and rule(optimizer, group | {"lr": 1}):
+            name = type(optimizer).__name__
+            unfused = (
+                "Or make the optimizer with fused=False, which in a Trainer is "
+                'optim="adamw_torch". Rounding then drops a small decay, as it does alone. '
+            ) * _step_of(optimizer).startswith("torch.Adam")
+            raise HeadwaterError(
+                f"{name} rounds its weight decay together with its update into {narrow!r}, which "
+                "has 16 bits. Only values that move keep that decay, so the site can't report it, "
+                "and hubs would make it act several times. Train fp32 parameters under autocast, "
+                f"or set weight_decay=0. {unfused}To accept the stronger decay, give "
+                f"decay={{{name}: 0}} to headwater.join or HeadwaterCallback"
             )
 
     def of(self, optimizer: Optimizer, group: Group) -> Callable[[torch.Tensor], Taken]:
@@ -201,9 +226,13 @@ def _inner(optimizer: Optimizer) -> Optimizer:
 
 
 def _known_rule(optimizer: Optimizer) -> Rule | None:
+    return KNOWN.get(_step_of(optimizer))
+
+
+def _step_of(optimizer: Optimizer) -> str:
     """A subclass has its parent's only if it has no `step` of its own."""
     step = inspect.unwrap(type(optimizer).step)
-    return KNOWN.get(f"{step.__module__.partition('.')[0]}.{step.__qualname__.partition('.')[0]}")
+    return f"{step.__module__.partition('.')[0]}.{step.__qualname__.partition('.')[0]}"
 
 
 def _settings_of_decay(optimizer: Optimizer) -> Iterator[str]:

@@ -33,6 +33,7 @@ Naming = dict[ModelTensor, list[Part]]  # Only of the tensors that aren't saved 
 def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]) -> Joined:
     """A new run gets the names of the model's state_dict. One that began with a published model
     has those of its files, and one of release 0.2 those of the model's modules."""
+    _warn_of_extra_state(inventory.model)
     tried: list[object] = []
     refusals: dict[str, str] = {}
     for source, naming in _namings(inventory, ranks):
@@ -49,6 +50,21 @@ def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]
     first, *others = refusals
     notes = (f"With the names of {refusals[each]}: {each}" for each in others)
     raise RefusedError("\n".join([first, *notes]))
+
+
+def _warn_of_extra_state(model: nn.Module) -> None:
+    keys = [
+        f"{prefix}_extra_state"
+        for prefix, module in modules_of(model)
+        if type(module).get_extra_state is not nn.Module.get_extra_state
+        if not isinstance(module, jit.ScriptModule)
+    ]
+    if keys:
+        say(
+            logging.WARNING,
+            f"a run has no module's extra state, so an export will lack {keys[0]!r} and its like "
+            f"({len(keys)} in all). Load it with strict=False, or keep that state in a buffer",
+        )
 
 
 def _namings(inventory: Inventory, ranks: Ranks) -> Iterator[tuple[str, Naming]]:

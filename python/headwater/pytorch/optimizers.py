@@ -106,6 +106,12 @@ class Optimizers:
         own = set(self._seen[optimizer].parameters)
         parts = [each for each in self._inner if not own.isdisjoint(self._seen[each].parameters)]
         self.formulas.check(optimizer, parts)
+        for group in optimizer.param_groups:
+            narrow = (each for each in group["params"] if each.itemsize < 4)
+            held = (tensor for each in narrow for tensor in self._inventory.within(each))
+            # One with an fp32 master is shared as that.
+            if shared := next((x for x in held if x in self._index and x.found.itemsize < 4), None):
+                self.formulas.check_rounding(optimizer, group, shared.name)
 
     def involved_in(self, optimizer: Optimizer) -> list[object]:
         """All that may hold state for its step."""

@@ -4,7 +4,7 @@ import dataclasses
 import enum
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, SupportsFloat
 
 import torch
@@ -77,6 +77,9 @@ class TorchSite(Site):
         # GradScaler may skip one.
         self._turns: list[bool] = []
         self._dropped_after: int | None = None  # So many counted steps, a step was last dropped.
+        self._edited_after: int | None = None  # The same, for an edit that the library lacks.
+        self._has_open_work = False  # The library has steps that it hasn't sealed.
+        self._was_handed_in = False  # Early, for another rank that left.
         self._sealed_tokens = 0  # Of the last step, if it sealed.
         self._held_tokens = 0  # The same, if the device held that seal up and no step has followed.
         self._stopped_by: HeadwaterError | None = None
@@ -148,16 +151,19 @@ class TorchSite(Site):
         """What the loop writes to parameters in this block is work, and goes with the next step.
 
         It is for an edit that belongs to training but comes only after some steps, such as QK-clip.
-        Without it, a large one may be taken for a load or for pruning.
+        Without it, a large one may be taken for a load or for pruning. After the last step, `leave`
+        sends the edit. Enter the block on every rank.
         """
         if self._phase is not Phase.OUTSIDE:  # An edit in an optimizer's step is a part of that.
             yield
             return
         with self._timed(), self._stopping_on_error():
             self._look()
-        yield
-        with self._timed():
-            self._edits.after_writing()
+        with self._lock:  # No other thread may hand in the last steps without the edit.
+            yield
+            with self._timed():
+                self._edits.after_writing()
+                self._edited_after = self._steps
 
     def load_state_dict(self, state: Mapping[str, object]) -> None:
         """Like `join`'s `state=`, for torch.distributed.checkpoint. Call it on every rank.
@@ -325,6 +331,8 @@ class TorchSite(Site):
             self._native.step(tokens, plan)
         self._sealed_tokens = max(1, tokens) * plan.seal
         self._held_tokens *= not tokens
+        self._has_open_work |= tokens > 0
+        self._has_open_work &= not (plan.seal or plan.refused_update)
         if plan.writes:
             self._memory.take(is_merge=not plan.refused_update)
             self._zeros.show_step()
@@ -415,7 +423,7 @@ class TorchSite(Site):
             self._report_steps()
 
     def _before_leaving(self) -> None:
-        """The model itself is read only if a step is unfinished, so a last load does no harm."""
+        """The model is read only for an unfinished step or edit, so a last load does no harm."""
         self._finish_seal()
         self._edits.readings.catch_up()
         if self._edits.change and self._edits.was_trust_breached:
@@ -432,10 +440,25 @@ class TorchSite(Site):
                 self._unreported.append(self._count(self.tokens_per_step))
                 self._report_steps()
                 self._turns.clear()
+        if self._edited_after == self._steps:
+            self._take_last_edit()
         if self._held_tokens:  # The library sends only work that has a step.
             self._native.step(self._held_tokens, ONLY_COUNT)
             self._held_tokens = 0
         self._memory.hand_over()
+
+    def _take_last_edit(self) -> None:
+        """If it can't, `_after_leaving` raises, once the steps have been handed in."""
+        if self._stopped_by or self._was_handed_in or self._steps in (0, self._dropped_after):
+            return
+        with suppress(HeadwaterError):  # The model may have been cast.
+            self._look()
+            self._edits.readings.catch_up()
+            if not self._edits.change:
+                self._memory.pull()
+                self._edited_after = None
+                if not self._has_open_work:
+                    self._held_tokens = max(1, self._sealed_tokens)
 
     def _give_way(self) -> None:
         """Steps on this model would go nowhere with no word, unless it has joined again."""
@@ -464,6 +487,7 @@ class TorchSite(Site):
     def _hand_in_early(self) -> None:
         self._before_leaving()
         self._native.seal_if_awaited()
+        self._was_handed_in = True
 
     def _after_leaving(self) -> None:
         if self._stopped_by is None:
@@ -474,6 +498,12 @@ class TorchSite(Site):
                 raise RefusedError(
                     "the last step is in no version: it was dropped with a load, or another change "
                     "to the weights that isn't work. What came before that was handed in"
+                )
+            if self._edited_after == self._steps:
+                raise RefusedError(
+                    "the last edit in site.editing() is in no version, though all steps were "
+                    "handed in. Make such an edit right after a step, and call site.leave() before "
+                    "you load, cast or otherwise change the weights"
                 )
 
     @contextmanager

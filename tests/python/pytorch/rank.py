@@ -94,6 +94,22 @@ def end_apart():
     site.leave(120 * (dist.get_rank() == 0))
 
 
+def edit_last():
+    """After a step that sealed. Rank 0 then stays busy until rank 1 has left."""
+    model = Sum()
+    site, step = join_sum(nn.parallel.DistributedDataParallel(model))
+    while not site._sealed_tokens:
+        step()
+    with site.editing(), torch.no_grad():
+        model.w.sub_(8 * 2**-10)
+    if dist.get_rank() == 1:
+        site.leave()
+    dist.barrier()
+    site.leave()
+    if dist.get_rank() == 0:
+        print("steps", site._steps)
+
+
 def end_apart_mid_step():
     """The same, when the second of two optimizers sits out the only step that isn't sent."""
     model = Sum()
@@ -247,6 +263,6 @@ if __name__ == "__main__":
     dist.init_process_group("gloo")
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
     tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
-    tasks |= {"count-apart": count_apart, "timeout": follow_timeout}
+    tasks |= {"count-apart": count_apart, "timeout": follow_timeout, "edit-last": edit_last}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+from unittest.mock import Mock
 
 import headwater
 import pytest
@@ -384,6 +385,41 @@ def test_an_edit_that_is_work_does_not_hide_the_load_before_it(plain_run, device
     loop.climb(11)
     is_seen_late = load is copy_in and bool(loop.site._memory.on_device)
     assert_climbed(plain_run, loop.finish()["w"], 30 - is_seen_late)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_an_edit_after_the_last_step_is_sent(plain_run, device, is_sealed):
+    loop = Climber(plain_run, make_model().to(device))
+    loop.climb(20)
+    if is_sealed:
+        step_until(lambda: loop.site._sealed_tokens, lambda: loop.climb(1))
+    else:
+        loop.site._native = Mock(wraps=loop.site._native)
+        loop.site._native.plan.return_value = False, False, 0
+        loop.climb(1)
+    with loop.site.editing(), torch.no_grad():
+        loop.model["w"].sub_(8 * RATE)
+    assert_climbed(plain_run, loop.finish()["w"], loop.site._steps - 8)
+
+
+@pytest.mark.parametrize("spoil", [announce, copy_in, lambda model, _: model.bfloat16()])
+def test_leave_says_that_a_load_has_replaced_the_last_edit(plain_run, device, spoil):
+    loop = Climber(plain_run, make_model().to(device))
+    loop.climb(20)
+    with loop.site.editing(), torch.no_grad():
+        loop.model["w"].sub_(8 * RATE)
+    spoil(loop.model, first_weights() - 1)
+    with pytest.raises(headwater.RefusedError, match=r"edit in site.editing\(\) is in no version"):
+        loop.finish()
+    assert_climbed(plain_run, exported(plain_run)["w"], 20)
+
+
+def test_leave_says_that_an_edit_with_no_step_is_not_sent(run):
+    loop = Climber(run)
+    with loop.site.editing(), torch.no_grad():
+        loop.model["w"].sub_(8 * RATE)
+    with pytest.raises(headwater.RefusedError, match=r"edit in site.editing\(\) is in no version"):
+        loop.finish()
 
 
 def test_a_slight_edit_of_all_weights_now_and_then_is_work(plain_run):

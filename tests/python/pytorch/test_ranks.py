@@ -66,6 +66,11 @@ def test_a_busy_rank_also_hands_in_a_step_that_an_optimizer_sat_out(plain_run):
     torch.testing.assert_close(exported(plain_run)["w"], expected, rtol=0, atol=2**-12)
 
 
+def test_each_rank_hands_in_its_part_of_an_edit_after_the_last_step(plain_run):
+    steps = int(output_of(torchrun(plain_run, 2, "ddp", "edit-last")).split()[-1])
+    assert_climbed(plain_run, exported(plain_run)["w"], steps - 8)
+
+
 def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
     output_of(torchrun(any_run, 2, "fsdp", "restart"))
     assert_climbed(any_run, exported(any_run)["w"], 60)

@@ -161,3 +161,14 @@ def test_a_selection_reads_and_writes_what_numpy_selects(seed):
     assert (selection.skipped, selection.count) == ((chosen < first).sum(), len(wanted))
     selection.write(flat, -1 - torch.from_numpy(wanted))
     assert flat.tolist() == np.where(np.isin(every, wanted), -1 - every, every)[origin:].tolist()
+
+
+def test_join_says_that_an_export_will_lack_extra_state(run, caplog):
+    class Counting(nn.Linear):
+        def get_extra_state(self):
+            return {"calls": 3}
+
+    run.join(headwater.join, nn.Sequential(nn.Linear(2, 2), Counting(2, 2)))
+    [said] = [each for each in caplog.messages if "_extra_state" in each]
+    assert "'1._extra_state'" in said
+    assert "strict=False" in said

@@ -236,3 +236,17 @@ def test_a_release_of_transformers_that_could_not_follow_the_run_is_named(monkey
     monkeypatch.delattr(Trainer, "_run_epoch")
     with pytest.raises(headwater.HeadwaterError, match=r"has no _run_epoch.*transformers 5\.3"):
         HeadwaterCallback()
+
+
+@pytest.mark.parametrize(
+    "change", [{"optim": "adamw_torch"}, {"weight_decay": 0}, {"options": {"decay": 0}}], ids=str
+)
+def test_a_bf16_model_with_decay_is_stopped_until_it_makes_a_change_that_is_named(run, change):
+    def train(**given):
+        job = Job(run, **{"max_steps": 5, "weight_decay": 0.1} | given)
+        job.model.bfloat16()
+        return job.train()
+
+    with pytest.raises(headwater.HeadwaterError, match=r'weight_decay=0.*optim="adamw_torch"'):
+        train()
+    assert len(train(**change).rates) == 5

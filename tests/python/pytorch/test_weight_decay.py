@@ -7,7 +7,6 @@ import pytest
 import torch
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.tensors import Inventory
-from known_bug import known_bug
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, first_weights, make_model
 from torch import nn, optim
@@ -77,7 +76,8 @@ def assert_decayed_alike(export, alone):
 
 @pytest.mark.parametrize("fused", [False, True])
 def test_decay_that_bf16_rounds_away_leaves_the_weights_as_they_are(any_run, fused):
-    export, alone = decay_alone(any_run, "cpu", torch.bfloat16, 1e-3, fused=fused)
+    stated = {"decay": 0} if fused else {}
+    export, alone = decay_alone(any_run, "cpu", torch.bfloat16, 1e-3, stated=stated, fused=fused)
     for name, expected in alone.items():
         assert torch.equal(export[name], expected), name
 
@@ -218,23 +218,59 @@ def test_an_overstated_decay_is_stopped_before_the_weights_run_away(tmp_path):
     assert (model["w"] / first_weights()).max() < 3
 
 
-def test_a_fused_step_in_bf16_reports_the_decay_that_it_took(run):
-    """It rounds the decay and the update together, so the decay survives where values move."""
+@pytest.mark.parametrize(
+    ("kind", "options"),
+    [
+        *((optim.AdamW, {key: True}) for key in ("fused", "foreach")),
+        *((kind, {}) for kind in (optim.AdamW, optim.SGD, optim.ASGD, optim.Muon, optim.Adafactor)),
+        *((x, {"decoupled_weight_decay": True}) for x in (optim.NAdam, optim.RAdam)),
+        (optim.Adam, {"decoupled_weight_decay": True, "fused": True}),
+        (Adafactor, {"relative_step": False, "scale_parameter": False}),
+    ],
+)
+def test_a_small_decay_in_bf16_takes_nothing_or_stops_the_first_step(run, kind, options):
+    """A step that rounds the decay and the update together keeps the decay where values move."""
     dice = torch.Generator().manual_seed(0)
-    first = torch.randn(100_000, generator=dice).div(50).bfloat16()
-    model, alone = (nn.ParameterDict({"w": first.clone()}) for _ in range(2))
-    options = {"lr": 1e-3, "eps": 1, "fused": True}  # A first step would be alike for all values.
-    optimizer = optim.AdamW(model.parameters(), weight_decay=1, **options)
-    undecayed = optim.AdamW(alone.parameters(), weight_decay=0, **options)
-    site = Climber(run, model, optimizer).site
-    site._native = Mock(wraps=site._native)
-    model["w"].grad = alone["w"].grad = torch.randn(100_000, generator=dice).bfloat16()
-    optimizer.step()
-    undecayed.step()
-    taken = (alone["w"].float() - model["w"].float()) @ first.float() / first.float().square().sum()
-    assert taken.item() == pytest.approx(1e-3, rel=0.2)
-    with known_bug("a share under 2^-8 counts as work, unless its rounding is called unbiased"):
-        assert site._native.report_decay.call_args.args == ([1e-3], True)
+    first = torch.randn(100, 100, generator=dice).div(50).bfloat16()
+    gradients = torch.randn(10, 100, 100, generator=dice).bfloat16()
+
+    def train(decay, joins=False):
+        model = nn.ParameterDict({"w": first.clone()})
+        optimizer = kind(model.parameters(), lr=1e-3, weight_decay=decay, **options)
+        if joins:
+            Climber(run, model, optimizer)
+        for gradient in gradients:
+            model["w"].grad = gradient.clone()
+            optimizer.step()
+        return model["w"].float().flatten()
+
+    values = first.float().flatten()
+    taken = ((train(0) - train(1)) @ values / (values @ values)).item()
+    if taken == 0:
+        train(1, joins=True)
+    else:
+        assert taken == pytest.approx(1e-2, rel=0.3)
+        with pytest.raises(headwater.HeadwaterError, match=f"'w'.* decay={{{kind.__name__}: 0}}"):
+            train(1, joins=True)
+
+
+def test_a_fused_decay_in_bf16_is_stopped_before_a_warm_up_has_moved_anything(run):
+    model = make_model().bfloat16()
+    loop = Climber(run, model, optim.AdamW(model.parameters(), 0, fused=True))
+    with pytest.raises(headwater.HeadwaterError, match=r'fused=False.*optim="adamw_torch"'):
+        loop.climb(1)
+    assert not loop.optimizer.state
+
+
+def test_a_fused_step_may_have_bf16_parameters_with_no_decay_or_that_are_not_shared(run):
+    model = make_model("wide", "undecayed", "own", "frozen")
+    for name in ("undecayed", "own", "frozen"):
+        model[name] = nn.Parameter(model[name].bfloat16(), requires_grad=name != "frozen")
+    undecayed = {"params": [model["undecayed"]], "weight_decay": 0}
+    others = {"params": [model[name] for name in ("wide", "own", "frozen")]}
+    loop = Climber(run, model, optim.AdamW([undecayed, others], fused=True), local=["own"])
+    loop.climb(3)
+    assert (loop.finish()["wide"] > first_weights()).all()
 
 
 def test_a_stated_decay_may_cancel_the_gradient(plain_run):

@@ -1,0 +1,13 @@
+# An edit after the last step was not sent
+
+**Found by** an independent test. Each site scaled a matrix inside `site.editing()` after its last step. `leave()` succeeded, and the export had the matrix unscaled.
+
+**Cause.** The library's copy of the weights is taken after each step, and `leave` didn't read the model, so that a last load does no harm.
+
+**Fix.** If an edit has had no step after it, `leave` judges the model as a step would, and copies it. If a load or a cast has come since, or the site made no step,
+`leave` hands in the steps and raises. Always raising was no option, since a loop with QK-clip ends in such a block. To copy at the end of each block would cost that loop a pass in every step.
+
+**Cost.** The library sends only work that has a step. If the last step was already sealed, the edit goes as one more step with the same tokens, so that it weighs as much as that step.
+Ranks don't agree on this by a collective, since one may leave long before another. So each rank must enter the block.
+
+**Tests.** `test_an_edit_after_the_last_step_is_sent`, `test_leave_says_that_a_load_has_replaced_the_last_edit` and `test_each_rank_hands_in_its_part_of_an_edit_after_the_last_step`.
