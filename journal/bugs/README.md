@@ -87,6 +87,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
+- [FSDP1 could not train with frozen weights, or without sharding](fsdp1-frozen-or-unsharded.md)
 - [FTRL undid every merge, and wasn't refused (a contract)](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [A site on a nearly full link never caught up](full-link-never-catches-up.md)
@@ -252,6 +253,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`revoke` confirmed without telling every machine that admits sites](revoke-skips-machines.md)
 - [Two machines of a region took the other regions' sessions from each other](rivals-take-each-others-sessions.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
+- [With DeepSpeed's `round_robin_gradients`, the run's tensors were scrambled](round-robin-scrambles-tensors.md)
 - [One large edit of a row went out as work (a contract)](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (the rule's nature)](rows-of-one-region-learn-slowly.md)
 - [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
@@ -266,6 +268,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
 - [A short outage counts as ordinary late work (partly open)](short-outage-is-late-work.md)
 - [Silent connections used up the descriptors that a hub keeps for its disk](silent-connections-use-the-reserve.md)
+- [A mixture with a Sinkhorn router was exported as a Mixtral](sinkhorn-is-no-mixtral.md)
 - [A site averaged an int64 buffer that the run holds exactly](site-keeps-its-own-int64.md)
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)
 - [A running site took another site's credential, and ended at its next dial](site-takes-anothers-credential.md)
