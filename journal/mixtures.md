@@ -46,9 +46,14 @@ These are 8 regions of 6 sites, with six times the batch, on seed 1.
 
 | | Synchronous | Headwater |
 |---|---|---|
+| At 0.005 | 1.518, 1.08 | 1.541, 1.61 |
 | At 0.01 | 1.514, 1.14 | 1.542, 1.75 |
+| At 0.01, with the plain mean for the routers | | 1.545, **1.04** |
 
-The loss is 1.9% higher, which misses the goal, and the experts are far out of balance.
+The best losses are 1.8% apart, which misses the goal, and the experts are far out of balance.
+**Leaving the routers unwhitened restored the balance, at the same loss.** That is one run, made with `{"unwhitened": [3, 22]}` in the rule.
+Our guess is that whitening, whose step grows with the sites of a region, moves a router faster than its bias can follow.
+Repeat it on more seeds, and against a quicker bias, before routers become plain tensors by default.
 
 ## Not checked
 
