@@ -6,13 +6,50 @@ The lab's checker was written beside the product, and runs on one machine. It ca
 blind spots, and SIGKILL leaves the page cache, so it can't see a missing `fsync`. The audit in
 `tests/audit` was written apart from both, with its own client, marks and checker.
 [docs/guarantees.md](../docs/guarantees.md) lists the promises, and [docs/audit.md](../tests/audit/README.md) what the audit requires of each.
-It was done three times: for release 0.1.0, again with stripes, spares and the operator's commands, and for release 0.2.0. The newest is told first.
+It was done three times: for release 0.1.0, again with stripes, spares and the operator's commands, and for release 0.2.0. Release 0.3.0 had a check with a load of its own. The newest is told first.
 
 | Choice | Instead of | Why |
 |---|---|---|
 | Judge every version that each hub shows | One last snapshot, as the lab does | It sees a mark that comes early or goes away again |
 | Mark a buffer as well as a parameter | Undoing momentum and allowing for the codec | Buffers cross the WAN exactly, so default settings get a tight check. The lossy codec itself is left to the lab |
 | Learn reachability from UDP probes | A list of the faults | Any tool can then cause the faults |
+
+## The check of release 0.3.0
+
+This release promises that a version holds each applied delta whole, also under the default codecs. Earlier checks judged values only with lossless codecs.
+
+**Method.** Each step adds a dense, Gaussian-looking mark to three vectors of 65,536 values. The marks are one vector with a flat spectrum, turned by the step's number, so they are orthogonal.
+One FFT then says how much an export holds of every step, and the unused turns measure the noise. Each update and delta must fit its receipt and the ledger to 6 deviations and 1%,
+in each export and between exports. The checker shares no code with the product, and is not in this repository.
+
+Three regions ran on 4 cores of a busy machine, behind the WAN emulator, with NumPy, C++-call, DDP and `fully_shard` sites. For 90 s, hubs were killed, rebooted, wiped, taken over, stopped and
+cut off for up to 40 s. Links and budgets got thin, ranks failed, sites left just before their hub failed, and the operator restored and drained.
+
+| Commit | Runs | Result |
+|---|---|---|
+| a084b7d | 14, of which 11 lossy | Values, fates, leaves and buffers held |
+| 8ed1b97 | 9, all lossy | The same. Four had alarms about waiting, below |
+| a2a699c | 3 of those four again | All held |
+
+The first 23 runs had 1,178 faults, 4,944 versions and 48 restores. They judged 11,789 applied deltas and 519 refused ones. For 98% of the applied ones, losing half of the delta would have shown in the first export after it.
+Of 390 leaves, 77 failed, and none succeeded for work that is in no version. The checker caught forged records that lack a quarter of a delta, hold a tenth of a refused one, or are 3% short.
+
+| Alarm | Cause |
+|---|---|
+| Three runs had gaps of up to 34 s between versions, all in the same minute | Three other clusters ran on their cores just then. The same seeds held by themselves |
+| One run had a gap of 14 s | A replica was killed while another still caught up. The load had trusted [an early 200](bugs/ready-just-after-a-cut.md), or an answer about a kept version |
+| In two runs a hub was not ready, or lacked the version for an undo | It was fetching kept versions over a full link, as the manual allows. In the first run that is inferred. The load now waits for them after its drain |
+| A site held too little of a recent step | It trained from a sketch. Such weights are not judged |
+| Work in the version that ends an outage seemed 7% short | The checker's mistake: it kept the momentum after a step whose `mu` is 0 |
+| Noise seemed to drown the work of a closing version | The checker's mistake: that version took noise back, and had no work |
+| A rank's buffers changed, or ranks ended differently | The checker's mistakes: only a PyTorch site's first rank records refusals, and a restarted rank may have made no step |
+
+**By hand.** Release 0.2.0 began three runs, of which one was drained and two were killed. This code rebuilt the same digests and bytes, trained on, refilled an empty disk and restored an old version.
+Masked values and idle rows were exact in exports and at sites, in runs of 1 to 100 steps. Denormal work and steps at a rate of zero did no harm. Four hubs stopped in 6 s, with one on a tenth of the others' link.
+
+**Found.** [Noise that stays in exports](bugs/dither-noise-stays.md), [stale work on a thin link](bugs/thin-region-gets-stale.md) and [an early 200](bugs/ready-just-after-a-cut.md).
+
+**Not shown.** Whitened matrices, disk damage, real power cuts, and the loss after a rejoin.
 
 ## The third audit, for release 0.2.0
 

@@ -46,6 +46,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Reported weight decay acted 4 to 5 times](decay-is-amplified.md)
 - [Buffers had values that nobody wrote, after a large change](differences-round-buffers.md)
 - [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
+- [At 1.2 bits, the codec's noise stays in some exports (open)](dither-noise-stays.md)
 - [`drain` succeeded with receipted work unjudged](drain-leaves-receipts-pending.md)
 - [A run that was started over began drained](drain-outlasts-starting-over.md)
 - [The export of a long run holds little of its last steps (the rule's nature)](drained-export-lacks-last-work.md)
@@ -199,6 +200,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A `Reader` gave a buffer's infinity as a tiny number](reader-gives-stand-ins.md)
 - [A reader could be given an older version than before](reader-goes-back.md)
 - [A slow link was taken for a silent one](reader-times-out-while-data-flows.md)
+- [`/readyz` can be 200 for a moment after a cut, while the hub is far behind (open)](ready-just-after-a-cut.md)
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
 - [Open: a rebooted replica in a bare majority needs an operator](rebooted-replica-needs-an-operator.md)
 - [One log line that couldn't be written ended the receipts](receipts-stop-after-failed-log.md)
@@ -332,6 +334,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A thin hub that started without a running site never admitted one](thin-hub-never-admits-a-site.md)
 - [After a thin hub's restart, none of its region's work counted](thin-hub-restart-ends-its-work.md)
 - [A thin region that led lost all its work, and versions got no digests](thin-leader-gets-no-sketch.md)
+- [A region on a fourteenth of the others' link loses some of its work (open)](thin-region-gets-stale.md)
 - [A thin hub relayed where a wide route had one relay more, and still does with two (open)](thin-relay-beats-wide-chain.md)
 - [A replica that rebooted on a thin link lost all its region's work](thin-replica-reboots.md)
 - [With a spare, a replica that rebooted on a thin link still lost all its region's work](thin-replica-with-a-spare-reboots.md)
