@@ -54,5 +54,7 @@ Integers were not refused, since counts of experts' tokens and quantization's ze
 ## Costs
 
 - Sites can no longer share a table that they fill while they train.
-- When sites finish one by one, the export has the last one's statistics.
+- When sites finish one by one, the export has the last one's statistics. If that site's last work counts for less than half, as just after its hub's restart,
+  the export has an earlier snapshot, which may be another site's. A test that ended so failed once, and then 10 of 10 times on crowded cores, each with a receipt of about 0.23.
+  The test now trains until its work is fresh again.
 - Without `--lossless`, the audit sees only the last round of each delta. It used to see whether each step was in a version.
