@@ -137,6 +137,38 @@ TEST_F(MeterTest, StepsThatMoveNothingCountAtTheEarlierPace) {
   EXPECT_EQ(Train(20, kTooManySteps).tokens, 1024);
 }
 
+TEST_F(MeterTest, NorDoSuchStepsBecomeTheEarlierFigureIfTheFirstComeWithAPause) {
+  // The first pause hides the jump, and the second leaves it just short of absurd.
+  for (const double seconds : {200.0, 13.0}) {
+    Train(20);
+    Work paused = kTooManySteps;
+    paused.seconds = seconds;
+    Train(2, paused);
+    paused.seconds = 2;
+    EXPECT_EQ(Train(1, paused).steps, 4) << seconds;
+    EXPECT_EQ(Train(100, kTooManySteps).steps, 2) << seconds;
+    meter = Meter(Seated);
+  }
+}
+
+TEST_F(MeterTest, NorDoesALaterPauseLetThemCount) {
+  Train(5);
+  Train(5, kTooManySteps);
+  Work paused = kTooManySteps;
+  paused.seconds = 20;
+  EXPECT_EQ(Train(1, paused).steps, 40);
+  Train(30, paused);
+  EXPECT_EQ(Train(1, kTooManySteps).steps, 2);
+}
+
+TEST_F(MeterTest, StepsThatBecomeSmallerAndQuickerCountInFull) {
+  Train(20);
+  for (const std::uint64_t steps : {8U, 400U}) {
+    const Work work{.steps = steps, .real_steps = static_cast<double>(steps) / 100};
+    for (int round = 0; round < 100; ++round) ASSERT_EQ(Train(1, work).steps, steps);
+  }
+}
+
 TEST_F(MeterTest, ARegionsOnlySiteHasOtherRegionsForPeers) {
   peers.clear();
   meter.SetOtherRegions({{512, 2, Unit::kTokens}, {512, 2, Unit::kTokens}});

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/median.h"
 #include "region/head/screen.h"
 
 namespace headwater::regional {
@@ -34,6 +35,13 @@ double SecondHighest(const std::deque<Precedent>& precedents, const auto& figure
   for (const Precedent& each : precedents) figures.push_back(figure(each));
   std::ranges::nth_element(figures, figures.begin() + 1, std::greater());
   return figures[1];
+}
+
+double UsualSize(const std::deque<Precedent>& precedents) {
+  std::vector<double> sizes;
+  sizes.reserve(precedents.size());
+  for (const Precedent& each : precedents) sizes.push_back(each.size);
+  return LowerMedian(std::move(sizes));
 }
 
 std::uint64_t AtMost(std::uint64_t count, double most) {
@@ -103,19 +111,22 @@ bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
   if (site.distrusted_for > 0) --site.distrusted_for;
 
   // Steps do become far quicker, as after a compilation. But real ones move the weights.
-  if (claim.throughput.steps_s > kAbsurd * steps_s &&
-      claim.size * std::sqrt(kAbsurd) < site.precedents.back().size) {
+  const bool seems_padded = claim.throughput.steps_s > steps_s &&
+                            claim.size * std::sqrt(kAbsurd) < UsualSize(site.precedents);
+  if (seems_padded && claim.throughput.steps_s > kAbsurd * steps_s) {
     const double peers_s = Peers(update.unit, &site).steps_s;
     if (peers_s > 0 && claim.throughput.steps_s > kFar * peers_s) {
-      LowerSteps(update, seconds, steps_s);
-      update.tokens = AtMost(update.tokens, static_cast<double>(update.steps) * step_tokens);
       site.distrusted_for = kLeastPrecedents;
-      return false;
     }
+  }
+  if (seems_padded && site.distrusted_for > 0) {
+    LowerSteps(update, seconds, steps_s);
+    update.tokens = AtMost(update.tokens, static_cast<double>(update.steps) * step_tokens);
+    return false;
   }
   if (claim.throughput.step_tokens <= kAbsurd * step_tokens ||
       claim.throughput.step_tokens <= kFar * Peers(update.unit, &site).step_tokens) {
-    return false;
+    return seems_padded;
   }
   // A batch that really is larger takes longer. So does a pause, but only for an update or two.
   if (claim.throughput.tokens_s() > kFar * step_tokens * steps_s) {
