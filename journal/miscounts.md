@@ -23,6 +23,7 @@ The earlier figure is the second highest of 16 updates. A mean would lag behind 
 update that came with a pause. For the same reason a site that was held back must look sound three times before it is believed.
 
 A jump that only its slow steps excuse is counted, but [becomes the earlier figure](bugs/slow-start-hides-a-miscount.md) only after 64 updates in a row.
+So do [steps that seem padded](bugs/pause-hides-padded-steps.md), but came with a pause.
 
 The factors 10 and 5 are judgement, and were not tuned. A miscount of 8 times, as by a site's 8 ranks, is therefore counted. It is named, and can be capped.
 A lower bar would cut ramps in jobs whose step time hardly depends on the batch.

@@ -178,6 +178,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
 - [A path that dropped only large packets cost a region its work, or stopped versions](path-drops-large-packets.md)
+- [One pause let a site's padded steps count for good](pause-hides-padded-steps.md)
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
@@ -311,6 +312,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`status` named no spare or hub that had started with an old setting](status-misses-a-stale-setting.md)
 - [`status` called hubs at the far end of a chain unreachable](status-misses-far-hubs.md)
 - [The run counted more steps than its sites made](steps-are-overcounted.md)
+- [The versions of a stop made an outage's work stale (a cost of P3)](stop-ages-an-outage.md)
 - [A hub that stopped cleanly dropped what its codecs held back](stop-drops-residuals.md)
 - [Each clean stop of a hub lost a slow site's update](stop-drops-slow-sites-work.md)
 - [A run that stopped left a hub's closing delta unjudged](stop-leaves-a-closing-delta.md)

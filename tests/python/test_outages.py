@@ -12,9 +12,13 @@ from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 STEP = 1e-3 * np.outer(*(np.linspace(1, 2, side, dtype=np.float32) for side in (32, 64)))
 
 
-@pytest.mark.parametrize("regions", [["north", "south"], ["north"] * 3], ids=["regions", "sites"])
-def test_the_progress_that_all_made_in_an_outage_counts_once(tmp_path, regions):
-    with LocalRun(tmp_path / "run", hub="", regions=sorted(set(regions))) as run:
+def train_through_an_outage(folder, regions, max_staleness):
+    """Returns the sites' mean progress, what the export holds of it, and their last receipts."""
+    run = LocalRun(folder, hub="", regions=sorted(set(regions)))
+    file = folder / "cluster.toml"
+    promise = f"[promises]\nmax_staleness = {max_staleness}\n"
+    file.write_text(file.read_text().replace("[promises]\n", promise))
+    with run:
         models = [np.zeros_like(STEP) for _ in regions]
         sites = [
             run.join(ArraySite, {"w": weights}, region=region)
@@ -42,7 +46,23 @@ def test_the_progress_that_all_made_in_an_outage_counts_once(tmp_path, regions):
             site.leave(PATIENCE_S)
         data = run.export().read_bytes()
         exported = np.frombuffer(data[-STEP.nbytes :], np.float32).reshape(STEP.shape)
-        assert np.linalg.norm(exported - start - progress) < 0.15 * np.linalg.norm(progress)
+        return progress, exported - start, [site.receipts[-1] for site in sites]
+
+
+@pytest.mark.parametrize("regions", [["north", "south"], ["north"] * 3], ids=["regions", "sites"])
+def test_the_progress_that_all_made_in_an_outage_counts_once(tmp_path, regions):
+    # The versions that a stop makes age the work, and here it must not become stale.
+    progress, held, _ = train_through_an_outage(tmp_path / "run", regions, max_staleness=30)
+    assert np.linalg.norm(held - progress) < 0.15 * np.linalg.norm(progress)
+
+
+def test_stale_progress_of_an_outage_counts_for_what_its_receipts_say(tmp_path):
+    progress, held, receipts = train_through_an_outage(
+        tmp_path / "run", ["north", "south"], max_staleness=2
+    )
+    kept = np.mean([receipt.kept for receipt in receipts])
+    assert all("max_staleness" in each.reason for each in receipts if each.kept < 1)
+    assert np.linalg.norm(held - kept * progress) < 0.15 * np.linalg.norm(kept * progress)
 
 
 def test_a_far_faster_region_that_joins_is_not_taken_for_the_end_of_an_outage(tmp_path):
