@@ -30,6 +30,7 @@ cut off for up to 40 s. Links and budgets got thin, ranks failed, sites left jus
 | a084b7d | 14, of which 11 lossy | Values, fates, leaves and buffers held |
 | 8ed1b97 | 9, all lossy | The same. Four had alarms about waiting, below |
 | a2a699c | 3 of those four again | All held |
+| 4064148 and 9e71bc9 | 5 of 35 to 45 s. A sixth ended in an error of the load | All held. One only paused ranks, since no other run had left a site silent beside a running hub |
 
 The first 23 runs had 1,178 faults, 4,944 versions and 48 restores. They judged 11,789 applied deltas and 519 refused ones. For 98% of the applied ones, losing half of the delta would have shown in the first export after it.
 Of 390 leaves, 77 failed, and none succeeded for work that is in no version. The checker caught forged records that lack a quarter of a delta, hold a tenth of a refused one, or are 3% short.
@@ -39,6 +40,7 @@ Of 390 leaves, 77 failed, and none succeeded for work that is in no version. The
 | Three runs had gaps of up to 34 s between versions, all in the same minute | Three other clusters ran on their cores just then. The same seeds held by themselves |
 | One run had a gap of 14 s | A replica was killed while another still caught up. The load had trusted [an early 200](bugs/ready-just-after-a-cut.md), or an answer about a kept version |
 | In two runs a hub was not ready, or lacked the version for an undo | It was fetching kept versions over a full link, as the manual allows. In the first run that is inferred. The load now waits for them after its drain |
+| A paused site was hung up on | The shell that had started the load ended |
 | A site held too little of a recent step | It trained from a sketch. Such weights are not judged |
 | Work in the version that ends an outage seemed 7% short | The checker's mistake: it kept the momentum after a step whose `mu` is 0 |
 | Noise seemed to drown the work of a closing version | The checker's mistake: that version took noise back, and had no work |
