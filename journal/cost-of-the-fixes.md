@@ -23,3 +23,19 @@ A second batch was timed in the same way against b40d10c, which has the code of 
 | 81e08f3, in which [a delta's rest keeps its share](bugs/rest-takes-the-next-share.md) | 112.0, 110.4, 111.9 | 0.970, 0.973, 0.972 | 649 to 653 MB |
 | b40d10c, on another machine | 112.4, 109.7, 113.8 | 0.966, 0.972, 0.974 | 611 to 634 MB |
 | 4bac219, with all of them | 111.7, 111.2, 113.5 | 0.967, 0.970, 0.969 | 646 to 648 MB |
+
+## The fixes of 0.3.0
+
+[The dithered codec](dither.md), [verdicts](only-a-verdict-confirms.md), [snapshots of buffers](buffers-are-snapshots.md) and the meter of sites' counts were timed together, in turn with 0.2.0, on seeds 31 to 33.
+The limit was 3% more time.
+
+| Commit | Seconds to the target | Busy | A hub's memory | Core-seconds that the host withheld |
+|---|---|---|---|---|
+| 2d58fcf | 109.1, 113.2, 111.1 | 0.972, 0.965, 0.973 | 646 to 655 MB | 61, 147, 1 |
+| 8ed1b97 | 114.3, 111.0, 110.2 | 0.949, 0.976, 0.976 | 678 to 688 MB | 440, 2, 1 |
+
+The medians are equal, and every promise held. Each commit's slowest run is the one in which the host withheld the most. We expected a hub to need less memory without
+the arrears and the residuals' copies, but it needs 4% more. The likely cause is that a region's rest is now kept apart from its work, which wasn't checked.
+
+An earlier comparison, of a084b7d on seeds 21 to 23, gave no times. Its host withheld about half of the CPU, so sites were busy for 0.43 to 0.80 of the time, and no run of either commit reached the target in 135 s.
+All six runs kept the promises.
