@@ -189,7 +189,7 @@ shared buffers and the swept encoder were judged by their names and by what repl
 
 | Check | What it let through | Now, and what that showed |
 |---|---|---|
-| The lab's marks, under a lossy codec | A lost or doubled update. The slack followed the scatter of a delta's marks, and the fault itself was that scatter. Of single updates dropped from two real records, it saw 76 of 267 and 31 of 163 | An update's own marks are left out of its slack. It sees 264 and 161, and `test_exactly_once.py` requires nine in ten. Nine real records, six of them of chaos, had no false alarm |
+| The lab's marks, under a lossy codec | A lost or doubled update. The slack followed the scatter of a delta's marks, and the fault itself was that scatter. Of single updates dropped from two real records, it saw 76 of 267 and 31 of 163 | An update's own marks are left out of its slack. It sees 264 and 161, and `test_exactly_once.py` requires nine in ten. Eleven real records, eight of them of chaos, had no false alarm |
 | The tests of an applied delta after all hubs crash, and after its hub stops, went with the residuals | No test in tests/python had those faults under a coarse codec | Both are back in `test_codec_noise.py`. They require the delta's share to 2%, and pass |
 | Two more tests in that file allowed 30% | The tests that they replaced allowed 12% | 12%. The largest error in four runs was 1% |
 | Four tests of a restart or a crash of the hubs | The common fixture had come to have one voter, so the restart needed no agreement | They have two voters again, and pass |
@@ -229,3 +229,6 @@ Corrected copies of four scripts that once showed bugs were read too. Those of a
 refused tokens now pass with any count up to the true one after a restart, which is the new contract. They require exact applied tokens, and that the restart is named.
 An outside checker of sites' weights now judges a site by an earlier version during any 4 s without a receipt. A site with a long update
 does merge nothing, by design, but that excuse also covers gaps with other causes.
+
+Chaos seeds 1 and 2 with stripes broke P5, P6 and P7 when both ran on four cores beside four other clusters and more tests. Sites fell silent, and no value was wrong.
+One at a time, both passed. That fits [starved cores](bugs/chaos-seeds-starve-each-other.md), but doesn't prove it.
