@@ -232,3 +232,17 @@ does merge nothing, by design, but that excuse also covers gaps with other cause
 
 Chaos seeds 1 and 2 with stripes broke P5, P6 and P7 when both ran on four cores beside four other clusters and more tests. Sites fell silent, and no value was wrong.
 One at a time, both passed. That fits [starved cores](bugs/chaos-seeds-starve-each-other.md), but doesn't prove it.
+
+### The last changes, up to b8f61c2
+
+The same reader read these, and ran none of them.
+
+| Check | Reading |
+|---|---|
+| `test_a_checkpoints_buffers_erase_no_later_write` waits until a new site gets the write | Weaker. The workload was changed to avoid a failure, and [that race](bugs/quick-join-gets-old-buffers.md) is open with no test. The known issues list it |
+| `test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts` trains until its work is fresh | Weaker, also after a failure. A site that leaves sooner succeeds, and the export has an earlier snapshot, perhaps another site's. The manual states the rule behind that, but no test has the case from `leave` to export |
+| `test_a_hub_that_was_stopped_for_too_many_versions_confirms_no_stale_work` | It follows the new contract, and each stale update must have exactly one refusal. It no longer checks the receipts from before a clean stop, which `test_stopping.py` does |
+| The progress of an outage counts once, with S = 30 and not 4 | As strict for fresh work, and the old form ignored P3's discount. The new test with S = 2 has the discount, but takes it from the receipts, and doesn't require that there is one |
+| The export of a short run | Stricter: 0.15 again at the default bits, and expected to fail at 1.2 |
+| A small decay in bf16, the removed region's status, and `Beat` | As strict. A fused step is now refused, which the new test requires wherever any decay is taken |
+| An outside checker of records | Read from its author's list only. Below 30 Mbit/s it no longer requires that a hub holds every kept version in time, which the manual doesn't promise. Its other excuses cover faults and checks that are new |
