@@ -99,7 +99,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new head could serve an older version than the one that it replaced](head-serves-older-than-its-rival.md)
 - [A voting head stood aside for a spare that couldn't recover](head-stands-aside-for-stuck-spare.md)
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
-- [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
+- [A region with 30 times the rate was hardly limited (partly open)](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
 - [After `join`, a copy of the model couldn't be compiled or scripted](hooks-break-copies.md)
 - [A hub with a new disk gave up one checkpoint after another](hub-chases-checkpoints.md)

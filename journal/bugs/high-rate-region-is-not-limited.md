@@ -1,4 +1,4 @@
-# A region with 30 times the rate was hardly limited (partly open)
+# A region with 30 times the rate was hardly limited (partly open) (partly open)
 
 **Found by** an independent test of the model in the hubs. 4 of its 384 deltas were limited, and the loss was 0.096, against 0.039 without it.
 
