@@ -34,3 +34,16 @@ A region now also discounts a long update from the age of S, as [the end of the 
 
 The jumps at sites stay. [Two attempts](bugs/far-work-is-added-elsewhere.md) to keep a region on its own model failed, and one of them gave a wrong answer.
 We didn't trace the largest jumps here, after a missed heal. Before these changes that case rose 50 and 119 times, with the cuts at other steps, so we can't say whether it got worse.
+
+## Again, with the dithered codec
+
+One run of each case on 0ec83f8, with four benchmarks side by side on an otherwise idle machine.
+
+| Fault | Versions | The worst site |
+|---|---|---|
+| One hub killed; all hubs killed | 1.00; 1.00 | 4.3; 4.1 |
+| One region cut off; all links cut | 1.00; 1.00 | 3.6; 3.2 |
+| A missed heal | **1.11** | 188 |
+| An outage of a few long versions | **1.27** | 2.6 |
+
+So a missed heal is a second case in which versions pass the bound of 5%. It is open, and untraced: we don't know whether the codec or the timing of the cuts made the difference.

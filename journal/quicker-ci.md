@@ -84,3 +84,10 @@ Two remain, since a hub shows no sign of what they wait for: that a stalled hub 
 
 `tests/python/hubs.py` writes the cluster and starts the hubs for the tests of the commands and of the Python package. `LocalRun` had its own cluster file and used `headwater up`.
 The lab stays apart because it is a product, and the audit because it must share no code with what it checks.
+
+## The result
+
+All of CI took 565 s on a fresh clone of 7e4fb96, where it had taken 1,388 s. That includes the new sanitizer run and the tests of Megatron and DeepSpeed. The compiler's cache
+was partly warm, and other work used some of the 32 cores. The Python suite took 392 s, and the checks at idle priority ended last.
+
+An earlier run of a084b7d took 999 s, beside a load average of 120 to 250. There the audit reported once that a running site had lost its hub, with T at 2 s. Its record was not kept, so starvation is only the likely cause.
