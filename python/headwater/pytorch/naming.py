@@ -33,7 +33,6 @@ Naming = dict[ModelTensor, list[Part]]  # Only of the tensors that aren't saved 
 def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]) -> Joined:
     """A new run gets the names of the model's state_dict. One that began with a published model
     has those of its files, and one of release 0.2 those of the model's modules."""
-    _warn_of_extra_state(inventory.model)
     tried: list[object] = []
     refusals: dict[str, str] = {}
     for source, naming in _namings(inventory, ranks):
@@ -52,18 +51,20 @@ def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]
     raise RefusedError("\n".join([first, *notes]))
 
 
-def _warn_of_extra_state(model: nn.Module) -> None:
+def _warn_of_extra_state(inventory: Inventory, saved: Saved) -> None:
+    """It comes from `get_extra_state`, or from a hook that adds a key."""
     keys = [
         f"{prefix}_extra_state"
-        for prefix, module in modules_of(model)
+        for prefix, module in modules_of(inventory.model)
         if type(module).get_extra_state is not nn.Module.get_extra_state
         if not isinstance(module, jit.ScriptModule)
     ]
-    if keys:
+    keys += [key for key, value in saved.items() if not isinstance(value, Traced)]
+    if keys := [key for key in dict.fromkeys(keys) if key not in inventory.by_name]:
         say(
             logging.WARNING,
-            f"a run has no module's extra state, so an export will lack {keys[0]!r} and its like "
-            f"({len(keys)} in all). Load it with strict=False, or keep that state in a buffer",
+            f"a run has only parameters and buffers, so an export will lack {keys[0]!r} and its "
+            f"like ({len(keys)} in all). Load it with strict=False, or keep that state in a buffer",
         )
 
 
@@ -71,6 +72,7 @@ def _namings(inventory: Inventory, ranks: Ranks) -> Iterator[tuple[str, Naming]]
     standing = _stand_ins(inventory)
     shapes = {name: tuple(each.shape) for name, each in standing.items()}
     saved = _trace(inventory, standing)
+    _warn_of_extra_state(inventory, saved)
     own = _naming_of(inventory, parts_in(saved, shapes), must_follow=True)
     if not ranks.most(len(inventory.having(Role.FROZEN))):
         yield "its state_dict", own

@@ -172,3 +172,11 @@ def test_join_says_that_an_export_will_lack_extra_state(run, caplog):
     [said] = [each for each in caplog.messages if "_extra_state" in each]
     assert "'1._extra_state'" in said
     assert "strict=False" in said
+
+
+def test_join_says_so_too_of_a_key_that_a_hook_adds(run, caplog):
+    model = nn.Sequential(nn.Linear(2, 2), nn.BatchNorm1d(2))
+    model.register_state_dict_post_hook(lambda _, state, *__: state.update(format=torch.ones(1)))
+    run.join(headwater.join, model, local=["1"])
+    [said] = [each for each in caplog.messages if "will lack" in each]
+    assert "'format' and its like (1 in all)" in said
