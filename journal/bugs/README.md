@@ -336,7 +336,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A thin hub that started without a running site never admitted one](thin-hub-never-admits-a-site.md)
 - [After a thin hub's restart, none of its region's work counted](thin-hub-restart-ends-its-work.md)
 - [A thin region that led lost all its work, and versions got no digests](thin-leader-gets-no-sketch.md)
-- [A region on a fourteenth of the others' link loses some of its work (open)](thin-region-gets-stale.md)
+- [A region on a fourteenth of the others' link lost some of its work](thin-region-gets-stale.md)
 - [A thin hub relayed where a wide route had one relay more, and still does with two (open)](thin-relay-beats-wide-chain.md)
 - [A replica that rebooted on a thin link lost all its region's work](thin-replica-reboots.md)
 - [With a spare, a replica that rebooted on a thin link still lost all its region's work](thin-replica-with-a-spare-reboots.md)

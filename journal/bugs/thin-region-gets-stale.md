@@ -1,4 +1,4 @@
-# A region on a fourteenth of the others' link loses some of its work (open)
+# A region on a fourteenth of the others' link lost some of its work
 
 **Found by** [the outside check of release 0.3.0](../outside-checks.md#the-check-of-release-030), at a084b7d and 8ed1b97.
 
@@ -11,7 +11,18 @@
 | 0.1 | Now | 176 | 0.35 | None |
 | 0.2 and 0.5 | Both | 55 to 111 | 0.92 to 0.99 | None |
 
-**Cause.** Not proved. The same run now has more versions in about the same time, so the thin region's work is older: up to 38 versions in one run, where 0.2.0 had up to 21.
-The likely reason is that the adaptive beat no longer slows on this job, since it doesn't while sites undo the codec's noise.
+**Cause.** The leader either let a hub follow every step, or left it behind and gave it nothing. Here versions came every 0.27 s, and a step took the thin link 12 of them.
+Its sketch then stayed the same for up to 38 versions. 0.2.0 had slower versions on this job only by chance.
 
-**What helps.** A longer `beat`, as for [a still thinner link](link-too-thin-for-a-sketch.md). There is no test.
+**Fix.** A hub that is left behind gets a period of a seventh of its step's time, if that costs the others under 0.3 of what its region is worth. Its work counts for about that share.
+Halvard's pace is unchanged down to about 0.08 of a link (calculated).
+
+| The fourth's share | | Ledger entries | Refused deltas | Oldest work | The export's loss |
+|---|---|---|---|---|---|
+| 0.07 | Before | 203 | 6 of 38 | 37 | 0.0138 |
+| 0.07, three runs | After | 112 to 115 | None | 26 | 0.0137 to 0.0142 |
+| 0.05 | After | 91 | None | 30 | 0.0192 |
+
+The last run's loss is higher, and has no run before the fix beside it. Thinner links than the fix pays for [still lose their work](link-too-thin-for-a-sketch.md), and their sites are told.
+
+**Test.** `Worth.QuickVersionsWaitALittleForTheSketchesOfAHubThatIsLeftBehind`.

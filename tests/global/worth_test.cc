@@ -46,6 +46,19 @@ TEST(Worth, ALinkThatWouldCostMoreThanItsRegionGivesIsLeftBehindForNothing) {
   }
 }
 
+TEST(Worth, QuickVersionsWaitALittleForTheSketchesOfAHubThatIsLeftBehind) {
+  constexpr UsualPace kQuick{.period_s = 0.75, .step_s = 0.1, .bits = 1.2};
+  std::vector<Follower> hubs(3, {.step_s = 0.25, .tokens = 1, .votes = true});
+  hubs.push_back({.step_s = 3.5, .tokens = 1});
+  const Concession concession = Concede(kQuick, hubs, 2);
+  EXPECT_EQ(concession.longest_step_s, 0.25);
+  EXPECT_EQ(concession.step_bits, kQuick.bits);
+  EXPECT_NEAR(concession.period_s, 0.5, 0.1);
+
+  hubs.back().step_s = 35;
+  EXPECT_EQ(Concede(kQuick, hubs, 2).period_s, 0.25);
+}
+
 TEST(Worth, ALargerRegionIsWorthAThinnerLink) {
   std::vector<Follower> hubs = Hubs(5, 1, 0.25);
   EXPECT_FALSE(AllFollow(kUsual, hubs));

@@ -22,6 +22,10 @@ constexpr double kAnyRegionsWorth = 1.0 / 3;
 constexpr double kLongerPeriod = 1.1;
 // The rest of a link is for messages, and for the error of its estimate.
 constexpr double kUsableShare = 0.9;
+// A hub that is left behind trains from sketches. If a step takes its link more periods than this,
+// some of its work grows too old to count. The rest counts for about the share below.
+constexpr double kMostPeriodsForAStep = 7;
+constexpr double kShareOfOldWork = 0.3;
 
 // A step's noise reaches every weight in full, and below this it is larger than the step's work. A
 // longer period costs less. A delta's noise counts only at its share, and a sketch has none.
@@ -107,11 +111,19 @@ Concession Concede(const UsualPace& usual, std::span<const Follower> followers,
 
   // Room to catch up is needed for a while, and gains the region's work for the rest of the run.
   double step_s = longest_s;
+  double period_for_sketches_s = 0;
   for (const Follower& follower : quickest) {
-    if (follower.step_s <= longest_s) step_s = std::max(step_s, follower.catch_up_s);
+    const double part_s = follower.step_s / kMostPeriodsForAStep;
+    if (follower.step_s <= longest_s) {
+      step_s = std::max(step_s, follower.catch_up_s);
+    } else if (CostS(usual, part_s) < kShareOfOldWork * WorthS(usual, follower.tokens, tokens)) {
+      period_for_sketches_s = ShareOfBitsThatCounts(usual) * part_s;
+    }
   }
   const double bits = BitsToFit(usual, step_s, kLongerPeriod * usual.period_s, kLeastStepBits);
-  return {.period_s = step_s * SizeAt(usual, bits), .step_bits = bits, .longest_step_s = longest_s};
+  return {.period_s = std::max(step_s * SizeAt(usual, bits), period_for_sketches_s),
+          .step_bits = bits,
+          .longest_step_s = longest_s};
 }
 
 }  // namespace headwater

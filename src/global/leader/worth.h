@@ -38,7 +38,8 @@ struct Concession {
 };
 
 // The pace that gains most: it lets those hubs follow whose work is worth the slowing, and always a
-// `majority` of those that vote. Hubs that are behind also get room to catch up.
+// `majority` of those that vote. Hubs that are behind also get room to catch up, and those that
+// are left behind get versions long enough for their work to count, if that costs little.
 Concession Concede(const UsualPace& usual, std::span<const Follower> followers,
                    std::size_t majority);
 
