@@ -7,6 +7,8 @@ from dataclasses import dataclass, field, replace
 from headwater_lab.scenarios.scenario import Event, Link, Region, Scenario
 
 RUNNING, PAUSED, DOWN = "running", "paused", "down"
+# Each may stand for the region in stripe:REGION/N.
+ROLES = ("leader", "follower")
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,10 @@ def resolve(scenario: Scenario, event: Event, leader: Region) -> Fault:
     regions: list[Region] = []
     by_name = {region.name: region for region in scenario.regions}
     machines = {machine.target: machine.name for machine in scenario.machines}
+    follower = next((region for region in scenario.regions if region != leader), leader)
+    for role, hub in zip(ROLES, (leader, follower), strict=True):
+        for stripe in range(scenario.stripes):
+            machines.setdefault(f"stripe:{role}/{stripe}", hub.machines[stripe].name)
     for target in event.targets:
         kind, _, place = target.partition(":")
         if kind == "site" or target in machines:

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from headwater_lab.errors import UsageError
+from headwater_lab.scenarios.faults import ROLES
 from headwater_lab.scenarios.scenario import (
     BLOCK_VALUES,
     Event,
@@ -310,7 +311,8 @@ def _each_in_range(target: str) -> list[str]:
 
 def _target_problem(do: str, target: str, regions: Sequence[Region], known: set[str]) -> str:
     kind, _, place = target.partition(":")
-    if target not in ("leader", "all"):
+    by_role = [f"stripe:{role}/{stripe}" for role in ROLES for stripe in range(regions[0].stripes)]
+    if target not in ("leader", "all", *by_role):
         if kind not in (*NUMBERED_TARGETS, "aggregator", "replica", "region"):
             return (
                 "use site:REGION/N, stripe:REGION/N, spare:REGION/N, aggregator:REGION, "
