@@ -42,7 +42,7 @@ All sites had the same kind of data. Sites with different data, and codebooks th
 - **Constants that are huge or infinite.** Every update now carries masks of -3e38 and minima that are still infinite, and the hub would refuse each one.
   A snapshot leaves out such a value while the loop has not changed it.
 - **Old snapshots.** The design left out those over S versions old. On a busy machine with a small S, all work may be that old, and the export would keep its
-  first statistics with no warning. So a snapshot is left out only if its work counts for less than half.
+  first statistics with no warning. We then left out only those whose work counts for less than half, and that [had the same fault](bugs/last-snapshot-is-left-out.md). Now none is left out.
 - **A region's snapshot is its last round's.** A mean over the delta's rounds would not be a lone site's last values, and each site's newest would take a copy for each site.
 - **The opt-in changed the run's layout.** A boolean that was named in `buffers` became an int64, so the advice in the new error got the site refused. It now keeps its type.
 
@@ -54,7 +54,5 @@ Integers were not refused, since counts of experts' tokens and quantization's ze
 ## Costs
 
 - Sites can no longer share a table that they fill while they train.
-- When sites finish one by one, the export has the last one's statistics. If that site's last work counts for less than half, as just after its hub's restart,
-  the export has an earlier snapshot, which may be another site's. A test that ended so failed once, and then 10 of 10 times on crowded cores, each with a receipt of about 0.23.
-  The test now trains until its work is fresh again.
+- When sites finish one by one, the export has the last one's statistics.
 - Without `--lossless`, the audit sees only the last round of each delta. It used to see whether each step was in a version.

@@ -118,6 +118,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
 - [An optimizer that scales its own rate gets less weight decay than alone](lars-gets-less-decay.md)
 - [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
+- [An export lacked the buffers of the last site to leave](last-snapshot-is-left-out.md)
 - [A buffer that was filled late was missing from the export, with no word](late-buffer-is-missing.md)
 - [Thousands of late fingerprints stopped versions on thin links](late-fingerprints-stall-versions.md)
 - [A frozen tensor that the first late fingerprints lacked was never compared](late-frozen-tensor-is-never-compared.md)
@@ -187,7 +188,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
 - [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
-- [A site that joins just after another has left gets older buffers (open)](quick-join-gets-old-buffers.md)
+- [A site that joins just after another has left got older buffers](quick-join-gets-old-buffers.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)

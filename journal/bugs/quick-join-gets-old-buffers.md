@@ -1,4 +1,4 @@
-# A site that joins just after another has left gets older buffers (open)
+# A site that joins just after another has left got older buffers
 
 **Found by** `test_a_checkpoints_buffers_erase_no_later_write`, which failed once on a busy machine.
 
@@ -11,7 +11,12 @@ verdict, and the region adopts that version a moment later. A site that joins in
 **What it costs.** A statistic that the loop refreshes mends itself. A second phase that starts at once and freezes its statistics keeps them one version too old, and a counter loses that version's steps.
 
 **Not built.** Admitting a new site only once the region shows the version of its last verdict would close the gap. But a hub that is behind, or is cut off just then,
-would admit nobody, against P6. Holding the verdict back until the adoption would make `leave` fail on such a hub, though its work is applied. The better cure
-is for the regional model to keep its newest snapshot until it has adopted a version that judged it.
+would admit nobody, against P6. Holding the verdict back until the adoption would make `leave` fail on such a hub, though its work is applied.
 
-**Test.** None that shows it every time. The test above is about loads, so it now waits until a new site gets the write.
+**Fix.** A round writes its snapshot to the regional model too. An adoption writes the version's buffers, and over them the region's snapshots that the version has not judged.
+So a region's weights and buffers are always of the same round.
+
+**What is left.** Another region has the leaver's buffers only once it has adopted their version. A site that joins there sooner gets that region's own newest snapshot, or the version before.
+
+**Tests.** `Training.ASiteThatJoinsBeforeALeaversVersionIsAdoptedGetsTheLeaversBuffers` has a hub that never adopts the version, so it failed every time.
+`PredictorTest.BuffersAreTheRegionsUntilAVersionSettlesThemAndAnOldDeltaIsNotCountedOn` has the adoptions. The test of loads no longer waits.

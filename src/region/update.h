@@ -64,9 +64,7 @@ struct StagedPart {
 struct WeightedUpdate {
   std::vector<StagedPart> parts;  // Finite, and within the stripe.
   float weight = 0;
-  // As in proto::RegionPass::Weighted.
-  bool plain = false;
-  bool old_buffers = false;
+  bool plain = false;  // As in proto::RegionPass::Weighted.
 };
 
 // An update as its sender numbers it.

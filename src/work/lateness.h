@@ -25,10 +25,6 @@ constexpr double Discount(std::uint64_t age, std::uint64_t max_staleness) {
   return std::min(1.0, static_cast<double>(max_staleness + 1) / (static_cast<double>(age) + 1));
 }
 
-// The buffers of such work describe other weights, so no version takes them. A mere discount is no
-// reason: on a busy machine all work may have one, and the run would get no snapshot at all.
-constexpr bool HasOldBuffers(double discount) { return discount < 0.5; }
-
 // Older work would keep less than an eighth of its weight, and is refused.
 constexpr std::uint64_t OldestAge(std::uint64_t max_staleness) { return 8 * max_staleness + 7; }
 

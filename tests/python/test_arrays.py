@@ -377,14 +377,6 @@ def test_a_checkpoints_buffers_erase_no_later_write(run, earlier_steps):
     theirs["table"][:] = 7
     train(other, theirs, 1)
     other.leave(PATIENCE_S)
-
-    def a_new_site_gets_the_write():
-        probe, arrays = start(0)
-        probe.close()
-        return (arrays["table"] == 7).all()
-
-    # See journal/bugs/quick-join-gets-old-buffers.md.
-    step_until(a_new_site_gets_the_write)
     site, own = start(earlier_steps)
     own["w"][:], own["table"][:] = 0.5, 0
     train(site, own, 1)

@@ -263,7 +263,8 @@ TEST_P(Joining, ASiteJoinsWholeWhileRoundsGoOn) {
            std::ranges::all_of(second.values[1], is_near);
   }));
   EXPECT_GT(second.values[0][0], 1);
-  EXPECT_THAT(second.values[2], testing::Each(1)) << "the version's buffer";
+  EXPECT_THAT(second.values[2], testing::Each(testing::Gt(1))) << "the region's snapshot";
+  EXPECT_THAT(second.values[2], testing::Each(testing::Le(first.values[2][0])));
 }
 
 TEST_P(Joining, RanksTakeTheNarrowCountOfARunFromAnEarlierRelease) {

@@ -123,8 +123,8 @@ TEST_P(Training, PoisonReachesNoModelAndItsSiteRecovers) {
   }
 }
 
-TEST_P(Training, TheDeltaLacksTheBuffersOfWorkThatCountsForLessThanHalf) {
-  for (const auto& [version, snapshot] : {std::pair(6, 2.0F), {20, 0.0F}}) {
+TEST_P(Training, TheDeltaHasTheBuffersOfWorkHoweverLittleItCounts) {
+  for (const int version : {6, 20}) {
     TestHub hub = MakeHub();
     hub.Begin(1);
     TestSite site(hub, "late");
@@ -134,8 +134,22 @@ TEST_P(Training, TheDeltaLacksTheBuffersOfWorkThatCountsForLessThanHalf) {
     std::vector<float> delta;
     LeaveAndApply(hub, {&site}, delta);
     EXPECT_TRUE(0 < delta[0] && delta[0] < 1) << delta[0];
-    EXPECT_THAT(hub.layout->tensor(2).Of(std::as_const(delta)), testing::Each(snapshot));
+    EXPECT_THAT(hub.layout->tensor(2).Of(std::as_const(delta)), testing::Each(2));
   }
+}
+
+TEST_P(Training, ASiteThatJoinsBeforeALeaversVersionIsAdoptedGetsTheLeaversBuffers) {
+  TestHub hub = MakeHub();
+  hub.Begin(1);
+  TestSite first(hub, "first");
+  ASSERT_TRUE(first.Join().ok());
+  first.Step(6);
+  std::vector<float> delta;
+  LeaveAndApply(hub, {&first}, delta);
+  TestSite second(hub, "second");
+  ASSERT_TRUE(second.Join().ok());
+  EXPECT_EQ(second.record().versions.back().number, 0);
+  EXPECT_THAT(second.values[2], testing::Each(7));
 }
 
 TEST_P(Training, WorkFromBeforeALongPauseIsRefused) {

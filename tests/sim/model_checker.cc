@@ -214,9 +214,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
     World::Require(judgement.share() > 0 && judgement.tokens() == delta.work.tokens,
                    "an applied delta counts for nothing, or for the wrong tokens");
     contributed_[judged.key().region] = manifest.version();
-    const bool has_old_buffers = FromProto(judgement.cutback()).discount < 0.5;
-    const std::size_t taken = has_old_buffers ? chosen_.layout()->parameter_values() : step.size();
-    for (std::size_t index = 0; index < taken; ++index) {
+    for (std::size_t index = 0; index < step.size(); ++index) {
       step[index] += double{judgement.share()} * delta.values[index];
       if (delta.values[index] != 0) writers[index] += judgement.share();
     }

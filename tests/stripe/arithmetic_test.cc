@@ -124,21 +124,24 @@ TEST_F(PredictorTest, MovesPartOfTheWayForEachVersionButDropsAnAbandonedStepAtOn
   for (const std::uint32_t shard : {0, 2}) predictor_.AddSlice({{1, 2}, shard, Constant(4)});
   EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
   EXPECT_THAT(Revised(0), Each(FloatEq(0.75F * kBefore + 0.25F * kAfter)));
-  EXPECT_THAT(Revised(2), Each(1));  // Buffers wait for the version.
+  EXPECT_THAT(Revised(2), Each(8));  // Buffers are the region's snapshot, and no slice's.
   predictor_.Expect({}, 0);
   EXPECT_THAT(Revised(0), Each(FloatEq(kBefore)));
 }
 
-TEST_F(PredictorTest, BuffersAreTheVersionsAndAnOldDeltaIsNotCountedOn) {
+TEST_F(PredictorTest, BuffersAreTheRegionsUntilAVersionSettlesThemAndAnOldDeltaIsNotCountedOn) {
   config_.max_staleness = 1;
   std::ranges::fill(progress_, 0);
   for (std::uint64_t version = 1; version <= 3; ++version) {
     const auto written = static_cast<float>(10 * version);
     model_.Apply({Constant(0), Constant(0), Constant(written)}, rule_);
     predictor_.Follow({2, version}, rule_, 0);
-    EXPECT_THAT(Revised(2), Each(written));
+    EXPECT_THAT(Revised(2), Each(2));
   }
   EXPECT_THAT(Revised(0), Each(1));
+  model_.Apply({Constant(0), Constant(0), Constant(40)}, rule_);
+  predictor_.Follow({2, 4}, rule_, 1);
+  EXPECT_THAT(Revised(2), Each(40));
 }
 
 TEST_F(PredictorTest, AStoredStepOfFormat2IsAddedToBuffers) {

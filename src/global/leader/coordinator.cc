@@ -338,10 +338,7 @@ void Coordinator::Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Ins
     cut.mutable_shares()->Add(shares.begin(), shares.end());
   }
   SetArithmetic(cut.version(), last_rule(), *cut.mutable_rule());
-  for (const proto::DeltaHeader& delta : work) {
-    if (HasOldBuffers(FromProto(delta.cutback()).discount)) cut.add_old_buffers(cut.deltas_size());
-    *cut.add_deltas() = delta.id();
-  }
+  for (const proto::DeltaHeader& delta : work) *cut.add_deltas() = delta.id();
 }
 
 // No manifest is open, so no cut is proposed. Their deltas are refused afterwards.

@@ -105,9 +105,6 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
   task.mixed[shard] = true;
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   std::vector shares(task.cut.shares().begin(), task.cut.shares().end());
-  for (const std::uint32_t index : task.cut.old_buffers()) {
-    if (layout->holds_buffers(shard) && index < shares.size()) shares[index] = 0;
-  }
   context_.jobs.Run(
       Queue::kCombine,
       [this, shard, layout, range = layout->shard(shard),

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "global/leader/update_rule.h"
+#include "numeric/buffer_writes.h"
 #include "numeric/cosine.h"
 #include "numeric/kernels.h"
 #include "work/lateness.h"
@@ -150,13 +151,24 @@ void Predictor::AddOwnWork(const Tile& tile, std::span<const float> progress, fl
   }
 }
 
-// The guess is G + look-ahead * M + beta * (A + the deltas in flight). Buffers are G's.
+void Predictor::WriteOwnSnapshots(const Tile& tile, std::span<const float> progress,
+                                  std::span<float> buffers) const {
+  for (const InFlight& delta : in_flight_) {
+    const TileScratch writes(tile.values.count);
+    delta.pieces[tile.shard].AddDecoded(tile.index, 1, *writes);
+    ApplyWrites(*writes, buffers);
+  }
+  ApplyWrites(progress, buffers);
+}
+
+// The guess is G + look-ahead * M + beta * (A + the deltas in flight).
 void Predictor::Predict(const Tile& tile, float hold, std::span<const float> progress,
                         std::span<float> regional) const {
   const TileScratch gap(regional);
   const TileScratch momentum(tile.values.count);
   const proto::OuterRule& rule = Foresee(tile, regional, *momentum);
-  if (model_.layout()->holds_buffers(tile.shard)) return;
+  if (model_.layout()->holds_buffers(tile.shard))
+    return WriteOwnSnapshots(tile, progress, regional);
   AddScaled(*momentum, rule.look_ahead(), regional);
   const float discount = outlook_.has_discount() ? outlook_.discount() : 1;
   AddOwnWork(tile, progress, outlook_.outage() ? 1 : discount * config_.own_share, regional);

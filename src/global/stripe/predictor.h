@@ -4,7 +4,8 @@
 // A step's slices arrive over a whole period, and it is chosen only after the last. The guess for a
 // shard takes in its slice at once, which halves the age of what sites know of the other regions.
 // Like the region's own unjudged work, that is only ever part of R. No version holds it until
-// chosen. Buffers are no guess, but the version's.
+// chosen. Buffers are the region's newest snapshot until a version has settled it, and then that
+// version's.
 //
 // R moves only part of the way to each new guess, as the rule's `hold` says.
 #pragma once
@@ -89,6 +90,8 @@ class Predictor {
   // sum += share * (A + the deltas in flight).
   void AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
                   std::span<float> sum) const;
+  void WriteOwnSnapshots(const Tile& tile, std::span<const float> progress,
+                         std::span<float> buffers) const;
   void Predict(const Tile& tile, float hold, std::span<const float> progress,
                std::span<float> regional) const;
 

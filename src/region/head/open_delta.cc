@@ -103,8 +103,7 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     // After so many steps the update is no noisy direction, but a place, which whitening would
     // miss.
     const bool far = static_cast<double>(entry.update.steps) > std::max(kFarSteps, long_steps_);
-    weighted.back() = {entry.factor(), far || entry.discount < 1 || entry.weight.limit < 1,
-                       HasOldBuffers(entry.discount)};
+    weighted.back() = {entry.factor(), far || entry.discount < 1 || entry.weight.limit < 1};
   }
   return weighted;
 }

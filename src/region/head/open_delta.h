@@ -26,7 +26,6 @@ class OpenDelta {
   struct Weighted {
     float weight = 0;    // Before the round's scale.
     bool plain = false;  // It is not whitened, as that would undo a cutback.
-    bool old_buffers = false;
   };
   struct Round {
     double scale = 0;

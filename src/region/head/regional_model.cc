@@ -138,7 +138,6 @@ void RegionalModel::Enter(std::span<const SiteUpdate> updates, Instant now, Pass
   for (std::size_t index = 0; index < updates.size(); ++index) {
     if (const auto& weight = weights[index]) {
       AddUpdate(pass, updates[index], weight->weight, weight->plain);
-      pass.mutable_updates()->rbegin()->set_old_buffers(weight->old_buffers);
       const std::vector<float>& decay = updates[index].decay;
       decay_.resize(std::max(decay_.size(), decay.size()));
       AddScaled(decay, weight->weight, std::span(decay_).first(decay.size()));

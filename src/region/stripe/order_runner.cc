@@ -159,8 +159,7 @@ Status OrderRunner::BeginPass(const Pass& pass) {
 
 // An update has no part here if the ranks that hold this stripe had nothing new to offer.
 Result<WeightedUpdate> OrderRunner::Unstage(const Pass::Weighted& update, const Range& within) {
-  WeightedUpdate taken{
-      .weight = update.weight(), .plain = update.plain(), .old_buffers = update.old_buffers()};
+  WeightedUpdate taken{.weight = update.weight(), .plain = update.plain()};
   if (auto staged = staged_.extract(update.update())) taken.parts = std::move(staged.mapped());
   const auto sound = [&](const StagedPart& part) { return CanDecode(part, within); };
   if (!std::ranges::all_of(taken.parts, sound)) return BadOrder("a pass with a broken update");

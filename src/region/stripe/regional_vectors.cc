@@ -43,13 +43,13 @@ void RegionalVectors::MixSnapshots(std::span<const WeightedUpdate> updates, bool
     const SnapshotMix mix{own.Of(written_), own.Of(writers_), shared_.layout().PickedIn(local)};
     const TileScratch writes(own.count);
     for (const WeightedUpdate& update : updates) {
-      if (update.old_buffers) continue;
       Decode(update, runs[index], *writes);
       mix.Add(*writes, update.weight);
     }
     if (!ends) return;
     const SharedVectors::Locks locks = shared_.Lock(local);
     mix.MoveTo(local.Of(shared_.progress()));
+    ApplyWrites(local.Of(shared_.progress()), local.Of(shared_.regional()));
   };
   ParallelFor(ThreadsForPass(written_.size() * updates.size()), runs.size(), mix_run,
               Urgency::kUrgent);

@@ -26,7 +26,7 @@ class RegionalVectors {
   void Gather(std::span<const WeightedUpdate> updates);
 
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
-  // For buffers, A takes the round's snapshot in place of an earlier one, and P = R, by writes.
+  // For buffers, A and R take the round's snapshot, and P = R, by writes.
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
                     std::span<const float> decay);
   // P = R.
@@ -47,7 +47,7 @@ class RegionalVectors {
   // Gets a run, scratch space of its length, and room for its codes.
   using RunWork = std::function<void(const Range&, std::span<float>, std::span<std::byte>)>;
 
-  // Adds the updates' buffers to the round's snapshot, and gives that to A if the round `ends`.
+  // Adds the updates' buffers to the round's snapshot, which A and R take if the round `ends`.
   void MixSnapshots(std::span<const WeightedUpdate> updates, bool ends);
   // P = R for a run of buffers. `writes` is scratch space.
   void PublishWrites(const Range& local, std::span<float> writes, std::span<std::byte> codes);

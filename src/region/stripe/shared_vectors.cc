@@ -47,6 +47,10 @@ void SharedVectors::Edit(std::span<const Tile> tiles, const RegionalStripe::Chan
     // The global tier doesn't know of this delta yet, so it sees its work as still in A.
     const TileScratch unsealed(progress);
     AddDecoded(state.change.empty() ? state.piece : state.change, 1, *unsealed);
+    if (layout_.holds_buffers(tile.shard)) {
+      const auto newer = [](float after, float sealed) { return after != 0 ? after : sealed; };
+      std::ranges::transform(progress, *unsealed, (*unsealed).begin(), newer);
+    }
     change(tile, *unsealed, tile.values.Of(regional_));
   });
 }

@@ -1,10 +1,9 @@
 """A version's buffers are the mean, by share, of the snapshots in its deltas' last rounds.
 
-A site's buffers mark only its newest step, so a snapshot names the update that carried it. Those
-of work that counts for less than half are left out.
+A site's buffers mark only its newest step, so a snapshot names the update that carried it.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 from record import region_of
 
@@ -13,18 +12,12 @@ EXACT = 1e-5
 
 def check(record, updates, reader, count):
     by_last_cell = {update.cells[-1]: update for update in updates}
-    in_delta, old_tokens, deltas_of = defaultdict(list), Counter(), defaultdict(list)
+    in_delta, deltas_of = defaultdict(list), defaultdict(list)
     for update in updates:
-        if update.receipt and update.receipt["discount"] < 0.5:
-            old_tokens[update.receipt["delta"]] += update.tokens
-        elif update.receipt:
+        if update.receipt:
             in_delta[update.receipt["delta"]].append(update)
     for delta, judged in record.judged.items():
-        if (
-            judged.verdict == "applied"
-            and judged.discount >= 0.5
-            and judged.tokens > old_tokens[delta]
-        ):
+        if judged.verdict == "applied" and judged.tokens:
             deltas_of[judged.version].append(delta)
     values = {}
     for line in reader.events["values"]:
@@ -35,8 +28,6 @@ def check(record, updates, reader, count):
                 yield f"{where}: the buffers' cell {cell} is torn, {least} to {most}"
         values = {cell: value for cell, value in values.items() if abs(value) > EXACT}
         deltas = deltas_of[last_with_work(record, deltas_of, line["version"])]
-        if not all(in_delta[delta] for delta in deltas):
-            continue  # Without a receipt, nobody knows whether that delta's work was old.
         count["snapshots judged"] += 1
         if abs((total := sum(values.values())) - bool(deltas)) > 100 * EXACT:
             yield f"{where}: the snapshots' shares add up to {round(total, 3)}"
@@ -68,8 +59,6 @@ def faults_of(found, by_last_cell, delta, known):
     told = {cell: receipt for cell in found if (receipt := by_last_cell[cell].receipt)}
     if strays := [cell for cell, receipt in told.items() if receipt["delta"] != delta]:
         yield f"has cells of other deltas: {strays}"
-    if old := [cell for cell, receipt in told.items() if receipt["discount"] < 0.5]:
-        yield f"has cells of old work: {old}"
     told = {cell: receipt for cell, receipt in told.items() if receipt["share"]}
     if not told:
         return

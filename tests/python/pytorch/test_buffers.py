@@ -375,11 +375,6 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
             run.serve("north")
         pass_together(loop, 5)
         other.finish()
-        # A version takes no snapshot of old work, and work stays old for a while after a restart.
-        last = max((receipt.last_update for receipt in loop.site.receipts), default=0)
-        step_until(
-            lambda: any(r.last_update > last and r.kept == 1 for r in loop.site.receipts), count
-        )
         count()
         weights = loop.finish()
     assert made.equal(weights["ints"].float()) and made.equal(weights["floats"])
