@@ -19,6 +19,7 @@
 #include <string>
 #include <vector>
 
+#include "headwater/data.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
 #include "headwater/unit.h"
@@ -207,8 +208,12 @@ class Site {
   // Like BeforeUpdate, but a step that is under way is given up, and its changes to the parameters
   // are undone, as for a line search's next try. Buffers keep what that step wrote. It fails with
   // `overlap`.
-  // Declared last, since compiled programs know the other calls by their places.
+  // New calls are declared last, since compiled programs know the others by their places.
   virtual Status BeginAgain() = 0;
+
+  // Asks the run for samples of these sets, and waits for the first. If no site has opened one of
+  // them before, that takes a majority of the hubs.
+  virtual Result<Sampler*> OpenData(const DataOptions& options) = 0;
 };
 
 }  // namespace headwater

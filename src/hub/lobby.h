@@ -43,6 +43,7 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
     return NotReady();
   }
+  Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override { return NotReady(); }
   Result<std::vector<std::string>> Manifests(std::uint64_t /*first_index*/,
                                              std::uint32_t /*most*/) override {
     return NotReady();

@@ -314,6 +314,13 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
+  Result<proto::DataAnswer> Data(const proto::DataQuery& query) override {
+    return Ask([this, query]() -> Result<proto::DataAnswer> {
+      if (!head_->serving()) return NotReady();
+      return head_->data().Ask(query);
+    });
+  }
+
   Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) override {
     const auto ticket = Ask([this]() -> Result<std::uint64_t> {
       if (!head_->agreement().recovered()) return NotReady();

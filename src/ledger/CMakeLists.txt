@@ -1,1 +1,1 @@
-headwater_library(ledger LINK hw_config hw_work)
+headwater_library(ledger LINK hw_config hw_data hw_work)

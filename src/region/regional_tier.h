@@ -21,6 +21,9 @@
 #include "work/say.h"
 
 namespace headwater {
+namespace data {
+class Positions;
+}
 
 // The work in a delta that has been closed. Receipts have named it by `sequence`.
 struct ClosedDelta {
@@ -76,6 +79,9 @@ struct RunView {
   double period_s = 0;         // As in proto::Agenda. Zero until a leader has said it.
   MissedOutage missed_outage;  // The newest.
   Intake intake = Intake::kAll;
+  // As of the ledger's last entry, which comes before that entry's Judged or Grant.
+  std::shared_ptr<const data::Positions> positions;
+  std::shared_ptr<const std::vector<proto::DataRecall>> recalls;  // As in proto::Agenda.
 
   bool operator==(const RunView&) const = default;
 };
@@ -98,7 +104,8 @@ struct RegionView {
   std::uint64_t promised = 0;
   // The versions that sites say they have seen, and that the region doesn't know. See Vouch.
   std::vector<Version> unvouched;
-  std::vector<TensorSpec> offered_constants;  // See RunView::constants.
+  std::vector<TensorSpec> offered_constants;        // See RunView::constants.
+  std::shared_ptr<const proto::DataDemand> demand;  // Null if it has no part in any data set.
 };
 
 // At the head. Calls come from the hub's control thread, and none waits for a pass over a vector.

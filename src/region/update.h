@@ -12,6 +12,7 @@
 #include "base/runs.h"
 #include "headwater/types.h"
 #include "proto/common.pb.h"
+#include "proto/data.pb.h"
 #include "work/health.h"
 
 namespace headwater::regional {
@@ -91,7 +92,8 @@ struct SiteUpdate {
   std::uint32_t fp32_tensors = 0;  // As in Applicant.
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;
-  std::uint64_t incarnation = 0;  // As in proto::Credit.
+  std::uint64_t incarnation = 0;        // As in proto::Credit.
+  std::vector<proto::Trained> trained;  // Of all ranks.
 };
 
 // Past these, a site's figures are a mistake that would take all the say, and overflow the books.
@@ -113,6 +115,7 @@ struct UpdateOutcome {
   proto::Cutback cutback;
   Vitals vitals;
   std::vector<std::uint32_t> batches;
+  std::vector<proto::Trained> trained;  // If it was folded.
 };
 
 // One stripe of a regional model, whole or as the difference from the one before it.

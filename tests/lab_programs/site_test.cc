@@ -41,6 +41,9 @@ class FakeSite : public Site {
   }
   void BeforeUpdate() override { seen_.wrote_early |= Weights() != seen_.weights; }
   Status BeginAgain() override { return {}; }
+  Result<Sampler*> OpenData(const DataOptions& /*options*/) override {
+    return Error{ErrorCode::kRefused, "it has no data"};
+  }
   Status Leave(std::chrono::milliseconds /*durable_within*/) override {
     seen_.left = !options_.events.interrupted();
     return {};

@@ -121,6 +121,9 @@ class FakeHub final : public HubView {
   Status Vouch() override { return {}; }
   Result<std::vector<TensorSpec>> Tensors() override { return layout->tensors(); }
   Result<Version> VersionAt(std::uint64_t /*number*/) override { return Newest(); }
+  Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override {
+    return proto::DataAnswer();
+  }
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
     return proto::History();
   }

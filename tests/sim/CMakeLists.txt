@@ -15,11 +15,13 @@ add_test(NAME sim.spares.hubs COMMAND headwater-sim --kind hubs --spares --seeds
 add_test(NAME sim.spares.stripes
          COMMAND headwater-sim --kind stripes --spares --seeds 1..200 --jobs 2)
 add_test(NAME sim.spares.sites COMMAND headwater-sim --kind sites --spares --seeds 1..100 --jobs 2)
+add_test(NAME sim.data COMMAND headwater-sim --kind data --seeds 1..150 --jobs 2)
+add_test(NAME sim.spares.data COMMAND headwater-sim --kind data --spares --seeds 1..100 --jobs 2)
 add_test(NAME sim.rot.hubs COMMAND headwater-sim --kind hubs --rot --seeds 1..100 --jobs 2)
 add_test(NAME sim.rot.stripes COMMAND headwater-sim --kind stripes --rot --seeds 1..30 --jobs 2)
 add_test(NAME sim.uneven COMMAND headwater-sim --kind hubs --uneven --seeds 1..60 --jobs 2)
 add_test(NAME sim.placement COMMAND headwater-sim --kind placement --seeds 1..300 --jobs 2)
 add_test(NAME sim.life COMMAND headwater-sim --kind life --seeds 1..2000 --jobs 2)
 set_tests_properties(sim.life sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
-                     sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+                     sim.data sim.spares.data sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 add_subdirectory(checks)

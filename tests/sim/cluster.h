@@ -32,5 +32,7 @@ std::unique_ptr<Cluster> MakeAgreementCluster(World& world);
 std::unique_ptr<Cluster> MakeHubCluster(World& world);
 // The same with the regional tier, and with sites that have faults of their own.
 std::unique_ptr<Cluster> MakeSiteCluster(World& world);
+// The same, and the run hands out the sites' samples.
+std::unique_ptr<Cluster> MakeDataCluster(World& world);
 
 }  // namespace headwater::sim

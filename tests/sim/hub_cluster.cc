@@ -70,9 +70,11 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
   return plans;
 }
 
+enum class Members { kStubs, kSites, kSitesWithData };
+
 class HubCluster : public Cluster {
  public:
-  HubCluster(World& world, bool real_sites)
+  HubCluster(World& world, Members members)
       : world_(world),
         config_(DrawConfig(world)),
         plans_(DrawRegions(world, config_)),
@@ -81,11 +83,12 @@ class HubCluster : public Cluster {
     world.Trace(
         0, fmt::format("== {} stripes, S {}, {} bits, a checkpoint every {}", config_.stripes,
                        config_.max_staleness, config_.wan_bits.value(), config_.checkpoint_every));
-    if (!real_sites) return;
+    if (members == Members::kStubs) return;
     sites_.emplace(world, config_, ledger_checker_.chosen());
     for (RegionId region = 0; region < world.regions(); ++region) {
       if (const auto& sites = plans_[region].sites) sites_->Populate(region, sites->first);
     }
+    if (members == Members::kSitesWithData) sites_->HandOutData();
   }
 
   std::unique_ptr<Process> Boot(HostId host) override {
@@ -271,11 +274,15 @@ class HubCluster : public Cluster {
 }  // namespace
 
 std::unique_ptr<Cluster> MakeHubCluster(World& world) {
-  return std::make_unique<HubCluster>(world, false);
+  return std::make_unique<HubCluster>(world, Members::kStubs);
 }
 
 std::unique_ptr<Cluster> MakeSiteCluster(World& world) {
-  return std::make_unique<HubCluster>(world, true);
+  return std::make_unique<HubCluster>(world, Members::kSites);
+}
+
+std::unique_ptr<Cluster> MakeDataCluster(World& world) {
+  return std::make_unique<HubCluster>(world, Members::kSitesWithData);
 }
 
 }  // namespace headwater::sim

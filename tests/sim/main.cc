@@ -66,9 +66,10 @@ void RequireProgress(World& world, Cluster& cluster, const char* otherwise,
 }
 
 void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
+  const bool has_sites = options.kind == "sites" || options.kind == "data";
   World world(seed,
-              {options.kind == "stripes" || (options.kind == "sites" && seed % 3 == 0),
-               options.spares, options.rot, options.uneven, options.vouching},
+              {options.kind == "stripes" || (has_sites && seed % 3 == 0), options.spares,
+               options.rot, options.uneven, options.vouching},
               options.trace);
   if (make == nullptr) return options.kind == "life" ? RunLife(world) : RunPlacement(world);
   const std::unique_ptr<Cluster> cluster = make(world);
@@ -151,16 +152,21 @@ void ParseSeeds(std::string_view text, Options& options) {
 }
 
 int Main(int argc, char** argv) {
-  const std::map<std::string, ClusterMaker> kinds = {
-      {"agreement", MakeAgreementCluster}, {"hubs", MakeHubCluster}, {"stripes", MakeHubCluster},
-      {"sites", MakeSiteCluster},          {"placement", nullptr},   {"life", nullptr}};
+  const std::map<std::string, ClusterMaker> kinds = {{"agreement", MakeAgreementCluster},
+                                                     {"hubs", MakeHubCluster},
+                                                     {"stripes", MakeHubCluster},
+                                                     {"sites", MakeSiteCluster},
+                                                     {"data", MakeDataCluster},
+                                                     {"placement", nullptr},
+                                                     {"life", nullptr}};
   Options options;
   CLI::App app("Runs seeded clusters of hubs through faults, and checks the promises.");
   app.add_option_function<std::string>(
          "--seeds", [&](const std::string& text) { ParseSeeds(text, options); }, "N or FIRST..LAST")
       ->required();
   app.add_option("--kind", options.kind,
-                 "Agreement alone, whole hubs, hubs of several stripes, hubs with sites, the "
+                 "Agreement alone, whole hubs, hubs of several stripes, hubs with sites, sites "
+                 "with data, the "
                  "placement of one hub's stripes, or the life cycle of its machines")
       ->check(CLI::IsMember(kinds))
       ->capture_default_str();

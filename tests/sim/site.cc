@@ -32,6 +32,11 @@ SimSite::SimSite(World& world, SiteChecker& checker, std::shared_ptr<const Layou
   Tick();
 }
 
+void SimSite::TakeData(DataOptions options, bool every_rank) {
+  data_ = std::move(options);
+  loaders_ = every_rank ? ranks_.size() : 1;
+}
+
 void SimSite::Mark() {
   for (Rank& rank : ranks_) rank.marked_update = rank.sealed.update;
   marked_updates_ = checker_.updates_of(name_);
@@ -43,7 +48,7 @@ bool SimSite::informed() const {
     for (std::uint64_t update = 1; rank.session && update <= rank.marked_update; ++update) {
       if (!checker_.has_fate(rank.id, update)) return false;
     }
-    return true;
+    return !rank.loader || rank.loader->knows_end();
   });
 }
 
@@ -151,9 +156,11 @@ void SimSite::Talk(Rank& rank) {
     offer->set_step_seconds(ToSeconds(step_));
     *wire.up.emplace_back().mutable_offer() = *std::move(offer);
   }
-  if (world_.now() >= rank.next_heartbeat) {
+  if (session.stock().TakeHurry() || world_.now() >= rank.next_heartbeat) {
     rank.next_heartbeat = world_.now() + kHeartbeatEvery;
-    wire.up.emplace_back().mutable_heartbeat()->set_step_seconds(ToSeconds(step_));
+    proto::Heartbeat& heartbeat = *wire.up.emplace_back().mutable_heartbeat();
+    heartbeat.set_step_seconds(ToSeconds(step_));
+    if (auto claim = session.stock().Claim()) *heartbeat.mutable_claim() = *std::move(claim);
   }
   for (const Fates::News& news : session.TakeNews()) {
     if (const auto* receipt = std::get_if<Receipt>(&news)) checker_.OnReceipt(rank.id, *receipt);
@@ -180,6 +187,7 @@ void SimSite::Take(Rank& rank, const proto::ToSite& message) {
   if (message.has_receipt()) sound = session.OnReceipt(message.receipt()).ok();
   if (message.has_judged()) session.OnJudged(message.judged());
   if (message.has_peers()) session.OnPeers(message.peers());
+  if (message.has_allotment()) session.stock().OnAllotment(message.allotment());
   if (message.has_past()) session.OnPast(message.past());
   if (message.has_model()) {
     sound = session.CheckModel(message.model()).ok();
@@ -204,6 +212,8 @@ void SimSite::Train(Rank& rank) {
   if (const std::optional<Plan> plan = std::exchange(rank.plan, std::nullopt)) {
     if (rank.work.steps++ == 0) rank.work.first_step = plan->step;
     rank.work.tokens += step_tokens_;
+    if (!rank.loader && IndexOf(rank) < loaders_) rank.loader.emplace(data_, session);
+    if (rank.loader) rank.loader->Step(session, world_.random(), checker_.data(), rank.samples);
     rank.merged_version = session.version().number;
     if (plan->refused_update != 0) {
       session.OnReset(plan->refused_update);
@@ -255,14 +265,19 @@ void SimSite::Seal(Rank& rank) {
   const Work& work = rank.work;
   const std::uint64_t update = session.BeginSeal(work);
   session.OnSealed(update);
-  rank.sealed = {name_,      IndexOf(rank), static_cast<std::uint32_t>(ranks_.size()),
-                 rank.id,    update,        work.first_step,
-                 work.steps, work.tokens,   work.base_version};
+  rank.sealed = {name_,       IndexOf(rank), static_cast<std::uint32_t>(ranks_.size()),
+                 rank.id,     update,        work.first_step,
+                 work.steps,  work.tokens,   work.base_version,
+                 rank.samples};
   checker_.OnSealed(rank.sealed);
   StartNewWork(rank);
 }
 
-void SimSite::StartNewWork(Rank& rank) { rank.work = {.base_version = rank.merged_version}; }
+void SimSite::StartNewWork(Rank& rank) {
+  rank.work = {.base_version = rank.merged_version};
+  rank.samples.clear();
+  rank.session.value().stock().OnWorkDropped();
+}
 
 std::uint32_t SimSite::IndexOf(const Rank& rank) const {
   return static_cast<std::uint32_t>(&rank - ranks_.data());

@@ -11,6 +11,7 @@
 
 #include "base/layout.h"
 #include "client/site/session.h"
+#include "sim/loader.h"
 #include "sim/site_checker.h"
 #include "sim/wire.h"
 #include "sim/world.h"
@@ -24,6 +25,10 @@ class SimSite {
 
   SimSite(World& world, SiteChecker& checker, std::shared_ptr<const Layout> layout,
           std::string name, Dial dial, Instant faults_end);
+
+  // Its first rank, or each one, takes batches from the run.
+  void TakeData(DataOptions options, bool every_rank);
+  [[nodiscard]] Duration step() const { return step_; }
 
   void Mark();
   // Whether each update from before Mark has its fate, and two more have reached a delta.
@@ -47,7 +52,9 @@ class SimSite {
     std::optional<Plan> vote;  // It waits for the other ranks'.
     std::optional<Plan> plan;  // Agreed, and yet to be carried out.
     Work work;
-    Part sealed;  // Its newest update.
+    std::optional<Loader> loader;
+    std::vector<TrueSample> samples;  // In `work`.
+    Part sealed;                      // Its newest update.
     std::uint64_t marked_update = 0;
     std::optional<Instant> leaves_at;
     bool said_leaving = false;
@@ -78,6 +85,8 @@ class SimSite {
   std::uint64_t step_tokens_;
   double faultiness_;
   std::vector<Rank> ranks_;
+  DataOptions data_;
+  std::size_t loaders_ = 0;
 
   std::uint64_t launch_ = 1;
   std::optional<Version> newest_seen_;

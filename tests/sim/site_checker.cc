@@ -10,7 +10,7 @@ void SiteChecker::OnClosed(const DeltaId& delta, const Folded& folded) {
   for (const Part& part : folded.parts) {
     World::Require(part.first_step == first.first_step && part.steps == first.steps,
                    "the ranks' parts of an update hold different steps");
-    ranks.insert(part.rank);
+    if (ranks.insert(part.rank).second) data_.OnClosed(delta, part.samples);
     Update& update = updates_[{part.session, part.update}];
     update.delta = delta;
     update.weight = folded.weight;
@@ -60,6 +60,7 @@ void SiteChecker::CheckApplied(const Update& update) const {
 }
 
 void SiteChecker::Audit() {
+  data_.FollowLedger();
   while (booked_ < chosen_.size()) {
     const proto::Manifest manifest = chosen_.at(++booked_);
     for (const proto::Judgement& judgement : manifest.judgements()) {

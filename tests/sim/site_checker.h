@@ -12,6 +12,7 @@
 #include "config/config.h"
 #include "headwater/site.h"
 #include "ledger/ledger.h"
+#include "sim/data_checker.h"
 #include "sim/wire.h"
 #include "work/books.h"
 
@@ -33,6 +34,7 @@ class SiteChecker {
   void OnFate(std::uint64_t session, const Fate& fate);
   // What must hold however long after a fate was told.
   void Audit();
+  DataChecker& data() { return data_; }
 
   [[nodiscard]] bool has_fate(std::uint64_t session, std::uint64_t update) const;
   // How many of the site's have reached a delta.
@@ -51,6 +53,7 @@ class SiteChecker {
 
   const ClusterConfig& config_;
   const Ledger& chosen_;
+  DataChecker data_{chosen_};
   std::map<std::pair<std::uint64_t, std::uint64_t>, Update> updates_;  // By session and number.
   // What the first rank to hear it was told, by the update's site, first step and steps.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, Verdict> verdicts_;

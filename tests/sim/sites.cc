@@ -17,6 +17,37 @@ void Sites::Populate(RegionId region, const FirstWeights& first) {
   }
 }
 
+void Sites::HandOutData() {
+  constexpr std::uint64_t kBatch = 4;
+  Random& random = world_.random();
+  double samples_s = 0;
+  for (const auto& [region, sites] : sites_) {
+    for (const SimSite& site : sites) samples_s += kBatch / ToSeconds(site.step());
+  }
+  // It ends during the faults, or some time after them.
+  const std::uint64_t passes = random.OneOf<std::uint64_t>({1, 1, 3});
+  shared_set_ =
+      20 + static_cast<std::uint64_t>(samples_s * ToSeconds(random.Seconds(5, 30))) / passes;
+  const DataSet shared{.name = "shared",
+                       .size = shared_set_,
+                       .seed = random.Next(),
+                       .block = random.OneOf<std::uint64_t>({1, 1, 7}),
+                       .passes = passes};
+  for (auto& [region, sites] : sites_) {
+    for (SimSite& site : sites) {
+      DataOptions options{.sets = {shared}, .batch = kBatch + random.Below(3)};
+      if (random.Chance(0.3)) {
+        options.sets.push_back({.name = "endless", .size = 19, .passes = 0, .weights = {{0, 0.2}}});
+      }
+      if (random.Chance(0.3)) {
+        options.sets.push_back(
+            {.name = "own", .size = shared_set_ + 1 + region, .weights = {{5, 0}, {40, 0.3}}});
+      }
+      site.TakeData(std::move(options), random.Chance(0.3));
+    }
+  }
+}
+
 std::unique_ptr<SimRegion> Sites::MakeRegion(SimRegion::Context context) {
   const auto own = firsts_.find(world_.RegionOf(context.host));
   const FirstWeights& first = (own == firsts_.end() ? firsts_.begin() : own)->second;
@@ -29,6 +60,7 @@ void Sites::Mark() {
 
 bool Sites::Informed() {
   checker_.Audit();
+  if (shared_set_ != 0 && !checker_.data().IsDone(shared_set_)) return false;
   return std::ranges::all_of(sites_, [this](const auto& entry) {
     return !world_.holder(entry.first).process ||
            std::ranges::all_of(entry.second, &SimSite::informed);

@@ -19,12 +19,14 @@ class Sites {
 
   // Gives the region one to three sites, which start from these weights.
   void Populate(RegionId region, const FirstWeights& first);
+  // All sites then share a set that ends, and some mix in an endless one, or their region's own.
+  void HandOutData();
   // Requires that some region is populated.
   std::unique_ptr<SimRegion> MakeRegion(SimRegion::Context context);
 
   void Mark();
   // Whether the sites of every running hub know the fate of each update from before Mark, and have
-  // gone on.
+  // gone on. With data, they must also know that the shared set is done.
   bool Informed();
 
  private:
@@ -33,6 +35,7 @@ class Sites {
   World& world_;
   const ClusterConfig& config_;
   SiteChecker checker_;
+  std::uint64_t shared_set_ = 0;  // Its size.
   std::map<RegionId, FirstWeights> firsts_;
   std::map<RegionId, std::deque<SimSite>> sites_;
 };

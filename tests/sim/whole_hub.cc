@@ -1,5 +1,7 @@
 #include "sim/whole_hub.h"
 
+#include "sim/wire.h"
+
 namespace headwater::sim {
 
 WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, HostId host,
@@ -75,6 +77,17 @@ void WholeHub::Wish(Random& random) {
                        ? tip.versions - 1 - random.Below(std::min<std::uint64_t>(tip.versions, 6))
                        : std::next(tip.kept->begin(), random.Below(tip.kept->size()))->first);
   wish_ = wish;
+  const std::vector<data::SetPositions>& sets = head_->data().Positions()->sets();
+  if (!sets.empty() && random.Chance(0.3)) {
+    proto::DataQuery query;
+    proto::DataBar& bar = *query.mutable_bar();
+    bar.set_set(random.Below(sets.size()));
+    const std::uint64_t first =
+        random.Below(sets[bar.set()].spec.size()) / kBarredEvery * kBarredEvery;
+    *(random.Chance(0.5) ? bar.mutable_places() : bar.mutable_samples()) =
+        data::Encode(data::Spans{{first, first + kBarredRun}});
+    std::ignore = head_->data().Ask(query);
+  }
   wish_until_ = members_.front().place.world.now() + std::chrono::seconds(2);
 }
 

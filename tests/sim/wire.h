@@ -10,6 +10,19 @@
 
 namespace headwater::sim {
 
+// The simulated operator bars only places that are less than kBarredRun past a multiple of this.
+inline constexpr std::uint64_t kBarredEvery = 100;
+inline constexpr std::uint64_t kBarredRun = 7;
+
+// A sample as its loop was given it.
+struct TrueSample {
+  std::uint64_t set = 0;  // Its size.
+  std::uint64_t index = 0;
+  std::uint64_t pass = 0;
+
+  auto operator<=>(const TrueSample&) const = default;
+};
+
 // What a rank's part of an update really holds, whatever its offer says. Empty for a gift.
 struct Part {
   std::string site;
@@ -22,6 +35,7 @@ struct Part {
   std::uint64_t steps = 0;
   std::uint64_t tokens = 0;
   std::uint64_t trained_from = 0;
+  std::vector<TrueSample> samples;
 };
 
 struct Wire {

@@ -1,1 +1,1 @@
-headwater_library(client LINK hw_base hw_dial hw_numeric)
+headwater_library(client LINK hw_base hw_data hw_dial hw_numeric)

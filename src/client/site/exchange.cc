@@ -87,12 +87,19 @@ void Exchange::OnReset(std::uint64_t refused_update) {
 void Exchange::SetPace(double step_s) {
   if (step_s_.exchange(step_s) > 0) return;
   // Until the hub has a pace, it takes this site for one that only follows the run.
-  link_.Post([this] {
-    if (!welcomed_) return;
-    proto::FromSite frame;
-    *frame.mutable_heartbeat() = Heartbeat();
-    link_.Send(std::move(frame));
-  });
+  link_.Post([this] { SendHeartbeat(); });
+}
+
+Exchange::ClaimIfDue::~ClaimIfDue() {
+  if (!exchange.session_.stock().TakeHurry()) return;
+  exchange.link_.Post([to = &exchange] { to->SendHeartbeat(); });
+}
+
+void Exchange::SendHeartbeat() {
+  if (!welcomed_) return;
+  proto::FromSite frame;
+  *frame.mutable_heartbeat() = Heartbeat();
+  link_.Send(std::move(frame));
 }
 
 void Exchange::AnnounceLeaving() {
@@ -115,6 +122,8 @@ proto::Hello Exchange::Hello() {
 proto::Heartbeat Exchange::Heartbeat() {
   proto::Heartbeat heartbeat;
   heartbeat.set_step_seconds(step_s_);
+  const std::scoped_lock lock(mutex_);
+  if (auto claim = session_.stock().Claim()) *heartbeat.mutable_claim() = *std::move(claim);
   return heartbeat;
 }
 
@@ -171,6 +180,12 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
     case proto::ToSite::kPeers:
       Update([&](Session& session) { session.OnPeers(frame.peers()); });
       return {};
+    case proto::ToSite::kAllotment:
+      Update([&](Session& session) {
+        const ClaimIfDue afterwards{*this};
+        session.stock().OnAllotment(frame.allotment());
+      });
+      return {};
     case proto::ToSite::kAdrift:
       if (frame.adrift()) {
         Log(true,
@@ -216,6 +231,7 @@ Status Exchange::OnWelcome(const proto::Welcome& welcome) {
   HW_TRY(Update([&](Session& session) { return session.OnWelcome(welcome); }));
   link_.OnWelcome(welcome);
   welcomed_ = true;
+  if (Update([](Session& session) { return session.stock().TakeHurry(); })) SendHeartbeat();
   if (leaving_) SayLeaving();
   Log(false, "connected to the hub at " + link_.address());
   return {};

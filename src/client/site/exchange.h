@@ -40,6 +40,14 @@ class Exchange final : private HubLink::Handler {
     const std::scoped_lock lock(mutex_);
     return look(View{session_, refusal_, applied_version_, applied_any_});
   }
+  // For any thread. `change` gets the Stock, and the run's steps that the model holds.
+  template <typename Change>
+  auto WithStock(Change change) {
+    const std::scoped_lock lock(mutex_);
+    const ClaimIfDue afterwards{*this};
+    const Progress progress = session_.progress();
+    return change(session_.stock(), progress.steps - progress.restore.undone_steps);
+  }
   // Returns when the view may have changed, or after a tenth of a second.
   void WaitForNews();
 
@@ -52,6 +60,12 @@ class Exchange final : private HubLink::Handler {
   void OnLastWorkSealed();
 
  private:
+  // Requires the lock.
+  struct ClaimIfDue {
+    ~ClaimIfDue();
+    Exchange& exchange;
+  };
+
   proto::Hello Hello() override;
   proto::Heartbeat Heartbeat() override;
   [[nodiscard]] const StripeParts& parts() const override { return weights_.parts(); }
@@ -76,6 +90,7 @@ class Exchange final : private HubLink::Handler {
   void WarnOf(const char* what, std::uint64_t update, const Cutback& cutback);
   void OnSealed(std::uint64_t update, std::shared_ptr<const CodedVector> codes);
   void OfferIfDue();
+  void SendHeartbeat();
   void SayLeaving();
   void Log(bool warning, const std::string& line) const;
 

@@ -86,6 +86,10 @@ class KeepingSite final : public Site {
     return failure_;
   }
 
+  Result<Sampler*> OpenData(const DataOptions& options) override {
+    return site_->OpenData(options);
+  }
+
   Status Leave(std::chrono::milliseconds within) override {
     if (!std::exchange(is_leaving_, true)) {
       lingering_.reset();

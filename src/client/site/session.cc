@@ -46,6 +46,7 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
   const bool lost = updates_ > welcome.last_taken() && fates_.unanswered(updates_);
   untaken_ = lost ? newest_offer_ : std::nullopt;
   connected_ = true;
+  stock_.OnConnected(true);
   hub_nonce_ = welcome.hub_nonce();
   bits_ = welcome.bits();
   model_bits_ = welcome.model_bits();
@@ -59,7 +60,10 @@ void Session::OnConstants(const proto::ModelSpec& constants) {
   tensors.MergeFrom(constants.tensors());
 }
 
-void Session::OnDisconnect() { connected_ = called_ = last_call_ = awaits_credit_ = false; }
+void Session::OnDisconnect() {
+  connected_ = called_ = last_call_ = awaits_credit_ = false;
+  stock_.OnConnected(false);
+}
 
 // An update that is sealed already is still offered, so that the hub gives all ranks one answer.
 void Session::OnCrew(std::uint64_t crew) {
@@ -172,6 +176,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
     offer.set_loss(static_cast<float>(work.loss_sum / static_cast<double>(work.losses)));
   }
   offer.mutable_batches()->Add(work.batches.begin(), work.batches.end());
+  *offer.mutable_trained() = stock_.OnSeal(updates_);
   fates_.OnSealed(updates_);
   newest_news_.Clear();
   newest_news_.set_last_reset(offer.last_reset());
@@ -219,6 +224,15 @@ void Session::TakeReceipt(const proto::Receipt& receipt) {
   if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
   if (last == updates_) untaken_.reset();
   fates_.OnReceipt(receipt);
+}
+
+std::vector<Fates::News> Session::TakeNews() {
+  std::vector<Fates::News> news = fates_.TakeNews();
+  for (const Fates::News& each : news) {
+    if (const auto* fate = std::get_if<Fate>(&each))
+      stock_.OnFate(fate->first_update, fate->last_update);
+  }
+  return news;
 }
 
 Fingerprints Session::constants() const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/site/fates.h"
+#include "client/site/stock.h"
 #include "headwater/result.h"
 #include "headwater/site.h"
 #include "headwater/unit.h"
@@ -76,7 +77,9 @@ class Session {
   void OnPast(const proto::Past& past) { fates_.OnPast(past); }
   void OnRefusal(const proto::Refusal& refusal) { runs_model_ = refusal.model(); }
   // Each receipt and each fate comes once.
-  std::vector<Fates::News> TakeNews() { return fates_.TakeNews(); }
+  std::vector<Fates::News> TakeNews();
+
+  Stock& stock() { return stock_; }
 
   // StepPlan::refused_update. After another rank's restart, the work that this rank has not handed
   // in lacks that rank's part, so it goes like refused work. It is larger for each reset.
@@ -154,6 +157,7 @@ class Session {
   std::uint64_t last_reset_ = 0;      // These two are as in proto::Offer.
   std::uint64_t steps_before_ = 0;
   Fates fates_;
+  Stock stock_{hello_.session()};
 };
 
 }  // namespace headwater

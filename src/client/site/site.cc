@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <list>
 #include <map>
 #include <set>
 
@@ -18,6 +19,7 @@
 #include "client/site/host_arithmetic.h"
 #include "client/site/pace.h"
 #include "client/site/peers.h"
+#include "client/site/site_sampler.h"
 #include "work/health.h"
 #include "work/outage.h"
 
@@ -163,6 +165,7 @@ class TrainingSite final : public Site {
     const Duration took = stopwatch.started - std::exchange(stepped_at_, stopwatch.started);
     if (tokens > 0) exchange_->SetPace(pace_.Add(ToSeconds(took)));
     FinishSeal();
+    exchange_->WithStock([tokens](Stock& stock, double) { stock.OnStep(tokens > 0); });
     ++work_.steps;
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
@@ -229,6 +232,24 @@ class TrainingSite final : public Site {
                  "a site with `overlap` can't undo a step. Undo it in the loop, or join without"};
   }
 
+  Result<Sampler*> OpenData(const DataOptions& options) override {
+    if (leaving_) return Error{ErrorCode::kInvalid, "this site has left; join again to train on"};
+    Result<Mixture> mixture =
+        exchange_->WithStock([&](Stock& stock, double) { return Mixture::Open(options, stock); });
+    HW_TRY(mixture);
+    SiteSampler& sampler = samplers_.emplace_back(*exchange_, *std::move(mixture));
+    const Instant began = Clock::now();
+    Result<bool> ready = false;
+    const Status waited = WaitUntil([&] {
+      ready = sampler.IsReady();
+      return !ready.ok() || *ready;
+    });
+    stepped_at_ += Clock::now() - began;
+    if (waited.ok() && ready.ok()) return &sampler;
+    sampler.Close();
+    return waited.ok() ? ready.error() : waited.error();
+  }
+
   Status Leave(std::chrono::milliseconds within) override {
     if (left_) return *left_;
     FinishSeal();
@@ -284,6 +305,7 @@ class TrainingSite final : public Site {
   }
 
   void DropWork() {
+    exchange_->WithStock([](Stock& stock, double) { stock.OnWorkDropped(); });
     if (work_.tokens > 0) {
       dropped_ = Error{ErrorCode::kRefused,
                        fmt::format("the last steps are in no version: {}", kWhyReset)};
@@ -328,6 +350,7 @@ class TrainingSite final : public Site {
   Status HandIn(std::chrono::milliseconds within) {
     const Instant began = Clock::now();
     const auto is_late = [&] { return Clock::now() - began >= Patience(within); };
+    exchange_->WithStock([](Stock& stock, double) { stock.CloseAll(); });
     exchange_->AnnounceLeaving();
     HW_TRY(WaitUntil([&] {
       const auto [reset_due, called] = exchange_->With([](const View& view) {
@@ -374,6 +397,7 @@ class TrainingSite final : public Site {
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
   std::unique_ptr<Exchange> exchange_;
+  std::list<SiteSampler> samplers_;
   const pid_t process_ = ::getpid();
   bool leaving_ = false;
   std::optional<Status> left_;  // What Leave said.

@@ -18,12 +18,13 @@ constexpr Duration kTimeToStart = 5s;
 }  // namespace
 
 Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
-                         StripeOrders& orders, StripeReports& reports, Books books)
+                         StripeOrders& orders, StripeReports& reports, DataDesk& data, Books books)
     : context_(context),
       nonce_(nonce),
       region_(region),
       orders_(orders),
       reports_(reports),
+      data_(data),
       started_at_(context.now()),
       books_(std::move(books)) {
   run_.books = std::make_shared<Books>(books_);
@@ -32,10 +33,16 @@ Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, Region
 
 void Contributor::OnAgenda(const proto::Agenda& agenda) {
   situation_.agenda = agenda;
+  run_.recalls = agenda.recalls().empty() ? nullptr
+                                          : std::make_shared<std::vector<proto::DataRecall>>(
+                                                agenda.recalls().begin(), agenda.recalls().end());
   situation_.seal_at = context_.now() + std::chrono::milliseconds(agenda.seal_in_ms());
 }
 
 void Contributor::OnChosen(const proto::Manifest& manifest) {
+  // A site forgets its samples when it hears their verdict, so the region must know that they are
+  // done.
+  if (incarnation() != 0) TellRegion();
   const VersionNumber version = context_.ledger.version().value_or(0);
   for (const proto::Judgement& judgement : manifest.judgements()) {
     const std::optional<proto::DeltaHeader> delta = outbox_.Judge(judgement, version);
@@ -108,6 +115,7 @@ void Contributor::TellRegion() {
   run_.period_s = situation_.agenda.period_s();
   run_.missed_outage = long_work_.missed_outage();
   run_.intake = situation_.intake;
+  run_.positions = data_.Positions();
   if (run_ != told_) region_.SetRun(told_ = run_);
 }
 
@@ -211,6 +219,7 @@ void Contributor::Describe(proto::Report& report) const {
   report.set_idle(region.at_rest && (open_base || !region.open_base));
   report.set_awaited(region.awaited);
   report.set_has_sites(region.has_sites);
+  if (region.demand) *report.mutable_demand() = *region.demand;
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;
   }

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "global/head/adopter.h"
+#include "global/head/data_desk.h"
 #include "global/head/long_work.h"
 #include "global/head/outbox.h"
 #include "global/head/sealer.h"
@@ -22,7 +23,7 @@ namespace headwater {
 class Contributor {
  public:
   Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
-              StripeOrders& orders, StripeReports& reports, Books books);
+              StripeOrders& orders, StripeReports& reports, DataDesk& data, Books books);
 
   // Agendas must come in order.
   void OnAgenda(const proto::Agenda& agenda);
@@ -70,6 +71,7 @@ class Contributor {
   RegionalTier& region_;
   StripeOrders& orders_;
   StripeReports& reports_;
+  DataDesk& data_;
   Instant started_at_;
 
   Situation situation_;

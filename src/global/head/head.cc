@@ -38,10 +38,10 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
       lockstep_(config.stripes, options.journal.shown),
-      contributor_(context_, nonce_, region_, orders_, reports_, std::move(books_)),
+      contributor_(context_, nonce_, region_, orders_, reports_, data_, std::move(books_)),
       serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
-      leading_(context_, agreement_, lockstep_, agenda_, std::bind_front(&Head::SendAgenda, this),
-               ports.unix_time_s),
+      leading_(context_, agreement_, lockstep_, data_, agenda_,
+               std::bind_front(&Head::SendAgenda, this), ports.unix_time_s),
       applied_at_(context_.now()),
       pacer_(config.regions[options.self].replica) {}
 
@@ -284,6 +284,7 @@ proto::Report Head::MakeReport() {
   contributor_.Describe(report);
   report.set_disk_failing(reports_.disk_failing());
   history_.Describe(report);
+  data_.Describe(report);
   claims_.Describe(config_, report);
   if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();
   return report;

@@ -77,6 +77,7 @@ class Head : private AgreementHost {
   [[nodiscard]] bool left() const { return departure_.done(context_.now()); }
 
   [[nodiscard]] HistoryDesk& history() { return history_; }
+  [[nodiscard]] DataDesk& data() { return data_; }
   // Requires serving(). Leaves the digest zero if it is no longer known.
   [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
 
@@ -147,6 +148,7 @@ class Head : private AgreementHost {
   BudgetDealer dealer_{config_.stripes};
   NeededPayloads needed_;
   HistoryDesk history_{context_, reports_};
+  DataDesk data_{context_};
   Lockstep lockstep_;
   Contributor contributor_;
   SiteClaims claims_{agreement_, lockstep_, region_};

@@ -41,7 +41,10 @@ void Leading::CarryOut(Coordinator::Effects effects, bool current) {
     context_.log.info("handing over to {}", context_.config.regions[*effects.successor].name);
     agreement_.HandOver(*effects.successor);
   }
-  if (!effects.successor && agreement_.can_propose()) Attest(current, effects.proposal);
+  if (!effects.successor && agreement_.can_propose()) {
+    Attest(current, effects.proposal);
+    coordinator_.value().AddData(effects.proposal, *data_.Positions(), context_.now());
+  }
   if (!effects.proposal) return;
   effects.proposal->set_time_s(unix_time_s_());
   agreement_.Propose(*std::move(effects.proposal), context_.now());

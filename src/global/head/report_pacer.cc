@@ -17,6 +17,13 @@ std::string NewsIn(proto::Report report) {
   report.clear_uptime_s();
   report.clear_applied();
   report.clear_revision();
+  if (report.has_demand()) {
+    report.mutable_demand()->clear_index();
+    for (proto::DataDemand::Set& set : *report.mutable_demand()->mutable_sets()) {
+      set.clear_samples_s();
+      set.clear_unused();
+    }
+  }
   proto::Report progress;
   progress.mutable_cuts()->Swap(report.mutable_cuts());
   for (const proto::CutProgress& cut : progress.cuts()) {

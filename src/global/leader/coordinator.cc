@@ -34,6 +34,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ball
       roster_(config, now, former),
       leavers_(roster_, ballot),
       policy_(config, std::move(former_plan), now),
+      lessor_(ledger, roster_, now),
       sent_(kMaxRegions) {
   if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
   sharer_.Recall(ledger);
@@ -344,6 +345,7 @@ void Coordinator::Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Ins
 // No manifest is open, so no cut is proposed. Their deltas are refused afterwards.
 std::optional<proto::Manifest> Coordinator::BeginRestore(Instant now) {
   std::optional<proto::Manifest> manifest = historian_.Restore();
+  if (manifest && !lessor_.CanRestore(manifest->restore().from())) manifest.reset();
   const RestoreStage stage = manifest ? RestoreStage::kAwaitsDigest : RestoreStage::kNone;
   if (std::exchange(restore_, stage) == RestoreStage::kNone && manifest) {
     restore_began_ = now;
@@ -428,6 +430,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   }
   agenda.set_chosen_version(*ledger_.version());
   agenda.set_restored_at(ledger_.tip().restored_at);
+  lessor_.AddRecalls(to, agenda);
   for (const OpenCut& cut : cuts_) *agenda.add_cuts() = cut.cut();
   if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());
   if (terms_.owners.empty() || to >= terms_.hubs.size()) return agenda;

@@ -20,6 +20,7 @@
 #include "global/leader/history.h"
 #include "global/leader/hub_roster.h"
 #include "global/leader/leavers.h"
+#include "global/leader/lessor.h"
 #include "global/leader/open_cut.h"
 #include "global/leader/reunion.h"
 #include "global/leader/shares.h"
@@ -48,6 +49,12 @@ class Coordinator {
   void MindRoutes(RegionId self, Instant now) { leavers_.MindRoutes(self, now); }
   // `can_propose` says that no manifest is open. A proposal must then be made.
   Effects Advance(bool can_propose, Instant now);
+  // Must follow an Advance that could propose and named no successor, once `proposal` has all else.
+  void AddData(std::optional<proto::Manifest>& proposal, const data::Positions& positions,
+               Instant now) {
+    lessor_.Amend(proposal, positions, policy_.period_s(), !cuts_.empty(), now);
+    if (lessor_.TakeNews()) ++revision_;
+  }
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] const std::optional<Version>& agreed() const { return roster_.agreed(); }
@@ -106,6 +113,7 @@ class Coordinator {
   CutPolicy policy_;
   Reunion reunion_;
   Sharer sharer_;
+  Lessor lessor_;
 
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;

@@ -100,6 +100,8 @@ class Conversation {
         return Send(History(std::nullopt));
       case proto::Question::kWish:
         return Send(History(question.wish()));
+      case proto::Question::kData:
+        return Send(Data(question.data()));
       case proto::Question::kEntries:
         return Send(Entries(question.entries()));
       case proto::Question::kLookup:
@@ -206,6 +208,16 @@ class Conversation {
     const std::vector<std::string> addresses = stripe_.addresses();
     proto::Answer answer;
     answer.set_redirect(addresses.empty() ? "" : addresses.front());
+    return answer;
+  }
+
+  Result<proto::Answer> Data(const proto::DataQuery& query) {
+    if (query.has_bar() && !MayOperate(channel_->peer()))
+      return Error{ErrorCode::kRefused, kOnlyOperators};
+    auto data = hub_->Data(query);
+    HW_TRY(data);
+    proto::Answer answer;
+    *answer.mutable_data() = *std::move(data);
     return answer;
   }
 

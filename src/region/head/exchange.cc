@@ -23,6 +23,7 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   update_.base_version =
       counted_rank_ ? std::min(update_.base_version, offer.base_version()) : offer.base_version();
   update_.sources.push_back({rank.session, offer.update()});
+  update_.trained.insert(update_.trained.end(), offer.trained().begin(), offer.trained().end());
   // A rank may know the decay of only the tensors that it holds.
   update_.decay.resize(std::max<std::size_t>(update_.decay.size(), offer.decay_size()));
   std::transform(offer.decay().begin(), offer.decay().end(), update_.decay.begin(),

@@ -72,6 +72,7 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   for (Entry& entry : round_) entry.refusal = kReplaced;
   open_.reset();
   tally_.RefuseAll();
+  trained_.clear();
   vitals_.clear();
 }
 
@@ -245,6 +246,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
   open.counted_steps += entry.factor() * scale * ContributionOf(update).steps;
   tally_.Add(LaunchOf(update), update.sources.at(0).update, update.tokens, update.steps);
+  for (const proto::Trained& places : update.trained) data::Add(places, trained_);
   return {.site = update.site,
           .sources = update.sources,
           .tokens = update.tokens,
@@ -252,7 +254,8 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
           .share = share,
           .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit),
           .vitals = VitalsOf(update),
-          .batches = update.batches};
+          .batches = update.batches,
+          .trained = update.trained};
 }
 
 UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
@@ -277,6 +280,7 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
   closed.weights = weights_;
   closed.tally = tally_.Close();
+  *closed.tally.mutable_trained() = data::Encode(std::exchange(trained_, {}));
   closed.tally.set_counts(static_cast<std::uint32_t>(std::exchange(unit_, Unit::kUnknown)));
   closed.tally.set_seconds(static_cast<float>(closed.seconds));
   closed.tally.set_fp32_tensors(std::exchange(fp32_tensors_, 0));

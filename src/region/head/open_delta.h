@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "data/trained.h"
 #include "region/head/screen.h"
 #include "region/regional_tier.h"
 #include "work/step_count.h"
@@ -119,6 +120,7 @@ class OpenDelta {
   std::uint64_t began_at_ = 0;  // The region's version when the open delta took its first update.
   double unclaimed_s_ = 0;      // The time of rounds that had no update, while sites were working.
   TallyWriter tally_;
+  data::Trained trained_;
   Unit unit_ = Unit::kUnknown;            // Of the open delta's tokens.
   std::uint32_t fp32_tensors_ = 0;        // As in its tally.
   std::map<std::string, Vitals> vitals_;  // Of its sites.

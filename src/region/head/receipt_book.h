@@ -52,6 +52,10 @@ class ReceiptBook {
 
   // The sequence of the delta with the site's newest update. Zero while that is in none.
   [[nodiscard]] std::uint64_t SettledIn(const std::string& site) const;
+  // Whether an update of the site was taken, and is neither folded nor refused yet.
+  [[nodiscard]] bool has_unsettled(const std::string& site) const {
+    return intakes_.contains(site) && intakes_.at(site).unsettled > 0;
+  }
   [[nodiscard]] bool has_offered(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t last_taken(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t SettledBy(std::uint64_t session, std::uint64_t round) const;

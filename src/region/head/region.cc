@@ -34,9 +34,17 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       meter_(std::bind_front(&Region::Seated, this)),
       collector_(config.max_staleness,
                  {driver, stripes_, roster_, rounds_, model_, feed_, mail_, meter_}),
-      passes_(stripes_, [this](const Pass& pass, const PassResult& result) {
-        if (const auto publication = model_.Finish(pass, result)) OnPublished(*publication);
-      }) {}
+      passes_(stripes_,
+              [this](const Pass& pass, const PassResult& result) {
+                if (const auto publication = model_.Finish(pass, result)) OnPublished(*publication);
+              }),
+      subleases_(self, config.silence, roster_, run_,
+                 std::bind_front(&ReceiptBook::has_unsettled, &mail_.book()),
+                 [this](ConnectionId connection, proto::DataAllotment allotment) {
+                   proto::ToSite message;
+                   *message.mutable_allotment() = std::move(allotment);
+                   driver_.Send(connection, std::move(message));
+                 }) {}
 
 Instant Region::Advance(Instant now) {
   const Instant wake = membership_.Advance(now);
@@ -47,6 +55,7 @@ Instant Region::Advance(Instant now) {
   FeedModels();
   SeatSites(now);
   RunRounds(now);
+  subleases_.Advance(mail_.book().granted(), now);
   return std::min(wake, rounds_.next_wake(now).value_or(Instant::max()));
 }
 
@@ -77,7 +86,8 @@ RegionView Region::view(Instant now) const {
           .awaited = Awaited(),
           .promised = mail_.book().promised(),
           .unvouched = membership_.admission().unvouched(),
-          .offered_constants = membership_.offered_constants()};
+          .offered_constants = membership_.offered_constants(),
+          .demand = subleases_.demand()};
 }
 
 std::uint64_t Region::Awaited() const {
@@ -107,6 +117,7 @@ void Region::OnGranted(std::uint64_t incarnation) {
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
   mail_.book().Judged(parent);
   model_.Judged(parent);
+  subleases_.OnJudged(judgement.delta().sequence());
   mail_.OnJudged(judgement);
 }
 
@@ -128,6 +139,10 @@ Status Region::Handle(const Roster::Place& place, const proto::FromSite& message
   if (std::isnan(step_seconds) || step_seconds < 0) return Violation("it sent a bad step time");
   if (place.rank->hello.rank == 0) {
     rounds_.Pace(place.site->id, FromSeconds(std::min(step_seconds, kLongestStepSeconds)));
+  }
+  if (message.heartbeat().has_claim()) {
+    subleases_.OnClaim(*place.rank, message.heartbeat().claim(),
+                       std::min(step_seconds, kLongestStepSeconds));
   }
   if (message.has_offer()) return collector_.OnOffer(place, message.offer(), now);
   if (message.has_leaving()) {
@@ -281,6 +296,7 @@ void Region::CopyModel() {
 void Region::OnPublished(const Publication& publication) {
   for (const UpdateOutcome& outcome : publication.outcomes) {
     mail_.Settle(outcome, publication.label.round);
+    subleases_.OnSettled(outcome);
   }
   mail_.SendAllReceipts();
 

@@ -13,6 +13,7 @@
 #include "region/head/collector.h"
 #include "region/head/membership.h"
 #include "region/head/pass_queue.h"
+#include "region/head/subleases.h"
 #include "region/head/suspects.h"
 
 namespace headwater::regional {
@@ -101,6 +102,7 @@ class Region : private Membership::Listener {
   Suspects suspects_{rounds_, model_};
   PassQueue passes_;
   RunView run_;
+  Subleases subleases_;
   bool aside_ = false;
   std::optional<Instant> in_touch_at_;  // From the first Advance.
   bool model_due_ = false;  // A version was adopted, which sites must get even if none works.

@@ -1,0 +1,96 @@
+// The run hands out the training data, so that the model gets each sample once in each pass.
+//
+//   auto sampler = (*site)->OpenData({.sets = {{.name = "web", .content = hash, .size = rows}},
+//                                     .batch = 32});
+//   while (true) {
+//     const headwater::Batch batch = (*sampler)->Take();
+//     if (batch.supply == headwater::Supply::kDone) break;
+//     ...train on batch.samples, or sleep for a moment if there are none...
+//     (*sampler)->Use(batch.id);
+//     (*site)->Step(tokens);  // With 0 tokens if there were none.
+//   }
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "headwater/result.h"
+
+namespace headwater {
+
+// A set's part in a mixture, when the model holds so many of the run's steps.
+struct DataWeight {
+  double step = 0;
+  double weight = 1;
+};
+
+// Samples with the indexes from 0 to `size` - 1. Hubs never see the samples themselves.
+struct DataSet {
+  std::string name;  // For people. At most 200 bytes.
+  // Any bytes that stand for the data, such as a hash. Sites share a set if this and `size` are the
+  // same. If it is empty, the name stands in.
+  std::string content;
+  std::uint64_t size = 0;  // At most 2^48.
+  // These two fix the order, and the run keeps those of the set's first site. The order shuffles
+  // blocks of so many consecutive samples, and leaves a last, shorter block at the end.
+  std::uint64_t seed = 0;
+  std::uint64_t block = 1;
+  // The run makes the most passes that any site has asked for. Zero asks for no end.
+  std::uint64_t passes = 1;
+  // By ascending step. The weight is linear between two of them, and level outside. Empty means 1.
+  std::vector<DataWeight> weights;
+};
+
+struct DataOptions {
+  std::vector<DataSet> sets;  // A batch mixes them by weight. When one ends, the others fill in.
+  std::uint64_t batch = 0;    // The samples in a batch. At most 2^24.
+};
+
+struct DataSample {
+  static constexpr std::uint64_t kRepeat = UINT64_MAX;
+
+  std::uint32_t set = 0;  // Its position in DataOptions::sets.
+  std::uint64_t index = 0;
+  // From 0. It is kRepeat if a cut has outlasted the site's leases, so that it is in no pass.
+  std::uint64_t pass = 0;
+};
+
+enum class Supply {
+  kReady,  // The batch has samples. Near the data's end, it may have fewer than usual.
+  // It has none, but some may come: the last ones are in work that no version holds yet. Train the
+  // batches that you have taken. Then call Step(0) and ask again, some ten times a second.
+  kWait,
+  kDone,  // Acknowledged versions hold every pass of every set that has a weight.
+};
+
+struct Batch {
+  Supply supply = Supply::kWait;
+  std::uint64_t id = 0;  // Zero if it has no samples.
+  std::vector<DataSample> samples;
+};
+
+// It lives as long as its Site. Any thread may call it, and no call waits for the network.
+//
+// In a site of several ranks, let one rank take the whole site's batches and send the others their
+// parts. Several ranks may also take their own, but each then costs the ledger as much as a site.
+class Sampler {
+ public:
+  virtual ~Sampler() = default;
+
+  // A loader may take batches well ahead of their steps. Each must be used or given back.
+  [[nodiscard]] virtual Batch Take() = 0;
+  // The next Step holds this batch, and any others that were named since the last. If that step has
+  // no tokens, or reaches no version, the run hands out its samples again. It fails for a batch
+  // that was used or given back before, and does nothing for the id 0.
+  virtual Status Use(std::uint64_t batch) = 0;
+  // This batch won't be trained.
+  virtual void GiveBack(std::uint64_t batch) = 0;
+  // Gives back all that is not used, and asks for no more. Leave does that too.
+  virtual void Close() = 0;
+
+  // For each set, how many passes acknowledged versions hold whole. A restore can lower it.
+  [[nodiscard]] virtual std::vector<std::uint64_t> passes_done() const = 0;
+};
+
+}  // namespace headwater

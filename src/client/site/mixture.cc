@@ -1,0 +1,180 @@
+#include "client/site/mixture.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/digest.h"
+#include "base/try.h"
+#include "data/order.h"
+
+namespace headwater {
+namespace {
+
+using Outlook = Stock::Outlook;
+
+// A set is leased for the weight that it will have so many steps later, if that is more.
+constexpr double kStepsAhead = 1000;
+// A rank's claim on them must fit in a frame.
+constexpr std::size_t kMostMixed = 512;
+constexpr double kLargestWeight = 1e100;
+
+double WeightAt(const std::vector<DataWeight>& weights, double step) {
+  if (weights.empty()) return 1;
+  const auto next = std::ranges::upper_bound(weights, step, {}, &DataWeight::step);
+  if (next == weights.begin()) return next->weight;
+  const DataWeight& last = *std::prev(next);
+  if (next == weights.end()) return last.weight;
+  return std::lerp(last.weight, next->weight, (step - last.step) / (next->step - last.step));
+}
+
+Result<proto::DataSet> SpecOf(const DataSet& set) {
+  const auto is_valid = [](const DataWeight& point) {
+    return std::isfinite(point.step) && point.weight >= 0 && point.weight <= kLargestWeight;
+  };
+  if (!std::ranges::all_of(set.weights, is_valid) ||
+      !std::ranges::is_sorted(set.weights, {}, &DataWeight::step)) {
+    return Error{
+        ErrorCode::kInvalid,
+        "a data set's weights must be finite and not negative, and their steps must ascend"};
+  }
+  if (set.name.empty() && set.content.empty()) {
+    return Error{ErrorCode::kInvalid,
+                 "a data set needs a name or a content, to tell it from others"};
+  }
+  proto::DataSet spec;
+  spec.set_key(
+      SeedOf({DigestOf(AsBytes(set.content.empty() ? set.name : set.content)).low, set.size}));
+  spec.set_name(set.name);
+  spec.set_size(set.size);
+  spec.set_seed(set.seed);
+  spec.set_block(set.block);
+  spec.set_passes(set.passes == 0 && set.size > 0 ? data::MostPasses(set.size) : set.passes);
+  HW_TRY(data::CheckSet(spec));
+  return spec;
+}
+
+}  // namespace
+
+Result<Mixture> Mixture::Open(const DataOptions& options, Stock& stock) {
+  if (options.sets.empty() || options.sets.size() > kMostMixed) {
+    return Error{ErrorCode::kInvalid, fmt::format("there are {} data sets; give from 1 to {}",
+                                                  options.sets.size(), kMostMixed)};
+  }
+  if (options.batch == 0 || options.batch > data::kLargestBatch) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("a batch has {} samples; give from 1 to 2^24", options.batch)};
+  }
+  Mixture mixture;
+  mixture.batch_ = options.batch;
+  std::vector<proto::DataSet> specs;
+  for (const DataSet& set : options.sets) {
+    const Result<proto::DataSet> spec = SpecOf(set);
+    HW_TRY(spec);
+    if (std::ranges::count(mixture.parts_, spec->key(), &Part::key) > 0) {
+      return Error{
+          ErrorCode::kInvalid,
+          fmt::format("data set {} has the content and size of an earlier one", specs.size())};
+    }
+    mixture.parts_.push_back({spec->key(), set.weights});
+    specs.push_back(*spec);
+  }
+  for (const proto::DataSet& spec : specs) stock.Open(spec);
+  return mixture;
+}
+
+std::vector<Mixture::Quota> Mixture::Plan(Stock& stock, double steps) const {
+  std::vector<Quota> quotas;
+  double giving = 0;
+  double later = 0;
+  for (const Part& part : parts_) {
+    const double weight = WeightAt(part.weights, steps);
+    const bool gives =
+        weight > 0 && (stock.OutlookOf(part.key) < Outlook::kEnding || stock.unused(part.key) > 0);
+    quotas.push_back({.gives = gives});
+    giving += gives ? weight : 0;
+    later += WeightAt(part.weights, steps + kStepsAhead);
+  }
+  const auto fraction = [](double weight, double all) {
+    return weight > 0 ? weight / std::max(weight, all) : 0;
+  };
+  std::uint64_t left = giving > 0 ? batch_ : 0;
+  for (std::size_t at = 0; at < parts_.size(); ++at) {
+    const Part& part = parts_[at];
+    const double share = fraction(WeightAt(part.weights, steps), giving);
+    stock.Want(part.key, batch_,
+               std::max(share, fraction(WeightAt(part.weights, steps + kStepsAhead), later)));
+    if (!quotas[at].gives) continue;
+    const double due = part.owed + share * static_cast<double>(batch_);
+    quotas[at].samples = std::min(left, static_cast<std::uint64_t>(std::max(0.0, due)));
+    quotas[at].owed = due - static_cast<double>(quotas[at].samples);
+    left -= quotas[at].samples;
+  }
+  for (; left > 0; --left) {
+    Quota& most = *std::ranges::max_element(
+        quotas, {}, [](const Quota& quota) { return std::pair(quota.gives, quota.owed); });
+    ++most.samples;
+    --most.owed;
+  }
+  return quotas;
+}
+
+bool Mixture::Covers(const Stock& stock, const std::vector<Quota>& quotas) const {
+  for (std::size_t at = 0; at < parts_.size(); ++at) {
+    const Outlook outlook = stock.OutlookOf(parts_[at].key);
+    if (outlook == Outlook::kUnknown ||
+        (outlook == Outlook::kFlowing && stock.unused(parts_[at].key) < quotas[at].samples)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Result<bool> Mixture::IsReady(Stock& stock, double steps) const {
+  for (const Part& part : parts_) {
+    const std::string& refusal = stock.terms(part.key).refusal();
+    if (!refusal.empty()) return Error{ErrorCode::kRefused, refusal};
+  }
+  return Covers(stock, Plan(stock, steps));
+}
+
+Batch Mixture::Take(Stock& stock, double steps) {
+  Batch batch;
+  if (closed_) return batch;
+  const std::vector<Quota> quotas = Plan(stock, steps);
+  if (!Covers(stock, quotas)) return batch;
+  for (std::uint32_t at = 0; at < parts_.size(); ++at) {
+    stock.Draw(parts_[at].key, at, quotas[at].samples, batch);
+    parts_[at].owed = quotas[at].owed;
+  }
+  for (std::uint32_t at = 0; at < parts_.size() && batch.samples.size() < batch_; ++at) {
+    if (quotas[at].gives) stock.Draw(parts_[at].key, at, batch_ - batch.samples.size(), batch);
+  }
+  if (batch.id != 0) {
+    batch.supply = Supply::kReady;
+    std::erase_if(taken_, [&](std::uint64_t id) { return !stock.has_batch(id); });
+    taken_.insert(batch.id);
+  } else if (std::ranges::all_of(parts_, [&](const Part& part) {
+               return WeightAt(part.weights, steps) == 0 ||
+                      stock.OutlookOf(part.key) == Outlook::kDone;
+             })) {
+    batch.supply = Supply::kDone;
+  }
+  return batch;
+}
+
+void Mixture::Close(Stock& stock) {
+  if (std::exchange(closed_, true)) return;
+  for (const std::uint64_t batch : std::exchange(taken_, {})) stock.GiveBack(batch);
+  for (const Part& part : parts_) stock.Close(part.key);
+}
+
+std::vector<std::uint64_t> Mixture::PassesDone(const Stock& stock) const {
+  std::vector<std::uint64_t> passes;
+  passes.reserve(parts_.size());
+  for (const Part& part : parts_) passes.push_back(stock.terms(part.key).passes_done());
+  return passes;
+}
+
+}  // namespace headwater

@@ -1,0 +1,47 @@
+// A Sampler: a Mixture over the stock in a site's session, under that session's lock.
+#pragma once
+
+#include <utility>
+
+#include "client/site/exchange.h"
+#include "client/site/mixture.h"
+
+namespace headwater {
+
+class SiteSampler final : public Sampler {
+ public:
+  SiteSampler(Exchange& exchange, Mixture mixture)
+      : exchange_(exchange), mixture_(std::move(mixture)) {}
+
+  Result<bool> IsReady() {
+    return exchange_.WithStock(
+        [this](Stock& stock, double steps) { return mixture_.IsReady(stock, steps); });
+  }
+
+  Batch Take() override {
+    return exchange_.WithStock(
+        [this](Stock& stock, double steps) { return mixture_.Take(stock, steps); });
+  }
+
+  Status Use(std::uint64_t batch) override {
+    return exchange_.WithStock([batch](Stock& stock, double) { return stock.Use(batch); });
+  }
+
+  void GiveBack(std::uint64_t batch) override {
+    exchange_.WithStock([batch](Stock& stock, double) { stock.GiveBack(batch); });
+  }
+
+  void Close() override {
+    exchange_.WithStock([this](Stock& stock, double) { mixture_.Close(stock); });
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> passes_done() const override {
+    return exchange_.WithStock([this](Stock& stock, double) { return mixture_.PassesDone(stock); });
+  }
+
+ private:
+  Exchange& exchange_;
+  Mixture mixture_;
+};
+
+}  // namespace headwater

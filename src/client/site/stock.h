@@ -1,0 +1,103 @@
+// The places that one rank holds, from the hub's allotment through a batch and a step to the fate
+// of their update. A pure state machine.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "data/trained.h"
+#include "headwater/data.h"
+#include "proto/data.pb.h"
+
+namespace headwater {
+
+class Stock {
+ public:
+  // What a set can give to a batch.
+  enum class Outlook {
+    kUnknown,  // The hub has not answered yet.
+    kFlowing,  // More is on its way.
+    kCutOff,   // No more can come, so it goes on outside the pass.
+    kEnding,   // More comes only if others give it back.
+    kDone,
+  };
+
+  // `seed` is random. It picks the samples that are repeated in a cut.
+  explicit Stock(std::uint64_t seed) : seed_(seed) {}
+
+  // Each Open needs a Close. The other calls take the key of a set that has been opened.
+  void Open(const proto::DataSet& asked);
+  void Close(std::uint64_t key);
+  // Nothing more will be trained.
+  void CloseAll();
+  // The loop asks for a batch of `batch` samples, of which this set's part is at most `share`.
+  void Want(std::uint64_t key, std::uint64_t batch, double share);
+
+  [[nodiscard]] Outlook OutlookOf(std::uint64_t key) const;
+  [[nodiscard]] std::uint64_t unused(std::uint64_t key) const;
+  [[nodiscard]] const proto::DataTerms& terms(std::uint64_t key) const {
+    return sets_.at(key).terms;
+  }
+
+  // Adds up to `count` samples to the batch, and gives it an id with its first.
+  // `number` is their DataSample::set.
+  void Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch);
+  Status Use(std::uint64_t batch);
+  void GiveBack(std::uint64_t batch);
+  [[nodiscard]] bool has_batch(std::uint64_t batch) const { return batches_.contains(batch); }
+
+  // A step has ended. If it had no tokens, its batches are in no work.
+  void OnStep(bool has_tokens);
+  void OnWorkDropped();
+  [[nodiscard]] google::protobuf::RepeatedPtrField<proto::Trained> OnSeal(std::uint64_t update);
+  // The hub knows whether they were applied, or must be handed out again.
+  void OnFate(std::uint64_t first_update, std::uint64_t last_update);
+
+  void OnConnected(bool connected);
+  void OnAllotment(const proto::DataAllotment& allotment);
+  // Whether the hub should hear the claim before the next heartbeat.
+  bool TakeHurry() { return connected_ && std::exchange(hurries_, false); }
+  // Empty if no set was ever opened, or no hub has welcomed the rank.
+  std::optional<proto::DataClaim> Claim();
+
+ private:
+  struct Set {
+    proto::DataSet asked;
+    int openings = 0;
+    proto::DataTerms terms;
+    data::Ranges barred_samples;
+    bool cut_off = false;
+    // Earlier passes come first, and then what came first. So a sample that ruins its update, and
+    // comes back, doesn't ruin the very next one.
+    data::Spans unused;
+    data::Ranges barred;  // As in proto::DataClaim.
+    std::uint64_t claimed_unused = 0;
+    std::uint64_t next_repeat = 0;
+    std::uint64_t batch = 0;
+    double share = 0;
+    std::uint64_t asks = 0;
+
+    void Sort();
+  };
+  struct Drawn {
+    data::Trained places;
+    std::uint64_t samples = 0;
+  };
+
+  std::uint64_t seed_;
+  bool connected_ = false;
+  bool hurries_ = false;
+  std::uint64_t allotments_ = 0;
+  std::map<std::uint64_t, Set> sets_;  // By key.
+
+  std::uint64_t last_batch_ = 0;
+  std::map<std::uint64_t, Drawn> batches_;
+  Drawn step_;
+  std::uint64_t step_samples_ = 0;  // Of the last step that had any.
+  data::Trained work_;
+  std::map<std::uint64_t, data::Trained> updates_;
+};
+
+}  // namespace headwater

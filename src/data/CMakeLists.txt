@@ -1,0 +1,1 @@
+headwater_library(data LINK hw_base)

@@ -1,0 +1,180 @@
+#include "data/positions.h"
+
+#include <algorithm>
+
+#include "data/fronts.h"
+#include "data/order.h"
+
+namespace headwater::data {
+
+const Ranges& SetPositions::LeaseOf(std::uint32_t region) const {
+  static const Ranges kNone;
+  const auto lease = leases.find(region);
+  return lease == leases.end() ? kNone : lease->second;
+}
+
+Ranges SetPositions::Done() const {
+  Ranges done(Span{0, end()});
+  done.Remove(free);
+  done.Remove(skipped);
+  for (const auto& [region, lease] : leases) done.Remove(lease);
+  return done;
+}
+
+std::uint64_t SetPositions::PassesDone() const {
+  std::uint64_t first = free.empty() ? end() : free.begin()->first;
+  for (const auto& [region, lease] : leases) first = std::min(first, lease.begin()->first);
+  return first / spec.size();
+}
+
+Ranges SetPositions::EndLease(std::uint32_t region, const Ranges& places) {
+  Ranges ended = leases[region].Take(places);
+  if (leases[region].empty()) leases.erase(region);
+  return ended;
+}
+
+void Positions::Follow(const proto::Manifest& manifest, const OnDone& on_done) {
+  const proto::DataEntry& entry = manifest.data();
+  index_ = manifest.index();
+  if (entry.has_whole()) {
+    Replace(entry.whole());
+    whole_at_ = index_;
+  }
+  for (const proto::Judgement& judgement : manifest.judgements()) {
+    for (const proto::DataDone& done : judgement.samples()) {
+      const Ranges places = Finish(judgement.delta().region(), done);
+      if (on_done) on_done(judgement, done, places);
+    }
+  }
+  for (const proto::DataSet& spec : entry.sets()) Declare(spec);
+  for (const proto::DataBar& bar : entry.bars()) Bar(bar);
+  for (const proto::DataLease& lease : entry.returned()) Return(lease);
+  for (const proto::DataLease& lease : entry.leased()) Lease(lease);
+}
+
+void Positions::Judge(proto::Judgement& judgement) {
+  if (judgement.tally().trained().empty()) return;
+  const std::uint32_t region = judgement.delta().region();
+  for (const proto::Trained& trained : judgement.tally().trained()) {
+    const std::optional<std::uint32_t> number = NumberOf(trained.key());
+    if (!number || !judgement.applied()) continue;
+    const Ranges& lease = sets_[*number].LeaseOf(region);
+    Ranges left = lease;
+    Spans repeats;
+    for (const Span& span : Decode(trained.places())) {
+      const Ranges places(span);
+      for (const Span& repeat : places.Without(left.Take(places))) Append(repeats, repeat);
+    }
+    proto::DataDone& done = *judgement.add_samples() = CodeDone(lease, lease.Without(left));
+    done.set_set(*number);
+    *done.mutable_repeats() = Encode(repeats);
+    Finish(region, done);
+  }
+  judgement.mutable_tally()->clear_trained();
+}
+
+Ranges Positions::Finish(std::uint32_t region, const proto::DataDone& done) {
+  if (done.set() >= sets_.size()) return {};
+  SetPositions& set = sets_[done.set()];
+  set.repeats += CountOf(Decode(done.repeats()));
+  return set.EndLease(region, ReadDone(set.LeaseOf(region), done));
+}
+
+bool Positions::Declare(const proto::DataSet& spec) {
+  if (!CheckSet(spec).ok() || (!NumberOf(spec.key()) && sets_.size() >= kMostSets)) return false;
+  const auto [number, is_new] = numbers_.try_emplace(spec.key(), sets_.size());
+  if (is_new) sets_.emplace_back(SetPositions{.spec = spec}).spec.set_passes(0);
+  SetPositions& set = sets_[number->second];
+  if (spec.passes() <= set.spec.passes() || spec.size() != set.spec.size()) return false;
+  const std::uint64_t first = set.end();
+  set.spec.set_passes(spec.passes());
+  set.free.Add(Span{first, set.end()});
+  return true;
+}
+
+bool Positions::Bar(const proto::DataBar& bar) {
+  if (bar.set() >= sets_.size()) return false;
+  SetPositions& set = sets_[bar.set()];
+  const std::uint64_t before = set.barred_places.count() + set.barred_samples.count();
+  set.barred_samples.Add(Ranges(bar.samples()).Within(Span{0, set.spec.size()}));
+  Ranges places(Span{0, set.end()});
+  if (set.barred_samples.count() < set.spec.size()) places = places.Within(Ranges(bar.places()));
+  set.barred_places.Add(places);
+  set.skipped.Add(set.free.Take(places));
+  for (auto& [region, lease] : set.leases) set.skipped.Add(lease.Take(places));
+  std::erase_if(set.leases, [](const auto& lease) { return lease.second.empty(); });
+  return set.barred_places.count() + set.barred_samples.count() > before;
+}
+
+bool Positions::Return(const proto::DataLease& lease) {
+  if (lease.set() >= sets_.size()) return false;
+  SetPositions& set = sets_[lease.set()];
+  const Ranges places = set.EndLease(lease.region(), Ranges(lease.places()));
+  set.free.Add(places);
+  return !places.empty();
+}
+
+void Positions::Lease(const proto::DataLease& lease) {
+  if (lease.set() >= sets_.size()) return;
+  SetPositions& set = sets_[lease.set()];
+  const Ranges places = set.free.Take(Ranges(lease.places()));
+  if (!places.empty()) set.leases[lease.region()].Add(places);
+}
+
+void Positions::Restore(const Positions& then) {
+  for (std::size_t number = 0; number < sets_.size(); ++number) {
+    SetPositions& set = sets_[number];
+    const bool was_known = number < then.sets_.size();
+    set.repeats = was_known ? then.sets_[number].repeats : 0;
+    set.free = Ranges(Span{0, set.end()});
+    if (was_known) set.free.Remove(then.sets_[number].Done());
+    set.skipped = set.free.Take(set.barred_places);
+    for (auto& [region, lease] : set.leases) lease = set.free.Take(lease);
+    std::erase_if(set.leases, [](const auto& lease) { return lease.second.empty(); });
+  }
+}
+
+proto::DataState Positions::State() const {
+  proto::DataState state;
+  for (const SetPositions& set : sets_) {
+    proto::DataState::Set& stored = *state.add_sets();
+    *stored.mutable_set() = set.spec;
+    *stored.mutable_free() = Encode(set.free);
+    for (const auto& [region, places] : set.leases) {
+      proto::DataLease& lease = *stored.add_leases();
+      lease.set_region(region);
+      *lease.mutable_places() = Encode(places);
+    }
+    *stored.mutable_skipped() = Encode(set.skipped);
+    *stored.mutable_barred()->mutable_places() = Encode(set.barred_places);
+    *stored.mutable_barred()->mutable_samples() = Encode(set.barred_samples);
+    stored.set_repeats(set.repeats);
+  }
+  return state;
+}
+
+void Positions::Replace(const proto::DataState& state) {
+  sets_.clear();
+  numbers_.clear();
+  for (const proto::DataState::Set& stored : state.sets()) {
+    if (!CheckSet(stored.set()).ok()) break;
+    numbers_.emplace(stored.set().key(), sets_.size());
+    sets_.push_back({.spec = stored.set(),
+                     .free = Ranges(stored.free()),
+                     .skipped = Ranges(stored.skipped()),
+                     .barred_places = Ranges(stored.barred().places()),
+                     .barred_samples = Ranges(stored.barred().samples()),
+                     .repeats = stored.repeats()});
+    for (const proto::DataLease& lease : stored.leases()) {
+      Ranges places(lease.places());
+      if (!places.empty()) sets_.back().leases[lease.region()] = std::move(places);
+    }
+  }
+}
+
+std::optional<std::uint32_t> Positions::NumberOf(std::uint64_t key) const {
+  const auto number = numbers_.find(key);
+  return number == numbers_.end() ? std::nullopt : std::optional(number->second);
+}
+
+}  // namespace headwater::data

@@ -1,0 +1,81 @@
+// Where each data set stands by the ledger. P9 rests on this alone: a place is free, leased to one
+// region, skipped or done, and only an applied delta of the region that has it makes it done.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "data/ranges.h"
+#include "proto/manifest.pb.h"
+
+namespace headwater::data {
+
+inline constexpr std::size_t kMostSets = 4096;
+// Once a run has a set, one of any so many manifests in a row has the whole state.
+inline constexpr std::uint64_t kWholeEvery = 128;
+
+struct SetPositions {
+  proto::DataSet spec;
+  Ranges free;
+  std::map<std::uint32_t, Ranges> leases;  // By region. None is empty.
+  Ranges skipped;
+  Ranges barred_places;  // Also those that were done before, in case a restore undoes that.
+  Ranges barred_samples;
+  std::uint64_t repeats = 0;
+
+  // Of the last pass.
+  [[nodiscard]] std::uint64_t end() const { return spec.passes() * spec.size(); }
+  [[nodiscard]] const Ranges& LeaseOf(std::uint32_t region) const;
+  [[nodiscard]] Ranges Done() const;
+  // From the first, up to one that still has a free or leased place.
+  [[nodiscard]] std::uint64_t PassesDone() const;
+
+  // Removes and returns those that the region has.
+  Ranges EndLease(std::uint32_t region, const Ranges& places);
+};
+
+// No entry can make it fail. Whatever doesn't fit, such as a lease of places that aren't free, has
+// no effect.
+class Positions {
+ public:
+  using OnDone =
+      std::function<void(const proto::Judgement&, const proto::DataDone&, const Ranges& places)>;
+
+  Positions() = default;
+  explicit Positions(const proto::DataState& state) { Replace(state); }
+
+  // In the ledger's order, from its first manifest or one with the whole state.
+  void Follow(const proto::Manifest& manifest, const OnDone& on_done = {});
+
+  // The parts of that, for a leader that drafts the next manifest on a copy.
+  // Replaces what the tally says was trained by what the ledger stores.
+  void Judge(proto::Judgement& judgement);
+  // These return whether anything changed.
+  bool Declare(const proto::DataSet& spec);
+  bool Bar(const proto::DataBar& bar);
+  bool Return(const proto::DataLease& lease);
+  void Lease(const proto::DataLease& lease);
+  // Exactly those places are done that were done `then`. Bars stay, and so do the other leases.
+  void Restore(const Positions& then);
+
+  [[nodiscard]] proto::DataState State() const;
+  [[nodiscard]] const std::vector<SetPositions>& sets() const { return sets_; }
+  [[nodiscard]] std::optional<std::uint32_t> NumberOf(std::uint64_t key) const;
+  // Of the last manifest that it has followed, and the last with the whole state.
+  [[nodiscard]] std::uint64_t index() const { return index_; }
+  [[nodiscard]] std::uint64_t whole_at() const { return whole_at_; }
+
+ private:
+  void Replace(const proto::DataState& state);
+  Ranges Finish(std::uint32_t region, const proto::DataDone& done);
+
+  std::vector<SetPositions> sets_;
+  std::map<std::uint64_t, std::uint32_t> numbers_;  // By key.
+  std::uint64_t index_ = 0;
+  std::uint64_t whole_at_ = 0;
+};
+
+}  // namespace headwater::data

@@ -1,0 +1,172 @@
+#include "global/leader/lessor.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "ledger/data_history.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kReviewEvery = std::chrono::milliseconds(100);
+// A lease is refilled before it is down to an hour.
+constexpr double kLongestLeaseS = 2 * 3600;
+// A lease lasts for this long at least. A silent region keeps its own for as long, in any case.
+constexpr double kLeastLeaseS = 20;
+constexpr double kLeastLeasePeriods = 4;
+
+proto::DataLease LeaseOf(std::uint32_t set, std::uint32_t region, data::Coded places) {
+  proto::DataLease lease;
+  lease.set_set(set);
+  lease.set_region(region);
+  *lease.mutable_places() = std::move(places);
+  return lease;
+}
+
+}  // namespace
+
+bool Lessor::Draft::Return(std::uint32_t set, std::uint32_t region, const data::Coded& places) {
+  const proto::DataLease lease = LeaseOf(set, region, places);
+  if (places.empty() || !positions.Return(lease)) return false;
+  *entry.add_returned() = lease;
+  return true;
+}
+
+bool Lessor::CanRestore(VersionNumber version) {
+  if (restorable_ && restorable_->first == version) return true;
+  Result<data::Positions> then = PositionsAt(ledger_, ledger_.IndexOf(version));
+  if (then.ok()) restorable_.emplace(version, *std::move(then));
+  return then.ok();
+}
+
+void Lessor::Amend(std::optional<proto::Manifest>& proposal, const data::Positions& positions,
+                   double period_s, bool cut_is_open, Instant now) {
+  if (!proposal && now < review_at_) return;
+  HW_CHECK(positions.index() == ledger_.size());
+  review_at_ = now + kReviewEvery;
+  if (!first_index_) first_index_ = ledger_.size();
+
+  Draft draft{.positions = positions};
+  if (proposal && proposal->has_restore() && !positions.sets().empty()) {
+    HW_CHECK(restorable_.value().first == proposal->restore().from());
+    draft.positions.Restore(restorable_.value().second);
+    *draft.entry.mutable_whole() = draft.positions.State();
+  }
+  if (proposal) {
+    for (proto::Judgement& each : *proposal->mutable_judgements()) draft.positions.Judge(each);
+  }
+  const double least_s = kLeastLeaseS + kLeastLeasePeriods * period_s;
+  for (const auto& [set, asks] : Listen(draft, now)) {
+    Reclaim(draft, set, now - FromSeconds(least_s));
+    Deal(draft, set, asks, least_s);
+  }
+  has_news_ |= std::exchange(recalls_, draft.recalls) != draft.recalls;
+
+  if (!proposal && (draft.entry.ByteSizeLong() == 0 || (cut_is_open && !draft.is_urgent))) return;
+  if (!proposal) proposal.emplace();
+  const bool whole_is_due =
+      positions.whole_at() == 0 || ledger_.size() + 1 >= positions.whole_at() + data::kWholeEvery;
+  if (whole_is_due && !draft.positions.sets().empty() && !draft.entry.has_whole()) {
+    *draft.entry.mutable_whole() = positions.State();
+  }
+  if (draft.entry.ByteSizeLong() > 0) *proposal->mutable_data() = std::move(draft.entry);
+  for (const auto& [of, change] : draft.changes) changes_[of] = change;
+}
+
+bool Lessor::Answers(RegionId region) const {
+  return region < roster_.size() && roster_.live(region) &&
+         roster_.report(region).nonce() == ledger_.standing(region).nonce;
+}
+
+std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft, Instant now) {
+  std::map<std::uint32_t, std::vector<Ask>> asks;
+  for (const RegionId region : roster_.live_regions()) {
+    const proto::DataDemand& demand = roster_.report(region).demand();
+    for (const proto::DataSet& spec : demand.new_sets()) {
+      if (draft.positions.Declare(spec)) *draft.entry.add_sets() = spec;
+    }
+    for (const proto::DataBar& bar : demand.bars()) {
+      if (draft.positions.Bar(bar)) *draft.entry.add_bars() = bar;
+    }
+    if (!Answers(region)) continue;
+    answered_at_[region] = now;
+    for (const proto::DataDemand::Set& set : demand.sets()) {
+      if (set.set() < draft.positions.sets().size() && set.unused_size() == data::kTiers) {
+        asks[set.set()].push_back({region, demand.index(), &set});
+      }
+    }
+  }
+  draft.is_urgent = !draft.entry.sets().empty() || !draft.entry.bars().empty();
+  return asks;
+}
+
+// A silent region may be training, and its work would then be repeats. So it keeps its lease until
+// the pass has nothing else to give.
+void Lessor::Reclaim(Draft& draft, std::uint32_t set, Instant silent_since) const {
+  const data::SetPositions& positions = draft.positions.sets()[set];
+  const data::Span pass = data::TiersOf(positions)[0];
+  const bool is_needed = positions.free.Within(pass).empty();
+  std::vector<RegionId> regions;
+  for (const auto& [region, lease] : positions.leases) {
+    const auto answered = answered_at_.find(region);
+    if ((answered == answered_at_.end() ? began_ : answered->second) > silent_since) continue;
+    const bool is_gone = region < roster_.size() && roster_.gone(region);
+    if (is_gone || (is_needed && lease.begin()->first < pass.end)) regions.emplace_back(region);
+  }
+  for (const RegionId region : regions) {
+    draft.Return(set, region, data::Encode(positions.LeaseOf(region)));
+    draft.changes[{set, region}] = {ledger_.size() + 1};
+  }
+}
+
+void Lessor::Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks,
+                  double least_s) const {
+  const data::SetPositions& positions = draft.positions.sets()[set];
+  const auto tiers = data::TiersOf(positions);
+  std::vector<data::Taker> takers;
+  for (const auto& [region, index, asked] : asks) {
+    data::Taker& taker = takers.emplace_back(
+        data::Taker{asked->samples_s(), asked->batches(), {asked->unused(0), asked->unused(1)}});
+    // An older demand would be served twice, or return places that the region has got again.
+    const auto change = changes_.find({set, region});
+    taker.in_doubt =
+        index < (change == changes_.end() ? first_index_.value() : change->second.index);
+    if (taker.in_doubt) {
+      if (change != changes_.end()) taker.unused = change->second.unused;
+    } else if (draft.Return(set, region, asked->returning())) {
+      taker.in_doubt = true;  // It must see them gone before it can get them again.
+      draft.changes[{set, region}] = {ledger_.size() + 1, taker.unused};
+    }
+  }
+  data::Deal(takers,
+             {positions.free.Within(tiers[0]).count(), positions.free.Within(tiers[1]).count()},
+             {least_s, kLongestLeaseS});
+  for (std::size_t at = 0; at < asks.size(); ++at) {
+    const data::Taker& taker = takers[at];
+    const RegionId region = asks[at].region;
+    draft.is_urgent |=
+        static_cast<double>(taker.unused[0] + taker.unused[1]) < taker.samples_s * least_s / 4;
+    for (std::uint32_t tier = 0; tier < data::kTiers; ++tier) {
+      const std::uint64_t due = taker.due.at(tier);
+      const std::uint64_t unused = taker.unused.at(tier);
+      if (due < unused) draft.recalls.push_back({region, set, positions.PassesDone(), tier, due});
+      if (due <= unused) continue;
+      const data::Ranges places = positions.free.Within(tiers.at(tier)).TakeLowest(due - unused);
+      draft.positions.Lease(*draft.entry.add_leased() = LeaseOf(set, region, data::Encode(places)));
+      draft.changes[{set, region}] = {ledger_.size() + 1, taker.due};
+    }
+  }
+}
+
+void Lessor::AddRecalls(RegionId region, proto::Agenda& agenda) const {
+  for (const Recall& each : recalls_) {
+    if (each.region != region) continue;
+    proto::DataRecall& recall = *agenda.add_recalls();
+    recall.set_set(each.set);
+    recall.set_passes_done(each.passes_done);
+    recall.set_tier(each.tier);
+    recall.set_keep(each.keep);
+  }
+}
+
+}  // namespace headwater

@@ -1,0 +1,83 @@
+// The leader's part in handing out data: it writes into each manifest which samples are done, and
+// which are leased to regions or come back.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "data/dealing.h"
+#include "global/leader/hub_roster.h"
+#include "ledger/ledger.h"
+
+namespace headwater {
+
+// A pure state machine that lives for one ballot.
+class Lessor {
+ public:
+  Lessor(const Ledger& ledger, const HubRoster& roster, Instant now)
+      : ledger_(ledger), roster_(roster), began_(now) {}
+
+  // Whether the ledger can be read as far back as this restore needs.
+  [[nodiscard]] bool CanRestore(VersionNumber version);
+  // Call it whenever a manifest may be proposed, with the one that will be. It may make one, and
+  // takes care not to hold up a version if `cut_is_open`.
+  void Amend(std::optional<proto::Manifest>& proposal, const data::Positions& positions,
+             double period_s, bool cut_is_open, Instant now);
+
+  void AddRecalls(RegionId region, proto::Agenda& agenda) const;
+  // Whether they have changed since this was last asked.
+  bool TakeNews() { return std::exchange(has_news_, false); }
+
+ private:
+  struct Recall {
+    std::uint32_t region = 0;
+    std::uint32_t set = 0;
+    std::uint64_t passes_done = 0;
+    std::uint32_t tier = 0;
+    std::uint64_t keep = 0;
+
+    bool operator==(const Recall&) const = default;
+  };
+  // The last change to a region's lease of a set.
+  struct Change {
+    std::uint64_t index = 0;
+    data::ByTier unused{};
+  };
+  using Changes = std::map<std::pair<std::uint32_t, std::uint32_t>, Change>;  // By set and region.
+  struct Draft {
+    data::Positions positions;
+    proto::DataEntry entry;
+    Changes changes;
+    std::vector<Recall> recalls;
+    bool is_urgent = false;  // Some sites wait for it.
+
+    bool Return(std::uint32_t set, std::uint32_t region, const data::Coded& places);
+  };
+  struct Ask {
+    RegionId region;
+    std::uint64_t index = 0;
+    const proto::DataDemand::Set* set = nullptr;
+  };
+
+  // Whether the process that has the region is heard.
+  [[nodiscard]] bool Answers(RegionId region) const;
+  // Returns what is asked of each set.
+  std::map<std::uint32_t, std::vector<Ask>> Listen(Draft& draft, Instant now);
+  void Reclaim(Draft& draft, std::uint32_t set, Instant silent_since) const;
+  void Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks, double least_s) const;
+
+  const Ledger& ledger_;
+  const HubRoster& roster_;
+  Instant began_;
+  Instant review_at_;
+  std::optional<std::uint64_t> first_index_;  // Earlier leaders may have made changes up to it.
+  std::map<RegionId, Instant> answered_at_;
+  Changes changes_;
+  std::vector<Recall> recalls_;
+  bool has_news_ = false;
+  std::optional<std::pair<VersionNumber, data::Positions>> restorable_;
+};
+
+}  // namespace headwater

@@ -1,0 +1,298 @@
+#include "region/head/subleases.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "data/order.h"
+
+namespace headwater::regional {
+namespace {
+
+using namespace std::chrono_literals;
+using data::kTiers;
+using data::Ranges;
+
+// A review passes over all holders, so many holders make it rarer.
+constexpr Duration kReviewEvery = 20ms;
+constexpr Duration kReviewEveryForEach = 200us;
+constexpr data::Reach kReach{.least_s = 8, .most_s = 1200};
+constexpr double kStepSecondsIfUnknown = 0.05;
+// A loop that pauses may still hand in the steps that it made before.
+constexpr Duration kLongestPause = 5min;
+// A site with no samples goes on outside the pass once the hub has had no leader for so long,
+constexpr Duration kCutAfter = 3s;
+// or once it has waited for so long, as when the leader doesn't hear the hub.
+constexpr Duration kLongestHunger = 15s;
+
+// Whether the first pass that is not done has no free places, so that others could use a holder's.
+bool RunsOut(const data::SetPositions& set) {
+  return set.free.Within(data::TiersOf(set)[0]).empty();
+}
+
+}  // namespace
+
+Subleases::Subleases(RegionId self, Duration silence, const Roster& roster, const RunView& run,
+                     IsUnsettled is_unsettled, Send send)
+    : self_(self),
+      silence_(silence),
+      roster_(roster),
+      run_(run),
+      is_unsettled_(std::move(is_unsettled)),
+      send_(std::move(send)) {}
+
+void Subleases::OnClaim(const RankEntry& rank, const proto::DataClaim& claim, double step_s) {
+  Holder& holder = holders_[rank.hello.session];
+  auto before = std::exchange(holder.holdings, {});
+  if (holder.connection != rank.connection) {
+    holder = {.site = rank.hello.name, .rank = rank.hello.rank, .connection = rank.connection};
+    before.clear();
+  }
+  holder.read = claim.allotments();
+  holder.step_s = step_s;
+  for (const proto::DataClaim::Set& set : claim.sets()) {
+    const auto known = before.extract(set.set().key());
+    Holding& holding = holder.holdings[set.set().key()];
+    if (known) holding = std::move(known.mapped());
+    if (!known || set.asks() != holding.claim.asks()) holding.asked_at = now();
+    holding.claim = set;
+    std::erase_if(holding.added, [&](const auto& added) { return added.first <= holder.read; });
+  }
+}
+
+void Subleases::OnSettled(const UpdateOutcome& outcome) {
+  for (const proto::Trained& trained : outcome.trained)
+    data::Add(trained, folded_[outcome.sequence]);
+}
+
+void Subleases::OnJudged(std::uint64_t sequence) {
+  folded_.erase(folded_.begin(), folded_.upper_bound(sequence));
+}
+
+void Subleases::Advance(bool granted, Instant time) {
+  if (!clock_) clock_.emplace(time, std::max(AwakeClock::kLongestStep, silence_ / 10));
+  clock_->Advance(time);
+  if (run_.has_leader) in_touch_at_ = now();
+  if (!run_.positions || (now() < review_at_ && granted == granted_)) return;
+  review_at_ = now() + kReviewEvery + kReviewEveryForEach * std::ssize(holders_);
+  const data::Positions& positions = *run_.positions;
+  NoteAbsences();
+
+  std::map<std::uint64_t, std::vector<Party>> parties;
+  for (std::uint32_t number = 0; number < positions.sets().size(); ++number) {
+    const data::SetPositions& set = positions.sets()[number];
+    if (set.LeaseOf(self_).empty()) {
+      stores_.erase(number);
+      continue;
+    }
+    parties[set.spec.key()];
+    if (!granted_) stores_[number].inherited = set.LeaseOf(self_);
+  }
+  granted_ = granted;
+  for (auto& [session, holder] : holders_) {
+    for (auto& [key, holding] : holder.holdings) parties[key].push_back({&holder, &holding});
+  }
+
+  proto::DataDemand demand;
+  demand.set_index(positions.index());
+  for (auto& [key, of_set] : parties) {
+    const std::optional<std::uint32_t> number = positions.NumberOf(key);
+    const auto most = std::ranges::max_element(
+        of_set, {}, [](const Party& party) { return party.holding->claim.set().passes(); });
+    if (most != of_set.end() && (!number || most->holding->claim.set().passes() >
+                                                positions.sets()[*number].spec.passes())) {
+      *demand.add_new_sets() = most->holding->claim.set();
+    }
+    if (number) {
+      ReviewSet(*number, of_set, demand);
+    } else if (positions.sets().size() >= data::kMostSets) {
+      proto::DataTerms terms;
+      terms.set_refusal(
+          fmt::format("the run has {} data sets, which is the limit", data::kMostSets));
+      Tell(key, terms, of_set);
+    }
+  }
+  demand_ = parties.empty() ? nullptr : std::make_shared<proto::DataDemand>(std::move(demand));
+}
+
+void Subleases::NoteAbsences() {
+  for (auto& [session, holder] : holders_) {
+    if (roster_.places().contains(holder.connection)) continue;
+    if (!holder.absent_since) holder.absent_since = now();
+    if (const std::optional<SiteId> id = roster_.Named(holder.site)) {
+      const SiteEntry& site = roster_.sites().at(*id);
+      const auto rank = site.ranks.find(holder.rank);
+      holder.has_ended |=
+          rank == site.ranks.end() ? site.complete() : rank->second.hello.session != session;
+    }
+  }
+  std::erase_if(holders_, [this](const auto& each) {
+    const Holder& holder = each.second;
+    return holder.absent_since && !is_unsettled_(holder.site) &&
+           (holder.has_ended || holder.holdings.empty() ||
+            now() - *holder.absent_since > FromSeconds(2 * kReach.most_s));
+  });
+}
+
+void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
+                          proto::DataDemand& demand) {
+  const data::SetPositions& set = run_.positions->sets()[number];
+  const auto tiers = data::TiersOf(set);
+  Store& store = stores_[number];
+  Ranges pool = set.LeaseOf(self_);
+  store.returning = pool.Take(store.returning);
+  Account(set, parties, pool);
+  // Before its grant, the hub's ledger may be old. That is better than nothing only in a cut.
+  if (now() < silence_ || (!granted_ && now() - in_touch_at_ < kCutAfter)) {
+    pool.Remove(store.inherited);
+  }
+
+  for (Party& party : parties) {
+    Ranges barred(party.holding->claim.barred());
+    if (const Ranges leased = barred.Take(set.LeaseOf(self_)); !leased.empty()) {
+      proto::DataBar& bar = *demand.add_bars();
+      bar.set_set(number);
+      *bar.mutable_places() = data::Encode(leased);
+    }
+    party.revoked.Add(barred);
+  }
+
+  std::vector<data::Taker> takers;
+  takers.reserve(parties.size());
+  for (const Party& party : parties) takers.push_back(TakerOf(party, set));
+  std::array pools{pool.Within(tiers[0]), pool.Within(tiers[1])};
+  data::ByTier unused{pools[0].count(), pools[1].count()};
+  for (const data::Taker& taker : takers) {
+    for (std::size_t tier = 0; tier < kTiers; ++tier) unused.at(tier) += taker.unused.at(tier);
+  }
+
+  // What the pool lacks for a recall, all sites give up in the same proportion.
+  std::array<double, kTiers> kept{1, 1};
+  for (const proto::DataRecall& recall :
+       run_.recalls ? std::span(*run_.recalls) : std::span<const proto::DataRecall>()) {
+    const std::size_t tier = recall.tier();
+    if (recall.set() != number || recall.passes_done() != set.PassesDone() || tier >= kTiers ||
+        unused.at(tier) <= recall.keep()) {
+      continue;
+    }
+    const Ranges places = pools.at(tier).TakeHighest(unused.at(tier) - recall.keep());
+    store.returning.Add(places);
+    unused.at(tier) -= places.count();
+    if (unused.at(tier) == recall.keep()) continue;
+    kept.at(tier) = static_cast<double>(recall.keep()) / static_cast<double>(unused.at(tier));
+  }
+
+  data::Deal(takers, {pools[0].count(), pools[1].count()}, kReach);
+  proto::DataDemand::Set& asked = *demand.add_sets();
+  for (std::size_t at = 0; at < parties.size(); ++at) {
+    const data::Taker& taker = takers[at];
+    for (std::size_t tier = 0; tier < kTiers && !taker.in_doubt; ++tier) {
+      const std::uint64_t has = taker.unused.at(tier);
+      const auto recalled =
+          static_cast<std::uint64_t>((1 - kept.at(tier)) * static_cast<double>(has));
+      const std::uint64_t due = taker.due.at(tier);
+      if (due > has) parties[at].added.Add(pools.at(tier).TakeLowest(due - has));
+      const std::uint64_t less =
+          std::max(has - std::min(has, due), recalled - recalled % taker.batch);
+      if (less > 0)
+        parties[at].revoked.Add(parties[at].unused.Within(tiers.at(tier)).TakeHighest(less));
+    }
+    asked.set_samples_s(asked.samples_s() + static_cast<float>(taker.samples_s));
+    if (taker.samples_s > 0) asked.set_batches(asked.batches() + taker.batch);
+  }
+  asked.set_set(number);
+  asked.mutable_unused()->Add(unused.begin(), unused.end());
+  *asked.mutable_returning() = data::Encode(store.returning);
+
+  proto::DataTerms terms;
+  *terms.mutable_set() = set.spec;
+  terms.set_passes_done(set.PassesDone());
+  terms.set_ending(set.free.empty());
+  *terms.mutable_barred_samples() = data::Encode(set.barred_samples);
+  Tell(set.spec.key(), terms, parties);
+}
+
+void Subleases::Account(const data::SetPositions& set, std::vector<Party>& parties, Ranges& pool) {
+  const std::uint64_t key = set.spec.key();
+  const data::Span needed = RunsOut(set) ? data::TiersOf(set)[0] : data::Span();
+  for (const auto& [sequence, trained] : folded_) {
+    if (trained.contains(key)) pool.Remove(Ranges(trained.at(key)));
+  }
+  for (Party& party : parties) {
+    const proto::DataClaim::Set& claim = party.holding->claim;
+    party.unused = Ranges(claim.unused());
+    for (const auto& [allotment, places] : party.holding->added) party.unused.Add(places);
+    Ranges used(claim.used());
+    used.Add(Ranges(claim.barred()));
+    // A site that has lost its hub trains on.
+    if (party.holder->absent_since) used.Add(party.unused);
+    if (!Forfeits(party, !used.Within(needed).Within(pool).empty())) {
+      pool.Remove(used);
+    } else if (party.holder->absent_since) {
+      party.holder->holdings.erase(key);
+    }
+  }
+  std::erase_if(parties, [](const Party& party) { return party.holder->absent_since.has_value(); });
+  for (Party& party : parties) {
+    const Ranges valid = pool.Take(party.unused);
+    party.revoked = party.unused.Without(valid);
+    // A site may know of a later lease than this ledger has.
+    if (!granted_) party.revoked = party.revoked.Within(set.LeaseOf(self_));
+    party.unused.Remove(party.revoked);
+  }
+}
+
+bool Subleases::Forfeits(const Party& party, bool is_needed) const {
+  const Holder& holder = *party.holder;
+  if (!is_needed || is_unsettled_(holder.site)) return false;
+  if (holder.absent_since) return now() - *holder.absent_since > 2 * silence_;
+  return now() - party.holding->asked_at > kLongestPause + FromSeconds(10 * holder.step_s);
+}
+
+data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set) const {
+  const proto::DataClaim::Set& claim = party.holding->claim;
+  const double step_s = party.holder->step_s > 0 ? party.holder->step_s : kStepSecondsIfUnknown;
+  // A loop that pauses keeps its places for as long as there are others.
+  const bool pauses = now() - party.holding->asked_at > silence_ + FromSeconds(4 * step_s);
+  const auto tiers = data::TiersOf(set);
+  return {.samples_s = pauses && RunsOut(set) ? 0 : claim.step_samples() / step_s,
+          .batch = std::clamp<std::uint64_t>(claim.batch(), 1, data::kLargestBatch),
+          .unused = {party.unused.Within(tiers[0]).count(), party.unused.Within(tiers[1]).count()},
+          .in_doubt = party.holder->read < party.holder->sent};
+}
+
+void Subleases::Tell(std::uint64_t key, const proto::DataTerms& terms,
+                     std::vector<Party>& parties) {
+  const std::string terms_bytes = terms.SerializeAsString();
+  for (Party& party : parties) {
+    if (party.holder->absent_since) continue;
+    Holding& holding = *party.holding;
+    if (party.unused.count() + party.added.count() >= holding.claim.batch() || terms.ending() ||
+        holding.claim.step_samples() == 0 || now() - holding.asked_at > silence_) {
+      holding.hungry_since.reset();
+    } else if (!holding.hungry_since) {
+      holding.hungry_since = now();
+    }
+    const bool cut_off =
+        holding.hungry_since && now() > silence_ &&
+        (now() - in_touch_at_ > kCutAfter ||
+         now() - *holding.hungry_since > kLongestHunger + FromSeconds(run_.period_s));
+
+    proto::DataAllotment allotment;
+    if (holding.told_terms != terms_bytes) {
+      holding.told_terms = terms_bytes;
+      *allotment.mutable_terms() = terms;
+    }
+    *allotment.mutable_revoked() = data::Encode(party.revoked);
+    *allotment.mutable_added() = data::Encode(party.added);
+    if (std::exchange(holding.told_cut_off, cut_off) == cut_off && allotment.ByteSizeLong() == 0) {
+      continue;
+    }
+    allotment.set_key(key);
+    allotment.set_cut_off(cut_off);
+    holding.added.emplace_back(++party.holder->sent, std::move(party.added));
+    send_(party.holder->connection, std::move(allotment));
+  }
+}
+
+}  // namespace headwater::regional

@@ -1,0 +1,114 @@
+// A run that has nothing but its data: the real stocks, subleases, lessor and ledger, in virtual
+// time. Messages take one tick. It is quick enough for hours of training, or a thousand sites.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/site/mixture.h"
+#include "global/leader/lessor.h"
+#include "region/head/subleases.h"
+#include "work/tally.h"
+
+namespace headwater {
+
+class LeasedRun {
+ public:
+  struct Shape {
+    std::uint32_t regions = 3;
+    double tick_s = 0.1;
+    double period_s = 1;      // Of versions.
+    bool keeps_marks = true;  // And the old manifests.
+  };
+  struct Site {
+    std::string name;
+    std::uint64_t session = 0;
+    std::uint32_t region = 0;
+    double step_s = 0;
+    Stock stock{session};
+    Mixture mixture;
+    bool pauses = false;  // Its loop does, while its heartbeats go on.
+
+    double owed_s = 0;
+    std::uint64_t steps = 0;  // These two are not sealed yet.
+    std::vector<DataSample> work;
+    std::uint64_t updates = 0;
+    regional::ConnectionId connection = 0;
+
+    std::uint64_t trained = 0;  // Samples.
+    std::uint64_t outside = 0;  // Those in no pass.
+    double waited_s = 0;        // Since its first batch.
+    Supply supply = Supply::kWait;
+  };
+
+  explicit LeasedRun(const Shape& shape);
+
+  Site& AddSite(std::uint32_t region, double step_s, const DataOptions& options,
+                const std::string& name = "");
+  void Crash(Site& site);
+  void RestartHub(std::uint32_t region);
+  void CutOff(std::uint32_t region, bool is_cut) { hubs_[region].is_cut = is_cut; }
+  void Restore(std::uint64_t version);
+  void Bar(const proto::DataBar& bar) { bars_.push_back(bar); }
+
+  void RunFor(double seconds);
+  // Until all sites have heard that their data is done. Returns whether they have.
+  bool Finish(double within_s);
+
+  [[nodiscard]] double now_s() const { return ToSeconds(now_.time_since_epoch()); }
+  [[nodiscard]] std::list<Site>& sites() { return sites_; }
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] const data::Positions& positions() const { return *positions_; }
+  // How often the newest version holds each sample of the set at this position in the options.
+  [[nodiscard]] std::vector<int> Marks(std::uint32_t set, std::uint64_t size) const;
+  // Of all manifests, and of what they would be without data.
+  [[nodiscard]] std::uint64_t ledger_bytes() const { return ledger_bytes_; }
+  [[nodiscard]] std::uint64_t plain_bytes() const { return plain_bytes_; }
+
+ private:
+  struct Delta {
+    proto::Judgement judgement;
+    std::vector<DataSample> samples;
+  };
+  struct Hub {
+    std::uint64_t nonce = 0;
+    bool is_cut = false;
+    bool granted = false;
+    std::uint64_t reports = 0;
+    RunView run;
+    std::unique_ptr<regional::Roster> roster;
+    std::unique_ptr<regional::Subleases> subleases;
+    TallyWriter tally;
+    std::optional<Delta> sealed;
+  };
+
+  void Connect(Site& site);
+  void Tick();
+  void Train(Site& site) const;
+  void Seal(std::uint32_t region);
+  proto::Manifest NextVersion() const;
+  void Choose(std::optional<proto::Manifest> manifest);
+
+  Shape shape_;
+  ClusterConfig config_;
+  Instant now_;
+  Instant version_at_;
+  Ledger ledger_;
+  std::shared_ptr<const data::Positions> positions_ = std::make_shared<data::Positions>();
+  HubRoster roster_{config_, now_};
+  Lessor lessor_{ledger_, roster_, now_};
+  std::deque<Hub> hubs_;
+  std::list<Site> sites_;
+  std::map<regional::ConnectionId, Site*> connections_;
+  std::uint64_t last_id_ = 0;
+  std::vector<proto::DataBar> bars_;
+  std::vector<std::vector<DataSample>>
+      added_;  // By version. A restore empties those that it undoes.
+  std::uint64_t ledger_bytes_ = 0;
+  std::uint64_t plain_bytes_ = 0;
+};
+
+}  // namespace headwater
