@@ -1,4 +1,4 @@
-# A region with 30 times the rate was hardly limited (partly open) (partly open)
+# A region with 30 times the rate was hardly limited
 
 **Found by** an independent test of the model in the hubs. 4 of its 384 deltas were limited, and the loss was 0.096, against 0.039 without it.
 
@@ -8,8 +8,25 @@
 
 **Test.** `SizeLimit.AMemberThatIsFarOutStaysLimitedWhileAllShrink`.
 
-**Still open: a start that is half a second apart.** The same job failed in one of three later runs. With the sound sites 0.5 s late, 2 of 345 deltas were limited, and the loss was 0.096 against 0.040.
-Commit 2d58fcf does the same, with 2 of 355. Six runs that started together limited every delta.
+## It came back when the region started first
 
-By the ledger and the code, the region's steps soon shrink to about 13 times its peers'. `SizeLimit::Judge` allows a new member 10 times, and more if the deltas have unequal numbers of steps.
-A member stays new for as long as it is limited. So one delta passes, and becomes the past by which all later ones pass. Giving a limited member only the usual 5 times is untried. This has no test.
+With the sound sites 0.5 s late, 2 of 380 deltas were limited, and the loss was 0.092 against 0.040. Commit 2d58fcf does the same.
+
+**Cause.** Any past lasted for ever, as long as the member's work stayed within 5 times of it. There were three ways to get a past that proved nothing:
+
+1. A member that had never passed took its peers' size as its past. Adam's first step is 3 to 4 times its later ones, and a past fell by only a tenth for each piece.
+2. One delta passed by luck, since it had 14 steps and its peers' had 2. It became a new member's whole past.
+3. A member that works alone always passes.
+
+**Fix.** A member has no past until it has passed, and a piece that follows a limited one doesn't set it. A past is proven only by 16 pieces in a row within 10 times the peers' size.
+Until then it falls while the work is far out, so a member that began alone is limited after about 15 pieces beside its peers. It doesn't fall while the peers' steps reach new highs, as in a warm-up.
+
+| | Deltas limited | Loss | Without the region |
+|---|---|---|---|
+| Before | 2 of 380 | 0.092 | 0.040 |
+| Ways 1 and 3 closed | 360 of 374 | 0.049 | 0.043 |
+| All three, in two runs | 371 of 372, 374 of 375 | 0.047, 0.043 | 0.044, 0.044 |
+
+Capping every past at twice the peers' size would be simpler. But it would limit a sound member whose peers reach the end of their schedule first, so it was not built.
+
+**Tests.** `SizeLimit.AMemberThatIsFarOutDoesNotPassByItsPeersFirstSteps`, and the three after it.

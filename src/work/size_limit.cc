@@ -18,6 +18,8 @@ constexpr double kTimesPeers = 10;
 constexpr std::uint64_t kNewFor = 4;
 // Members that start within this many pieces of each other have no seniority.
 constexpr std::uint64_t kYoungFor = 32;
+// So many pieces in a row within kTimesPeers prove a member's past.
+constexpr std::uint64_t kProvenAfter = 16;
 // About what a step of Adam changes in pretraining, as a share of the weights.
 constexpr double kLikelyStep = 0.005;
 // How fast the past follows, for each piece of work. A short burst must not become the past.
@@ -53,6 +55,14 @@ StepSize SizeLimit::BesideOnePeer(double size, double steps, const StepSize& usu
   return {lead_ * usual.if_agreeing, lead_ * usual.if_noise};
 }
 
+void SizeLimit::CompareWithPeers(double size, double steps, const StepSize& usual) {
+  if (like_peers_ == kProvenAfter) return;
+  like_peers_ = size <= kTimesPeers * usual.For(steps) ? like_peers_ + 1 : 0;
+  // Peers that are still warming up don't show yet what size they will have.
+  doubted_ = like_peers_ < kProvenAfter && usual.if_agreeing <= peers_peak_;
+  peers_peak_ = std::max(peers_peak_, usual.if_agreeing);
+}
+
 void SizeLimit::Recall(double size, double steps, double limit) {
   const StepSize now = StepSize::Of(size * limit, steps);
   past_ = {std::max(now.if_agreeing, kFall * past_.if_agreeing),
@@ -70,13 +80,17 @@ double SizeLimit::Judge(double size, double steps, const StepSize& usual) {
   const double past = past_.For(trusted) * std::sqrt(steps / trusted);
   const bool passes =
       size <= std::max(kTimesExpected * past, (is_new ? kTimesPeers : kTimesExpected) * peers);
+  // One piece that passes between limited ones, as with more steps than its peers', shows little.
+  const bool sets_past = passes && is_new && !was_limited();
   passed_ += passes ? 1 : 0;
   limited_steps_ = passes ? 0 : steps;
+  // It has no past yet. Its peers' first steps would be one that lets it pass once they shrink.
+  if (passed_ == 0) return peers / size;
 
   const auto follow = [&](double before, double now, double of_peers) {
     // Work that is far out is no evidence, or the past would stay while the peers shrink.
-    if (!passes && now > kTimesPeers * of_peers) now = of_peers;
-    if (passes && is_new) return std::max(now, kFall * before);
+    if ((!passes || doubted_) && now > kTimesPeers * of_peers) now = of_peers;
+    if (sets_past) return std::max(now, kFall * before);
     const double risen = std::max(before * (passes ? kRise : kRiseWhileLimited), of_peers);
     const double most = std::max(before, std::min(risen, of_peers * kTimesPeers / kTimesExpected));
     return std::clamp(now, kFall * before, most);

@@ -32,6 +32,9 @@ class SizeLimit {
   // steps are so large beside the `weights` that the smaller is the more likely to be right.
   StepSize BesideOnePeer(double size, double steps, const StepSize& usual, const SizeLimit& peer,
                          double weights);
+  // Call before Judge if the member has peers. A member that began alone, or passed once by luck,
+  // has a past that proves nothing. Its past is proven once it has worked at its peers' size.
+  void CompareWithPeers(double size, double steps, const StepSize& usual);
   // What to multiply this work by: 1, unless it is far larger than both its peers' and its own
   // recent work. Then it is cut to the larger of those. `usual` counts this work too.
   double Judge(double size, double steps, const StepSize& usual);
@@ -44,6 +47,9 @@ class SizeLimit {
   StepSize past_;
   double lead_ = 1;
   std::uint64_t passed_ = 0;
+  std::uint64_t like_peers_ = 0;  // Pieces in a row, until the past is proven.
+  double peers_peak_ = 0;
+  bool doubted_ = false;
   double limited_steps_ = 0;  // Of the last work, if it was cut.
 };
 

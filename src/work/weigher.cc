@@ -62,7 +62,9 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
     const Stride stride = InCommonUnit(one);
     Member& member = members_.at(one.member);
     StepSize measure = usual;
-    if (witnesses.size() == (member.size.if_noise > 0 ? 2 : 1) && one.size > 0) {
+    const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);
+    if (peers > 0 && one.size > 0) member.limit.CompareWithPeers(one.size, one.steps, usual);
+    if (peers == 1 && one.size > 0) {
       const Member* peer = witnesses.front() == &member ? witnesses.back() : witnesses.front();
       measure = member.limit.BesideOnePeer(one.size, one.steps, usual, peer->limit, one.weights);
     }

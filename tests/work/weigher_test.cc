@@ -191,6 +191,47 @@ TEST(SizeLimit, AMemberThatIsFarOutStaysLimitedWhileAllShrink) {
   EXPECT_EQ(all.front().limited, 0);
 }
 
+// As Adam's steps do, at the start.
+double Settling(int tick) { return 1e-4 * (0.25 + std::pow(0.6, tick)); }
+
+TEST(SizeLimit, AMemberThatIsFarOutDoesNotPassByItsPeersFirstSteps) {
+  std::vector<Trainer> all(3, {.size = [](int tick) { return tick <= 2 ? 4 : 1; }});
+  all.back().size = [](int tick) { return tick <= 2 ? 120 : 15; };
+  Train(all, 200);
+  EXPECT_EQ(all.back().limited, 100);
+}
+
+TEST(SizeLimit, OnePieceThatPassesDoesNotFreeANewMemberThatIsFarOut) {
+  std::vector<Trainer> all(3);
+  all.back().size = [](int tick) { return tick == 5 || tick == 6 ? 9 : 17; };
+  Train(all, 200);
+  EXPECT_EQ(all.back().limited, 99);
+}
+
+TEST(SizeLimit, AMemberThatIsFarOutIsLimitedAlthoughItBeganAlone) {
+  for (const int late : {2, 10, 100, 1000}) {
+    const auto sound = [late](int tick) { return Settling(tick - late); };
+    std::vector<Trainer> all(3, {.size = sound, .joins_at = late});
+    all.back() = {.size = [](int tick) { return 20 * Settling(tick); }};
+    Train(all, late + 400);
+    EXPECT_GE(all.back().limited, 180) << late;
+    EXPECT_EQ(all.front().limited, 0) << late;
+  }
+}
+
+TEST(SizeLimit, AMemberThatBeganAloneIsNotLimitedWhileItsPeersWarmUpOrCoolDown) {
+  for (const int late : {10, 100, 1000}) {
+    const auto rate = [](int tick) {
+      return 1e-4 * std::clamp(std::min(tick, 4000 - tick) / 1000.0, 1e-3, 1.0);
+    };
+    const auto later = [&](int tick) { return rate(tick - late); };
+    std::vector<Trainer> all(3, {.size = later, .joins_at = late});
+    all.back() = {.size = [&](int tick) { return rate(std::min(tick, 1000)); }};
+    Train(all, 6000);
+    EXPECT_THAT(all, Each(testing::Field(&Trainer::limited, 0))) << late;
+  }
+}
+
 // Beside weights of 0.02. It has a warm-up, a decay and a warm restart.
 double SoundRate(int tick) {
   return 1e-4 * std::min(1.0, tick / 100.0) * std::pow(1.01, -(tick % 400));
