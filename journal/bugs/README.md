@@ -99,7 +99,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new head could serve an older version than the one that it replaced](head-serves-older-than-its-rival.md)
 - [A voting head stood aside for a spare that couldn't recover](head-stands-aside-for-stuck-spare.md)
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
-- [A region with 30 times the rate was hardly limited (partly open)](high-rate-region-is-not-limited.md)
+- [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
 - [After `join`, a copy of the model couldn't be compiled or scripted](hooks-break-copies.md)
 - [A hub with a new disk gave up one checkpoint after another](hub-chases-checkpoints.md)
@@ -202,7 +202,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A `Reader` gave a buffer's infinity as a tiny number](reader-gives-stand-ins.md)
 - [A reader could be given an older version than before](reader-goes-back.md)
 - [A slow link was taken for a silent one](reader-times-out-while-data-flows.md)
-- [`/readyz` can be 200 for a moment after a cut, while the hub is far behind (open)](ready-just-after-a-cut.md)
+- [`/readyz` can be 200 for a moment after a cut, while the hub is far behind](ready-just-after-a-cut.md)
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
 - [Open: a rebooted replica in a bare majority needs an operator](rebooted-replica-needs-an-operator.md)
 - [One log line that couldn't be written ended the receipts](receipts-stop-after-failed-log.md)

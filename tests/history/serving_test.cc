@@ -42,5 +42,30 @@ TEST(Serving, ARestartedHubNeverTakesItsOwnOldLedgerForTheLeaders) {
   EXPECT_GE(first, missed);
 }
 
+TEST(Serving, AHubThatWasCutOffNeverTakesItsOldAgendaForTheLeaders) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    ScriptedRun run({.seed = seed});
+    ASSERT_TRUE(run.Advance(3));
+    const RegionId follower = (run.head(0).agreement().leader().value() + 1) % 3;
+    const auto cut_until = [&](Instant end) {
+      for (RegionId peer = 0; peer < 3; ++peer) {
+        run.world().link(follower, peer).cut_until = end;
+        run.world().link(peer, follower).cut_until = end;
+      }
+    };
+    cut_until(Instant::max());
+    ASSERT_TRUE(run.Advance(10));
+
+    const VersionNumber missed = run.version();
+    std::optional<VersionNumber> first;
+    cut_until({});
+    run.Watch([&](RegionId /*region*/) {
+      if (!first) first = run.head(follower).leaders_version();
+    });
+    ASSERT_TRUE(run.Until([&] { return first.has_value(); }));
+    EXPECT_GE(first, missed) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace headwater::sim

@@ -116,6 +116,7 @@ void Head::Leave() {
 void Head::Advance() {
   if (reports_.complete()) {
     agreement_.OnTick(context_.now());
+    ConfirmAfterGap();
     LogDamage();
     SeekFirstWeights();
     MoveModel();
@@ -138,8 +139,7 @@ void Head::MoveModel() {
   serving_.Advance();
   if (claims_.Advance()) contributor_.OnStranger();
   const std::optional<Version> offer = serving_.OfferToRegion(claims_);
-  const bool adopting =
-      contributor_.Advance(leaders_version().has_value(), offer, serving_.oldest());
+  const bool adopting = contributor_.Advance(HasLeadersAgenda(), offer, serving_.oldest());
   serving_.NoteShown(sketched());
   if (adopting) return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
@@ -227,8 +227,22 @@ void Head::OnApplied() {
   }
 }
 
+bool Head::HasLeadersAgenda() const {
+  return agreement_.leader() && agenda_.ballot() == agreement_.ballot();
+}
+
+void Head::ConfirmAfterGap() {
+  if (!agreement_.leader()) {
+    confirmation_.reset();
+  } else if (!confirmation_ && agreement_.recovered()) {
+    confirmation_ = agreement_.Confirm();
+  }
+}
+
 std::optional<VersionNumber> Head::leaders_version() const {
-  if (!agreement_.leader() || agenda_.ballot() != agreement_.ballot()) return std::nullopt;
+  if (!HasLeadersAgenda() || !confirmation_ || !agreement_.Confirmed(*confirmation_)) {
+    return std::nullopt;
+  }
   return std::max<VersionNumber>(agenda_.chosen_version(), context_.ledger.version().value_or(0));
 }
 

@@ -90,7 +90,8 @@ class Head : private AgreementHost {
   // The version that the hub may show, by the rule in serving.h.
   [[nodiscard]] const std::optional<Version>& served() const { return serving_.served(); }
   [[nodiscard]] bool serving() const { return served().has_value(); }
-  // The newest version, by the ledger or the leader. Empty until the present leader has said.
+  // The newest version, by the ledger or the leader. Empty until the hub has had its ledger
+  // confirmed since it found its leader: what it heard before a cut may be far behind.
   [[nodiscard]] std::optional<VersionNumber> leaders_version() const;
   // Zero until the ledger has granted it.
   [[nodiscard]] std::uint64_t incarnation() const { return contributor_.incarnation(); }
@@ -128,6 +129,8 @@ class Head : private AgreementHost {
   [[nodiscard]] std::optional<Digest> AgreedDigest(VersionNumber version) const;
   void LogDamage();
   void SendOrders();
+  [[nodiscard]] bool HasLeadersAgenda() const;
+  void ConfirmAfterGap();
   [[nodiscard]] bool IsCurrent() const;
   [[nodiscard]] bool MayAskForGrant() const;
   proto::Report MakeReport();
@@ -166,6 +169,7 @@ class Head : private AgreementHost {
   std::uint64_t logged_damage_ = 0;
 
   std::optional<RegionId> leader_;
+  std::optional<std::uint64_t> confirmation_;  // The ticket, since it last had no leader.
   ReportPacer pacer_;
 };
 
