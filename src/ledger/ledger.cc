@@ -213,6 +213,7 @@ void Ledger::Take(const proto::Manifest& manifest, const std::string& bytes, con
   HW_CHECK(Advance(tip_, manifest, digest).ok());
   if (index == 1) origin_ = digest;
   health_.Take(manifest);
+  if (manifest.has_restore()) restores_.push_back(manifest.version());
   if (manifest.rule().outage() > 0 && !manifest.has_restore()) {
     last_outage_ = {manifest.version(), manifest.rule().outage()};
     for (const proto::Judgement& judgement : manifest.judgements()) {

@@ -116,6 +116,8 @@ class Ledger {
     return health_.ClaimsBeside(region);
   }
 
+  // The versions that restores made, in order.
+  [[nodiscard]] const std::vector<std::uint64_t>& restores() const { return restores_; }
   [[nodiscard]] const Outage& last_outage() const { return last_outage_; }
   [[nodiscard]] RegionStanding standing(RegionId region) const;
   [[nodiscard]] Verdict Lookup(const DeltaId& delta) const;
@@ -146,6 +148,7 @@ class Ledger {
   Digest origin_;
   RunHealth health_;
   Outage last_outage_;
+  std::vector<std::uint64_t> restores_;
   std::deque<Digest> attested_;  // By version. Zero where there is none.
   ManifestSource source_;
   std::deque<Entry> recent_;

@@ -26,6 +26,7 @@ class ThinHubTest : public testing::Test {
     const PayloadId step{{1, version}, PayloadKind::kStep, version, 1};
     proto::StripeOrders orders;
     proto::ChosenStep& chosen = *orders.add_steps();
+    chosen.set_version(version);
     *chosen.mutable_checkpoint() = ToProto(Digest{2, version});
     *chosen.mutable_part()->mutable_name() = ToProto(step.name);
     if (held) {

@@ -106,6 +106,7 @@ class PastVersions : public testing::Test, Wan, Jobs {
     proto::StripeOrders orders;
     if (version == 0) *orders.mutable_model() = ToProto(layout_->tensors());
     proto::ChosenStep& step = *orders.add_steps();
+    step.set_version(version);
     *step.mutable_part() = archive_.Sealed(id.name).value();
     *step.mutable_rule() = Rule();
     *step.mutable_checkpoint() = ToProto(Digest{2, version});

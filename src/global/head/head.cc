@@ -69,6 +69,8 @@ void Head::OnMessage(RegionId from, const proto::HubMessage& message) {
 
 void Head::OnStripeReport(StripeId from, const proto::StripeReport& report) {
   awake_ = true;
+  orders_.OnReport(from, report);
+  if (report.course() == 0) return;  // It only asks for steps.
   reports_.Take(from, report);
   dealer_.Take(from, report, context_.now());
   if (lockstep_.Take(from, report)) OnApplied();

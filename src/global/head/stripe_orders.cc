@@ -7,8 +7,6 @@
 namespace headwater {
 namespace {
 
-constexpr int kMostStepsAtOnce = 4096;
-
 template <typename Owners>
 void KeepStripe(Owners& owners, StripeId stripe, std::uint32_t stripes) {
   const Range own = ShardsOfStripe(static_cast<std::uint32_t>(owners.size()), stripe, stripes);
@@ -40,7 +38,7 @@ StripeOrders::StripeOrders(const HeadContext& context, Send send)
 void StripeOrders::Flush(proto::Course course, const BudgetDealer& dealer) {
   const std::uint32_t stripes = context_.config.stripes;
   Batch batch(stripes);
-  AddSteps(batch);
+  steps_.AddTo(batch);
   AddVerdicts(batch);
   AddHistory(batch);
   std::string bytes = course.SerializeAsString();
@@ -64,26 +62,6 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& dealer) {
   SendAll(batch);
 }
 
-void StripeOrders::AddSteps(Batch& batch) {
-  const Ledger& ledger = context_.ledger;
-  for (; versions_sent_ < ledger.tip().versions; ++versions_sent_) {
-    if (batch.front().steps_size() == kMostStepsAtOnce) SendAll(batch);
-    const proto::Manifest manifest = ledger.at(ledger.IndexOf(versions_sent_));
-    const proto::Digest checkpoint = ToProto(DigestOf(manifest));
-    for (StripeId stripe = 0; stripe < batch.size(); ++stripe) {
-      if (manifest.has_model()) *batch[stripe].mutable_model() = manifest.model();
-      proto::ChosenStep& step = *batch[stripe].add_steps();
-      *step.mutable_part() = PartOf(manifest.payload(), stripe);
-      *step.mutable_rule() = manifest.rule();
-      *step.mutable_checkpoint() = manifest.has_restore() ? step.part().name() : checkpoint;
-      step.set_restores(manifest.restore().from());
-      // After `headwater restripe`, the ledger's digests are of other parts than the stripes have.
-      if (manifest.has_restore() && !HasParts(manifest.payload(), context_.config.stripes))
-        step.mutable_part()->clear_digest();
-    }
-  }
-}
-
 void StripeOrders::AddVerdicts(Batch& batch) {
   if (std::exchange(manifests_sent_, context_.ledger.size()) == context_.ledger.size()) return;
   for (const auto& [region, standing] : context_.ledger.tip().standings) {
@@ -96,11 +74,13 @@ void StripeOrders::AddVerdicts(Batch& batch) {
 
 void StripeOrders::AddHistory(Batch& batch) {
   const std::shared_ptr<const KeptVersions>& all = context_.ledger.tip().kept;
-  const VersionNumber undo = context_.ledger.tip().undo;
-  if (std::exchange(kept_sent_, {all, undo}) == std::pair(all, undo)) return;
+  const std::vector<std::uint64_t>& restores = context_.ledger.restores();
+  const std::pair news(all, restores.size());
+  if (std::exchange(kept_sent_, news) == news) return;
   for (StripeId stripe = 0; stripe < batch.size(); ++stripe) {
     proto::KeptParts& parts = *batch[stripe].mutable_history();
-    parts.set_undo(undo);
+    parts.set_undo(context_.ledger.tip().undo);
+    parts.mutable_restores()->Add(restores.begin(), restores.end());
     for (const auto& [version, kept] : *all) {
       proto::Kept& part = *parts.add_kept() = kept;
       part.clear_payload();

@@ -9,6 +9,7 @@
 
 #include "global/head/budget_dealer.h"
 #include "global/head/head_context.h"
+#include "global/head/step_feed.h"
 #include "proto/stripe.pb.h"
 
 namespace headwater {
@@ -19,6 +20,7 @@ class StripeOrders {
 
   StripeOrders(const HeadContext& context, Send send);
 
+  void OnReport(StripeId from, const proto::StripeReport& report) { steps_.OnReport(from, report); }
   // These go with the next Flush. The agenda must be valid for the ledger's layout.
   void SetAgenda(const proto::Agenda& agenda) { agenda_ = agenda; }
   void SetTask(proto::Task task) { task_ = std::move(task); }
@@ -33,7 +35,6 @@ class StripeOrders {
  private:
   using Batch = std::vector<proto::StripeOrders>;
 
-  void AddSteps(Batch& batch);
   void AddVerdicts(Batch& batch);
   void AddHistory(Batch& batch);
   void SendAll(Batch& batch) const;
@@ -44,10 +45,10 @@ class StripeOrders {
   std::optional<proto::Task> task_;
   proto::Outlook outlook_;
   std::string outlook_sent_;
-  std::uint64_t versions_sent_ = 0;
+  StepFeed steps_{context_};
   std::uint64_t manifests_sent_ = 0;
   std::vector<std::uint64_t> budgets_sent_;                                  // Their serials.
-  std::pair<std::shared_ptr<const KeptVersions>, VersionNumber> kept_sent_;  // With the undo.
+  std::pair<std::shared_ptr<const KeptVersions>, std::size_t> kept_sent_;  // With the restores.
   std::string course_;
   std::uint64_t serial_ = 0;
 };

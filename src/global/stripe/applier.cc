@@ -63,6 +63,10 @@ std::optional<PayloadId> Applier::NextMove(std::uint64_t limit) const {
 
 void Applier::Move(const PayloadId& payload) {
   busy_ = true;
+          // The ledger has the digest of a restore's payload, as it has a step's.
+          const StepBook& book = context_.book;
+          const bool checked =
+              book.at(payload.version).restores != 0 && !book.LacksDigest(payload.version);
   const auto intact = std::make_shared<bool>(true);
   context_.jobs.Run(
       Queue::kModel,
@@ -73,16 +77,12 @@ void Applier::Move(const PayloadId& payload) {
         return Checkpointer::Held{payload.version, model_.shard_digests(),
                                   model_.momentum_digests()};
       },
-      [this, payload, intact](Result<Checkpointer::Held> digests) {
+      [this, payload, intact, checked](Result<Checkpointer::Held> digests) {
         busy_ = false;
         context_.wake();
         if (!*intact) return Reload();
         if (digests.ok()) {
           held_ = *std::move(digests);
-          // The ledger has the digest of a restore's payload, as it has a step's.
-          const StepBook& book = context_.book;
-          const bool checked =
-              book.at(payload.version).restores != 0 && !book.LacksDigest(payload.version);
           if (!IsStep(payload)) loaded_ = checked ? 0 : payload.version;
           reported_ = false;
           return;

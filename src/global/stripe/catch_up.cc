@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/convert.h"
+#include "base/median.h"
 
 namespace headwater {
 namespace {
@@ -25,6 +26,7 @@ CatchUp::CatchUp(const StripeContext& context, Archive& archive, const Chain& ch
 void CatchUp::OnInventory(RegionId from, const proto::Inventory& inventory) {
   if (inventory.checkpoints_size() > kMostCheckpointsOffered) return;
   stocks_[from] = {inventory, context_.now()};
+  for (const proto::CheckpointRef& offer : inventory.checkpoints()) context_.book.Need(offer.version());
 }
 
 bool CatchUp::StillArriving(std::uint64_t version) const {
@@ -42,7 +44,7 @@ std::vector<WantedPayload> CatchUp::Wanted(std::uint64_t next_step) {
   }
   // Nothing before a restore is needed after it.
   if (const auto& restores = context_.book.restores(); !restores.empty())
-    next_step = std::max(next_step, restores.back());
+    next_step = std::max(next_step, *restores.rbegin());
   while (next_step <= newest && chain_.HoldsStep(next_step)) ++next_step;
   if (checkpoint_ && checkpoint_->id.version < next_step) checkpoint_.reset();
   if (next_step > newest || StillArriving(next_step)) {
@@ -71,10 +73,11 @@ std::vector<WantedPayload> CatchUp::Wanted(std::uint64_t next_step) {
     wanted.push_back(*checkpoint_);
     next_step = checkpoint_->id.version + 1;
   }
-  for (; next_step <= newest && wanted.size() < kMostWanted; ++next_step) {
+  for (std::size_t sought = wanted.size(); next_step <= newest && sought < kMostWanted; ++next_step) {
     if (chain_.HoldsStep(next_step)) continue;
     if (StillArriving(next_step)) break;
-    wanted.push_back(context_.book.Step(next_step));
+    ++sought;
+    if (context_.book.Need(next_step)) wanted.push_back(context_.book.Step(next_step));
   }
   return wanted;
 }
@@ -104,7 +107,7 @@ void CatchUp::Reconsider(std::uint64_t first_missing) {
   std::optional<WantedPayload> best;
   for (const auto& [peer, stock] : stocks_) {
     for (const proto::CheckpointRef& offer : stock.inventory.checkpoints()) {
-      if (offer.version() < first_missing || offer.version() > context_.book.version()) continue;
+      if (offer.version() < first_missing || !context_.book.Need(offer.version())) continue;
       const WantedPayload checkpoint{context_.book.Checkpoint(offer.version()), offer.payload()};
       if (FromProto(offer.payload().name()) != checkpoint.id.name) continue;
       if (committed && checkpoint_->id.name == checkpoint.id.name) {
@@ -146,12 +149,17 @@ double CatchUp::MissingBytes(const WantedPayload& wanted) const {
   return share * static_cast<double>(wanted.payload.bytes());
 }
 
+// Steps before those in the book are taken to be as large as the usual one in it.
 double CatchUp::MissingStepBytes(std::uint64_t first) const {
+  const StepBook& book = context_.book;
   double bytes = 0;
-  for (std::uint64_t step = first; step <= context_.book.version(); ++step) {
-    bytes += MissingBytes(context_.book.Step(step));
+  std::vector<double> sizes;
+  std::uint64_t end = book.version().value() + 1;
+  for (; end > first && book.Has(end - 1); --end) {
+    bytes += MissingBytes(book.Step(end - 1));
+    sizes.push_back(static_cast<double>(book.at(end - 1).sealed.bytes));
   }
-  return bytes;
+  return end > first ? bytes + static_cast<double>(end - first) * LowerMedian(sizes) : bytes;
 }
 
 }  // namespace headwater

@@ -19,6 +19,7 @@ Chain::Chain(const StripeContext& context, Archive& archive)
     : context_(context), archive_(archive) {}
 
 bool Chain::HoldsStep(std::uint64_t version) const {
+  if (!context_.book.Has(version)) return false;
   const StepBook::Entry& step = context_.book.at(version);
   if (context_.book.LacksDigest(version)) return archive_.Sealed(step.name).has_value();
   return archive_.Holds(step.name, step.sealed.digest);
@@ -28,7 +29,7 @@ std::vector<std::uint64_t> Chain::Checkpoints() const {
   std::vector<std::uint64_t> versions;
   for (const auto& [name, entry] : archive_.entries()) {
     if (entry.id.kind == PayloadKind::kCheckpoint && entry.sealed &&
-        entry.id.version <= context_.book.version() &&
+        context_.book.Has(entry.id.version) &&
         name == context_.book.at(entry.id.version).checkpoint) {
       versions.push_back(entry.id.version);
     }
@@ -67,7 +68,7 @@ std::vector<WantedPayload> Chain::Repairs() const {
   const StepBook& book = context_.book;
   std::vector<WantedPayload> repairs;
   for (const auto& [name, entry] : archive_.entries()) {
-    if (!entry.damaged || entry.missing == 0 || entry.id.version > book.version()) continue;
+    if (!entry.damaged || entry.missing == 0 || !book.Has(entry.id.version)) continue;
     WantedPayload repair = entry.id.kind == PayloadKind::kCheckpoint
                                ? book.CheckpointByName(entry.id.version)
                                : book.Step(entry.id.version);
@@ -87,6 +88,7 @@ std::vector<WantedPayload> Chain::LostHistory() const {
   std::vector<WantedPayload> lost;
   std::ptrdiff_t asked_for = 0;
   for (const proto::Kept& kept : context_.book.kept()) {
+    if (!context_.book.Has(kept.version())) continue;
     if (archive_.Sealed(NameOf(kept)) ? !kept.has_payload() || archive_.Holds(kept.payload())
                                       : Rebuilds(kept.version())) {
       continue;
@@ -164,7 +166,7 @@ proto::Inventory Chain::Lease(RegionId peer, std::uint64_t from_version) {
 // A thinner one must not fill this disk.
 std::uint64_t Chain::OldestToLease(std::uint64_t floor) const {
   const std::uint64_t most = std::max(context_.book.checkpoint_bytes(), kLeastBytesToLease);
-  for (std::uint64_t bytes = 0; floor > 0; --floor) {
+  for (std::uint64_t bytes = 0; floor > 0 && context_.book.Need(floor - 1); --floor) {
     bytes += context_.book.at(floor - 1).sealed.bytes;
     if (bytes > most) break;
   }

@@ -14,7 +14,6 @@ class Chain {
  public:
   Chain(const StripeContext& context, Archive& archive);
 
-  // For a version in the ledger.
   [[nodiscard]] bool HoldsStep(std::uint64_t version) const;
   // The versions of the sealed checkpoints that the ledger knows, oldest first.
   [[nodiscard]] std::vector<std::uint64_t> Checkpoints() const;

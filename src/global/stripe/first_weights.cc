@@ -53,7 +53,7 @@ void LocalFirstWeights::Seek() {
         }
         const Shards payload = std::move(found->payload);
         found_ = *std::move(found);
-        if (!book.version() || book.at(0).name == found_->id.name) {
+        if (!book.Has(0) || book.at(0).name == found_->id.name) {
           archive_.AddAll(found_->id, payload);
         }
       });

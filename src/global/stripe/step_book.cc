@@ -13,8 +13,8 @@ void StepBook::Take(const proto::StripeOrders& orders) {
     layout_ = std::make_shared<const Layout>(whole_layout_->Stripe(stripe_, stripes_));
   }
   for (const proto::ChosenStep& step : orders.steps()) {
-    if (step.restores() != 0) restores_.push_back(entries_.size());
-    entries_.push_back({.name = FromProto(step.part().name()),
+    wanted_.erase(step.version());
+    entries_[step.version()] = {.name = FromProto(step.part().name()),
                         .sealed = {FromProto(step.part().digest()), step.part().bytes()},
                         .checkpoint = FromProto(step.checkpoint()),
                         .restores = step.restores(),
@@ -24,7 +24,7 @@ void StepBook::Take(const proto::StripeOrders& orders) {
                         .hold = step.rule().hold(),
                         .carry = step.rule().carry(),
                         .dither = step.rule().dither(),
-                        .arithmetic = step.rule().arithmetic()});
+                        .arithmetic = step.rule().arithmetic()};
   }
   if (orders.has_history()) kept_ = orders.history();
   for (const proto::DeltaId& delta : orders.judged_through()) {
@@ -32,9 +32,25 @@ void StepBook::Take(const proto::StripeOrders& orders) {
   }
 }
 
+void StepBook::Thin(std::uint64_t recent) {
+  if (entries_.size() <= thin_at_) return;
+  const std::uint64_t newest = entries_.rbegin()->first;
+  std::erase_if(entries_, [&](const auto& each) {
+    return !std::exchange(each.second.used, false) && each.first + recent <= newest;
+  });
+  thin_at_ = entries_.size() + std::max<std::size_t>(recent, entries_.size() / 2);
+}
+
+bool StepBook::Need(std::uint64_t version) const {
+  const auto entry = entries_.find(version);
+  if (entry != entries_.end()) return entry->second.used = true;
+  if (version <= this->version()) wanted_.insert(version);
+  return false;
+}
+
 std::optional<std::uint64_t> StepBook::version() const {
   if (entries_.empty()) return std::nullopt;
-  return entries_.size() - 1;
+  return entries_.rbegin()->first;
 }
 
 WantedPayload StepBook::Step(std::uint64_t version) const {

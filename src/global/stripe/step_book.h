@@ -1,11 +1,11 @@
-// What a stripe knows of the ledger: its own part of each version's step, and which deltas are
-// judged.
+// What a stripe knows of the ledger: which deltas are judged, and its own part of the steps of the
+// newest versions and of the older ones that it has a use for.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/layout.h"
 #include "proto/stripe.pb.h"
@@ -41,11 +41,20 @@ class StepBook {
     float carry = 0;
     float dither = 0;
     proto::OuterRule::Arithmetic arithmetic{};
+    mutable bool used = true;  // Since the book was last thinned.
   };
 
   StepBook(StripeId stripe, std::uint32_t stripes) : stripe_(stripe), stripes_(stripes) {}
 
   void Take(const proto::StripeOrders& orders);
+  // Now and then forgets the versions that Need was not called for lately, but for the `recent`.
+  void Thin(std::uint64_t recent);
+
+  // Whether the version is in the book, where it then stays for a while. If not, the head is asked
+  // for it.
+  bool Need(std::uint64_t version) const;  // NOLINT(modernize-use-nodiscard)
+  [[nodiscard]] const std::set<std::uint64_t>& wanted() const { return wanted_; }
+  [[nodiscard]] bool Has(std::uint64_t version) const { return entries_.contains(version); }
 
   // The newest version, this stripe's layout and the whole model's. Empty before version 0.
   [[nodiscard]] std::optional<std::uint64_t> version() const;
@@ -70,7 +79,7 @@ class StepBook {
 
   // The versions that restores made. Each has the checkpoint that it restores as its step, and as
   // its own checkpoint too.
-  [[nodiscard]] const std::vector<std::uint64_t>& restores() const { return restores_; }
+  [[nodiscard]] const auto& restores() const { return kept_.restores(); }
   [[nodiscard]] const auto& kept() const { return kept_.kept(); }
   // As in LedgerTip.
   [[nodiscard]] bool Protects(const proto::Kept& kept) const {
@@ -84,8 +93,9 @@ class StepBook {
   std::uint32_t stripes_;
   std::shared_ptr<const Layout> whole_layout_;
   std::shared_ptr<const Layout> layout_;
-  std::deque<Entry> entries_;
-  std::vector<std::uint64_t> restores_;
+  std::map<std::uint64_t, Entry> entries_;
+  std::size_t thin_at_ = 0;
+  mutable std::set<std::uint64_t> wanted_;
   proto::KeptParts kept_;
   std::map<RegionId, DeltaId> judged_through_;
 };

@@ -1,11 +1,13 @@
 #include "global/stripe/stripe.h"
 
 #include "base/convert.h"
+#include "ledger/parts.h"
 
 namespace headwater {
 namespace {
 
 constexpr std::uint64_t kStepsOnTheWay = 2;  // To a hub that keeps up.
+constexpr std::uint64_t kLinksAtOnce = 256;
 
 // Whether it is there, to be fetched now.
 bool Lists(const std::vector<WantedPayload>& wanted, const WantedPayload& payload) {
@@ -55,7 +57,7 @@ void Stripe::OnOrders(const proto::StripeOrders& orders) {
     share_serial_ = orders.share().serial();
   }
   if (orders.has_outlook()) region_work_.OnOutlook(orders.outlook());
-  region_work_.OnTask(orders.task());
+  if (orders.has_task()) task_ = orders.task();
 }
 
 void Stripe::OnMessage(RegionId from, const proto::HubMessage& message) {
@@ -105,12 +107,30 @@ void Stripe::OnTick() {
   Settle();
 }
 
-// The first course follows the whole ledger, and says what the disk must keep.
+// The first course follows the newest version, and says what the disk must keep.
 void Stripe::Settle() {
   while (course_.serial() != 0 && std::exchange(awake_, false)) Advance();
 }
 
+// Without these, it would take payloads that it holds for lost or for needless.
+bool Stripe::KnowsItsVersions() const {
+  const std::optional<std::uint64_t> newest = book_.version();
+  bool knows = true;
+  const auto need = [&](std::uint64_t version) { knows &= version > newest || book_.Need(version); };
+  need(0);
+  need(applier_.applied().value_or(0));
+  if (task_) need(task_->adopt().sketched());
+  for (const auto& [name, entry] : archive_.entries()) need(entry.id.version);
+  for (const proto::Kept& kept : book_.kept()) need(kept.version());
+  for (const proto::Errand& errand : course_.errands()) need(errand.version());
+  std::ranges::for_each(book_.restores(), need);
+  return knows;
+}
+
 void Stripe::Advance() {
+  if (!KnowsItsVersions()) return Send(reported_);
+  book_.Thin(RecentVersions(config_.checkpoint_every));
+  if (task_) region_work_.OnTask(*std::exchange(task_, std::nullopt));
   fetcher_.DropWrongPayloads();
   std::vector<Digest> needed;
   for (const auto& each : course_.needed()) needed.push_back(FromProto(each.part().name()));
@@ -200,6 +220,12 @@ std::optional<Stripe::Link> Stripe::LinkBefore(std::uint64_t end) const {
   if (link.version < applier_.next_step()) {
     return link.steps.empty() ? std::nullopt : std::optional(link);
   }
+  // The walk goes on from here when it is next tried.
+  if (!book_.Need(link.version)) {
+    for (std::uint64_t back = std::min(link.version, kLinksAtOnce); back > 0; --back)
+      book_.Need(link.version - back);
+    return std::nullopt;
+  }
   const Gap step = GapIn(book_.Step(link.version).id);
   const bool is_whole = link.version == 0 || book_.at(link.version).restores != 0;
   link.base = is_whole ? step : GapIn(book_.Checkpoint(link.version));
@@ -248,11 +274,18 @@ void Stripe::Report() {
   applier_.Describe(report);
   combiner_.Describe(report);
   region_work_.Describe(report);
+  Send(std::move(report));
+}
 
+void Stripe::Send(proto::StripeReport report) {
+  report.mutable_wants_steps()->Assign(book_.wanted().begin(), book_.wanted().end());
   std::string bytes = report.SerializeAsString();
-  if (bytes == reported_ && !report.has_done()) return;
-  reported_ = std::move(bytes);
+  if (bytes == reported_bytes_ && !report.has_done()) return;
+  reported_bytes_ = std::move(bytes);
   to_head_(report);
+  reported_ = std::move(report);
+  reported_.clear_done();
+  reported_.clear_shard_digests();
 }
 
 }  // namespace headwater

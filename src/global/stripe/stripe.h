@@ -81,12 +81,14 @@ class Stripe {
   [[nodiscard]] std::uint64_t last_cut() const { return last_cut_; }
 
  private:
+  [[nodiscard]] bool KnowsItsVersions() const;
   void Advance();
   void Tidy(std::vector<Digest> needed);
   void Fetch();
   [[nodiscard]] Gap GapIn(const PayloadId& id) const;
   [[nodiscard]] bool lacks_first_weights() const;
   void Report();
+  void Send(proto::StripeReport report);
 
   ClusterConfig config_;  // Jobs may read all of it but `regions`.
   ToHead to_head_;
@@ -109,7 +111,9 @@ class Stripe {
   proto::Course course_;
   std::uint64_t last_cut_ = 0;
   std::uint64_t share_serial_ = 0;
-  std::string reported_;
+  std::optional<proto::Task> task_;  // It waits for the book.
+  proto::StripeReport reported_;  // Without what is sent once.
+  std::string reported_bytes_;
 };
 
 }  // namespace headwater

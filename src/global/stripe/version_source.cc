@@ -60,10 +60,10 @@ Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Open(std::ui
   if (book.version() < version) return Gone(version);
   Recipe recipe{version, book.layout()};
   if (chain_.Rebuilds(version)) {
-    recipe.base = book.Step(0).id;
     for (const std::uint64_t checkpoint : chain_.Checkpoints()) {
       if (checkpoint <= version) recipe.base = book.Checkpoint(checkpoint);
     }
+    if (!recipe.base) recipe.base = book.Step(0).id;
     for (std::uint64_t step = recipe.base->version + 1; step <= version; ++step) {
       recipe.steps.push_back({book.at(step).name, book.Rule(step)});
     }
