@@ -53,7 +53,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A removed region came back with an older cluster file](dropped-region-table.md)
 - [Steps that were dropped with a refused update were in no account](dropped-steps-are-in-no-account.md)
 - [One site's credential could make a stripe hold 8 GiB](early-chunks-fill-a-stripe.md)
-- [An early version that a silent site had ruined was called good (open)](early-version-is-called-good.md)
+- [An early version that a silent site had ruined was called good](early-version-is-called-good.md)
 - [A hub that warned as it started could crash](early-warning-crashes-hub.md)
 - [A data folder that was emptied under a running hub was never refilled](emptied-disk-never-refills.md)
 - [An empty disk cleared an old one of doubt](empty-disk-vouches-for-old.md)
@@ -169,7 +169,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With an older transformers, a fast member ended early](older-trainer-quits-early.md)
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
 - [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
-- [An honest jump of a run's only site is held back (open)](only-site-cannot-jump.md)
+- [An honest jump of a run's only site was held back](only-site-cannot-jump.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
 - [With one optimizer for each task, several iterations count as one step (a contract)](optimizers-in-turn-count-as-one.md)
 - [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)

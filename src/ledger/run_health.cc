@@ -33,7 +33,7 @@ double RunHealth::Region::MainLoss() const {
 
 double RunHealth::Region::Doubted() const {
   if (!vitals.loss || far || watch.high() || watch.worsened()) return 1;
-  double share = 0;
+  double share = vitals.silent;
   for (const proto::Outlier& site : outliers) {
     if (site.has_loss() && IsFar(site.loss(), *vitals.loss)) share += site.share();
   }
@@ -74,6 +74,7 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
     vitals.size = std::lerp(vitals.size, news.size, weight);
     if (news.loss) vitals.loss = std::lerp(vitals.loss.value_or(*news.loss), *news.loss, weight);
     vitals.claimed = news.claimed;
+    vitals.silent = news.silent;
     outliers.assign(judgement.tally().outliers().begin(), judgement.tally().outliers().end());
     newest = version;
     const VersionNumber from =
@@ -98,6 +99,7 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
   }
   recent_.push_back({version, health.loss, health.size});
   if (recent_.size() > kRecentVersions) recent_.pop_front();
+  if (health.silent > kMostDoubted) Doubt(version);
   if (base) Judge(manifest.steps(), version, *base);
 }
 

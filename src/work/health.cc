@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <utility>
 
 #include "base/median.h"
 
@@ -35,6 +36,13 @@ void Vitals::Add(const Vitals& more) {
   if (more.loss) loss = std::lerp(loss.value_or(*more.loss), *more.loss, share);
 }
 
+bool LossCadence::IsSilent(const Vitals& site) {
+  auto& [open, longest] = sites_[site.member];
+  ++open;
+  if (site.loss) longest = std::max(longest, std::exchange(open, 0));
+  return open >= 2 * longest;
+}
+
 Health HealthOf(std::span<const Vitals> members) {
   std::vector<double> losses;
   std::vector<double> sizes;
@@ -59,6 +67,7 @@ Health HealthOf(std::span<const Vitals> members) {
   Vitals counted;
   for (const Vitals& member : members) {
     if (member.loss && *member.loss <= most_counted) counted.Add(member);
+    if (tokens > 0) health.silent += member.silent * member.tokens / tokens;
     if (excess(member) > 1) health.outliers.push_back(member);
   }
   health.loss = counted.loss;
@@ -68,6 +77,7 @@ Health HealthOf(std::span<const Vitals> members) {
 
 void Write(const Health& health, proto::Tally& tally) {
   if (health.loss) tally.set_loss(static_cast<float>(*health.loss));
+  tally.set_silent(static_cast<float>(health.silent));
   tally.set_size(static_cast<float>(health.size));
   tally.set_step_tokens(static_cast<float>(health.claimed.step_tokens));
   tally.set_steps_s(static_cast<float>(health.claimed.steps_s));
@@ -87,6 +97,7 @@ Vitals VitalsOf(const proto::Judgement& judgement) {
                 .size = std::isfinite(tally.size()) ? tally.size() : 0,
                 .claimed = {tally.step_tokens(), tally.steps_s(), UnitNumbered(tally.counts())}};
   if (tally.has_loss() && std::isfinite(tally.loss())) vitals.loss = tally.loss();
+  if (tally.silent() > 0) vitals.silent = std::min(1.0F, tally.silent());
   return vitals;
 }
 

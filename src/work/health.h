@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -24,6 +25,7 @@ struct Vitals {
   std::optional<double> loss;
   double size = 0;     // The root mean square of the parameters' changes, divided by the steps.
   Throughput claimed;  // Lately.
+  double silent = 0;   // The share of its tokens that no loss speaks for.
 
   // Becomes the mean of both, by tokens.
   void Add(const Vitals& more);
@@ -36,6 +38,21 @@ struct Health {
   Throughput claimed;            // Likewise.
   double tokens = 0;             // Of all members.
   std::vector<Vitals> outliers;  // Well above the median in either, the furthest first.
+  double silent = 0;             // Of all tokens.
+};
+
+// Tells a site that reports no loss from one that reports it only now and then.
+class LossCadence {
+ public:
+  // Call for each delta that has work of the site.
+  bool IsSilent(const Vitals& site);
+
+ private:
+  struct Gaps {  // In deltas.
+    std::uint64_t open = 0;
+    std::uint64_t longest = 0;
+  };
+  std::map<std::string, Gaps> sites_;
 };
 
 Health HealthOf(std::span<const Vitals> members);

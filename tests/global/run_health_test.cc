@@ -24,6 +24,7 @@ class RunHealthTest : public testing::Test {
         const bool is_last = std::cmp_equal(manifest.judgements_size(), losses.size());
         judgement.set_tokens(is_last ? last_tokens : 1000);
         if (is_last && outlier) *judgement.mutable_tally()->add_outliers() = *outlier;
+        if (is_last) judgement.mutable_tally()->set_silent(silent);
         judgement.mutable_tally()->set_size(size);
         judgement.mutable_tally()->add_steps(8);
         if (!std::isnan(loss)) judgement.mutable_tally()->set_loss(static_cast<float>(loss));
@@ -50,7 +51,8 @@ class RunHealthTest : public testing::Test {
 
   [[nodiscard]] proto::RunHealth report() const { return health_.Report(kept_); }
 
-  std::uint64_t last_tokens = 1000;  // These two are of the last region.
+  std::uint64_t last_tokens = 1000;  // These three are of the last region.
+  float silent = 0;
   std::optional<proto::Outlier> outlier;
   float size = 1;
 
@@ -114,6 +116,22 @@ TEST_F(RunHealthTest, NoVersionIsGoodIfARegionWasAlwaysBrokenOrSilent) {
   Train(5, {9, 9, 9});
   ASSERT_TRUE(report().has_spike());
   EXPECT_FALSE(report().has_good_version());
+}
+
+TEST_F(RunHealthTest, NorIfASiteWithMuchOfTheWorkIsSilentBesideOnesThatReport) {
+  last_tokens = 64'000;
+  silent = 0.99F;
+  Train(45, {2, 2, 2});
+  Train(30, {9, 9, 9});
+  ASSERT_TRUE(report().has_spike());
+  EXPECT_FALSE(report().has_good_version());
+}
+
+TEST_F(RunHealthTest, OneSilentSiteOfManyCastsNoDoubt) {
+  silent = 0.1F;
+  Train(45, {2, 2, 2});
+  Train(30, {9, 9, 9});
+  EXPECT_EQ(report().good_version(), 40);
 }
 
 TEST_F(RunHealthTest, ARegionWithOtherDataAndOneBrokenSiteOfManyCastNoDoubt) {

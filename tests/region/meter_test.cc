@@ -127,6 +127,18 @@ TEST_F(MeterTest, NorDoesARestartOfTheHubEvenWithNoOtherSite) {
   EXPECT_EQ(Train(50, kMiscount).tokens, 1024);
 }
 
+TEST_F(MeterTest, AnOnlySitesJumpCountsIfItsStepsTakeLonger) {
+  peers.clear();
+  Train(20);
+  // The step time that it reports is a mean, which lags.
+  Work larger{.step_tokens = 512 * 16, .seconds = 2, .step_s = 0.5};
+  for (int round = 0; round < 200; ++round, larger.step_s = std::lerp(larger.step_s, 1.0, 0.06))
+    ASSERT_EQ(Train(1, larger).tokens, 1024 * 16) << round;
+  EXPECT_EQ(StatusOf("odd").reason, "");
+  larger.step_tokens *= 16;
+  EXPECT_EQ(Train(100, larger).tokens, 1024 * 16);
+}
+
 TEST_F(MeterTest, StepsThatMoveNothingCountAtTheEarlierPace) {
   Train(5);
   const SiteUpdate update = Train(20, kTooManySteps);

@@ -36,5 +36,25 @@ TEST(Health, NamesLargeUpdatesWithoutAnyLoss) {
               ElementsAre(Field(&Vitals::member, "huge"), Field(&Vitals::member, "large")));
 }
 
+TEST(Health, ASiteIsSilentUntilItsFirstLossAndOnceItsNextIsOverdue) {
+  LossCadence cadence;
+  const auto follow = [&](const std::string& site, std::string deltas) {
+    for (char& delta : deltas) {
+      const auto loss = delta == 'L' ? std::optional(2.0) : std::nullopt;
+      if (cadence.IsSilent({.member = site, .loss = loss})) delta = 's';
+    }
+    return deltas;
+  };
+  EXPECT_EQ(follow("always", "LLL...L"), "LLL.ssL");
+  EXPECT_EQ(follow("seldom", "..L...L..L"), "ssL...L..L");
+}
+
+TEST(Health, TheLedgerHasTheShareOfSilentTokens) {
+  const std::vector<Vitals> sites{{.tokens = 300, .silent = 1}, {.tokens = 100, .loss = 2}};
+  proto::Judgement judgement;
+  Write(HealthOf(sites), *judgement.mutable_tally());
+  EXPECT_EQ(VitalsOf(judgement).silent, 0.75);
+}
+
 }  // namespace
 }  // namespace headwater

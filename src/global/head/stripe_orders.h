@@ -47,7 +47,7 @@ class StripeOrders {
   std::string outlook_sent_;
   StepFeed steps_{context_};
   std::uint64_t manifests_sent_ = 0;
-  std::vector<std::uint64_t> budgets_sent_;                                  // Their serials.
+  std::vector<std::uint64_t> budgets_sent_;                                // Their serials.
   std::pair<std::shared_ptr<const KeptVersions>, std::size_t> kept_sent_;  // With the restores.
   std::string course_;
   std::uint64_t serial_ = 0;

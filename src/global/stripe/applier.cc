@@ -63,10 +63,9 @@ std::optional<PayloadId> Applier::NextMove(std::uint64_t limit) const {
 
 void Applier::Move(const PayloadId& payload) {
   busy_ = true;
-          // The ledger has the digest of a restore's payload, as it has a step's.
-          const StepBook& book = context_.book;
-          const bool checked =
-              book.at(payload.version).restores != 0 && !book.LacksDigest(payload.version);
+  // The ledger has the digest of a restore's payload, as it has a step's.
+  const StepBook& book = context_.book;
+  const bool checked = book.at(payload.version).restores != 0 && !book.LacksDigest(payload.version);
   const auto intact = std::make_shared<bool>(true);
   context_.jobs.Run(
       Queue::kModel,

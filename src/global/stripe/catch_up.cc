@@ -26,7 +26,8 @@ CatchUp::CatchUp(const StripeContext& context, Archive& archive, const Chain& ch
 void CatchUp::OnInventory(RegionId from, const proto::Inventory& inventory) {
   if (inventory.checkpoints_size() > kMostCheckpointsOffered) return;
   stocks_[from] = {inventory, context_.now()};
-  for (const proto::CheckpointRef& offer : inventory.checkpoints()) context_.book.Need(offer.version());
+  for (const proto::CheckpointRef& offer : inventory.checkpoints())
+    context_.book.Need(offer.version());
 }
 
 bool CatchUp::StillArriving(std::uint64_t version) const {
@@ -73,7 +74,8 @@ std::vector<WantedPayload> CatchUp::Wanted(std::uint64_t next_step) {
     wanted.push_back(*checkpoint_);
     next_step = checkpoint_->id.version + 1;
   }
-  for (std::size_t sought = wanted.size(); next_step <= newest && sought < kMostWanted; ++next_step) {
+  for (std::size_t sought = wanted.size(); next_step <= newest && sought < kMostWanted;
+       ++next_step) {
     if (chain_.HoldsStep(next_step)) continue;
     if (StillArriving(next_step)) break;
     ++sought;

@@ -49,7 +49,8 @@ void Combiner::OnAgenda(const proto::Agenda& agenda) {
 // Whether the leader has given up this step, or another was chosen in its place.
 bool Combiner::Lost(const PayloadId& step) const {
   const StepBook& book = context_.book;
-  if (step.version <= book.version()) return !book.Has(step.version) || book.at(step.version).name != step.name;
+  if (step.version <= book.version())
+    return !book.Has(step.version) || book.at(step.version).name != step.name;
   const auto task = tasks_.find(step.name);
   return step.version > agenda_.chosen_version() && (task == tasks_.end() || !task->second.open) &&
          step.name <= StepName(agenda_.ballot(), agenda_.last_serial());

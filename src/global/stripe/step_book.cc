@@ -15,16 +15,16 @@ void StepBook::Take(const proto::StripeOrders& orders) {
   for (const proto::ChosenStep& step : orders.steps()) {
     wanted_.erase(step.version());
     entries_[step.version()] = {.name = FromProto(step.part().name()),
-                        .sealed = {FromProto(step.part().digest()), step.part().bytes()},
-                        .checkpoint = FromProto(step.checkpoint()),
-                        .restores = step.restores(),
-                        .rate = step.rule().rate(),
-                        .momentum = step.rule().momentum(),
-                        .look_ahead = step.rule().look_ahead(),
-                        .hold = step.rule().hold(),
-                        .carry = step.rule().carry(),
-                        .dither = step.rule().dither(),
-                        .arithmetic = step.rule().arithmetic()};
+                                .sealed = {FromProto(step.part().digest()), step.part().bytes()},
+                                .checkpoint = FromProto(step.checkpoint()),
+                                .restores = step.restores(),
+                                .rate = step.rule().rate(),
+                                .momentum = step.rule().momentum(),
+                                .look_ahead = step.rule().look_ahead(),
+                                .hold = step.rule().hold(),
+                                .carry = step.rule().carry(),
+                                .dither = step.rule().dither(),
+                                .arithmetic = step.rule().arithmetic()};
   }
   if (orders.has_history()) kept_ = orders.history();
   for (const proto::DeltaId& delta : orders.judged_through()) {

@@ -116,7 +116,9 @@ void Stripe::Settle() {
 bool Stripe::KnowsItsVersions() const {
   const std::optional<std::uint64_t> newest = book_.version();
   bool knows = true;
-  const auto need = [&](std::uint64_t version) { knows &= version > newest || book_.Need(version); };
+  const auto need = [&](std::uint64_t version) {
+    knows &= version > newest || book_.Need(version);
+  };
   need(0);
   need(applier_.applied().value_or(0));
   if (task_) need(task_->adopt().sketched());

@@ -112,7 +112,7 @@ class Stripe {
   std::uint64_t last_cut_ = 0;
   std::uint64_t share_serial_ = 0;
   std::optional<proto::Task> task_;  // It waits for the book.
-  proto::StripeReport reported_;  // Without what is sent once.
+  proto::StripeReport reported_;     // Without what is sent once.
   std::string reported_bytes_;
 };
 

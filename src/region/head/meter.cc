@@ -124,12 +124,15 @@ bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
     update.tokens = AtMost(update.tokens, static_cast<double>(update.steps) * step_tokens);
     return false;
   }
-  if (claim.throughput.step_tokens <= kAbsurd * step_tokens ||
-      claim.throughput.step_tokens <= kFar * Peers(update.unit, &site).step_tokens) {
+  const double peers_tokens = Peers(update.unit, &site).step_tokens;
+  if (claim.throughput.step_tokens <= std::max(kAbsurd * step_tokens, kFar * peers_tokens)) {
     return seems_padded;
   }
   // A batch that really is larger takes longer. So does a pause, but only for an update or two.
-  if (claim.throughput.tokens_s() > kFar * step_tokens * steps_s) {
+  // A site with no peer takes nobody's share, and has nobody to vouch for it, so it may speed up by
+  // as much as it could with a smaller jump.
+  const double most_speedup = peers_tokens > 0 ? kFar : kAbsurd;
+  if (claim.throughput.tokens_s() > most_speedup * step_tokens * steps_s) {
     site.distrusted_for = kLeastPrecedents;
   }
   if (site.distrusted_for == 0) return true;

@@ -285,7 +285,10 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   closed.tally.set_seconds(static_cast<float>(closed.seconds));
   closed.tally.set_fp32_tensors(std::exchange(fp32_tensors_, 0));
   std::vector<Vitals> sites;
-  for (auto& [name, vitals] : std::exchange(vitals_, {})) sites.push_back(std::move(vitals));
+  for (auto& [name, vitals] : std::exchange(vitals_, {})) {
+    vitals.silent = cadence_.IsSilent(vitals) ? 1 : 0;
+    sites.push_back(std::move(vitals));
+  }
   Write(HealthOf(sites), closed.tally);
   ++sequence_;
   unjudged_.push_back(began_at_);

@@ -124,7 +124,8 @@ class OpenDelta {
   Unit unit_ = Unit::kUnknown;            // Of the open delta's tokens.
   std::uint32_t fp32_tensors_ = 0;        // As in its tally.
   std::map<std::string, Vitals> vitals_;  // Of its sites.
-  std::deque<std::uint64_t> unjudged_;    // The began_at_ of each.
+  LossCadence cadence_;
+  std::deque<std::uint64_t> unjudged_;  // The began_at_ of each.
   // How many versions the last delta aged from its beginning until it was judged, below S.
   std::uint64_t lag_ = 1;
 };
