@@ -45,6 +45,9 @@ struct DataSet {
 struct DataOptions {
   std::vector<DataSet> sets;  // A batch mixes them by weight. When one ends, the others fill in.
   std::uint64_t batch = 0;    // The samples in a batch. At most 2^24.
+  // A batch with fewer, as at the data's end, is filled up to so many with repeats. Data-parallel
+  // ranks need a sample each.
+  std::uint64_t least = 1;
 };
 
 struct DataSample {
@@ -52,15 +55,16 @@ struct DataSample {
 
   std::uint32_t set = 0;  // Its position in DataOptions::sets.
   std::uint64_t index = 0;
-  // From 0. It is kRepeat if a cut has outlasted the site's leases, so that it is in no pass.
+  // From 0. It is kRepeat if it only fills a batch, or a cut has outlasted the site's leases.
   std::uint64_t pass = 0;
 };
 
 enum class Supply {
   kReady,  // The batch has samples. Near the data's end, it may have fewer than usual.
-  // It has none, but some may come: the last ones are in work that no version holds yet. Train the
-  // batches that you have taken. Then call Step(0) and ask again, some ten times a second.
-  kWait,
+  kWait,   // It has none, but some are on their way. Ask again in a moment.
+  // None is free, but work that no version holds yet may still be lost. Train the batches that you
+  // have taken. Then call Step(0) and ask again, some ten times a second.
+  kEnding,
   kDone,  // Acknowledged versions hold every pass of every set that has a weight.
 };
 

@@ -68,6 +68,7 @@ Result<Mixture> Mixture::Open(const DataOptions& options, Stock& stock) {
   }
   Mixture mixture;
   mixture.batch_ = options.batch;
+  mixture.least_ = std::min(options.least, options.batch);
   std::vector<proto::DataSet> specs;
   for (const DataSet& set : options.sets) {
     const Result<proto::DataSet> spec = SpecOf(set);
@@ -153,6 +154,8 @@ Batch Mixture::Take(Stock& stock, double steps) {
   }
   if (batch.id != 0) {
     batch.supply = Supply::kReady;
+    if (const std::uint32_t at = batch.samples.front().set; batch.samples.size() < least_)
+      stock.Draw(parts_[at].key, at, least_ - batch.samples.size(), batch, /*fills=*/true);
     std::erase_if(taken_, [&](std::uint64_t id) { return !stock.has_batch(id); });
     taken_.insert(batch.id);
   } else if (std::ranges::all_of(parts_, [&](const Part& part) {
@@ -160,6 +163,8 @@ Batch Mixture::Take(Stock& stock, double steps) {
                       stock.OutlookOf(part.key) == Outlook::kDone;
              })) {
     batch.supply = Supply::kDone;
+  } else if (std::ranges::none_of(quotas, &Quota::gives)) {
+    batch.supply = Supply::kEnding;
   }
   return batch;
 }

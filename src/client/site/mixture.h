@@ -39,6 +39,7 @@ class Mixture {
   [[nodiscard]] bool Covers(const Stock& stock, const std::vector<Quota>& quotas) const;
 
   std::uint64_t batch_ = 0;
+  std::uint64_t least_ = 0;
   std::vector<Part> parts_;
   std::set<std::uint64_t> taken_;  // The batches that may still be unused.
   bool closed_ = false;

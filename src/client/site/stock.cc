@@ -67,10 +67,11 @@ Stock::Outlook Stock::OutlookOf(std::uint64_t key) const {
 
 std::uint64_t Stock::unused(std::uint64_t key) const { return data::CountOf(sets_.at(key).unused); }
 
-void Stock::Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch) {
+void Stock::Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch,
+                 bool fills) {
   Set& set = sets_.at(key);
   const data::Order order(set.terms.set());
-  const bool repeats = set.openings > 0 && OutlookOf(key) == Outlook::kCutOff;
+  const bool repeats = fills || (set.openings > 0 && OutlookOf(key) == Outlook::kCutOff);
   data::Spans places;
   std::uint64_t drawn = 0;
   for (std::uint64_t tries = count + kMostPassedOver;

@@ -42,8 +42,9 @@ class Stock {
   }
 
   // Adds up to `count` samples to the batch, and gives it an id with its first.
-  // `number` is their DataSample::set.
-  void Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch);
+  // `number` is their DataSample::set. If it `fills`, repeats make up for any that it lacks.
+  void Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch,
+            bool fills = false);
   Status Use(std::uint64_t batch);
   void GiveBack(std::uint64_t batch);
   [[nodiscard]] bool has_batch(std::uint64_t batch) const { return batches_.contains(batch); }
