@@ -106,16 +106,22 @@ CommandLine::~CommandLine() = default;
 
 Command CommandLine::AddBound(const std::string& name, std::function<Status()> run,
                               const std::string& summary, const std::string& example) {
-  CLI::App* command = app_->add_subcommand(name, summary);
+  CLI::App* command = app_->add_subcommand("", summary)->name(name);
   command->footer(fmt::format("Example:\n  headwater {} {}", name, example));
   runs_[command] = std::move(run);
   return Command(command);
 }
 
 int CommandLine::Main(int count, char** words) {
+  // The name of a command such as `data skip` is one word to the library.
+  std::vector<const char*> given(words, words + count);
+  const std::string pair = count > 2 ? fmt::format("{} {}", given[1], given[2]) : "";
+  if (std::ranges::any_of(runs_, [&](const auto& run) { return run.first->get_name() == pair; })) {
+    *given.erase(given.begin() + 1) = pair.c_str();
+  }
   try {
     app_->require_subcommand(0, 1);
-    app_->parse(count, words);
+    app_->parse(static_cast<int>(given.size()), given.data());
   } catch (const CLI::ParseError& error) {
     return app_->exit(error) == 0 ? 0 : kUsageError;
   }

@@ -24,6 +24,7 @@ int Main(int count, char** words) {
   AddStatus(line);
   AddLedger(line);
   AddMembers(line);
+  AddData(line);
   AddExport(line);
   AddVerify(line);
   AddRestripe(line);

@@ -41,6 +41,7 @@ COMMANDS = [
     "status",
     "ledger",
     "members",
+    "data",
     "export",
     "verify",
     "restripe",

@@ -46,6 +46,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "restore",
         "unpin",
         "members",
+        "data",
         "add-region",
         "remove-region",
         "revoke",

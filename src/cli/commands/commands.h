@@ -24,6 +24,7 @@ void AddUp(CommandLine& line);
 void AddStatus(CommandLine& line);
 void AddLedger(CommandLine& line);
 void AddMembers(CommandLine& line);
+void AddData(CommandLine& line);
 void AddExport(CommandLine& line);
 void AddVerify(CommandLine& line);
 void AddRestripe(CommandLine& line);

@@ -1,0 +1,232 @@
+// `headwater data` and `headwater data skip`.
+#include <charconv>
+#include <thread>
+
+#include "base/try.h"
+#include "cli/commands/commands.h"
+#include "cli/data_report.h"
+#include "cli/hub_finder.h"
+#include "cli/output.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kPoll = std::chrono::milliseconds(100);
+// So many fit in a question, whatever their numbers.
+constexpr std::size_t kRangesAtOnce = 200;
+
+struct Arguments : ReaderArguments {
+  bool json = false;
+  std::string set;
+  std::optional<std::uint64_t> first_version;
+  std::optional<std::uint64_t> last_version;
+  bool lists_samples = false;
+  std::vector<std::string> samples;
+  double wait_s = 60;
+};
+
+// Asks one hub, again and again while that can't answer for the moment.
+class Desk {
+ public:
+  static Result<std::unique_ptr<Desk>> Open(const Arguments& arguments) {
+    const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+    HW_TRY(cluster);
+    const Duration timeout = FromSeconds(arguments.timeout_s);
+    const auto found = FindServingHub(*cluster, arguments.region, timeout);
+    HW_TRY(found);
+    const auto address = AddressBook::Parse(found->address);
+    HW_TRY(address);
+    auto desk = std::make_unique<Desk>(found->tls, *address, timeout);
+    desk->confirmed_ = ConfirmLedger(*found, desk->hub_, timeout);
+    return desk;
+  }
+
+  Desk(const TlsContext& tls, const AddressBook& address, Duration timeout)
+      : timeout_(timeout), hub_(tls, address, timeout) {}
+
+  // Whether a majority has confirmed that the hub's ledger is current.
+  [[nodiscard]] const Status& confirmed() const { return confirmed_; }
+
+  Result<proto::DataAnswer> Ask(const proto::DataQuery& query) {
+    proto::Question question;
+    *question.mutable_data() = query;
+    for (const Instant deadline = Clock::now() + timeout_;; std::this_thread::sleep_for(kPoll)) {
+      const auto answer = hub_.Ask(question, proto::Answer::kData);
+      if (answer.ok()) return answer->data();
+      if (answer.error().code != ErrorCode::kUnavailable || Clock::now() > deadline)
+        return answer.error();
+    }
+  }
+
+  Status ReadRows(std::uint64_t first, std::uint64_t last,
+                  const std::function<void(const proto::DataAnswer::Row&)>& take) {
+    proto::DataQuery query;
+    query.set_last_version(last);
+    do {
+      query.set_first_version(first);
+      const auto answer = Ask(query);
+      HW_TRY(answer);
+      if (answer->last_version() < first) return hub_.Broken("an answer for other versions");
+      std::ranges::for_each(answer->rows(), take);
+      first = answer->last_version() + 1;
+    } while (first <= last);
+    return {};
+  }
+
+ private:
+  Duration timeout_;
+  HubChannel hub_;
+  Status confirmed_;
+};
+
+// By its number or its name. Neither is needed if the run has only one.
+Result<std::uint32_t> FindSet(const data::Positions& positions, const std::string& word) {
+  std::vector<std::uint32_t> found;
+  for (std::uint32_t set = 0; set < positions.sets().size(); ++set) {
+    if (word == std::to_string(set)) return set;
+    if (word.empty() || word == positions.sets()[set].spec.name()) found.push_back(set);
+  }
+  if (found.size() == 1) return found.front();
+  const std::string named = word.empty() ? "" : fmt::format(" named {:?}", word);
+  if (found.empty()) return Error{ErrorCode::kNotFound, "the run has no data set" + named};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("the run has {} data sets{}; give --set a number that `headwater data` "
+                           "shows",
+                           found.size(), named)};
+}
+
+Status RunData(const Arguments& arguments) {
+  const auto desk = Desk::Open(arguments);
+  HW_TRY(desk);
+  WarnIfUnconfirmed((*desk)->confirmed());
+  proto::DataQuery query;
+  if (arguments.last_version) query.set_last_version(*arguments.last_version);
+  const auto answer = (*desk)->Ask(query);
+  HW_TRY(answer);
+  const data::Positions positions(answer->state());
+  std::optional<std::uint32_t> only;
+  if (!arguments.set.empty()) {
+    const auto set = FindSet(positions, arguments.set);
+    HW_TRY(set);
+    only = *set;
+  }
+  const DataReport report(positions, only, arguments.json);
+  if (!arguments.first_version) {
+    report.PrintSets(answer->last_version());
+    return {};
+  }
+  return (*desk)->ReadRows(*arguments.first_version, answer->last_version(),
+                           [&](const auto& row) { report.PrintRow(row, arguments.lists_samples); });
+}
+
+Result<data::Span> SamplesIn(const std::string& word, std::uint64_t size) {
+  const auto number = [size](std::string_view text) {
+    std::uint64_t value = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+    return error == std::errc() && end == text.end() ? value : size;
+  };
+  const std::size_t dash = word.find('-');
+  const std::uint64_t first = number(word.substr(0, dash));
+  const std::uint64_t last = dash == std::string::npos ? first : number(word.substr(dash + 1));
+  if (first <= last && last < size) return data::Span{first, last + 1};
+  return Error{
+      ErrorCode::kInvalid,
+      fmt::format("--samples {:?} must be an index or a range within 0-{}", word, size - 1)};
+}
+
+// Repeats the request until the ledger has it all.
+Status Bar(Desk& desk, std::uint32_t set, data::Ranges left, bool by_index, double wait_s) {
+  Instant deadline = Clock::now() + FromSeconds(wait_s);
+  while (true) {
+    const data::Spans spans(left.begin(), left.end());
+    for (std::size_t at = 0; at < spans.size(); at += kRangesAtOnce) {
+      proto::DataQuery query;
+      proto::DataBar& bar = *query.mutable_bar();
+      bar.set_set(set);
+      *(by_index ? bar.mutable_samples() : bar.mutable_places()) =
+          data::Encode(std::span(spans).subspan(at, std::min(kRangesAtOnce, spans.size() - at)));
+      const auto answer = desk.Ask(query);
+      HW_TRY(answer);
+      const data::SetPositions now = data::Positions(answer->state()).sets().at(set);
+      left.Remove(by_index ? now.barred_samples : now.barred_places);
+    }
+    if (left.empty()) return {};
+    if (left.count() < data::CountOf(spans)) deadline = Clock::now() + FromSeconds(wait_s);
+    if (Clock::now() > deadline) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("{} samples aren't barred in time, though they still may be; see "
+                               "`headwater status`, and run this command again",
+                               left.count())};
+    }
+    std::this_thread::sleep_for(kPoll);
+  }
+}
+
+Status RunSkip(const Arguments& arguments) {
+  const bool by_index = !arguments.samples.empty();
+  if (!by_index && !arguments.first_version)
+    return Error{ErrorCode::kInvalid, "say what to skip, with --samples or with --from and --to"};
+  const auto desk = Desk::Open(arguments);
+  HW_TRY(desk);
+  HW_TRY((*desk)->confirmed());
+  const auto answer = (*desk)->Ask({});
+  HW_TRY(answer);
+  const data::Positions positions(answer->state());
+  const Result<std::uint32_t> named = FindSet(positions, arguments.set);
+  if (by_index || !arguments.set.empty()) HW_TRY(named);
+
+  std::map<std::uint32_t, data::Ranges> barred;
+  for (const std::string& word : arguments.samples) {
+    const auto span = SamplesIn(word, positions.sets()[*named].spec.size());
+    HW_TRY(span);
+    barred[*named].Add(*span);
+  }
+  if (arguments.first_version && arguments.last_version) {
+    const auto take = [&](const proto::DataAnswer::Row& row) {
+      if (!row.places().empty() && (arguments.set.empty() || row.set() == *named))
+        barred[row.set()].Add(data::Ranges(row.places()));
+    };
+    HW_TRY((*desk)->ReadRows(*arguments.first_version, *arguments.last_version, take));
+  }
+  if (barred.empty()) return Error{ErrorCode::kNotFound, "those versions have no such samples"};
+  for (const auto& [set, ranges] : barred) {
+    HW_TRY(Bar(**desk, set, ranges, by_index, arguments.wait_s));
+    fmt::print("Barred {} of the samples of set {}, {}.\n", ranges.count(), set,
+               by_index ? "in every pass" : "in the pass that trained them");
+  }
+  fmt::print("What the model holds stays in it, unless you restore an earlier version.\n");
+  return {};
+}
+
+}  // namespace
+
+void AddData(CommandLine& line) {
+  const auto add_common = [](const Command& command, Arguments& arguments) {
+    arguments.AddTo(command);
+    command.Add("--set", &arguments.set, "A data set's number or name");
+    return std::pair(
+        command.Add("--from", &arguments.first_version, "What went into versions from this one")
+            .ShowAs("VERSION"),
+        command.Add("--to", &arguments.last_version, "Up to and including this one")
+            .ShowAs("VERSION"));
+  };
+  auto [show, shown] =
+      line.Add("data", RunData, "Show which samples are done, leased and free", "my-run");
+  const Option first_shown = add_common(show, shown).first;
+  show.Add("--samples", &shown.lists_samples, "List each sample's index").Needs(first_shown);
+  show.Add("--json", &shown.json, "One object a line");
+
+  auto [skip, skipped] =
+      line.Add("data skip", RunSkip, "Bar samples from training", "my-run --samples 1000-1999");
+  auto [from, to] = add_common(skip, skipped);
+  from.Needs(to);
+  to.Needs(from);
+  skip.Add("--samples", &skipped.samples, "An index, or FIRST-LAST. It may be repeated")
+      .ShowAs("RANGE")
+      .Excludes(from);
+  skip.Add("--wait-s", &skipped.wait_s, "How long to wait for the ledger")
+      .Between(0, 86'400)
+      .ShowDefault();
+}
+
+}  // namespace headwater
