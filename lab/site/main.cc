@@ -30,6 +30,7 @@ void Declare(CLI::App& app, SiteSettings& settings) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--marks", settings.marks, "Cells in each synthetic site's row")
       ->check(CLI::PositiveNumber);
+  app.add_option("--samples", settings.samples, "Of a data set that the run is to hand out");
   app.add_option("--stripes", settings.stripes, "A synthetic step marks a cell in each")
       ->check(CLI::PositiveNumber);
   app.add_option("--rank", settings.rank, "From 0");

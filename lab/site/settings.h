@@ -22,6 +22,7 @@ struct SiteSettings {
   double slowdown = 1;
   double decay_steps = 0;
   std::uint64_t marks = 2048;
+  std::uint64_t samples = 0;
   std::uint32_t stripes = 1;
   std::uint32_t rank = 0;
   std::uint32_t ranks = 1;

@@ -12,6 +12,7 @@
 #include "headwater/reader.h"
 #include "site/control.h"
 #include "site/crew.h"
+#include "site/loader.h"
 #include "site/state_file.h"
 #include "site/workload.h"
 
@@ -87,13 +88,14 @@ SiteEvents RecordedEvents(const Record& record, StateFile& state) {
 class TrainingLoop {
  public:
   TrainingLoop(const SiteSettings& settings, const Record& record, StateFile& state,
-               Workload& workload, Site& site, Crew& crew)
+               Workload& workload, Site& site, Crew& crew, Loader& loader)
       : settings_(settings),
         record_(record),
         state_(state),
         workload_(workload),
         site_(site),
-        crew_(crew) {}
+        crew_(crew),
+        loader_(loader) {}
 
   Status Run(const std::function<bool()>& stopped) {
     while (true) {
@@ -130,6 +132,7 @@ class TrainingLoop {
                  {"tokens", kBatchTokens},
                  {"poisoned", poisoned},
                  {"version", site_.version().number}});
+    HW_TRY(loader_.Feed(line));
     record_.Write("step", line);
 
     const Instant called = Clock::now();
@@ -148,6 +151,7 @@ class TrainingLoop {
   Workload& workload_;
   Site& site_;
   Crew& crew_;
+  Loader& loader_;
   std::uint64_t steps_ = 0;
   double run_step_ = 0;
   Duration last_step_call_{};
@@ -188,13 +192,18 @@ Status Train(const SiteSettings& settings, const Record& record, const JoinFunct
   options.events.interrupted = [&] { return joining && stopped(); };
   const auto joined = join(std::move(options));
   if (!joined.ok()) return stopped() ? Status() : joined.error();
-  joining = false;
   Site& site = **joined;
   const Version first = site.version();
   state.See(first);
   record.Write("join", WithVersion(first, {{"progress_steps", site.progress().steps}}));
+  Loader loader;
+  if (settings.samples > 0 && settings.rank == 0) {
+    const Status opened = loader.Open(site, settings.samples, settings.seed);
+    if (!opened.ok()) return stopped() ? Status() : opened;
+  }
+  joining = false;
 
-  HW_TRY(TrainingLoop(settings, record, state, workload, site, crew).Run(stopped));
+  HW_TRY(TrainingLoop(settings, record, state, workload, site, crew, loader).Run(stopped));
 
   const double busy_share = site.busy_share();
   const Status left = site.Leave(

@@ -117,6 +117,32 @@ def an_update_goes_into_two_deltas(record):
     lines.append(only(lines, "receipt")[0] | {"delta": only(lines, "receipt")[-1]["delta"]})
 
 
+@caught_by("samples_at_most_once")
+def two_steps_train_the_same_samples(record):
+    held = [s for u in record.updates if record.applied_in(u.delta) for s in u.steps]
+    first, *_, last = (step for step in held[:20] if step["samples"])
+    last["samples"] = first["samples"]
+
+
+@caught_by("samples_are_as_listed")
+def the_model_lacks_the_marks_of_samples_that_are_done(record):
+    delta = [row["delta"] for row in record.data if row.get("delta") in record.carried][-10]
+    for marks in (record.marks, *(snapshot.marks for snapshot in record.earlier.values())):
+        for step in (step for update in record.carried[delta] for step in update.steps):
+            marks[step["mark"]] = 0
+
+
+@caught_by("samples_are_as_listed")
+def a_version_holds_samples_that_are_not_listed(record):
+    record.data[:] = [row for row in record.data if not row.get("delta", "").startswith("2/")]
+
+
+@caught_by("done_passes_are_whole")
+def a_pass_is_called_done_too_early(record):
+    assert record.data[0]["passes_done"] > 0
+    record.data[0]["passes_done"] += 1
+
+
 @caught_by("lookups_agree")
 def a_look_up_forgets_a_verdict(record):
     next(line for line in record.lookups if line["delta"] == "0/1/1")["verdict"] = "pending"

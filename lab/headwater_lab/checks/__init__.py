@@ -8,7 +8,17 @@ import itertools
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
-from headwater_lab.checks import budget, deltas, durability, marks, members, order, progress, work
+from headwater_lab.checks import (
+    budget,
+    deltas,
+    durability,
+    marks,
+    members,
+    order,
+    progress,
+    samples,
+    work,
+)
 from headwater_lab.checks.weights import snapshot_version
 from headwater_lab.records.record import Record, only
 
@@ -61,6 +71,9 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P7", progress.versions_go_on),
     ("P8", budget.within_budget),
     ("P8", budget.queues_bounded),
+    ("P9", samples.samples_at_most_once),
+    ("P9", samples.samples_are_as_listed),
+    ("P9", samples.done_passes_are_whole),
 )
 
 
@@ -81,6 +94,9 @@ def unchecked_in(record: Record) -> list[str]:
         "P6's loss spike, since this model has no loss": record.losses,
         "the sites of the hosts that were lost": not only(record.actions, "lost_hosts"),
         "P8, since the run was on loopback": record.wan,
+        "P9, since no hub listed the samples at the end": (
+            record.data or "samples" not in record.scenario.model.options
+        ),
         "the links as specified, since the emulator fell behind and lost packets": not overflowed,
         "the events at their times, since the lab itself stalled; the machine may be overloaded": (
             not only(record.actions, "stall")

@@ -101,12 +101,26 @@ class Expectation:
             worst = max(worst, squares / (len(pairs) - 1))
         return worst / max(due for due, _ in pairs) ** 2
 
-    def misfit(self, cells: list[int], change: float = 0) -> str:
-        """What is wrong with the sum of these cells, if `change` is added to it."""
+    def _sum_of(self, cells: list[int]) -> tuple[float, float, float]:
+        """The least and the most that is due, and how far rounding and noise may take it."""
         added = [self._of(update) for cell in cells for update in self._cells.updates.get(cell, [])]
         low, high, variance = (sum(each[part] for each in added) for part in range(3))
         slack = FLOAT_ERROR * len(cells) + self._rounding * high
-        slack += noise.DEVIATIONS * math.sqrt(variance)
+        return low, high, slack + noise.DEVIATIONS * math.sqrt(variance)
+
+    def shows(self, cell: int) -> bool | None:
+        """Whether it has the mark of its one step, if that stands out from the noise."""
+        if len(self._cells.updates[cell]) > 1:
+            return None
+        low, _, slack = self._sum_of([cell])
+        if self._marks[cell] > slack:
+            return True
+        is_empty = self._marks[cell] == 0 and self._rounding == EXACT
+        return False if is_empty or low > 2 * slack else None
+
+    def misfit(self, cells: list[int], change: float = 0) -> str:
+        """What is wrong with the sum of these cells, if `change` is added to it."""
+        low, high, slack = self._sum_of(cells)
         found = [
             change + sum(self._marks[first + cell] for cell in cells)
             for first in range(0, len(self._marks), self._cells.count)

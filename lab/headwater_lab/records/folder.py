@@ -47,6 +47,10 @@ class RunFolder:
         return self.record / "lookups.jsonl"
 
     @property
+    def data(self) -> Path:
+        return self.record / "data.jsonl"
+
+    @property
     def marks(self) -> Path:
         return self.record / "marks.f32"
 

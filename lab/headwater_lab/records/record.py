@@ -73,6 +73,7 @@ class Record:
     marks: list[float]  # The last snapshot's, with one copy for each stripe.
     matrices: list[float]  # The marked matrix, likewise.
     earlier: dict[int, Snapshot]  # By version.
+    data: list[Line]  # What `headwater data` said at the end: of each set, and of each delta.
 
     @staticmethod
     def load(folder: RunFolder) -> "Record":
@@ -95,6 +96,7 @@ class Record:
                 int(file.stem): _marked(file, scenario.stripes, sites)
                 for file in folder.earlier_marks.glob("*.f32")
             },
+            read_lines(folder.data),
         )
 
     @cached_property

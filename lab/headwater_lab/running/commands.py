@@ -85,6 +85,15 @@ class Commands:
         command = [*self._client("headwater-observer", region), *options]
         return self._process(region.observer, command)
 
+    def list_samples(self, region: Region, version: int) -> None:
+        """Records where the data stands at that version, and what went into each up to it."""
+        command: list[Argument] = [*self.places.enter.get(region.observer, ())]
+        command += [self.programs["headwater"], "data", self.folder.cluster, "--json"]
+        command += flags(region=region.name, to=version, timeout_s=5)
+        answers = call(command), call([*command, "--from=0", "--samples"])
+        if not any(answer.returncode for answer in answers):
+            self.folder.data.write_text("".join(answer.stdout for answer in answers))
+
     def restore(self, region: Region, version: int) -> Process:
         command: list[Argument] = [
             self.programs["headwater"],

@@ -162,7 +162,7 @@ class _Run:
         return text if loss is None else f"{text}, training loss {loss:.3f}"
 
     def _look_up_deltas(self) -> None:
-        """Asks the hub that is furthest ahead for the verdict on every delta that a site knows."""
+        """Asks the hub that is furthest ahead for the verdicts and the samples of the deltas."""
         self._watch.read_sites()
         versions = self._watch.versions
         if answering := [r for r in versions if self._cluster.hub_runs(r)]:
@@ -174,6 +174,8 @@ class _Run:
             lookup.start()
             lookup.wait(LOOKUP_S)
             lookup.kill()
+            if "samples" in self._scenario.model.options:
+                self._commands.list_samples(region, versions[region])
 
     def _await_next_version(self) -> None:
         """An early acknowledgement shows best just after it. Sites' last work needs it too."""

@@ -96,10 +96,12 @@ def _draw_unstriped(seed: int) -> Table:
         # The default on thin links, which hubs would never pick for so small a vector.
         hub["wan_bits"] = 1.2
     values = VALUES_PER_SITE * sum(region["sites"] for region in regions) + dice.randrange(5000)
+    # A pass takes from under a second to longer than the run.
+    samples = round(10 ** random.Random(f"samples {seed}").uniform(2, 4.7))
     source = {
         "seed": seed,
         "duration_s": DURATION_S,
-        "model": {"kind": "synthetic", "values": values},
+        "model": {"kind": "synthetic", "values": values, "options": {"samples": samples}},
         "promises": {"max_staleness": dice.randint(2, 5), "silence_s": dice.choice([2.0, 3.0])},
         "wan": {"rtt_ms": [20, dice.choice([60, 200])], "loss_percent": dice.choice([0, 0.1, 0.5])},
         "hub": hub,
