@@ -7,7 +7,6 @@ python examples/gpt/train.py --hub 127.0.0.1:7401
 
 import argparse
 import os
-import random
 import time
 from pathlib import Path
 
@@ -35,12 +34,13 @@ text, model = Text(options.text), GPT()
 optimizer, scheduler = make_optimizer(model, options.rate, options.steps)
 tokens = options.rows * CONTEXT
 site = headwater.join(model, optimizer, options.hub, tokens_per_step=tokens)  # Headwater
-dice = random.Random(f"{site.seed} {site.first_step}")  # Headwater: data of this site's own.
+corpus = headwater.Data.of(text.training, "text", passes=None)  # Headwater
+batches = iter(site.batches(corpus, options.rows))  # Headwater: rows that no other site gets.
 
 print_at = 0
 while (step := site.catch_up(scheduler)) < options.steps:  # Headwater
     due = time.monotonic() + options.step_ms / 1000
-    loss = model(text.batch(options.rows, seed=dice.getrandbits(32)))
+    loss = model(text.training[next(batches)].long())
     site.report_loss(loss)  # Headwater: optional, for `status`.
     loss.backward()
     torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)

@@ -39,7 +39,11 @@ class SiteTrainer(Trainer):
         self.site = headwater.join(
             self.model_parts, self.optimizers, tokens_per_step=tokens, state=state
         )
-        data_iterable.seek(self.site.seed, self.step * tokens)
+        # The run hands out the windows, so a restart needs no position in them.
+        corpus = headwater.Data.of(data_iterable.windows, "text", passes=None)
+        data_iterable.order = self.site.batches(
+            corpus, data_iterable.batch, part=data_iterable.part
+        )
         return iter(super().batch_generator(data_iterable))
 
     def should_continue_training(self) -> bool:

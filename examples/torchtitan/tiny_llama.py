@@ -38,7 +38,7 @@ class Bytes(BaseTokenizer):
 
 
 class Windows(BaseDataLoader):
-    """Shuffled windows of the text. It can start at any of them, so it saves no state."""
+    """Windows of the text. `order` gives the rows of each batch. It saves no state."""
 
     @dataclass(kw_only=True, slots=True)
     class Config(BaseDataLoader.Config):
@@ -47,22 +47,16 @@ class Windows(BaseDataLoader):
     def __init__(self, config: Config, **given: Any) -> None:
         with gzip.open(Path(config.dataset_path or DICTIONARY)) as file:
             text = torch.frombuffer(bytearray(file.read(TEXT_BYTES)), dtype=torch.uint8)
-        self._length, self._batch = given["seq_len"], given["local_batch_size"]
-        self._rank, self._ranks = given["dp_rank"], given["dp_world_size"]
-        self._windows = text.unfold(0, self._length + 1, self._length)
-        self.seek(seed=0, tokens=0)
-
-    def seek(self, seed: int, tokens: int) -> None:
-        """`tokens` are those of all ranks."""
-        self._order = np.random.default_rng(seed).permutation(len(self._windows))
-        self._first = tokens // self._length
+        self._length, self.batch = given["seq_len"], given["local_batch_size"]
+        self.part = rank, ranks = given["dp_rank"], given["dp_world_size"]
+        self.windows = text.unfold(0, self._length + 1, self._length)
+        own = np.random.default_rng(0).permutation(len(self.windows))[rank::ranks]
+        self.order = itertools.cycle(np.resize(own, (len(own) // self.batch, self.batch)))
 
     def __iter__(self) -> Iterator[tuple[dict[str, torch.Tensor], torch.Tensor]]:
-        positions = torch.arange(self._length).repeat(self._batch, 1)
-        own = self._first + self._rank * self._batch
-        for first in itertools.count(own, self._ranks * self._batch):
-            rows = self._order.take(range(first, first + self._batch), mode="wrap")
-            windows = self._windows[rows].long()
+        for rows in self.order:
+            windows = self.windows[rows].long()
+            positions = torch.arange(self._length).repeat(len(rows), 1)
             yield {"input": windows[:, :-1], "positions": positions}, windows[:, 1:]
 
     def state_dict(self) -> dict[str, Any]:

@@ -24,6 +24,7 @@
 #include "numeric/codec.h"
 #include "numeric/fingerprint.h"
 #include "python_device.h"
+#include "sampler.h"
 
 namespace headwater {
 namespace {
@@ -142,6 +143,13 @@ class PythonSite {
   [[nodiscard]] std::shared_ptr<Site> site() const {
     if (!site_) Raise({ErrorCode::kInvalid, "this site has left; join again to train on"});
     return site_;
+  }
+
+  PythonSampler OpenData(const std::vector<DataTuple>& sets, std::uint64_t batch,
+                         std::uint64_t least) {
+    const DataOptions options{.sets = SetsOf(sets), .batch = batch, .least = least};
+    Sampler* sampler = *WithDevice([site = site(), &options] { return site->OpenData(options); });
+    return {[this] { return site(); }, *sampler, options.sets};
   }
 
   EventQueue& events() { return events_; }
@@ -281,6 +289,8 @@ NB_MODULE(_native, module) {
   site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),
            nb::arg("rank"), nb::arg("ranks"), nb::arg("newest_seen").none(), nb::arg("overlap"));
   site.def("close", &PythonSite::Close);
+  site.def("open_data", &PythonSite::OpenData, nb::keep_alive<0, 1>());
+  PythonSampler::Bind(module, Raise);
   BindTraining(site);
   BindState(site);
   BindEdits(module, Raise);

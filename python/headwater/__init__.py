@@ -9,8 +9,10 @@
 from typing import TYPE_CHECKING
 
 from headwater.arrays import ArraySite
+from headwater.data import Data
 from headwater.errors import HeadwaterError, RefusedError, UnavailableError
 from headwater.records import Place, Progress, Receipt, Version
+from headwater.samplers import Batches, Stream
 from headwater.site import Site
 
 if TYPE_CHECKING:
@@ -27,12 +29,15 @@ else:
 
 __all__ = [
     "ArraySite",
+    "Batches",
+    "Data",
     "HeadwaterError",
     "Place",
     "Progress",
     "Receipt",
     "RefusedError",
     "Site",
+    "Stream",
     "UnavailableError",
     "Version",
 ]

@@ -9,6 +9,7 @@ import numpy.typing as npt
 from headwater import _native
 from headwater.batches import MOST_SIGNS, digest_of_step
 from headwater.errors import HeadwaterError
+from headwater.records import Plan
 from headwater.settings import FilePath, find_settings
 from headwater.site import Site, checked_unit
 
@@ -46,6 +47,7 @@ class ArraySite(Site):
             native.add(key, array.shape, key in buffers, names[key][1:], array, 0, kind)
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
         self.unit = unit
+        self._marks_steps = self._may_have_open_work = False
         self._is_trained = {key: key not in buffers for key in arrays}
         self._first_names = {alias: key for key, aliases in names.items() for alias in aliases}
         trained = [array for key, array in arrays.items() if key not in buffers]
@@ -72,6 +74,7 @@ class ArraySite(Site):
     def _begin(self, begin: Callable[[], None]) -> None:
         with self._timed():
             begin()
+            self._marks_steps = True
             self._sample_before = self._sample.copy()
 
     def step(self, tokens: int | None = None, *, decay: float | Mapping[str, float] = 0) -> None:
@@ -88,7 +91,18 @@ class ArraySite(Site):
             if (batch := digest_of_step(self._sample_before, self._sample)) is not None:
                 self._native.report_batch(batch)
             self._native.plan_and_step(tokens, shares)
+            self._may_have_open_work = True
             self._sample_before = self._sample.copy()
+
+    def _idle(self) -> None:
+        with self._timed():
+            plan = Plan(*self._native.plan())
+            if plan.refused_update or (plan.seal and self._may_have_open_work):
+                if self._marks_steps:  # A load since the last step is no work.
+                    self._native.before_update()
+                self._count_step(0)
+                self._native.step(0, plan._replace(merge=False))
+                self._may_have_open_work = False
 
     def _shares_of(self, decay: float | Mapping[str, float]) -> list[float]:
         if not isinstance(decay, Mapping):

@@ -1,5 +1,6 @@
 """Joins a Hugging Face Trainer to a run."""
 
+import dataclasses
 import inspect
 import sys
 import traceback
@@ -7,7 +8,7 @@ from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from functools import partial
 from types import FrameType
-from typing import Any
+from typing import Any, Literal
 
 import torch
 import transformers
@@ -15,9 +16,11 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 from transformers.trainer_utils import has_length
 
+from headwater.data import Data
 from headwater.errors import HeadwaterError
 from headwater.pytorch import TorchSite, join
-from headwater.pytorch.loaders import reshuffle
+from headwater.pytorch.loaders import LeasedLoader
+from headwater.pytorch.reseeding import reseed_process, reshuffle
 
 # The run's count of a finished job's steps may be a little short of its last step.
 FINISHED_SHARE = 0.95
@@ -37,9 +40,12 @@ WRAPPED = (
 class HeadwaterCallback(TrainerCallback):
     """Joins when training begins, and leaves when it ends.
 
-    The site gets an order of the data of its own. Its schedule follows the run, and it ends when
+    The run hands out the training data. The site's schedule follows the run, and it ends when
     the run has made `max_steps` steps after `start_step`. It reports its tokens and its loss.
     Checkpoints carry the newest version seen. `options` are those of `headwater.join`.
+
+    Members share a data set if it has the same content. `data` describes the set in place of that,
+    or is False to leave the order to the Trainer's own sampler.
     """
 
     def __init__(
@@ -47,6 +53,7 @@ class HeadwaterCallback(TrainerCallback):
         hub: str | None = None,
         durable_within_s: float = 0,
         start_step: int = 0,
+        data: Data | Literal[False] | None = None,
         **options: Any,
     ) -> None:
         for name in (name for name in WRAPPED if not hasattr(Trainer, name)):
@@ -54,14 +61,18 @@ class HeadwaterCallback(TrainerCallback):
                 f"the Trainer of transformers {transformers.__version__} has no {name}, so its "
                 "job couldn't follow the run's schedule. Install transformers 5.3 or a later 5.x"
             )
+        if not (data is None or data is False or isinstance(data, Data)):
+            raise HeadwaterError(f"data is {data!r:.80}; give a headwater.Data, or False")
+        self._data = data and dataclasses.replace(data, passes=None)  # max_steps ends the job.
         self.site: TorchSite | None = None
         self._hub = hub
         self._durable_within_s = durable_within_s
         self._start_step = start_step
         self._options = options
         self._cleanup = ExitStack()
-        self._first_step = 0  # The run's, when this job first began. It picks the data's order.
+        self._first_step = 0  # The run's, when this job first began. It picks the seeds.
         self._last_step = 0
+        self._resumed_in_epoch: str | None = None  # From this checkpoint, until the first batch.
         self._batches: list[tuple[torch.Tensor, torch.Tensor | int | None]] = []  # Loss, tokens.
         self._counts: dict[str, int | None] = {}  # Of the step, in each unit that it can count.
 
@@ -89,15 +100,13 @@ class HeadwaterCallback(TrainerCallback):
                 f"own, give every member HeadwaterCallback(start_step={site.first_step}). To make "
                 "the old schedule longer, raise max_steps"
             )
-        # A member that starts again with no checkpoint must not repeat its first batches.
+        # A member that starts again with no checkpoint must not repeat its random numbers.
         self._first_step = saved.get("first_step", 0) if state.global_step else site.first_step
         seed = hash((site.seed, self._first_step))
-        reshuffle(given["train_dataloader"], seed, site._ranks.gather)
+        reseed_process(seed)
+        self._direct_loader(site, given["train_dataloader"], seed)
         self._wrap("training_step", self._training_step)
         self._wrap("_finalize_training", partial(self._finalize_training, loop))
-        if not has_length(given["train_dataloader"]):
-            self._wrap("_run_epoch", self._run_epoch_of_stream)
-            self._wrap("get_batch_samples", self._get_batches_of_stream)
         if saved.get("seed") != site.seed:
             self._wrap("_load_rng_state", lambda *_: None)  # Other members may have them too.
         if "tokens_per_step" not in self._options:
@@ -134,6 +143,17 @@ class HeadwaterCallback(TrainerCallback):
             return
         with self._cleanup:
             self.site.leave(self._durable_within_s)
+
+    def _direct_loader(self, site: TorchSite, loader: object, seed: int) -> None:
+        leased = self._data is not False and LeasedLoader(site, loader, self._data, self._cleanup)
+        if leased and leased.is_leased:
+            self._wrap("_run_epoch", self._run_leased_epoch)
+            self._wrap("get_batch_samples", partial(self._get_leased_batches, leased))
+        else:
+            reshuffle(loader, seed, site._ranks.gather)
+        if not has_length(loader):
+            self._wrap("_run_epoch", self._run_epoch_of_stream)
+            self._wrap("get_batch_samples", self._get_batches_of_stream)
 
     def _save(self, state: TrainerState) -> None:
         """The Trainer writes its state into each checkpoint."""
@@ -196,6 +216,19 @@ class HeadwaterCallback(TrainerCallback):
             trainer.callback_handler.on_epoch_begin(trainer.args, trainer.state, trainer.control)
             trainer._run_epoch(epoch=epoch, **{name: known[name] for name in names})
         return method(*given, **named)
+
+    def _run_leased_epoch(self, method: Callable[..., None], **named: Any) -> None:
+        """A resumed Trainer would skip its earlier batches, but the run has left those out."""
+        if named["epoch"] == named["epochs_trained"] and named["steps_trained_in_current_epoch"]:
+            self._resumed_in_epoch = named["resume_from_checkpoint"]
+        method(**named | {"steps_trained_in_current_epoch": 0})
+
+    def _get_leased_batches(self, leased: LeasedLoader, *given: Any, **named: Any) -> object:
+        found = leased.read_step(*given, **named)
+        if self._resumed_in_epoch:  # The loader has drawn a random number as it began.
+            self._trainer._load_rng_state(self._resumed_in_epoch)
+            self._resumed_in_epoch = None
+        return found
 
     def _run_epoch_of_stream(
         self, method: Callable[..., None], *, epoch: int, epochs_trained: int, **named: Any

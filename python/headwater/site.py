@@ -7,7 +7,7 @@ import operator
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from types import TracebackType
 from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
@@ -15,11 +15,14 @@ from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 from headwater import _native
 from headwater.batches import digest_of
 from headwater.clock import Clock, Lead, Reading, Schedule, lead_of
+from headwater.data import Data, check_count
 from headwater.ending import Ending, cancelled_at_exit
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import EventPump, Record, say
 from headwater.records import Progress, Receipt, Version
+from headwater.samplers import Batches, Part, Row, Stream
 from headwater.settings import Settings
+from headwater.supply import Numbers, Supply
 
 if TYPE_CHECKING:
     from typing_extensions import Self  # Python 3.10's typing lacks it.
@@ -49,7 +52,8 @@ class Site:
     """A training loop's place in a run. Made by `headwater.join` or as an `ArraySite`.
 
     It leaves when the program or its `with` block ends without an exception.
-    `seed` differs from every other site's, and is the same on all ranks: shuffle the data with it.
+    `seed` differs from every other site's, and is the same on all ranks. Use it for dropout, and
+    to shuffle data that doesn't come from `batches` or `stream`.
     `unit` is what the loop's counts of tokens really count.
     """
 
@@ -80,6 +84,9 @@ class Site:
         self._clocks: dict[object, Clock] = {}
         self._leads: dict[object, Lead] = {}
         self._inside_s = 0.0
+        self._rank, self._rank_count = rank, ranks
+        self._supplies: set[Supply] = set()  # Those that have batches which no step holds.
+        self._stepping_thread: int | None = None
         seen = settings.newest_seen
         self._record.add("start", name=self.name, pid=self._pid, newest_seen=seen and seen[0])
         self._pump.start()
@@ -150,6 +157,50 @@ class Site:
                 schedule began before the run did.
         """
         return self._schedule_step(None, per_steps, per_tokens, start)
+
+    def batches(
+        self,
+        data: Data | Sequence[Data],
+        size: int,
+        *,
+        part: Part | None = None,
+        per_step: int | None = None,
+    ) -> Batches:
+        """Lists of indices that no other site gets in the same pass. Call it on every rank.
+
+        Iterate over it, or give it to a DataLoader as its `batch_sampler`. The next step holds all
+        the batches that the loop has received by then.
+
+        Args:
+            data: Or a list of sets to mix. The indices then count through them all, in that order.
+            size: The samples in this rank's batch. The last ones of the data may have fewer.
+            part: This rank's data-parallel rank, and the number of those. By default all differ.
+            per_step: The batches in each step, for a loop that takes them ahead of their steps.
+                A DataLoader's workers don't need it.
+        """
+        check_count("per_step", 1 if per_step is None else per_step)
+        part = self._checked_part(part, size)
+        supply = Supply(self, data, size * part[1], least=part[1])
+        supply.per_step = per_step or 0
+        return Batches(supply, part)
+
+    def stream(
+        self,
+        files: Data | Sequence[Data],
+        read: Callable[[int], Iterable[Row]],
+        size: int,
+        *,
+        part: Part | None = None,
+        at_once: int = 1,
+    ) -> Stream[Row]:
+        """Lists of `size` rows, from files that no other site gets in the same pass.
+
+        `read` gives the rows of the file with that index, in the same order on every rank. It mixes
+        `at_once` files. A file counts as trained with the step that has its last row.
+        """
+        check_count("at_once", at_once)
+        part = self._checked_part(part, size)
+        return Stream(Supply(self, files, 1, by_files=True), part, read, size, at_once)
 
     def state_dict(self) -> dict[str, int | str]:
         """Save it with a checkpoint, and pass it as `state=` to take no older version."""
@@ -269,6 +320,24 @@ class Site:
     def _after_leaving(self) -> None:
         """Raises if the loop did some work that the library couldn't send."""
 
+    def _checked_part(self, part: Part | None, size: int) -> Part:
+        check_count("a batch's size", size)
+        match (self._rank, self._rank_count) if part is None else part:
+            case int(rank), int(count) if 0 <= rank < count <= self._rank_count:
+                return rank, count
+        raise HeadwaterError(
+            f"part is {part!r:.80}; give this rank's data-parallel rank and the number of those, "
+            f"which is at most the site's {self._rank_count}"
+        )
+
+    def _broadcast_for(self, request: object) -> Callable[[Numbers], None] | None:
+        """A way to overwrite numbers with the first rank's. All ranks must make one request."""
+        return None
+
+    def _idle(self) -> None:
+        """Sends the last steps, for a loop that has nothing to train until a version holds them."""
+        raise NotImplementedError
+
     def _schedule_step(
         self, schedule: Schedule | None, steps: int, tokens: int | None, start: int
     ) -> int:
@@ -302,6 +371,9 @@ class Site:
         losses, self._losses = self._losses, []
         for loss in losses:
             self._report_loss(loss)
+        self._stepping_thread = threading.get_ident()
+        for supply in self._supplies.copy():
+            supply.on_step(has_tokens=tokens > 0)
         self._ending.note_step()
         self._steps += 1
         self._tokens += tokens

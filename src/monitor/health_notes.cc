@@ -92,7 +92,7 @@ std::vector<Note> HealthNotes(const proto::Picture& picture) {
     notes.push_back(
         {"", fmt::format("sites {} and {} send the same work, so together they are no "
                          "better than one. Give each its own data, such as by "
-                         "shuffling with site.seed",
+                         "taking it from site.batches",
                          fmt::join(names.begin(), names.end() - 1, ", "), names.back())});
   }
   for (const proto::RunHealth::Region& region : health.regions()) {

@@ -1,124 +1,176 @@
-"""Gives a data loader that someone else has built an order of this site's own."""
+"""Makes a data loader that the Trainer has built take its samples from the run."""
 
 import itertools
 import logging
-import random
-from collections.abc import Callable, Iterator
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
-import numpy as np
-import torch
-from torch.utils.data import IterableDataset, SequentialSampler
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
 
+from headwater.content import digest_of_rows
+from headwater.data import Data
+from headwater.errors import HeadwaterError
 from headwater.events import say
+from headwater.pytorch.reseeding import picks_by_position, streams_in
+from headwater.pytorch.site import TorchSite
+from headwater.samplers import Stream
+from headwater.supply import Supply
 
-# No job has so many epochs, and a sampler's own seed can be added without passing 32 bits.
-OFFSETS = range(2**24, 2**30)
-# What skip, take and shard make of a stream of the package `datasets`.
-BY_POSITION = ("SkipExamplesIterable", "TakeExamplesIterable", "StepExamplesIterable")
-# In the names of what shuffle, and interleaving at random, add to such a stream.
-SHUFFLING = ("Shuffl", "Randomly", "InterleavedShards")
-
-Parts = set[tuple[int, int]]  # Of the data: each is a rank, and the number of ranks.
-
-
-class _Rotated(SequentialSampler):
-    """Keeps the order of the data, but begins somewhere in it and goes round."""
-
-    offset = 0.0  # As a share of the data.
-
-    def __iter__(self) -> Iterator[int]:
-        first = int(self.offset * len(self))
-        return itertools.chain(range(first, len(self)), range(first))
+# A site that stops in the middle of a file leaves all of it to be trained again.
+FEWEST_FILES = 32
+PROBED_FILES = 8
+# The parts of a stream of the package `datasets` that treat each file by itself.
+BY_FILE = {
+    *("", "Arrow", "RebatchedArrow", "SelectColumns", "VerticallyConcatenatedMultiSources"),
+    *("Mapped", "Filtered", "Formatted", "BufferShuffled"),
+}
 
 
-def reshuffle(loader: object, seed: int, gather: Callable[[Parts], list[Parts]]) -> None:
-    """Whatever shuffles takes its order from the epoch, a generator or the process's own seeds.
-
-    The last also pick dropout and masks. Ranks that had equal seeds keep equal ones. `gather` gives
-    a thing of each of the site's ranks.
+class Feed:
+    """Stands in for a loader's sampler, or for its stream. Only the training loop gets the run's
+    samples from it. Any other reader, such as a callback that shows a batch, gets the original's.
     """
-    offset = OFFSETS[seed % len(OFFSETS)]
-    streams = list(_streams_in(getattr(loader, "dataset", None), set()))
-    is_split = any(map(_picks_by_position, streams))
-    # Members that shuffle the data and then take a part each must all shuffle it alike.
-    parts = set[tuple[int, int]]().union(*gather(_parts_taken([*_sources(loader), *streams])))
-    is_shared = any((rank, count) not in parts for _, count in parts for rank in range(count))
-    if is_split:
-        say(
-            logging.WARNING,
-            "the stream picks its rows by position, so another order would be another split. It "
-            "keeps its order in every epoch: give each member other files",
+
+    def __init__(self, original: Any, supply: Supply, read: Callable[[], Iterator[Any]]) -> None:
+        self._original, self._supply, self._read = original, supply, read
+        self._is_for_step = False
+
+    def __iter__(self) -> Iterator[Any]:
+        return self._read() if self._is_for_step else iter(self._original)
+
+    @contextmanager
+    def for_step(self) -> Iterator[Supply]:
+        self._supply.on_skipped_step()  # No step has followed what the loop still has.
+        self._is_for_step = True
+        try:
+            yield self._supply
+        finally:
+            self._is_for_step = False
+
+
+class RowFeed(Feed):
+    def __len__(self) -> int:
+        return len(self._original)
+
+
+class FileFeed(Feed, IterableDataset[Any]):
+    pass
+
+
+class LeasedLoader:
+    """Every rank makes one. `data` describes the loader's rows or files, in place of a digest."""
+
+    def __init__(self, site: TorchSite, loader: Any, data: Data | None, undo: ExitStack) -> None:
+        self._site, self._undo = site, undo
+        self._loader = getattr(loader, "base_dataloader", loader)
+        # Accelerate then reads on the first rank, and sends the others their batches.
+        self._alone = type(loader).__name__ == "DataLoaderDispatcher"
+        self._dispatched = site._ranks.count if self._alone and not loader.split_batches else 1
+        self._feed: Feed | None = None
+        is_stream = isinstance(getattr(self._loader, "dataset", None), IterableDataset)
+        try:
+            found: Data | str = self._files(data) if is_stream else self._rows(data)
+        except HeadwaterError as error:
+            found = str(error)
+        if any(each != found for each in site._ranks.gather(found)):
+            found = "this site's ranks have different data"
+        self.is_leased = isinstance(found, Data)
+        if isinstance(found, Data):
+            if site._rank == 0 or not self._alone:
+                (self._lease_files if is_stream else self._lease_rows)(found)
+        elif data:
+            raise HeadwaterError(f"the run can't hand out {data.name!r}: {found}")
+        elif site._rank == 0:
+            line = "the run can't hand out this data, so members that share it may repeat samples"
+            say(logging.WARNING, f"{line}: {found}")
+
+    def read_step(self, read: Callable[..., Any], *given: object, **named: object) -> object:
+        """Calls `read`, whose result begins with the list of one step's batches."""
+        if not self._feed:
+            return read(*given, **named)
+        with self._feed.for_step() as supply:
+            found = read(*given, **named)
+            if isinstance(self._feed, RowFeed):
+                supply.receive(len(found[0]))
+            return found
+
+    @property
+    def _batcher(self) -> Any:
+        """With several ranks, each makes all ranks' batches, and Accelerate then picks its own."""
+        outer = getattr(self._loader, "batch_sampler", None)
+        is_split = type(outer).__name__ == "BatchSamplerShard"
+        return self._loader.batch_sampler.batch_sampler if is_split else outer
+
+    def _rows(self, given: Data | None) -> Data:
+        sampler: Any = (
+            self._batcher.sampler if type(self._batcher) is BatchSampler else self._batcher
         )
-    for source in _sources(loader) if is_split or not is_shared else ():
-        if hasattr(type(source), "set_epoch"):
-            source.set_epoch = partial(_set_epoch, source, None if is_split else offset)
-            source.set_epoch(0)
-        if type(source) in (SequentialSampler, _Rotated):
-            source.__class__, source.offset = _Rotated, random.Random(offset).random()
-        if isinstance(generator := getattr(source, "generator", None), torch.Generator):
-            generator.manual_seed(generator.initial_seed() ^ offset)
-    for stream in filter(_never_shuffles, () if is_split or is_shared else streams):
-        stream.set_epoch = partial(_set_plain_epoch, stream, offset)
-        stream.set_epoch(0)
-        say(logging.WARNING, "a stream never shuffles, so give each member other files of it")
-    process_seed = (torch.initial_seed() + offset) % 2**32
-    for set_seed in (torch.manual_seed, random.seed, np.random.seed):
-        set_seed(process_seed)
+        is_random = type(sampler).__name__ in ("RandomSampler", "SeedableRandomSampler")
+        is_plain = not sampler.replacement if is_random else type(sampler) is SequentialSampler
+        if not is_plain or len(sampler) != len(rows := self._loader.dataset):
+            picker = self._loader if sampler is None else sampler
+            raise HeadwaterError(f"its {type(picker).__name__} picks the rows by itself")
+        if not getattr(self._loader, "in_order", True):
+            raise HeadwaterError("dataloader_in_order is off")
+        if given and given.size != len(rows):
+            raise HeadwaterError(f"the training set has {len(rows)} rows, not {given.size}")
+        return given or Data.of(rows, "train", passes=None, block=1 if is_random else len(rows))
 
+    def _lease_rows(self, data: Data) -> None:
+        outer = self._loader.batch_sampler
+        ranks = 1 if outer is self._batcher or outer.split_batches else outer.num_processes
+        size = self._batcher.batch_size * ranks * self._dispatched
+        supply = Supply(self._site, data, size, least=size, alone=self._alone)
 
-def _sources(holder: object, depth: int = 4) -> Iterator[Any]:
-    """Samplers and streams. The epoch of any other data set may mean more than its order."""
-    for name in ("sampler", "batch_sampler", "dataset") * bool(depth):
-        source = getattr(holder, name, None)
-        if source is not None and (name != "dataset" or isinstance(source, IterableDataset)):
-            yield source
-            yield from _sources(source, depth - 1)
+        def indices() -> Iterator[int]:
+            supply.give_back(received=False)  # The last epoch's loader had them ready.
+            while taken := supply.take(may_wait=False):
+                yield from taken.indices.tolist()
 
+        self._feed = RowFeed(self._batcher.sampler, supply, indices)
+        self._replace(self._batcher, sampler=self._feed)
 
-def _streams_in(part: object, seen: set[int]) -> Iterator[Any]:
-    """A stream, and all that it is made of."""
-    is_stream = isinstance(part, IterableDataset) or type(part).__module__.startswith("datasets.")
-    if not is_stream or id(part) in seen:
-        return
-    seen.add(id(part))
-    yield part
-    for held in getattr(part, "__dict__", {}).values():
-        for each in held if isinstance(held, list | tuple) else [held]:
-            yield from _streams_in(each, seen)
+    def _files(self, given: Data | None) -> Data:
+        stream = self._loader.dataset
+        parts = [x for x in streams_in(stream, set()) if type(x).__name__.endswith("Iterable")]
+        kinds = {type(x).__name__.removesuffix("Iterable").removesuffix("Examples") for x in parts}
+        is_whole = type(stream).__module__.startswith("datasets.") and not stream._distributed
+        if not (is_whole and kinds <= BY_FILE) or any(map(picks_by_position, parts)):
+            raise HeadwaterError("the stream can't be read file by file")
+        if self._site._ranks.count > 1 and not self._alone:
+            raise HeadwaterError("dispatch_batches is off")
+        if given and given.size != stream.num_shards:
+            raise HeadwaterError(f"the stream has {stream.num_shards} files, not {given.size}")
+        if given:
+            return given
+        if stream.num_shards < FEWEST_FILES:
+            raise HeadwaterError(f"the stream has fewer than {FEWEST_FILES} files")
 
+        def first_row(probe: int) -> object:
+            file = stream.shard(stream.num_shards, probe * stream.num_shards // PROBED_FILES)
+            return next(iter(file), None)
 
-def _picks_by_position(stream: object) -> bool:
-    """An epoch would shuffle the rows that it picks from."""
-    held = getattr(stream, "__dict__", {})
-    return type(stream).__name__ in BY_POSITION or bool(held.get("with_indices"))
+        content = digest_of_rows(first_row, PROBED_FILES)
+        if content == digest_of_rows(lambda _: None, PROBED_FILES):
+            raise HeadwaterError("the stream's files seem to be empty")
+        return Data("train", stream.num_shards, content=content, passes=None)
 
+    def _lease_files(self, data: Data) -> None:
+        stream, workers = self._loader.dataset, self._loader.num_workers
 
-def _never_shuffles(stream: object) -> bool:
-    """A stream of `datasets` shuffles its files in any epoch but the first, unasked."""
-    if not (type(stream).__module__.startswith("datasets.") and hasattr(stream, "set_epoch")):
-        return False
-    names = [type(part).__name__ for part in _streams_in(stream, set())]
-    return not any(word in name for name in names for word in SHUFFLING)
+        def read(index: int) -> Iterable[object]:
+            file = stream.shard(stream.num_shards, index)
+            file.set_epoch(self._site.seed + self._site.progress.steps)  # For its shuffle buffer.
+            chunks = DataLoader(file, 256, num_workers=min(workers, 1), collate_fn=list)
+            return itertools.chain.from_iterable(chunks)
 
+        supply = Supply(self._site, data, 1, by_files=True, alone=True)
+        rows = Stream(supply, (0, 1), read, 1, at_once=max(workers, 1))
+        self._feed = FileFeed(stream, supply, lambda: itertools.chain.from_iterable(rows))
+        self._replace(self._loader, dataset=self._feed, num_workers=0)
 
-def _parts_taken(sources: list[object]) -> Parts:
-    """By a DistributedSampler, by split_dataset_by_node, and by their like."""
-    found = [
-        (getattr(each, "rank", None), getattr(each, name, None))
-        for each in sources
-        for name in ("num_replicas", "world_size")
-    ]
-    return {(at, count) for at, count in found if isinstance(at, int) and isinstance(count, int)}
-
-
-def _set_epoch(source: Any, offset: int | None, epoch: int) -> None:
-    """One source may pass its epoch on to another, or back to itself."""
-    own = 0 if offset is None else epoch if epoch >= offset else epoch + offset
-    type(source).set_epoch(source, own)
-
-
-def _set_plain_epoch(source: Any, offset: int, epoch: int) -> None:
-    """What wraps it may pass on an epoch that has the offset."""
-    type(source).set_epoch(source, epoch - offset if epoch >= offset else epoch)
+    def _replace(self, holder: object, **attributes: object) -> None:
+        """A DataLoader refuses a plain assignment."""
+        self._undo.callback(vars(holder).update, {key: vars(holder)[key] for key in attributes})
+        vars(holder).update(attributes)

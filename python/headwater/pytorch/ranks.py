@@ -1,5 +1,6 @@
 """How the processes of a site stay in step."""
 
+from collections.abc import Callable
 from datetime import timedelta
 from typing import NamedTuple, TypeVar
 
@@ -9,6 +10,7 @@ from torch.distributed import distributed_c10d
 
 from headwater.pytorch.edits import Change, Echo
 from headwater.records import Plan
+from headwater.supply import Numbers
 
 VOTE_NUMBERS = 9
 # Ranks merge once all have a new model. One that got the last model late would wait for ever.
@@ -54,6 +56,13 @@ class Ranks:
             self._follow_timeout()
             dist.broadcast_object_list(things, group_src=rank, group=self._control)
         return things[0]
+
+    def new_broadcast(self) -> Callable[[Numbers], None] | None:
+        """It has a group of its own, so that a loader's thread may use it during a vote."""
+        if not self._control:
+            return None
+        group = self._new_group(tuple(range(self.count)), "gloo")
+        return lambda numbers: dist.broadcast(torch.from_numpy(numbers), group_src=0, group=group)
 
     def gather(self, thing: Thing) -> list[Thing]:
         things = [thing] * self.count

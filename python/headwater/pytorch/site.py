@@ -42,6 +42,7 @@ from headwater.pytorch.zeros import MaskedZeros
 from headwater.records import Place, Plan
 from headwater.settings import FilePath, Settings, find_settings, read_state
 from headwater.site import Site, checked_unit, token_count
+from headwater.supply import Numbers
 
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
 
@@ -175,6 +176,8 @@ class TorchSite(Site):
             if seen[0] > self._ranks.most(self.version.number):
                 raise HeadwaterError("this state is ahead of the site; load it before any step")
             return
+        if self._supplies:
+            raise HeadwaterError("this site has taken batches; load its state before the first")
         settings = dataclasses.replace(self._settings, newest_seen=seen, leads=leads)
         kept = self.tokens_per_step, self.unit
         self._inventory.refresh()
@@ -286,6 +289,7 @@ class TorchSite(Site):
             self._unreported += [tokens] * has_trained
             return
         if not agreed.has_trained:
+            self._skip_batches()
             return
         if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
             self._put_back()  # The step goes too, since its gradient was that of other weights.
@@ -305,6 +309,31 @@ class TorchSite(Site):
         self._carry_out(tokens, agreed.plan)
         # Buffers pass through the host, which has to wait for them anyway.
         edits.begin_step(may_trust=bool(self._memory.on_device and not self._memory.slots))
+
+    def _skip_batches(self) -> None:
+        for supply in self._supplies.copy():
+            supply.on_skipped_step()
+
+    def _broadcast_for(self, request: object) -> Callable[[Numbers], None] | None:
+        if any(each != request for each in self._ranks.gather(request)):
+            raise HeadwaterError(
+                "this site's ranks have different data, or ask for batches of different sizes. "
+                "Give every rank the whole data: the site splits each batch among them"
+            )
+        return self._ranks.new_broadcast()
+
+    def _idle(self) -> None:
+        with self._timed(), self._stopping_on_error(), ExitStack() as scope:
+            self._finish_seal()
+            own = Plan(*self._native.plan())
+            seals = self._has_open_work and not self._ranks.most(not own.seal)
+            plan = Plan(False, seals, self._ranks.most(own.refused_update))
+            if plan.refused_update:
+                self._memory.release()
+                scope.callback(self._memory.hold)
+            if plan.touches:
+                self._count_step(0)
+                self._carry_out(0, plan)
 
     def _audit(self, frozen_changed: bool) -> None:
         """The checks that cost too much for every step. The first comes before any work is sent."""
@@ -385,6 +414,7 @@ class TorchSite(Site):
     def _put_back(self) -> None:
         self._dropped_after = self._steps
         self._unreported.clear()
+        self._skip_batches()
         self._decay.take()
         self._release(was_load=True)
         self._memory.push()

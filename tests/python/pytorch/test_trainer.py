@@ -4,6 +4,7 @@ import itertools
 import json
 import sys
 import time
+import types
 from pathlib import Path
 
 import headwater
@@ -224,6 +225,52 @@ def test_the_runs_unit_may_be_set_in_the_middle_of_a_step(run):
 def test_a_stream_keeps_its_split_and_is_shuffled_where_that_is_safe(run):
     python = Path(sys.prefix, "titan/bin/python")  # It has the package `datasets`.
     output_of(run.python(Path(__file__).with_name("streams.py"), python=python))
+
+
+def test_members_split_the_files_of_a_stream(run):
+    script, python = Path(__file__).with_name("streaming_trainer.py"), "titan/bin/python"
+    output_of(run.python(script, run.folder / "out", python=Path(sys.prefix, python)))
+
+
+@pytest.mark.parametrize("strategy", ["random", "sequential"])
+def test_members_train_each_row_once_in_each_epoch_of_the_run(run, strategy):
+    more = {"gradient_accumulation_steps": 2, "dataloader_num_workers": 1}
+    jobs = [
+        Job(
+            run,
+            168,
+            options={"name": name},
+            max_steps=end,
+            train_sampling_strategy=strategy,
+            **more,
+        )
+        for name, end in [("a", 4), ("b", 9), ("c", 25)]
+    ]
+    rows = [row for job in jobs for row in job.train().model.rows]
+    assert sorted(rows[:168]) == sorted(rows[168:336]) == [*range(168)]
+    assert (rows[:168] == [*range(168)]) == (strategy == "sequential")
+
+
+def test_a_callback_may_look_at_the_loader_and_a_skipped_step_is_trained_later(run):
+    def look():
+        next(iter(job.trainer.callback_handler.train_dataloader))
+
+    job = Job(run, 80, look, max_steps=10)
+    step = (optimizer := job.trainer.create_optimizer()).step
+    optimizer.step = types.MethodType(lambda *_: len(job.rates) != 3 and step(), optimizer)
+    rows = job.train().model.rows
+    assert sorted(rows[:24] + rows[32:]) == [*range(80)]
+
+
+def test_data_that_the_run_does_not_hand_out_is_named(run, caplog):
+    Job(run, 80, options={"data": False}, max_steps=2).train()
+    assert "can't hand out" not in caplog.text
+    grouped = {"max_steps": 40, "train_sampling_strategy": "group_by_length"}
+    with pytest.raises(headwater.HeadwaterError, match="can't hand out 'mine'"):
+        Job(run, 80, options={"data": headwater.Data("mine", 80)}, **grouped).train()
+    Job(run, 80, **grouped).train()
+    assert "LengthGroupedSampler picks the rows" in caplog.text
+    assert "no site has asked" in headwater_command("data", run.folder)
 
 
 def test_the_tokens_of_all_ranks_are_counted(run):

@@ -1,0 +1,145 @@
+"""What a loop iterates over to get its part of the run's data."""
+
+import inspect
+import threading
+import traceback
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Generic, TypeVar
+
+from headwater.errors import HeadwaterError
+from headwater.supply import Supply, Taken
+
+Row = TypeVar("Row")
+Part = tuple[int, int]  # Of a site's batch: which one, and of how many.
+
+# These hold a batch back, where we can't see when the loop gets it.
+PREFETCHERS = ("accelerate.data_loader", ".loops.fetchers")
+
+
+class Sampler:
+    """With several ranks, all make the same calls at the same points of the loop."""
+
+    def __init__(self, supply: Supply, part: Part) -> None:
+        self._supply = supply
+        self._part, self._parts = part
+        self._iterations = 0
+
+    @property
+    def passes_done(self) -> list[int]:
+        """For each set, how many passes acknowledged versions hold whole."""
+        return self._supply.passes_done
+
+    def remain(self) -> bool:
+        """Waits until the run has samples for this site, or has done all passes."""
+        return self._supply.remains()
+
+    def close(self) -> None:
+        """Gives back all that no step holds, and asks for no more. Leaving does that too."""
+        self._supply.close()
+
+    def _begin(self) -> Callable[[bool], Taken | None]:
+        """Ends any earlier iteration. Returns how the new one takes a batch."""
+        self._iterations = number = self._iterations + 1
+        self._supply.give_back(received=False)
+        if self._supply.site._steps == 0:  # The loop only had a look at a batch.
+            self._supply.give_back(received=True)
+
+        def take(may_wait: bool) -> Taken | None:
+            if number != self._iterations:
+                raise HeadwaterError(
+                    "a later iteration over these batches has ended this one; use one at a time"
+                )
+            return self._supply.take(may_wait)
+
+        return take
+
+
+class Batches(Sampler):
+    """Lists of indices, from `Site.batches`. It is also a `batch_sampler` for a DataLoader."""
+
+    def __iter__(self) -> Iterator[list[int]]:
+        take, supply = self._begin(), self._supply
+        loader = None if supply.per_step else _prefetching_loader()
+        while True:
+            is_apart = supply.site._stepping_thread not in (None, threading.get_ident())
+            if is_apart and not supply.per_step:
+                raise _needs_per_step("another thread")
+            if not (taken := take(not supply.per_step)):
+                return
+            if loader:
+                taken.is_received = _was_delivered(loader())
+            elif not supply.per_step:
+                taken.receive()
+            yield taken.indices[self._part :: self._parts].tolist()
+
+    def give_back(self) -> None:
+        """The loop has skipped what it got since its last step, and wants that trained later."""
+        self._supply.on_skipped_step()
+
+
+class Stream(Sampler, Generic[Row]):
+    """Lists of rows, from `Site.stream`."""
+
+    def __init__(
+        self,
+        supply: Supply,
+        part: Part,
+        read: Callable[[int], Iterable[Row]],
+        size: int,
+        at_once: int,
+    ) -> None:
+        super().__init__(supply, part)
+        self._read, self._size, self._at_once = read, size * self._parts, at_once
+
+    def __iter__(self) -> Iterator[list[Row]]:
+        take = self._begin()
+        files: deque[tuple[Taken, Iterator[Row], Row]] = deque()  # Each with its next row.
+        rows: list[Row] = []
+
+        def read_on(taken: Taken, reader: Iterator[Row]) -> None:
+            try:
+                files.append((taken, reader, next(reader)))
+            except StopIteration:
+                taken.receive()
+
+        while True:
+            while len(files) < self._at_once and (taken := take(True)):
+                read_on(taken, iter(self._read(int(taken.indices[0]))))
+            if not (count := len(files)):
+                break
+            while len(files) == count:
+                taken, reader, row = files.popleft()
+                rows.append(row)
+                read_on(taken, reader)
+                if len(rows) == self._size:
+                    yield rows[self._part :: self._parts]
+                    rows.clear()
+        if rows:
+            yield rows[self._part :: self._parts] or rows[-1:]
+
+
+def _needs_per_step(who: str) -> HeadwaterError:
+    return HeadwaterError(
+        f"{who} takes these batches ahead of the loop, so the site can't see which step trains "
+        "them. Pass per_step=, with the number of batches in each optimizer step"
+    )
+
+
+def _prefetching_loader() -> Callable[[], Any] | None:
+    """The iterator of the DataLoader that is calling, if that has workers."""
+    found = None
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        module = frame.f_globals.get("__name__", "")
+        if module.endswith(PREFETCHERS):
+            raise _needs_per_step(module.partition(".")[0])
+        if frame.f_code.co_name == "_try_put_index":
+            found = weakref.ref(frame.f_locals["self"])
+    return found
+
+
+def _was_delivered(loader: Any) -> Callable[[], bool]:
+    """For the batch that the loader is about to send to a worker."""
+    task, outstanding = loader._send_idx, loader._task_info
+    return lambda: task not in outstanding

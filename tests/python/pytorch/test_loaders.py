@@ -1,0 +1,94 @@
+"""The run hands out the data to PyTorch's loaders."""
+
+from pathlib import Path
+
+import headwater
+import pytest
+import torch
+from accelerate import Accelerator
+from command import objects
+from headwater import Data
+from loops import Climber
+from torch.utils.data import DataLoader
+from trials import launch
+
+ROWS = list(range(203))
+
+
+def in_ledger(run):
+    rows = objects("data", run.folder, "--from=0", "--samples")
+    return sorted(index for row in rows for each in row["samples"] for index in each["indices"])
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"num_workers": 2}, {"num_workers": 2, "persistent_workers": True, "in_order": False}],
+    ids=str,
+)
+def test_only_batches_that_the_loop_got_count_however_far_the_workers_are_ahead(run, options):
+    climber, trained = Climber(run), []
+    loader = DataLoader(ROWS, batch_sampler=climber.site.batches(Data.of(ROWS), 4), **options)
+    next(iter(loader))
+    for _ in range(2):
+        for number, batch in enumerate(loader, 1):
+            trained += batch.tolist()
+            climber.climb(number % 3 == 0)
+            if number == 12:
+                break
+    climber.site.leave()
+    assert in_ledger(run) == sorted(trained)
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_a_loader_ends_with_the_pass_though_an_update_is_refused(run, device, workers):
+    model = torch.nn.ParameterDict({"w": torch.ones(256, device=device)})
+    climber, trained = Climber(run, model), []
+    batches = climber.site.batches(Data.of(ROWS), 4)
+    loader = DataLoader(ROWS, batch_sampler=batches, num_workers=workers)
+    model["w"].register_hook(lambda grad: grad * torch.nan if len(trained) == 200 else grad)
+    while batches.remain():
+        for batch in loader:
+            trained += batch.tolist()
+            climber.climb(1)
+    assert in_ledger(run) == ROWS
+    assert set(trained[196:203]) <= set(trained[203:])
+    assert climber.finish()["w"].isfinite().all()
+
+
+def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog):
+    model = torch.nn.Linear(4, 4)
+    optimizer = torch.optim.SGD(model.parameters(), 0.001, fused=True)
+    site, scaler = run.join(headwater.join, model, optimizer), torch.amp.GradScaler("cpu")
+    tried = []
+    for batch in site.batches(Data("rows", 12, block=12), 1):
+        overflows = batch == [5] or len(tried) < 2
+        tried += batch
+        scaler.scale(model.weight.sum() * (torch.inf if overflows else 1)).backward()
+        scaler.step(optimizer)
+        scaler.update()
+        optimizer.zero_grad()
+    assert sorted(tried) == sorted([*range(12), 0, 1, 5])
+    assert "two steps on sample 5" in caplog.text
+
+
+def test_loaders_whose_batches_could_not_be_followed_raise(run):
+    batches = Climber(run).site.batches(Data.of(ROWS), 4)
+    with pytest.raises(headwater.HeadwaterError, match=r"accelerate takes .* per_step="):
+        next(iter(Accelerator(cpu=True).prepare(DataLoader(ROWS, batch_sampler=batches))))
+
+    class InWorker(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(batches)
+
+    with pytest.raises(headwater.HeadwaterError, match="worker can't take"):
+        next(iter(DataLoader(InWorker(), num_workers=1)))
+    next(earlier := iter(batches))
+    next(iter(batches))
+    with pytest.raises(headwater.HeadwaterError, match="one at a time"):
+        next(earlier)
+
+
+def test_ranks_split_each_batch_and_end_together(run, monkeypatch):
+    monkeypatch.setenv("HEADWATER_HUB", run.options()["hub"])
+    monkeypatch.setenv("HEADWATER_CREDENTIALS", str(run.options()["credentials"]))
+    launch(Path(__file__).with_name("loading_ranks.py"), run.folder, ranks=2)

@@ -1,0 +1,152 @@
+"""The run hands out the data to sites of NumPy arrays."""
+
+import itertools
+import random
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+
+import numpy as np
+import pytest
+from command import objects
+from headwater import Data, HeadwaterError, Site
+from local_run import step_until
+from tally import Tally
+
+
+def test_a_site_alone_trains_each_sample_once_in_each_pass(plain_run):
+    tally = Tally(plain_run, 203)
+    batches = tally.site.batches(Data("rows", 203, passes=2), 8)
+    trained = tally.train(batches)
+    assert trained[:203] != sorted(trained[:203]) != trained[203:]
+    assert batches.passes_done == [2]
+    assert not batches.remain()
+    assert plain_run.exported()["counts"].tolist() == pytest.approx([2] * 203)
+
+
+def test_sites_split_a_set_that_they_share_and_no_other(run):
+    rows = np.arange(600)
+    other = np.where(rows == 417, 0, rows)
+    tallies = [Tally(run, 600, region=region) for region in ("north", "north", "south", "south")]
+
+    def train(tally, own):
+        return tally.train(tally.site.batches(Data.of(own), 4))
+
+    with ThreadPoolExecutor(4) as pool:
+        *shared, alone = pool.map(train, tallies, [rows, rows.copy(), rows, other])
+    assert sorted(itertools.chain(*shared)) == sorted(alone) == [*range(600)]
+
+
+def test_what_a_crash_loses_is_trained_after_a_restart_with_no_state(plain_run):
+    data = Data("rows", 400)
+    for steps, end in [(10, Site.leave), (30, Site.close), (None, Site.leave)]:
+        tally = Tally(plain_run, 400, name="a")
+        tally.train(islice(tally.site.batches(data, 4), steps))
+        end(tally.site)
+    counts = plain_run.exported()["counts"]
+    assert 0 < counts.min() <= counts.max() < 1.01
+
+
+def test_a_batch_that_is_given_back_or_only_looked_at_is_trained_later(plain_run):
+    tally = Tally(plain_run, 40)
+    batches = tally.site.batches(Data("rows", 40), 4)
+    next(iter(batches))
+    for number, batch in enumerate(batches):
+        batches.give_back() if number in (3, 10) else tally.train([batch])
+    assert sorted(tally.trained) == [*range(40)]
+
+
+def test_a_mixture_follows_its_schedule(run):
+    tally = Tally(run, 30_000)
+    web, code = Data("web", 20_000, weight=3), Data("code", 10_000, weight={40: 0, 41: 1})
+    batches = iter(tally.site.batches([web, code], 8))
+    assert max(tally.train(islice(batches, 40))) < 20_000
+    step_until(lambda: tally.site.progress.steps > 41, lambda: tally.train(islice(batches, 1)))
+    assert sum(index >= 20_000 for index in tally.train(islice(batches, 20))[-160:]) in (39, 40, 41)
+
+
+def test_blocks_stay_together_in_a_set_too_large_for_a_table(run):
+    site = Tally(run, 1).site
+    batch = next(iter(site.batches(Data("shards", 10**12, block=64), 256)))
+    assert batch == [first + offset for first in batch[::64] for offset in range(64)]
+    assert max(batch) - min(batch) > 10**9
+
+
+def test_a_stream_goes_by_files_and_one_that_was_left_unfinished_comes_again(run, tmp_path):
+    paths = [tmp_path / f"{number}.txt" for number in range(12)]
+    for number, path in enumerate(paths):
+        path.write_text(" ".join(map(str, range(10 * number, 10 * number + 10))))
+
+    def stream_of(tally, **options):
+        def read(index):
+            return map(int, paths[index].read_text().split())
+
+        return tally.site.stream(Data.of_files(paths), read, 4, **options)
+
+    first = Tally(run, 120)
+    first.train(islice(stream_of(first), 6))
+    first.site.leave()
+    second = Tally(run, 120)
+    second.train(stream_of(second, at_once=3))
+    assert sorted(first.trained[:20] + second.trained) == [*range(120)]
+    assert len({row // 10 for row in second.trained[:3]}) == 3
+    assert objects("data", run.folder)[0]["passes_done"] == 1
+
+
+def test_content_ignores_augmentation_and_leaves_the_random_numbers_alone():
+    class Augmented(list):
+        def __getitem__(self, index):
+            return {"ids": super().__getitem__(index), "crop": (random.random(), np.random.rand())}
+
+    random.seed(1)
+    state, first = random.getstate(), Data.of(Augmented(range(9)))
+    assert random.getstate() == state
+    random.seed(2)
+    assert Data.of(Augmented(range(9))) == first != Data.of(Augmented([*range(8), 0]))
+
+
+def test_content_is_the_same_in_every_release():
+    rows = [{"ids": np.arange(n), "text": "é" * n, "more": [n, None, [1.5]]} for n in range(50)]
+    assert Data.of(rows).content.hex() == "a89d551c3a70dbbb60f1008c0c68cece"
+
+
+def test_a_thread_that_takes_batches_ahead_must_say_how_many_a_step_has(plain_run):
+    tally = Tally(plain_run, 48)
+    tally.site.step(0)
+    batches = tally.site.batches(Data("rows", 48), 4)
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(HeadwaterError, match="per_step="):
+            pool.submit(list, batches).result()
+        batches = tally.site.batches(Data("rows", 48), 4, per_step=2)
+        ahead = pool.submit(list, islice(batches, 6)).result()
+    tally.train([ahead[0] + ahead[1]])
+    tally.site.leave()
+    rows = objects("data", plain_run.folder, "--from=0", "--samples")
+    assert sorted(rows[0]["samples"][0]["indices"]) == sorted(tally.trained)
+
+
+def test_bad_requests_name_their_cause(run):
+    class Changing(list):
+        def __getitem__(self, _):
+            return self.pop()
+
+    site, data = Tally(run, 8).site, Data("rows", 8)
+    for ask, cause in [
+        (lambda: Data.of([]), "size is 0"),
+        (lambda: Data.of(iter([1])), "no rows by index"),
+        (lambda: Data.of(Changing(range(9))), "differs each time"),
+        (lambda: Data("a", 8, passes=0), "passes is 0"),
+        (lambda: Data("a", 8, weight="1"), "weight is '1'"),
+        (lambda: site.batches([1, 2], 4), "give a headwater.Data"),
+        (lambda: site.batches(data, -1), "size is -1"),
+        (lambda: site.batches(data, 2**40), r"1 to 2\^24"),
+        (lambda: site.batches(data, 4, part=(1, 2)), "part is"),
+        (lambda: site.batches(Data("a", 2**50), 4), r"1 to 2\^48"),
+        (lambda: site.batches(Data("a", 8, weight=-1), 4), "not negative"),
+        (lambda: site.batches([data, data], 4), "an earlier one"),
+    ]:
+        with pytest.raises(HeadwaterError, match=cause):
+            ask()
+    batches = site.batches(data, 4)
+    assert len([*batches]) == 2
+    with pytest.raises(HeadwaterError, match="no step has followed"):
+        batches.remain()
