@@ -5,3 +5,7 @@ headwater_test(data LINK hw_leased_run)
 
 add_executable(bench-leases scale.cc)
 target_link_libraries(bench-leases PRIVATE hw_leased_run CLI11::CLI11)
+
+add_executable(marking-site marking_site.cc)
+target_link_libraries(marking-site PRIVATE hw_client)
+set_target_properties(marking-site PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

@@ -188,7 +188,7 @@ void LeasedRun::Train(Site& site) const {
 void LeasedRun::Seal(std::uint32_t region) {
   Hub& hub = hubs_[region];
   const RegionStanding standing = ledger_.standing(region);
-  hub.subleases->OnJudged(standing.judged);
+  hub.subleases->OnJudged(standing.judged, !hub.sealed || hub.sealed->judgement.applied());
   Delta& delta = hub.sealed.emplace(Delta());
   data::Trained trained;
   for (const auto& [connection, place] : hub.roster->places()) {
@@ -207,7 +207,7 @@ void LeasedRun::Seal(std::uint32_t region) {
   // The figures mean nothing, but a real judgement has these fields.
   proto::Judgement& judgement = delta.judgement;
   *judgement.mutable_delta() = ToProto(DeltaId{region, standing.incarnation, standing.judged + 1});
-  judgement.set_applied(true);
+  judgement.set_applied(!hub.is_refused);
   judgement.set_base(ledger_.version().value());
   judgement.set_share(1);
   judgement.set_size(1);

@@ -51,6 +51,7 @@ class LeasedRun {
   void Crash(Site& site);
   void RestartHub(std::uint32_t region);
   void CutOff(std::uint32_t region, bool is_cut) { hubs_[region].is_cut = is_cut; }
+  void RefuseDeltasOf(std::uint32_t region) { hubs_[region].is_refused = true; }
   void Restore(std::uint64_t version);
   void Bar(const proto::DataBar& bar) { bars_.push_back(bar); }
 
@@ -76,6 +77,7 @@ class LeasedRun {
   struct Hub {
     std::uint64_t nonce = 0;
     bool is_cut = false;
+    bool is_refused = false;
     bool granted = false;
     std::uint64_t reports = 0;
     RunView run;

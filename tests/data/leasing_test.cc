@@ -149,6 +149,14 @@ TEST(Leases, AHungLoopDoesNotKeepAPassFromEnding) {
   ExpectEach(run, 5000, 1);
 }
 
+TEST(Leases, ARegionWhoseWorkIsAlwaysRefusedDoesNotKeepAPassFromEnding) {
+  LeasedRun run({});
+  AddSites(run, OneSet(3000));
+  run.RefuseDeltasOf(0);
+  ASSERT_TRUE(run.Finish(120));  // The others need 100 s.
+  ExpectEach(run, 3000, 1);
+}
+
 TEST(Leases, ARestoreReturnsWhatItUndoesButNotWhatIsBarred) {
   LeasedRun run({.period_s = 0.2});
   AddSites(run, OneSet(10'000));

@@ -13,6 +13,8 @@ namespace {
 
 // One call passes over so many barred samples at most, which takes some tens of milliseconds.
 constexpr std::uint64_t kMostPassedOver = std::uint64_t{1} << 20;
+// In a cut no update gets a fate. Older ones are then kept with the next, so claims stay cheap.
+constexpr std::size_t kMostUpdates = 64;
 
 }  // namespace
 
@@ -133,6 +135,10 @@ void Stock::OnWorkDropped() { work_.clear(); }
 
 google::protobuf::RepeatedPtrField<proto::Trained> Stock::OnSeal(std::uint64_t update) {
   if (work_.empty()) return {};
+  if (updates_.size() == kMostUpdates) {
+    const auto oldest = updates_.extract(updates_.begin());
+    data::Add(oldest.mapped(), updates_.begin()->second);
+  }
   return data::Encode(updates_[update] = std::exchange(work_, {}));
 }
 

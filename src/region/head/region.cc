@@ -117,7 +117,7 @@ void Region::OnGranted(std::uint64_t incarnation) {
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
   mail_.book().Judged(parent);
   model_.Judged(parent);
-  subleases_.OnJudged(judgement.delta().sequence());
+  subleases_.OnJudged(judgement.delta().sequence(), judgement.applied());
   mail_.OnJudged(judgement);
 }
 

@@ -20,6 +20,10 @@ constexpr data::Reach kReach{.least_s = 8, .most_s = 1200};
 constexpr double kStepSecondsIfUnknown = 0.05;
 // A loop that pauses may still hand in the steps that it made before.
 constexpr Duration kLongestPause = 5min;
+// One whose work keeps failing would take a pass's last places again and again. So it stands back
+// for long enough that the others get them.
+constexpr int kFailuresToStandBack = 3;
+constexpr Duration kStandBackFor = 10s;
 // A site with no samples goes on outside the pass once the hub has had no leader for so long,
 constexpr Duration kCutAfter = 3s;
 // or once it has waited for so long, as when the leader doesn't hear the hub.
@@ -61,11 +65,16 @@ void Subleases::OnClaim(const RankEntry& rank, const proto::DataClaim& claim, do
 }
 
 void Subleases::OnSettled(const UpdateOutcome& outcome) {
+  for (const UpdateSource& source : outcome.sources) {
+    const auto holder = holders_.find(source.session);
+    if (holder != holders_.end()) holder->second.failures.Note(!outcome.refusal.empty(), now());
+  }
   for (const proto::Trained& trained : outcome.trained)
     data::Add(trained, folded_[outcome.sequence]);
 }
 
-void Subleases::OnJudged(std::uint64_t sequence) {
+void Subleases::OnJudged(std::uint64_t sequence, bool applied) {
+  failures_.Note(!applied, now());
   folded_.erase(folded_.begin(), folded_.upper_bound(sequence));
 }
 
@@ -254,8 +263,12 @@ data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set
   const double step_s = party.holder->step_s > 0 ? party.holder->step_s : kStepSecondsIfUnknown;
   // A loop that pauses keeps its places for as long as there are others.
   const bool pauses = now() - party.holding->asked_at > silence_ + FromSeconds(4 * step_s);
+  const auto is_failing = [this](const Failures& failures) {
+    return failures.count >= kFailuresToStandBack && now() - failures.last_at < kStandBackFor;
+  };
+  const bool stands_back = pauses || is_failing(failures_) || is_failing(party.holder->failures);
   const auto tiers = data::TiersOf(set);
-  return {.samples_s = pauses && RunsOut(set) ? 0 : claim.step_samples() / step_s,
+  return {.samples_s = stands_back && RunsOut(set) ? 0 : claim.step_samples() / step_s,
           .batch = std::clamp<std::uint64_t>(claim.batch(), 1, data::kLargestBatch),
           .unused = {party.unused.Within(tiers[0]).count(), party.unused.Within(tiers[1]).count()},
           .in_doubt = party.holder->read < party.holder->sent};

@@ -35,13 +35,20 @@ class Subleases {
 
   void OnClaim(const RankEntry& rank, const proto::DataClaim& claim, double step_s);
   void OnSettled(const UpdateOutcome& outcome);
-  void OnJudged(std::uint64_t sequence);
+  void OnJudged(std::uint64_t sequence, bool applied);
   // `granted` is whether the hub has its incarnation.
   void Advance(bool granted, Instant now);
 
   [[nodiscard]] const std::shared_ptr<const proto::DataDemand>& demand() const { return demand_; }
 
  private:
+  // Work that has been refused several times in a row.
+  struct Failures {
+    int count = 0;
+    Duration last_at{};
+
+    void Note(bool failed, Duration now) { *this = {failed ? count + 1 : 0, now}; }
+  };
   // One rank's part in one set. Times are those of `clock_`.
   struct Holding {
     proto::DataClaim::Set claim;
@@ -60,6 +67,7 @@ class Subleases {
     double step_s = 0;
     bool has_ended = false;  // Another process has taken its place.
     std::optional<Duration> absent_since;
+    Failures failures;
     std::map<std::uint64_t, Holding> holdings;  // By key.
   };
   // A holding during one review.
@@ -97,6 +105,7 @@ class Subleases {
   Duration review_at_{};
   Duration in_touch_at_{};
   bool granted_ = false;
+  Failures failures_;                              // Of deltas.
   std::map<std::uint64_t, Holder> holders_;        // By session.
   std::map<std::uint64_t, data::Trained> folded_;  // By the sequence of each unjudged delta.
   std::map<std::uint32_t, Store> stores_;          // By set.
