@@ -53,6 +53,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [miscounts](miscounts.md) | A site that claims far too many tokens or steps |
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
 | [only-a-verdict-confirms](only-a-verdict-confirms.md) | Why `leave` always waits, and for how long |
+| [data-leases](data-leases.md) | Handing out samples, with the ledger as the only judge |
 
 ## Between regions
 

@@ -43,9 +43,13 @@ void Measure(const Options& options) {
 
   std::size_t largest_state = 0;
   double longest_read_s = 0;
+  double waited_s = 0;
   for (int crashes = 1; !run.Finish(kPeriodS * static_cast<double>(options.crash_every));
        ++crashes) {
     largest_state = std::max(largest_state, run.positions().State().ByteSizeLong());
+    if (std::ranges::none_of(run.positions().sets(), [](auto& set) { return set.free.empty(); })) {
+      for (const auto& site : run.sites()) waited_s = std::max(waited_s, site.waited_s);
+    }
     auto& victim = *std::next(run.sites().begin(), static_cast<int>(random() % options.sites));
     const auto [region, step_s, name] = std::tuple(victim.region, victim.step_s, victim.name);
     run.Crash(victim);
@@ -63,9 +67,8 @@ void Measure(const Options& options) {
   const auto versions = static_cast<double>(run.ledger().tip().versions);
   const auto plain = static_cast<double>(run.plain_bytes());
   const auto added = static_cast<double>(run.ledger_bytes()) - plain;
-  fmt::print("{} versions, batches of {}, {} repeats, and no site waited over {:.0f} s\n", versions,
-             data.batch, repeats,
-             std::ranges::max_element(run.sites(), {}, &LeasedRun::Site::waited_s)->waited_s);
+  fmt::print("{} versions, batches of {}, {} repeats, and waits of {:.0f} s before the end\n",
+             versions, data.batch, repeats, waited_s);
   fmt::print("a version has {:.0f} bytes, and data adds {:.0f}, or {:.1f}%\n", plain / versions,
              added / versions, 100 * added / plain);
   fmt::print("the state has at most {} bytes, and takes {:.0f} ms to read from the ledger\n",
