@@ -35,8 +35,9 @@ bool Lessor::Draft::Return(std::uint32_t set, std::uint32_t region, const data::
 bool Lessor::CanRestore(VersionNumber version) {
   if (restorable_ && restorable_->first == version) return true;
   Result<data::Positions> then = PositionsAt(ledger_, ledger_.IndexOf(version));
-  if (then.ok()) restorable_.emplace(version, *std::move(then));
-  return then.ok();
+  if (!then.ok()) return false;
+  restorable_.emplace(version, *std::move(then));
+  return true;
 }
 
 void Lessor::Amend(std::optional<proto::Manifest>& proposal, const data::Positions& positions,

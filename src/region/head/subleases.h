@@ -37,7 +37,7 @@ class Subleases {
   void OnSettled(const UpdateOutcome& outcome);
   void OnJudged(std::uint64_t sequence, bool applied);
   // `granted` is whether the hub has its incarnation.
-  void Advance(bool granted, Instant now);
+  void Advance(bool granted, Instant time);
 
   [[nodiscard]] const std::shared_ptr<const proto::DataDemand>& demand() const { return demand_; }
 
