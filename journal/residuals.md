@@ -52,7 +52,7 @@ A leaving site's last rounding is only noise now, and is no longer sent.
 
 They gained 0.000 to 0.005 of loss on eight short jobs, and they are gone. The cost is that an export keeps each region's last noise. A run of one single delta
 at 1.2 bits is the worst case: its export was off by under 0.15 of the delta's length, and now by about that length, in no direction of the work.
-A last delta that is known to be one has 4 bits.
+A last delta that is known to be one has 4 bits. [The closing version has since taken that noise back](bugs/dither-noise-stays.md).
 
 ## Thin links
 

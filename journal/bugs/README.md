@@ -46,7 +46,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Reported weight decay acted 4 to 5 times](decay-is-amplified.md)
 - [Buffers had values that nobody wrote, after a large change](differences-round-buffers.md)
 - [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
-- [At 1.2 bits, the codec's noise stays in some exports (open)](dither-noise-stays.md)
+- [At 1.2 bits, the codec's noise stays in some exports (partly open)](dither-noise-stays.md)
 - [`drain` succeeded with receipted work unjudged](drain-leaves-receipts-pending.md)
 - [A run that was started over began drained](drain-outlasts-starting-over.md)
 - [The export of a long run holds little of its last steps (the rule's nature)](drained-export-lacks-last-work.md)

@@ -1,4 +1,4 @@
-# At 1.2 bits, the codec's noise stays in some exports (open)
+# At 1.2 bits, the codec's noise stays in some exports (partly open)
 
 **Found by** [the outside check of release 0.3.0](../outside-checks.md#the-check-of-release-030), at a084b7d. No work is lost: the noise is zero on average.
 
@@ -29,17 +29,33 @@ the other half of the noise piled up. Versions of up to 6 steps now [ignore the 
 | The vector beside masked tensors | 0.41 | 0.14, in one run |
 | Idle rows' median error, 768 and 16 wide | 0.012 and 0.28 | 0.012 and 0.22 |
 
-**The second cause is each region's last noise, and is open.** No later delta takes it back. A region that is at rest codes its last delta at 4 bits. But a site's last step is often sealed
-before the site says that it leaves, or before a drain. In four runs of the bowl, that happened to at least two of the twelve regions.
+**The second cause was each region's last noise, and is mended.** No later delta took it back. A region that is at rest codes its last delta at 4 bits. But a site's last step is often sealed
+before the site says that it leaves, or before a drain.
 
-- A run of one delta at 1.2 bits is off by 0.89 of its length. One of 13 deltas is off by 0.15 to 0.17.
-- Idle rows have about the same error after 75 steps as after 300, so their noise doesn't add up. At 4 bits the medians are 0.001 and 0.004. That job ends at a rate of zero, and a tile with no work drops its rest.
-- Rows of 16 values probably get their busy neighbours' step, since a frame's map has no room for each of them. That is read from the code.
+The closing cut now lists each prompt region's rest, and the owners add their own. A rest travels as a delta's pieces do, at 4 bits, but has no header, no verdict and no place in the ledger.
+So the leader waits for no seal, and a stop has no more versions than before. The closing step went from 8 bits to 5, so the closing takes 9 bits in place of 8. Thin and late hubs are left out.
 
-| Cure | Why it wasn't built |
+- A rest counts at the least share of its region's last eight deltas, so the noise of limited or refused work gets no weight that the work didn't have.
+- A short last delta, or one of zeros, may feed back only a part of the noise before it. The closing takes the other part too.
+- We first gave the closing step 4 bits. On a model of 2,048 values, whose frames are mostly headers, that left an error of 0.18.
+
+| Cure that wasn't built | Why |
 |---|---|
-| A delta with only the rest, once a region is at rest | It alone works whatever the timing. But it needs the last delta's share, in a version with no tokens. That is the closing delta of 0.2.0, which made stops slow |
+| A delta with only the rest, once a region is at rest | That is the closing delta of 0.2.0, which made stops slow |
 | The fine last delta takes back all of its rest, however little work it has | The bowl ended at 0.0039 for 0.0042, which is within chance. It also lets the noise of a limited delta in |
-| A run's first delta is always fine | It mends only runs of one delta, and delays every start on thin links. By default that delta already gets 4 or 8 bits if the links have room |
+| A run's first delta is always fine | It mends only runs of one delta, and delays every start on thin links |
 
-**What helps.** More bits. `test_the_export_of_a_short_run_holds_all_of_its_work` expects to miss its bound of 0.15 at 1.2 bits. The idle rows have no test.
+| At 1.2 bits, on a busy machine | 0.2.0 | Before | After |
+|---|---|---|---|
+| A run of one delta: its error over its length | Under 0.15 | 0.89 | Under 0.15 |
+| The bowl, for 300 steps | 0.0022, 0.0029, 0.0022 | 0.0023 to 0.0036 | 0.0024 to 0.0034, in seven runs |
+| Idle rows' median error, 768 and 16 wide | 0.003 and 0.003 | 0.012 and 0.22 | 0.004 and 0.13 |
+| 100 equal steps of one vector | 0.03, 0.06 | 0.06 | 0.10, 0.13 |
+| The same, beside masked tensors | 0.04, 0.06 | 0.14 | 0.28 |
+
+**The third cause is noise that is dropped in the middle of a run, and is open.** The last two rows didn't gain, and were worse in these runs, which had a load of over 100 on 32 cores.
+In one of them a delta of 41 steps was followed by one of 2 steps. A delta feeds back at most twice its own squares, so nearly all of the long one's noise stayed. The first versions also halve their feedback.
+Sites undo such noise wherever a gradient sees it: [dropping rests every 10 versions](../dither.md#losses-before-and-after) cost no job any loss. These two jobs have no gradient.
+A cure would keep the rest until the verdict says that the long delta wasn't limited. We didn't build that, since sites that have undone the noise meanwhile would get it a second time.
+
+Rows of 16 values probably get their busy neighbours' step, since a frame's map has no room for each of them. That is read from the code. They have no test.

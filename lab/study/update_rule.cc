@@ -130,6 +130,7 @@ void UpdateRule::Seal(double now, bool closing) {
     drifts.push_back(std::sqrt(SumOfSquares(region.unsealed) / values));
     shares.push_back(region.share / (1 - missing_share));
     flight.deltas[index] = std::exchange(region.unsealed, Floats(sum.size(), 0.0F));
+    if (closing) std::swap(flight.deltas[index], region.rest);
     alignments.push_back(Cosine().Add(flight.deltas[index], velocity_).value());
     AddScaled(Send(is_last ? BitsOfLast(bits) : bits, flight.deltas[index], region.rest),
               shares.back(), sum);

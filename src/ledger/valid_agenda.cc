@@ -15,13 +15,16 @@ bool ValidPlan(const Owners& owners, const Ledger& ledger) {
          std::ranges::all_of(owners, [](RegionId owner) { return owner < kMaxRegions; });
 }
 
+// A closing step has a width that no user can set.
+bool ValidStepBits(double bits) { return ValidWanBits(bits) || (bits > 4 && bits < 8); }
+
 }  // namespace
 
 bool ValidAgenda(const proto::Agenda& agenda, const Ledger& ledger) {
   const auto known = [](const proto::DeltaId& id) { return id.region() < kMaxRegions; };
   const auto valid_cut = [&](const proto::Cut& cut) {
     return ValidPlan(cut.owners(), ledger) && cut.shares_size() == cut.deltas_size() &&
-           cut.version() > 0 && ValidWanBits(cut.bits()) &&
+           cut.version() > 0 && ValidStepBits(cut.bits()) &&
            std::ranges::all_of(cut.deltas(), known);
   };
   return (agenda.owners().empty() || ValidPlan(agenda.owners(), ledger)) &&

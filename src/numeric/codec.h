@@ -87,8 +87,14 @@ Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams);
 // Encodes one tile of a delta or a step, dithered or lossless, so that it decodes to `work` on
 // average. `rest` is the noise of the tile's last run, or zeros. This run takes that back, as far
 // as is safe, and leaves its own there. A rest holds no work, so it may be zeroed at any time.
+//
+// A far smaller run, as the last one often is, leaves some of that noise in place. `unfed` then
+// gets that part as a run, for a closing version, and keeps it until the tile has work again.
 Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<float> rest,
-                         Seams seams);
+                         Seams seams, Bytes* unfed = nullptr);
+
+// A closing version takes back no noise from before a region's last so many deltas.
+inline constexpr std::uint64_t kRunsInRest = 8;
 
 // What a dithered or lossless run says of its error against the values that were encoded. Returns
 // the expected sum of squares, or a bound on that where many values were zero. Unless `bounds` is

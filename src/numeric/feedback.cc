@@ -25,6 +25,7 @@ constexpr double kLeastOfWork = 0x1p-14;
 constexpr std::size_t kLeastIdleBlocks = 4;
 // From here on there is too little noise to feed on itself, whatever sites make of it.
 constexpr double kHarmlessBits = 4;
+constexpr double kUnfedBits = 5;
 
 // The idle blocks that only keep their noise this time. A block takes as many bits for noise as for
 // work, so there is a turn for only one idle block to two busy ones, and the loudest go first.
@@ -58,7 +59,7 @@ void Swap(std::span<const Range> blocks, std::span<float> values, std::span<floa
 }  // namespace
 
 Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<float> rest,
-                         Seams seams) {
+                         Seams seams, Bytes* unfed) {
   HW_CHECK(work.size() == rest.size() && work.size() <= kTileValues);
   HW_CHECK(codec.dither || codec.bits == kLossless.bits);
   const double work_squares = SumOfSquares(work);
@@ -68,8 +69,14 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
   const TileScratch aside(waiting.size() * kBlockValues);
   Swap(waiting, rest, *aside);
 
+  if (unfed != nullptr && work_squares != 0) *unfed = {};
   if (const double squares = SumOfSquares(rest); squares > 0 && std::isfinite(squares)) {
     const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / squares));
+    if (unfed != nullptr && share < 1) {
+      const TileScratch left(rest);
+      Scale(static_cast<float>(1 - share), *left);
+      *unfed = EncodeTensors({kUnfedBits}, *left, seams);
+    }
     const bool halved = codec.half_feedback && codec.bits < kHarmlessBits;
     dither::FeedBack(work, static_cast<float>(halved ? share / 2 : share), rest);
   } else {

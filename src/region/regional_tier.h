@@ -168,6 +168,9 @@ class RegionalStripe {
 
   // Takes the delta that was closed last out of A.
   virtual SealedDelta Seal(const SealOrder& order) = 0;
+  // The pieces of the rest that this delta has left, which no later delta then takes back. They are
+  // zeros if a later one has been sealed.
+  virtual std::vector<Blob> TakeRest(const SealOrder& order) = 0;
   // Calls `change` for these tiles of the stripe's layout, on several threads. It may change R at
   // any time, and A while the region is held.
   virtual void Edit(std::span<const Tile> tiles, const Change& change) = 0;

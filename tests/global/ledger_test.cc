@@ -6,6 +6,8 @@
 #include <random>
 
 #include "base/convert.h"
+#include "global/leader/rests.h"
+#include "numeric/codec.h"
 
 namespace headwater {
 namespace {
@@ -54,6 +56,29 @@ class LedgerTest : public testing::Test {
 
   Ledger ledger_;
 };
+
+TEST_F(LedgerTest, ARestCountsOnceAndNoMoreThanAnyDeltaWhoseNoiseItMayHold) {
+  const auto share_after = [this](float share, float size = 1, bool closing = false) {
+    proto::Manifest manifest = Next();
+    manifest.mutable_payload();
+    manifest.set_version(ledger_.tip().versions);
+    manifest.mutable_rule()->set_closing(closing);
+    if (!closing) Judge(manifest, {2, 1, ledger_.standing(2).judged + 1}, share > 0);
+    for (proto::Judgement& judgement : *manifest.mutable_judgements()) {
+      judgement.set_share(share);
+      judgement.set_size(size);
+    }
+    ledger_.Append(manifest);
+    return ShareOfRest(ledger_, 2);
+  };
+  EXPECT_EQ(share_after(0.01F), 0.01F);
+  for (std::uint64_t run = 1; run < kRunsInRest; ++run) EXPECT_EQ(share_after(0.5F), 0.01F);
+  EXPECT_EQ(share_after(0.5F), 0.5F);
+  EXPECT_EQ(share_after(0.1F, /*size=*/0), 0.5F);
+  EXPECT_EQ(share_after(0, 0, /*closing=*/true), 0);
+  EXPECT_EQ(share_after(0.5F), 0.5F);
+  EXPECT_EQ(share_after(0, 0), 0) << "It was refused.";
+}
 
 TEST_F(LedgerTest, AnswersForEveryDeltaEvenOneThatNeverArrived) {
   proto::Manifest manifest = VersionOne();

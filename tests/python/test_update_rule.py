@@ -1,13 +1,11 @@
 """What the default update rule makes of whole runs, through real hubs."""
 
-import contextlib
 import json
 import time
 
 import numpy as np
 import pytest
 from headwater import ArraySite
-from known_bug import known_bug
 from local_run import PATIENCE_S, REGIONS, LocalRun, headwater_command, step_until
 
 SHAPE = (32, 64)
@@ -65,10 +63,7 @@ def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits)
         assert last["closing"] and not any(entry["closing"] for entry in earlier)
         assert not last["judgements"]
         error = np.linalg.norm(exported(run) - work) / np.linalg.norm(work)
-        assert error < 1
-        reason = "an export keeps the noise of each region's last delta"
-        with known_bug(reason) if bits == 1.2 else contextlib.nullcontext():
-            assert error < 0.15
+        assert error < 0.15
 
 
 def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_path):

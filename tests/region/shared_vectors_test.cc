@@ -70,6 +70,28 @@ TEST_F(SharedVectorsTest, AFoldThatOvertakesASealGoesIntoTheNextDelta) {
   EXPECT_THAT(Sealed(2), Each(2));
 }
 
+TEST_F(SharedVectorsTest, ARestTakesAllNoiseBackOnceHoweverSmallTheLastDeltaWas) {
+  std::uint32_t sequence = 0;
+  for (const float last_size : {1.0F, 0.1F, 0.0F}) {
+    std::vector<float> error(all_.count);
+    for (const float size : {1.0F, last_size}) {
+      AddScaled(Decoded(SealWork(++sequence, size).pieces), 1, error);
+      AddScaled(Work(sequence), -size, error);
+    }
+    EXPECT_GT(MeanSquare(error), 0.2);
+    AddScaled(Decoded(vectors_.TakeRest({sequence, {.bits = 4, .dither = 0}})), 1, error);
+    EXPECT_LT(MeanSquare(error), 0.01);
+    EXPECT_THAT(Decoded(vectors_.TakeRest({sequence, kLossless})), Each(0));
+  }
+}
+
+TEST_F(SharedVectorsTest, ARestHasNoNoiseOfDeltasThatTheLeaderDidNotWeigh) {
+  SealWork(1, 1000);
+  EXPECT_THAT(Decoded(vectors_.TakeRest({0, kLossless})), Each(0));
+  for (std::uint32_t sequence = 2; sequence <= kRunsInRest + 1; ++sequence) SealWork(sequence, 0);
+  EXPECT_THAT(Decoded(vectors_.TakeRest({kRunsInRest + 1, kLossless})), Each(0));
+}
+
 TEST_F(SharedVectorsTest, EachDeltaIsWholeRoundsThoughFoldsAndSealsRace) {
   Add(all_, 1);
   for (std::uint64_t sequence = 1; sequence <= 50; ++sequence) {

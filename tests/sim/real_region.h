@@ -57,6 +57,9 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
     std::optional<FirstWeights> TakeFirstWeights() override { return first_weights; }
     void Reset(const std::shared_ptr<const Layout>& layout) override;
     SealedDelta Seal(const SealOrder& order) override { return shared.value().Seal(order); }
+    std::vector<Blob> TakeRest(const SealOrder& order) override {
+      return shared.value().TakeRest(order);
+    }
     void Edit(std::span<const Tile> tiles, const Change& change) override {
       shared.value().Edit(tiles, change);
     }

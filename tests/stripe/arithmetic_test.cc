@@ -191,7 +191,8 @@ TEST(SliceMixer, AClosingSliceTakesTheLastNoiseBack) {
   const Blob last = mixer.Mix(0, kValues, {.bits = 1.2, .dither = 1}, {piece}, {{1.0F}}).slice;
   AddDecoded(*last, -1, missed);
   EXPECT_GT(SumOfSquares(missed), 0.3 * kValues);
-  AddDecoded(*mixer.Mix(0, kValues, {.bits = 8, .dither = 2}, {}, {}).slice, -1, missed);
+  AddDecoded(*mixer.Mix(0, kValues, {.bits = 8, .dither = 2}, {}, {}, {}, /*closing=*/true).slice,
+             -1, missed);
   EXPECT_LT(SumOfSquares(missed), 1e-4 * kValues);
 }
 

@@ -69,7 +69,7 @@ Sealing Sealer::Begin(Instant held_since) {
   const bool is_last = region_.view().at_rest && !agenda.left_behind();
   double bits = is_last ? BitsOfLast(agenda.bits()) : agenda.bits();
   // The noise of an outage's work would be as large as many versions.
-  if (long_work_.OpenIsAnOutage(agenda.next_version() - 1)) bits = std::max(bits, kClosingBits);
+  if (long_work_.OpenIsAnOutage(agenda.next_version() - 1)) bits = std::max(bits, kOutageBits);
   proto::Task::Seal order;
   order.set_bits(bits);
   order.set_half_feedback(agenda.half_feedback());

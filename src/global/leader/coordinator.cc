@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/convert.h"
 #include "global/leader/manifests.h"
+#include "global/leader/rests.h"
 #include "global/leader/update_rule.h"
 #include "work/cutback.h"
 #include "work/lateness.h"
@@ -297,9 +298,9 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   HW_CHECK(cuts_.size() < kMostOpenCuts && cut.shares_size() == cut.deltas_size());
   // Work from before the last outage's end gets the usual bits, or on a thin link each fine version
   // would cause the next.
-  const bool is_fine = IsFine(cut.rule()) &&
-                       (cut.rule().closing() || !LastOutage().EndedAfter(deltas.front().base()));
-  cut.set_bits(std::max(terms.step_bits, is_fine ? kClosingBits : 0));
+  const bool is_fine = cut.rule().outage() > 0 && !LastOutage().EndedAfter(deltas.front().base());
+  cut.set_bits(std::max(terms.step_bits, is_fine ? kOutageBits : 0));
+  if (cut.rule().closing()) ListRests(cut);
   cut.set_half_feedback(terms.half_feedback);
   cut.mutable_owners()->Add(terms.owners.begin(), terms.owners.end());
   OpenCut& made = cuts_.emplace_back(ballot_, std::move(cut), std::move(deltas), now);
@@ -309,6 +310,23 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   }
   ++revision_;
   policy_.OnCut(Facts(), now);
+}
+
+// A stop waits for the closing version, so that waits for no hub that isn't prompt.
+void Coordinator::ListRests(proto::Cut& cut) const {
+  cut.set_bits(std::max(cut.bits(), kClosingBits));
+  for (const RegionId region : roster_.live_regions()) {
+    const Terms::Hub& hub = policy_.terms().hubs[region];
+    const RegionStanding standing = ledger_.standing(region);
+    if (hub.role != HubRole::kPrompt || hub.delta_bits == BitsOfLast(hub.delta_bits) ||
+        roster_.report(region).nonce() != standing.nonce) {
+      continue;
+    }
+    if (const float share = ShareOfRest(ledger_, region); share > 0) {
+      *cut.add_deltas() = ToProto(RestAfter({region, standing.incarnation, standing.judged}));
+      cut.add_shares(share);
+    }
+  }
 }
 
 // Puts the deltas into the cut, with their shares and the outer constants.

@@ -91,6 +91,7 @@ class Coordinator {
   [[nodiscard]] bool IsAwaited() const;
   void MindLeavers(Instant now);
   void CutIfDue(Instant now);
+  void ListRests(proto::Cut& cut) const;
   void Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Instant now);
   void Cut(const std::vector<RegionId>& regions, Instant now);
 

@@ -12,11 +12,12 @@
 
 namespace headwater {
 
-// The bits a value of a closing version, and of the deltas and the step that end an outage.
-inline constexpr double kClosingBits = 8;
+// The bits a value of the deltas and the step that end an outage, and of a closing version's step.
+inline constexpr double kOutageBits = 8;
+inline constexpr double kClosingBits = 5;
 
-// Of a region's last delta, whose noise no later one will cancel. The others wait for it, so it has
-// at most four times the usual bits.
+// Of a region's last delta and of its rest, whose noise may stay. The others wait for them, so they
+// have at most four times the usual bits.
 constexpr double BitsOfLast(double usual_bits) {
   return std::max(usual_bits, std::min(4.0, 4 * usual_bits));
 }

@@ -5,6 +5,7 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "global/leader/open_cut.h"
+#include "global/leader/rests.h"
 
 namespace headwater {
 namespace {
@@ -73,7 +74,7 @@ void Combiner::CancelSlicesFor(RegionId to) {
 void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes) {
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   if (delta.region != from || !layout || shard >= layout->shards()) return;
-  if (context_.book.Judged(delta)) return;
+  if (context_.book.Judged(NeededUntil(delta))) return;
   flows_[from].pieces_at = context_.now();
   pieces_[delta].try_emplace(shard, std::move(bytes));
   const auto oldest = pieces_.lower_bound({from, 0, 0});
@@ -110,12 +111,13 @@ void Combiner::MixIfReady(Task& task, std::uint32_t shard) {
       Queue::kCombine,
       [this, shard, layout, range = layout->shard(shard),
        codec = CodecOf(task.cut, SeedOf({task.step.name.high, task.step.name.low})),
-       pieces = std::move(pieces), shares = std::move(shares)] {
+       pieces = std::move(pieces), shares = std::move(shares),
+       closing = task.cut.rule().closing()] {
         if (layout->holds_buffers(shard)) {
           return SliceMixer::MixBuffers(layout->PickedIn(range), pieces, shares);
         }
-        return mixer_.Mix(shard, range.count, codec, pieces, shares,
-                          {layout->seams(), range.first});
+        return mixer_.Mix(shard, range.count, codec, pieces, shares, {layout->seams(), range.first},
+                          closing);
       },
       [this, step = task.step.name, shard](const auto& mixed) { OnMixed(step, shard, mixed); });
 }
@@ -174,7 +176,9 @@ void Combiner::Advance(const std::vector<Digest>& needed) {
     CancelSlices(broadcasts_.begin()->second);
     broadcasts_.erase(broadcasts_.begin());
   }
-  std::erase_if(pieces_, [this](const auto& entry) { return context_.book.Judged(entry.first); });
+  std::erase_if(pieces_, [this](const auto& entry) {
+    return context_.book.Judged(NeededUntil(entry.first));
+  });
   std::vector<Digest> lost;
   for (const auto& [name, entry] : archive_.entries()) {
     if (entry.id.kind == PayloadKind::kStep && entry.id.version > *newest && Lost(entry.id) &&

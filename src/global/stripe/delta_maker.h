@@ -18,6 +18,7 @@ class DeltaMaker {
 
   // Gives nothing if the delta could take a weight past the limit. The region must then start anew.
   std::optional<SealedDelta> Seal(const proto::Task::Seal& seal);
+  Shards TakeRest(const SealOrder& order) { return region_.TakeRest(order); }
   // `step` and `rule` made the model's version, or the `sketch`'s.
   void Adopt(const proto::Task::Adopt& adopt, const std::shared_ptr<const Layout>& whole_layout,
              const Digest& step, const proto::OuterRule& rule,

@@ -1,8 +1,11 @@
 #include "global/stripe/region_work.h"
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "global/leader/open_cut.h"
+#include "global/leader/rests.h"
 #include "global/leader/shares.h"
+#include "global/leader/update_rule.h"
 
 namespace headwater {
 namespace {
@@ -22,6 +25,26 @@ void RegionWork::OnAgenda(const proto::Agenda& agenda) {
   agenda_ = agenda;
   preview_due_ = may_preview_;
   scatter_.Follow(agenda_);
+  SendRestIfListed();
+}
+
+void RegionWork::SendRestIfListed() {
+  for (const proto::Cut& cut : agenda_.cuts()) {
+    const auto own = std::ranges::find(cut.deltas(), context_.self, &proto::DeltaId::region);
+    if (own == cut.deltas().end()) continue;
+    const DeltaId id = FromProto(*own);
+    if (!IsRest(id) || id.incarnation != incarnation_ || id <= rest_) continue;
+    rest_ = id;
+    const SealOrder order{SequenceBefore(id),
+                          {.bits = BitsOfLast(std::max(kDitherBitsMin, agenda_.bits())),
+                           .dither = SeedOf({id.region, id.incarnation, id.sequence})}};
+    context_.jobs.Run(
+        Queue::kModel, [this, order] { return maker_.TakeRest(order); },
+        [this, id, version = cut.version()](Shards pieces) {
+          scatter_.Add(id, version, std::move(pieces));
+          scatter_.Follow(agenda_);
+        });
+  }
 }
 
 void RegionWork::OnVerdicts() {

@@ -32,6 +32,7 @@ class RegionWork {
 
  private:
   void Seal(const proto::Task::Seal& seal);
+  void SendRestIfListed();
   void Adopt(const proto::Task::Adopt& adopt);
 
   const StripeContext& context_;
@@ -43,6 +44,7 @@ class RegionWork {
   proto::Agenda agenda_;
   std::optional<proto::TaskResult> result_;
   std::uint64_t incarnation_ = 0;  // Of the deltas that it has sealed.
+  DeltaId rest_;                   // The last that it has sent.
 
   bool may_preview_ = false;
   bool preview_due_ = false;

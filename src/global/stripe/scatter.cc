@@ -5,6 +5,7 @@
 
 #include "base/convert.h"
 #include "global/leader/open_cut.h"
+#include "global/leader/rests.h"
 
 namespace headwater {
 
@@ -18,7 +19,7 @@ void Scatter::Add(const DeltaId& delta, std::uint64_t aimed_version, Shards piec
 
 void Scatter::DropJudged() {
   std::erase_if(deltas_, [this](const auto& entry) {
-    if (!context_.book.Judged(entry.first)) return false;
+    if (!context_.book.Judged(NeededUntil(entry.first))) return false;
     for (RegionId owner = 0; owner < context_.regions(); ++owner) {
       context_.wan.Cancel(PieceGroup(entry.first.sequence, owner));
     }
@@ -29,6 +30,7 @@ void Scatter::DropJudged() {
 void Scatter::Follow(const proto::Agenda& agenda) {
   for (auto& [id, delta] : deltas_) {
     const proto::Cut* cut = CutHolding(agenda, id);
+    if (cut == nullptr && IsRest(id)) continue;
     const auto& owners = cut != nullptr ? cut->owners() : agenda.owners();
     if (std::cmp_not_equal(owners.size(), delta.pieces.size())) continue;
     // It is in a version that this hub has yet to hear of, or is about to be refused.

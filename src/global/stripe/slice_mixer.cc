@@ -5,18 +5,21 @@
 
 #include "base/parallel.h"
 #include "numeric/buffer_writes.h"
+#include "numeric/kernels.h"
 
 namespace headwater {
 
 SliceMixer::Mixed SliceMixer::Mix(std::uint32_t shard, std::uint64_t values, Codec codec,
-                                  const Shards& pieces, std::span<const float> shares,
-                                  Seams seams) {
-  Floats& rest = rests_[shard];
+                                  const Shards& pieces, std::span<const float> shares, Seams seams,
+                                  bool closing) {
+  Floats& rest = rests_[shard].values;
   rest.resize(values);
   std::vector<TiledRun> runs;
   for (const Blob& piece : pieces) runs.emplace_back(piece, values);
 
   const std::vector<Range> tiles = CutIntoTiles(values);
+  std::vector<Bytes>& unfed = rests_[shard].unfed;
+  unfed.resize(tiles.size());
   std::vector<Bytes> coded(tiles.size());
   std::atomic<std::size_t> bad_piece = pieces.size();
   ParallelFor(ThreadsForPass(values * pieces.size()), tiles.size(), [&](std::size_t tile) {
@@ -26,10 +29,13 @@ SliceMixer::Mixed SliceMixer::Mix(std::uint32_t shard, std::uint64_t values, Cod
       bad_piece = index;
       return;
     }
-    // No step follows a closing one, which has no pieces, so it takes all the last noise back.
-    if (pieces.empty()) std::ranges::swap_ranges(*sum, tiles[tile].Of(rest));
+    if (closing) {
+      AddScaled(tiles[tile].Of(rest), 1, *sum);
+      std::ranges::fill(tiles[tile].Of(rest), 0.0F);
+      if (!unfed[tile].empty()) AddDecoded(std::exchange(unfed[tile], {}), 1, *sum);
+    }
     coded[tile] = EncodeWithFeedback(codec, *sum, tiles[tile].Of(rest),
-                                     {seams.at, seams.first + tiles[tile].first});
+                                     {seams.at, seams.first + tiles[tile].first}, &unfed[tile]);
   });
   if (bad_piece == pieces.size()) return {.slice = MakeBlob(JoinTiles(coded))};
   rests_.erase(shard);

@@ -20,8 +20,9 @@ class SliceMixer {
     std::size_t bad_piece = 0;  // Which.
   };
 
+  // No step follows a `closing` one, so it takes all the last noise back.
   Mixed Mix(std::uint32_t shard, std::uint64_t values, Codec codec, const Shards& pieces,
-            std::span<const float> shares, Seams seams = {});
+            std::span<const float> shares, Seams seams = {}, bool closing = false);
   // For a shard of buffers: one snapshot of the deltas', as in SnapshotMix. It is exact, so it has
   // no E.
   static Mixed MixBuffers(std::vector<bool> picked, const Shards& pieces,
@@ -30,7 +31,12 @@ class SliceMixer {
   void KeepRestsOf(std::span<const std::uint32_t> shards);
 
  private:
-  std::map<std::uint32_t, Floats> rests_;  // By shard.
+  struct Rest {
+    Floats values;
+    std::vector<Bytes> unfed;  // For each tile, as in EncodeWithFeedback.
+  };
+
+  std::map<std::uint32_t, Rest> rests_;  // By shard.
 };
 
 }  // namespace headwater

@@ -33,6 +33,7 @@ class OrderRunner final : public RegionalStripe {
   std::optional<FirstWeights> TakeFirstWeights() override;
   void Reset(const std::shared_ptr<const Layout>& layout) override;
   SealedDelta Seal(const SealOrder& order) override { return model_.Seal(order); }
+  std::vector<Blob> TakeRest(const SealOrder& order) override { return model_.TakeRest(order); }
   void Edit(std::span<const Tile> tiles, const Change& change) override {
     model_.Edit(tiles, change);
   }

@@ -38,6 +38,28 @@ SealedDelta SharedVectors::Seal(const SealOrder& order) {
   return delta;
 }
 
+std::vector<Blob> SharedVectors::TakeRest(const SealOrder& order) {
+  std::vector<std::vector<Bytes>> shards(layout_.shards());
+  for (const Tile& tile : tiles_) shards[tile.shard].emplace_back();
+  ForEachTile(tiles_, [&](const Tile& tile) {
+    State& state = states_[TileAt(tile.values.first)];
+    const std::scoped_lock lock(state.mutex);
+    const TileScratch rest(tile.values.count);
+    if (state.sealed_sequence == order.sequence &&
+        state.worked_sequence + kRunsInRest > order.sequence + 1) {
+      for (Bytes* run : {&state.rest, &state.unfed}) {
+        if (!run->empty()) AddDecoded(std::exchange(*run, {}), 1, *rest);
+      }
+    }
+    shards[tile.shard][tile.index] = EncodeTensors(WanCodec(layout_, tile.shard, order.codec),
+                                                   *rest, {layout_.seams(), tile.values.first});
+  });
+  std::vector<Blob> pieces;
+  pieces.reserve(shards.size());
+  for (const std::vector<Bytes>& tiles : shards) pieces.push_back(MakeBlob(JoinTiles(tiles)));
+  return pieces;
+}
+
 void SharedVectors::Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change) {
   ForEachTile(tiles, [&](const Tile& tile) {
     State& state = states_[TileAt(tile.values.first)];
@@ -93,6 +115,7 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
     state.piece = Encode(kLossless, values);
   } else {
     SealParameters(order.codec, values, {layout_.seams(), tile.values.first}, state);
+    if (state.squares != 0) state.worked_sequence = order.sequence;
   }
   state.sealed_sequence = order.sequence;
 }
@@ -101,7 +124,7 @@ void SharedVectors::SealParameters(Codec codec, std::span<float> work, Seams sea
   state.squares = SumOfSquares(work);
   const TileScratch rest(work.size());
   if (!state.rest.empty()) AddDecoded(std::exchange(state.rest, {}), 1, *rest);
-  state.piece = EncodeWithFeedback(codec, work, *rest, seams);
+  state.piece = EncodeWithFeedback(codec, work, *rest, seams, &state.unfed);
   if (codec.bits != kLossless.bits) {
     state.rest = Encode({kAsideBits}, *rest);
     state.change = EncodeTensors({kAsideBits}, work, seams);

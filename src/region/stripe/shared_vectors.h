@@ -28,6 +28,7 @@ class SharedVectors {
 
   // As in RegionalStripe.
   SealedDelta Seal(const SealOrder& order);
+  std::vector<Blob> TakeRest(const SealOrder& order);
   void Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change);
 
   // What is added from now on comes after this delta, whether or not Seal has been called for it.
@@ -50,6 +51,8 @@ class SharedVectors {
     Bytes change;  // As in SealedDelta. Empty if it is the piece.
     // The noise of the last piece, negated, which the next one cancels. It holds no work.
     Bytes rest;
+    Bytes unfed;                        // As in EncodeWithFeedback.
+    std::uint64_t worked_sequence = 0;  // Of the last delta with work in this tile.
     double squares = 0;
   };
 

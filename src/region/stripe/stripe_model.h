@@ -33,6 +33,9 @@ class StripeModel {
   void SetGain(float gain) { gain_ = gain; }
   // These require vectors, unless the work brings a layout or is NOTHING.
   SealedDelta Seal(const SealOrder& order) { return vectors_.value().shared().Seal(order); }
+  std::vector<Blob> TakeRest(const SealOrder& order) {
+    return vectors_.value().shared().TakeRest(order);
+  }
   void Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change) {
     vectors_.value().shared().Edit(tiles, change);
   }
