@@ -227,9 +227,9 @@ Status PublishFile(const Path& path, Readers readers, const std::function<Status
   RemoveOrphanedDrafts(folder);
   const Path draft = folder / fmt::format("{}{:016x}{}", kDraftPrefix, RandomNonce(), kDraftSuffix);
   // A draft without a name goes with its process, however that ends. NFS can't make one.
-  int descriptor = OpenDescriptor(folder, O_WRONLY | O_TMPFILE);
+  int descriptor = OpenDescriptor(folder, O_RDWR | O_TMPFILE);
   const bool nameless = descriptor >= 0;
-  if (!nameless) descriptor = OpenDescriptor(draft, O_WRONLY | O_CREAT | O_EXCL);
+  if (!nameless) descriptor = OpenDescriptor(draft, O_RDWR | O_CREAT | O_EXCL);
   if (descriptor < 0) return Failure("write", path);
   RealFile file(descriptor, path);
   ::flock(descriptor, LOCK_EX | LOCK_NB);

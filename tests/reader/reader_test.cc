@@ -42,7 +42,7 @@ TEST(ModelBuilder, GivesABuffersInfinitiesAndNotTheirStandIns) {
   std::vector<float> vector(layout.values());
   ToTerms(DType::kFloat64, std::as_bytes(std::span(given)).data(), layout.tensor(0).Of(vector));
   ModelBuilder builder(layout, {true});
-  ModelBuilder::Part(builder, 0, 1).Add(std::as_bytes(std::span(vector)));
+  ASSERT_TRUE(ModelBuilder::Part(builder, 0, 1).Add(std::as_bytes(std::span(vector))).ok());
   const std::vector<float> terms = std::move(builder).Finish({}).values.at(0);
   for (std::size_t at = 0; at < given.size(); ++at) {
     const double sum = double{terms[3 * at]} + terms[3 * at + 1] + terms[3 * at + 2];

@@ -213,25 +213,27 @@ Status RunExport(const Arguments& given) {
   HW_TRY(late);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);
-  const auto model = Persist(FromSeconds(arguments.timeout_s), [&] {
-    return arguments.version ? (*reader)->ReadVersion(*arguments.version) : (*reader)->ReadNewest();
-  });
+  ExportOptions options{cluster->config.run, *dtype, arguments.repeat_tied};
+  const auto write = [&](const Model& model, const ModelStream& stream) -> Status {
+    // Another of the hub's machines may have answered this time.
+    if (model.version.number < source->at_least) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("the hub gave version {}, and {} is acknowledged; try again",
+                               model.version.number, source->at_least)};
+    }
+    Result<FrozenTensors> frozen = FindFrozen(*cluster, model);
+    HW_TRY(frozen);
+    options.frozen = *std::move(frozen);
+    options.stream = stream;
+    return Write(*cluster, model, options, arguments);
+  };
+  const auto model = Persist(FromSeconds(arguments.timeout_s),
+                             [&] { return StreamModel(**reader, arguments.version, write); });
   if (arguments.version && !model.ok() && model.error().code == ErrorCode::kNotFound) {
     return Error{ErrorCode::kNotFound,
                  model.error().message + "; `headwater history` lists the versions that it has"};
   }
   HW_TRY(model);
-  // Another of the hub's machines may have answered this time.
-  if (model->version.number < source->at_least) {
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("the hub gave version {}, and {} is acknowledged; try again",
-                             model->version.number, source->at_least)};
-  }
-  Result<FrozenTensors> frozen = FindFrozen(*cluster, *model);
-  HW_TRY(frozen);
-  const ExportOptions options{cluster->config.run, *dtype, arguments.repeat_tied,
-                              *std::move(frozen)};
-  HW_TRY(Write(*cluster, *model, options, arguments));
   fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
              arguments.out);
   options.frozen.WarnOfMissing(model->tensors,

@@ -3,18 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <regex>
-#include <set>
 
 #include "base/digest.h"
 #include "base/dtypes.h"
 #include "base/try.h"
-#include "cli/models/saved_model.h"
-#include "numeric/buffer_values.h"
-#include "numeric/kernels.h"
+#include "cli/models/slots.h"
 
 namespace headwater {
 namespace {
@@ -22,8 +18,8 @@ namespace {
 using Header = nlohmann::json;
 
 constexpr const char* kShardPrefix = "model-v";
-
-Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
+// An export of more files fetches the model again for each so many.
+constexpr std::size_t kMostOpenFiles = 512;
 
 Header MetadataOf(const Model& model, const std::string& run) {
   Header tensors = Header::array();
@@ -42,123 +38,109 @@ Header MetadataOf(const Model& model, const std::string& run) {
           {kTensorList, tensors.dump()}};
 }
 
-// What is written under one name.
-struct Slot {
-  std::string name;
-  const TensorSpec* tensor = nullptr;
-  DType dtype = DType::kFloat32;
-  std::span<const float> values;
-  // Of a frozen tensor, in place of `values`.
-  const SavedModel* file = nullptr;
-  const SavedModel::Entry* entry = nullptr;
+// One file of an export.
+struct Draft {
+  std::vector<Slot> slots;
+  Path path;
+  Header header;
+  Range data;
+  File* file = nullptr;
 
-  [[nodiscard]] const std::vector<std::uint64_t>& shape() const {
-    return entry == nullptr ? tensor->shape : entry->shape;
+  Status Plan(const Header& metadata) {
+    // Wider types come first, which keeps every tensor aligned with no gaps.
+    std::ranges::stable_sort(slots, std::greater(),
+                             [](const Slot& slot) { return FactsOf(slot.dtype).bytes; });
+    header = {{kMetadataKey, metadata}};
+    for (const Slot& slot : slots) {
+      header[slot.name] = {{"dtype", FactsOf(slot.dtype).name},
+                           {"shape", slot.shape()},
+                           {"data_offsets", {data.count, data.count + slot.bytes()}}};
+      data.count += slot.bytes();
+    }
+    const Result<std::string> framed = FramedHeader(header.dump());
+    HW_TRY(framed);
+    data.first = framed->size();
+    return {};
   }
-  // The slot holds this many values of its type.
-  [[nodiscard]] std::uint64_t count() const {
-    return entry == nullptr ? values.size() / FactsOf(dtype).terms : entry->values();
+
+  // Values come in any order, so the checksum reads them back.
+  Status Finish(const Version& version) {
+    const Result<Digest> checksum = DigestOfRange(*file, data);
+    HW_TRY(checksum);
+    header[kMetadataKey][kChecksum] = checksum->Hex();
+    header[kMetadataKey][kVersionDigest] = version.digest.Hex();
+    HW_TRY(file->Write(0, AsBytes(*FramedHeader(header.dump()))));
+    return file->Sync();
   }
-  [[nodiscard]] std::uint64_t bytes() const { return count() * FactsOf(dtype).bytes; }
 };
 
-bool Overflows(std::span<const float> values, DType dtype) {
-  constexpr float kHalfOverflows = 65520;
-  return dtype == DType::kFloat16 && std::ranges::any_of(values, [](float value) {
-           return std::isfinite(value) && std::abs(value) >= kHalfOverflows;
-         });
+bool AnyOutgrows(const std::vector<Slot>& slots, const Model& model) {
+  return std::ranges::any_of(slots, [&](const Slot& slot) { return Outgrows(slot, model); });
 }
 
-Result<std::vector<Slot>> SlotsOf(const Model& model, const ExportOptions& options) {
-  std::vector<Slot> slots;
-  std::set<std::string> taken{kMetadataKey};
-  for (std::size_t index = 0; index < model.tensors.size(); ++index) {
-    const TensorSpec& tensor = model.tensors[index];
-    Slot slot{.tensor = &tensor, .dtype = tensor.dtype, .values = model.values[index]};
-    if (!tensor.fingerprint.empty()) {
-      slot.entry = options.frozen.Find(tensor);
-      if (slot.entry == nullptr) continue;
-      slot.file = &options.frozen.file();
-      slot.dtype = slot.entry->dtype.value_or(slot.dtype);
-    }
-    if (!tensor.buffer && IsWeightType(slot.dtype)) slot.dtype = options.dtype.value_or(slot.dtype);
-    // No option chooses a buffer's type, so a refusal would be for good.
-    if (tensor.buffer && Overflows(slot.values, slot.dtype)) slot.dtype = DType::kFloat32;
-    std::vector names{tensor.name};
-    if (options.repeat_tied) std::ranges::copy(tensor.aliases, std::back_inserter(names));
-    for (const std::string& name : names) {
-      if (!taken.insert(name).second) {
-        return Invalid(fmt::format("the name {:?} would be in the file twice", name));
-      }
-      slots.emplace_back(slot).name = name;
+Status Fill(std::span<Draft> drafts, const Model& model, const ModelStream& stream) {
+  struct Place {
+    const Slot& slot;
+    File& file;
+    std::uint64_t offset;
+  };
+  std::vector<std::vector<Place>> places(model.tensors.size());
+  for (const Draft& draft : drafts) {
+    for (std::uint64_t offset = draft.data.first; const Slot& slot : draft.slots) {
+      places[slot.index].push_back({slot, *draft.file, offset});
+      offset += slot.bytes();
     }
   }
-  return slots;
-}
-
-// Fills `stored` with the slot's values `range`.
-Status Encode(const Slot& slot, Range range, Bytes& stored) {
-  const auto [type, width, terms] = FactsOf(slot.dtype);
-  stored.resize(range.count * width);
-  if (slot.entry != nullptr && slot.entry->dtype == slot.dtype) {
-    return slot.file->ReadBytes(*slot.entry, range.first * width, stored);
+  const auto write = [&](std::size_t tensor, std::uint64_t first,
+                         std::span<const float> values) -> Status {
+    for (const auto& [slot, file, offset] : places[tensor]) {
+      HW_TRY(slot.entry == nullptr ? WritePart(slot, first, values, file, offset)
+                                   : WriteFrozen(slot, file, offset));
+    }
+    return {};
+  };
+  if (stream) HW_TRY(stream(write));
+  for (const Draft& draft : drafts) {
+    if (AnyOutgrows(draft.slots, model))
+      return Error{ErrorCode::kInvalid, "a buffer doesn't fit its type"};
   }
-  std::vector<float> piece(range.count * terms);
-  if (slot.entry != nullptr) {
-    HW_TRY(slot.file->Read(*slot.entry, {}, range.first, piece));
-  } else {
-    std::ranges::copy(slot.values.subspan(range.first * terms, piece.size()), piece.begin());
-  }
-  if (Overflows(piece, slot.dtype)) {
-    return Invalid(
-        fmt::format("tensor {:?} has values too large for fp16; pass --dtype fp32", slot.name));
-  }
-  if (slot.tensor->buffer) {
-    FromTerms(piece, slot.dtype, stored.data());
-  } else {
-    Narrow(piece, slot.dtype, stored.data());
-  }
+  for (std::size_t tensor = 0; tensor < places.size(); ++tensor)
+    HW_TRY(write(tensor, 0, model.values[tensor]));
+  for (Draft& draft : drafts) HW_TRY(draft.Finish(model.version));
   return {};
 }
 
-Status WriteValues(const Slot& slot, File& file, std::uint64_t offset, Digester& checksum) {
-  Bytes stored;
-  for (std::uint64_t first = 0; first < slot.count(); first += kPieceValues) {
-    HW_TRY(Encode(slot, {first, std::min(kPieceValues, slot.count() - first)}, stored));
-    HW_TRY(file.Write(offset, stored));
-    checksum.Add(stored);
-    offset += stored.size();
-  }
-  return {};
+// Calls `fill` while all of them are open.
+// NOLINTNEXTLINE(misc-no-recursion)
+Status Publish(std::span<Draft> drafts, const Header& metadata,
+               const std::function<Status()>& fill) {
+  if (drafts.empty()) return fill();
+  HW_TRY(drafts.back().Plan(metadata));
+  return PublishFile(drafts.back().path, Readers::kAsBefore, [&](File& file) {
+    drafts.back().file = &file;
+    return Publish(drafts.first(drafts.size() - 1), metadata, fill);
+  });
 }
 
 // Calls `last` when only the rename is left.
-Status WriteSlots(
-    std::vector<Slot> slots, const Header& metadata, const Path& path,
+Status WriteOneFile(
+    Draft draft, const Header& metadata, const Model& model, const ModelStream& stream,
     const std::function<Status()>& last = [] { return Status(); }) {
-  // Wider types come first, which keeps every tensor aligned with no gaps.
-  std::ranges::stable_sort(slots, std::greater(),
-                           [](const Slot& slot) { return FactsOf(slot.dtype).bytes; });
-  Header header = {{kMetadataKey, metadata}};
-  for (std::uint64_t offset = 0; const Slot& slot : slots) {
-    header[slot.name] = {{"dtype", FactsOf(slot.dtype).name},
-                         {"shape", slot.shape()},
-                         {"data_offsets", {offset, offset + slot.bytes()}}};
-    offset += slot.bytes();
-  }
-  const Result<std::string> draft = FramedHeader(header.dump());
-  HW_TRY(draft);
-  return PublishFile(path, Readers::kAsBefore, [&](File& file) -> Status {
-    Digester checksum;
-    for (std::uint64_t offset = draft->size(); const Slot& slot : slots) {
-      HW_TRY(WriteValues(slot, file, offset, checksum));
-      offset += slot.bytes();
-    }
-    header[kMetadataKey][kChecksum] = checksum.Finish().Hex();
-    HW_TRY(file.Write(0, AsBytes(*FramedHeader(header.dump()))));
-    HW_TRY(file.Sync());
+  return Publish({&draft, 1}, metadata, [&]() -> Status {
+    HW_TRY(Fill({&draft, 1}, model, stream));
     return last();
   });
+}
+
+// A buffer's type depends on its values, which a stream gives only once the file has its layout.
+Status WithSlots(const Model& model, const ExportOptions& options,
+                 const std::function<Status(const std::vector<Slot>&)>& write) {
+  for (;;) {
+    const auto slots = SlotsOf(model, options);
+    HW_TRY(slots);
+    Status written = write(*slots);
+    if (!AnyOutgrows(*slots, model)) return written;
+  }
 }
 
 // No two exports have the same, so one that is cut short leaves the old index with the old shards.
@@ -188,9 +170,12 @@ bool IsShardOfAnExport(const Path& file) {
 // Those that it wrote are gone if it fails, as they may be what filled the disk.
 Status WriteShards(const std::vector<std::vector<Slot>>& shards,
                    const std::vector<std::string>& names, const Header& metadata,
-                   const Path& folder) {
-  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-    Status written = WriteSlots(shards[shard], metadata, folder / names[shard]);
+                   const Path& folder, const Model& model, const ModelStream& stream) {
+  for (std::size_t shard = 0; shard < shards.size();) {
+    std::vector<Draft> drafts;
+    for (; shard < shards.size() && drafts.size() < kMostOpenFiles; ++shard)
+      drafts.push_back({shards[shard], folder / names[shard]});
+    Status written = Publish(drafts, metadata, [&] { return Fill(drafts, model, stream); });
     if (written.ok()) continue;
     for (const std::string& name : names) std::ignore = FileSystem::Real().Remove(folder / name);
     return written;
@@ -235,36 +220,10 @@ std::vector<std::vector<Slot>> ShardsOf(const std::vector<Slot>& slots, std::uin
   return shards;
 }
 
-}  // namespace
-
-Result<std::optional<DType>> WeightTypeNamed(const std::string& name) {
-  const std::map<std::string, std::optional<DType>> types{{"", std::nullopt},
-                                                          {"fp32", DType::kFloat32},
-                                                          {"bf16", DType::kBFloat16},
-                                                          {"fp16", DType::kFloat16}};
-  if (const auto found = types.find(name); found != types.end()) return found->second;
-  return Invalid("--dtype must be fp32, bf16 or fp16");
-}
-
-Status WriteSafetensors(const Model& model, const ExportOptions& options, const Path& path) {
-  const auto slots = SlotsOf(model, options);
-  HW_TRY(slots);
-  Result<std::unique_ptr<File>> lock = std::unique_ptr<File>();
-  if (path.filename() == kModelFile) {
-    lock = LockFolder(path.has_parent_path() ? path.parent_path() : ".", /*shared=*/true);
-  }
-  HW_TRY(lock);
-  return WriteSlots(*slots, MetadataOf(model, options.run), path);
-}
-
 // Loaders prefer kModelFile to an index, so the one step is that file's coming or going, or else
 // the index's replacement. No moment has one model's weights beside another's configuration.
-Status WriteModelFolder(const Model& model, const ExportOptions& options,
-                        const Companions& companions, const Path& folder,
-                        std::uint64_t shard_bytes) {
-  const auto slots = SlotsOf(model, options);
-  HW_TRY(slots);
-  const std::vector<std::vector<Slot>> shards = ShardsOf(*slots, shard_bytes);
+Status WriteFolder(const Model& model, const ExportOptions& options, const Companions& companions,
+                   const Path& folder, const std::vector<std::vector<Slot>>& shards) {
   FileSystem& files = FileSystem::Real();
   HW_TRY(MakeFolders(files, folder));
   const auto lock = LockFolder(folder, /*shared=*/false);
@@ -283,11 +242,12 @@ Status WriteModelFolder(const Model& model, const ExportOptions& options,
   };
   std::vector<std::string> written;
   if (shards.size() == 1) {
-    HW_TRY(WriteSlots(shards[0], metadata, folder / kModelFile, remove_stale));
+    HW_TRY(WriteOneFile({shards[0], folder / kModelFile}, metadata, model, options.stream,
+                        remove_stale));
     HW_TRY(files.Remove(folder / kIndexFile));
   } else {
     written = NewShardNames(model, shards.size());
-    HW_TRY(WriteShards(shards, written, metadata, folder));
+    HW_TRY(WriteShards(shards, written, metadata, folder, model, options.stream));
     HW_TRY(remove_stale());
     HW_TRY(WriteIndex(shards, written, folder));
     HW_TRY(files.Remove(folder / kModelFile));
@@ -301,6 +261,36 @@ Status WriteModelFolder(const Model& model, const ExportOptions& options,
     }
   }
   return files.SyncFolder(folder);
+}
+
+}  // namespace
+
+Result<std::optional<DType>> WeightTypeNamed(const std::string& name) {
+  const std::map<std::string, std::optional<DType>> types{{"", std::nullopt},
+                                                          {"fp32", DType::kFloat32},
+                                                          {"bf16", DType::kBFloat16},
+                                                          {"fp16", DType::kFloat16}};
+  if (const auto found = types.find(name); found != types.end()) return found->second;
+  return Error{ErrorCode::kInvalid, "--dtype must be fp32, bf16 or fp16"};
+}
+
+Status WriteSafetensors(const Model& model, const ExportOptions& options, const Path& path) {
+  Result<std::unique_ptr<File>> lock = std::unique_ptr<File>();
+  if (path.filename() == kModelFile) {
+    lock = LockFolder(path.has_parent_path() ? path.parent_path() : ".", /*shared=*/true);
+  }
+  HW_TRY(lock);
+  return WithSlots(model, options, [&](const std::vector<Slot>& slots) {
+    return WriteOneFile({slots, path}, MetadataOf(model, options.run), model, options.stream);
+  });
+}
+
+Status WriteModelFolder(const Model& model, const ExportOptions& options,
+                        const Companions& companions, const Path& folder,
+                        std::uint64_t shard_bytes) {
+  return WithSlots(model, options, [&](const std::vector<Slot>& slots) {
+    return WriteFolder(model, options, companions, folder, ShardsOf(slots, shard_bytes));
+  });
 }
 
 }  // namespace headwater

@@ -6,7 +6,7 @@
 
 #include "cli/models/companion_files.h"
 #include "cli/models/frozen_tensors.h"
-#include "headwater/reader.h"
+#include "client/reader/model_stream.h"
 #include "store/file_system.h"
 
 namespace headwater {
@@ -25,6 +25,7 @@ struct ExportOptions {
   // safetensors' load_model refuses.
   bool repeat_tied = false;
   FrozenTensors frozen;
+  ModelStream stream;  // If the model doesn't have its values yet.
 };
 
 // Of the option --dtype. Nothing if `name` is empty.

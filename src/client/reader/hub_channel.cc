@@ -80,7 +80,10 @@ Status HubChannel::Pull(const proto::Question& question, ModelBuilder::Part& par
         body_.size() / sizeof(float) > part.values_left()) {
       return Broken("values that don't fit its model");
     }
-    part.Add(body_);
+    if (Status added = part.Add(body_); !added.ok()) {
+      channel_.Close();
+      return added;
+    }
     if (part.values_left() == 0) return {};
     if (const Status read = channel_.Read(frame, body_); !read.ok()) return Lost(read.error());
     if (frame.has_failure()) return ErrorOf(frame.failure());

@@ -6,7 +6,7 @@
 
 #include "base/digest.h"
 #include "base/layout.h"
-#include "headwater/reader.h"
+#include "client/reader/model_stream.h"
 
 namespace headwater {
 
@@ -19,7 +19,7 @@ class ModelBuilder {
 
     [[nodiscard]] std::uint64_t values_left() const { return left_.count; }
     // Requires whole values, and no more than are left.
-    void Add(ByteView values);
+    Status Add(ByteView values);
 
    private:
     ModelBuilder& builder_;
@@ -29,17 +29,18 @@ class ModelBuilder {
   };
 
   // `layout` must outlive it. A tensor's memory is taken when its first value comes, if it is
-  // wanted.
-  ModelBuilder(const Layout& layout, const std::vector<bool>& wanted);
+  // wanted. With a `sink`, the tensors that are streamed go there instead.
+  ModelBuilder(const Layout& layout, const std::vector<bool>& wanted, ValueSink sink = {});
 
   // Both require that every part is complete.
   [[nodiscard]] Digest digest() const { return DigestOfParts(shard_digests_); }
   Model Finish(const Version& version) &&;
 
  private:
-  void Store(Range range, ByteView values);
+  Status Store(Range range, ByteView values);
 
   const Layout& layout_;
+  ValueSink sink_;
   std::vector<std::size_t> order_;  // Wanted tensors with values, as they lie in the vector.
   std::vector<std::vector<float>> values_;
   std::vector<std::once_flag> sized_;

@@ -12,6 +12,7 @@ namespace {
 
 using proto::Answer;
 using proto::Question;
+using Use = std::function<Status(const Model&, const ModelStream&)>;
 
 // A stripe is silent while it makes a shard again from its disk, at this pace or better.
 constexpr std::uint64_t kReplayedEachSecond = 2'000'000;
@@ -43,11 +44,16 @@ class HubReader final : public Reader {
   Result<Model> ReadNewest() override { return ReadTensors(std::nullopt, All); }
 
   Result<Model> ReadTensors(std::optional<std::uint64_t> number, const Choice& choose) override {
+    return Read(number, choose,
+                [](const Model& /*model*/, const ModelStream& pull) { return pull({}); });
+  }
+
+  Result<Model> Read(std::optional<std::uint64_t> number, const Choice& choose, const Use& use) {
     std::optional<StripedRead> read;
-    Result<Model> model = ReadOnce(read, number, choose);
+    Result<Model> model = ReadOnce(read, number, choose, use);
     if (number) return model;
     for (int tried = 1; tried < kMostVersionsTried && IsGone(model); ++tried)
-      model = ReadOnce(read, number, choose);
+      model = ReadOnce(read, number, choose, use);
     if (IsGone(model)) return Error{ErrorCode::kUnavailable, model.error().message};
     return model;
   }
@@ -116,7 +122,7 @@ class HubReader final : public Reader {
 
   // `read` keeps the connections to the stripes for another try.
   Result<Model> ReadOnce(std::optional<StripedRead>& read, std::optional<std::uint64_t> number,
-                         const Choice& choose) try {
+                         const Choice& choose, const Use& use) try {
     Question question;
     question.mutable_model();
     if (number) question.set_model_of(*number);
@@ -136,14 +142,21 @@ class HubReader final : public Reader {
     if (wanted.size() != layout->tensors().size()) {
       return Error{ErrorCode::kInvalid, "the choice must have one flag for each tensor"};
     }
-    ModelBuilder builder(*layout, wanted);
-    HW_TRY(read->Pull(version.number, builder));
-    // The ledger has no digest for the versions of earlier releases.
-    if (number && version.digest == Digest()) version.digest = builder.digest();
-    if (builder.digest() != version.digest) {
-      return Broken(fmt::format("version {} with the wrong digest", version.number));
-    }
-    return std::move(builder).Finish(version);
+    Model model{version, layout->tensors(), std::vector<std::vector<float>>(wanted.size())};
+    const auto pull = [&](const ValueSink& sink) -> Status {
+      ModelBuilder builder(*layout, wanted, sink);
+      HW_TRY(read->Pull(version.number, builder));
+      // The ledger has no digest for the versions of earlier releases.
+      if (number && version.digest == Digest()) version.digest = builder.digest();
+      if (builder.digest() != version.digest) {
+        return Broken(fmt::format("version {} with the wrong digest", version.number));
+      }
+      model.version = version;
+      model.values = std::move(builder).Finish(version).values;
+      return {};
+    };
+    HW_TRY(use(model, pull));
+    return model;
   } catch (const std::bad_alloc&) {
     head_.Close();
     return Error{ErrorCode::kIo, "the model doesn't fit in memory, at 4 bytes a value"};
@@ -174,6 +187,21 @@ class HubReader final : public Reader {
 };
 
 }  // namespace
+
+// A failure of `use` itself says nothing about the hub, whatever its code.
+Result<Model> StreamModel(Reader& reader, std::optional<std::uint64_t> number, const Use& use) {
+  Status used;
+  Result<Model> read = dynamic_cast<HubReader&>(reader).Read(
+      number, All, [&](const Model& model, const ModelStream& pull) {
+        Status pulled;
+        used = use(model, [&](const ValueSink& sink) { return pulled = pull(sink); });
+        return pulled;
+      });
+  HW_TRY(read);
+  if (used.ok()) return read;
+  return Error{used.error().code == ErrorCode::kNotFound ? ErrorCode::kIo : used.error().code,
+               used.error().message};
+}
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): programs link against this signature.
 Result<std::unique_ptr<Reader>> Reader::Open(HubAddress hub, std::chrono::milliseconds timeout) {
